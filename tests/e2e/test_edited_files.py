@@ -167,6 +167,7 @@ def test_an_unreadable_list_or_a_mistyped_entry_stops_uploads(cluster):
     assert "s1q17" not in waits(cluster, later, "matches no genotyped sample")["reason"]
     assert waits(cluster, scan, "matches no genotyped sample")["published"] < status["variants"]
     path.write_text("")
+    cluster.run("withdrawals", "forget", "--gateway", cluster.config(GATEWAY), "s1q17")
     cluster.wait(scan), cluster.wait(later)
 
 

@@ -95,3 +95,9 @@ def test_a_key_finds_its_scan_after_a_freeze_that_lacks_its_variants(tmp_path):
         cluster.run("freeze", "--variants", listed)
         assert cluster.run("scan", "submit", *words[:4], check=False).returncode != 0
         assert cluster.submit(*words) == scan
+
+
+def test_a_key_that_extends_another_does_not_hide_it(cluster):
+    first = cluster.submit("--pheno", "height", "--request-key", "study")
+    cluster.submit("--pheno", "height", "--covar", "age", "--request-key", "study/height")
+    assert cluster.submit("--pheno", "height", "--request-key", "study") == first

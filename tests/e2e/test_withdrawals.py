@@ -65,6 +65,7 @@ def test_the_site_waits_until_an_unknown_id_is_corrected_or_confirmed(cluster):
     assert decide(cluster, "review") == ["never-genotyped", "s1p1s1p2"]
     assert decide(cluster, "confirm", "never-genotyped") == ["s1p1s1p2"]
     cluster.list.write_text("s1p1\ns1p2\nnever-genotyped\n")
+    assert decide(cluster, "forget", "s1p1s1p2") == []
     assert left_out(cluster, scan) == 2
 
 

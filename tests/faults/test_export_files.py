@@ -6,7 +6,7 @@ import subprocess
 from contextlib import contextmanager
 
 import pytest
-from e2e.cluster import COFIT, HANG_TIMEOUT_S, NO_ADMISSION, Cluster, synth
+from e2e.cluster import COFIT, HANG_TIMEOUT_S, NO_ADMISSION, Cluster, cofit, synth
 
 FORMATS = {"scan.tsv": "tsv", "scan.tsv.gz": "tsv", "scan.ssf.gz": "ssf", "scan.parquet": "parquet"}
 
@@ -79,6 +79,11 @@ def test_an_export_keeps_a_private_files_mode_and_no_stale_companion(cluster, tm
     export(cluster, cluster.later, out)
     modes = {path.name: path.stat().st_mode & 0o777 for path in tmp_path.iterdir()}
     assert modes == {f"{out.name}{suffix}": 0o600 for suffix in ("", ".tbi", ".provenance.json")}
+
+
+def test_an_export_goes_on_in_a_folder_that_its_caller_has_locked(cluster, tmp_path):
+    words = ["scan", "results", cluster.later, "--out", tmp_path / "scan.tsv"]
+    cofit(tmp_path, COFIT, *words, "--profile", cluster.profile, program="flock")
 
 
 def test_an_export_through_a_link_verifies_under_both_names(cluster, tmp_path):

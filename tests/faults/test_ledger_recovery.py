@@ -320,6 +320,15 @@ def test_a_start_while_the_database_file_is_away_changes_nothing(data, tmp_path)
         until(lambda: "put the file back" in cluster.log("coordinator-1") or has_begun_anew(), "it")
         assert not has_begun_anew() and (folder / "ledger.sqlite-wal").read_bytes() == log
 
+        # A copy back starts with an empty file, whose log SQLite would delete.
+        cluster.down()
+        (folder / "ledger.sqlite").touch()
+        cluster.run("local", "start", "--state", cluster.state, "coordinator-1", check=False)
+        cofit("ledger", "check", "--ledger", folder, check=False)
+        has_lost_log = lambda: not (folder / "ledger.sqlite-wal").exists()
+        until(lambda: "is empty" in cluster.log("coordinator-1") or has_lost_log(), "the refusal")
+        assert (folder / "ledger.sqlite-wal").read_bytes() == log
+
         cluster.down()
         away.rename(folder / "ledger.sqlite")
         cluster.up()

@@ -55,7 +55,7 @@ def rows(path):
 
 
 def test_results_outlive_every_change_of_members_and_keys(tmp_path):
-    data, outside = synth(tmp_path / "data", sites=7, people=4200, variants=6000), tmp_path / "out"
+    data, outside = synth(tmp_path / "data", sites=7, people=4200, variants=12000), tmp_path / "out"
     outside.mkdir()
     (data / "sites/site07").rename(outside / "site07")
     with Cluster(data, tmp_path / "state", SMALL_GROUPS, workers=1) as cluster:

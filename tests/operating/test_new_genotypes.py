@@ -95,6 +95,25 @@ def test_a_store_that_the_gateway_imported_by_itself_is_frozen(start):
     assert rows(cluster) == rows_of_a_new_cluster(cluster)
 
 
+def test_a_store_that_returns_after_another_was_frozen_by_hand_is_frozen_again(start):
+    cluster = start("--format", "vcf")
+    first = rows(cluster)
+    cluster.down()
+    exchange_people(cluster.file)
+    for node in cluster.nodes():
+        cluster.start(node["name"])
+    freeze(cluster)
+    exchange_people(cluster.file)
+    assert "freeze" in cluster.up().stderr and rows(cluster) == first
+
+
+def test_a_running_cluster_imports_a_store_that_was_deleted(start):
+    cluster = start("--format", "vcf")
+    shutil.rmtree(cluster.store)
+    exchange_people(cluster.file)
+    assert "freeze" in cluster.up().stderr and rows(cluster) == rows_of_a_new_cluster(cluster)
+
+
 def test_new_files_beside_the_old_ones_are_an_error(start, tmp_path):
     cluster = start("--format", "vcf")
     for file in synth(tmp_path / "other", sites=3, people=900, variants=400).glob("sites/site01/geno*"):

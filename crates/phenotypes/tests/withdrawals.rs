@@ -67,12 +67,23 @@ fn an_entry_leaves_out_everybody_whom_it_could_mean() {
 
 #[test]
 fn the_site_waits_for_an_unknown_id_until_it_is_corrected_or_confirmed() {
-    for text in ["A", "other 1", "a21a214", "a21 a2l4", "a a21 a2l4", "a2l4 a21 a"] {
+    for text in [
+        "A",
+        "other 1",
+        "a21a214",
+        "a21 a2l4",
+        "a a21 a2l4",
+        "a2l4 a21 a",
+        "a, a21/a214",
+        "g 1 (a21)",
+    ] {
         let site = Site::new();
         assert_eq!(site.write(text), None, "{text}");
         site.list.confirm(text).unwrap();
         assert!(site.write(text).is_some(), "{text}");
         assert_eq!(site.write(&format!("{text}\nanother")), None, "{text}");
+        assert_eq!(site.write(""), None, "{text}");
+        site.list.forget("another").unwrap();
         assert!(site.write(&format!("{text}\n")).is_some(), "{text}");
     }
     let site = Site::new();
@@ -90,6 +101,13 @@ fn an_entry_that_stops_matching_needs_a_confirmation() {
     site.list.confirm("h_b").unwrap();
     assert_eq!(site.read(&["a", "renamed"], &[]), Some((vec![], false)));
     assert_eq!(site.write(""), Some((vec![3], false)));
+}
+
+#[test]
+fn a_new_sample_does_not_take_an_entry_over() {
+    let site = Site::new();
+    assert_eq!(site.write("600\n"), Some((vec![4], false)));
+    assert_eq!(site.read(&["0600", "600"], &[]), Some((vec![0, 1], true)));
 }
 
 #[test]

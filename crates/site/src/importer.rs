@@ -342,6 +342,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn exchanging_two_files_changes_their_digest() {
+        let folder = tempfile::tempdir().unwrap();
+        let [one, other] = ["one", "other"].map(|name| folder.path().join(name));
+        [&one, &other]
+            .iter()
+            .for_each(|path| std::fs::write(path, path.to_str().unwrap()).unwrap());
+        let digest =
+            |paths: [&PathBuf; 2]| store_source::contents(&paths.map(PathBuf::clone)).unwrap();
+        assert_ne!(digest([&one, &other]), digest([&other, &one]));
+    }
+
+    #[test]
     fn a_corrected_sidecar_file_causes_a_new_import() {
         let folder = tempfile::tempdir().unwrap();
         let write = |name: &str, bytes: &[u8]| {

@@ -74,14 +74,13 @@ pub(crate) fn inodes(paths: impl Iterator<Item = PathBuf>) -> Digest {
     Digest::of("cofit inodes", &Vec::from_iter(paths.map(describe)))
 }
 
-/// Returns a digest of the files' contents, whatever their names and order.
+/// Returns a digest of the files' contents, in order, whatever their names.
 pub(crate) fn contents(paths: &[PathBuf]) -> io::Result<Digest> {
     let digest = |path: &PathBuf| {
         let digest =
             File::open(path).and_then(|file| Digest::of_reader("cofit genotype file", file));
         digest.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
     };
-    let mut digests = paths.iter().map(digest).collect::<io::Result<Vec<_>>>()?;
-    digests.sort();
+    let digests = paths.iter().map(digest).collect::<io::Result<Vec<_>>>()?;
     Ok(Digest::of("cofit genotype files", &digests))
 }

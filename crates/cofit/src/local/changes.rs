@@ -10,11 +10,26 @@ use cofit_genotypes::{Shard, Store, VariantList};
 use cofit_imputation::model::Model;
 use cofit_site::StoreImporter;
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
 use super::init::{SiteInputs, find_site_genotypes, find_sites, variant_list};
 use super::panel::find_haplotypes;
 use super::{LocalCluster, LocalNode, NodeRole};
 use crate::config::{self, GatewayConfig, Loaded};
+
+/// A freeze that `cofit local up` made, with the digest of each gateway's store at that time.
+#[derive(Serialize, Deserialize)]
+pub(super) struct LocalFreeze {
+    pub freeze: String,
+    pub stores: BTreeMap<String, String>,
+}
+
+impl LocalFreeze {
+    /// Returns whether each of `stores` is the one that was frozen.
+    pub(super) fn has_stores(&self, stores: &BTreeMap<String, String>) -> bool {
+        stores.iter().all(|(name, digest)| self.stores.get(name) == Some(digest))
+    }
+}
 
 impl LocalCluster {
     fn gateways(&self) -> impl Iterator<Item = &LocalNode> {
@@ -34,16 +49,21 @@ impl LocalCluster {
         self.gateways().filter_map(digest).collect()
     }
 
-    /// Returns the file that has [`Self::store_digests`] as of this command's last freeze.
-    pub(super) fn frozen_stores_path(&self) -> PathBuf {
-        self.directory.join("frozen-stores.toml")
+    fn last_freeze_path(&self) -> PathBuf {
+        self.directory.join("last-freeze.toml")
     }
 
-    /// Returns whether some store is not known to be the one that was last frozen.
-    pub(super) fn has_unfrozen_store(&self) -> bool {
-        let frozen = Loaded::<BTreeMap<String, String>>::read(&self.frozen_stores_path());
-        let frozen = frozen.map(|frozen| frozen.settings).unwrap_or_default();
-        self.store_digests().iter().any(|(name, digest)| frozen.get(name) != Some(digest))
+    /// Returns the last freeze that this command made, if it is known.
+    pub(super) fn last_freeze(&self) -> Option<LocalFreeze> {
+        Some(Loaded::read(&self.last_freeze_path()).ok()?.settings)
+    }
+
+    pub(super) fn note_freeze(&self, freeze: &LocalFreeze) -> Result<()> {
+        config::write(&self.last_freeze_path(), freeze)
+    }
+
+    fn is_running(&self, node: &LocalNode) -> bool {
+        self.pid_file(node).pid().is_some()
     }
 
     /// Stops the cluster and imports again if a site's genotype files or the given variant list have
@@ -54,11 +74,7 @@ impl LocalCluster {
             is_stale |= self.follow_files(gateway)?;
         }
         // Workers that are running may still have the store open that another command replaced.
-        let is_running = |node: &LocalNode| self.pid_file(node).pid().is_some();
-        if self.has_unfrozen_store()
-            && self.frozen_stores_path().exists()
-            && self.gateways().all(is_running)
-        {
+        if self.last_freeze().is_some_and(|last| !last.has_stores(&self.store_digests())) {
             self.stop()?;
         }
         let (data, digest) =
@@ -112,8 +128,9 @@ impl LocalCluster {
                 config::write(&path, &config.settings)?;
             }
         }
-        let has_store = Store::open(&store).is_ok();
-        Ok(has_store && config.store_importer()?.is_some_and(|importer| importer.needs_import()))
+        // A gateway imports a missing store by itself, but only when it starts.
+        let is_in_use = Store::open(&store).is_ok() || self.is_running(gateway);
+        Ok(is_in_use && config.store_importer()?.is_some_and(|importer| importer.needs_import()))
     }
 
     /// Opens the custodian's model, if the cluster has a custodian.

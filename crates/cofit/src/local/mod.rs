@@ -34,6 +34,7 @@ use serde_json::json;
 
 pub(crate) use process::PidFile;
 
+use self::changes::LocalFreeze;
 use crate::charter::policy::RuleArgs;
 use crate::config::{AnalystProfile, Loaded};
 use crate::output::{Printer, table};
@@ -248,8 +249,8 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// Starts the nodes, and waits until every site is ready. It makes a freeze if there is none, or
-    /// if a store is not the one that this command last froze.
+    /// Starts the nodes, and waits until every site is ready. It makes a freeze, unless the newest one is this
+    /// command's own and has the present stores.
     async fn start_and_freeze(&self) -> Result<()> {
         self.start_all()?;
         let mut analyst = self.analyst()?;
@@ -271,12 +272,15 @@ impl LocalCluster {
             self.check_all_alive()?;
             tokio::time::sleep(Duration::from_millis(50)).await;
         };
-        if overview.freeze.is_none() || self.has_unfrozen_store() {
-            let stores = self.store_digests();
+        let (stores, newest) =
+            (self.store_digests(), overview.freeze.map(|f| f.digest.to_string()));
+        let is_current =
+            |last: LocalFreeze| last.has_stores(&stores) && Some(last.freeze) == newest;
+        if !self.last_freeze().is_some_and(is_current) {
             let list = VariantList::read_tsv(&self.variants_path())?;
             let approver = AnalystProfile(Some(self.directory.join("approver.toml")));
             let freeze = approver.analyst()?.freeze(&list).await?;
-            crate::config::write(&self.frozen_stores_path(), &stores)?;
+            self.note_freeze(&LocalFreeze { freeze: freeze.digest.to_string(), stores })?;
             eprintln!(
                 "freeze {:.12}: {} variants at {} sites",
                 freeze.digest,

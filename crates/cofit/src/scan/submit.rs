@@ -137,6 +137,7 @@ async fn earlier_scan(
     is_alone: bool,
 ) -> Result<Option<ScanId>> {
     let Some(key) = &args.request_key else { return Ok(None) };
+    let mut failure = None;
     // A trait that was submitted alone has the key itself, and one of several has KEY/TRAIT.
     for (stored, may_be_another_trait) in
         [(format!("{key}/{phenotype}"), true), (key.clone(), !is_alone)]
@@ -153,16 +154,21 @@ async fn earlier_scan(
         let summary = FreezeSummary { digest: earlier.body.freeze, variants: freeze.variants };
         let sites = args.sites_among(freeze.sites);
         let asked = match requests_on(analyst, args, summary, sites).await {
-            Err(error) if !error.is::<Error>() => return Err(error.context(differs)),
+            Err(error) if !error.is::<Error>() => {
+                failure = Some(error.context(differs));
+                continue;
+            }
             asked => asked?,
         };
         let is_same = |asked: &ScanRequest| {
             asked.analysis.phenotype == phenotype && asked.asks_the_same_as(&earlier.body)
         };
-        ensure!(asked.iter().any(is_same), differs);
-        return Ok(Some(id));
+        if asked.iter().any(is_same) {
+            return Ok(Some(id));
+        }
+        failure = Some(anyhow!(differs));
     }
-    Ok(None)
+    failure.map_or(Ok(None), Err)
 }
 
 /// Returns a request key for a command that was given none, so that it too can be repeated safely.

@@ -131,7 +131,7 @@ impl SqliteDatabase {
                 let log = self.directory.join("ledger.sqlite-wal");
                 if log.exists() {
                     return Err(LedgerError::Unavailable(format!(
-                        "{} is missing, but its log is there; put the file back, or move {} away \
+                        "{} is missing, but its log is there; put the file back while no coordinator runs, or move {} away \
                          too if that file is lost",
                         path.display(),
                         log.display()
@@ -163,7 +163,17 @@ impl SqliteDatabase {
     }
 }
 
+/// Fails if the database file is empty, as at the start of a copy. SQLite would delete its log.
+pub(super) fn require_contents(path: &Path) -> Result<()> {
+    if fs::metadata(path).is_ok_and(|file| file.len() == 0) {
+        let remedy = "put the whole file back, by copying it under another name and renaming it";
+        return Err(LedgerError::Unavailable(format!("{} is empty; {remedy}", path.display())));
+    }
+    Ok(())
+}
+
 pub(super) fn connect(path: &Path) -> Result<Connection> {
+    require_contents(path)?;
     let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
     let connection = Connection::open_with_flags(path, flags)?;
     // Closing must not checkpoint the write-ahead log, because by then its file name may belong to

@@ -36,6 +36,7 @@ impl SqliteCopy {
         if !path.exists() {
             return Err(LedgerError::Absent(directory.display().to_string()));
         }
+        super::database::require_contents(&path)?;
         let connection = Self::connect(&path, &log, &file("-shm")).map(Mutex::new);
         let copy = Self { connection, path, log, pages: OnceLock::new() };
         match &copy.connection {

@@ -76,19 +76,26 @@ impl<'a> SampleIndex<'a> {
         let is_pair = !named.samples.is_empty();
         let is_family_unchecked = named.samples.iter().any(|&one| self.family_of(one) != fields[0]);
         let others = &fields[if is_pair { 2 } else { 0 }..];
-        let is_note = |field: &str| {
-            field.contains(|c: char| !c.is_ascii_alphanumeric() && !"_-.".contains(c))
+        let has_id = |field: &&str| {
+            let mut pieces = field.split(|c: char| !c.is_alphanumeric() && !"_-.".contains(c));
+            !self.with_id(field).is_empty() || pieces.any(|piece| !self.with_id(piece).is_empty())
         };
         // A line with two people's ids is a list of ids, of which any may be mistyped.
-        let is_list = !is_pair || others.iter().any(|field| !self.with_id(field).is_empty());
+        let is_list = !is_pair || others.iter().any(has_id);
+        let note = others.iter().position(|field| field.starts_with('(')).unwrap_or(others.len());
         for (place, field) in others.iter().enumerate() {
             let samples = self.with_id(field);
-            let may_be_note = is_note(field) && (is_pair || place > 0);
-            named.has_unknown_id |= is_list && samples.is_empty() && !may_be_note;
+            let is_note = place >= note && !has_id(field);
+            named.has_unknown_id |= is_list && samples.is_empty() && !is_note;
             named.samples.extend(samples);
         }
         named.has_unknown_id |= named.samples.is_empty() || (is_list && is_family_unchecked);
         named
+    }
+
+    /// Returns the samples that have exactly these IIDs.
+    pub(super) fn with_exact_ids(&self, ids: &BTreeSet<String>) -> Vec<usize> {
+        ids.iter().filter_map(|id| self.by_id.get(&**id)).flatten().copied().collect()
     }
 
     /// Returns the samples with this IID, in any of its forms, or with this `FID_IID`.

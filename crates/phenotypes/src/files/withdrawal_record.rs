@@ -1,7 +1,7 @@
 //! What a site remembers of its withdrawal list, and what its operator has decided about entries
 //! that are in doubt.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Bound::{Excluded, Unbounded};
 
@@ -18,12 +18,15 @@ pub(super) struct RememberedWithdrawals {
     pub entries: BTreeMap<String, RememberedEntry>,
 }
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct RememberedEntry {
     /// The number of the edit that added it, counted from 1.
     pub edit: u32,
     /// The most samples that it has named, or `None` if it was never compared with them.
     pub max_samples: Option<u32>,
+    /// The IIDs, other than its own text, of the samples that it has named. It names them for good,
+    /// even if a later sample matches it better.
+    pub other_ids: BTreeSet<String>,
     /// Whether it was ever followed by a line break, which shows that it was not cut short.
     pub was_ended: bool,
     /// The doubt about it when it was last compared with the samples.
@@ -73,7 +76,7 @@ impl Stored for RememberedWithdrawals {
 
 impl RememberedEntry {
     pub(super) fn new(edit: u32) -> Self {
-        Self { edit, max_samples: None, was_ended: false, doubt: None }
+        Self { edit, max_samples: None, other_ids: BTreeSet::new(), was_ended: false, doubt: None }
     }
 }
 
@@ -87,9 +90,10 @@ impl RememberedWithdrawals {
     pub(super) fn merge(&mut self, other: Self) {
         self.has_existed |= other.has_existed;
         for (text, theirs) in other.entries {
-            let ours = self.entries.entry(text).or_insert(theirs);
+            let ours = self.entries.entry(text).or_insert(theirs.clone());
             ours.edit = ours.edit.max(theirs.edit);
             ours.max_samples = ours.max_samples.max(theirs.max_samples);
+            ours.other_ids.extend(theirs.other_ids);
             ours.was_ended |= theirs.was_ended;
             ours.doubt = ours.doubt.or(theirs.doubt);
         }
@@ -108,11 +112,13 @@ impl RememberedWithdrawals {
         if is_listed || now > 0 {
             entry.max_samples = entry.max_samples.max(Some(now));
         }
+        let may_be_cut = !is_listed && !entry.was_ended && starts_another;
         entry.doubt = if entry.max_samples.is_none_or(|before| now < before) {
             Some(WithdrawalDoubt::Vanished { before: entry.max_samples, now })
-        } else if is_listed && named.has_unknown_id {
+        } else if named.has_unknown_id && !(may_be_cut && now == 0) {
+            // Its leaving the list settles nothing: the list may only be empty while it is copied.
             Some(WithdrawalDoubt::Unmatched)
-        } else if !is_listed && !entry.was_ended && starts_another && now > 0 {
+        } else if may_be_cut && now > 0 {
             Some(WithdrawalDoubt::CutShort)
         } else {
             (now > 1).then_some(WithdrawalDoubt::Ambiguous)

@@ -189,7 +189,7 @@ impl WithdrawalList {
         if state.last_read.is_some_and(|(_, lines)| lines.contains_key(entry)) {
             return Err(self.wrong_entry("it is still on the list"));
         }
-        let known = state.record.and_then(|record| record.entries.get(entry).copied());
+        let known = state.record.and_then(|record| record.entries.get(entry).cloned());
         let known = known.ok_or_else(|| self.wrong_entry("it was never on the list"))?;
         state.decisions.forgotten.insert(entry.into(), known.edit);
         remembered::save(&self.decisions_path, &state.decisions)
@@ -303,7 +303,12 @@ impl Withdrawn {
             for (text, entry) in
                 before.iter().filter(|(t, entry)| !decisions.has_forgotten(t, entry))
             {
-                let named = index.named_by(text);
+                let mut named = index.named_by(text);
+                let ids = named.samples.iter().map(|&sample| &cohort.samples[sample]);
+                let other_ids =
+                    &mut record.entries.get_mut(text).expect("it was just listed").other_ids;
+                other_ids.extend(ids.filter(|id| *id != text && !id.contains('\t')).cloned());
+                named.samples.extend(index.with_exact_ids(other_ids));
                 for &sample in &named.samples {
                     edits[sample] = Some(edits[sample].map_or(entry.edit, |e| e.min(entry.edit)));
                 }

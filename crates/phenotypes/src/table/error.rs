@@ -65,7 +65,7 @@ pub(crate) enum TableErrorKind {
     )]
     NoWithdrawals(String),
     #[error(
-        "the withdrawal list is in doubt: {0}. The site's operator corrects the list, or runs \
+        "the withdrawal list is in doubt: {0}. The site's operator corrects the list, and runs \
          `cofit withdrawals review --gateway FILE`"
     )]
     DoubtfulWithdrawal(String),

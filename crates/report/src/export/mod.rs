@@ -71,10 +71,19 @@ pub fn write_export(
 /// Returns where to export `results` without destroying what may be the last copy of some rows.
 ///
 /// That is `path`, unless a file is there and either the ledger `lacks_rows` that it has published,
-/// or that file has more rows of this scan. It is then an unused name beside `path`.
+/// or that file may have more rows of this scan. It is then an unused name beside `path`.
 pub fn safe_destination(results: &Results, path: &Path, lacks_rows: bool) -> PathBuf {
-    let earlier = || sidecar::published_rows(path, &results.provenance.scan).unwrap_or(0);
-    if is_stream(path) || !path.exists() || !(lacks_rows || earlier() > results.published()) {
+    let provenance = &results.provenance;
+    let may_have_more = || {
+        let names = [path.into(), path.canonicalize().unwrap_or_default()];
+        let described =
+            Vec::from_iter(names.iter().filter_map(|name| sidecar::published_rows(name)));
+        let is_cut_by_loss = provenance.field("ledger_loss").is_some()
+            && provenance.field("state") != Some("complete");
+        described.iter().any(|(scan, rows)| *scan == provenance.scan && *rows > results.published())
+            || (described.is_empty() && is_cut_by_loss)
+    };
+    if is_stream(path) || !path.exists() || !(lacks_rows || may_have_more()) {
         return path.into();
     }
     let mut beside = (1..).map(|number| with_prefix(&format!("partial-{number}-"), path));

@@ -1,9 +1,10 @@
 //! Writes output files whole or not at all, also where several files belong together.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File, Permissions, TryLockError};
 use std::io::{self, BufWriter, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use cofit_core::durable::{folder_of, is_stream};
 use tempfile::NamedTempFile;
@@ -12,6 +13,9 @@ use tempfile::NamedTempFile;
 pub(super) const INDEX_SUFFIX: &str = ".tbi";
 pub(super) const METADATA_SUFFIX: &str = "-meta.yaml";
 pub(super) const SIDECAR_SUFFIX: &str = ".provenance.json";
+
+/// How long an export waits for another's renames. The value is a choice.
+const MAX_LOCK_WAIT: Duration = Duration::from_secs(5);
 
 /// Writes a temporary file and renames it to `path`, because a truncated file could be mistaken
 /// for a partial scan.
@@ -117,8 +121,7 @@ impl<'a> OutputFiles<'a> {
     /// another export's companions. A crash in between leaves the earlier files under those names.
     pub(super) fn commit(self) -> io::Result<()> {
         let Some(main) = self.drafts.first() else { return Ok(()) };
-        // The lock orders simultaneous exports, on the file systems that have locks.
-        let _lock = File::open(folder_of(&main.path)).and_then(|f| f.lock().map(|()| f));
+        let _lock = lock_briefly(folder_of(&main.path));
         let tag = main.file.path().file_name().unwrap_or_default().to_string_lossy();
         let prefix = format!("replaced-{}-", tag.trim_start_matches(".cofit-"));
         let (mut renames, mut replaced) = (Vec::new(), Vec::new());
@@ -133,6 +136,18 @@ impl<'a> OutputFiles<'a> {
         rename_all(&renames).map_err(cannot_write(self.path))?;
         replaced.iter().try_for_each(|old| fs::remove_file(old).map_err(cannot_write(old)))
     }
+}
+
+/// Locks a folder, to order simultaneous exports. It goes on without the lock if the file system has
+/// none, or if the holder keeps it for longer than an export would, as `flock FOLDER cofit` does.
+fn lock_briefly(folder: &Path) -> Option<File> {
+    let (folder, began) = (File::open(folder).ok()?, Instant::now());
+    while matches!(folder.try_lock(), Err(TryLockError::WouldBlock))
+        && began.elapsed() < MAX_LOCK_WAIT
+    {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    Some(folder)
 }
 
 /// Makes each rename durable in turn. If one fails, the earlier ones are undone.

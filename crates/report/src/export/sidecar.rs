@@ -52,8 +52,8 @@ pub(super) fn write(
     files.write_companion(SIDECAR_SUFFIX, text.as_bytes())
 }
 
-/// Returns how many published rows of this scan the export at `export` says that it has.
-pub(super) fn published_rows(export: &Path, scan: &str) -> Option<u64> {
+/// Returns the scan that the export at `export` says that it is of, and its published rows.
+pub(super) fn published_rows(export: &Path) -> Option<(String, u64)> {
     #[derive(Deserialize)]
     struct Counted {
         scan: String,
@@ -62,7 +62,7 @@ pub(super) fn published_rows(export: &Path, scan: &str) -> Option<u64> {
     let sidecar = || std::fs::read_to_string(sidecar_path(export)).ok();
     let found: Counted =
         serde_json::from_str(&parquet::provenance(export).or_else(sidecar)?).ok()?;
-    (found.scan == scan).then_some(found.published)
+    Some((found.scan, found.published))
 }
 
 /// Reads an export's sidecar. Returns `None` if there is none, or if it has no evidence, like those

@@ -61,8 +61,11 @@ fn an_export_with_more_rows_of_the_scan_is_not_replaced() {
     let fewer = with(&results, (0..).find(|&v| results.estimate(v).is_some()).unwrap(), |_| None);
     let (path, beside) = (folder.path().join("export"), folder.path().join("partial-1-export"));
     assert_eq!(safe_destination(&fewer, &path, true), path);
+    let link = folder.path().join("latest");
+    std::os::unix::fs::symlink(&path, &link).unwrap();
     for write in WRITERS {
         write(&results, &path);
+        assert_ne!(safe_destination(&fewer, &link, false), link);
         assert_eq!(safe_destination(&results, &path, false), path);
         assert_eq!(safe_destination(&fewer, &path, false), beside);
         write(&fewer, &path);

@@ -59,7 +59,13 @@ impl WorkerInventory {
                 Some((ours, theirs)) if ours == theirs => true,
                 // Different files, as in two formats, can give the same whole store.
                 Some(_) => self.inventory.chunks == *theirs && self.is_whole(),
-                None => self.inventory.chunks.iter().all(agrees),
+                // A store of unknown files may be older, unless it shares chunks with the other.
+                None => {
+                    let is_shared = |chunk| theirs.binary_search(chunk).is_ok();
+                    self.inventory.chunks.iter().all(agrees)
+                        && (self.source == other.source
+                            || self.inventory.chunks.iter().any(is_shared))
+                }
             }
     }
 
@@ -138,5 +144,35 @@ impl SiteManifest {
     /// Panics if the variant list has no such chunk.
     pub(crate) fn chunk(&self, number: u32) -> PinnedChunk {
         self.chunks[number as usize]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn shard(chunk: u32, source: Option<&str>) -> WorkerInventory {
+        let inventory = Inventory {
+            list: Digest::default(),
+            variants: 2 * CHUNK_VARIANTS,
+            sample_ids: vec!["a".into()],
+            chunks: vec![(chunk, Digest::of("chunk", &chunk))],
+            family_ids: Vec::new(),
+            importer_version: 2,
+            warnings: Vec::new(),
+            panel_models: Vec::new(),
+        };
+        WorkerInventory::new(inventory, source.map(|name| Digest::of("source", name)))
+    }
+
+    #[test]
+    fn shards_are_combined_only_if_their_files_are_the_same_or_all_unknown() {
+        let (old, new) = (Some("old"), Some("new"));
+        for (one, other, is_whole) in
+            [(new, new, true), (None, None, true), (old, new, false), (None, new, false)]
+        {
+            let manifest = SiteManifest::assemble(&[&shard(0, one), &shard(1, other)]);
+            assert_eq!(manifest.is_some(), is_whole, "{one:?} {other:?}");
+        }
     }
 }
