@@ -17,10 +17,11 @@ the residuals of the people without a dosage at their largest. If that is not en
 exceed its share of the limit. Where males' dosages are halved the sites are not asked, and the row has no estimate. The
 rule is an estimate with a margin, and not a proof.
 
-**Cost.** More rows with a huge SE have no estimate, and some of those would have been right; [the
-figures](../../docs/performance.md#accuracy) are with those on accuracy. A doubtful row takes one more round, which
-[reveals a count of sites](../../docs/protocol.md).
+The first large run of `bench/rounding.py` then found faint dosages with an SE over 5e7 off by up to 7.2e-6. We take the
+cause to be that the non-carriers' equal terms are all rounded the same way when they are added. The rule now allows for that too.
 
-**Test.** `test_a_proxy_is_right_or_absent_where_a_site_lacks_it` in `tests/e2e/test_uncounted_rounding.py`.
-`a_quantitative_trait_in_any_units` used to accept estimates with an SE over 1e7 to within 1e-3. It now also accepts
-that such a row has none, if nearly everybody has a dosage of 2.
+**Cost.** More rows with a huge SE have no estimate, and some of those would have been right. A doubtful row takes one
+more round, which [reveals a count of sites](../../docs/protocol.md).
+
+**Test.** The three tests in `tests/e2e/test_uncounted_rounding.py` whose names say "right or absent".
+`a_quantitative_trait_in_any_units` used to accept estimates with an SE over 1e7 to within 1e-3. It now also accepts that such a row has none.

@@ -67,6 +67,14 @@ def test_large_effects_with_a_covariate_that_varies_mostly_between_the_sites(con
     assert report.worst < AIM and not any(absent)
 
 
+def test_faint_dosages_are_right_or_absent_for_traits_in_large_units(tmp_path):
+    cohort = RoundingCohort(6000, 100, seed=1, kinds=("faint", "ordinary"))
+    with Cluster(cohort.write(tmp_path / "data"), tmp_path / "state", RULES) as cluster:
+        models = [Model(trait, site_intercepts=True) for trait in ("income", "millions")]
+        _, absent = check((cluster, cohort), models)
+    assert all(fit.se > 1e5 for fits in absent for fit in fits)
+
+
 def error(row, fit):
     return max(abs(float(row["BETA"]) - fit.beta), abs(float(row["SE"]) - fit.se))
 

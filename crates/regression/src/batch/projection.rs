@@ -26,6 +26,10 @@ const MAX_ONE_WORD_RESIDUAL_ERROR: f64 = 2e-6;
 /// The relative rounding error that is assumed for a site's float64 sums. It is an estimate, which
 /// the `pooled` tests of `cofit-kernels` check.
 const SUM_RELATIVE_ERROR: f64 = 4e-15;
+/// The relative error of β and SE from the sums, in units of float64's precision and for each root of
+/// the number of samples. The non-carriers' terms are equal, so their roundings can add up. Tuned to
+/// twice the most that `bench/rounding.py` has seen.
+const SUM_ROUNDINGS_PER_ROOT_SAMPLE: f64 = 4.0;
 
 // These are the positions of the numbers that a site sends. The products with the shared columns
 // start at `WITH_COLUMNS`.
@@ -217,7 +221,8 @@ impl Projected {
         let uncentred = self.column.genotype.mean * (4.0 * filled + 0.25 * copied).sqrt();
         let cancelled = libm::hypot(self.cancelled, uncentred);
         let magnified = libm::hypot(se * cancelled, in_trait) / self.unexplained.sqrt();
-        let rounding = f64::EPSILON * (2.0 * beta.abs() + se + magnified);
+        let in_sums = SUM_ROUNDINGS_PER_ROOT_SAMPLE * samples.sqrt() * (beta.abs() + se);
+        let rounding = f64::EPSILON * (in_sums + magnified);
         (left > 1e-12 && rounding < MAX_PUBLISHED_ERROR).then(|| {
             let log10p = student_log10p(beta / se, freedom);
             let (chisq, method) = ((beta / se) * (beta / se), Method::LeastSquares);
