@@ -10,8 +10,9 @@ the first, and nothing said so.
 **Cause.** One site's files were merged like several sites' lists, where one that shares no position with the majority is taken to
 be on another build.
 
-**Fix.** That vote is not taken among one site's files.
+**Fix.** Such a file is kept if its people are all in the majority's files too. A first fix kept every file, and an outside test
+showed that a batch on another build then lost its notice.
 
-**Cost.** A site's file that really is on another build now adds its variants to that site's list.
+**Cost.** None.
 
 **Test.** `a_sites_file_that_shares_no_position_with_its_others_is_listed` in `crates/genotypes/tests/genotypes/lists.rs`.

@@ -83,10 +83,14 @@ impl ColumnReport {
             private.levels.push(counts.into_keys().collect());
         }
         let mut notices = Vec::new();
-        if let Some(males) =
-            analysis.males.as_ref().filter(|males| private.males == 0 && table.has(&males.column))
+        if let Some(males) = analysis
+            .males
+            .as_ref()
+            .filter(|males| private.males < MIN_SAMPLES && table.has(&males.column))
         {
-            notices.push(format!("has nobody with {males}, so none of its people counts as male"));
+            notices.push(format!(
+                "has fewer than {MIN_SAMPLES} people with {males}, and counts no others as male"
+            ));
         }
         for name in analysis.numeric_columns().into_iter().collect::<BTreeSet<_>>() {
             notices.extend(table.missing_codes(name)?.notices(name));

@@ -43,7 +43,15 @@ fn a_label_for_males_that_nobody_has_is_an_error() {
     let (coded, named) = ("IID y sex;p 1 1;q 0 2", "IID y sex;p 1 M;q 0 M;r 1 M");
     assert_eq!(resolved(&[coded, coded], &analysis), Err(ModelError::FewMales));
     let model = resolved(&[coded, named, named], &analysis).unwrap();
-    assert!(model.notices().iter().any(|notice| notice.starts_with("site s0 has nobody with")));
+    // The notice does not tell a site with nobody from one with a few.
+    for site in ["s0", "s1"] {
+        assert!(
+            model
+                .notices()
+                .iter()
+                .any(|notice| notice.starts_with(&format!("site {site} has fewer than 5")))
+        );
+    }
 }
 
 #[test]

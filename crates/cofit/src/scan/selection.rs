@@ -143,8 +143,16 @@ impl SelectionArgs {
                 chromosomes.contains(&chromosome_key(name))
                     && variants.clone().any(|index| region.has(&list.get(index)))
             };
+            // PLINK's `1-23,25` asks for all of X, also where the list has no other name for it.
+            let has_all_of_x = |other: &Region| {
+                other.pseudoautosomal.is_none()
+                    && other.chromosomes.contains(&ChromosomeKey::X)
+                    && other.positions == (0..=u32::MAX)
+            };
+            let is_redundant =
+                region.pseudoautosomal.is_some() && self.region.iter().any(has_all_of_x);
             ensure!(
-                list.chromosomes().iter().any(has_variant),
+                is_redundant || list.chromosomes().iter().any(has_variant),
                 "the region {text} has none of the freeze's variants; correct it or leave it out"
             );
         }

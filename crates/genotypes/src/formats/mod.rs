@@ -12,6 +12,7 @@ mod plink_text;
 mod sample_ids;
 mod vcf;
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 pub use origin::{ArrayWarning, ImputationOrigin, other_model_warning};
@@ -240,13 +241,19 @@ impl VariantList {
     ///
     /// Fails if a file cannot be read or is malformed.
     pub fn of_files(files: &[PathBuf]) -> Result<Self, InputError> {
-        let mut lists = Vec::new();
+        let (mut lists, mut people) = (Vec::new(), Vec::new());
         for path in files {
-            let mut builder = VariantListBuilder::default();
-            GenotypeFile::open(path)?.list(&mut |variant, _| builder.push_record(variant))?;
+            let (mut builder, file) = (VariantListBuilder::default(), GenotypeFile::open(path)?);
+            file.list(&mut |variant, _| builder.push_record(variant))?;
             lists.push(builder.finish());
+            people.push(BTreeSet::from_iter(file.sample_ids().iter().cloned()));
         }
-        Ok(if lists.len() == 1 { lists.remove(0) } else { Self::union_of_files(&lists) })
+        // A file of other positions adds variants if its people have the usual ones in other files.
+        // Otherwise it is a batch on another build.
+        let is_addition = |file: usize, others: &[usize]| {
+            people[file].iter().all(|id| others.iter().any(|&other| people[other].contains(id)))
+        };
+        Ok(if lists.len() == 1 { lists.remove(0) } else { Self::merge(&lists, is_addition) })
     }
 }
 

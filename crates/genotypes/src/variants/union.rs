@@ -22,6 +22,8 @@ struct UnionCandidate<'a> {
 
 /// The part of one chromosome of one site's list that has not been merged yet.
 struct MergeCursor<'a> {
+    /// The list's place among those that are merged.
+    number: usize,
     list: &'a VariantList,
     rest: Range<u32>,
     order: AlleleOrder,
@@ -61,26 +63,21 @@ impl VariantList {
     /// and D where the others have bases, is left out. The imports of those sites then stop or warn,
     /// where they would otherwise match their own mistakes.
     pub fn union(lists: &[VariantList]) -> VariantList {
-        Self::merge(lists, on_another_build)
+        Self::merge(lists, |_, _| false)
     }
 
-    /// Merges the lists of one site's files. Those may split a chromosome's variants in any way, so
-    /// a file that shares no position with the others is not taken to be on another build.
-    pub(crate) fn union_of_files(lists: &[VariantList]) -> VariantList {
-        Self::merge(lists, |parts| vec![false; parts.len()])
-    }
-
-    /// Merges `lists`, without the parts of each chromosome that `is_left_out` flags.
-    fn merge(
+    /// Does what [`Self::union`] does, but keeps a list that shares no position with the majority if
+    /// it `is_addition` to them. That function is given the list's number, and the majority's.
+    pub(crate) fn merge(
         lists: &[VariantList],
-        is_left_out: impl Fn(&[(&VariantList, Range<u32>)]) -> Vec<bool>,
+        is_addition: impl Fn(usize, &[usize]) -> bool,
     ) -> VariantList {
         let lists: Vec<_> = lists.iter().map(VariantList::normalised).collect();
         let lists: Vec<&VariantList> = lists.iter().map(AsRef::as_ref).collect();
         let mut chromosomes: BTreeMap<ChromosomeKey, Vec<(String, MergeCursor)>> = BTreeMap::new();
-        for (list, order) in lists.iter().zip(allele_orders(&lists)) {
+        for (number, (list, order)) in lists.iter().zip(allele_orders(&lists)).enumerate() {
             for (name, range) in list.chromosomes() {
-                let cursor = MergeCursor { list, rest: range, order };
+                let cursor = MergeCursor { number, list, rest: range, order };
                 chromosomes.entry(chromosome_key(&name)).or_default().push((name, cursor));
             }
         }
@@ -88,8 +85,10 @@ impl VariantList {
         let mut locus = Vec::new();
         for mut sites in chromosomes.into_values() {
             let parts: Vec<_> = sites.iter().map(|(_, c)| (c.list, c.rest.clone())).collect();
-            let mut is_apart = is_left_out(&parts).into_iter();
-            sites.retain(|_| is_apart.next() == Some(false));
+            let agreeing =
+                sites.iter().zip(on_another_build(&parts)).filter(|(_, is_apart)| !is_apart);
+            let majority = Vec::from_iter(agreeing.map(|((_, cursor), _)| cursor.number));
+            sites.retain(|(_, c)| majority.contains(&c.number) || is_addition(c.number, &majority));
             let names = sites.iter().map(|(name, _)| &name[..]);
             let whole = most_common(names.clone().filter(|name| !is_pseudoautosomal(name)));
             let name = whole.or(most_common(names)).unwrap_or_default().to_owned();

@@ -59,16 +59,19 @@ fn a_list_of_both_pseudoautosomal_regions_does_not_rename_the_rest_of_x() {
 #[test]
 fn a_sites_file_that_shares_no_position_with_its_others_is_listed() {
     let folder = Folder::new();
-    let file = |name: &str, first: u32| {
+    let file = |name: &str, person: &str, first: u32| {
         let header = "##fileformat=VCFv4.2\n#CHROM POS ID REF ALT QUAL FILTER INFO FORMAT";
         let records = (first..first + 50).map(|at| format!("X {at} . A G . . . GT 0/1\n"));
-        let text = format!("{header} {name}\n{}", records.collect::<String>());
+        let text = format!("{header} {person}\n{}", records.collect::<String>());
         let path = folder.path(&format!("{name}.vcf"));
         std::fs::write(&path, text.replace(' ', "\t")).unwrap();
         path
     };
-    let files = [file("par", 100_000), file("females", 5_000_000), file("males", 5_000_000)];
-    assert_eq!(VariantList::of_files(&files).unwrap().len(), 100);
+    let [females, males] = [file("females", "f", 5_000_000), file("males", "m", 5_000_000)];
+    let listed =
+        |third| VariantList::of_files(&[third, females.clone(), males.clone()]).unwrap().len();
+    assert_eq!(listed(file("par", "f", 100_000)), 100);
+    assert_eq!(listed(file("batch-on-another-build", "other", 100_000)), 50);
 }
 
 #[test]
