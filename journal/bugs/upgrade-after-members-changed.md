@@ -8,10 +8,10 @@
 
 **Cause.** 0.1.0 kept no former charter, so earlier plans fitted no edition, and one such plan failed the whole rebuild.
 
-**Fix.** A record of 0.1.0 may be signed by any three or more sites of that release's charter, but a reader accepts it only for exactly the
+**Fix.** A record of 0.1.0 may be signed by any two or more sites of that release's charter, but a reader accepts it only for exactly the
 requested sites or whole groups. The rebuild carries a scan over for its remaining sites. The keys of sites that left are nowhere but in the
 former charter, so the guide says how to enter that.
 
-**Cost.** A scan of which fewer than three sites remain is not in the history. The sites' audit logs name it.
+**Cost.** A scan of which fewer than two sites remain must be [given up](rebuild-drops-earlier-scan.md).
 
 **Test.** `test_scans_go_on_and_earlier_ones_export` in `tests/upgrade/test_edited_charters.py`.

@@ -8,8 +8,8 @@
 
 **Cause.** It was given the policy `standard` because one rule was on, and two sites can only have `none`.
 
-**Fix.** It gets `none`.
+**Fix.** It gets `none`, which its members [must confirm](two-sites-lose-checks-unasked.md) before they scan.
 
 **Cost.** Such a consortium loses the checks on differences and leverage, which no policy offers to two sites. The guide says so.
 
-**Test.** `test_a_charter_of_two_sites_loads_whatever_rules_it_had` in `tests/upgrade/test_edited_charters.py`.
+**Test.** `test_two_sites_scan_without_checks_only_once_they_have_chosen_to` in `tests/upgrade/test_edited_charters.py`.

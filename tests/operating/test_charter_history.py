@@ -105,6 +105,7 @@ def test_readers_follow_keys_that_were_rotated_while_the_sites_were_stopped(tmp_
 def test_a_revocation_does_not_revive_a_retired_key(tmp_path):
     with consortium(tmp_path) as cluster:
         file, backup = cluster.state / "charter.toml", copy_of_gateway(cluster, "site03")
+        assert connects(backup, "coordinator")
         second = next_key(cluster, "site03")
         charter("rotate", file, "--site", f"site03,{second}")
         install_key(cluster, "site03", second)

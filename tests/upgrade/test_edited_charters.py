@@ -55,10 +55,62 @@ def test_scans_go_on_and_earlier_ones_export(tmp_path, groups):
         cofit("verify", cluster.results(SCANS["stopped"]["reduced"]["id"]), "--charter", present)
 
 
-def test_a_charter_of_two_sites_loads_whatever_rules_it_had(tmp_path):
+def change_pulse(cluster, sites, change):
+    """Replaces each known pulse with what `change` makes of its line's number and its value."""
+    for file in (cluster.data / f"sites/{site}/phenotypes.tsv" for site in sites):
+        header, *people = (line.split("\t") for line in file.read_text().splitlines())
+        at = header.index("pulse")
+        for number, person in enumerate(person for person in people if person[at] != "NA"):
+            person[at] = str(change(number, float(person[at])))
+        file.write_text("".join("\t".join(line) + "\n" for line in [header, *people]))
+
+
+def test_a_rebuild_carries_every_scan_over_or_fails(tmp_path):
+    cluster, ids = restore(RELEASE, tmp_path), {k: v["id"] for k, v in SCANS["stopped"].items()}
+    # This release would choose no model for a trait of 1 and 3, and the trait weight is gone.
+    change_pulse(cluster, "abcdef", lambda _, pulse: 3 if pulse > 0 else 1)
+    for file in cluster.data.glob("sites/*/phenotypes.tsv"):
+        file.write_text(file.read_text().replace("\tweight\t", "\tmass\t"))
+    with cluster:
+        failed = cluster.as_approver("history", "rebuild", check=False)
+        assert failed.returncode != 0 and f"--without {ids['stratum']}`" in failed.stderr
+        new = cluster.submit(*SCANS["new"])
+        assert cluster.outcome(new)["state"] == "held"
+        cluster.as_approver("history", "rebuild", "--without", ids["stratum"])
+        cluster.wait(new)
+        cluster.rebuild()
+
+        cluster.down()
+        change_pulse(cluster, "a", lambda number, pulse: int(pulse if number else 4 - pulse))
+        cluster.up()
+        model = "--pheno pulse --model linear --covar age --site-intercepts --sites a,b,c"
+        status = cluster.outcome(cluster.submit(*model.split()))
+        assert status["state"] == "held" and ids["one_group"] in status["reason"]
+
+
+def test_a_scan_of_two_of_the_sites_is_in_the_history(tmp_path):
+    cluster = restore(RELEASE, tmp_path)
+    edit_charter(cluster, "abde")
+    with cluster:
+        cluster.rebuild()
+        status = cluster.outcome(cluster.submit(*SCANS["new"]))
+        assert status["state"] == "held" and SCANS["stopped"]["one_group"]["id"] in status["reason"]
+
+
+def test_two_sites_scan_without_checks_only_once_they_have_chosen_to(tmp_path):
     cluster = restore(RELEASE, tmp_path)
     edit_charter(cluster, "ab")
     file = cluster.state / "charter.toml"
     text = file.read_text().replace("min_carriers = 20", "min_carriers = 0")
     file.write_text(text.replace("max_site_share = 0.99", "max_site_share = 1.0"))
     cofit("charter", "check", file)
+    with cluster:
+        refusals = [
+            cluster.run("scan", "submit", *SCANS["new"], check=False),
+            cofit("charter", "add", file, "--register", "age", check=False),
+        ]
+        assert all(done.returncode != 0 and "--without-checks" in done.stderr for done in refusals)
+        cluster.down()
+        cofit("charter", "amend", file, "--without-checks")
+        cluster.up()
+        cluster.wait(cluster.submit(*SCANS["new"]))

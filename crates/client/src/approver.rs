@@ -57,9 +57,25 @@ impl Analyst {
     /// Returns [`Error::Rejected`] if this client's key is not an approver's or if a site declines,
     /// and [`Error::Unavailable`] if no whole privacy group is present.
     pub async fn rebuild_history(&mut self) -> Result<RebuildReport, Error> {
+        self.rebuild_history_without(Vec::new()).await
+    }
+
+    /// Does what [`Self::rebuild_history`] does, and gives up those of the scans of release 0.1.0
+    /// with these ids that cannot be carried over.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`Self::rebuild_history`] does.
+    pub async fn rebuild_history_without(
+        &mut self,
+        without: Vec<String>,
+    ) -> Result<RebuildReport, Error> {
         let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-        let request =
-            RebuildRequest { nonce: fresh_nonce(), expires: (now + REBUILD_LIFETIME).as_secs() };
+        let request = RebuildRequest {
+            nonce: fresh_nonce(),
+            expires: (now + REBUILD_LIFETIME).as_secs(),
+            without,
+        };
         Ok(ask!(self, Request::Rebuild(Signed::new(request, &self.identity)), Rebuilt))
     }
 }

@@ -20,7 +20,12 @@ use crate::output::Printer;
 pub(crate) enum HistoryCommand {
     /// As an approver, accept the corrections and withdrawals of the sites that consent, and check
     /// the held scans again
-    Rebuild,
+    Rebuild {
+        /// Leave these scans of release 0.1.0 out of the history for good, if they cannot be carried
+        /// over. No later scan is compared with them
+        #[arg(long, value_name = "ID,ID", value_delimiter = ',')]
+        without: Vec<String>,
+    },
     /// As a site's operator, consent to what could single out your site, or list what is asked
     Consent {
         /// The gateway's settings
@@ -40,8 +45,8 @@ pub(crate) async fn run(
     output: &Printer,
 ) -> Result<()> {
     match command {
-        HistoryCommand::Rebuild => {
-            let report = profile.analyst()?.rebuild_history().await?;
+        HistoryCommand::Rebuild { without } => {
+            let report = profile.analyst()?.rebuild_history_without(without).await?;
             output.print(&describe(&report), &report)
         }
         HistoryCommand::Consent { config, subject } => {

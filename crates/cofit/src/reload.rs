@@ -162,11 +162,14 @@ impl NodeFiles {
             self.charter.update(|own| own.with_revocations_of(branch));
             file::write(&aside, branch)?;
             tracing::error!(
-                "{} was made by amending an old edition, and is now {}. Its revocations are made \
-                 again in the charter in use, but not its other changes; see `cofit doctor`",
+                "{} was made by amending an old edition, and is now {}. Only its revocations are \
+                 made again in the charter in use, as far as that allows; see `cofit doctor`",
                 self.charter_path.display(),
                 aside.display()
             );
+            for member in self.charter.get().keys_revoked_by(branch) {
+                tracing::error!("the key of {member} could not be revoked; amend the charter");
+            }
             Ok(CharterChain::clone(&self.charter.get()))
         })
     }

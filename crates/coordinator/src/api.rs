@@ -300,6 +300,7 @@ impl RequestHandler<'_> {
     }
 
     async fn submit(&self, signed: Box<Signed<ScanRequest>>) -> Response {
+        self.coordinator.charter().check_policy_is_chosen().map_err(rejected)?;
         let (view, charter) = (&self.coordinator.view, self.coordinator.charter());
         let (request, id) = (&signed.body, signed.id());
         charter.check_site_set(&request.sites).map_err(rejected)?;

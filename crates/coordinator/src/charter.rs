@@ -69,7 +69,10 @@ impl RecordedCharter {
                 recorded.root()
             ));
         }
-        charter.update(|own| recorded.merged_with(own).with_revocations_of(own));
+        charter.update(|own| {
+            let merged = recorded.merged_with(own);
+            logged(&merged, merged.with_revocations_of(own))
+        });
         Ok(())
     }
 
@@ -92,6 +95,18 @@ impl RecordedCharter {
         }
         entries
     }
+}
+
+/// Returns `after`, and logs it if it has an edition that repeats another branch's revocations.
+fn logged(before: &CharterChain, after: CharterChain) -> CharterChain {
+    if after.extends(before) {
+        tracing::error!(
+            "an old edition of the charter was amended, so edition {} repeats the revocations of \
+             that branch; read it with `cofit charter check`, and run `cofit doctor` at each site",
+            after.editions().len()
+        );
+    }
+    after
 }
 
 /// Endorses each new edition and records it in the ledger. It never returns.
@@ -154,8 +169,10 @@ impl Coordinator {
         for &chain in chains.values().rev().filter(|chain| !self.charter().includes(chain)) {
             let mut chain = chain.clone();
             chain.add_endorsements(endorsements());
-            self.charter
-                .update(|own| own.following_sites(&chain).with_endorsed_revocations_of(&chain));
+            self.charter.update(|own| {
+                let followed = own.following_sites(&chain);
+                logged(&followed, followed.with_endorsed_revocations_of(&chain))
+            });
         }
         self.charter.update(|own| {
             let mut own = own.clone();

@@ -12,6 +12,7 @@ use cofit_masking::{Identity, PublicKey, Signature};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use toml::{Table, Value};
 
+use crate::charter_policy::had_checks;
 use crate::{Charter, CharterError, parse_toml};
 
 /// The largest charter file that is parsed. It has room for a thousand editions of 100 sites.
@@ -184,6 +185,24 @@ impl CharterChain {
 
     fn newest(&self) -> &Edition {
         self.editions.last().expect("a chain has an edition")
+    }
+
+    /// Checks that the members have chosen the policy, without which no scan may run.
+    ///
+    /// # Errors
+    ///
+    /// Fails for a charter of release 0.1.0 that had disclosure checks and has too few sites for
+    /// today's, until it is amended.
+    pub fn check_policy_is_chosen(&self) -> Result<(), &'static str> {
+        let rules = self.newest().written.get("rules").and_then(Value::as_table);
+        if rules.and_then(had_checks) == Some(true) && !self.rules.policy.has_checks() {
+            return Err(
+                "the charter of release 0.1.0 asks for disclosure checks, which now need three \
+                 sites. To run scans with no checks, run `cofit charter amend FILE \
+                 --without-checks`, and have every site accept that edition",
+            );
+        }
+        Ok(())
     }
 
     /// Returns the fingerprint of the newest edition.

@@ -25,53 +25,68 @@ impl CharterChain {
 
     /// Returns this chain with an edition that makes the revocations of a `branch` that diverges
     /// from it. Those are its changes of keys, and its removals of analysts, approvers and
-    /// coordinators. No edition is added if it would change nothing, or would not be valid.
+    /// coordinators. No edition is added if it would change nothing.
+    ///
+    /// They follow a member through this chain's own rotations, but do not reach one who was added
+    /// again with another key. So they can be applied after every amendment without undoing it. One
+    /// that would make the charter invalid is left out, and [`Self::keys_revoked_by`] then names it.
     pub fn with_revocations_of(&self, branch: &Self) -> Self {
         if !self.diverges_from(branch) {
             return self.clone();
         }
-        let since = branch.editions()[self.common_editions(branch) - 1..].iter();
-        let since: Vec<_> = since.map(|edition| &edition.charter).collect();
-        let was_removed = |has: &dyn Fn(&Charter) -> bool| {
-            !has(branch) && since.iter().any(|edition| has(edition))
-        };
+        let (ours, theirs) = (self.since_fork(branch), branch.since_fork(self));
+        let known: BTreeSet<_> = theirs.iter().flat_map(|edition| all_keys(edition)).collect();
+        let kept: BTreeSet<_> = all_keys(branch).collect();
+        let listed: BTreeSet<_> = self.all().into_iter().flat_map(all_keys).collect();
 
         let mut charter = Charter::clone(self);
-        let Charter { sites, analysts, approvers, coordinators, .. } = &mut charter;
-        analysts.retain(|a| !was_removed(&|c| c.analysts.iter().any(|b| b.name == a.name)));
-        if analysts.is_empty() {
-            analysts.clone_from(&branch.analysts);
-        }
-        approvers.retain(|name| {
-            analysts.iter().any(|a| a.name == *name) && !was_removed(&|c| c.is_approver(name))
-        });
-        coordinators.retain(|a| !was_removed(&|c| c.coordinators.iter().any(|b| b.name == a.name)));
-        if coordinators.is_empty() {
-            coordinators.clone_from(&self.coordinators);
-        }
-
-        let (known, kept): (BTreeSet<_>, BTreeSet<_>) = (
-            since.iter().flat_map(|edition| all_keys(edition)).collect(),
-            all_keys(branch).collect(),
-        );
-        let change_keys = |holder: (&str, &str), key: &mut PublicKey, former: &mut Vec<_>| {
-            let there = branch.holders().find(|(role, name, _)| (*role, name.as_str()) == holder);
-            let Some((.., new)) = there else { return };
-            if new != *key && known.contains(key) && !former.contains(&new) {
-                former.push(std::mem::replace(key, new));
+        for (role, name, key) in self.holders() {
+            let has_member = |edition: &&Charter| key_of(edition, role, name).is_some();
+            let is_meant = known.contains(&key) || ours.iter().all(has_member);
+            let new = key_of(branch, role, name);
+            if new.is_none() && is_meant && theirs.iter().any(has_member) {
+                change_if_valid(&mut charter, |c| remove(c, role, name, branch, &listed));
             }
-            former.retain(|old| kept.contains(old) || !known.contains(old));
-        };
-        for (role, members) in [("site", sites), ("analyst", analysts)] {
-            members
-                .iter_mut()
-                .for_each(|m| change_keys((role, &m.name), &mut m.key, &mut m.former_keys));
+            if let Some(new) = new.filter(|new| is_meant && !listed.contains(new)) {
+                change_if_valid(&mut charter, |c| {
+                    if let Some((key, former)) = keys_mut(c, role, name) {
+                        former.push(std::mem::replace(key, new));
+                    }
+                });
+            }
+            if let Some((_, former)) = keys_mut(&mut charter, role, name).filter(|_| new.is_some())
+            {
+                former.retain(|old| kept.contains(old) || !known.contains(old));
+            }
         }
-        for c in coordinators {
-            change_keys(("coordinator", &c.name), &mut c.key, &mut c.former_keys);
-        }
+        charter.approvers.retain(|name| {
+            let was_removed = |c: &[&Charter]| c[0].is_approver(name) && !c[1].is_approver(name);
+            branch.is_approver(name)
+                || !theirs.windows(2).any(was_removed)
+                || ours.windows(2).any(was_removed)
+        });
         let amended = (charter != **self).then(|| self.amended(charter).ok());
         amended.flatten().unwrap_or_else(|| self.clone())
+    }
+
+    /// Returns the role and the name of each member whose current key a diverging `branch` has
+    /// revoked or replaced.
+    pub fn keys_revoked_by(&self, branch: &Self) -> Vec<String> {
+        if !self.diverges_from(branch) {
+            return Vec::new();
+        }
+        let theirs = branch.since_fork(self);
+        let is_revoked = |key: &PublicKey| {
+            branch.holder_of(key).is_none() && theirs.iter().any(|c| c.holder_of(key).is_some())
+        };
+        let revoked = self.holders().filter(|(.., key)| is_revoked(key));
+        revoked.map(|(role, name, _)| format!("{role} {name}")).collect()
+    }
+
+    /// Returns the last edition that this chain shares with `other`, and all its later ones.
+    fn since_fork(&self, other: &Self) -> Vec<&Charter> {
+        let editions = self.editions()[self.common_editions(other) - 1..].iter();
+        editions.map(|edition| &edition.charter).collect()
     }
 
     /// Does what [`Self::with_revocations_of`] does, for as much of an untrusted `branch` as half of
@@ -86,4 +101,59 @@ impl CharterChain {
 fn all_keys(charter: &Charter) -> impl Iterator<Item = PublicKey> {
     let members = charter.sites.iter().chain(&charter.analysts).flat_map(|member| member.keys());
     members.chain(charter.coordinators.iter().flat_map(|c| c.keys())).copied()
+}
+
+fn key_of(charter: &Charter, role: &str, name: &str) -> Option<PublicKey> {
+    charter.holders().find(|held| (held.0, held.1.as_str()) == (role, name)).map(|(.., key)| key)
+}
+
+/// Returns the current key and the former keys of a site, an analyst or a coordinator.
+fn keys_mut<'a>(
+    charter: &'a mut Charter,
+    role: &str,
+    name: &str,
+) -> Option<(&'a mut PublicKey, &'a mut Vec<PublicKey>)> {
+    let members = match role {
+        "site" => &mut charter.sites,
+        "analyst" => &mut charter.analysts,
+        "coordinator" => {
+            let found = charter.coordinators.iter_mut().find(|c| c.name == name);
+            return found.map(|c| (&mut c.key, &mut c.former_keys));
+        }
+        _ => return None,
+    };
+    members.iter_mut().find(|m| m.name == name).map(|m| (&mut m.key, &mut m.former_keys))
+}
+
+/// Removes an analyst or a coordinator. The last of either is replaced by those of `branch` whose
+/// keys this chain has never `listed`, so that nobody returns whom it has removed.
+fn remove(
+    charter: &mut Charter,
+    role: &str,
+    name: &str,
+    branch: &Charter,
+    listed: &BTreeSet<PublicKey>,
+) {
+    let Charter { analysts, approvers, coordinators, .. } = charter;
+    if role == "analyst" {
+        analysts.retain(|analyst| analyst.name != name);
+        approvers.retain(|approver| approver != name);
+        if analysts.is_empty() {
+            analysts.extend(branch.analysts.iter().filter(|a| !listed.contains(&a.key)).cloned());
+        }
+    } else if role == "coordinator" {
+        coordinators.retain(|coordinator| coordinator.name != name);
+        if coordinators.is_empty() {
+            let new = branch.coordinators.iter().filter(|c| !listed.contains(&c.key));
+            coordinators.extend(new.cloned());
+        }
+    }
+}
+
+fn change_if_valid(charter: &mut Charter, change: impl FnOnce(&mut Charter)) {
+    let mut changed = charter.clone();
+    change(&mut changed);
+    if changed.check().is_ok() {
+        *charter = changed;
+    }
 }

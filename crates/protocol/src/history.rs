@@ -89,6 +89,9 @@ pub struct RebuildRequest {
     /// When the request lapses, in seconds since 1970. A coordinator could otherwise keep it until
     /// just after a withdrawal.
     pub expires: u64,
+    /// The ids of the scans of release 0.1.0 that may be left out of the history for good, if they
+    /// cannot be carried over.
+    pub without: Vec<String>,
 }
 
 /// A job that needs the history, with what the ledger holds of it.
@@ -291,7 +294,7 @@ impl Signable for Approval {
 
 impl Stored for RebuildRequest {
     const NAME: &'static str = "a request for a rebuild";
-    const FORMAT: u8 = 2;
+    const FORMAT: u8 = 3;
 }
 
 impl Signable for RebuildRequest {

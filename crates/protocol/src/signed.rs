@@ -7,7 +7,6 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use cofit_core::defence::Defence;
 use cofit_core::format::{self, FormatError, Stored};
 use cofit_core::{Digest, SiteSet};
-use cofit_disclosure::MIN_SITES;
 use cofit_masking::{Identity, PublicKey, Signature};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -17,6 +16,9 @@ use crate::{Charter, CharterChain, Member};
 /// The most signatures of one record that are each tried with every site's key. It is chosen well
 /// above the size of any consortium of release 0.1.0, and only bounds what a peer can cause.
 const MAX_EARLIER_SITES: usize = 256;
+
+/// The fewest sites that vouch for a record of release 0.1.0, whose smallest consortia had two.
+const MIN_EARLIER_SITES: usize = 2;
 
 /// A value that can be signed.
 pub trait Signable: Stored {
@@ -315,7 +317,7 @@ impl<T: JobRecord> Certified<T> {
     ///
     /// Under release 0.1.0, sites joined by an edit of the charter that left no trace of the former
     /// privacy groups. So a record of that release may be signed by any of that charter's sites, if
-    /// they are enough to have been a group. The reader of a scan must then ask
+    /// they are enough to have been a consortium. The reader of a scan must then ask
     /// [`ScanRequest::may_have_run_on`](crate::ScanRequest::may_have_run_on).
     pub(crate) fn verify_any_release<R>(
         &self,
@@ -327,7 +329,7 @@ impl<T: JobRecord> Certified<T> {
             let first = &charter.editions()[0];
             if self.format > 1
                 || !first.is_from_earlier_release()
-                || self.signatures.len() < MIN_SITES
+                || self.signatures.len() < MIN_EARLIER_SITES
             {
                 return Err(error);
             }
@@ -340,7 +342,7 @@ impl<T: JobRecord> Certified<T> {
 
     /// Decodes a record of release 0.1.0 of which some signers left before the upgrade, so that no
     /// edition has their keys. Returns it with those signers that `charter` lists, if they are enough
-    /// to be a privacy group.
+    /// to vouch for it.
     pub(crate) fn verify_remaining<R>(
         &self,
         charter: &Charter,
@@ -353,7 +355,8 @@ impl<T: JobRecord> Certified<T> {
             |site: &&Member| site.keys().any(|key| signatures().any(|s| key.verify(&digest, s)));
         let signers: SiteSet =
             charter.sites.iter().filter(has_signed).map(|site| site.name.as_str().into()).collect();
-        let record = (signers.len() >= MIN_SITES).then(|| read(self.format, &self.record).ok());
+        let record =
+            (signers.len() >= MIN_EARLIER_SITES).then(|| read(self.format, &self.record).ok());
         Some((record??, signers))
     }
 

@@ -241,3 +241,52 @@ fn another_branchs_revocations_are_made_once_and_its_additions_are_not() {
     assert_eq!(kept.with_endorsed_revocations_of(&branch("bc")), kept);
     assert_eq!(kept.with_endorsed_revocations_of(&branch("bcd")), merged);
 }
+
+fn rotate_first_analyst(to: char) -> impl FnOnce(&mut Charter) {
+    move |charter| {
+        let analyst = &mut charter.analysts[0];
+        analyst.former_keys.push(std::mem::replace(&mut analyst.key, key(to).public()));
+    }
+}
+
+#[test]
+fn another_branchs_rotation_replaces_a_later_key_but_only_once() {
+    let kept = amended(&first(), "", rotate_first_analyst('2'));
+    let branch = amended(&first(), "", rotate_first_analyst('3'));
+    let merged = kept.with_revocations_of(&branch);
+    assert_eq!(merged.analysts[0].key, key('3').public());
+    let later = amended(&merged, "", rotate_first_analyst('4'));
+    let later = amended(&later, "", |charter| charter.analysts[0].former_keys.clear());
+    assert_eq!(later.with_revocations_of(&branch), later);
+}
+
+#[test]
+fn another_branchs_removal_follows_a_rotation_but_spares_whoever_is_added_again() {
+    let kept = amended(&first(), "", rotate_first_analyst('2'));
+    let branch = amended(&first(), "", |c| (c.analysts, c.approvers) = (members("y"), Vec::new()));
+    let merged = kept.with_revocations_of(&branch);
+    assert!(merged.analysts == members("y") && merged.approvers.is_empty());
+    let later = amended(&merged, "", |charter| {
+        charter.analysts.push(Member::new("x", key('3').public()));
+        charter.approvers.push("y".into());
+    });
+    assert_eq!(later.with_revocations_of(&branch), later);
+}
+
+#[test]
+fn another_branch_replaces_the_only_coordinator() {
+    let new = vec![Coordinator::new("i", "hub:2", key('i').public())];
+    let branch = amended(&first(), "", |charter| charter.coordinators.clone_from(&new));
+    let kept = amended(&first(), "", renamed("kept"));
+    assert_eq!(kept.with_revocations_of(&branch).coordinators, new);
+}
+
+#[test]
+fn a_revocation_that_cannot_be_repeated_is_named_and_stops_no_other() {
+    let kept = amended(&first(), "", |c| (c.analysts, c.approvers) = (members("x"), Vec::new()));
+    let branch = amended(&first(), "", |charter| charter.analysts = members("y"));
+    let branch = amended(&branch, "", rotate_first_site(&key('A')));
+    let merged = kept.with_revocations_of(&branch);
+    assert!(merged.analysts == members("x") && merged.sites[0].key == key('A').public());
+    assert_eq!(merged.keys_revoked_by(&branch), ["analyst x"]);
+}

@@ -167,7 +167,10 @@ async fn follow(cluster: &Cluster, name: &str, id: &ScanId, mut rng: Rng) {
                 if has_new_members(cluster) || cluster.scenario == Scenario::Upgrade =>
             {
                 lock(&cluster.trace).count("histories rebuilt");
-                has_rebuilt = cluster.analyst("analyst").rebuild_history().await.is_ok();
+                // The simulated sites lack columns of the earlier release's scans.
+                let lost = cluster.dataset.earlier_release.ids.clone();
+                has_rebuilt =
+                    cluster.analyst("analyst").rebuild_history_without(lost).await.is_ok();
                 sleep(RETRY_INTERVAL).await;
             }
             _ => sleep(Duration::from_millis(rng.u64(500..4000))).await,

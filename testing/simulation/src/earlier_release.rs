@@ -52,6 +52,8 @@ pub(crate) struct EarlierRelease {
     pub estimates: BTreeMap<ScanId, Vec<(f64, f64)>>,
     /// The scan that was running when the release was stopped.
     pub in_flight: ScanId,
+    /// The ids of all its scans.
+    pub ids: Vec<String>,
 }
 
 impl EarlierRelease {
@@ -66,7 +68,10 @@ impl EarlierRelease {
         let exports = for_each!("expected/", ["logistic", "stratum", "reduced"], ".tsv.gz");
         let estimates =
             exports.map(|(name, export)| (id(&scans["stopped"][name]["id"]), estimates(export)));
+        let stopped = scans["stopped"].as_object().expect("the scans have names").values();
+        let ids = stopped.map(|scan| &scan["id"]).chain([&scans["in_flight"]]);
         Self {
+            ids: ids.map(|text| id(text).0).collect(),
             charter: CharterChain::from_toml(&charter).expect("an earlier charter loads"),
             ledger: ledger(),
             positions: for_each!(

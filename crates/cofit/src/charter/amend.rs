@@ -120,6 +120,9 @@ pub(crate) struct AmendOptions {
     /// Sign the new edition with this approver's key, for the sites that delegate to approvers
     #[arg(long, value_name = "KEY_FILE")]
     sign: Option<PathBuf>,
+    /// For a two-site charter of release 0.1.0, agree that scans run with no disclosure checks
+    #[arg(long)]
+    without_checks: bool,
 }
 
 impl AmendOptions {
@@ -168,7 +171,17 @@ impl AmendOptions {
     ) -> Result<CharterChain> {
         let mut charter = Charter::clone(old);
         change(&mut charter)?;
-        let mut new = if charter == **old { old.clone() } else { old.amended(charter)? };
+        // Every new edition names a policy, so none may be made before that has been chosen.
+        let chosen = old.check_policy_is_chosen();
+        if !self.without_checks && !charter.rules.policy.has_checks() {
+            chosen.map_err(anyhow::Error::msg)?;
+        }
+        ensure!(
+            !self.without_checks || !charter.rules.policy.has_checks(),
+            "--without-checks only confirms the policy none, and this charter has another; leave it out"
+        );
+        let is_unchanged = charter == **old && chosen.is_ok();
+        let mut new = if is_unchanged { old.clone() } else { old.amended(charter)? };
         if let Some(path) = &self.sign {
             let identity = Identity::load(path)?;
             // Signing an edition that was made earlier needs an approver of the one before it.

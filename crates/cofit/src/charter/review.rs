@@ -65,9 +65,15 @@ impl Review {
             (before != after || !changed.is_empty(), new.rules.policy.has_checks());
         let leaving: SiteSet = before.difference(&after).cloned().collect();
         let most_leave = 2 * leaving.len() > before.len();
+        let loses_checks = old.check_policy_is_chosen().is_err() && new.extends(old) && !has_checks;
+        let lost_checks = loses_checks.then(|| "scans run with no disclosure checks".to_owned());
         Self {
             needs_acceptance_of_leaving: if most_leave { leaving } else { SiteSet::default() },
-            changes: steps.windows(2).flat_map(|pair| changes(pair[0], pair[1])).collect(),
+            changes: steps
+                .windows(2)
+                .flat_map(|pair| changes(pair[0], pair[1]))
+                .chain(lost_checks)
+                .collect(),
             needs_freeze: changes_data || needs_freeze(old, new),
             needs_approver: changes_data && has_checks,
             needs_consent_of: if has_checks { changed } else { SiteSet::default() },

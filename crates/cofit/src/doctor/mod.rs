@@ -157,11 +157,18 @@ async fn coordinator(config: &Loaded<CoordinatorConfig>, findings: &mut Findings
     let member = membership("coordinator", &config.path(charter), &config.path(key), findings);
     let aside = crate::charter::file::diverged_path(&config.path(charter));
     if aside.exists() {
+        let mut problem =
+            format!("{} was made by amending an old edition, and is not in use", aside.display());
+        if let (Some(member), Ok(branch)) = (&member, crate::config::read_charter(&aside)) {
+            for holder in member.charter.keys_revoked_by(&branch) {
+                problem += &format!("; {holder} still has a key that it revoked");
+            }
+        }
         findings.fail(
             "charter",
-            format!("{} was made by amending an old edition, and is not in use", aside.display()),
-            "its revocations were made again; list what else it changed with `cofit charter check` \
-             on it and --against the charter, make those changes again, and delete it",
+            problem,
+            "list what the charter lacks of it with `cofit charter check` on it and --against the \
+             charter, make those changes again, and delete it",
         );
     }
     files::ledger(&config.ledger_url(), findings).await;

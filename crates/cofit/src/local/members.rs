@@ -62,6 +62,7 @@ impl LocalCluster {
             if charter == **chain {
                 return Ok(chain.clone());
             }
+            chain.check_policy_is_chosen().map_err(anyhow::Error::msg)?;
             let mut amended =
                 chain.amended(charter).context("the sites cannot change in this way")?;
             // The sites that leave are about to be stopped, and readers may need their endorsements.

@@ -71,9 +71,10 @@ impl Coordinator {
         if !self.charter().rules.policy.has_checks() {
             return Ok(Reply::Rebuilt(RebuildReport::default()));
         }
-        let (all, earlier) = (self.charter().site_set(), self.earlier_plans().await?);
+        let all = self.charter().site_set();
         let is_away = |site: &_| !self.site_connections.health(site).is_ready();
         let sites = self.charter().whole_groups(&all, is_away);
+        let earlier = self.earlier_plans(sites == all).await?;
         if sites.is_empty() || (sites != all && !earlier.is_empty()) {
             let away: SiteSet = all.iter().filter(|site| is_away(site)).cloned().collect();
             let reason = format!("this rebuild needs sites that are not ready: {away}");
@@ -106,13 +107,16 @@ impl Coordinator {
         }
     }
 
-    /// Returns the plans of each scan of release 0.1.0, unless a rebuild has carried them over.
+    /// Returns the plans of each scan of release 0.1.0. After the first rebuild they are offered only
+    /// to one that `has_all_sites`, since release 0.2.0 could leave some out of the history.
     async fn earlier_plans(
         &self,
+        has_all_sites: bool,
     ) -> Result<Vec<(Signed<ScanRequest>, Certified<Plan>)>, RequestError> {
         let scans: Vec<_> = {
             let registry = self.view.registry.borrow();
-            registry.earlier_scans().filter(|_| !registry.history.was_rebuilt).cloned().collect()
+            let are_offered = has_all_sites || !registry.history.was_rebuilt;
+            registry.earlier_scans().filter(|_| are_offered).cloned().collect()
         };
         let mut plans = Vec::new();
         for scan in scans {

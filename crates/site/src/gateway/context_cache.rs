@@ -176,6 +176,7 @@ impl ContextCache {
         if signed.is_from_earlier_release() {
             return Err("the scan was submitted to an earlier release; submit it again".into());
         }
+        charter.check_policy_is_chosen()?;
         let timeliness = take_up(&sender.site, &signed);
         let request = signed.body;
         let freeze = match self.get(freeze)? {

@@ -114,8 +114,10 @@ fn an_old_request_for_a_rebuild_is_kept_until_after_a_correction() {
             ("analyst", u64::MAX, Some("not an approver")),
             ("approver", u64::MAX, None),
         ] {
-            let request =
-                Signed::new(RebuildRequest { nonce: [1; 16], expires }, &identity(signer));
+            let request = Signed::new(
+                RebuildRequest { nonce: [1; 16], expires, without: Vec::new() },
+                &identity(signer),
+            );
             let task = HistoryTask::Rebuild { request, earlier: Vec::new() };
             let reason = attacker.run_history_job(epoch, task).await.err();
             assert_eq!(reason.is_some(), refusal.is_some(), "{reason:?}");

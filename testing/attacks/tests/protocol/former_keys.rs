@@ -24,7 +24,7 @@ fn rotate(testbed: &mut Testbed) -> Identity {
 }
 
 fn rebuild_request(key: &Identity) -> Signed<RebuildRequest> {
-    Signed::new(RebuildRequest { nonce: [1; 16], expires: u64::MAX }, key)
+    Signed::new(RebuildRequest { nonce: [1; 16], expires: u64::MAX, without: Vec::new() }, key)
 }
 
 #[test]

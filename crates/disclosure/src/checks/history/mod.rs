@@ -159,6 +159,11 @@ impl History {
         Ok(())
     }
 
+    /// Iterates over the ids of the scans that have been entered.
+    pub fn scan_ids(&self) -> impl Iterator<Item = &str> {
+        self.bodies().flat_map(|body| &body.scans).map(|scan| scan.id.as_str())
+    }
+
     /// Returns whether a rebuild has entered all the scans that it was given to carry over.
     pub fn carried_over(&self) -> bool {
         self.bodies().any(|body| matches!(body.event, Event::Rebuild { carried_over: true, .. }))

@@ -7,6 +7,7 @@
 mod admit;
 mod admitted_columns;
 mod batch;
+mod carry_over;
 mod columns;
 mod earlier_plans;
 mod freeze;

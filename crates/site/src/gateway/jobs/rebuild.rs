@@ -2,15 +2,15 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use cofit_core::SecureSum;
 use cofit_core::format::Stored;
-use cofit_core::{SecureSum, SiteSet, in_lockstep};
-use cofit_disclosure::checks::{self, Rebuilt, ScanDefinition};
+use cofit_disclosure::checks::{self, Rebuilt};
 use cofit_protocol::history::{HistoryOutcome, RebuildReport, RebuildRequest, Recipe};
 use cofit_protocol::{Certified, Plan, ScanRequest, Signed};
 
+use super::carry_over;
 use super::columns::SiteData;
 use super::history::{HistoryJobResult, HistoryRun, Interruption, unusable};
-use super::{DeclineReason, recipe};
 
 /// Recomputes the history from this site's present files, and enters the `earlier` scans that
 /// release 0.1.0 admitted.
@@ -40,12 +40,14 @@ pub(super) async fn run(
         (site.settings.delegates_consent, || site.settings.data_digest().ok());
     let consented = (!delegates).then(present).flatten().filter(|&data| site.consents_to(data));
     let mut data = SiteData::read(site, site.pool.manifest().await)?;
-    let carried_over = carry_over(run, &data, earlier, sum).await?;
     sum.sum_i64(vec![0]).await;
 
     let mut history = run.history(sum).await?;
-    let recipes = history.recipes().chain(carried_over.iter().map(|scan| &scan.recipe[..]));
-    let recipes: Vec<_> = recipes.filter_map(|bytes| Recipe::from_stored(bytes).ok()).collect();
+    let carried_over =
+        carry_over::definitions(run, &mut data, &history, earlier, &request.body.without, sum)
+            .await?;
+    let recipes: Vec<_> =
+        history.recipes().filter_map(|bytes| Recipe::from_stored(bytes).ok()).collect();
     for recipe in recipes {
         data.fetch_dosages(site, &recipe).await;
     }
@@ -75,39 +77,4 @@ pub(super) async fn run(
     }
     let absent = site.charter().site_set().difference(run.sites).cloned().collect();
     Ok((Some(record), HistoryOutcome::Rebuilt(RebuildReport { accepted, without_consent, absent })))
-}
-
-/// Returns the definitions of those `earlier` scans that were admitted, and whose columns the sites
-/// still have.
-async fn carry_over(
-    run: &HistoryRun<'_>,
-    data: &SiteData,
-    earlier: &[(Signed<ScanRequest>, Certified<Plan>)],
-    sum: &mut impl SecureSum,
-) -> Result<Vec<ScanDefinition>, DeclineReason> {
-    let mut admitted = Vec::new();
-    for (request, plan) in earlier {
-        let Some(plan) = plan.verify_for_history(run.site.charter()) else {
-            let line = format!(
-                "scan {} is not carried over: fewer than three of its sites are in the charter",
-                request.id()
-            );
-            tracing::warn!("{line}");
-            run.audit(&line)?;
-            continue;
-        };
-        if !request.is_from_earlier_release() || plan.scan != request.digest() {
-            return Err("a scan to carry over is not one of an earlier release".into());
-        }
-        let sites: SiteSet = plan.sites.intersection(run.sites).cloned().collect();
-        admitted.extend((plan.cohort.is_some() && !sites.is_empty()).then_some((request, sites)));
-    }
-    let definitions = in_lockstep(admitted, sum, |(request, sites), mut sum| async move {
-        let recipe = recipe::resolve(run.site, data, &request.body.analysis, &mut sum).await;
-        let id = request.id().0;
-        let recipe =
-            recipe.inspect_err(|error| tracing::warn!(scan = id, "not carried over: {error}"));
-        Some(ScanDefinition { recipe: recipe.ok()?.to_stored(), id, sites })
-    });
-    Ok(definitions.await.into_iter().flatten().collect())
 }

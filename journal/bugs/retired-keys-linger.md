@@ -1,0 +1,16 @@
+# A replaced key can work for longer than it should
+
+**Status.** Open.
+
+**Found by.** A review of this release's fixes.
+
+**How it showed.** A custodian with no route to a coordinator serves it, and the key of a mistaken rotation works until the right one is in
+use.
+
+**Cause.** The custodian hears of editions only from coordinators, and nothing shows that a mistaken key was never installed.
+
+**Fix.** None yet.
+
+**Cost.** None so far, since nothing has changed.
+
+**Test.** None.
