@@ -10,6 +10,7 @@ from .cohort import (
     REGISTERED,
     SITES,
     audit_log,
+    blank,
     consent,
     correct,
     edit,
@@ -65,6 +66,40 @@ def test_an_approved_outlier_covers_no_value_that_a_rebuild_accepts_later(cluste
     put(cluster, "d", 11, y0=3e6)
     assert cluster.rebuild()["accepted"] == ["d"]
     runs_once_approved(cluster, is_held(cluster, "outlier check", "y0"))
+
+
+def test_an_approval_lifts_no_check_that_its_hold_did_not_name(cluster):
+    blank(cluster, "e", "y0")
+    put(cluster, "d", 11, y0=3e6)
+    scan_id = is_held(cluster, "pair check", "y0")
+    cluster.approve(scan_id, "e lacks it")
+    for _ in range(2):
+        status = cluster.outcome(scan_id)
+        assert status["state"] == "held" and "outlier check: the trait y0" in status["reason"]
+        assert "no longer applies" not in status["reason"]
+        cluster.run("scan", "resume", scan_id)
+    cluster.outcome(scan_id)
+    runs_once_approved(cluster, scan_id)
+
+
+def test_the_approval_of_a_look_up_covers_no_other_variant(cluster):
+    put(cluster, "d", 11, y0=3e6)
+    runs_once_approved(cluster, is_held(cluster, "outlier check", "y0", "--region", "1:1-2"))
+    assert passes(cluster, "y0", "--region", "1:2-2")["variants"] == 1
+    runs_once_approved(cluster, is_held(cluster, "outlier check", "y0"))
+
+
+def test_an_approval_stands_if_the_null_fit_leaves_people_out(cluster):
+    def add_a_batch_without_cases(table):
+        table["early"] = (table.row < 20).astype(int)
+        table["ill"] = ((table.y0 > 0) & (table.row >= 20)).astype(int)
+
+    edit(cluster, SITES, add_a_batch_without_cases)
+    put(cluster, "c", 111, y1=200)
+    scan_id = cluster.submit("--pheno", "ill", "--covar", "early,y1", "--site-intercepts")
+    assert "outlier check: the covariate y1" in cluster.outcome(scan_id)["reason"]
+    runs_once_approved(cluster, scan_id)
+    assert cluster.scan_status(scan_id)["people"] == len(SITES) * (PEOPLE - 20)
 
 
 def test_the_approval_of_a_refused_covariate_does_not_release_it_as_the_trait(cluster):
@@ -137,5 +172,12 @@ def test_a_consent_to_a_freeze_is_used_once(cluster):
         cluster.start("f-worker-1")
         until(lambda: "an approver must" in cluster.run(*freeze, check=False).stderr, "the change")
         assert "needs the consent" in cluster.as_approver(*freeze, check=False).stderr
+        if version == 1:
+            # Release 0.2.0 left an empty file behind for each consent that it had used.
+            consent(cluster, "f", "freeze")
+            (answer,) = cluster.state.rglob("*.given")
+            answer.write_bytes(b"")
+            assert "needs the consent" in cluster.as_approver(*freeze, check=False).stderr
+            assert [request["name"] for request in consent(cluster, "f")["requests"]] == ["freeze"]
         consent(cluster, "f", "freeze")
         cluster.as_approver(*freeze)

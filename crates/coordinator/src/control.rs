@@ -4,10 +4,13 @@
 //! compare-and-swap: a request that a paused coordinator carries out late, or that was checked before
 //! somebody else's took effect, finds its number taken and changes nothing.
 
+use std::collections::BTreeMap;
+
 use cofit_core::Digest;
-use cofit_protocol::analyst::{Reply, Response, ScanControl, ScanState};
+use cofit_protocol::analyst::{Reply, RequestError, Response, ScanControl, ScanState};
 use cofit_protocol::site::ToSite;
 use cofit_protocol::{CharterChain, ControlRequest, ScanId, Signed};
+use cofit_transport::Sender;
 
 use crate::Coordinator;
 use crate::api::{rejected, request_error};
@@ -72,8 +75,46 @@ impl Coordinator {
         let has_ended = view.scan(&scan.id).is_some_and(|now| now.state().has_ended());
         if matches!(control, ScanControl::Cancel) && has_ended {
             self.site_connections.broadcast(&ToSite::ScanEnded(scan.request.digest()));
+            self.check_rows_are_published(&scan.id).await?;
         }
         Ok(Reply::Done)
+    }
+
+    /// Fails while the ledger has rows of a scan that the sites have yet to witness. They would
+    /// otherwise appear after its cancel was confirmed.
+    async fn check_rows_are_published(&self, id: &ScanId) -> Result<(), RequestError> {
+        let ledger = &self.view.ledger;
+        let witnessed = ledger.witnessed().await.map_err(request_error)?;
+        let published = ledger.progress(&id.0, witnessed).await.map_err(request_error)?.published;
+        if published == ledger.progress(&id.0, u64::MAX).await.map_err(request_error)?.published {
+            return Ok(());
+        }
+        Err(RequestError::Unavailable(format!(
+            "scan {id} has stopped, but rows that it computed before will still be published once half \
+             of the sites have witnessed them; cancel it again to confirm"
+        )))
+    }
+
+    /// Shows one site the latest cancel or resume of every scan that could still run, once on each
+    /// link. It never returns.
+    ///
+    /// A site connects again when it accepts an edition of the charter, so this also reaches one that
+    /// did not know the signer's key at first.
+    pub(crate) async fn send_controls(&self, link: Sender) {
+        let (mut registry, mut shown) = (self.view.registry.subscribe(), BTreeMap::new());
+        loop {
+            for scan in registry.borrow_and_update().scans.values() {
+                let Some(latest) = &scan.controls.latest else { continue };
+                let (state, number) = (scan.state(), latest.body.number);
+                let is_final =
+                    matches!(state, ScanState::Complete | ScanState::Failed | ScanState::Refused);
+                if !is_final && shown.insert(scan.id.clone(), number) != Some(number) {
+                    let control = Box::new(((*scan.request).clone(), latest.clone()));
+                    link.send(&ToSite::Controlled(control));
+                }
+            }
+            registry.changed().await.expect("the coordinator keeps its registry");
+        }
     }
 
     /// Shows the connected sites a scan's latest cancel or resume, if it has had one.

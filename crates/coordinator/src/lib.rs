@@ -250,10 +250,12 @@ impl Coordinator {
         match site {
             Some(site) => {
                 let sending = self.send_charters(link.sender.clone(), link.peer);
+                let showing = self.send_controls(link.sender.clone());
                 let hear = |charter| self.hear_charter(&site, charter);
                 tokio::select! {
                     biased;
                     () = sending => {}
+                    () = showing => {}
                     () = self.site_connections.serve(site.clone(), link, &self.witnesses, hear) => {}
                 }
             }

@@ -52,7 +52,7 @@ impl Consents {
     /// Fails if a request cannot be read.
     pub fn pending(&self) -> io::Result<Vec<ConsentRequest>> {
         let mut requests = self.requests()?;
-        requests.retain(|request| !self.is_given(request.subject));
+        requests.retain(|request| !self.answer(request.subject).exists());
         Ok(requests)
     }
 
@@ -85,8 +85,10 @@ impl Consents {
         durable::write(&self.answer(subject), name.as_bytes())
     }
 
+    /// Returns whether the operator consents to `subject`. Release 0.2.0 wrote empty answers and kept
+    /// them after their use, so those do not count.
     pub(crate) fn is_given(&self, subject: Digest) -> bool {
-        self.answer(subject).exists()
+        fs::metadata(self.answer(subject)).is_ok_and(|answer| answer.len() > 0)
     }
 
     /// Removes the consent to `subject`, which has taken effect, and any request for it.
@@ -115,6 +117,10 @@ impl Consents {
 
     /// Records a request, in place of any earlier one with its name.
     pub(crate) fn ask(&self, request: &ConsentRequest) -> io::Result<()> {
+        let answer = self.answer(request.subject);
+        if fs::metadata(&answer).is_ok_and(|answer| answer.len() == 0) {
+            remove(&answer)?;
+        }
         durable::write(&self.0.join(format!("{}.request", request.name)), &request.to_stored())
     }
 }

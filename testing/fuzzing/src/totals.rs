@@ -213,7 +213,12 @@ async fn admit_twice(
     rebuild(consortium, history, source, Digest::default(), || true, &scans[..1], sum)
         .await
         .ok()?;
-    let submissions = scans.map(|scan| Submission { scan, dry_run: false, approval: None });
+    let submissions = scans.map(|scan| Submission {
+        scan,
+        variants: Default::default(),
+        dry_run: false,
+        approval: None,
+    });
     admit(consortium, history, source, &submissions, sum).await.ok().map(drop)
 }
 

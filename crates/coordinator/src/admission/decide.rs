@@ -280,9 +280,12 @@ fn effect(scan: &RegisteredScan, ruling: &Ruling, update: Digest) -> Option<Deci
             ended(ScanState::Held, reason)
         }
         Ruling::Waiting(reason) => Decided::Waiting(reason.clone()),
-        Ruling::Held(reason, _) => {
+        Ruling::Held(reason, checked) => {
             let lapsed = match scan.admission.approvals.is_empty() {
                 true => "",
+                false if !checked.approvals.is_empty() => {
+                    " The earlier approval covers only what its own hold named."
+                }
                 false => {
                     " The earlier approval no longer applies, because the columns have changed, or \
                      because no site saw it before the approver's key was replaced."

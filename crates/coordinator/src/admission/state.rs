@@ -166,7 +166,8 @@ impl RegisteredScan {
             Decided::ApprovalLapsed => return admission.approval = None,
             Decided::Waiting(reason) => held(reason),
             Decided::Held(update, reason) => {
-                (admission.hold, admission.approval) = (Some(update), None);
+                // An approval stays, since the scan is then held by a check that it did not name.
+                admission.hold = Some(update);
                 held(reason)
             }
         };

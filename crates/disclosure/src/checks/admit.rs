@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::column::{ColumnSource, Role};
+use super::coverage::approved_distances;
 use super::decide::{CheckTotals, JobVerdicts, decide};
 use super::distance::Distances;
 use super::evaluate::Evaluator;
@@ -61,13 +62,17 @@ pub async fn admit(
     let evaluator = Evaluator::new(consortium, history, &view, source)?;
     let scans: Vec<_> = submissions.iter().map(|submission| &submission.scan).collect();
     let evaluated = evaluator.scans(&scans, sum).await?;
+    let everyone = || evaluator.everyone();
+    let fingerprint_of = |id: &str, recipe: &[u8]| evaluator.fingerprint(id, recipe);
     let job =
-        CheckJob::new(consortium, &view, submissions, &evaluated, || evaluator.everyone(), sum)
+        CheckJob::new(consortium, &view, submissions, &evaluated, everyone, fingerprint_of, sum)
             .await;
 
     // Each check is run only on the scans that have passed those before it.
     let pairs = Pairs::sum(&job, sum).await;
-    let mut evidence = CheckTotals { pairs: &pairs, distances: None, outliers: None };
+    let approved_distances = &approved_distances(&job, &pairs, sum).await;
+    let mut evidence =
+        CheckTotals { pairs: &pairs, approved_distances, distances: None, outliers: None };
     let distances = match &evaluator.values {
         Some(values) => {
             let columns = passing_columns(&job, evidence);
@@ -143,7 +148,13 @@ fn enter_columns(
                 if body.scans.last() != Some(&scan.submission.scan) {
                     body.scans.push(scan.submission.scan.clone());
                 }
-                body.scans.len() - 1
+                let position = body.scans.len() - 1;
+                if belongs_to_approval(job, outcome, index) {
+                    part.variants
+                        .entry(position)
+                        .or_insert_with(|| scan.submission.variants.clone());
+                }
+                position
             });
             let (spec, standing) = (column.spec.clone(), standing.clone());
             body.entries.push(HistoryEntry { scan, spec, nonzero: totals.nonzero, standing });
@@ -169,11 +180,13 @@ fn enter_columns(
     (part, max_consents)
 }
 
-/// Returns whether a column has approved outliers, or says who is analysed in a scan that has them.
+/// Returns whether a column rests on an approval, or says who is analysed in a scan that has one.
 /// Such a column always gets an entry, so that one record says what the approval covers.
 fn belongs_to_approval(job: &CheckJob, outcome: &JobVerdicts, column: usize) -> bool {
-    let is_approved =
-        |column: usize| outcome.standings[column].as_ref().is_some_and(|s| s.outliers_approved);
+    let is_approved = |column: usize| {
+        let (standing, spec) = (outcome.standings[column].as_ref(), &job.columns[column].spec);
+        standing.is_some_and(|s| s.outliers_approved || s.has_approved_distance(spec))
+    };
     match job.columns[column].spec.role {
         Role::Analysed => job.scan_of(column).is_some_and(|s| s.columns.clone().any(is_approved)),
         _ => is_approved(column),

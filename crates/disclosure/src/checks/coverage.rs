@@ -1,19 +1,24 @@
-//! Finds the earlier approvals that cover a new column's outliers.
+//! Finds the earlier approvals that cover a new column's outliers, or its distance.
 //!
 //! Who is an outlier depends on every value of the column and on who is analysed. An approval
 //! therefore covers only the same values, of the same people, in the same role. Being a repeat for
 //! the pair check is not enough: a rebuild makes changed values count as one, and a registered
 //! covariate is one whoever is analysed.
 //!
+//! An approval also covers only the variants that its own scan tested.
+//!
 //! People may only leave. An approval outlasts their withdrawal if every site keeps its smallest and
 //! its largest value, since otherwise somebody else could take an outlier's place.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cofit_core::SecureSum;
+
 use super::evaluate::Evaluator;
 use super::history::{Known, View};
 use super::job::{CheckJob, Target};
 use super::pair::Pairs;
+use crate::counts::count_sites;
 
 /// Returns the entries of the history whose approval covers a column if [`has_changed`] is false at
 /// every site. All sites reach the same list.
@@ -39,7 +44,7 @@ pub(crate) fn candidates(job: &CheckJob, pairs: &Pairs, column: usize) -> Vec<us
     (0..job.view.entries.len()).filter(is_candidate).collect()
 }
 
-/// Returns whether this site's values of a column, or its analysed people, are not those that
+/// Returns whether this site's values of a column, its analysed people or its variants are not those that
 /// the approval of `entry` covers.
 pub(crate) fn has_changed(job: &CheckJob, column: usize, entry: usize) -> bool {
     let is_same = |column: usize, entry: usize| {
@@ -50,13 +55,59 @@ pub(crate) fn has_changed(job: &CheckJob, column: usize, entry: usize) -> bool {
         .is_some_and(|scan| scan.submission.scan.sites.contains(job.consortium.me));
     let has_same_people =
         job.view.people_of(entry).is_some_and(|people| is_same(job.people_of(column), people));
-    is_analysed_here && !(is_same(column, entry) && has_same_people)
+    let is_covered = is_same(column, entry) && has_same_people;
+    is_analysed_here && !(is_covered && covers_variants(job, column, entry))
 }
 
-/// Returns whether an `earlier` column of the same job has the values, people and role of `column`.
+/// Returns whether this site knows that the scan of `entry` tested every variant that the scan of
+/// `column` tests.
+pub(crate) fn covers_variants(job: &CheckJob, column: usize, entry: usize) -> bool {
+    let known = &job.view.entries[entry];
+    job.scan_of(column).map(|scan| scan.submission).is_some_and(|own| {
+        known.scan().is_some_and(|earlier| earlier.id == own.scan.id)
+            || known.variants.is_some_and(|variants| variants.includes(&own.variants))
+    })
+}
+
+/// Returns the columns that an earlier approval exempts from the distance check, because it was for
+/// the same values in the same role. It takes one round, if any column repeats an approved one.
+///
+/// How close a column is to the others depends on all its values, so this does not outlast any change.
+pub(crate) async fn approved_distances(
+    job: &CheckJob<'_>,
+    pairs: &Pairs,
+    sum: &mut impl SecureSum,
+) -> BTreeSet<usize> {
+    let mut candidates = Vec::new();
+    for (index, known) in job.view.entries.iter().enumerate() {
+        if known.entry.standing.has_approved_distance(&known.entry.spec) {
+            let repeats = (0..job.columns.len()).filter(|&column| {
+                job.columns[column].spec.role == known.entry.spec.role
+                    && pairs.pair(column, Target::Entry(index)).differs == 0
+            });
+            candidates.extend(repeats.map(|column| (column, index)));
+        }
+    }
+    if candidates.is_empty() {
+        return BTreeSet::new();
+    }
+    let has_changed = |&(column, entry): &(usize, usize)| {
+        let approved = job.view.entries[entry].original.map(|digests| digests.used);
+        approved != Some(job.columns[column].summary.digests.used)
+            || !covers_variants(job, column, entry)
+    };
+    let changes = count_sites(candidates.iter().map(has_changed).collect(), sum).await;
+    let unchanged = candidates.into_iter().zip(changes).filter(|&(_, sites)| sites == 0);
+    unchanged.map(|((column, _), _)| column).collect()
+}
+
+/// Returns whether an `earlier` column of the same job has the values, people and role of `column`,
+/// and all its variants.
 pub(crate) fn is_same_in_job(job: &CheckJob, pairs: &Pairs, column: usize, earlier: usize) -> bool {
     let is_same = |a: usize, b: usize| a == b || pairs.pair(a, Target::Column(b)).differs == 0;
+    let variants = |column| job.scan_of(column).map(|scan| &scan.submission.variants);
     job.columns[column].spec.role == job.columns[earlier].spec.role
+        && variants(earlier).zip(variants(column)).is_some_and(|(all, own)| all.includes(own))
         && is_same(column, earlier)
         && is_same(job.people_of(column), job.people_of(earlier))
 }

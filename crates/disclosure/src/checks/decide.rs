@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use cofit_core::SiteSet;
 
+use super::approval::Check;
 use super::coverage;
 use super::distance::Distances;
 use super::history::Standing;
@@ -21,6 +22,8 @@ static NO_VOTERS_NEEDED: Voters = Voters(Vec::new());
 #[derive(Clone, Copy)]
 pub(crate) struct CheckTotals<'a> {
     pub(crate) pairs: &'a Pairs,
+    /// The columns that an earlier approval exempts from the distance check.
+    pub(crate) approved_distances: &'a BTreeSet<usize>,
     pub(crate) distances: Option<&'a Distances>,
     pub(crate) outliers: Option<&'a Outliers>,
 }
@@ -37,6 +40,13 @@ pub(crate) struct JobVerdicts {
     pub(crate) covered: Vec<Vec<CoveredColumn>>,
 }
 
+/// Why a column does not pass the distance check.
+enum NoVoters {
+    TooClose,
+    /// The result depends on a scan of the job that was not admitted.
+    Undecided,
+}
+
 struct Decider<'a> {
     job: &'a CheckJob<'a>,
     evidence: CheckTotals<'a>,
@@ -51,7 +61,7 @@ pub(crate) fn decide(job: &CheckJob, evidence: CheckTotals) -> JobVerdicts {
         Decider { job, evidence, standings: built_in.collect(), has_dropped_columns: false };
     let (mut verdicts, mut consent_pairs, mut covered) = (Vec::new(), Vec::new(), Vec::new());
     for scan in &job.scans {
-        let pairs = decider.visible_pairs(scan).filter(|_| scan.is_approved);
+        let pairs = decider.visible_pairs(scan).filter(|_| scan.is_exempt_from(Check::Pair, None));
         consent_pairs
             .push(pairs.filter(|&(c, t)| evidence.pairs.pair(c, t).needs_consent()).collect());
         let verdict = scan.early_verdict.clone().map_or_else(|| decider.admit(scan), Err);
@@ -69,11 +79,26 @@ impl Decider<'_> {
     /// Admits a scan and returns its voters, or returns its other verdict as the error.
     fn admit(&mut self, scan: &Scan) -> Result<Voters, CheckVerdict> {
         self.check_pairs(scan).map_err(|cause| scan.held(cause))?;
-        let mut all_voters = Voters::default();
+        let (mut all_voters, mut too_close) = (Voters::default(), Vec::new());
         for column in scan.columns.clone() {
-            let voters = self.voters(scan, column)?;
+            // The hold names every column that fails, so that one approval can cover them all.
+            let voters = match self.voters(scan, column) {
+                Ok(voters) => voters,
+                Err(NoVoters::Undecided) if too_close.is_empty() => {
+                    return Err(CheckVerdict::Deferred);
+                }
+                Err(_) => {
+                    let spec = &self.job.columns[column].spec;
+                    too_close.push((spec.name.clone(), spec.role));
+                    None
+                }
+            };
             voters.iter().for_each(|voters| all_voters.include(voters));
             self.standings[column] = Some(Standing { voters, outliers_approved: false });
+        }
+        if let [(column, role), others @ ..] = &too_close[..] {
+            let (column, role, others) = (column.clone(), *role, others.to_vec());
+            return Err(scan.held(Cause::Distance { column, role, others }));
         }
         self.check_outliers(scan)?;
         Ok(all_voters)
@@ -95,7 +120,7 @@ impl Decider<'_> {
         let mut failing =
             self.visible_pairs(scan).filter(|&(c, t)| !pairs.pair(c, t).passes()).peekable();
         let Some(&(column, target)) = failing.peek() else { return Ok(()) };
-        if scan.is_approved {
+        if scan.is_exempt_from(Check::Pair, None) {
             let needs_absent = failing.any(|(_, target)| pairs.involves_absent_site(target));
             let absent =
                 if needs_absent { self.job.consortium.absent_sites() } else { SiteSet::default() };
@@ -125,8 +150,8 @@ impl Decider<'_> {
         Err(Cause::Pair { column: spec.name.clone(), role: spec.role, earlier })
     }
 
-    /// Returns a column's votes, or `None` for a site covariate, which needs none.
-    fn voters(&self, scan: &Scan, column: usize) -> Result<Option<Voters>, CheckVerdict> {
+    /// Returns a column's votes, or `None` if it needs none, as a site covariate or by an approval.
+    fn voters(&self, scan: &Scan, column: usize) -> Result<Option<Voters>, NoVoters> {
         let spec = &self.job.columns[column].spec;
         let Some(distances) = self.evidence.distances.filter(|_| !spec.role.is_local()) else {
             return Ok(Standing::exempt(spec).voters);
@@ -136,7 +161,15 @@ impl Decider<'_> {
             return Ok(Some(voters.clone()));
         }
         // A column has no result only if its scan failed the pair check before another was held.
-        let result = distances.of(column).ok_or(CheckVerdict::Deferred)?;
+        let result = distances.of(column).ok_or(NoVoters::Undecided)?;
+        // Such a column equals another everywhere but at the sites that have consented.
+        let has_consent = || {
+            let mut own = self.visible_pairs(scan).filter(|&(c, _)| c == column);
+            scan.is_exempt_from(Check::Pair, None)
+                && own.any(|(c, target)| self.evidence.pairs.pair(c, target).needs_consent())
+        };
+        let is_approved = scan.is_exempt_from(Check::Distance, Some(spec))
+            || self.evidence.approved_distances.contains(&column);
         let combined = |terms: &Vec<Target>| {
             terms.iter().try_fold(Voters::default(), |mut all, &term| {
                 all.include(self.voters_of(term)?);
@@ -145,11 +178,10 @@ impl Decider<'_> {
         };
         match result.voters.clone().or_else(|| result.combinations.iter().find_map(combined)) {
             Some(voters) => Ok(Some(voters)),
-            None if scan.is_approved => Ok(Some(Voters::default())),
-            None if self.has_dropped_columns && result.may_pass_alone => {
-                Err(CheckVerdict::Deferred)
-            }
-            None => Err(scan.held(Cause::Distance { column: spec.name.clone(), role: spec.role })),
+            None if has_consent() => Ok(Some(Voters::default())),
+            None if is_approved => Ok(None),
+            None if self.has_dropped_columns && result.may_pass_alone => Err(NoVoters::Undecided),
+            None => Err(NoVoters::TooClose),
         }
     }
 
@@ -160,9 +192,9 @@ impl Decider<'_> {
         let mut columns = Vec::new();
         for column in scan.columns.clone() {
             let has_outlier = *outliers.found.get(&column).ok_or(CheckVerdict::Deferred)?;
-            let is_approved =
-                has_outlier && scan.is_approved || self.approved_in(scan, column).is_some();
             let spec = &self.job.columns[column].spec;
+            let is_approved = has_outlier && scan.is_exempt_from(Check::Outlier, Some(spec))
+                || self.approved_in(scan, column).is_some();
             columns.extend((has_outlier && !is_approved).then(|| (spec.name.clone(), spec.role)));
             self.standings[column].iter_mut().for_each(|s| s.outliers_approved = is_approved);
         }
@@ -189,7 +221,10 @@ impl Decider<'_> {
         for column in scan.columns.clone().filter(|_| self.evidence.outliers.is_some()) {
             let spec = &self.job.columns[column].spec;
             let mut scans = BTreeSet::from_iter(self.approved_in(scan, column));
-            if scans.is_empty() && self.job.is_strict() && !scan.is_approved {
+            if scans.is_empty()
+                && self.job.is_strict()
+                && !scan.is_exempt_from(Check::Outlier, Some(spec))
+            {
                 let versions = approved_versions(self.job, column);
                 scans.extend(versions.filter_map(|(_, known)| Some(&*known.scan()?.id)));
             }

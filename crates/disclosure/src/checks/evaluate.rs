@@ -91,6 +91,12 @@ impl<'a> Evaluator<'a> {
         self.accepted != self.source.withdrawn()
     }
 
+    /// Returns the fingerprint that a scan has with `recipe`, if the files yield its columns.
+    pub(crate) fn fingerprint(&self, scan_id: &str, recipe: &[u8]) -> Option<Digest> {
+        let columns = self.source.scan(recipe, self.source.withdrawn()).ok()?;
+        Some(self.digester.fingerprint(scan_id, &self.digester.digests(&columns)))
+    }
+
     /// Summarises the column of everyone.
     pub(crate) fn everyone(&self) -> Summary {
         self.summarise_whole(Role::Analysed, vec![1.0; self.accepted.len()], &self.accepted)

@@ -3,12 +3,13 @@
 use std::ops::Range;
 
 use cofit_core::defence::Defence;
-use cofit_core::{Policy, SecureSum};
+use cofit_core::{Digest, Policy, SecureSum};
 
+use super::approval::{ApprovedHold, Check, TestedVariants};
 use super::column::{ColumnSpec, Role, ScanDefinition};
 use super::evaluate::{Evaluated, Summary};
 use super::history::{Known, View};
-use super::verdict::{Cause, CheckVerdict, Fingerprints, Hold};
+use super::verdict::{Cause, CheckVerdict, Hold};
 use crate::counts::count_sites;
 use crate::{Consortium, MIN_SITES};
 
@@ -21,19 +22,12 @@ const MIN_ANALYSED_PEOPLE: usize = 5;
 pub struct Submission {
     /// The scan. Its sites must be among those of the job.
     pub scan: ScanDefinition,
+    /// The variants that the scan tests.
+    pub variants: TestedVariants,
     /// Whether the scan is only checked, and leaves no trace in the history.
     pub dry_run: bool,
     /// The approval of an earlier hold of this scan, if it has one.
     pub approval: Option<ApprovedHold>,
-}
-
-/// An approver's decision that a held scan may run on the data on which it was held.
-#[derive(Clone, Debug)]
-pub struct ApprovedHold {
-    /// The fingerprints of the hold that was approved.
-    pub fingerprints: Fingerprints,
-    /// Whether this site agrees to be singled out by the scan. Each site gives its own value.
-    pub consent: bool,
 }
 
 /// Everything that the checks of one job work on.
@@ -78,9 +72,15 @@ pub(crate) enum Target {
 }
 
 impl Scan<'_> {
+    /// Returns whether the scan's own approval lifts `check`, for `column` if one is given.
+    pub(crate) fn is_exempt_from(&self, check: Check, column: Option<&ColumnSpec>) -> bool {
+        let approval = self.submission.approval.as_ref().filter(|_| self.is_approved);
+        approval.is_some_and(|approval| approval.lifts(check, column))
+    }
+
     /// Returns whether this site agrees to the differences that the scan makes.
     pub(crate) fn has_consent(&self) -> bool {
-        self.is_approved
+        self.is_exempt_from(Check::Pair, None)
             && self.submission.approval.as_ref().is_some_and(|approval| approval.consent)
     }
 
@@ -92,21 +92,27 @@ impl Scan<'_> {
 
 impl<'a> CheckJob<'a> {
     /// Applies the size check and verifies the approvals, in one round, and lists the columns of
-    /// the scans that go on. `everyone` is asked for only if the history lacks that column.
+    /// the scans that go on. `everyone` is asked for only if the history lacks that column, and
+    /// `fingerprint_of` only for the recipe of an approval.
     pub(crate) async fn new(
         consortium: &'a Consortium<'a>,
         view: &'a View<'a>,
         submissions: &'a [Submission],
         evaluated: &[Evaluated],
         everyone: impl FnOnce() -> Summary,
+        fingerprint_of: impl Fn(&str, &[u8]) -> Option<Digest>,
         sum: &mut impl SecureSum,
     ) -> Self {
         let flags = submissions.iter().zip(evaluated).flat_map(|(submission, evaluated)| {
             let people = evaluated.summaries.iter().flatten().next().map_or(0, |s| s.spread.people);
             let approved =
                 submission.approval.as_ref().and_then(|a| a.fingerprints.get(consortium.me));
+            let present = || match submission.approval.as_ref().and_then(|a| a.recipe.as_ref()) {
+                Some(recipe) => fingerprint_of(&submission.scan.id, recipe),
+                None => Some(evaluated.fingerprint),
+            };
             let has_changed = submission.scan.sites.contains(consortium.me)
-                && approved != Some(&evaluated.fingerprint);
+                && approved.is_none_or(|&approved| present() != Some(approved));
             [people >= MIN_ANALYSED_PEOPLE || !Defence::MinSampleCount.is_enabled(), has_changed]
         });
         let totals = count_sites(flags.collect(), sum).await;
@@ -129,7 +135,7 @@ impl<'a> CheckJob<'a> {
                 Scan { submission, columns: start..start, early_verdict: None, is_approved };
             if let Some(failure) = &evaluated.failure {
                 scan.early_verdict = Some(CheckVerdict::Failed(failure.clone()));
-            } else if large_sites < MIN_SITES && !is_approved {
+            } else if large_sites < MIN_SITES && !scan.is_exempt_from(Check::Size, None) {
                 scan.early_verdict = Some(scan.held(Cause::TooFewPeople));
             } else {
                 let columns =

@@ -1,6 +1,7 @@
 //! The checks that a scan must pass before it runs, and the history that they compare it with.
 
 mod admit;
+mod approval;
 mod column;
 mod coverage;
 mod decide;
@@ -17,10 +18,11 @@ mod rebuild;
 mod verdict;
 
 pub use admit::{Admissions, admit};
+pub use approval::{ApprovedHold, TestedVariants};
 pub use column::{Column, ColumnSource, Role, ScanDefinition, checked_columns};
 pub use freeze::{FreezeVerdict, accept_freeze};
 pub use history::{History, HistoryError, HistoryRecord, agree, fingerprint};
-pub use job::{ApprovedHold, Submission};
+pub use job::Submission;
 pub use rebuild::{Rebuilt, rebuild};
 pub use verdict::{
     Cause, CheckResult, CheckVerdict, CoveredColumn, Earlier, Fingerprints, Hold, Voters,

@@ -212,7 +212,9 @@ fn are_approved_outliers(
             && (new[person] - mean).powi(2) > MAX_DEVIATIONS.powi(2) * variance
     };
     let far: Vec<usize> = (0..values.people).filter(is_far).collect();
-    let mut approved = approved_versions(job, column).filter_map(|(index, known)| {
+    let approved = approved_versions(job, column)
+        .filter(|&(index, _)| coverage::covers_variants(job, column, index));
+    let mut approved = approved.filter_map(|(index, known)| {
         Some((read_old(known)?, read_old(&job.view.entries[job.view.people_of(index)?])?))
     });
     approved.any(|(old, was_analysed)| {

@@ -6,6 +6,7 @@ use std::fmt;
 use cofit_core::{Digest, Expression, SiteName, SiteSet, VariantIndex};
 use serde::{Deserialize, Serialize};
 
+use super::approval::Check;
 use super::column::Role;
 use crate::{MIN_SITES, VariantEligibility};
 
@@ -120,6 +121,8 @@ pub enum Cause {
         column: String,
         /// The column's role.
         role: Role,
+        /// The name and the role of each further such column.
+        others: Vec<(String, Role)>,
     },
     /// One person, or a few, carry too much of a column.
     Outlier {
@@ -153,6 +156,8 @@ pub enum Earlier {
     SameScan(String),
 }
 
+pub(crate) const LAPSED: &str =
+    "the approval has lapsed, because a site's data changed after the hold; ";
 const APPROVE: &str = "an approver can let the scan run as it is";
 const REBUILD: &str = "If a site has corrected its files or somebody has withdrawn, an approver can \
                        accept the change with `cofit history rebuild`.";
@@ -165,17 +170,18 @@ const UNSHARE: &str = "If only a few sites have this covariate, drop it or give 
 impl fmt::Display for Hold {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if self.approval_lapsed {
-            f.write_str("the approval has lapsed, because a site's data changed after the hold; ")?;
+            f.write_str(LAPSED)?;
         }
         match &self.cause {
             Cause::TooFewPeople => write!(
                 f,
-                "held by the size check: who is analysed is too few people, or people at too few \
-                 sites. Check the filters and which sites have the columns (`cofit traits`), or \
-                 {APPROVE}"
+                "{}who is analysed is too few people, or people at too few sites, so the results \
+                 could expose any of them. Check the filters and which sites have the columns \
+                 (`cofit traits`), or {APPROVE}, which lifts the other checks too",
+                Check::Size.heading(),
             ),
             Cause::Pair { column, role, earlier } => {
-                write!(f, "held by the pair check: {} ", describe(column, *role))?;
+                write!(f, "{}{} ", Check::Pair.heading(), describe(column, *role))?;
                 match earlier {
                     Earlier::Zero => write!(f, "is zero or absent at nearly every site"),
                     Earlier::Everyone => write!(f, "is the same as everyone at nearly every site"),
@@ -199,12 +205,15 @@ impl fmt::Display for Hold {
                 }
                 write!(f, "Otherwise {APPROVE}, and the sites that differ must then consent")
             }
-            Cause::Distance { column, role } => write!(
+            Cause::Distance { column, role, others } => write!(
                 f,
-                "held by the distance check: {} is carried by too few people, or differs in too few \
-                 from a combination of columns already scanned, so the results could expose them. {} \
-                 Otherwise {APPROVE}",
+                "{}{} is carried by too few people, or differs in too few from a combination of \
+                 columns already scanned, {}so the results could expose them. {} Otherwise {APPROVE}",
+                Check::Distance.heading(),
                 describe(column, *role),
+                String::from_iter(others.iter().map(|(column, role)| {
+                    format!("and {} is like that too, ", describe(column, *role))
+                })),
                 if *role == Role::Covariate { UNSHARE } else { REBUILD },
             ),
             Cause::Outlier { columns } => {
@@ -217,8 +226,8 @@ impl fmt::Display for Hold {
                 };
                 write!(
                     f,
-                    "held by the outlier check: {}, so the results could expose the genotypes of \
-                     those people. {}, or {APPROVE}",
+                    "{}{}, so the results could expose the genotypes of those people. {}, or {APPROVE}",
+                    Check::Outlier.heading(),
                     Vec::from_iter(columns.iter().map(fault)).join(" and "),
                     if columns.iter().all(|(_, role)| *role == Role::SiteCategorical) {
                         "Ask the sites to merge levels of under five people"
@@ -242,7 +251,7 @@ impl fmt::Display for Hold {
     }
 }
 
-fn describe(column: &str, role: Role) -> String {
+pub(crate) fn describe(column: &str, role: Role) -> String {
     match role {
         Role::Analysed => column.into(),
         Role::Outcome => format!("the trait {column}"),

@@ -1,7 +1,8 @@
 //! What an approval or a consent covers besides its own scan.
 
+use cofit_core::Digest;
 use cofit_core::Policy::{Standard, Strict};
-use cofit_disclosure::checks::{CheckResult, CoveredColumn};
+use cofit_disclosure::checks::{CheckResult, CoveredColumn, TestedVariants};
 
 use crate::cohort::Model;
 use crate::network::approved;
@@ -126,4 +127,68 @@ fn an_approval_of_a_covariates_outlier_does_not_cover_it_as_the_trait() {
         assert_eq!(network.check(&Model::of("y").and("score")), "admitted");
         assert_eq!(network.check(&Model::of("score")), "outlier score");
     }
+}
+
+#[test]
+fn an_approval_lifts_only_the_checks_that_its_hold_named() {
+    let mut network = six_sites(Strict);
+    network.add("score", |r, _, _| r.normal());
+    network.add("rare", |_, _, person| f64::from(person < 3));
+    network.column(4, "score").fill(f64::NAN);
+    network.column(0, "score")[7] = 30.0;
+    let mut submission = network.submission(&Model::of("score").and("rare"));
+    for expected in ["pair who is analysed: Everyone", "distance rare", "outlier score", "admitted"]
+    {
+        let decision = network.decide(std::slice::from_ref(&submission)).remove(0);
+        assert_eq!(summary(&decision.verdict), expected);
+        submission = approved(&submission, &decision);
+    }
+}
+
+#[test]
+fn an_approval_covers_only_its_own_variants() {
+    for (policy, model, held) in [
+        (Standard, Model::of("score"), "outlier score"),
+        (Strict, Model::of("score"), "outlier score"),
+        (Strict, Model::of("y").and("rare"), "distance rare"),
+    ] {
+        let mut network = six_sites(policy);
+        network.add("score", |r, _, _| r.normal());
+        network.add("rare", |_, _, person| f64::from(person < 3));
+        network.column(0, "score")[0] = if policy == Strict { 20.0 } else { 1e6 };
+        assert_eq!(network.approve(&model), "admitted");
+        for (list, variants, expected) in [(0, 2..5, "admitted"), (0, 5..11, held), (1, 2..5, held)]
+        {
+            let mut submission = network.submission(&model);
+            submission.variants = TestedVariants::new(Digest([list; 32]), variants);
+            assert_eq!(summary(&network.decide(&[submission])[0].verdict), expected);
+        }
+    }
+}
+
+#[test]
+fn an_approval_of_the_distance_check_covers_no_values_that_a_rebuild_accepts_later() {
+    let mut network = six_sites(Strict);
+    network.add("rare", |_, _, person| f64::from(person < 6));
+    let model = Model::of("y").and("rare");
+    assert_eq!(network.approve(&model), "admitted");
+    network.rebuild(&[]);
+    assert_eq!(network.check(&model), "admitted");
+    network.add("rare", |_, _, person| f64::from(person == 9));
+    network.rebuild(&[]);
+    assert_eq!(network.check(&model), "distance rare");
+}
+
+/// A known issue. Release 0.2.0 recorded an approved column as `standard` records every column.
+#[test]
+#[should_panic(expected = "the earlier record lets other values pass")]
+fn a_distance_that_an_earlier_release_approved_covers_no_later_values() {
+    let mut network = six_sites(Standard);
+    network.add("rare", |_, _, person| f64::from(person < 6));
+    let model = Model::of("y").and("rare");
+    assert_eq!(network.check(&model), "admitted");
+    network.rules = cofit_core::DisclosureThresholds::of(Strict);
+    network.add("rare", |_, _, person| f64::from(person == 9));
+    network.rebuild(&[]);
+    assert_eq!(network.check(&model), "distance rare", "the earlier record lets other values pass");
 }

@@ -188,7 +188,12 @@ impl Network {
         self.requests += 1;
         let (id, recipe) = (format!("scan{}", self.requests), postcard::to_stdvec(model).unwrap());
         let scan = ScanDefinition { id, recipe, sites: self.present.clone() };
-        Submission { scan, dry_run: false, approval: None }
+        Submission {
+            scan,
+            variants: TestedVariants::new(Digest::default(), 0..10),
+            dry_run: false,
+            approval: None,
+        }
     }
 
     /// Runs one admission job.
@@ -252,6 +257,12 @@ impl Network {
 
 /// Returns `submission` with an approval of its hold.
 pub(crate) fn approved(submission: &Submission, hold: &CheckResult) -> Submission {
-    let approval = ApprovedHold { fingerprints: hold.fingerprints.clone(), consent: false };
+    let mut reasons = submission.approval.clone().map_or_else(Vec::new, |earlier| earlier.reasons);
+    if let CheckVerdict::Held(hold) = &hold.verdict {
+        reasons.retain(|_| !hold.approval_lapsed);
+        reasons.push(hold.to_string());
+    }
+    let fingerprints = hold.fingerprints.clone();
+    let approval = ApprovedHold { fingerprints, recipe: None, reasons, consent: false };
     Submission { approval: Some(approval), ..submission.clone() }
 }

@@ -33,10 +33,11 @@ pub(super) fn accept_control(
         ScanControl::Resume => "resumed",
         ScanControl::Prioritise(_) => return,
     };
-    let Some(signer) = request.authority(scan, site.charter()) else { return };
     if site.latest_control(digest).is_some_and(|latest| latest.number >= request.body.number) {
         return;
     }
+    // If the key is new, the coordinator shows the request again once this site has accepted it.
+    let Some(signer) = request.authority(scan, site.charter()) else { return };
     let (id, note) = (&request.body.scan, site.note(digest));
     sender.audit(&format!("scan {id} was {verb} by {signer}"));
     if let Err(error) = durable::write(&note, &request.body.to_stored()) {
@@ -65,6 +66,11 @@ impl GatewayState {
     /// Declines if the latest that this site has heard of the scan with this digest is its cancel.
     pub(super) fn check_not_cancelled(&self, scan: Digest) -> Result<(), DeclineReason> {
         match self.latest_control(scan) {
+            Some(ControlRequest { control: ScanControl::Cancel, scan, .. }) if self.settings.membership.is_behind() => Err(format!(
+                "scan {scan} was cancelled, and the site takes no resume under a new key until it has \
+                 accepted the newest charter; its operator decides on that with `cofit charter accept`"
+            )
+            .into()),
             Some(ControlRequest { control: ScanControl::Cancel, scan, .. }) => Err(format!(
                 "scan {scan} was cancelled; its owner or an approver can run `cofit scan resume {scan}`"
             )

@@ -49,11 +49,16 @@ impl Membership {
         }
     }
 
+    /// Returns whether a coordinator has shown an amendment that this site has not accepted.
+    pub(super) fn is_behind(&self) -> bool {
+        let (proposed, accepted) = (self.proposed.get(), self.charter.get());
+        proposed.extends(&accepted) || proposed.diverges_from(&accepted)
+    }
+
     /// Returns the reply to a message that failed a check. While an amendment awaits this site's
     /// decision, that is the likely cause, so the scan is asked to wait.
     pub(super) fn rejection(&self, error: String) -> Reply {
-        let (proposed, accepted) = (self.proposed.get(), self.charter.get());
-        if !proposed.extends(&accepted) && !proposed.diverges_from(&accepted) {
+        if !self.is_behind() {
             return Reply::CheckFailed(error);
         }
         let remedy = "it has not accepted the newest charter; its operator decides on that with \

@@ -1,5 +1,7 @@
 //! The record that a job adds to the history: public entries, and one encrypted part for each site.
 
+use std::collections::BTreeMap;
+
 use chacha20poly1305::aead::AeadInOut;
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
 use cofit_core::format::Stored;
@@ -8,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::Consortium;
+use crate::checks::approval::TestedVariants;
 use crate::checks::column::{ColumnSpec, ScanDefinition};
 use crate::checks::digest::{ColumnDigest, Digests, Pseudonym};
 use crate::checks::messages::{decode, encode};
@@ -71,13 +74,19 @@ pub(crate) struct HistoryEntry {
 /// What an admitted column passes on to its repeats.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Standing {
-    /// The votes that it has, or `None` if it skipped the distance check as a site covariate.
+    /// The votes that it has, or `None` if it skipped the distance check, as a site covariate or
+    /// by an approval.
     pub(crate) voters: Option<Voters>,
     /// Whether an approver has accepted its outliers.
     pub(crate) outliers_approved: bool,
 }
 
 impl Standing {
+    /// Returns whether the column with `spec` was exempted from the distance check by an approval.
+    pub(crate) fn has_approved_distance(&self, spec: &ColumnSpec) -> bool {
+        self.voters.is_none() && !spec.role.is_local()
+    }
+
     /// Returns the standing of a column that is admitted without votes.
     pub(crate) fn exempt(spec: &ColumnSpec) -> Self {
         Self { voters: (!spec.role.is_local()).then(Voters::default), outliers_approved: false }
@@ -109,6 +118,9 @@ pub(crate) struct PrivatePart {
     /// For each digest of `recomputed` in turn, whether an approval of its entry extends to it. Release
     /// 0.2.0 wrote no such list, and the zeros that pad its parts are read as an empty one.
     pub(crate) stays_approved: Vec<bool>,
+    /// The variants of those of the record's scans that rest on an approval, by the scan's index. They
+    /// are the same at every site. Release 0.2.0 wrote none, so its approvals cover no other scan.
+    pub(crate) variants: BTreeMap<usize, TestedVariants>,
 }
 
 impl Stored for HistoryRecord {
@@ -163,6 +175,7 @@ impl PrivatePart {
         let mut text = encode(self);
         let padded = MAX_ITEM_BYTES * (1 + self.digests.len() + 2 * max_consents)
             + MAX_ITEM_BYTES / 2 * recomputed
+            + self.variants.iter().map(|variants| encode(&variants).len()).sum::<usize>()
             + size_of::<Pseudonym>() * withdrawals.next_multiple_of(WITHDRAWAL_STEP);
         text.resize(padded.max(text.len()), 0);
         let (cipher, context) = cipher(secret, site, body);
@@ -217,6 +230,7 @@ mod tests {
             recomputed: vec![(Digest::default(), vec![full.then(ColumnDigest::default); 200]); 200],
             withdrawals: Some(vec![[1; 8]; if full { 1000 } else { 0 }]),
             stays_approved: vec![true; if full { 200 * 200 } else { 0 }],
+            variants: [(0, TestedVariants::new(Digest::default(), (0..9000).step_by(2)))].into(),
         };
         let [empty, full] = [false, true].map(|full| part(full).seal(&[1; 32], me, &body(1), 200));
         assert_eq!(empty.len(), full.len());

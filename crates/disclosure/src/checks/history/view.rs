@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cofit_core::{Digest, SiteSet};
 
 use super::{Body, EntryRef, History, HistoryEntry};
+use crate::checks::approval::TestedVariants;
 use crate::checks::column::{Role, ScanDefinition};
 use crate::checks::digest::{ColumnDigest, Digests, Pseudonym};
 use crate::checks::verdict::Voters;
@@ -39,6 +40,8 @@ pub(crate) struct Known<'a> {
     /// The digest that an approval of the entry covers: the one at admission, or what withdrawals
     /// alone have made of it.
     pub(crate) approved: Option<ColumnDigest>,
+    /// The variants that an approval of the entry covers, if this site knows them.
+    pub(crate) variants: Option<&'a TestedVariants>,
     /// Whether this site knows that the entry's record is in the ledger.
     pub(crate) is_in_ledger: bool,
     /// Whether another record has the same number, so that neither was checked against the other.
@@ -104,6 +107,8 @@ impl<'a> View<'a> {
                         rebuilt,
                         current,
                         approved: current,
+                        variants: (opened.part.as_ref())
+                            .and_then(|part| part.variants.get(&entry.scan?)),
                         is_in_ledger,
                         is_forked,
                     });

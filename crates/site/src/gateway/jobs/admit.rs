@@ -19,6 +19,10 @@ const NEEDS_CARRYING_OVER: &str = "the history of scans is from an earlier relea
     nothing is admitted until it has been carried over. An approver does that with \
     `cofit history rebuild`, which also checks this scan again";
 
+/// The fixed words of the notice that a scan's own approval leaves in [`CheckedScan::approvals`].
+const APPROVED_BY: &str = "the scan was approved by ";
+const AFTER: &str = "), after it was ";
+
 /// A candidate whose signatures have been verified.
 struct VerifiedCandidate<'a> {
     scan: &'a VerifiedScan,
@@ -158,12 +162,11 @@ fn verify<'a>(
             };
             // The rest of a hold's text says what can be done about it.
             let cause = cause.split(", so ").next().unwrap_or_default();
-            let notice =
-                format!("approved by {approver} ({}), after it was {cause}", approval.body.reason);
+            let notice = format!("{approver} ({}{AFTER}{cause}", approval.body.reason);
             if is_accepted {
-                run.sender.audit(&format!("scan {id} was {notice}"));
+                run.sender.audit(&format!("scan {id} was approved by {notice}"));
             }
-            checked.approvals.push(format!("the scan was {notice}"));
+            checked.approvals.push(format!("{APPROVED_BY}{notice}"));
             (sites, Some(*checked))
         }
     };
@@ -189,13 +192,28 @@ fn submission(
     checked: &CheckedScan,
 ) -> Submission {
     let request = &applicant.scan.request;
-    let approval = applicant.is_approved.then(|| checks::ApprovedHold {
+    let reason =
+        |notice: &String| Some(notice.strip_prefix(APPROVED_BY)?.split_once(AFTER)?.1.into());
+    let reasons: Vec<String> = checked.approvals.iter().filter_map(reason).collect();
+    // Without an approval as its basis, the scan has just had people left out by its null fit.
+    let before_separation = || {
+        let mut recipe = checked.recipe.clone();
+        recipe.separations.pop();
+        recipe.to_stored()
+    };
+    let approval = (!reasons.is_empty()).then(|| checks::ApprovedHold {
         fingerprints: checked.fingerprints.clone(),
+        recipe: (!applicant.is_approved).then(before_separation),
+        reasons,
         consent: run.site.consents_to(consent_subject(checked)),
     });
     let (recipe, sites) = (checked.recipe.to_stored(), applicant.sites.clone());
     let scan = ScanDefinition { id: request.id().0, recipe, sites };
-    Submission { scan, dry_run: request.dry_run, approval }
+    let variants = checks::TestedVariants::new(
+        applicant.scan.freeze.record.request.list,
+        request.variants.iter(),
+    );
+    Submission { scan, variants, dry_run: request.dry_run, approval }
 }
 
 /// Turns the verdict of the checks into a ruling, and asks this site's operator for any consent.
@@ -245,7 +263,12 @@ fn ruling(
                 };
                 Ruling::Waiting(format!("{hold}. {remedy}"))
             }
-            _ => Ruling::Held(hold.to_string(), Box::new(checked)),
+            _ => {
+                if hold.approval_lapsed {
+                    checked.approvals.clear();
+                }
+                Ruling::Held(hold.to_string(), Box::new(checked))
+            }
         },
     })
 }
