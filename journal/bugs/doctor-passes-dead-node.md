@@ -5,10 +5,11 @@
 **Found by.** An outside test of the operator's tools and the clients.
 
 **How it showed.** It passes a gateway whose port is taken or whose genotypes are not the frozen ones, and a
-ledger with no replica connected.
+ledger with no replica connected. It also passes a custodian that exits at its start, because its settings do
+not give the pinned model.
 
 **Cause.** It takes any listener for the node, compares only the number of variants, and reads only the
-replicas' setting. This comes from reading the code.
+replicas' setting. It never compares the custodian's model with the charter. This comes from reading the code.
 
 **Fix.** None yet. Proposed: check each of them.
 
@@ -16,5 +17,6 @@ replicas' setting. This comes from reading the code.
 
 **Test.** `tests/known_issues/test_operator_commands.py::test_doctor_fails_for_a_gateway_whose_port_is_taken`,
 `tests/known_issues/test_operator_commands.py::test_doctor_fails_for_a_gateway_whose_genotypes_are_not_the_frozen_ones`,
-`tests/known_issues/test_operator_commands.py::test_doctor_fails_for_a_ledger_that_cannot_commit`, which are
-expected to fail.
+`tests/known_issues/test_operator_commands.py::test_doctor_fails_for_a_ledger_that_cannot_commit`,
+`tests/known_issues/test_imputation.py::test_doctor_fails_for_a_custodian_that_cannot_build_the_pinned_model`,
+which are expected to fail.

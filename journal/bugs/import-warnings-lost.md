@@ -14,4 +14,6 @@ reading the code.
 
 **Cost.** None so far, since nothing has changed.
 
-**Test.** None. The first needs a store of over 2 GiB. Neither has a test yet.
+**Test.**
+`tests/known_issues/test_genotype_files.py::test_a_scan_that_conditions_on_halved_males_gets_the_warning`, which
+is expected to fail. The resumed import has no test, since it needs a store of over 2 GiB.

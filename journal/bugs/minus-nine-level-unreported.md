@@ -12,4 +12,6 @@
 
 **Cost.** None so far, since nothing has changed.
 
-**Test.** None. The rows are right and only the notice is missing. It has no test yet.
+**Test.**
+`tests/known_issues/test_phenotype_files.py::test_minus_nine_in_a_categorical_covariate_gives_a_notice`, which
+is expected to fail.

@@ -12,4 +12,5 @@
 
 **Cost.** None so far, since nothing has changed.
 
-**Test.** None. It has no test yet.
+**Test.** `tests/known_issues/test_stuck_scans.py::test_a_scan_is_held_again_when_its_approver_is_revoked`,
+which is expected to fail.

@@ -1,12 +1,13 @@
 """Steps that the tests of several subjects share."""
 
+import os
 import shutil
 import subprocess
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from e2e.cluster import cofit, paused, until
+from e2e.cluster import cofit, paused, processes_under, until
 from e2e.settings import amend, settings_of
 from operating.test_charter import is_accepted, new_analyst
 from oracle import read_results
@@ -97,8 +98,28 @@ def start_nodes(cluster, *names):
         cluster.start(name)
 
 
+def restart_with_clock(cluster, name, offset):
+    """Restarts a node with a wall clock that is off, as by "+60d"."""
+    (library,) = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+    faked = {"LD_PRELOAD": str(library), "FAKETIME": offset}
+    spared = {"FAKETIME_DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"}
+    cluster.kill(name)
+    cofit("local", "start", "--state", cluster.state, name, env=os.environ | faked | spared)
+
+
 def ledger(cluster, *words, at=None, check=False):
     return cofit("ledger", *words, "--ledger", at or cluster.state / "ledger", check=check)
+
+
+def ledger_helpers(cluster, name):
+    """The ids of the processes through which a coordinator uses the embedded ledger."""
+
+    def is_child(pid):
+        with suppress(OSError):
+            return f"\nPPid:\t{parent}\n" in Path(f"/proc/{pid}/status").read_text()
+
+    parent = cluster.node(name=name)["pid"]
+    return list(filter(is_child, processes_under(cluster.state / "ledger")))
 
 
 def backup(cluster, name="backup"):

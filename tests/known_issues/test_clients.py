@@ -2,10 +2,8 @@
 
 import signal
 import subprocess
-from contextlib import suppress
-from pathlib import Path
 
-from e2e.cluster import COFIT, processes_under
+from e2e.cluster import COFIT
 from faults.rig import signal_all
 
 from .marker import inconclusive, known_issue, require
@@ -14,21 +12,16 @@ from .support import (
     HEIGHT,
     answers_soon,
     finish,
+    ledger_helpers,
     soon,
 )
-
-
-def is_child(pid, parent):
-    with suppress(OSError):
-        return f"\nPPid:\t{parent}\n" in Path(f"/proc/{pid}/status").read_text()
 
 
 @known_issue("only a scan's status has a time limit after which a client fails over", strict=False)
 def test_the_list_of_scans_comes_from_the_coordinator_that_can_read_the_ledger(start, undo):
     cluster = start(coordinators=2)
     scan = finish(cluster, *HEIGHT)
-    parent = cluster.node(name=COORDINATOR)["pid"]
-    helpers = [pid for pid in processes_under(cluster.state / "ledger") if is_child(pid, parent)]
+    helpers = ledger_helpers(cluster, COORDINATOR)
     undo.callback(signal_all, helpers, signal.SIGCONT)
     signal_all(helpers, signal.SIGSTOP)
     if not answers_soon(cluster, "scan", "status", scan, seconds=20):

@@ -1,13 +1,14 @@
-"""A Firth row is the maximum that is climbed from the fit without the variant.
+"""A logistic fit that exists is found, and Firth's is climbed from the fit without the variant.
 
-Which maximum a program reaches can depend on its rounding, and so on the processor. The test is
-therefore not strict.
+What a program reaches can depend on its rounding, and so on the processor. The tests are therefore
+not strict.
 """
 
 import numpy as np
+from e2e import separations
 from oracle import Scan
 
-from .marker import known_issue
+from .marker import known_issue, require
 from .study import Study, snps
 
 
@@ -26,3 +27,16 @@ def test_firths_fit_with_site_covariates_ends_at_the_documented_maximum(start, t
     study.dosages = dict(zip(snps(30), random.binomial(2, 0.01, (30, people)) * (1 - disease)))
     study.write()
     study.start_and_check(start, Scan("y", ["age"], site_intercepts=True, site_covar=components))
+
+
+@known_issue("rounding leaves both checks of the model without any variant open", strict=False)
+def test_a_code_for_missing_values_beside_other_separation_is_fitted(start, tmp_path):
+    study = Study(tmp_path, snps(2), sites=3, people=[900, 600, 300])
+    site = np.unique(study.home, return_inverse=True)[1]
+    kinds = [separations.difference, separations.code]
+    drawn = separations.draw(np.random.default_rng(130), site, kinds)
+    study.table = study.table.assign(y=drawn.trait, **drawn.covar, **drawn.site_covar)
+    options = {"site_intercepts": drawn.site_intercepts, "site_covar": list(drawn.site_covar)}
+    cluster = start(study.write())
+    status = cluster.outcome(cluster.submit(*Scan("y", list(drawn.covar), **options).arguments()))
+    require(status["state"] == "complete", status["reason"])

@@ -1,12 +1,13 @@
 """An estimate counts the right allele in the right people, or leaves a doubtful record out."""
 
 import numpy as np
+from e2e.cluster import Failed
 from e2e.cohorts import export, plink2, tool
 from oracle import Variant
 
-from .marker import known_issue
-from .study import FIELDS, MODEL, Study, call, snps, write_records
-from .support import estimates
+from .marker import known_issue, require
+from .study import FIELDS, MODEL, Study, call, edit_records, snps, variant_id, write_records
+from .support import estimates, finish, published
 
 GENOTYPES = "genotypes.vcf.gz"
 
@@ -87,6 +88,21 @@ def test_palindromic_snps_on_the_other_strand_are_not_used(start, tmp_path):
     study.start_and_check(start)
 
 
+@known_issue("a variant list that was written by hand is taken as it is")
+def test_a_snp_that_the_list_has_in_both_orders_gives_one_row(start, tmp_path):
+    study, twice = Study(tmp_path), snps(30)[-1]
+    study.write()
+    other = twice.swapped()
+    with open(study.data / "variants.tsv", "a") as listed:
+        print(*other[:2], variant_id(other), other.ref, other.alt, sep="\t", file=listed)
+    try:
+        scan = finish(cluster := start(study.data), *MODEL.arguments())
+    except Failed:
+        return
+    rows = [row for row in published(cluster, scan) if row["POS"] == str(twice.position)]
+    require(len(rows) == 1, f"the SNP has {len(rows)} rows")
+
+
 # Whose genotypes they are
 
 
@@ -142,6 +158,18 @@ def test_halved_males_in_one_batch_are_not_used(start, tmp_path):
     halve_males(tmp_path, first_halved=225).start_and_check(start)
 
 
+@known_issue("a site's warnings follow only the scanned variants, and not those conditioned on")
+def test_a_scan_that_conditions_on_halved_males_gets_the_warning(start, tmp_path):
+    study = halve_males(tmp_path, first_halved=0)
+    condition = ("--condition", variant_id(snps(1, "X", 5_000_000)[0]), "--chr", "1")
+    try:
+        scan = finish(cluster := start(study.data), *MODEL.arguments(), *condition)
+    except Failed:
+        return
+    notices = cluster.scan_status(scan)["notices"]
+    require(any("males" in notice for notice in notices), f"the notices are {notices}")
+
+
 @known_issue("ploidy is learnt on X and applied to MT")
 def test_uncertain_dosages_on_mt_are_doubled_for_females_too(start, tmp_path):
     on_mt = snps(10, "MT", 100)
@@ -192,6 +220,35 @@ def test_three_probabilities_for_two_alts_are_not_a_haploid_call(start, tmp_path
 
 
 # Records that are lost unnoticed
+
+
+@known_issue("a record without ALT can stand for only one listed variant")
+def test_a_record_without_alt_counts_for_both_listed_alts(start, tmp_path):
+    pair = [Variant("1", 900_000, "A", alt) for alt in "GC"]
+    study = Study(tmp_path, pair + snps(30))
+    for variant in pair:
+        study.dosages[variant][study.at("a")] = 0
+    records = study.calls()
+    del records[pair[1]]
+    records[pair[0]._replace(alt=".")] = records.pop(pair[0])
+    write_with(study, records)
+    study.start_and_check(start)
+
+
+@known_issue("missing calls are filled only from a record in another file")
+def test_the_calls_of_a_second_record_in_one_file_are_not_lost(start, tmp_path):
+    study = Study(tmp_path)
+    study.write()
+
+    def split(record):
+        if record[1] != "1000000":
+            return [record]
+        fixed, calls = record[:9], record[9:]
+        return [fixed + calls[:180] + ["./."] * 120, fixed + ["./."] * 180 + calls[180:]]
+
+    edit_records(study.file(GENOTYPES), split)
+    study.accept_without(snps(1))
+    study.start_and_check(start)
 
 
 @known_issue("coverage is judged for all of a site's files together")

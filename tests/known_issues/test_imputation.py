@@ -1,31 +1,24 @@
 """Sites that impute from arrays, and the custodian's panel."""
 
 import gzip
+import json
 import re
 import shutil
 
 from e2e.cluster import Failed, cofit, flags, until
 from e2e.cohorts import read_phenotypes
+from e2e.settings import amend, settings_of
 from e2e.test_array_sites import synth_arrays
 
 from .marker import known_issue, require
-from .support import HEIGHT, estimates
+from .study import edit_records
+from .support import HEIGHT, amend_charter, disk, estimates
 
 ARRAY, PANEL = "sites/site01/array.vcf.gz", "panel/haplotypes.vcf.gz"
 
 
 def arrays(tmp_path, sites=3):
     return synth_arrays(tmp_path / "data", sites=sites, people=300 * sites, variants=1500)
-
-
-def edit_records(path, edit):
-    """Replaces each record, which is a list of columns, by the records that `edit` returns."""
-    lines = []
-    for line in gzip.decompress(path.read_bytes()).decode().splitlines():
-        lines += [line] if line[0] == "#" else ["\t".join(new) for new in edit(line.split("\t"))]
-    draft = path.with_name("draft")
-    draft.write_bytes(gzip.compress("\n".join([*lines, ""]).encode(), 1))
-    draft.replace(path)
 
 
 def build(data, out, *words, panel=PANEL, check=True):
@@ -143,3 +136,60 @@ def test_a_region_is_not_released_again_under_other_sample_names(tmp_path):
     (data / "second.vcf").write_text("\n".join([*meta, *region, ""]))
     done = build(data, tmp_path / "second", *log, panel="second.vcf", check=False)
     require(done.returncode, "the region is released again, without one person")
+
+
+@known_issue("an array's marker is matched by both alleles, so one without ALT matches nothing")
+def test_typed_calls_at_a_marker_without_alt_are_kept(tmp_path):
+    data, chosen = arrays(tmp_path), set()
+    build(data, model := tmp_path / "model")
+
+    def without_alt(record):
+        if number(record[2]) % 10:
+            return [record]
+        chosen.add(record[1].encode())
+        return [[*record[:4], ".", *record[5:9], *["0|0"] * len(record[9:])]]
+
+    edit_records(data / ARRAY, without_alt)
+    if impute(model, data / ARRAY, out := tmp_path / "out.vcf.gz", check=False).returncode:
+        return
+    records = [line.split(b"\t") for line in records_of(out)]
+    largest = max(float(cell) for r in records if r[1] in chosen for cell in r[9:])
+    require(largest == 0, f"a typed call of 0|0 has the dosage {largest}")
+
+
+def pin_new_model(cluster):
+    """Stops the custodian, replaces its model by one with larger pools, and pins that one."""
+    cluster.kill("custodian")
+    (model := disk(cluster, "custodian") / "model").unlink()
+    settings = settings_of(cluster.config("custodian"))
+    options = flags(key=settings["key"], **{"min-pool": 6, "release-log": settings["release_log"]})
+    build(cluster.data, model, *options, "--allow-second-release")
+    digest = json.loads(cofit("panel", "audit", model, "--json").stdout)["model"]
+    amend_charter(cluster, "reimpute", "--site", "site01,site02,site03", "--model", digest)
+
+
+@known_issue("a gateway reads the pinned model only at its start", strict=False)
+def test_a_freeze_after_a_new_model_does_not_pin_the_old_genotypes(start, tmp_path):
+    cluster = start(arrays(tmp_path))
+    pin_new_model(cluster)
+    amend(cluster.config("custodian"), min_pool=6)
+    cluster.start("custodian")
+    freeze = ("freeze", "--variants", cluster.state / "variants.tsv")
+
+    def try_scan():
+        if cluster.run(*freeze, check=False).returncode == 0:
+            submitted = cluster.run("scan", "submit", *HEIGHT, check=False)
+            return submitted.returncode == 0 and cluster.outcome(submitted.stdout.split()[0])
+
+    status = until(try_scan, "a scan on a new freeze", interval_s=0.5)
+    require("another panel model" not in str(status["notices"]), status["notices"])
+
+
+@known_issue("doctor does not compare the custodian's model with the charter", strict=False)
+def test_doctor_fails_for_a_custodian_that_cannot_build_the_pinned_model(start, tmp_path):
+    cluster = start(arrays(tmp_path))
+    pin_new_model(cluster)
+    (disk(cluster, "custodian") / "model").unlink()
+    config = cluster.config("custodian")
+    assert cofit("custodian", "--config", config, check=False).returncode
+    require(cofit("doctor", config, check=False).returncode, "doctor passes")

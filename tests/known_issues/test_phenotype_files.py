@@ -6,7 +6,7 @@ from oracle import Scan
 
 from .marker import known_issue, require
 from .study import MODEL, Study, write_records
-from .support import estimates
+from .support import estimates, finish
 
 PHENOTYPES = "phenotypes.tsv"
 WITH_SMOKER = Scan("y", ["age", "smoker"])
@@ -22,6 +22,12 @@ def start_and_scan(study, start, model=MODEL):
     rows = estimates(cluster, *model.arguments())
     assert rows and not study.first_wrong(rows, model)
     return cluster
+
+
+def write_loco(study, path, site, offsets):
+    lines = [["FID_IID", *(f"{person}_{person}" for person in study.ids(site))]]
+    lines += [[chromosome, *offsets[study.at(site)]] for chromosome in range(1, 24)]
+    path.write_text("".join(" ".join(map(str, line)) + " \n" for line in lines))
 
 
 def with_coded_smokers(tmp_path, recode):
@@ -85,16 +91,11 @@ def test_offsets_do_not_come_from_the_folder_that_they_were_copied_from(start, t
     study = Study(tmp_path)
     study.write()
 
-    def write_loco(path, site, offsets):
-        lines = [["FID_IID", *(f"{person}_{person}" for person in study.ids(site))]]
-        lines += [[chromosome, *offsets[study.at(site)]] for chromosome in range(1, 24)]
-        path.write_text("".join(" ".join(map(str, line)) + " \n" for line in lines))
-
     right, another_traits = study.normal() / 4, study.normal() / 4
     for site in study.sites:
         (work := tmp_path / f"regenie-{site}").mkdir()
-        write_loco(work / "step1_1.loco", site, another_traits)
-        write_loco(study.file("step1_1.loco", site), site, right)
+        write_loco(study, work / "step1_1.loco", site, another_traits)
+        write_loco(study, study.file("step1_1.loco", site), site, right)
         study.file("step1_pred.list", site).write_text(f"y {work / 'step1_1.loco'}\n")
     cluster = start(study.data)
     doubtful = estimates(cluster, *MODEL.arguments(), "--offsets", "step1")
@@ -148,3 +149,38 @@ def test_two_covariate_files_that_disagree_are_not_used(start, tmp_path):
     earlier = table[["IID"]].assign(age=table.age.to_numpy()[::-1])
     earlier.to_csv(study.file("covariates.tsv"), sep="\t", index=False)
     study.start_and_check(start)
+
+
+@known_issue("codes for missing values are reported only in numeric columns")
+def test_minus_nine_in_a_categorical_covariate_gives_a_notice(start, tmp_path):
+    study = Study(tmp_path)
+    study.table["smoking"] = study.random.integers(0, 3, len(study.table))
+    study.table.loc[:44, "smoking"] = -9
+    cluster = start(study.write())
+    scan = finish(cluster, *MODEL.arguments(), "--cat-covar", "smoking")
+    notices = cluster.scan_status(scan)["notices"]
+    require(any("-9" in notice for notice in notices), f"the notices are {notices}")
+
+
+@known_issue("REGENIE's list is searched for the text of the expression, and not for its column")
+def test_a_rank_transformed_trait_can_have_offsets(start, tmp_path):
+    study = Study(tmp_path)
+    study.write()
+    for site in study.sites:
+        write_loco(study, study.file("step1_1.loco", site), site, study.normal() / 4)
+        study.file("step1_pred.list", site).write_text("y step1_1.loco\n")
+    cluster = start(study.data)
+    finish(cluster, "--pheno", "y", "--offsets", "step1")
+    status = cluster.outcome(cluster.submit("--pheno", "rint(y)", "--offsets", "step1"))
+    require(status["state"] == "complete", status["reason"])
+
+
+@known_issue("a withdrawn person's line is still parsed")
+def test_the_line_of_a_withdrawn_person_does_not_fail_a_scan(start, tmp_path):
+    study = Study(tmp_path)
+    study.table["age"] = ["withdrawn", *study.table.age[1:]]
+    study.write()
+    study.file("withdrawn.txt").write_text("a0\n")
+    cluster = start(study.data)
+    status = cluster.outcome(cluster.submit(*MODEL.arguments()))
+    require(status["state"] == "complete", status["reason"])

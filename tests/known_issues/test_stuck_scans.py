@@ -4,11 +4,13 @@ import shutil
 import time
 from pathlib import Path
 
+import numpy as np
 from disclosure.cohort import correct
 from e2e.cluster import SMALL_GROUPS, synth, until
 from e2e.settings import amend, settings_of
 from faults.rig import empty
 from operating.support import restart
+from operating.test_charter import is_accepted, profile
 
 from .marker import inconclusive, known_issue, require
 from .study import Study, write_records
@@ -22,6 +24,7 @@ from .support import (
     disk,
     finish,
     kill,
+    new_key,
     own_charter,
     part_done,
     soon,
@@ -152,3 +155,40 @@ def test_an_analysts_stored_requests_stay_near_the_memory_limit(start):
         if cluster.run("scan", "submit", *HEIGHT, *filters, check=False).returncode:
             return
     require(False, "36 MB of requests are kept under a limit of 16 MB")
+
+
+@known_issue("people who are separated at one site make two scans differ at that site")
+def test_a_site_covariate_that_separates_people_does_not_hold_a_scan(start, tmp_path):
+    study = Study(tmp_path)
+    study.table["y"] = (study.table.y > 1) * 1
+    is_small = (study.table.index < 30) & (study.table.y == 0)
+    study.table["batch"] = np.where(is_small, "small", "large")
+    cluster = start(study.write(), SMALL_GROUPS)
+    finish(cluster, "--pheno", "y", "--site-intercepts")
+    status = cluster.outcome(cluster.submit("--pheno", "y", "--site-cat-covar", "batch"))
+    require(status["state"] == "complete", status["reason"])
+
+
+@known_issue("the coordinator still sends an approval whose signer is revoked", strict=False)
+def test_a_scan_is_held_again_when_its_approver_is_revoked(start, tmp_path):
+    cluster = start(Study(tmp_path).write(), SMALL_GROUPS)
+    amend(config := cluster.config("b-gateway"), delegate_consent=False)
+    restart(cluster, "b-gateway")
+    key = new_key(tmp_path / "eve.key")
+    amend_charter(cluster, "add", f"--approver=eve,{key}")
+    eve = profile(tmp_path, "eve", cluster.state / "charter.toml", tmp_path / "eve.key")
+    until(lambda: is_accepted(eve), "the approver to be accepted")
+    finish(cluster, "--pheno", "y")
+    correct(cluster, "b", "y")
+    scan = cluster.submit("--pheno", "y", "--site-timeout", "5s")
+    if cluster.outcome(scan)["state"] != "held":
+        inconclusive("a site took longer than its timeout")
+    cluster.run("scan", "approve", scan, "--reason", "a corrected value", "--profile", eve)
+    cluster.outcome(scan)
+    amend_charter(cluster, "revoke", key)
+    restart(cluster, "a-gateway")  # It then has the revocation before the scan is tried again.
+    until(lambda: not is_accepted(eve), "the approver to be revoked")
+    cluster.run("history", "consent", "--config", config, scan, check=False)
+    soon(lambda: state(cluster, scan) != "held")
+    status = cluster.outcome(scan)
+    require(status["state"] in ("held", "complete"), status["reason"])

@@ -1,0 +1,19 @@
+# A scan of a rare trait with a site covariate can be held
+
+**Status.** Open.
+
+**Found by.** An outside test of faults and upkeep.
+
+**How it showed.** It happens if the covariate separates people at one or two sites, and the trait was scanned
+without it. A rebuild does not help.
+
+**Cause.** The site leaves the [separated people](separation-missed.md) out, so the two scans do differ in who
+is analysed at that site alone.
+
+**Fix.** None yet. The message names this cause.
+
+**Cost.** None so far, since nothing has changed.
+
+**Test.**
+`tests/known_issues/test_stuck_scans.py::test_a_site_covariate_that_separates_people_does_not_hold_a_scan`,
+which is expected to fail.
