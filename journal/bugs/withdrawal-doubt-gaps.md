@@ -13,6 +13,8 @@ samples that an entry had named was remembered.
 **Fix.** The doubt lasts until the operator settles it. Only text in parentheses, or after an FID and IID, is a note, and not if
 it has an id. An entry keeps the ids that it has named.
 
+A second test found that a note did not end at its closing parenthesis, and now it does.
+
 **Cost.** Correcting a mistyped entry also takes `cofit withdrawals forget`.
 
 **Test.** `crates/phenotypes/tests/withdrawals.rs`.

@@ -3,6 +3,7 @@
 import json
 import sqlite3
 from contextlib import ExitStack, closing
+import time
 
 import pytest
 from e2e.browser import fetch, sign_in
@@ -165,6 +166,17 @@ def test_skipping_half_of_the_sites_takes_an_approver(start):
     cluster.launch(HUB, GATEWAYS[0])
     cluster.accept_loss()  # It fails if the ledger is served already.
     assert "a fire" in cluster.sidecar(kept)
+
+
+def test_a_skipped_site_that_is_only_a_little_late_causes_no_loss(start):
+    cluster = start()
+    kept = cluster.finish(*HEIGHT)
+    cluster.stop(HUB, *GATEWAYS)
+    amend(cluster.config(HUB), skip_witnesses=["site03"])
+    cluster.launch(HUB, *GATEWAYS[:2])
+    time.sleep(3)
+    cluster.start(GATEWAYS[2])
+    assert "without hearing from" not in cluster.sidecar(kept)
 
 
 def test_a_start_without_a_witness_is_recorded_and_the_witness_is_heard_later(start):

@@ -76,6 +76,8 @@ fn the_site_waits_for_an_unknown_id_until_it_is_corrected_or_confirmed() {
         "a2l4 a21 a",
         "a, a21/a214",
         "g 1 (a21)",
+        "a (by phone), A21 (by letter)",
+        "a (by phone, A21",
     ] {
         let site = Site::new();
         assert_eq!(site.write(text), None, "{text}");

@@ -32,6 +32,9 @@ use crate::ledger_view::{LedgerEvent, LedgerStatus};
 use crate::loss::PossibleLoss;
 use crate::{Coordinator, lock};
 
+/// How long a start waits for skipped sites all the same, since going on without them ends the
+/// unfinished scans. The value is a choice: it is half of the time for which a client keeps trying.
+const SKIPPED_SITES_GRACE: Duration = Duration::from_secs(30);
 const WAITING: &str = "is waiting for the sites to confirm the ledger's position";
 /// How often to check for entries that other coordinators wrote.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -152,6 +155,8 @@ struct WitnessQuorum<'a> {
     next_announcement: Instant,
     next_note_check: Instant,
     last_poll: Instant,
+    /// Since when only skipped sites have been missing.
+    only_skipped_since: Option<Instant>,
 }
 
 impl<'a> WitnessQuorum<'a> {
@@ -167,6 +172,7 @@ impl<'a> WitnessQuorum<'a> {
             next_announcement: now,
             next_note_check: now,
             last_poll: now,
+            only_skipped_since: None,
         }
     }
 
@@ -248,7 +254,9 @@ impl<'a> WitnessQuorum<'a> {
         // Half of the sites can be all the witnesses of a row, even if no disk was lost.
         let is_minority = 2 * unheard.len() < sites.len();
         witnesses.needs_approver.store(!self.has_quorum && is_skipped && !is_minority, Relaxed);
-        if !self.has_quorum && is_skipped && is_minority {
+        let since = self.only_skipped_since.unwrap_or_else(Instant::now);
+        self.only_skipped_since = (is_skipped && is_minority).then_some(since);
+        if !self.has_quorum && is_skipped && is_minority && since.elapsed() >= SKIPPED_SITES_GRACE {
             let key = format!("loss/skipped/{}", view.head.borrow().sequence);
             self.record(PossibleLoss::SkippedWitnesses(unheard.clone()), key).await?;
             self.has_quorum = true;
@@ -263,6 +271,10 @@ impl<'a> WitnessQuorum<'a> {
                 "Site {site} remembers entry {}, which the ledger lacks, signed with a key that the \
                  coordinator's charter never listed ({}). Put back the newest charter and ledger",
                 signed.body.position.sequence, signed.signer
+            )
+        } else if is_skipped && is_minority {
+            format!(
+                "They are in `skip_witnesses`, so it starts without them after {SKIPPED_SITES_GRACE:?}"
             )
         } else if is_skipped {
             "They are in `skip_witnesses`, but they alone may know that the ledger was rolled back. \

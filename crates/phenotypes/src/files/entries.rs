@@ -82,14 +82,18 @@ impl<'a> SampleIndex<'a> {
         };
         // A line with two people's ids is a list of ids, of which any may be mistyped.
         let is_list = !is_pair || others.iter().any(has_id);
-        let note = others.iter().position(|field| field.starts_with('(')).unwrap_or(others.len());
-        for (place, field) in others.iter().enumerate() {
+        let mut is_in_parentheses = false;
+        for field in others {
             let samples = self.with_id(field);
-            let is_note = place >= note && !has_id(field);
+            is_in_parentheses |= field.starts_with('(');
+            let is_note = is_in_parentheses && !has_id(field);
+            is_in_parentheses &= !field.contains(')');
             named.has_unknown_id |= is_list && samples.is_empty() && !is_note;
             named.samples.extend(samples);
         }
-        named.has_unknown_id |= named.samples.is_empty() || (is_list && is_family_unchecked);
+        named.has_unknown_id |= named.samples.is_empty()
+            || (is_list && is_in_parentheses)
+            || (is_list && is_family_unchecked);
         named
     }
 

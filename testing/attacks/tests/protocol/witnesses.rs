@@ -143,6 +143,10 @@ fn serving_takes_a_majority_that_has_caught_up_or_else_every_site_that_is_not_sk
         run(None, async {
             let mut witnessing = Witnessing::start(Testbed::without_admission(), skipped);
             witnessing.connect(&SITES[..reporting], state, Disk::Saves).await;
+            // Skipped sites still get half a minute.
+            let at_once = serves && skipped.is_empty();
+            assert_eq!(witnessing.serves().await.is_ok(), at_once, "{reporting}, {skipped:?}");
+            tokio::time::sleep(Duration::from_secs(32)).await;
             assert_eq!(witnessing.serves().await.is_ok(), serves, "{reporting}, {skipped:?}");
         });
     }
