@@ -12,4 +12,6 @@
 
 **Cost.** None so far, since nothing has changed.
 
-**Test.** None. The crash must fall within one admission. It has no test yet.
+**Test.**
+`tests/known_issues/test_stuck_scans.py::test_a_damaged_record_of_an_unfinished_admission_does_not_stop_a_site`,
+which is expected to fail. It writes such a file itself, instead of causing the crash.

@@ -12,4 +12,6 @@
 
 **Cost.** None so far, since nothing has changed.
 
-**Test.** None. The pause must fall within one commit. It has no test yet.
+**Test.**
+`tests/known_issues/test_site_faults.py::test_a_coordinator_that_is_frozen_in_a_commit_does_not_block_the_other`,
+which is expected to fail.

@@ -12,4 +12,6 @@
 
 **Cost.** None so far, since nothing has changed.
 
-**Test.** None. The freeze must fall within one command. It has no test yet.
+**Test.**
+`tests/known_issues/test_clients.py::test_a_submission_that_stops_halfway_names_the_scans_that_were_taken`,
+which is expected to fail.

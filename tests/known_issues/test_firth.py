@@ -7,6 +7,7 @@ not strict.
 import numpy as np
 from e2e import separations
 from oracle import Scan
+from scipy import special
 
 from .marker import known_issue, require
 from .study import Study, snps
@@ -39,4 +40,21 @@ def test_a_code_for_missing_values_beside_other_separation_is_fitted(start, tmp_
     options = {"site_intercepts": drawn.site_intercepts, "site_covar": list(drawn.site_covar)}
     cluster = start(study.write())
     status = cluster.outcome(cluster.submit(*Scan("y", list(drawn.covar), **options).arguments()))
+    require(status["state"] == "complete", status["reason"])
+
+
+@known_issue("a small site's sums on the shortcut exceed their bounds", strict=False)
+def test_a_trait_that_a_covariate_nearly_decides_does_not_stop_its_scan(start, tmp_path):
+    random, people = np.random.default_rng(2), 12_000
+    sizes = np.bincount(random.choice(4, people, p=[0.6, 0.3, 0.09, 0.01]))
+    study = Study(tmp_path, snps(3), sites=4, people=sizes)
+    study.table["age"] = random.normal(55, 8, people).round(1)
+    study.table["sex"] = random.integers(1, 3, people)
+    study.table["glucose"] = glucose = np.exp(random.normal(1.7, 0.3, people)).round(2)
+    study.table["batch"] = [f"b{level}" for level in random.choice(10, people)]
+    chance = random.random((4, people))[-1]
+    study.table["y"] = (chance < special.expit(100 * (glucose - 7))) * 1
+    model = "--pheno y --covar glucose --site-covar age,sex --site-cat-covar batch".split()
+    cluster = start(study.write())
+    status = cluster.outcome(cluster.submit(*model, "--site-timeout", "5s"))
     require(status["state"] == "complete", status["reason"])

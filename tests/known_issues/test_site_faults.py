@@ -4,6 +4,7 @@ A slow machine can change which of two events comes first, so these tests are no
 """
 
 import json
+import re
 import signal
 import time
 from pathlib import Path
@@ -129,3 +130,28 @@ def test_a_hung_site_is_lost_before_one_that_restarts(start_rig):
     with reads_hang(rig, "site01"), rig.crash_looping(GATEWAY, life_s=1):
         status = rig.cluster.outcome(rig.cluster.submit(*DISEASE, "--site-timeout", "8s"))
     require("site site01" in status["reason"].split("(")[0], status["reason"])
+
+
+@known_issue("a paused helper keeps the embedded ledger's write lock", strict=False)
+def test_a_coordinator_that_is_frozen_in_a_commit_does_not_block_the_other(start, undo):
+    cluster = start(coordinators=2)
+    finish(cluster, *HEIGHT)
+    helpers = ledger_helpers(cluster, SECOND_COORDINATOR)
+    frozen = [*helpers, cluster.node(name=SECOND_COORDINATOR)["pid"]]
+    undo.callback(signal_all, frozen, signal.SIGCONT)
+
+    def is_paused_in_a_commit():
+        signal_all(helpers, signal.SIGSTOP)
+        time.sleep(0.001)
+        locks = Path("/proc/locks").read_text()
+        # SQLite's write lock is byte 120 of the file that indexes the log.
+        if any(re.search(rf" WRITE {pid} .* 120 120\n", locks) for pid in helpers):
+            return True
+        signal_all(helpers, signal.SIGCONT)
+
+    try:
+        until(is_paused_in_a_commit, "a commit", timeout=20, interval_s=0.0005)
+    except (AssertionError, FileNotFoundError):
+        inconclusive("no pause fell within a commit")
+    signal_all(frozen, signal.SIGSTOP)
+    require(answers_soon(cluster, "scan", "submit", *DISEASE, seconds=15), "no scan is taken")

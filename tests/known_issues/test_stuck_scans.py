@@ -192,3 +192,16 @@ def test_a_scan_is_held_again_when_its_approver_is_revoked(start, tmp_path):
     soon(lambda: state(cluster, scan) != "held")
     status = cluster.outcome(scan)
     require(status["state"] in ("held", "complete"), status["reason"])
+
+
+@known_issue("a record that the ledger lacks has no copy to be read back from", strict=False)
+def test_a_damaged_record_of_an_unfinished_admission_does_not_stop_a_site(start):
+    cluster = start(rules=SMALL_GROUPS)
+    finish(cluster, *HEIGHT)
+    history = Path(settings_of(cluster.config(GATEWAY))["history_dir"])
+    record = next(history.rglob("*.record"))
+    cluster.kill(GATEWAY)
+    # What a crash during an admission leaves, once its content is lost.
+    record.with_stem("0" * len(record.stem)).write_bytes(bytes(record.stat().st_size))
+    cluster.start(GATEWAY)
+    require_completes(cluster, cluster.submit(*DISEASE))
