@@ -1,12 +1,15 @@
 //! Checks the site timeout against the injected faults, in both directions.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cofit_core::{SiteName, SiteSet};
+use cofit_protocol::ScanId;
 use cofit_protocol::analyst::ScanState;
 use tokio::time::Instant;
 
 use super::{CheckResult, require};
+use crate::faults::SiteOutage;
 use crate::trace::{ClientObservation, ObservedScan, Trace};
 
 /// How long after its timeout a scan may still be seen to run. It covers a rerun from its admission
@@ -56,6 +59,23 @@ pub(super) fn only_lost_sites_time_out(trace: &Trace) -> CheckResult {
     Ok(())
 }
 
+/// Returns when a hung site first answered for each variant of `scan`. It can still do so from sums
+/// that it had before, and has then paid the scan something that it owed. Later answers for the same
+/// variant do not count, so jobs that keep starting again cannot put off the deadline.
+fn first_answers_while_hung(trace: &Trace, outage: &SiteOutage, scan: &ScanId) -> Vec<Instant> {
+    let mut first = BTreeMap::new();
+    for job in trace.jobs.values().filter(|_| outage.is_hung) {
+        let answer = job.first_uploads.get(&outage.site).filter(|at| outage.period.contains(at));
+        let Some(&at) = answer else { continue };
+        let batches = job.batch.iter().filter(|(of, _)| of == scan);
+        for variant in batches.flat_map(|(_, variants)| variants.iter()) {
+            let earliest = first.entry(variant).or_insert(at);
+            *earliest = at.min(*earliest);
+        }
+    }
+    first.into_values().collect()
+}
+
 /// Checks that no scan waited much longer than its timeout for a site that stayed at fault.
 pub(super) fn lost_sites_time_out(trace: &Trace) -> CheckResult {
     let Some(outage) = &trace.outage else { return Ok(()) };
@@ -68,11 +88,7 @@ pub(super) fn lost_sites_time_out(trace: &Trace) -> CheckResult {
         let commits = trace.commits.iter().filter(|commit| {
             commit.at < outage.period.end && commit.scan == *id && is_with_site(commit.variant)
         });
-        // A hung site can still answer a batch from sums that it had before, and has then paid the
-        // scan something that it owed.
-        let batches = trace.jobs.values().filter(|job| job.batch.iter().any(|(of, _)| of == id));
-        let answers = batches.filter_map(|job| job.first_uploads.get(&outage.site).copied());
-        let answers = answers.filter(|&at| outage.is_hung && at < outage.period.end);
+        let answers = first_answers_while_hung(trace, outage, id);
         let starts = [outage.period.start, scan.submitted].into_iter().chain(outage.last_restart);
         let since =
             starts.chain(answers).chain(commits.map(|commit| commit.at)).max().expect("it has two");
