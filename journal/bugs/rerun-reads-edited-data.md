@@ -14,8 +14,8 @@ phenotypes on the site's disk did that. A site without the copy read its present
 **Fix.** Each plan holds a pin for each site: a keyed digest of its complete cases, before separation, with labels in place of dummy
 columns, so that it is the same on every site set. The coordinator shows the sites a scan's earlier plans when it asks for an admission or
 a plan. A site whose copy and files both fail to give its pin declines and says why, and a withdrawal ends the scan. A site that took no
-part in the first plan is held to the first that it did take part in. Batches repeat the pins, so coordinators, clients and `cofit verify`
-all reject rows whose pins differ, also if a coordinator has hidden a plan from the sites.
+part in the first plan [joins only while the others' files are unchanged](absent-site-joins-with-new-data.md). Batches repeat the pins, so
+coordinators, clients and `cofit verify` all reject rows whose pins differ, also if a coordinator has hidden a plan from the sites.
 
 A plan of 0.2.0 has no pins. A site makes that plan's columns again and compares their digest, so such a scan can still be finished. That
 does not see an edit that concerns only people whom the plan left out, and so changes none of its rows. If two plans of 0.2.0 differ, or

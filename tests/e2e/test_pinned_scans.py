@@ -1,7 +1,8 @@
 """A scan keeps the model and the data with which it began, whatever its sites have kept on disk.
 
 Each scan begins on one privacy group while the other is away, and so stops with some rows refused.
-When it is resumed, it needs a second plan.
+When it is resumed, it needs a second plan. The returning group has only its present files, so the
+first group must not use what it has kept, and the returning one must not go on alone.
 """
 
 import shutil
@@ -72,7 +73,9 @@ def resume(cluster, scans):
     return {name: cluster.outcome(id_) for name, id_ in scans.items()}
 
 
-@pytest.mark.parametrize("policy, loss", [("standard", "disk"), ("none", "cancel")])
+@pytest.mark.parametrize(
+    "policy, loss", [("standard", "disk"), ("none", "cancel"), ("none", "nothing")]
+)
 def test_a_second_plan_has_the_model_and_the_data_of_the_first(tmp_path, policy, loss):
     data = synth(tmp_path / "data", sites=6, people=4000, variants=200)
     with Cluster(data, tmp_path / "state", SMALL_GROUPS, policy=policy) as cluster:
@@ -91,7 +94,7 @@ def test_a_second_plan_has_the_model_and_the_data_of_the_first(tmp_path, policy,
         kept = Path(cluster.node(name=f"{present[0]}-gateway")["state_dir"], "columns")
         if loss == "disk":
             shutil.rmtree(kept)
-        else:
+        elif loss == "cancel":
             for id_ in scans.values():
                 cluster.run("scan", "cancel", id_)
             until(lambda: not any(kept.iterdir()), "the deletion of what the site kept")
@@ -102,10 +105,8 @@ def test_a_second_plan_has_the_model_and_the_data_of_the_first(tmp_path, policy,
         for name in EDITED:
             status = resumed[name]
             assert status["state"] == "incomplete", (name, status)
-            # The other group alone may fit a variant for which this one had too few carriers.
-            rows = read_results(cluster.results(scans[name]))
-            with_site = sum(present[0] in str(row["SITES"]) for row in rows)
-            assert with_site == begun[name]["published"], name
+            assert status["published"] == begun[name]["published"], name
+            assert "can join it only together with those" in status["reason"], (name, status)
             assert present[0] in status["reason"] and "since the scan began" in status["reason"]
         assert resumed["unedited"]["state"] == resumed["linear"]["state"] == "complete", resumed
         rows = read_results(cluster.results(scans["linear"]))

@@ -13,8 +13,8 @@ use crate::sites::{CertifiedOutput, JobAttempts, JobFailure};
 
 impl ScanDriver {
     /// Returns this scan's only plan for `sites`. If the ledger has none, the sites make it first.
-    /// The inner error says why the scan cannot run on them: a rerun fails the disclosure checks, or
-    /// the scan's plans do not agree.
+    /// The inner error says why the scan cannot run on them: a rerun fails the disclosure checks, the
+    /// scan's plans do not agree, or new sites would join it without the earlier ones.
     pub(super) async fn plan(
         &self,
         sites: &SiteSet,
@@ -26,6 +26,10 @@ impl ScanDriver {
             return Ok(Err(status));
         }
         if !view.scan(&self.scan.id).is_some_and(|scan| scan.site_sets.contains(sites)) {
+            let earlier = coordinator.stored_plans(&self.scan.id).await?;
+            if let Some(reason) = earlier.obstacle_to_joining(sites) {
+                return Ok(Err(ended(ScanState::Incomplete, reason)));
+            }
             let CertifiedOutput { certified, record } = match self.ask_for_plan(sites).await? {
                 Ok(plan) => plan,
                 Err(reason) => return Ok(Err(ended(ScanState::Refused, reason))),

@@ -14,6 +14,8 @@ use crate::sites::JobFailure;
 pub(crate) struct StoredPlans {
     /// The plans that bind every later one, oldest first.
     pub binding: Vec<Certified<Plan>>,
+    /// Their site sets.
+    site_sets: Vec<SiteSet>,
     pins: ScanPins,
     /// The site sets whose plan contradicts an older one. That happens only if the older one reached
     /// the ledger while the sites were making the newer.
@@ -29,6 +31,20 @@ impl StoredPlans {
         };
         Some(format!("{cause}. Its published rows remain, and it gets no more; submit it again"))
     }
+
+    /// Returns the reason why the scan must get no new plan on `sites`, if there is one. A site joins
+    /// with its present data, so all sites that the scan has run on must be there to confirm that
+    /// theirs have not changed.
+    pub(super) fn obstacle_to_joining(&self, sites: &SiteSet) -> Option<String> {
+        if self.site_sets.iter().any(|earlier| sites.is_subset(earlier)) {
+            return None;
+        }
+        let earlier = self.site_sets.iter().find(|earlier| !earlier.is_subset(sites))?;
+        Some(format!(
+            "the scan has run on {earlier}, and other sites can join it only together with those, \
+             which must confirm that the data have not changed"
+        ))
+    }
 }
 
 impl Coordinator {
@@ -42,7 +58,10 @@ impl Coordinator {
             let (pins, plan) = read.map_err(|error| JobFailure::CheckFailed(error.to_string()))?;
             match pins.map(|pins| plans.pins.accept(pins)) {
                 None => {}
-                Some(Ok(())) => plans.binding.push(plan),
+                Some(Ok(())) => {
+                    plans.binding.push(plan);
+                    plans.site_sets.push(sites);
+                }
                 Some(Err(found)) => drop(plans.contradicting.insert(sites, found)),
             }
         }

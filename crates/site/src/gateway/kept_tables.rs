@@ -50,6 +50,21 @@ pub(super) fn keep(
     }
 }
 
+/// Deletes the table of `scan`. One that a site has before its first plan is left from an attempt
+/// that was never finished, and may be out of date.
+pub(super) fn discard(site: &GatewayState, scan: Digest) -> Result<(), DeclineReason> {
+    let _one_at_a_time = site.table_copy_lock.lock().unwrap_or_else(PoisonError::into_inner);
+    for path in files_of(site, scan).filter(|path| ends_with(path, EXTENSION)) {
+        match fs::remove_file(path) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                return Err(cannot_save(error));
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
 /// Gives the file at `same` a second name, and makes it count as new.
 fn link(same: &Path, path: &Path) -> io::Result<()> {
     fs::hard_link(same, path)?;

@@ -179,23 +179,37 @@ fn a_finished_scan_that_is_run_again_reveals_the_same_sums_or_faces_admission() 
     });
 }
 
-/// Sites keep the phenotypes of a scan that may be rerun. A site that has lost them reads its file.
+/// Sites keep the phenotypes of a scan that may be rerun. A site reads its file if it has lost them,
+/// or is not shown the scan's earlier plan.
 #[test]
 fn a_scan_that_allows_a_rerun_never_reveals_sums_of_edited_phenotypes() {
     run(None, async {
         let mut attacker = MaliciousCoordinator::new(Testbed::with_admission(8)).await;
         let (epoch, freeze) = attacker.freeze().await.unwrap();
         let request = signed(attacker.testbed.request(freeze.digest, "disease"));
-        let mut revealed = Vec::new();
+        let scan = attacker.send_scan(freeze, request.clone());
+        let admission = attacker.admit(epoch, scan, Basis::Request).await.unwrap();
+        let plan_job = |scan, earlier_plans| Job::Plan {
+            scan,
+            admission: Some(admission.certified()),
+            earlier_plans,
+        };
+        let (mut revealed, mut earlier) = (Vec::new(), Vec::new());
         for _ in 0..2 {
             let scan = attacker.send_scan(freeze, request.clone());
-            let plan = attacker.plan(epoch, scan).await.unwrap();
+            let plan = attacker.run(epoch, plan_job(scan, earlier)).await.unwrap();
+            earlier = vec![plan.certified()];
+            let plan = attacker.send_plan(scan, &plan);
             take_plaintexts();
             let row = attacker.run(epoch, plan.batch(COMMON)).await.unwrap().row();
             revealed.push((row, plaintexts_of(&take_plaintexts(), 1, true)));
             attacker.testbed.write_phenotypes("b", |text| text.replacen("\t0\n", "\t1.0\n", 1));
         }
         assert_eq!(revealed[0], revealed[1]);
+
+        let plan: Plan = attacker.run(epoch, plan_job(scan, vec![])).await.unwrap().decode();
+        assert!(matches!(plan.verdict, Verdict::Outdated));
+        assert!(attacker.plan(epoch, scan).await.is_err());
 
         attacker.testbed.restart("b");
         attacker.accept_sites(1).await;

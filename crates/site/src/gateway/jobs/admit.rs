@@ -55,7 +55,7 @@ pub(super) async fn decide(
     // A scan that has run on other sites is checked alone, at the latest when its plan finds that
     // its columns are not those that were checked.
     let mut data = match &applicants[..] {
-        [alone] => alone.earlier_plans.read_data(site, manifest, alone.scan).await?.0,
+        [alone] => alone.earlier_plans.read_data(site, manifest, alone.scan, &alone.sites).await?.0,
         _ => SiteData::read(site, manifest)?,
     };
 

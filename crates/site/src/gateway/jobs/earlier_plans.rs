@@ -20,6 +20,11 @@ use crate::gateway::worker_pool::SiteManifest;
 pub(super) const INPUTS_CHANGED: &str = "its phenotypes or offsets have changed since the scan \
     began, and it has no copy of the earlier ones; put the old files back, or submit the scan again";
 
+/// The same, for a plan that adds sites.
+const CHANGED_BEFORE_JOINING: &str = "its phenotypes or offsets have changed since the scan \
+    began, and the sites that were away then would add their present data to its earlier data; put \
+    the old files back, or submit the scan again";
+
 /// The verified plans that a scan already has on other site sets.
 pub(super) struct EarlierPlans(Vec<(SiteSet, Admitted)>);
 
@@ -56,34 +61,46 @@ impl EarlierPlans {
         self.family().is_none_or(|family| family == recipe.model.family())
     }
 
-    /// Returns the data for the scan's next plan, and the pin that it must have if this site took
-    /// part in an earlier one. The kept copy of the phenotypes is tried first, and then the files.
+    /// Returns the data for the scan's next plan, which is on `sites`, and the pin that it must have
+    /// if this site took part in an earlier one.
+    ///
+    /// A rerun on some of an earlier plan's sites tries the kept copy of the phenotypes first, and
+    /// then the files. Any other plan has a site with only its present files, so every site must
+    /// read its own. The rows are then those of a scan that is submitted now.
     ///
     /// # Errors
     ///
-    /// Declines if neither has what the earlier plans analysed, and ends the scan if the cause is a
+    /// Declines if the data are not what the earlier plans analysed, and ends the scan if the cause is a
     /// withdrawal.
     pub(super) async fn read_data(
         &self,
         site: &GatewayState,
         manifest: Arc<SiteManifest>,
         scan: &VerifiedScan,
+        sites: &SiteSet,
     ) -> Result<(SiteData, Option<InputPin>), DeclineReason> {
-        let mut data = SiteData::read_for(site, manifest.clone(), scan)?;
-        let mut pin = self.check(site, scan, &mut data).await;
-        if matches!(pin, Err(DeclineReason::UntilFixed(_))) {
-            data = SiteData::read(site, manifest)?;
-            pin = self.check(site, scan, &mut data).await;
+        let is_rerun = self.0.iter().any(|(earlier, _)| sites.is_subset(earlier));
+        let if_changed = if is_rerun { INPUTS_CHANGED } else { CHANGED_BEFORE_JOINING };
+        if is_rerun {
+            let mut kept = SiteData::read_for(site, manifest.clone(), scan)?;
+            match self.check(site, scan, &mut kept, if_changed).await {
+                Err(DeclineReason::UntilFixed(_)) => {}
+                pin => return Ok((kept, pin?)),
+            }
         }
-        Ok((data, pin?))
+        let mut present = SiteData::read(site, manifest)?;
+        let pin = self.check(site, scan, &mut present, if_changed).await?;
+        Ok((present, pin))
     }
 
-    /// Checks `data` against each plan that this site took part in, and returns its pin.
+    /// Checks `data` against each plan that this site took part in, and returns its pin. It declines
+    /// with the reason `if_changed`.
     async fn check(
         &self,
         site: &GatewayState,
         scan: &VerifiedScan,
         data: &mut SiteData,
+        if_changed: &str,
     ) -> Result<Option<InputPin>, DeclineReason> {
         let mut agreed = None;
         for (sites, admitted) in &self.0 {
@@ -92,9 +109,9 @@ impl EarlierPlans {
                 continue;
             }
             data.fetch_dosages(site, &admitted.recipe).await;
-            let pin = check_plan(site, scan, data, admitted, index)?;
+            let pin = check_plan(site, scan, data, admitted, index, if_changed)?;
             if *agreed.get_or_insert(pin) != pin {
-                return Err(INPUTS_CHANGED.into());
+                return Err(if_changed.into());
             }
         }
         Ok(agreed)
@@ -108,6 +125,7 @@ fn check_plan(
     data: &SiteData,
     admitted: &Admitted,
     index: usize,
+    if_changed: &str,
 ) -> Result<InputPin, DeclineReason> {
     let analysed_if_pinned = |left_out: &[bool]| -> Result<_, String> {
         let inputs = data.complete_cases(&admitted.recipe, left_out)?;
@@ -125,7 +143,7 @@ fn check_plan(
     match analysed_if_pinned(data.withdrawn()) {
         Ok(Some((pin, _))) => return Ok(pin),
         Ok(None) => {}
-        Err(error) => return Err(format!("{error}; {INPUTS_CHANGED}").into()),
+        Err(error) => return Err(format!("{error}; {if_changed}").into()),
     }
     // Trying earlier withdrawals tells a withdrawal, which ends the scan, from an edit, which can be
     // undone.
@@ -134,7 +152,7 @@ fn check_plan(
             site.check_consent(&data.manifest, &analysed)?;
         }
     }
-    Err(INPUTS_CHANGED.into())
+    Err(if_changed.into())
 }
 
 /// Returns the pin of `inputs`, which are the [`SiteData::complete_cases`] of `recipe`. It is specific

@@ -18,6 +18,7 @@ use super::earlier_plans::{EarlierPlans, INPUTS_CHANGED, input_pin};
 use super::recipe::{self, Rejection};
 use super::{DeclineReason, GatewayState, VerifiedScan, frozen_genotypes, gather, notices};
 use crate::blocking::poll_with_permit;
+use crate::gateway::kept_tables;
 
 /// Plans `scan` on `sites`. A scan that is refused or cannot be fitted still gets a plan, whose
 /// verdict says so.
@@ -42,7 +43,7 @@ pub(super) async fn make(
     let admitted = has_checks.then(|| admitted_scan(site, scan, admission, &sites)).transpose()?;
     let earlier = EarlierPlans::verify(site, scan, earlier)?;
     let manifest = frozen_genotypes(site, &scan.freeze).await?;
-    let (mut data, pinned) = earlier.read_data(site, manifest, scan).await?;
+    let (mut data, pinned) = earlier.read_data(site, manifest, scan, &sites).await?;
     let verdict = match admitted {
         // The scan was admitted on these sites before it began on others.
         Some(checked) if !earlier.allows(&checked.recipe) => Verdict::Outdated,
@@ -137,6 +138,9 @@ async fn fit(
         let permit = site.planning_permits.acquire().await;
         let digest = columns_digest(site, scan, &fitted);
         let mine = ((digest, pin), fitted.analysed_count() > 0);
+        if pinned.is_none() {
+            kept_tables::discard(site, scan.digest)?;
+        }
         data.keep(site, scan, digest, &fitted)?;
         drop((fitted, permit));
         let ((digests, inputs), analyses_anybody): ((Vec<_>, Vec<_>), Vec<_>) =
