@@ -17,3 +17,5 @@ row out with no error, which only `ledger check` is sure to notice. That was not
 **Cost.** None so far.
 
 **Test.** `crates/ledger/tests/ledger/random_damage.rs` requires that these commands fail and name the damage.
+`tests/known_issues/test_ledger_damage.py::test_a_repair_mends_a_zeroed_page_of_leases`
+is expected to fail.

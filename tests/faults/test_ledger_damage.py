@@ -38,6 +38,12 @@ def damage(folder, where, mask=1):
     return f"entry {sequence}"
 
 
+def flip_hash(db, sequence):
+    (stored,) = db.execute("SELECT hash FROM entries WHERE sequence = ?", [sequence]).fetchone()
+    flipped = bytes([stored[0] ^ 1]) + stored[1:]
+    db.execute("UPDATE entries SET hash = ? WHERE sequence = ?", (flipped, sequence))
+
+
 def batch_of(scan):
     return f"kind = 'batch' AND name = '{scan}'"
 
@@ -68,6 +74,12 @@ def stop_coordinator(cluster):
     until(lambda: not processes_under(cluster.state / "ledger"), "the ledger's helpers to end")
 
 
+def position_file(cluster):
+    """The file in which the analyst keeps the position at which they last read rows."""
+    (file,) = cluster.state.glob("*.position")
+    return file
+
+
 class Study:
     """Two complete scans, with a backup from after each. No test adds an entry."""
 
@@ -78,6 +90,12 @@ class Study:
             cluster.wait(scan := cluster.submit("--pheno", trait))
             self.rows[scan] = cluster.results(scan).read_bytes()
             ledger(self.ledger, "backup", backup)
+            if backup == self.old_backup:
+                remembered = position_file(cluster).read_bytes()
+                with tables(backup) as db:
+                    hashes = db.execute("SELECT sequence, hash FROM entries").fetchall()
+                (sequence,) = [sequence for sequence, hash in hashes if hash in remembered]
+                self.old_position = sequence, remembered
         stop_coordinator(cluster)
         ledger(self.ledger, "backup", self.backup)
         (self.older, self.newer), self.entries = self.rows, sound_entries(self.backup)
@@ -132,6 +150,18 @@ class TestReading:
         assert entry in failure(study.export(study.newer, tmp_path / "newer.tsv"))
         other = study.export(study.older, tmp_path / "older.tsv")
         assert other.returncode == 0 and entry in other.stderr
+
+    @pytest.mark.parametrize("entries", [1, 2])
+    def test_damage_where_an_analyst_last_read_is_not_a_rollback(self, study, tmp_path, entries):
+        sequence, remembered = study.old_position
+        with tables(study.ledger) as db:
+            for damaged in range(sequence, sequence + entries):
+                flip_hash(db, damaged)
+        position_file(study.cluster).write_bytes(remembered)
+        study.start()
+        assert study.is_exported(study.newer, tmp_path)
+        said = failure(ledger(study.ledger, "check", check=False))
+        assert f"entry {sequence}" in said and "rolled back" not in said
 
     def test_a_damaged_scan_does_not_hold_up_another(self, study, tmp_path):
         damage(study.ledger, batch_of(study.newer))

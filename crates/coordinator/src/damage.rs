@@ -1,9 +1,11 @@
 //! Keeps a coordinator's answers true while entries of its ledger are damaged.
 
+use cofit_core::LedgerPosition;
 use cofit_ledger::{LedgerError, LedgerRecord, RecordFilter};
 use cofit_protocol::analyst::{ScanState, ScanStatus};
 use cofit_protocol::keys;
 
+use crate::evidence::Finding;
 use crate::ledger_view::{LedgerView, RegisteredScan};
 use crate::lock;
 
@@ -48,6 +50,39 @@ impl LedgerView {
         ))
     }
 
+    /// Looks for a position in the ledger, also where its entry is damaged.
+    ///
+    /// The first sound entry from there on decides. The next entry names the position's hash. A
+    /// later one cannot, but shows that the ledger went on, if the sites have witnessed it.
+    pub(crate) async fn find(&self, position: LedgerPosition) -> Result<Finding, LedgerError> {
+        let otherwise = match self.ledger.contains(position).await {
+            Ok(true) => return Ok(Finding::Present),
+            Ok(false) => Ok(Finding::Missing),
+            Err(error @ LedgerError::Corrupt(_)) => Err(error),
+            Err(error) => return Err(error),
+        };
+        let head = self.ledger.head().await?.sequence;
+        // New entries would follow the stored hash of the newest, so that must be repaired first.
+        if position.sequence >= head {
+            return otherwise;
+        }
+        for sequence in position.sequence.max(1)..=head {
+            let read = self.ledger.records(RecordFilter::Everything, sequence - 1, sequence, 0);
+            let record = match read.await {
+                Err(LedgerError::Corrupt(_)) => None,
+                records => records?.pop().filter(LedgerRecord::is_sound),
+            };
+            let Some(record) = record else { continue };
+            return match sequence - position.sequence {
+                0 if record.position == position => Ok(Finding::Present),
+                1 if record.previous == position.hash => Ok(Finding::Present),
+                2.. if sequence <= self.ledger.witnessed().await? => Ok(Finding::Unreadable),
+                _ => otherwise,
+            };
+        }
+        otherwise
+    }
+
     /// Makes the ledger invalid if this entry is there but damaged, which is not a rollback.
     pub(crate) async fn require_sound_entry(&self, sequence: u64) -> Result<(), LedgerError> {
         let after = sequence.saturating_sub(1);
@@ -56,7 +91,8 @@ impl LedgerView {
             return Ok(());
         }
         Err(self.invalidate_if_corrupt(LedgerError::Corrupt(format!(
-            "entry {sequence}, which the sites remember, is damaged; try `cofit ledger repair` first"
+            "entry {sequence}, which a site or an analyst remembers, is damaged; try `cofit ledger \
+             repair` first"
         ))))
     }
 

@@ -21,6 +21,9 @@ pub(crate) enum Finding {
     Revoked(PublicKey),
     /// The ledger lacks the position, so it was rolled back.
     Missing,
+    /// The position lies among damaged entries, after which the sites have witnessed sound ones.
+    /// Only a repair can show whether the ledger has it.
+    Unreadable,
 }
 
 /// Returns `position` as evidence, with the key that signed it, if any did.
@@ -39,15 +42,16 @@ impl LedgerView {
         if seen.generation < self.registry.borrow().generation.0 {
             return Ok(Finding::GivenUp);
         }
-        if self.ledger.contains(seen.position).await? {
-            return Ok(Finding::Present);
+        let found = self.find(seen.position).await?;
+        if found == Finding::Present {
+            return Ok(found);
         }
         let is_signer = |key: &PublicKey| key.to_string() == seen.signer;
         if self.registry.borrow().dropped_keys.iter().any(is_signer) {
             return Ok(Finding::GivenUp);
         }
         let revoked = charter.revoked_coordinator_keys().find(is_signer);
-        Ok(revoked.map_or(Finding::Missing, Finding::Revoked))
+        Ok(revoked.map_or(found, Finding::Revoked))
     }
 
     /// Checks the position at which `analyst` last read rows, and marks the ledger as invalid if it
@@ -96,10 +100,11 @@ impl LedgerView {
         positions.extend(more);
         let mut unsettled = Vec::new();
         for seen in &positions {
-            if let finding @ (Finding::Missing | Finding::Revoked(_)) =
-                self.judge(seen, charter).await?
-            {
-                unsettled.push((seen.clone(), finding));
+            match self.judge(seen, charter).await? {
+                Finding::Present | Finding::GivenUp => {}
+                // Damage does not settle a position that was once found missing.
+                Finding::Unreadable => unsettled.push((seen.clone(), Finding::Missing)),
+                finding => unsettled.push((seen.clone(), finding)),
             }
         }
         if !positions.is_empty() {

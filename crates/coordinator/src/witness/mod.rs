@@ -145,6 +145,7 @@ struct WitnessQuorum<'a> {
     reports: BTreeMap<SiteName, CheckedReport>,
     /// The reports of a missing position whose signer no edition of the charter lists. The site may
     /// have invented it, or this coordinator's charter may be old, so the site counts as unheard.
+    /// So does a site whose position is unreadable.
     doubtful: BTreeMap<SiteName, WitnessState>,
     /// For each revoked key, the newest missing entry that it vouched for, until that is recorded.
     revoked: BTreeMap<PublicKey, u64>,
@@ -268,8 +269,9 @@ impl<'a> WitnessQuorum<'a> {
             self.doubtful.first_key_value()
         {
             format!(
-                "Site {site} remembers entry {}, which the ledger lacks, signed with a key that the \
-                 coordinator's charter never listed ({}). Put back the newest charter and ledger",
+                "Site {site} remembers entry {}, which is damaged, or is missing and signed with a \
+                 key that the coordinator's charter never listed ({}). If `cofit ledger check` \
+                 finds damage, repair it. Otherwise put back the newest charter and ledger",
                 signed.body.position.sequence, signed.signer
             )
         } else if is_skipped && is_minority {

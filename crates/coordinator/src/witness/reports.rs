@@ -123,7 +123,7 @@ impl WitnessQuorum<'_> {
             }
             Finding::GivenUp => Some(0),
             Finding::Revoked(_) if signed.past_coordinator(&charter).is_some() => Some(0),
-            Finding::Revoked(_) | Finding::Missing => None,
+            Finding::Revoked(_) | Finding::Missing | Finding::Unreadable => None,
         })
     }
 
@@ -145,7 +145,7 @@ impl WitnessQuorum<'_> {
                 *lost_upto = seen.position.sequence.max(*lost_upto);
                 Ok(finding)
             }
-            Finding::Present | Finding::GivenUp => Ok(finding),
+            Finding::Present | Finding::GivenUp | Finding::Unreadable => Ok(finding),
         }
     }
 }

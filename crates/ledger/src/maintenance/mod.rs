@@ -17,6 +17,7 @@ use cofit_core::LedgerPosition;
 
 pub use check::{CheckReport, check};
 pub use copy::{backup, replay, restore};
+pub(crate) use note::{CENTURY, NOTE_LEASES};
 pub use note::{SeenPosition, note_rollback, noted_positions};
 pub use repair::repair;
 pub(crate) use walk::best_version;

@@ -14,8 +14,9 @@ use crate::{Ledger, LedgerError, Result};
 
 /// The leases that hold the note. A new note is written to one before the old is removed from the
 /// other, so that a crash cannot lose both.
-const NOTE_LEASES: [&str; 2] = ["rolled back", "rolled back, too"];
-const CENTURY: Duration = Duration::from_secs(100 * 365 * 86_400);
+pub(crate) const NOTE_LEASES: [&str; 2] = ["rolled back", "rolled back, too"];
+/// How long the leases of the note last.
+pub(crate) const CENTURY: Duration = Duration::from_secs(100 * 365 * 86_400);
 
 /// A position that somebody has seen in the ledger.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -109,10 +110,18 @@ impl LedgerCopy {
         Ok(missing)
     }
 
-    /// Returns the newest position that this copy lacks, of those that are noted in it.
+    /// Returns the newest position that this copy lacks, of those that are noted in it. A damaged
+    /// entry in a position's place is not a rollback, and is reported as damage.
     pub(super) async fn missing_position(&self) -> Result<Option<LedgerPosition>> {
-        let missing = self.missing_positions().await?.into_iter();
-        Ok(missing.map(|seen| seen.position).max_by_key(|position| position.sequence))
+        let mut missing = Vec::new();
+        for SeenPosition { position, .. } in self.missing_positions().await? {
+            if position.sequence > self.0.head().await?.sequence
+                || self.entry(position.sequence).await?.record.is_sound()
+            {
+                missing.push(position);
+            }
+        }
+        Ok(missing.into_iter().max_by_key(|position| position.sequence))
     }
 
     /// Adds this copy's note to that of `target`, which is about to receive its entries.

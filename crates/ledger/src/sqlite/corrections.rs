@@ -12,7 +12,7 @@ use super::database::{DATABASE_FILE, connect};
 use super::maintenance::integrity_problems;
 use super::pages::RawPages;
 use super::{queries, reads, wal};
-use crate::maintenance::{Corrections, StoredEntry, best_version};
+use crate::maintenance::{CENTURY, Corrections, NOTE_LEASES, StoredEntry, best_version};
 use crate::record::{BATCH, to_sql_integer};
 use crate::{LedgerError, LedgerRecord, Result};
 
@@ -73,8 +73,8 @@ pub(crate) fn set_aside(directory: &Path, sequence: u64) -> Result<()> {
     })
 }
 
-/// Puts back the entries that a damaged frame of the log hides from SQLite, and keeps a copy of
-/// that log. It must run before the first write after a crash.
+/// Puts back the entries and the note of a rollback that a damaged frame of the log hides from
+/// SQLite, and keeps a copy of that log. It must run before the first write after a crash.
 pub(super) fn recover_log(directory: &Path) -> Result<()> {
     let log = directory.join(format!("{DATABASE_FILE}-wal"));
     if wal::lasting_damage(&log)?.is_none() {
@@ -98,14 +98,20 @@ pub(super) fn recover_log(directory: &Path) -> Result<()> {
         // The watermark lets a check notice if the damage has taken the newest entry.
         let witnessed = to_sql_integer(pages.witnessed().unwrap_or(0));
         db.execute("UPDATE watermark SET witnessed = max(witnessed, ?1)", [witnessed])?;
+        for name in NOTE_LEASES {
+            if let Some(holder) = pages.lease_holder(name) {
+                db.execute("UPDATE leases SET holder = NULL WHERE name = ?1", [name])?;
+                queries::lease(db, name.into(), &holder, CENTURY)?;
+            }
+        }
         require_integrity(db)?;
         fs::copy(&log, &kept)?;
         Ok(File::open(&kept)?.sync_all()?)
     })?;
     // A helper process has no logger, and shares its coordinator's standard error.
     eprintln!(
-        "frame {frame} of {} was damaged. The entries after it were recovered, and the log was \
-         kept as {}; run `cofit ledger check`",
+        "frame {frame} of {} was damaged. The entries that could be read after it were recovered, and \
+         the log was kept as {}; run `cofit ledger check`",
         log.display(),
         kept.display()
     );

@@ -166,7 +166,12 @@ impl CopyReader for SqliteCopy {
         let db = self.db()?;
         let mut select =
             db.prepare("SELECT holder FROM leases WHERE name = ?1 AND holder NOT NULL")?;
-        Ok(select.query_map([name], |row| row.get(0))?.collect::<Result<_, _>>()?)
+        let mut holders: Vec<_> =
+            select.query_map([name], |row| row.get(0))?.collect::<Result<_, _>>()?;
+        if wal::lasting_damage(&self.log)?.is_some() {
+            holders.extend(self.pages()?.lease_holder(name));
+        }
+        Ok(holders)
     }
 
     async fn structural_damage(&self) -> Result<Vec<String>> {

@@ -83,6 +83,27 @@ impl RawPages {
         })
     }
 
+    /// Returns the holder of a lease, if its newest version in the log has one.
+    pub(super) fn lease_holder(&self, name: &str) -> Option<String> {
+        let holder_in = |mut cell: &[u8]| {
+            let (size, _) = (varint(&mut cell)? as usize, varint(&mut cell)?);
+            let payload = cell.get(..size)?;
+            let mut header = payload;
+            let values = payload.get(varint(&mut header)? as usize..)?;
+            let mut next_size = || varint(&mut header).map(value_bytes);
+            let [name_bytes, token_bytes, holder_bytes] =
+                [next_size()?, next_size()?, next_size()?];
+            let rest = values.strip_prefix(name.as_bytes()).filter(|_| name_bytes == name.len())?;
+            String::from_utf8(rest.get(token_bytes..)?.get(..holder_bytes)?.to_vec()).ok()
+        };
+        let mut leaves = self.frames.iter().rev().filter(|(_, page)| page[0] == TABLE_LEAF);
+        let holder = leaves.find_map(|(_, page)| {
+            let mut pointers = page[8..].chunks_exact(2).take(integer(&page[3..5]) as usize);
+            pointers.find_map(|pointer| holder_in(page.get(integer(pointer) as usize..)?))
+        });
+        holder.filter(|holder| !holder.is_empty())
+    }
+
     /// Returns every version of an entry, unverified.
     pub(super) fn entries(&self, sequence: u64) -> Vec<StoredEntry> {
         let read = |cell: &Cell| {

@@ -4,6 +4,7 @@
 //! there silently drops every later commit, whereas in the database file it damages one entry.
 //! The format is that of <https://www.sqlite.org/fileformat2.html#the_write_ahead_log>.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::{self, BufReader, Read};
 use std::path::Path;
@@ -48,17 +49,18 @@ pub(super) fn committed_frames(path: &Path) -> io::Result<Vec<(u32, Vec<u8>)>> {
     let mut is_big_endian = header[3] & 1 == 1;
     let mut salts = &header[16..24];
     if checksum([0, 0], &header[..24], is_big_endian) != previous || *salts == [0; 8] {
-        // The frames repeat the salts, and the newest frames are at the start of the file.
-        let mut repeated = frames.chunks_exact(FRAME_HEADER_BYTES + PAGE_BYTES).map(|f| &f[8..16]);
-        salts = repeated.find(|salts| **salts != [0; 8]).unwrap_or(salts);
+        // The frames repeat the salts, and the newest frames are at the start of the file. The
+        // damage may reach into them, so only one whose checksum holds is believed.
         is_big_endian = cfg!(target_endian = "big");
+        let mut before = previous;
+        let first_sound = frames
+            .chunks_exact(FRAME_HEADER_BYTES + PAGE_BYTES)
+            .find(|frame| follows(&mut before, frame, is_big_endian) && frame[8..16] != [0; 8]);
+        salts = first_sound.map_or(salts, |frame| &frame[8..16]);
     }
     let (mut pages, mut committed, mut is_sound) = (Vec::new(), 0, true);
     for frame in frames.chunks_exact(FRAME_HEADER_BYTES + PAGE_BYTES) {
-        let sum = checksum(previous, &frame[..8], is_big_endian);
-        let sum = checksum(sum, &frame[FRAME_HEADER_BYTES..], is_big_endian);
-        previous = stored_checksum(&frame[16..]);
-        is_sound &= sum == previous && frame[8..16] == *salts;
+        is_sound &= follows(&mut previous, frame, is_big_endian) && frame[8..16] == *salts;
         pages.push((u32::from_be_bytes(word(frame)), frame[FRAME_HEADER_BYTES..].to_vec()));
         if frame[4..8] != [0; 4] && std::mem::replace(&mut is_sound, true) {
             committed = pages.len();
@@ -92,22 +94,37 @@ fn damaged_frame(path: &Path) -> io::Result<Option<u64>> {
 
     let mut frame = vec![0; FRAME_HEADER_BYTES + page_bytes];
     let (mut number, mut first_bad, mut is_committed) = (0, None, false);
+    // A transaction writes each page once, so a repeated page shows that another has begun, even
+    // if the damage has taken the frame that committed the first.
+    let (mut pages, mut is_page_repeated) = (HashSet::new(), false);
     while log.read_exact(&mut frame).is_ok() {
         number += 1;
-        let sum = checksum(previous, &frame[..8], is_big_endian);
-        let sum = checksum(sum, &frame[FRAME_HEADER_BYTES..], is_big_endian);
-        previous = stored_checksum(&frame[16..]);
         // Frames with other salts are left over from before the log was last restarted.
-        let is_valid = sum == previous && frame[8..16] == header[16..24];
-        if is_valid && is_committed {
-            return Ok(first_bad);
-        } else if !is_valid {
+        let is_current = frame[8..16] == header[16..24];
+        let is_valid = follows(&mut previous, &frame, is_big_endian) && is_current;
+        let is_commit = is_current && frame[4..8] != [0; 4];
+        is_page_repeated |= is_current && !pages.insert(word(&frame));
+        if !is_valid {
             first_bad.get_or_insert(number);
         }
-        is_committed |=
-            first_bad.is_some() && frame[4..8] != [0; 4] && frame[8..16] == header[16..24];
+        if first_bad.is_none() {
+            if is_commit {
+                (pages, is_page_repeated) = (HashSet::new(), false);
+            }
+        } else if (is_valid && is_committed) || (is_commit && (is_committed || is_page_repeated)) {
+            return Ok(first_bad);
+        } else {
+            is_committed |= is_commit;
+        }
     }
     Ok(None)
+}
+
+/// Returns whether a frame's checksum follows from `previous`, which it replaces by its own.
+fn follows(previous: &mut [u32; 2], frame: &[u8], is_big_endian: bool) -> bool {
+    let sum = checksum(*previous, &frame[..8], is_big_endian);
+    *previous = stored_checksum(&frame[16..]);
+    checksum(sum, &frame[FRAME_HEADER_BYTES..], is_big_endian) == *previous
 }
 
 fn word(bytes: &[u8]) -> [u8; 4] {

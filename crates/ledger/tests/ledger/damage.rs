@@ -3,10 +3,15 @@
 use std::fs;
 use std::path::Path;
 
-use cofit_ledger::maintenance::{LedgerCopy, backup, check, repair, replay};
+use cofit_core::LedgerPosition;
+use cofit_ledger::maintenance::{
+    LedgerCopy, SeenPosition, backup, check, note_rollback, noted_positions, repair, replay,
+    restore,
+};
 use cofit_ledger::{Ledger, MemoryLedger, RecordFilter, SqliteLedger};
 
 use crate::conformance::{ALL, batch, event};
+use crate::server::Server;
 
 async fn is_sound(directory: &Path) -> bool {
     let checked = async { check(&LedgerCopy::open_directory(directory)?).await?.require_sound() };
@@ -24,11 +29,20 @@ async fn contents(directory: &Path) -> String {
 
 /// Copies a ledger's files, with one bit of `file` flipped.
 fn copy_with_flip(from: &Path, file: &str, at: usize) -> tempfile::TempDir {
+    copy_with(from, file, |bytes| bytes[at] ^= 1 << (at % 8))
+}
+
+/// Copies a ledger's files, with garbage in a range of the log.
+fn copy_with_garbage(from: &Path, range: std::ops::Range<usize>) -> tempfile::TempDir {
+    copy_with(from, "ledger.sqlite-wal", |log| log[range.clone()].fill(0xa5))
+}
+
+fn copy_with(from: &Path, file: &str, damage: impl Fn(&mut [u8])) -> tempfile::TempDir {
     let copy = tempfile::tempdir().unwrap();
     for name in ["ledger.sqlite", "ledger.sqlite-wal"] {
         let mut bytes = fs::read(from.join(name)).unwrap();
         if name == file {
-            bytes[at] ^= 1 << (at % 8);
+            damage(&mut bytes);
         }
         fs::write(copy.path().join(name), bytes).unwrap();
     }
@@ -135,6 +149,81 @@ async fn the_commits_that_a_damaged_log_hides_are_backed_up_and_recovered() {
     let saved = check(&LedgerCopy::open_directory(spare.path()).unwrap()).await.unwrap();
     assert_eq!(saved.require_sound(), Ok(head));
     assert_eq!(contents(copy.path()).await, expected);
+}
+
+/// Makes a ledger whose log has five batches, and returns the log's length after each.
+async fn with_five_batches(directory: &Path) -> (SqliteLedger, Vec<usize>) {
+    let (ledger, mut ends) = (SqliteLedger::open(directory).await.unwrap(), Vec::new());
+    for variant in 0..5 {
+        ledger.append(None, vec![batch("a", [variant], "rows")]).await.unwrap();
+        ends.push(fs::metadata(directory.join("ledger.sqlite-wal")).unwrap().len() as usize);
+    }
+    (ledger, ends)
+}
+
+#[tokio::test]
+async fn garbage_in_the_first_sector_of_the_log_loses_no_later_commit() {
+    let [live, spare] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (ledger, _) = with_five_batches(live.path()).await;
+    let copy = copy_with_garbage(live.path(), 0..512);
+    assert!(backup(&LedgerCopy::open_directory(copy.path()).unwrap(), spare.path()).await.is_err());
+    let saved = check(&LedgerCopy::open_directory(spare.path()).unwrap()).await.unwrap();
+    assert_eq!(saved.require_sound(), ledger.head().await);
+    assert_eq!(contents(copy.path()).await, contents(live.path()).await);
+}
+
+#[tokio::test]
+async fn garbage_that_hides_the_last_two_transactions_is_not_taken_for_a_torn_write() {
+    const FRAME_BYTES: usize = 24 + 8192;
+    let live = tempfile::tempdir().unwrap();
+    let (_ledger, ends) = with_five_batches(live.path()).await;
+    let is_found = async |frame: usize| {
+        !is_sound(copy_with_garbage(live.path(), frame - 2048..frame + 2048).path()).await
+    };
+    for frame in (ends[2]..=ends[3]).step_by(FRAME_BYTES) {
+        assert!(is_found(frame).await, "garbage around byte {frame}");
+    }
+    for frame in (ends[3]..ends[4]).step_by(FRAME_BYTES).skip(1) {
+        assert!(!is_found(frame).await, "a write that was torn around byte {frame}");
+    }
+}
+
+#[tokio::test]
+async fn a_note_of_a_rollback_outlives_damage_to_the_log() {
+    let [live, spare] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (ledger, _) = with_five_batches(live.path()).await;
+    let position = LedgerPosition { sequence: 9, ..ledger.head().await.unwrap() };
+    let note = [SeenPosition { position, generation: 0, signer: String::new() }];
+    note_rollback(&ledger, &note).await.unwrap();
+    let copy = copy_with_flip(live.path(), "ledger.sqlite-wal", 4000);
+    assert!(backup(&LedgerCopy::open_directory(copy.path()).unwrap(), spare.path()).await.is_err());
+    for directory in [spare.path(), copy.path()] {
+        let reopened = SqliteLedger::open(directory).await.unwrap();
+        assert_eq!(noted_positions(&reopened).await.unwrap(), note);
+    }
+}
+
+#[tokio::test]
+async fn a_restore_extends_an_older_ledger_and_refuses_a_newer_or_diverged_one() {
+    let (server, embedded) = (Server::start(), tempfile::tempdir().unwrap());
+    let mut backups = Vec::new();
+    for bodies in [&["1"][..], &["1", "2"], &["1", "other"], &["1", "other", "3"]] {
+        let directory = tempfile::tempdir().unwrap();
+        let ledger = SqliteLedger::open(directory.path()).await.unwrap();
+        let head = ledger.append(None, bodies.iter().map(|body| event(None, body)).collect()).await;
+        backups.push((LedgerCopy::open_directory(directory.path()).unwrap(), head, directory));
+    }
+    for url in [embedded.path().to_str().unwrap(), &server.url()] {
+        for (copy, head, _) in &backups[..2] {
+            assert_eq!(restore(copy, url).await, *head);
+        }
+        for refused in [0, 2, 3] {
+            let error = restore(&backups[refused].0, url).await.unwrap_err().to_string();
+            assert!(error.contains("entry 2 is not in the source"), "{error}");
+            let report = check(&LedgerCopy::open(url).await.unwrap()).await.unwrap();
+            assert_eq!(report.require_sound(), backups[1].1);
+        }
+    }
 }
 
 /// A member that a failover left behind has an entry that the new primary never had.

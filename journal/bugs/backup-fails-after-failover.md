@@ -1,0 +1,15 @@
+# A backup can fail for a while after a failover
+
+**Status.** Open.
+
+**Found by.** The fix of [a backup that took such an entry](backup-takes-unacknowledged-entry.md).
+
+**How it showed.** The backup fails, says that its entry is not in the source, and changes nothing.
+
+**Cause.** Until then, a failover cannot be told from a rollback of the source.
+
+**Fix.** None is known.
+
+**Cost.** None so far.
+
+**Test.** None.

@@ -1,0 +1,20 @@
+# A damaged hash in the newest entries stops the whole ledger
+
+**Status.** Open.
+
+**Found by.** A reading of the code, while [a similar bug](damage-taken-for-rollback.md) was fixed.
+
+**How it showed.** If the sites remember an entry whose stored hash is damaged, and no sound entry follows it,
+the coordinator names the entry and serves nothing until a repair.
+
+**Cause.** Nothing then proves that the ledger has the sites' position, and a new entry would follow the
+damaged hash.
+
+**Fix.** None yet. Published results could be served while nothing is written, as they are after a damaged
+event.
+
+**Cost.** None so far.
+
+**Test.**
+`tests/known_issues/test_ledger_damage.py::test_a_damaged_hash_of_the_newest_entry_does_not_stop_other_scans`,
+which is expected to fail.
