@@ -21,7 +21,7 @@ class Watcher:
         self.member = member
         self.goal = None  # A run of Patroni, and the log that makes the member current in it.
         self.nominated = time.monotonic()
-        self.progress = None
+        self.progress = self.streamed = None
         self.note_health()
 
     def run(self):
@@ -85,7 +85,10 @@ class Watcher:
         if own and member.followed(own.run) != primary.name:
             self.join(own, primary)
         elif own and own.is_streaming:
-            self.note_health()
+            # A receiver also streams for a moment before it learns that its records are gone.
+            if own.log >= primary.log or own.log > (self.streamed or own.log):
+                self.note_health()
+            self.streamed = own.log
             return own.is_current or self.catch_up(own, primary)
         self.repair(own, primary)
         return False

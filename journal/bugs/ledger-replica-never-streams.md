@@ -12,7 +12,8 @@ Patroni did not repeat a write of its settings that had failed. The script repai
 error message.
 
 **Fix.** A member writes the missing history files before it is promoted. A replica that makes no progress beside a
-primary for 15 s is restarted, whatever the cause, and is copied afresh if that does not help.
+primary for 15 s is restarted, whatever the cause, and is copied afresh if that does not help. The random faults showed that a receiver streams for a moment before it
+learns that its records are gone, which put off one copy for 100 s. Streaming therefore counts only if the log grows.
 
 **Cost.** A replica whose PostgreSQL gives no answer for a minute is copied, even if it would have recovered.
 
