@@ -21,3 +21,4 @@ wait for either replica regardless. `up` and `start` leave a running member alon
 **Cost.** None.
 
 **Test.** `test_a_member_counts_again_although_its_loops_die_as_it_catches_up` in `tests/faults/test_election_rule.py`.
+The test that first failed then passed 20 runs of 20, all on a loaded machine.

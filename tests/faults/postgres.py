@@ -116,7 +116,8 @@ class Postgres:
             with suppress(OSError, ValueError):
                 file = self.home(member) / f"run/{program}{member}.pid"
                 pid, started = file.read_text().split()
-                if Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()[19] == started:
+                fields = Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()
+                if fields[0] != "Z" and fields[19] == started:
                     pids.append(-int(pid))
         if "postgres" in programs:
             for server in self.servers(member):

@@ -217,9 +217,19 @@ class TestRecovery:
     def test_a_member_counts_again_although_its_loops_die_as_it_catches_up(self, ledger):
         primary, member, _ = roles(ledger)
         ledger.crash(member)
+        marks = set(ledger.disk(member).glob("postgres.guard/current.*"))
         ledger.run("start", member)
-        until(lambda: ledger.sql(member, "SELECT count(*) FROM pg_stat_wal_receiver") == "1", "it")
-        send(ledger.pids(member, "mender", "guard"), signal.SIGKILL)
+        file = ledger.folder / f"run/patroni{member}.yml"
+        settings = file.read_text()
+        until(lambda: len(ledger.pids(member, "mender", "guard")) == 2, "its loops")
+        loops = ledger.pids(member, "mender", "guard")
+
+        def has_recorded_it():
+            new_marks = set(ledger.disk(member).glob("postgres.guard/current.*")) - marks
+            return new_marks or file.read_text() != settings
+
+        until(lambda: any(has_recorded_it() for _ in range(2000)), "the member to catch up")
+        send(loops, signal.SIGKILL)
         until(lambda: not ledger.pids(member, "mender", "guard"), "the loops to end")
         ledger.run("up")
 
