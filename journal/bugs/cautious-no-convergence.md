@@ -1,15 +1,21 @@
-# Some rows get `NO_CONVERGENCE` although float64 might have reached 1e-6
+# Some rows get `NO_CONVERGENCE` although float64 can give them
 
-**Status.** Open.
+**Status.** Open. It came with the fix for [the rounding of the fill](last-digit-of-the-fill.md).
 
-**Found by.** The fix for [the rounding of the fill](last-digit-of-the-fill.md).
+**Found by.** That fix, and an outside test of this release's fixes.
 
-**How it showed.** These are rows of least squares or Firth's fit with a huge `SE`.
+**How it showed.** With `--condition`, 8,000 people and a trait with a standard deviation of 60, 15 close proxies that
+one site lacked had no estimate. Release 0.2.0 gave them to 3e-7. Other rows with missing dosages, or with faint dosages
+near 2, are lost only with a far larger `SE`.
 
-**Cause.** The rule estimates the rounding error with a margin, since a row's true error is unknown.
+**Cause.** The fill's rounding is multiplied by the sum of the residuals of the people without a dosage. That sum [may
+be one site's own](status-shows-a-sites-mean.md), so the rule takes it at its largest. The rule also does not know
+whether the sites store dosages exactly, as codes, or as rounded floats.
 
-**Fix.** None is known. A smaller margin would let wrong rows through.
+**Fix.** None yet. A smaller margin would let wrong rows through. The rows would be accurate if the two means, and the
+conditioning variant's column of the design, had more digits than one float64. That was not tried.
 
 **Cost.** None so far, since nothing has changed.
 
-**Test.** None. Which of these rows would have been right depends on the processor's rounding.
+**Test.** `tests/known_issues/test_rounding.py::test_close_proxies_that_a_site_lacks_keep_their_estimates`, which is
+expected to fail.

@@ -12,16 +12,16 @@ everybody at the site, so it does not average out. The rule that withholds a lea
 logistic fits had no such rule.
 
 **Fix.** The sums of dosages use Kahan's summation. What remains is beyond float64, so one rule for both families
-([`rounding.rs`](../../crates/regression/src/batch/rounding.rs)) now gives such a row `NO_CONVERGENCE`. It first takes
-the residuals of the people without a dosage at their largest. If that is not enough, each site says whether its own
-exceed its share of the limit. Where males' dosages are halved the sites are not asked, and the row has no estimate. The
+([`rounding.rs`](../../crates/regression/src/batch/rounding.rs)) now gives such a row `NO_CONVERGENCE`. It takes
+the residuals of the people without a dosage at their largest, unless the sites' own intercepts absorb the fill. The
 rule is an estimate with a margin, and not a proof.
 
 The first large run of `bench/rounding.py` then found faint dosages with an SE over 5e7 off by up to 7.2e-6. We take the
-cause to be that the non-carriers' equal terms are all rounded the same way when they are added. The rule now allows for that too.
+cause to be that the non-carriers' equal terms are all rounded the same way when they are added. Those sums are
+[now compensated](large-units-lose-estimates.md).
 
-**Cost.** More rows with a huge SE have no estimate, and some of those would have been right. A doubtful row takes one
-more round, which [reveals a count of sites](../../docs/protocol.md).
+**Cost.** More rows with a huge SE have no estimate, and [some of those would have been right](cautious-no-convergence.md).
+With site intercepts a doubtful row takes one more round, which [reveals a count of sites](../../docs/protocol.md).
 
 **Test.** The three tests in `tests/e2e/test_uncounted_rounding.py` whose names say "right or absent".
-`a_quantitative_trait_in_any_units` used to accept estimates with an SE over 1e7 to within 1e-3. It now also accepts that such a row has none.
+`a_quantitative_trait_in_any_units` used to accept estimates with an SE over 1e7 to within 1e-3. It now also accepts that a few such rows have none.

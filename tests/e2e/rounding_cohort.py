@@ -143,7 +143,13 @@ class RoundingCohort:
                 return "COLLINEAR" if share < 0.999 else None
             return logistic.fit(g, h) if logistic else least_squares(residual, h, len(basis.rows))
 
-        return [fit(filled(dosages)) for dosages in self.dosages]
+        return [fit(filled(self._centred(dosages))) for dosages in self.dosages]
+
+    @staticmethod
+    def _centred(dosages):
+        """Subtracts the median exactly. Beside a 2, even extended precision blurs a faint dosage."""
+        steps = np.round(dosages * STEPS)
+        return (steps - np.round(np.nanmedian(steps))) / STEPS
 
     def compare(self, rows, fits):
         """Returns a `Report`. A row may be `NO_CONVERGENCE`, and the report counts those."""

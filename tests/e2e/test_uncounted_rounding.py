@@ -5,7 +5,7 @@ import pandas as pd
 import pytest
 from oracle import Report, read_results
 from oracle.comparison import TOLERANCE
-from oracle.extended import EXTENDED, Basis, Logistic, filled
+from oracle.extended import EXTENDED, Basis, Logistic, filled, least_squares
 from scipy.optimize import brentq
 from scipy.special import expit
 from threadpoolctl import threadpool_limits
@@ -77,6 +77,38 @@ def test_faint_dosages_are_right_or_absent_for_traits_in_large_units(tmp_path):
 
 def error(row, fit):
     return max(abs(float(row["BETA"]) - fit.beta), abs(float(row["SE"]) - fit.se))
+
+
+def test_rare_variants_keep_their_estimates_for_a_trait_in_large_units(tmp_path):
+    rng, people = np.random.default_rng(3), 20_000
+    dosages = rng.binomial(2, np.geomspace(2e-4, 0.1, 30)[:, None], (30, people)).astype(EXTENDED)
+    cost, age = np.round(rng.gamma(2, 7e7, people)), np.round(rng.normal(55, 8, people), 1)
+    table = pd.DataFrame({"cost": cost, "age": age})
+    data = write_sites(tmp_path / "data", np.arange(people) % 3, table, dosages)
+    with Cluster(data, tmp_path / "state", RULES) as cluster:
+        rows = read_results(cluster.scan("--pheno", "cost", "--covar", "age"))
+    assert {row["STATUS"] for row in rows} == {"OK"}
+    basis = Basis([np.ones(people), age])
+    for row, g in zip(rows, dosages, strict=True):
+        assert error(row, least_squares(basis.residual(cost), basis.residual(g), 2)) < AIM
+
+
+def test_no_status_shows_the_mean_trait_of_the_one_site_that_lacks_a_variant(tmp_path):
+    """The traits have the same values. Only in the first does that site differ from the rest."""
+    rng, people = np.random.default_rng(2), 10_000
+    site = np.arange(people) % 5
+    lead = np.round(900 * rng.binomial(2, 0.3, people) + 50 + 100 * rng.random(people))
+    dosages = np.tile(lead.astype(EXTENDED), (12, 1))
+    for row, differing in zip(dosages[1:], 2 ** np.arange(2, 12)):
+        row[rng.choice(np.flatnonzero(site < 4), differing, replace=False)] += 1
+    dosages[:-1, site == 4], dosages[-1] = np.nan, rng.permutation(lead)
+    apart = np.round(300 * (4 + rng.normal(size=people) + 0.6 * (site == 4)), 1)
+    table = pd.DataFrame({"apart": apart, "alike": rng.permutation(apart)})
+    data = write_sites(tmp_path / "data", site, table, dosages / 1000)
+    with Cluster(data, tmp_path / "state", RULES) as cluster:
+        scans = [read_results(cluster.scan("--pheno", name, "--condition", "v0")) for name in table]
+    apart, alike = ([row["STATUS"] for row in rows] for rows in scans)
+    assert apart == alike and apart[-2] == "OK"
 
 
 def test_firths_fit_of_a_proxy_is_right_or_absent_where_a_site_lacks_it(tmp_path):

@@ -1,5 +1,10 @@
 //! Computes a genotype column's unweighted cross products X'g, y'g and g'g in float64. They are
 //! needed for the few variants for which the first pass is not precise enough.
+//!
+//! The last two are compensated sums. A plain sum would round the non-carriers' equal terms all the
+//! same way, which costs a trait in large units its last digits.
+
+use std::ops::{Add, Sub};
 
 use cofit_core::Family;
 use cofit_regression::{CrossProducts, GenotypeCoding};
@@ -11,7 +16,7 @@ use super::products::{TileColumn, add_products, multiply};
 use super::tile::DesignTile;
 use super::tile_loop::{Kernel, TileLoop, zeroed_columns};
 use super::{FusedRun, VariantRequest, VariantResult, VariantResults};
-use crate::simd::{Doubles, reals_mut};
+use crate::simd::{Doubles, reals, reals_mut};
 
 /// Adds a visitor for the requests to `fused`. Rare variants get no special treatment.
 pub(super) fn plan<'a, V: Doubles>(
@@ -19,20 +24,56 @@ pub(super) fn plan<'a, V: Doubles>(
     requests: Vec<VariantRequest<'a, GenotypeCoding>>,
     fused: &mut FusedRun<'a, '_>,
 ) -> Option<()> {
-    let variants = requests.chunks(1).map(|one| GenotypeGroup::new(one, |it| it)).collect();
+    let zero = CompensatedSum { rounded: V::zeroed(), lost: V::zeroed() };
+    let variant = |one| Variant {
+        column: GenotypeGroup::new(one, |it| it),
+        with_itself: zero,
+        with_outcome: zero,
+    };
+    let variants = requests.chunks(1).map(variant).collect();
     let kernel = CrossProductKernel::<V> { design, columns: zeroed_columns() };
     fused.visitors.extend(TileLoop::new(design, kernel).into_visitor(variants, answer));
     Some(())
 }
 
-fn answer<V: Doubles>(variant: &GenotypeGroup<V, 1>, sums: &[f64], results: &mut VariantResults) {
-    let (with_columns, last) = sums.split_at(sums.len() - 2);
-    for id in variant.ids() {
-        let (with_columns, with_itself, with_outcome) = (with_columns.to_vec(), last[0], last[1]);
+/// A sum in each lane, with what rounding has left out of it (Knuth's two-sum).
+#[derive(Clone, Copy)]
+struct CompensatedSum<T> {
+    rounded: T,
+    lost: T,
+}
+
+impl<T: Copy + Add<Output = T> + Sub<Output = T>> CompensatedSum<T> {
+    #[inline(always)]
+    fn add(&mut self, term: T) {
+        let sum = self.rounded + term;
+        let added = sum - self.rounded;
+        self.lost = self.lost + ((self.rounded - (sum - added)) + (term - added));
+        self.rounded = sum;
+    }
+}
+
+impl<V: Doubles> CompensatedSum<V> {
+    fn total(self) -> f64 {
+        let mut sum = CompensatedSum { rounded: 0.0, lost: 0.0 };
+        reals(&[self.rounded, self.lost]).iter().for_each(|&lane| sum.add(lane));
+        sum.rounded + sum.lost
+    }
+}
+
+/// One variant's column, and its two compensated sums.
+struct Variant<V: Doubles> {
+    column: GenotypeGroup<V, 1>,
+    with_itself: CompensatedSum<V>,
+    with_outcome: CompensatedSum<V>,
+}
+
+fn answer<V: Doubles>(variant: &Variant<V>, with_columns: &[f64], results: &mut VariantResults) {
+    for id in variant.column.ids() {
         results[id] = Some(VariantResult::CrossProducts(CrossProducts {
-            with_columns,
-            with_itself,
-            with_outcome,
+            with_columns: with_columns.to_vec(),
+            with_itself: variant.with_itself.total(),
+            with_outcome: variant.with_outcome.total(),
         }));
     }
 }
@@ -44,10 +85,10 @@ struct CrossProductKernel<'a, V> {
 }
 
 impl<V: Doubles> Kernel<V> for CrossProductKernel<'_, V> {
-    type Item = GenotypeGroup<V, 1>;
+    type Item = Variant<V>;
 
     fn sums(&self) -> usize {
-        self.design.columns + 2
+        self.design.columns
     }
 
     fn begin(&mut self, tile: &DesignTile<V>) {
@@ -70,11 +111,13 @@ impl<V: Doubles> Kernel<V> for CrossProductKernel<'_, V> {
         sums: &mut [V],
     ) -> Option<()> {
         let [analysed, outcome, genotype] = &mut *self.columns;
-        variant.write_into(tile, source)?;
+        variant.column.write_into(tile, source)?;
         multiply(genotype, analysed, tile.genotype(), tile.steps);
-        let (with_columns, last) = sums.split_at_mut(self.design.columns + 1);
-        add_products(with_columns, [genotype], tile.with_genotype(), tile.steps);
-        add_products(last, [genotype], std::slice::from_ref(outcome), tile.steps);
+        add_products(sums, [genotype], tile.design(), tile.steps);
+        for (&genotype, &outcome) in genotype[..tile.steps].iter().zip(&*outcome) {
+            variant.with_itself.add(genotype * genotype);
+            variant.with_outcome.add(genotype * outcome);
+        }
         Some(())
     }
 }

@@ -52,8 +52,6 @@ fn error(row: &Row, oracle: &Oracle, expected: Expected) -> f64 {
             // Where an SE is in the thousands, the oracle too runs out of digits.
             (calls, (got.beta - beta).abs().max((got.se - se).abs()) / (se / 1000.0).max(1.0))
         }
-        // With such an SE, float64's rounding can move BETA by over 1e-6.
-        (Outcome::NoConvergence(calls), Expected::Fit { se, .. }) if se > 1e7 => (calls, 0.0),
         _ => return f64::INFINITY,
     };
     let (called, mean) = oracle.calls(row.variant as usize);
@@ -67,14 +65,31 @@ fn check(cohort: &PooledCohort, min_carriers: u32) -> ScanResult {
 }
 
 fn check_by(settings: KernelSettings, cohort: &PooledCohort, min_carriers: u32) -> ScanResult {
+    check_all_but(0, settings, cohort, min_carriers)
+}
+
+/// Lets at most `max_absent` rows lack an estimate, if their SE is so large that float64's rounding
+/// can move BETA by over 1e-6.
+fn check_all_but(
+    max_absent: usize,
+    settings: KernelSettings,
+    cohort: &PooledCohort,
+    min_carriers: u32,
+) -> ScanResult {
     let (scan, final_predictors) = scan_by(settings, cohort, min_carriers).unwrap();
     let oracle = Oracle::new(cohort);
     assert!(scan.rows.iter().map(|row| row.variant as usize).eq(0..cohort.variants.len()));
     // Where a variant all but decides the trait, Firth's objective has several maxima, and the
     // length of the steps decides which is reached. Such a row must still be one of them.
-    let elsewhere = AtomicUsize::new(0);
+    let (elsewhere, absent) = (AtomicUsize::new(0), AtomicUsize::new(0));
     let row_error = |row: &Row| {
         let mut expected = oracle.fit(row.variant as usize, min_carriers as usize);
+        if let (Outcome::NoConvergence(_), Expected::Fit { se, .. }) = (row.outcome, expected)
+            && se > 1e7
+        {
+            absent.fetch_add(1, Ordering::Relaxed);
+            return 0.0;
+        }
         let penalised = matches!(expected, Expected::Fit { method: Method::Firth, .. });
         if penalised
             && TOLERANCE < error(row, &oracle, expected)
@@ -96,6 +111,9 @@ fn check_by(settings: KernelSettings, cohort: &PooledCohort, min_carriers: u32) 
         scan.rows.len()
     );
     assert!(worst <= TOLERANCE && elsewhere <= 3 + firth / 20);
+    let absent = absent.into_inner();
+    println!("{absent} without an estimate");
+    assert!(absent <= max_absent, "{absent} rows have no estimate");
     scan
 }
 
@@ -223,10 +241,15 @@ fn an_outlier_whom_the_null_fit_finds_nearly_impossible() {
 
 #[test]
 fn a_quantitative_trait_in_any_units() {
-    for (unit, origin) in [(1.0, 0.0), (1e-9, 0.0), (1e5, 1e9)] {
-        check_hostile(CohortShape { case_rate: None, ..ORDINARY }, 300, |cohort, _| {
+    for (unit, origin, max_absent) in [(1.0, 0.0, 0), (1e-9, 0.0, 0), (1e5, 1e9, 4)] {
+        let rng = &mut rng();
+        for site_intercepts in [false, true] {
+            let shape = CohortShape { case_rate: None, site_intercepts, ..ORDINARY };
+            let mut cohort = PooledCohort::new(shape, rng);
+            cohort.add_hostile_variants(300, rng);
             cohort.outcome.iter_mut().for_each(|y| *y = origin + unit * *y);
-        });
+            check_all_but(max_absent, KernelSettings::usual(), &cohort, 0);
+        }
     }
 }
 

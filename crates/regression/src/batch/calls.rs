@@ -36,7 +36,7 @@ pub(crate) async fn count(
 }
 
 /// Does what [`count`] does. The workers need not count more than `enough` carriers.
-async fn count_up_to(
+pub(super) async fn count_up_to(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
     enough: u32,
     variants: &[VariantIndex],

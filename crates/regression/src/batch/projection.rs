@@ -26,10 +26,16 @@ const MAX_ONE_WORD_RESIDUAL_ERROR: f64 = 2e-6;
 /// The relative rounding error that is assumed for a site's float64 sums. It is an estimate, which
 /// the `pooled` tests of `cofit-kernels` check.
 const SUM_RELATIVE_ERROR: f64 = 4e-15;
-/// The relative error of β and SE from the sums, in units of float64's precision and for each root of
+/// The relative error of β and SE from plain sums, in units of float64's precision and for each root of
 /// the number of samples. The non-carriers' terms are equal, so their roundings can add up. Tuned to
 /// twice the most that `bench/rounding.py` has seen.
 const SUM_ROUNDINGS_PER_ROOT_SAMPLE: f64 = 4.0;
+/// The round is also repeated if plain sums may change β or SE by more than this. The second round's
+/// sums are compensated. The value leaves most of [`MAX_PUBLISHED_ERROR`] to the other roundings.
+const MAX_PLAIN_SUM_ERROR: f64 = 1e-7;
+/// The relative error of β and SE from compensated sums and from the rounding of their terms, in units
+/// of float64's precision. It is an estimate, which `bench/rounding.py` checks.
+const COMPENSATED_SUM_ROUNDINGS: f64 = 6.0;
 
 // These are the positions of the numbers that a site sends. The products with the shared columns
 // start at `WITH_COLUMNS`.
@@ -52,6 +58,8 @@ pub(crate) struct Projected {
     errors: [f64; 2],
     /// The length of the terms that cancel to leave the column's residual.
     cancelled: f64,
+    /// The relative error of β and SE from the sums.
+    sum_error: f64,
 }
 
 /// Returns the variants that are not collinear, in order. The others get a row that says so.
@@ -86,7 +94,13 @@ pub(crate) async fn project(
         if one.unexplained < MIN_INDEPENDENT_SHARE * variation {
             collinear(&one.column);
         } else {
-            accepted.push(Projected { cancelled, ..one });
+            // A dosage that is stored as a float has a rounding of its own. That matters if it differs
+            // only faintly from the others, and such a row keeps the allowance of plain sums.
+            let minor_total = one.column.minor_mean() * f64::from(null.sample_count());
+            let in_dosages = one.column.genotype.mean.min(1.0) * minor_total / one.unexplained;
+            let roundings = COMPENSATED_SUM_ROUNDINGS + in_dosages;
+            let sum_error = one.sum_error.min(roundings * f64::EPSILON);
+            accepted.push(Projected { cancelled, sum_error, ..one });
         }
     }
     accepted.sort_by_key(|one| one.column.variant);
@@ -146,8 +160,8 @@ async fn round(
             .enumerate()
             .map(|(j, c)| 2.0 * c.abs() * error(WITH_COLUMNS + j))
             .sum();
-        let terms = model.null.basis.terms_along(&projection_coefficients)
-            * f64::from(model.null.sample_count()).sqrt();
+        let root_samples = f64::from(model.null.sample_count()).sqrt();
+        let terms = model.null.basis.terms_along(&projection_coefficients) * root_samples;
         let squares = totals[SQUARES];
         column.length = (squares.max(0.0) + error(SQUARES)).sqrt();
         // Columns made from nearly collinear covariates are orthonormal only up to this error.
@@ -165,6 +179,7 @@ async fn round(
                 error(WITH_OUTCOME),
             ],
             cancelled: column.length + terms,
+            sum_error: SUM_ROUNDINGS_PER_ROOT_SAMPLE * root_samples * f64::EPSILON,
             column,
         });
     }
@@ -195,6 +210,7 @@ impl Projected {
                 let explained = self.with_outcome * self.with_outcome / self.unexplained;
                 let in_residual = relative + 2.0 * self.errors[1] / self.unexplained.sqrt();
                 (estimate.beta.abs() + estimate.se) * relative + absolute < MAX_ONE_WORD_ERROR
+                    && (estimate.beta.abs() + estimate.se) * self.sum_error < MAX_PLAIN_SUM_ERROR
                     && in_residual < MAX_ONE_WORD_RESIDUAL_ERROR * (1.0 - explained)
             })
     }
@@ -221,8 +237,7 @@ impl Projected {
         let uncentred = self.column.genotype.mean * (4.0 * filled + 0.25 * copied).sqrt();
         let cancelled = libm::hypot(self.cancelled, uncentred);
         let magnified = libm::hypot(se * cancelled, in_trait) / self.unexplained.sqrt();
-        let in_sums = SUM_ROUNDINGS_PER_ROOT_SAMPLE * samples.sqrt() * (beta.abs() + se);
-        let rounding = f64::EPSILON * (in_sums + magnified);
+        let rounding = self.sum_error * (beta.abs() + se) + f64::EPSILON * magnified;
         (left > 1e-12 && rounding < MAX_PUBLISHED_ERROR).then(|| {
             let log10p = student_log10p(beta / se, freedom);
             let (chisq, method) = ((beta / se) * (beta / se), Method::LeastSquares);

@@ -5,12 +5,15 @@
 //! replaces missing dosages does not: it is multiplied by the sum of those people's residuals, which
 //! is large if a site lacks the variant and differs in the trait. The mean that fills a conditioning
 //! variant acts in the same way on that variant's close proxies.
+//!
+//! That sum of residuals may be one site's own number, and a row's status is published. So the
+//! decision never looks at the sum, and takes it at its largest.
 
 use cofit_core::{CallStats, Estimate, Outcome, Row, SecureSum, VariantIndex};
 
-use super::calls::GenotypeColumn;
+use super::calls::{GenotypeColumn, count_up_to};
 use super::context::{BatchContext, BatchError};
-use crate::{NullModel, NullStats, Partials, SiteModel, Work, Workers};
+use crate::{DosageCounts, NullModel, SampleGroup, SiteModel, Workers};
 
 /// The accuracy that cofit promises for every published β and SE, less what their rounding takes.
 pub(super) const MAX_PUBLISHED_ERROR: f64 = 9.5e-7;
@@ -58,28 +61,19 @@ impl Candidate {
         }
     }
 
-    /// Returns whether the estimate is accurate enough, or `None` if only the sites can tell.
-    fn is_accurate(&self, null: &NullModel) -> Option<bool> {
-        let most = missing_count(null, self.calls).sqrt() * null.max_residual_length();
+    /// Returns whether the estimate is accurate enough, or `None` if it is so provided that the sites'
+    /// intercepts absorb the fill.
+    fn is_accurate(&self, model: &SiteModel) -> Option<bool> {
+        let (null, missing) = (&model.null, missing_count(&model.null, self.calls));
+        // This is the Cauchy-Schwarz inequality, for residuals that add up to zero.
+        let called_share = 1.0 - missing / f64::from(null.sample_count());
+        let most = (missing * called_share).sqrt() * null.max_residual_length();
         if self.max_missing_residual >= most {
             return Some(true);
         }
-        // Workers give no null statistics where the males' dosages are halved.
-        let can_ask = self.max_missing_residual > 0.0 && null.male_share.is_none();
-        (!can_ask).then_some(false)
-    }
-
-    /// Returns whether this site's people without a dosage exceed their share of the limit.
-    ///
-    /// The limit is never so low that one person's residual could reach it.
-    fn is_inaccurate_here(&self, model: &SiteModel, stats: &NullStats) -> bool {
-        let residual = match stats.counts.called {
-            0 => model.ones_products.with_outcome,
-            _ => stats.missing.as_ref().map_or(0.0, |missing| missing.with_outcome),
-        };
-        let missing = model.sample_count() as f64 - f64::from(stats.counts.called);
-        let share = missing / missing_count(&model.null, self.calls);
-        residual.abs() > (share * self.max_missing_residual).max(model.null.max_residual_length())
+        // Where the males' dosages are halved, the fill is not one number for a whole site.
+        let may_be_absorbed = null.site_intercepts && null.male_share.is_none();
+        (!(may_be_absorbed && self.max_missing_residual > 0.0)).then_some(false)
     }
 }
 
@@ -87,8 +81,11 @@ fn missing_count(null: &NullModel, calls: CallStats) -> f64 {
     null.sample_count().saturating_sub(calls.samples).into()
 }
 
-/// Adds a row for each candidate. It takes a round only if some estimate's accuracy depends on who
-/// lacks a dosage. That round counts the sites that object.
+/// Adds a row for each candidate.
+///
+/// A site's own intercept absorbs the fill if the site has no call at all. Where an estimate depends on
+/// that, one round counts the sites that have both calls and missing dosages. The count does not depend
+/// on any value of the trait or of a dosage.
 pub(super) async fn publish(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
     mut candidates: Vec<Candidate>,
@@ -96,18 +93,16 @@ pub(super) async fn publish(
 ) -> Result<(), BatchError> {
     let model = context.model;
     candidates.sort_by_key(|one| one.variant);
-    let is_doubtful = |one: &&Candidate| one.is_accurate(&model.null).is_none();
-    let doubtful = Vec::from_iter(candidates.iter().filter(is_doubtful));
-    let requests = doubtful.iter().map(|one| (one.variant, ())).collect();
-    let unpack = |reply| if let Partials::NullStats(all) = reply { Some(all) } else { None };
-    let stats = context.ask(requests, |_| Work::NullStats { enough: 0 }, unpack).await?;
-    let objects =
-        |(one, stats): (&&Candidate, &NullStats)| i64::from(one.is_inaccurate_here(model, stats));
-    let mine = doubtful.iter().zip(&stats).map(objects).collect();
-    let mut objections = context.add_words(mine).await?.into_iter();
+    let doubtful = candidates.iter().filter(|one| one.is_accurate(model).is_none());
+    let variants = Vec::from_iter(doubtful.map(|one| one.variant));
+    let counts = count_up_to(context, 0, &variants, SampleGroup::All).await?;
+    let is_partly_called =
+        |counts: &DosageCounts| (1..model.sample_count()).contains(&(counts.called as usize));
+    let mine = counts.iter().map(is_partly_called).map(i64::from).collect();
+    let mut partly_called = context.add_words(mine).await?.into_iter();
     for one in candidates {
         let outcome =
-            match one.is_accurate(&model.null).unwrap_or_else(|| objections.next() == Some(0)) {
+            match one.is_accurate(model).unwrap_or_else(|| partly_called.next() == Some(0)) {
                 true => Outcome::Fitted(one.calls, one.estimate),
                 false => Outcome::NoConvergence(one.calls),
             };
