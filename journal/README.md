@@ -3,7 +3,7 @@
 One entry for each design decision: the problem, what was tried and measured, what failed, and what
 was chosen. Entries record what was true when they were written; [`docs/`](../docs) says what is true
 now. "Prototype figures" come from earlier throwaway code, and not from this repository. The designs
-that lost are in [`experiments/`](../experiments/README.md).
+that lost are in [`experiments/`](../experiments/README.md). [The bugs](bugs/README.md) have a page each.
 
 | entry | question |
 |---|---|

@@ -10,9 +10,9 @@ the first, and nothing said so.
 **Cause.** One site's files were merged like several sites' lists, where one that shares no position with the majority is taken to
 be on another build.
 
-**Fix.** Such a file is kept if its people are all in the majority's files too. A first fix kept every file, and an outside test
-showed that a batch on another build then lost its notice.
+**Fix.** Such a file is kept if most of its people are in the majority's files too. Outside tests broke two earlier rules: keeping
+every file hid a batch on another build, and requiring all of its people dropped the file for one person of unknown sex.
 
-**Cost.** None.
+**Cost.** A second copy of the same people on another build adds its positions to the site's list.
 
 **Test.** `a_sites_file_that_shares_no_position_with_its_others_is_listed` in `crates/genotypes/tests/genotypes/lists.rs`.

@@ -3,7 +3,6 @@
 import json
 import sqlite3
 from contextlib import ExitStack, closing
-import time
 
 import pytest
 from e2e.browser import fetch, sign_in
@@ -174,7 +173,8 @@ def test_a_skipped_site_that_is_only_a_little_late_causes_no_loss(start):
     cluster.stop(HUB, *GATEWAYS)
     amend(cluster.config(HUB), skip_witnesses=["site03"])
     cluster.launch(HUB, *GATEWAYS[:2])
-    time.sleep(3)
+    is_waiting = lambda: "waiting for the skipped" in cluster.log(HUB)
+    until(is_waiting, "the coordinator to wait for the skipped site", 60)
     cluster.start(GATEWAYS[2])
     assert "without hearing from" not in cluster.sidecar(kept)
 

@@ -76,6 +76,7 @@ fn the_site_waits_for_an_unknown_id_until_it_is_corrected_or_confirmed() {
         "a2l4 a21 a",
         "a, a21/a214",
         "g 1 (a21)",
+        "a (note)/A21",
         "a (by phone), A21 (by letter)",
         "a (by phone, A21",
     ] {

@@ -255,6 +255,9 @@ impl<'a> WitnessQuorum<'a> {
         // Half of the sites can be all the witnesses of a row, even if no disk was lost.
         let is_minority = 2 * unheard.len() < sites.len();
         witnesses.needs_approver.store(!self.has_quorum && is_skipped && !is_minority, Relaxed);
+        if !self.has_quorum && is_skipped && is_minority && self.only_skipped_since.is_none() {
+            tracing::warn!("waiting for the skipped sites for {SKIPPED_SITES_GRACE:?}: {unheard}");
+        }
         let since = self.only_skipped_since.unwrap_or_else(Instant::now);
         self.only_skipped_since = (is_skipped && is_minority).then_some(since);
         if !self.has_quorum && is_skipped && is_minority && since.elapsed() >= SKIPPED_SITES_GRACE {

@@ -248,10 +248,12 @@ impl VariantList {
             lists.push(builder.finish());
             people.push(BTreeSet::from_iter(file.sample_ids().iter().cloned()));
         }
-        // A file of other positions adds variants if its people have the usual ones in other files.
+        // A file of other positions adds variants if most of its people have the usual ones in other files.
         // Otherwise it is a batch on another build.
         let is_addition = |file: usize, others: &[usize]| {
-            people[file].iter().all(|id| others.iter().any(|&other| people[other].contains(id)))
+            let is_in_others =
+                |id: &&String| others.iter().any(|&other| people[other].contains(*id));
+            2 * people[file].iter().filter(is_in_others).count() > people[file].len()
         };
         Ok(if lists.len() == 1 { lists.remove(0) } else { Self::merge(&lists, is_addition) })
     }

@@ -61,7 +61,8 @@ fn a_sites_file_that_shares_no_position_with_its_others_is_listed() {
     let folder = Folder::new();
     let file = |name: &str, person: &str, first: u32| {
         let header = "##fileformat=VCFv4.2\n#CHROM POS ID REF ALT QUAL FILTER INFO FORMAT";
-        let records = (first..first + 50).map(|at| format!("X {at} . A G . . . GT 0/1\n"));
+        let calls = " 0/1".repeat(person.split(' ').count());
+        let records = (first..first + 50).map(|at| format!("X {at} . A G . . . GT{calls}\n"));
         let text = format!("{header} {person}\n{}", records.collect::<String>());
         let path = folder.path(&format!("{name}.vcf"));
         std::fs::write(&path, text.replace(' ', "\t")).unwrap();
@@ -70,7 +71,7 @@ fn a_sites_file_that_shares_no_position_with_its_others_is_listed() {
     let [females, males] = [file("females", "f", 5_000_000), file("males", "m", 5_000_000)];
     let listed =
         |third| VariantList::of_files(&[third, females.clone(), males.clone()]).unwrap().len();
-    assert_eq!(listed(file("par", "f", 100_000)), 100);
+    assert_eq!(listed(file("par", "f m of-unknown-sex", 100_000)), 100);
     assert_eq!(listed(file("batch-on-another-build", "other", 100_000)), 50);
 }
 

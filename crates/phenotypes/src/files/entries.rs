@@ -86,7 +86,8 @@ impl<'a> SampleIndex<'a> {
         for field in others {
             let samples = self.with_id(field);
             is_in_parentheses |= field.starts_with('(');
-            let is_note = is_in_parentheses && !has_id(field);
+            let has_more = field.split_once(')').is_some_and(|(_, rest)| !rest.is_empty());
+            let is_note = is_in_parentheses && !has_more && !has_id(field);
             is_in_parentheses &= !field.contains(')');
             named.has_unknown_id |= is_list && samples.is_empty() && !is_note;
             named.samples.extend(samples);
