@@ -9,7 +9,7 @@ no hold.
 
 **Cause.** A later scan inherited an approval if it had the same values, people and role, whatever its variants.
 
-**Fix.** Each site's part of a history record keeps the variants of a scan that rests on an approval. A later scan
+**Fix.** Each site's part of a history record keeps the variants of a scan that was approved. A later scan
 inherits the approval of an outlier or a distance only if it tests no others. A site's consent to a difference still
 covers all later scans, as the documents say.
 

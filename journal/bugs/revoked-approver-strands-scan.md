@@ -1,16 +1,17 @@
-# Revoking an approver strands the scans that they approved
+# Revoking an approver stranded the scans that they had approved
 
-**Status.** Open.
+**Status.** Fixed.
 
-**Found by.** An outside test of faults and upkeep.
+**Found by.** An outside test of faults and upkeep, and an outside test of this release's fixes.
 
-**How it showed.** Such a scan ends `incomplete` instead of being held.
+**How it showed.** An approved scan that waited for a site's consent ended `incomplete` once its approver was revoked,
+and could not be approved again. So did a scan that a further check held, which no release had.
 
-**Cause.** The coordinator still sends the void approval. This comes from reading the code.
+**Cause.** The coordinator still sent the void approval, and the sites declined the job.
 
-**Fix.** None yet. Proposed: drop it.
+**Fix.** The coordinator leaves out an approval whose signer is no longer an approver, so the scan is checked from its
+request and held again.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** Each check that the scan fails must be approved again.
 
-**Test.** `tests/known_issues/test_stuck_scans.py::test_a_scan_is_held_again_when_its_approver_is_revoked`,
-which is expected to fail.
+**Test.** `test_a_scan_is_held_again_when_its_approver_is_revoked` in `tests/disclosure/test_coverage.py`.

@@ -2,9 +2,10 @@
 
 import numpy as np
 import pytest
-from e2e.cluster import SMALL_GROUPS, Cluster, until
+from e2e.cluster import SMALL_GROUPS, Cluster, cofit, until
 from e2e.cohorts import write_vcf
 from e2e.settings import amend
+from operating.test_charter import is_accepted, new_analyst
 
 from .cohort import (
     REGISTERED,
@@ -80,6 +81,44 @@ def test_an_approval_lifts_no_check_that_its_hold_did_not_name(cluster):
         cluster.run("scan", "resume", scan_id)
     cluster.outcome(scan_id)
     runs_once_approved(cluster, scan_id)
+
+
+def test_an_approvers_reason_does_not_change_what_is_lifted(cluster):
+    blank(cluster, "e", "y0")
+    put(cluster, "d", 11, y0=3e6)
+    scan_id = is_held(cluster, "pair check", "y0")
+    cluster.approve(scan_id, "agreed (minute 11), after it was held by the size check: twice")
+    status = cluster.outcome(scan_id)
+    assert status["state"] == "held" and "outlier check: the trait y0" in status["reason"]
+    cluster.approve(scan_id, "agreed (minute 12), after it was checked")
+    status = cluster.outcome(scan_id)
+    assert status["state"] == "complete"
+    assert sum("approved" in notice for notice in status["notices"]) == 2
+
+
+def test_a_scan_is_held_again_when_its_approver_is_revoked(cluster):
+    """One scan waits for a site's consent by then, and the other is held by a further check."""
+    charter = cluster.state / "charter.toml"
+    eve = new_analyst(cluster, "eve", charter, "--approver", "eve")
+    until(lambda: is_accepted(eve), "the approver to be accepted")
+    blank(cluster, "f", "y0")
+    blank(cluster, "e", "y1")
+    put(cluster, "d", 11, y1=3e6)
+    waiting, held = (is_held(cluster, "pair check", trait) for trait in ["y0", "y1"])
+    for scan_id, reason in [(waiting, "cofit history consent"), (held, "outlier check")]:
+        cluster.run("scan", "approve", scan_id, "--reason", "a site lacks it", "--profile", eve)
+        assert reason in cluster.outcome(scan_id)["reason"]
+    key = cofit("key", "show", cluster.state / "eve.key").stdout.strip()
+    cofit("charter", "revoke", charter, key)
+    until(lambda: not is_accepted(eve), "the approver to be revoked")
+    for scan_id in [waiting, held]:
+        cluster.run("scan", "resume", scan_id)
+        status = cluster.outcome(scan_id)
+        assert status["state"] == "held" and "pair check" in status["reason"]
+        assert "no longer an approver" in status["reason"]
+    cluster.approve(held)
+    assert "outlier check" in cluster.outcome(held)["reason"]
+    runs_once_approved(cluster, held)
 
 
 def test_the_approval_of_a_look_up_covers_no_other_variant(cluster):

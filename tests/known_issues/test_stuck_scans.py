@@ -10,7 +10,6 @@ from e2e.cluster import SMALL_GROUPS, synth, until
 from e2e.settings import amend, settings_of
 from faults.rig import empty
 from operating.support import restart
-from operating.test_charter import is_accepted, profile
 
 from .marker import inconclusive, known_issue, require
 from .study import Study, write_records
@@ -24,7 +23,6 @@ from .support import (
     disk,
     finish,
     kill,
-    new_key,
     own_charter,
     part_done,
     soon,
@@ -167,31 +165,6 @@ def test_a_site_covariate_that_separates_people_does_not_hold_a_scan(start, tmp_
     finish(cluster, "--pheno", "y", "--site-intercepts")
     status = cluster.outcome(cluster.submit("--pheno", "y", "--site-cat-covar", "batch"))
     require(status["state"] == "complete", status["reason"])
-
-
-@known_issue("the coordinator still sends an approval whose signer is revoked", strict=False)
-def test_a_scan_is_held_again_when_its_approver_is_revoked(start, tmp_path):
-    cluster = start(Study(tmp_path).write(), SMALL_GROUPS)
-    amend(config := cluster.config("b-gateway"), delegate_consent=False)
-    restart(cluster, "b-gateway")
-    key = new_key(tmp_path / "eve.key")
-    amend_charter(cluster, "add", f"--approver=eve,{key}")
-    eve = profile(tmp_path, "eve", cluster.state / "charter.toml", tmp_path / "eve.key")
-    until(lambda: is_accepted(eve), "the approver to be accepted")
-    finish(cluster, "--pheno", "y")
-    correct(cluster, "b", "y")
-    scan = cluster.submit("--pheno", "y", "--site-timeout", "5s")
-    if cluster.outcome(scan)["state"] != "held":
-        inconclusive("a site took longer than its timeout")
-    cluster.run("scan", "approve", scan, "--reason", "a corrected value", "--profile", eve)
-    cluster.outcome(scan)
-    amend_charter(cluster, "revoke", key)
-    restart(cluster, "a-gateway")  # It then has the revocation before the scan is tried again.
-    until(lambda: not is_accepted(eve), "the approver to be revoked")
-    cluster.run("history", "consent", "--config", config, scan, check=False)
-    soon(lambda: state(cluster, scan) != "held")
-    status = cluster.outcome(scan)
-    require(status["state"] in ("held", "complete"), status["reason"])
 
 
 @known_issue("a record that the ledger lacks has no copy to be read back from", strict=False)

@@ -171,11 +171,33 @@ pub struct CheckedScan {
     pub fingerprints: Fingerprints,
     /// The sites whose data hide each column, under the strict policy.
     pub voters: Voters,
-    /// A notice for each approval that the scan needed.
+    /// A notice for each approval that the scan needed, and an entry for each hold that was approved.
+    /// They are read with [`Self::notices`] and [`Self::approved_holds`].
     pub approvals: Vec<String>,
 }
 
+/// Begins each entry of [`CheckedScan::approvals`] that is a hold. No notice begins like this.
+const APPROVED_HOLD: &str = "approved hold: ";
+
 impl CheckedScan {
+    /// Records an approval of the scan. The `hold` gets an entry of its own, so that nothing which
+    /// the approver wrote in the `notice` can change what the approval lifts.
+    pub fn add_approval(&mut self, notice: &str, hold: &str) {
+        self.approvals.push(format!("the scan was approved by {notice}"));
+        self.approvals.push(format!("{APPROVED_HOLD}{hold}"));
+    }
+
+    /// Returns the holds of this scan that have been approved, in the sites' own words.
+    pub fn approved_holds(&self) -> Vec<String> {
+        let holds = self.approvals.iter().filter_map(|entry| entry.strip_prefix(APPROVED_HOLD));
+        holds.map(String::from).collect()
+    }
+
+    /// Returns a notice for each approval that the scan needed.
+    pub fn notices(&self) -> Vec<String> {
+        self.approvals.iter().filter(|entry| !entry.starts_with(APPROVED_HOLD)).cloned().collect()
+    }
+
     /// Describes a scan that has not been checked, and so has no fingerprints.
     pub fn new(recipe: Recipe) -> Self {
         Self {

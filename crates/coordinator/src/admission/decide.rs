@@ -10,8 +10,8 @@ use std::time::Duration;
 use cofit_core::{Digest, SiteSet};
 use cofit_ledger::LedgerError;
 use cofit_protocol::analyst::ScanState;
-use cofit_protocol::history::{Basis, Candidate, HistoryOutcome, HistoryTask, Ruling};
-use cofit_protocol::{Certified, Plan, ScanId};
+use cofit_protocol::history::{Approval, Basis, Candidate, HistoryOutcome, HistoryTask, Ruling};
+use cofit_protocol::{Certified, Plan, ScanId, Signed};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::job::entries;
@@ -136,7 +136,7 @@ impl Applicant<'_> {
         };
         // Approved scans go first and by themselves, since their consents may release the others.
         let (approved, plain): (Vec<_>, Vec<_>) =
-            scans.into_iter().partition(|scan| scan.admission.approval.is_some());
+            scans.into_iter().partition(|scan| self.valid_approval(scan).is_some());
         let scans = if approved.is_empty() { plain } else { approved };
         let is_alone = matches!(&scans[..], [scan] if scan.id == own.id);
         match self.decide(scans).await {
@@ -144,6 +144,13 @@ impl Applicant<'_> {
             Err(RunError::Job(_)) if !is_alone => self.decide(vec![own]).await,
             outcome => outcome,
         }
+    }
+
+    /// Returns a scan's approval, unless its signer is no longer an approver. The sites would decline
+    /// such a job, so the scan is checked as if it had never been approved.
+    fn valid_approval(&self, scan: &RegisteredScan) -> Option<Signed<Approval>> {
+        let approval = scan.admission.approval.clone();
+        approval.filter(|a| a.approver_of(&scan.request, &self.coordinator.charter()).is_ok())
     }
 
     /// Waits until submissions pause, and returns the scans that can be checked with this one.
@@ -192,7 +199,7 @@ impl Applicant<'_> {
         let mut candidates = Vec::new();
         for scan in scans {
             let mut basis = Basis::Request;
-            if let Some(approval) = scan.admission.approval.clone() {
+            if let Some(approval) = self.valid_approval(&scan) {
                 let hold = coordinator.history_update(&approval.body.hold).await?;
                 basis = Basis::Approval(Box::new(approval), hold);
             }
@@ -287,8 +294,9 @@ fn effect(scan: &RegisteredScan, ruling: &Ruling, update: Digest) -> Option<Deci
                     " The earlier approval covers only what its own hold named."
                 }
                 false => {
-                    " The earlier approval no longer applies, because the columns have changed, or \
-                     because no site saw it before the approver's key was replaced."
+                    " The earlier approval no longer applies, because the columns have changed, \
+                     because its signer is no longer an approver, or because no site saw it before \
+                     the approver's key was replaced."
                 }
             };
             let (reason, id) = (reason.trim_end_matches('.'), &scan.id);

@@ -149,7 +149,8 @@ fn enter_columns(
                     body.scans.push(scan.submission.scan.clone());
                 }
                 let position = body.scans.len() - 1;
-                if belongs_to_approval(job, outcome, index) {
+                // A scan that another's approval covers has no variants beyond that one's.
+                if scan.is_approved && belongs_to_approval(job, outcome, index) {
                     part.variants
                         .entry(position)
                         .or_insert_with(|| scan.submission.variants.clone());

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use cofit_core::{Digest, VariantIndex};
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 
 use super::column::ColumnSpec;
 use super::verdict::{Fingerprints, LAPSED, describe};
@@ -65,10 +66,46 @@ impl ApprovedHold {
 
 /// The variants that a scan tests.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "StoredVariants", into = "StoredVariants")]
 pub struct TestedVariants {
     list: Digest,
     /// Ascending ranges, with gaps between them.
     ranges: Vec<Range<VariantIndex>>,
+}
+
+/// The shorter of two forms of [`TestedVariants`], each with the digest of the variant list.
+#[derive(Serialize, Deserialize)]
+enum StoredVariants {
+    Ranges(Digest, Vec<Range<VariantIndex>>),
+    /// One bit for each variant of the list up to the last that is tested, lowest bit first.
+    Bitmap(Digest, ByteBuf),
+}
+
+impl From<TestedVariants> for StoredVariants {
+    fn from(TestedVariants { list, ranges }: TestedVariants) -> Self {
+        let bytes = ranges.last().map_or(0, |last| last.end.div_ceil(8) as usize);
+        if size_of_val(&ranges[..]) <= bytes {
+            return Self::Ranges(list, ranges);
+        }
+        let mut bitmap = vec![0; bytes];
+        for variant in ranges.into_iter().flatten() {
+            bitmap[variant as usize / 8] |= 1 << (variant % 8);
+        }
+        Self::Bitmap(list, ByteBuf::from(bitmap))
+    }
+}
+
+impl From<StoredVariants> for TestedVariants {
+    fn from(stored: StoredVariants) -> Self {
+        match stored {
+            StoredVariants::Ranges(list, ranges) => Self { list, ranges },
+            StoredVariants::Bitmap(list, bitmap) => {
+                let bits = bitmap.iter().flat_map(|byte| (0..8).map(move |bit| byte >> bit & 1));
+                let tested = (0..VariantIndex::MAX).zip(bits).filter(|&(_, bit)| bit == 1);
+                Self::new(list, tested.map(|(variant, _)| variant))
+            }
+        }
+    }
 }
 
 impl TestedVariants {

@@ -5,7 +5,7 @@ use cofit_core::Policy::{Standard, Strict};
 use cofit_disclosure::checks::{CheckResult, CoveredColumn, TestedVariants};
 
 use crate::cohort::Model;
-use crate::network::approved;
+use crate::network::{Site, approved};
 use crate::{sites, six_sites, summary};
 
 fn in_clinic(outcome: &str, clinic: f64) -> Model {
@@ -163,6 +163,36 @@ fn an_approval_covers_only_its_own_variants() {
             submission.variants = TestedVariants::new(Digest([list; 32]), variants);
             assert_eq!(summary(&network.decide(&[submission])[0].verdict), expected);
         }
+    }
+}
+
+#[test]
+fn a_scattered_list_of_variants_is_stored_as_a_bitmap_and_only_for_the_approved_scan() {
+    const VARIANTS: u32 = 800_000;
+    let mut network = six_sites(Standard);
+    network.add("score", |r, _, _| r.normal());
+    network.column(0, "score")[0] = 1e6;
+    let mut submit = |variants: Vec<u32>, is_approved| {
+        let mut submission = network.submission(&Model::of("score"));
+        submission.variants = TestedVariants::new(Digest::default(), variants);
+        if is_approved {
+            let hold = network.decide(std::slice::from_ref(&submission)).remove(0);
+            submission = approved(&submission, &hold);
+        }
+        let verdict = summary(&network.decide(&[submission])[0].verdict);
+        network.sites.iter_mut().for_each(Site::restart);
+        (verdict, postcard::to_stdvec(&network.ledger).unwrap().len())
+    };
+    let odd = Vec::from_iter((1..VARIANTS).step_by(2));
+    let (verdict, first) = submit(odd.clone(), true);
+    assert_eq!(verdict, "admitted");
+    assert!(first < 7 * VARIANTS as usize / 8, "the history has {first} bytes");
+    let (verdict, second) = submit(odd, false);
+    assert_eq!(verdict, "admitted");
+    assert!(second - first < 20_000, "a covered scan added {} bytes", second - first);
+    assert_eq!(submit(vec![1, 9, VARIANTS - 1], false).0, "admitted");
+    for other in [0, 8, VARIANTS - 2, VARIANTS + 1] {
+        assert_eq!(submit(vec![other], false).0, "outlier score");
     }
 }
 

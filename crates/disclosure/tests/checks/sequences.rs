@@ -154,12 +154,13 @@ impl Sequence {
                 CheckVerdict::Held(hold) => {
                     let is_agreed =
                         submission.approval.is_some() && self.consents.iter().all(|&is| is);
-                    // A check that no approved hold has named needs an approval of its own.
+                    // A check that no approved hold has named needs an approval of its own. A hold
+                    // by the size check names them all.
                     let text = hold.to_string();
                     let check = text.split(':').next().unwrap();
                     let mut reasons = submission.approval.iter().flat_map(|a| &a.reasons);
-                    let is_new =
-                        check.starts_with("held by") && !reasons.any(|r| r.contains(check));
+                    let is_new = check.starts_with("held by")
+                        && !reasons.any(|r| r.contains(check) || r.contains("by the size check"));
                     if is_agreed && !hold.approval_lapsed && !is_new {
                         return Err(format!("{model:?} is held although all agree: {hold}"));
                     }

@@ -118,8 +118,8 @@ pub(crate) struct PrivatePart {
     /// For each digest of `recomputed` in turn, whether an approval of its entry extends to it. Release
     /// 0.2.0 wrote no such list, and the zeros that pad its parts are read as an empty one.
     pub(crate) stays_approved: Vec<bool>,
-    /// The variants of those of the record's scans that rest on an approval, by the scan's index. They
-    /// are the same at every site. Release 0.2.0 wrote none, so its approvals cover no other scan.
+    /// The variants of those of the record's scans that were themselves approved, by the scan's index.
+    /// They are the same at every site. Release 0.2.0 wrote none, so its approvals cover no other scan.
     pub(crate) variants: BTreeMap<usize, TestedVariants>,
 }
 

@@ -19,10 +19,6 @@ const NEEDS_CARRYING_OVER: &str = "the history of scans is from an earlier relea
     nothing is admitted until it has been carried over. An approver does that with \
     `cofit history rebuild`, which also checks this scan again";
 
-/// The fixed words of the notice that a scan's own approval leaves in [`CheckedScan::approvals`].
-const APPROVED_BY: &str = "the scan was approved by ";
-const AFTER: &str = "), after it was ";
-
 /// A candidate whose signatures have been verified.
 struct VerifiedCandidate<'a> {
     scan: &'a VerifiedScan,
@@ -162,11 +158,11 @@ fn verify<'a>(
             };
             // The rest of a hold's text says what can be done about it.
             let cause = cause.split(", so ").next().unwrap_or_default();
-            let notice = format!("{approver} ({}{AFTER}{cause}", approval.body.reason);
+            let notice = format!("{approver} ({}), after it was {cause}", approval.body.reason);
             if is_accepted {
                 run.sender.audit(&format!("scan {id} was approved by {notice}"));
             }
-            checked.approvals.push(format!("{APPROVED_BY}{notice}"));
+            checked.add_approval(&notice, cause);
             (sites, Some(*checked))
         }
     };
@@ -192,9 +188,7 @@ fn submission(
     checked: &CheckedScan,
 ) -> Submission {
     let request = &applicant.scan.request;
-    let reason =
-        |notice: &String| Some(notice.strip_prefix(APPROVED_BY)?.split_once(AFTER)?.1.into());
-    let reasons: Vec<String> = checked.approvals.iter().filter_map(reason).collect();
+    let reasons = checked.approved_holds();
     // Without an approval as its basis, the scan has just had people left out by its null fit.
     let before_separation = || {
         let mut recipe = checked.recipe.clone();
@@ -242,7 +236,7 @@ fn ruling(
             Hold { cause: Cause::Consent { sites, absent }, .. } => {
                 if sites.contains(&run.site.name) {
                     let (scan, approvals) =
-                        (&applicant.scan.description, checked.approvals.join("; "));
+                        (&applicant.scan.description, checked.notices().join("; "));
                     let description = format!(
                         "{scan}; {approvals}. Its results could expose this site's own sums, or one of its participants"
                     );
