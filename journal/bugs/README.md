@@ -110,7 +110,6 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A site that restarts often is lost instead of one that hangs](restarts-hide-hung-site.md)
 - [A cancelled and resumed scan skips the genome-wide checks](resume-skips-checks.md)
 - [A replaced key can work for longer than it should](retired-keys-linger.md)
-- [Revoking an approver strands the scans that they approved](revoked-approver-strands-scan.md)
 - [`--pheno 'rint(y)'` with `--offsets` fails](rint-with-offsets-fails.md)
 - [An analyst who rotates their key is locked out](rotated-analyst-locked-out.md)
 - [A reordered `.sample` passes](sample-file-reordered.md)
@@ -158,13 +157,16 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [An approval lifted checks that its hold had not named](approval-lifts-unnamed-check.md)
 - [An approved scan was held again when its null fit left people out](approval-lost-by-separation.md)
 - [An approval outlived the data that it was given for](approval-outlives-data.md)
+- [An approver's reason could change what the approval lifted](approval-reason-changes-scope.md)
 - [An approval released scans of other people](approval-releases-other-people.md)
+- [Lists of approved variants filled the history](approved-variants-flood-history.md)
 - [An array that was replaced during imputation gave a mixed store](array-replaced-while-imputing.md)
 - [Backups drop the note of a rollback](backup-drops-rollback-note.md)
 - [A damaged list of variants stops every backup](backup-stops-at-damaged-list.md)
 - [A backup during a partition can take an entry that was never acknowledged](backup-takes-unacknowledged-entry.md)
 - [`ledger backup` to a URL writes a local folder](backup-to-url-writes-folder.md)
 - [One unreadable page costs a whole scan and the backup](bad-page-fails-many-entries.md)
+- [Two links could overwrite a site's note of a cancel](cancel-note-overwritten.md)
 - [A confirmed cancel or resume was undone](cancel-or-resume-undone.md)
 - [A cancel under a new key never reached the sites](cancel-under-new-key-lost.md)
 - [`history consent` says that nothing waits, after a rebuild has asked for it](consent-says-nothing-waits.md)
@@ -243,6 +245,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A returning site's proof of a loss is overwritten](returning-witness-overwritten.md)
 - [A revocation on an old copy of the charter was ignored](revocation-on-another-branch.md)
 - [Revoking a key revived the one before it](revocation-revives-retired-key.md)
+- [Revoking an approver stranded the scans that they had approved](revoked-approver-strands-scan.md)
 - [No row is served after a stolen coordinator key is revoked](revoked-position-remembered.md)
 - [A starting coordinator ignores the note of a rollback](rollback-note-ignored-at-start.md)
 - [The note of a rollback can outlive its acceptance](rollback-note-outlives-acceptance.md)

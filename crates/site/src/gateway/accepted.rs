@@ -7,6 +7,7 @@
 //! therefore cannot run a scan that this site knows to be cancelled.
 
 use std::path::PathBuf;
+use std::sync::{Mutex, PoisonError};
 
 use cofit_core::format::Stored;
 use cofit_core::{Digest, durable};
@@ -33,6 +34,9 @@ pub(super) fn accept_control(
         ScanControl::Resume => "resumed",
         ScanControl::Prioritise(_) => return,
     };
+    // Each coordinator's link shows the same requests, and an earlier one must not overwrite a later.
+    static NOTING: Mutex<()> = Mutex::new(());
+    let _turn = NOTING.lock().unwrap_or_else(PoisonError::into_inner);
     if site.latest_control(digest).is_some_and(|latest| latest.number >= request.body.number) {
         return;
     }
