@@ -304,7 +304,7 @@ postgresql:
   bin_name: {initdb: $guard, postgres: $guard, pg_ctl: $guard}
   pre_promote: $guard elect
   create_replica_methods: [guard]
-  guard: {command: $guard copy, no_params: true}
+  guard: {command: $guard copy, no_params: true, keep_data: true}
   use_pg_rewind: false
   remove_data_directory_on_rewind_failure: false
   remove_data_directory_on_diverged_timelines: false
@@ -331,12 +331,29 @@ ask_guard() { "$(find "$dir/run" -name 'guard?' -print -quit)" "$@"; }
 
 ## Starting
 
+# Earlier releases let Patroni choose the replicas that a commit waits for. Their members obey the
+# shared settings, and no member of this release starts under theirs.
+upgrade_shared_settings() {
+  local config running
+  config=$(look_up config) || return
+  [[ $config == *synchronous_mode* ]] || return 0
+  running=$(ask "0 1 2" get /cofit/ledger/members/ --prefix --keys-only) || return
+  [[ -z $running ]] || { say "waiting for the members of an earlier release to end; run 'down' on them"; return 1; }
+  # Should one of them be started again, its commits still wait for a replica.
+  local waits='"synchronous_standby_names": "ANY 1 (member0,member1,member2)", "max_connections"'
+  ask "0 1 2" put /cofit/ledger/config "${shared_settings/'"max_connections"'/$waits}" >/dev/null
+}
+
+# runs_earlier_release N
+runs_earlier_release() {
+  timeout 3 bash -c ": </dev/tcp/${host[$1]}/$((port + 3 + $1))" 2>/dev/null &&
+    [[ $(look_up config) == *synchronous_mode* ]]
+}
+
 start_patroni() {
   local n=$1
   retry 20 no_postgres "$n"
-  # Earlier releases let Patroni choose the replicas that a commit waits for.
-  [[ $(look_up config) != *synchronous_mode* ]] ||
-    ask "0 1 2" put /cofit/ledger/config "$shared_settings" >/dev/null || return
+  upgrade_shared_settings || return
   launch "patroni$n" "${as_owner[@]}" env -u PGPASSWORD HOME="$dir/run" \
     "$dir/run/guard$n" run "$patroni" "$dir/run/patroni$n.yml"
 }
@@ -374,12 +391,16 @@ mend() {
 
 # Leaves a member that already runs alone.
 start_member() (
-  local n=$1
+  local n=$1 other
   mkdir -p "$dir"/{run,logs} && chmod 700 "$dir"/{run,logs}
   exec 9>>"$dir/run/start$n.lock"
   flock 9
   gone "mender$n" || [[ ! -e $dir/run/guard$n ]] || return 0
   gone "mender$n" || die "member $n still runs under an earlier release; run 'down' on all three, then start them"
+  [[ -e $dir/run/guard$n ]] || for other in $(others "$n"); do
+    ! runs_earlier_release "$other" ||
+      die "member $other still runs under an earlier release; run 'down' on all three, then start them"
+  done
   mkdir -p "$dir/member$n"
   ((EUID != 0)) || chown -Rf "$owner" "$dir"/{run,secrets,"member$n"} || true
   [[ ! -d $dir/member$n/postgres ]] || chmod 700 "$dir/member$n/postgres"

@@ -11,15 +11,13 @@ usage: python ledger_guard PATRONI_SETTINGS COMMAND
 Patroni also runs this program in place of `initdb`, `postgres` and `pg_ctl`.
 """
 
-import os
-import secrets
 import sys
 
 import election
 import programs
 import reports
 from copies import fill_empty_disk
-from member import RUN_VARIABLE, Member, Refusal, say
+from member import Member, Refusal, say
 from watch import Watcher
 
 
@@ -33,7 +31,7 @@ def main(settings, *words):
     member = Member(settings)
     match words:
         case ["run", *command]:
-            os.execvpe(command[0], command, {**os.environ, RUN_VARIABLE: secrets.token_hex(16)})
+            programs.patroni(member, command)
         case ["watch"]:
             Watcher(member).run()
         case ["elect"]:

@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 import tempfile
 import time
 from contextlib import suppress
@@ -16,7 +17,33 @@ from reports import ask_postgres, newest_primary, survey
 AT_FDCWD, RENAME_EXCHANGE = -100, 2
 
 
+def end_patroni():
+    """Not gently, since a Patroni that cancels a copy deletes the data directory."""
+    parent = os.getppid()
+    with suppress(OSError):
+        if b"patroni" in Path(f"/proc/{parent}/cmdline").read_bytes():
+            os.kill(parent, signal.SIGKILL)
+            sys.exit(1)
+
+
+def is_empty_once_readable(member):
+    while True:
+        try:
+            return member.is_empty()
+        except Refusal as refusal:
+            say(refusal)
+            # Patroni has just forgotten that it had a log, and may tell the others so.
+            end_patroni()
+            time.sleep(2)
+
+
 def fill_empty_disk(member):
+    """Patroni deletes the data directory if this fails, so it does not fail beside a log."""
+    if not is_empty_once_readable(member):
+        say(f"{member.name} keeps its log until the guard has a whole copy of the primary")
+        with suppress(OSError):
+            member.mark(f"reinit.{member.run_of_patroni()}")
+        return
     with member.lock():
         member.forget("follow", "heard", "current", "leads")
     primary = newest_primary(survey(member, member.others))

@@ -14,6 +14,8 @@ from reports import are_of_one_ledger, ask, ask_postgres, forks, sql, survey
 # it stand again only a lease later, so it waits longer if it is not the one that is cut off.
 PATIENCE_S, PATIENCE_ALONE_S = 90, 10
 VOTE_TIMEOUT_S = 20
+# A Patroni that begins a copy forgets its log. This is time for its guard to look at the disk.
+EMPTY_PAUSE_S = 2
 PLACEHOLDER = "# No log of this ledger continues this timeline.\n"
 
 
@@ -65,6 +67,7 @@ def promise(member, term):
 def vote(member, voter, term):
     """The voter's report after its promise, or None."""
     if voter.is_empty:
+        time.sleep(EMPTY_PAUSE_S)
         report = ask(member, voter.name)
         return report if report and report.is_empty else None
     program = f"current_setting('cofit.guard') || ' promise {term}'"

@@ -7,13 +7,15 @@ import socket
 import subprocess
 import sys
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import yaml
 
 # Names one run of Patroni. A disk can only have been exchanged between two runs.
 RUN_VARIABLE = "COFIT_LEDGER_RUN"
+# Patroni's answers carry this header if the guard found the disk empty when it started Patroni.
+EMPTY_HEADER = "Cofit-Started-Empty"
 SERVICE = "cofit_ledger"
 SEGMENT = re.compile(r"[0-9A-F]{24}")
 MUST_BE_OFF = (
@@ -57,6 +59,7 @@ class Member:
     heard.RUN    In this run of Patroni, it has learnt the terms of both other members.
     current.RUN  In this run of Patroni, it has made up for whatever its disk may have lost.
     leads.RUN    In this run of Patroni, it became the primary, and has not been a replica since.
+    reinit.RUN   In this run of Patroni, an operator has asked for its log to be replaced by a copy.
     follow.RUN   The libpq service file, without which its WAL receiver cannot connect.
     """
 
@@ -82,10 +85,17 @@ class Member:
             "pre_promote": f"{self.command} elect",
             "bin_name": dict.fromkeys(("initdb", "postgres", "pg_ctl"), self.command),
             "create_replica_methods": ["guard"],
+            "guard": {"command": f"{self.command} copy", "no_params": True, "keep_data": True},
         }
         for key, value in wanted.items():
             if postgresql.get(key) != value:
                 raise Refusal(f"set `postgresql.{key}` in {path} to {value}; see docs/ledger.md")
+        tags = self.settings.get("tags") or {}
+        if tags.get("nofailover") or int(tags.get("failover_priority", 1)) <= 0:
+            raise Refusal(
+                f"remove the tags `nofailover` and `failover_priority` from {path}, "
+                "since any member may be the only one that can lead"
+            )
 
     @staticmethod
     def run_of_patroni():
@@ -115,7 +125,16 @@ class Member:
                     file.unlink(missing_ok=True)
 
     def is_empty(self):
-        return not (self.data / "global/pg_control").exists()
+        """Refuses if it cannot tell, since a disk that cannot be read may hold commits."""
+        try:
+            with suppress(FileNotFoundError):
+                return not set(os.listdir(self.data)) - {"lost+found"}
+            if os.access(self.data.parent, os.W_OK):
+                return True
+            why = f"{self.data.parent} is missing or cannot be written"
+        except OSError as error:
+            why = error.strerror
+        raise Refusal(f"{self.data} cannot be read ({why}); {self.name} is absent until it can")
 
     def segments(self):
         return [file for file in self.wal.glob("*") if SEGMENT.fullmatch(file.name)]
@@ -155,7 +174,10 @@ class Member:
 
     def follow(self, run, name):
         """Needs the lock. `hostaddr` holds whichever host Patroni puts in `primary_conninfo`."""
-        address = socket.getaddrinfo(self.members[name]["host"], None)[0][4][0]
+        # A host may have several addresses, and PostgreSQL need not listen on all of them.
+        primary = self.members[name]
+        with socket.create_connection((primary["host"], primary["port"]), timeout=3) as connection:
+            address = connection.getpeername()[0]
         draft = self.state / "draft"
         draft.write_text(f"# {name}\n[{SERVICE}]\nhostaddr={address}\n")
         draft.rename(self.state / f"follow.{run}")

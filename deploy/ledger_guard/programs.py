@@ -1,18 +1,31 @@
 """What the guard does when Patroni runs it in place of one of PostgreSQL's programs."""
 
+import json
 import os
 import re
+import secrets
 import shlex
 import subprocess
 import time
 
-from member import SERVICE, Refusal, say
+from member import EMPTY_HEADER, RUN_VARIABLE, SERVICE, Refusal, say
 from reports import forks, survey
 
 
 def replace_process(member, program, words, **variables):
     path = str(member.bin / program)
     os.execve(path, [path, *words], {**os.environ, **variables})
+
+
+def patroni(member, command):
+    """Starts a run of Patroni, which tells the other members whether it began on an empty disk."""
+    headers = member.settings.get("restapi", {}).get("http_extra_headers") or {}
+    headers = {**headers, EMPTY_HEADER: "yes" if member.is_empty() else "no"}
+    variables = {
+        RUN_VARIABLE: secrets.token_hex(16),
+        "PATRONI_RESTAPI_HTTP_EXTRA_HEADERS": json.dumps(headers),
+    }
+    os.execvpe(command[0], command, {**os.environ, **variables})
 
 
 def initdb(member, words):
@@ -41,7 +54,7 @@ def postgres(member, words):
     run = member.run_of_patroni()
     with member.lock():
         member.forget("follow", "won")
-        member.forget("heard", "current", "leads", but=run)
+        member.forget("heard", "current", "leads", "reinit", but=run)
         still_leads = member.has(f"leads.{run}") and member.term() == member.timeline()
         if (member.data / "standby.signal").exists() or not still_leads:
             member.forget("leads")

@@ -5,7 +5,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
-from member import highest_term
+from member import EMPTY_HEADER, highest_term
 
 ANSWER_TIMEOUT_S = 8
 
@@ -115,7 +115,7 @@ def ask_patroni(member, name, path="patroni", body=None):
     url, method = f"{member.members[name]['api']}/{path}", "POST" if body else "GET"
     try:
         answer = PatroniRequest(member.settings).request(method, url, body, timeout=3, retries=0)
-        return json.loads(answer.data)
+        return {**json.loads(answer.data), "started_empty": answer.headers.get(EMPTY_HEADER)}
     except (HTTPError, ValueError):
         return None
 
@@ -130,8 +130,14 @@ def ask(member, name):
     if report := ask_postgres(member, name):
         return report
     answer = ask_patroni(member, name) or {}
-    is_empty = answer.get("role") == "uninitialized" and answer.get("state") in EMPTY_STATES
-    return Report(name) if is_empty else None
+    # Patroni gives the same role and state for a disk that it cannot read.
+    is_idle = answer.get("role") == "uninitialized" and answer.get("state") in EMPTY_STATES
+    return Report(name) if is_idle and has_seen_no_log(answer) else None
+
+
+def has_seen_no_log(answer):
+    """Of a Patroni's answer. It remembers a log's identifier until it begins a copy."""
+    return answer.get("started_empty") == "yes" and not answer.get("database_system_identifier")
 
 
 def survey(member, names=None):

@@ -8,7 +8,15 @@ import time
 from copies import replace_by_copy
 from election import end_receiver, is_quorum, later_logs, voters_among
 from member import Refusal, say
-from reports import are_of_one_ledger, ask_patroni, ask_postgres, forks, newest_primary, survey
+from reports import (
+    are_of_one_ledger,
+    ask_patroni,
+    ask_postgres,
+    forks,
+    has_seen_no_log,
+    newest_primary,
+    survey,
+)
 
 BUSY_PAUSE_S, IDLE_PAUSE_S = 0.4, 2
 # How long a replica may make no progress beside a primary, before it is restarted and then copied.
@@ -82,6 +90,10 @@ class Watcher:
         if own and not member.has(f"heard.{own.run}"):
             self.stuck_since = time.monotonic()
             return False
+        if own and member.has(f"reinit.{own.run}"):
+            member.forget("reinit")
+            self.copy(primary)
+            return False
         if own and member.followed(own.run) != primary.name:
             self.join(own, primary)
         elif own and own.is_streaming:
@@ -114,6 +126,11 @@ class Watcher:
         run, own = own.run, ask_postgres(member, member.name)
         if not own or own.run != run or own.is_primary or not own.is_settled:
             return
+        if not own.is_current:
+            # It must acknowledge nothing while it could still be taken for empty.
+            answer = ask_patroni(member, member.name)
+            if not answer or has_seen_no_log(answer):
+                return
         fork = forks(primary.history).get(own.timeline, -1)
         is_on_its_timeline = own.timeline == primary.timeline and not own.is_rival_of(primary)
         if is_on_its_timeline or own.end <= fork:

@@ -42,14 +42,18 @@ def leave_time():
     time.sleep(4)
 
 
-def free_the_key(ledger, member):
-    """Ends the leader's lease now, as 20 s without it would."""
+def etcd(ledger, member, *words):
     secrets = ledger.folder / "secrets"
     tls = [f"--{it}={secrets}/certificate.pem" for it in ("cacert", "cert")]
-    command = ["etcdctl", *tls, f"--key={secrets}/key.pem", "del", "/cofit/ledger/leader"]
+    command = ["etcdctl", *tls, f"--key={secrets}/key.pem", *words]
     command.append(f"--endpoints=https://127.0.0.1:{ledger.port + 6 + member}")
     options = {"env": {**os.environ, "ETCDCTL_API": "3"}, "capture_output": True}
     until(lambda: subprocess.run(command, **options).returncode == 0, "etcd")
+
+
+def free_the_key(ledger, member):
+    """Ends the leader's lease now, as 20 s without it would."""
+    etcd(ledger, member, "del", "/cofit/ledger/leader")
 
 
 def start_and_let_them_try(ledger, starting, running=()):
@@ -185,6 +189,40 @@ class TestWithEmptyDisks:
         send(loop, signal.SIGCONT)
         assert not any(map(ledger.is_primary, empty))
         assert count_once_all_are_back(ledger) == 1
+
+
+class TestWithUnreadableDisks:
+    def test_a_member_that_cannot_read_its_disk_is_not_taken_for_empty(self, ledger):
+        _, member, _ = roles(ledger)
+        data = ledger.disk(member) / "postgres"
+        data.chmod(0)
+        try:
+            until(lambda: "directory is not accessible" in ledger.log(member), "Patroni to notice")
+            until(lambda: ledger.sql(member, COUNT) is None, "PostgreSQL to stop answering")
+            status = ledger.run("status", check=False)
+        finally:
+            data.chmod(0o700)
+        assert f"member{member} is not ready: it does not answer" in status
+
+
+class TestUpgrade:
+    def test_no_member_starts_beside_one_of_an_earlier_release(self, ledger):
+        """Those are known by `synchronous_mode` in the shared settings, which they depend on."""
+        primary, member, _ = roles(ledger)
+        ledger.crash(member)
+        (ledger.folder / f"run/guard{member}").unlink()
+        settings = '{"ttl": 20, "loop_wait": 1, "retry_timeout": 9, "synchronous_mode": false,'
+        settings += ' "postgresql": {"parameters": {"max_connections": 200}}}'
+        etcd(ledger, primary, "put", "/cofit/ledger/config", settings)
+        with pytest.raises(AssertionError, match="still runs under an earlier release"):
+            ledger.run("start", member)
+
+        # The member's loop checks too, since the others may be out of reach at its start.
+        (ledger.folder / f"run/guard{member}").touch()
+        ledger.run("start", member)
+        log = ledger.folder / f"logs/mender{member}.log"
+        until(lambda: "members of an earlier release" in log.read_text(), "the member to wait")
+        assert not ledger.pids(member, "patroni")
 
 
 class TestRecovery:

@@ -1,0 +1,103 @@
+"""The guard's own decisions (deploy/ledger_guard), without a running ledger."""
+
+import importlib
+import json
+import socket
+import sys
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+FOLDER = Path(__file__).parents[2] / "deploy/ledger_guard"
+MODULES = ("member", "reports", "copies")
+IDLE = {"role": "uninitialized", "state": "stopped"}
+
+
+@pytest.fixture
+def guard(monkeypatch):
+    """Its modules. Only Patroni's Python has a reader of YAML, so the settings here are JSON."""
+    monkeypatch.syspath_prepend(FOLDER)
+    monkeypatch.setattr(sys, "dont_write_bytecode", True)
+    monkeypatch.setitem(sys.modules, "yaml", SimpleNamespace(safe_load=json.loads))
+    yield SimpleNamespace(**{name: importlib.import_module(name) for name in MODULES})
+    for name in MODULES:
+        del sys.modules[name]
+
+
+@pytest.fixture
+def new_member(guard, tmp_path):
+    def make(**more):
+        postgresql = {
+            **dict.fromkeys(guard.member.MUST_BE_OFF, False),
+            "data_dir": str(tmp_path / "disk/postgres"),
+            "bin_dir": str(tmp_path),
+            "bin_name": dict.fromkeys(("initdb", "postgres", "pg_ctl"), "guard"),
+            "pre_promote": "guard elect",
+            "create_replica_methods": ["guard"],
+            "guard": {"command": "guard copy", "no_params": True, "keep_data": True},
+            "authentication": {},
+        }
+        members = {name: {"host": f"{name}.test", "port": 5432} for name in "abc"}
+        settings = {"name": "a", "cofit": {"members": members}, "postgresql": postgresql, **more}
+        (tmp_path / "patroni.yml").write_text(json.dumps(settings))
+        member = guard.member.Member(tmp_path / "patroni.yml")
+        member.state.mkdir(parents=True)
+        return member
+
+    return make
+
+
+@pytest.mark.parametrize(
+    "answer, is_empty",
+    [
+        ({"started_empty": "yes"}, True),
+        ({"started_empty": "no"}, False),
+        ({"started_empty": None}, False),
+        ({"started_empty": "yes", "database_system_identifier": "7"}, False),
+    ],
+)
+def test_a_member_is_empty_only_if_it_has_had_no_log_in_this_run(
+    guard, monkeypatch, answer, is_empty
+):
+    monkeypatch.setattr(guard.reports, "ask_postgres", lambda *_: None)
+    monkeypatch.setattr(guard.reports, "ask_patroni", lambda *_: IDLE | answer)
+    assert guard.reports.ask(None, "b") == (guard.reports.Report("b") if is_empty else None)
+
+
+def test_a_disk_is_empty_only_if_it_can_be_listed(guard, new_member):
+    member = new_member()
+    assert member.is_empty()
+    (member.data / "pg_wal").mkdir(parents=True)
+    assert not member.is_empty()
+
+    member.data.parent.rename(member.data.parent.with_name("away"))
+    with pytest.raises(guard.member.Refusal, match="cannot be read"):
+        member.is_empty()
+
+
+def test_a_replica_is_given_the_address_at_which_the_primary_listens(new_member, monkeypatch):
+    member = new_member()
+    with socket.create_server(("127.0.0.1", 0)) as primary, socket.socket() as deaf:
+        deaf.bind(("127.0.0.2", 0))
+        kind = (socket.AF_INET, socket.SOCK_STREAM, 0, "")
+        found = [(*kind, it.getsockname()) for it in (deaf, primary)]
+        monkeypatch.setattr(socket, "getaddrinfo", lambda *_: found)
+        member.follow("run", "b")
+    assert "hostaddr=127.0.0.1\n" in (member.state / "follow.run").read_text()
+
+
+def test_reinit_keeps_the_log_and_leaves_the_copy_to_the_guard(guard, new_member, monkeypatch):
+    """Patroni would delete the log if its method for creating a replica failed."""
+    member = new_member()
+    (member.data / "pg_wal").mkdir(parents=True)
+    monkeypatch.setenv(guard.member.RUN_VARIABLE, "run")
+    monkeypatch.setattr(guard.copies, "survey", lambda *_: {})
+    guard.copies.fill_empty_disk(member)
+    assert member.wal.exists() and member.has("reinit.run")
+
+
+@pytest.mark.parametrize("tags", [{"nofailover": True}, {"failover_priority": 0}])
+def test_a_member_that_patroni_would_never_propose_is_refused(guard, new_member, tags):
+    with pytest.raises(guard.member.Refusal, match="nofailover"):
+        new_member(tags=tags)
