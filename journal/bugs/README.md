@@ -63,6 +63,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A site can lose all its indels](indels-lost-unnoticed.md)
 - [A job never finishes while sites keep restarting](jobs-outlast-epochs.md)
 - [Sites that have yet to start block results](joining-sites-block-results.md)
+- [A member that began on an empty disk can look empty again for a moment](ledger-first-run-forgets-log.md)
 - [A ledger with one copy does not survive the loss of its disk](ledger-with-one-copy.md)
 - [A SNP that a hand-written list has in both orders gives two rows](list-with-both-orders.md)
 - [A copy of a local cluster writes to the original](local-copy-writes-original.md)
@@ -203,12 +204,17 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [Traits in large units lost estimates that float64 can give](large-units-lose-estimates.md)
 - [The last digit of the fill for missing dosages moved huge estimates](last-digit-of-the-fill.md)
 - [A scan group's leader can single out one site of another scan](leader-singles-out-site.md)
+- [No replica streamed from a host that also had an IPv6 address](ledger-dual-stack-hosts.md)
 - [The replicated ledger elected a replica that lacked commits](ledger-elects-lagging-replica.md)
 - [A former primary went on committing](ledger-former-primary-commits.md)
 - [The replicated ledger did not come back after a power cut](ledger-member-does-not-start.md)
+- [A member with the tag `nofailover` blocked every election](ledger-nofailover-blocks-election.md)
 - [Old disks outvoted the member that had every commit](ledger-old-disks-outvote.md)
 - [A replica stayed out of the quorum for good](ledger-probation-never-ends.md)
+- [`patronictl reinit` deleted a member's log before there was a copy](ledger-reinit-deletes-log.md)
 - [A replica never streamed again](ledger-replica-never-streams.md)
+- [A member that could not read its disk voted as empty](ledger-unreadable-disk-counts-as-empty.md)
+- [Upgrading one member left the primary without a synchronous replica](ledger-upgrade-ends-replication.md)
 - [The variant list dropped a whole file's variants](list-drops-a-file.md)
 - [One site's file of XY renamed all of X](list-names-x-as-xy.md)
 - [A SNP in both orders became two rows](list-splits-swapped-snp.md)
