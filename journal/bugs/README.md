@@ -130,6 +130,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [Everyone, less men, less women, is one person](strata-leave-one-person.md)
 - [Participants' values stay in `history_dir` after `strict` is amended to `none`](strict-values-outlive-policy.md)
 - [A submission of several traits can stop halfway](submit-stops-halfway.md)
+- [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
 - [Some tests check less than they seem to](tests-that-check-too-little.md)
 - [A third allele is counted as the effect allele](third-allele-counted.md)
 - [Three analysing sites suffice, whatever the groups' size](three-analysing-sites.md)

@@ -19,4 +19,4 @@ A failed test now also keeps its report and its nodes' logs in `target/test-fail
 
 **Cost.** None to the program.
 
-**Test.** The eight tests that call `hold_midway`.
+**Test.** The tests that call `hold_midway`. The one that failed then passed 20 runs of 20 on 32 cores, half of them at a load of 60 to 170.
