@@ -24,6 +24,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [Participants' values stay on a site's disk](columns-kept-after-scan.md)
 - [A coordinator's wrong clock fails scans for good](coordinator-clock-fails-scans.md)
 - [The coordinator's `doctor` passes while most sites are on another branch](coordinator-doctor-misses-branch.md)
+- [A crash in the first `initdb` leaves the replicated ledger without a primary](crash-while-founding-ledger.md)
 - [Damage at the end of the embedded ledger's log loses its last commits](damage-at-end-of-log.md)
 - [A site declines every scan if its only copy of a history record is damaged](damaged-history-record.md)
 - [A damaged hash in the newest entries stops the whole ledger](damaged-newest-entry-stops-ledger.md)
