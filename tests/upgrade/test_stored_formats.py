@@ -208,7 +208,8 @@ def test_new_scans_run_on_a_store_whose_files_are_gone(cluster, release, scans):
         notices = " ".join(cluster.scan_status(scan_id)["notices"])
     finally:
         cluster.close()
-    assert ("site a: release 0.1.0 imported" in notices) == (release.name == "0.1.0")
+    importer = "release 0.1.0" if release.name == "0.1.0" else "an earlier release"
+    assert f"site a: {importer} imported" in notices
 
 
 @FIRST_RELEASE_ONLY

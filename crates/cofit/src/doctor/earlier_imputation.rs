@@ -24,6 +24,10 @@ pub(super) fn check(
 ) {
     if store.inventory().importer_version >= IMPORTER_VERSION {
         return;
+    } else if store.inventory().importer_version > 1 {
+        // That release already left out the markers that are counted below.
+        let remedy = "start the site's nodes, which impute it again, and make a new freeze if scans ask for one";
+        return findings.warn("store", format!("{ORIGIN}, with fewer checks"), remedy);
     }
     let Ok(model) = Model::open(&model_path(folder)) else {
         let finding = format!("{ORIGIN}, and without its copy of the model it cannot be checked");

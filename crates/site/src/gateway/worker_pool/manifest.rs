@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use cofit_core::{CHUNK_VARIANTS, Digest, SiteWarning};
-use cofit_genotypes::Inventory;
+use cofit_genotypes::{IMPORTER_VERSION, Inventory};
 
 use crate::worker::messages::PinnedChunk;
 
@@ -56,7 +56,11 @@ impl WorkerInventory {
         };
         self.cohort == other.cohort
             && match self.source.zip(other.source) {
-                Some((ours, theirs)) if ours == theirs => true,
+                // Two releases can read the same files differently.
+                Some((ours, theirs)) if ours == theirs => {
+                    self.inventory.importer_version == other.inventory.importer_version
+                        || self.inventory.chunks.iter().all(agrees)
+                }
                 // Different files, as in two formats, can give the same whole store.
                 Some(_) => self.inventory.chunks == *theirs && self.is_whole(),
                 // A store of unknown files may be older, unless it shares chunks with the other.
@@ -86,7 +90,9 @@ impl SiteManifest {
             let Inventory { list, variants, sample_ids: samples, .. } = &reference.inventory;
             let mut chosen = vec![*reference];
             for &worker in workers.iter().rev() {
-                if chosen.iter().all(|other| worker.agrees_with(other)) && !std::ptr::eq(worker, *reference) {
+                if chosen.iter().all(|other| worker.agrees_with(other))
+                    && !std::ptr::eq(worker, *reference)
+                {
                     chosen.push(worker);
                 }
             }
@@ -107,9 +113,13 @@ impl SiteManifest {
             let mut warnings = Vec::new();
             let models = compatible.clone().flat_map(|worker| &worker.inventory.panel_models);
             let panel_models = models.cloned().collect::<BTreeSet<_>>().into_iter().collect();
-            if compatible.clone().any(|worker| worker.inventory.importer_version == 1) {
-                let verdict = "release 0.1.0 imported its genotypes, and may have misread them; its \
-                               operator should put the files back and run `cofit import`";
+            let oldest = compatible.clone().map(|worker| worker.inventory.importer_version).min();
+            if let Some(version) = oldest.filter(|&version| version < IMPORTER_VERSION) {
+                let release = if version == 1 { "release 0.1.0" } else { "an earlier release" };
+                let verdict = format!(
+                    "{release} imported its genotypes, and may have misread them; its operator \
+                     should put the files back and run `cofit import`"
+                );
                 warnings.push(SiteWarning::new("earlier import", verdict, ""));
             }
             let kept = compatible.flat_map(|worker| &worker.inventory.warnings);
@@ -158,11 +168,22 @@ mod tests {
             sample_ids: vec!["a".into()],
             chunks: vec![(chunk, Digest::of("chunk", &chunk))],
             family_ids: Vec::new(),
-            importer_version: 2,
+            importer_version: IMPORTER_VERSION,
             warnings: Vec::new(),
             panel_models: Vec::new(),
         };
         WorkerInventory::new(inventory, source.map(|name| Digest::of("source", name)))
+    }
+
+    #[test]
+    fn an_earlier_reading_of_the_same_files_is_named_and_agrees_only_if_it_is_equal() {
+        let mut earlier = shard(0, Some("files"));
+        earlier.inventory.importer_version -= 1;
+        let manifest = SiteManifest::assemble(&[&earlier, &shard(1, Some("files"))]).unwrap();
+        assert!(manifest.warnings[0].verdict.starts_with("an earlier release imported"));
+        assert!(earlier.agrees_with(&shard(0, Some("files"))));
+        earlier.inventory.chunks[0].1 = Digest::default();
+        assert!(!earlier.agrees_with(&shard(0, Some("files"))));
     }
 
     #[test]
