@@ -71,6 +71,7 @@ that lost are in [`experiments/`](../experiments/README.md). [The bugs](bugs/REA
 | [imputation-split](imputation-split.md) | Who computes what, when neither side may see the other's haplotypes? |
 | [panel-clustering](panel-clustering.md) | How are the panel's haplotypes pooled? |
 | [array-checks](array-checks.md) | How are the faults of an array found, without alarming a site of distant ancestry? |
+| [coverage-checks](coverage-checks.md) | Does every file, batch and class of variants add what it should? |
 | [imputation-results](imputation-results.md) | How accurate is it, and what can be learnt about the panel? |
 | **Measuring** | |
 | [baseline](baseline.md) | What did the first complete version cost? |

@@ -40,6 +40,6 @@ markers. Drift mirrors other markers just as often, so those now serve as the co
 
 ## What is not covered
 
-- Males written `0|1` and the parts of a chromosome without markers are reported, and not corrected.
+- The parts of a chromosome without markers are reported, and not corrected. Males written `0|1` cost the site its X.
 - Once Beagle has filled in the missing calls, batches cannot be seen.
 - A second release is not recognised if its chromosome is both renamed and lifted to another build.

@@ -1,18 +1,17 @@
 # Typed calls at a marker without ALT are replaced
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the clients.
 
 **How it showed.** PLINK 1.9 writes ALT `.` where nobody at the site has that allele. Such calls of 0 got
 imputed dosages of up to 0.56.
 
-**Cause.** An array's markers are matched by both alleles, without the import's rule for a record that lacks
-one. This comes from reading the code.
+**Cause.** An array's markers were matched by both alleles, without a rule for a record that lacks one.
 
-**Fix.** None yet. Proposed: share the import's rule.
+**Fix.** Such a record stands for each of the model's SNPs that have its allele, and is then checked like any other marker. One
+whose frequency is far from the panel's is therefore still imputed, as a failed probe.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** Stores from such arrays change, and need a new freeze.
 
-**Test.** `tests/known_issues/test_imputation.py::test_typed_calls_at_a_marker_without_alt_are_kept`, which is
-expected to fail.
+**Test.** `test_typed_calls_at_a_marker_without_alt_are_kept` in `tests/e2e/test_array_coverage.py`.

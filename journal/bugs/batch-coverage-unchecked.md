@@ -1,17 +1,19 @@
 # A batch of people can add nothing unnoticed
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the input files.
 
 **How it showed.** A batch's file on another build, or a missing file for the males' X, gives those people the
 mean.
 
-**Cause.** Coverage is judged for all of a site's files together. This comes from reading the code.
+**Cause.** Coverage was judged for all of a site's files together, and one matched record made a file count as holding its people
+on that chromosome. Records that matched by chance were used.
 
-**Fix.** None yet. Proposed: judge it for each file's people.
+**Fix.** Each file is compared with the list on each chromosome, and matches by chance are left out. A batch on another build
+stops the import. A batch that lacks a long stretch of a chromosome, as the males do without their file for X, gets a notice. [The
+design](../coverage-checks.md) has the limits.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** A site with a batch on another build is down until it lifts that file over or takes it out. The time was not measured.
 
-**Test.** `tests/known_issues/test_genotype_files.py::test_a_batch_on_another_build_is_not_used`, which is
-expected to fail.
+**Test.** `crates/genotypes/tests/genotypes/coverage.rs`, and the case `cut_batch` in `tests/e2e/misleading_files.py`.

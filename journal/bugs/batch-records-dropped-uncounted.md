@@ -1,17 +1,18 @@
 # One triploid call or an empty record drops a batch's dosages
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the input files.
 
 **How it showed.** The whole batch gets the mean at that variant.
 
-**Cause.** The reason is forgotten if another file has the variant. This comes from reading the code.
+**Cause.** One polyploid call cost the whole record, and the reason was forgotten if another file had the variant.
 
-**Fix.** None yet. Proposed: count it for each file.
+**Fix.** A polyploid call is missing for that person alone, in VCF, BCF and BGEN. Such records are counted, and so is an empty
+record that costs somebody a dosage. Over 1% of either gives a notice.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** Stores with such records change, and need a new freeze.
 
-**Test.**
-`tests/known_issues/test_genotype_files.py::test_one_triploid_call_does_not_cost_a_batch_its_dosages`, which
-is expected to fail.
+**Test.** `a_batchs_odd_records_are_counted_and_cost_nobody_else_a_dosage` and
+`a_polyploid_sample_in_a_bgen_costs_nobody_else_a_dosage` in `crates/genotypes/tests/genotypes/coverage.rs`, and the case
+`odd_records` in `tests/e2e/misleading_files.py`.

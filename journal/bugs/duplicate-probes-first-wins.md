@@ -1,16 +1,17 @@
 # Of two probes that disagree, the first is used
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of imputation.
 
 **How it showed.** The rows depend on the order of the two lines.
 
-**Cause.** Duplicates are not compared. This comes from reading the code.
+**Cause.** An array's duplicates were not compared.
 
-**Fix.** None yet. Proposed: compare them as the import does.
+**Fix.** They are compared by the import's rule. If they contradict each other, the variant is imputed instead, and more than a
+few give a notice. Otherwise they fill each other's missing calls, and a call on which they differ is imputed.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** Stores from such arrays change, and need a new freeze.
 
-**Test.** `tests/known_issues/test_imputation.py::test_the_order_of_two_probes_that_disagree_does_not_matter`,
-which is expected to fail.
+**Test.** `test_probes_that_contradict_each_other_are_not_used` and `test_probes_that_agree_fill_each_others_missing_calls` in
+`tests/e2e/test_array_coverage.py`.

@@ -1,17 +1,16 @@
 # `exclude.txt` is ignored at a site that imputes
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of imputation.
 
 **How it showed.** The excluded variants have the site's dosages.
 
-**Cause.** `local up` passes the file only to imports. This comes from reading the code.
+**Cause.** Only the `[genotypes]` table had an `exclude` setting.
 
-**Fix.** None yet. Proposed: apply or refuse it.
+**Fix.** A gateway's `[imputation]` table has it too, and `cofit local up` sets it. The gateway sends the excluded variants to its
+workers, and imputes again when the file changes.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** The first message to an imputing worker has one more field.
 
-**Test.**
-`tests/known_issues/test_imputation.py::test_a_site_that_imputes_leaves_out_the_variants_that_it_excludes`,
-which is expected to fail.
+**Test.** `test_a_site_that_imputes_leaves_out_the_variants_that_it_excludes` in `tests/e2e/test_array_coverage.py`.

@@ -1,19 +1,18 @@
 # Warnings of an import get lost
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the input files.
 
 **How it showed.** A resumed import forgets its warning about contradictory records. A scan that only
 conditions on a warned chromosome gets no notice.
 
-**Cause.** The counts are not in the checkpoint, and notices follow only the scanned variants. This comes from
-reading the code.
+**Cause.** A resumed import counted only the chunks that it read itself, and notices followed only the scanned variants.
 
-**Fix.** None yet. Proposed: keep the counts, and include conditioning variants.
+**Fix.** A checkpoint omits the chunks that had something to count, so a resumed import reads them again. A scan gets the notices
+of the chromosomes that it conditions on.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** A resumed import repeats those chunks, and at worst all. No format changes.
 
-**Test.**
-`tests/known_issues/test_genotype_files.py::test_a_scan_that_conditions_on_halved_males_gets_the_warning`, which
-is expected to fail. The resumed import has no test, since it needs a store of over 2 GiB.
+**Test.** `a_resumed_import_reports_what_an_uninterrupted_one_does` in `crates/genotypes/src/import/mod.rs`, and
+`test_a_scan_gets_the_verdicts_on_the_chromosomes_that_it_conditions_on` in `tests/e2e/test_misleading_files.py`.

@@ -1,18 +1,17 @@
 # A second record in one file does not fill the first one's missing calls
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the clients.
 
 **How it showed.** Two arrays had other ids for the same SNPs, and were merged into one file. The 120 of 300
 people whose calls were in the second record got the mean, with no warning.
 
-**Cause.** Missing calls are filled only from a record in another file. This comes from reading the code.
+**Cause.** Missing calls were filled only from a record in another file.
 
-**Fix.** None yet. Proposed: fill them from any record that agrees.
+**Fix.** They are filled from any record that does not contradict the earlier ones.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** Stores with such records change, and need a new freeze.
 
-**Test.**
-`tests/known_issues/test_genotype_files.py::test_the_calls_of_a_second_record_in_one_file_are_not_lost`, which
-is expected to fail.
+**Test.** `a_second_record_in_one_file_fills_the_missing_calls_of_the_first` in `crates/genotypes/tests/genotypes/coverage.rs`,
+and the case `merged_arrays` in `tests/e2e/misleading_files.py`.

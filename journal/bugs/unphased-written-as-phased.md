@@ -1,17 +1,21 @@
 # Unphased calls that are written as phased are imputed
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of imputation.
 
 **How it showed.** About 6% of the dosages were off by over half an allele.
 
-**Cause.** Only the separator is checked. This comes from reading the code.
+**Cause.** Only the separator was checked.
 
-**Fix.** None yet. Proposed: refuse an array whose heterozygotes all have one order.
+**Fix.** An array is refused if, on an autosome, nearly every marker has all its heterozygotes in one order, or a person has 100
+of them in one order over 5 Mb. Stores are imputed again after the upgrade, and a file that an earlier release imputed gives a
+notice. The same path imputed X although it knew that the males were halved, and now leaves X out. Calls whose order was shuffled
+still pass.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** The array's calls are read once more. The time was not measured. Files from `cofit impute` have one more header line,
+and a sound file without it gets the notice too.
 
-**Test.**
-`tests/known_issues/test_imputation.py::test_unphased_calls_that_are_written_as_phased_are_not_imputed`, which
-is expected to fail.
+**Test.** `test_unphased_calls_that_are_written_as_phased_are_refused`, `test_an_unphased_batch_is_refused` and
+`test_x_is_not_imputed_if_males_are_halved` in `tests/e2e/test_array_coverage.py`, and
+`a_file_that_an_earlier_release_imputed_gets_a_warning` in `crates/genotypes/tests/genotypes/coverage.rs`.

@@ -1,17 +1,17 @@
 # A VCF that is cut between records is imported
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the input files.
 
 **How it showed.** The site lacks the end of a chromosome.
 
-**Cause.** Nothing looks for a long gap. This comes from reading the code.
+**Cause.** Only a site with at most 60% of a chromosome was warned, and nothing looked for a long gap.
 
-**Fix.** None yet. Proposed: stop at a gap that the other sites do not have.
+**Fix.** An uncompressed VCF or BCF, which has no end mark, stops the import if it ends before the listed variants of its
+chromosome do. Any other long gap may be meant, and gives a notice that the site adds nothing there. [The
+design](../coverage-checks.md) has the limits.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** An uncompressed file that really ends early must be compressed, or the rest excluded. The time was not measured.
 
-**Test.**
-`tests/known_issues/test_genotype_files.py::test_a_vcf_that_lacks_the_end_of_a_chromosome_is_not_used`, which
-is expected to fail.
+**Test.** `a_file_that_is_cut_between_records_is_not_taken_for_whole` in `crates/genotypes/tests/genotypes/coverage.rs`.

@@ -189,6 +189,34 @@ def batches(site, people, fault):
     return dosages
 
 
+@case("no file that covers a long stretch", chromosomes="1")
+def cut_batch(site, people, fault):
+    """With the fault, the second batch's copy lacks the second half of chromosome 1."""
+
+    def is_lost(variant):
+        return fault and variant[0] == "1" and variant[1] > 5_180_000
+
+    for name, batch in [("a", slice(0, 90)), ("b", slice(90, None))]:
+        kept = [r for r in people.calls() if name == "a" or not is_lost((r.chromosome, r.position))]
+        own = [r.where(cells=r.cells[batch]) for r in kept]
+        write_records(site / f"genotypes.{name}.vcf", people.ids[batch], own)
+    dosages = people.dosages()
+    for variant in filter(is_lost, dosages):
+        dosages[variant][90:] = np.nan
+    return dosages
+
+
+@case()
+def merged_arrays(site, people, fault):
+    """Two arrays had other ids for a SNP, so each batch has its calls in a record of its own."""
+    first, *others = people.calls()
+    absent = ["./."] * len(people.ids)
+    halves = [[*first.cells[:60], *absent[60:]], [*absent[:60], *first.cells[60:]]]
+    records = [first.where(cells=cells) for cells in halves] if fault else [first]
+    write(site, people, records + others)
+    return people.dosages()
+
+
 def flipped(record):
     is_snp = len("".join(record.alleles)) == 2
     return (
@@ -238,7 +266,9 @@ def odd_records(site, people, fault):
     text = write(site, people, records, "source.vcf").read_text()
     text = "\ufeff" + text.rstrip() if fault else text
     (site / "genotypes.vcf.gz").write_bytes(gzip.compress(text.encode()))
-    return without(people.dosages(), lambda variant: fault and variant in VARIANTS[:3])
+    dosages = without(people.dosages(), lambda variant: fault and variant in VARIANTS[1:3])
+    dosages[VARIANTS[0]][3] = np.nan if fault else dosages[VARIANTS[0]][3]
+    return dosages
 
 
 @case()

@@ -62,6 +62,11 @@ def test_a_scan_gets_the_verdicts_on_its_chromosomes_and_no_detail(faulty, chrom
     assert not any("genotypes." in text or "500" in text for _, text in warnings)
 
 
+def test_a_scan_gets_the_verdicts_on_the_chromosomes_that_it_conditions_on(faulty):
+    condition = ":".join(map(str, next(variant for variant in VARIANTS if variant[0] == "X")))
+    assert_warns(warnings_of(faulty[0], "--chr", "1", "--condition", condition), "1X")
+
+
 def test_warnings_reach_the_operator(faulty):
     cluster, words = faulty[0], CASES["fixploidy"][1]
     settings = cluster.config("fixploidy-gateway")
@@ -76,7 +81,8 @@ def test_warnings_reach_the_operator(faulty):
 
 def test_what_is_left_out_is_counted_by_reason(faulty):
     (line,) = [line for line in faulty[0].said.splitlines() if line.startswith("odd_records: ")]
-    for reason in ["as polyploid", "for lack of genotypes", "for lack of a position"]:
+    assert " 1 with polyploid calls" in line
+    for reason in ["for lack of genotypes", "for lack of a position"]:
         assert f" 1 left out {reason}" in line
 
 

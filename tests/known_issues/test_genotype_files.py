@@ -6,7 +6,7 @@ from e2e.cohorts import export, plink2, tool
 from oracle import Variant
 
 from .marker import known_issue, require
-from .study import FIELDS, MODEL, Study, call, edit_records, snps, variant_id, write_records
+from .study import FIELDS, MODEL, Study, call, snps, variant_id, write_records
 from .support import estimates, finish, published
 
 GENOTYPES = "genotypes.vcf.gz"
@@ -22,15 +22,6 @@ def write_with(study, records, **options):
     """Writes the study, with these records at site a."""
     study.write(own_genotypes="a")
     write_records(study.file(GENOTYPES), study.ids(), records, **options)
-
-
-def write_batches(study, second):
-    """Site a has two files. `second` changes the records of the smaller batch of people."""
-    study.write(own_genotypes="a")
-    for name, people in {"first": slice(260), "second": slice(260, None)}.items():
-        records = {variant: calls[people] for variant, calls in study.calls().items()}
-        records = second(records) if name == "second" else records
-        write_records(study.file(f"genotypes.{name}.vcf.gz"), study.ids()[people], records)
 
 
 def sound_vcf(study):
@@ -158,18 +149,6 @@ def test_halved_males_in_one_batch_are_not_used(start, tmp_path):
     halve_males(tmp_path, first_halved=225).start_and_check(start)
 
 
-@known_issue("a site's warnings follow only the scanned variants, and not those conditioned on")
-def test_a_scan_that_conditions_on_halved_males_gets_the_warning(start, tmp_path):
-    study = halve_males(tmp_path, first_halved=0)
-    condition = ("--condition", variant_id(snps(1, "X", 5_000_000)[0]), "--chr", "1")
-    try:
-        scan = finish(cluster := start(study.data), *MODEL.arguments(), *condition)
-    except Failed:
-        return
-    notices = cluster.scan_status(scan)["notices"]
-    require(any("males" in notice for notice in notices), f"the notices are {notices}")
-
-
 @known_issue("ploidy is learnt on X and applied to MT")
 def test_uncertain_dosages_on_mt_are_doubled_for_females_too(start, tmp_path):
     on_mt = snps(10, "MT", 100)
@@ -232,67 +211,6 @@ def test_a_record_without_alt_counts_for_both_listed_alts(start, tmp_path):
     del records[pair[1]]
     records[pair[0]._replace(alt=".")] = records.pop(pair[0])
     write_with(study, records)
-    study.start_and_check(start)
-
-
-@known_issue("missing calls are filled only from a record in another file")
-def test_the_calls_of_a_second_record_in_one_file_are_not_lost(start, tmp_path):
-    study = Study(tmp_path)
-    study.write()
-
-    def split(record):
-        if record[1] != "1000000":
-            return [record]
-        fixed, calls = record[:9], record[9:]
-        return [fixed + calls[:180] + ["./."] * 120, fixed + ["./."] * 180 + calls[180:]]
-
-    edit_records(study.file(GENOTYPES), split)
-    study.accept_without(snps(1))
-    study.start_and_check(start)
-
-
-@known_issue("coverage is judged for all of a site's files together")
-def test_a_batch_on_another_build_is_not_used(start, tmp_path):
-    study = Study(tmp_path, snps(200))
-
-    def moved(records):  # One record lands on a listed SNP with its alleles, as some always do.
-        shift = lambda v: 60_000 if v.position == 1_030_000 else 60_137
-        return {v._replace(position=v.position + shift(v)): c for v, c in records.items()}
-
-    write_batches(study, moved)
-    study.start_and_check(start)
-
-
-@known_issue("a record that one batch's file cannot give is not counted if another file has it")
-def test_one_triploid_call_does_not_cost_a_batch_its_dosages(start, tmp_path):
-    on_21 = snps(30, "21")
-    study = Study(tmp_path, snps(30) + on_21)
-
-    def with_trisomy(records):
-        return records | {v: [records[v][0] + "/0", *records[v][1:]] for v in on_21}
-
-    write_batches(study, with_trisomy)
-    for variant in on_21:
-        study.dosages[variant][260] = np.nan
-    study.accept_without(on_21)
-    study.start_and_check(start)
-
-
-@known_issue("a site may lose every indel while its SNPs match")
-def test_indels_that_are_not_left_aligned_are_not_lost(start, tmp_path):
-    indels = [Variant("1", 900_000 + 100 * k, "CA", "C") for k in range(40)]
-    study = Study(tmp_path, indels + snps(300))
-    records = study.calls()
-    for v in indels:  # Each is the loss of an A from CAA.
-        records[Variant("1", v.position + 1, "AA", "A")] = records.pop(v)
-    write_with(study, records)
-    study.start_and_check(start)
-
-
-@known_issue("a file that ends between two records looks whole")
-def test_a_vcf_that_lacks_the_end_of_a_chromosome_is_not_used(start, tmp_path):
-    study = Study(tmp_path, snps(500))
-    write_with(study, dict(list(study.calls().items())[:400]))
     study.start_and_check(start)
 
 

@@ -174,6 +174,8 @@ pub struct ImputationConfig {
     pub variants: PathBuf,
     /// The address at which the gateway listens for imputing workers, as `host:port`.
     pub address: String,
+    /// A file that names variants to leave out, as in `[genotypes]`. Only a gateway may have it.
+    pub exclude: Option<PathBuf>,
 }
 
 /// The `[genotypes]` table, which says what a store is imported from.

@@ -165,7 +165,9 @@ async fn start_imputing(
     let workers = is_worker(&config.settings);
     tokio::spawn(scheduler.clone().run(listen(&imputation.address, for_workers, workers).await?));
     let (array, variants) = (config.path(&imputation.file), config.path(&imputation.variants));
-    Ok(Arc::new(StoreImporter::imputing(array, variants, config.store(), scheduler)))
+    let exclude = imputation.exclude.as_ref().map(|file| config.path(file));
+    let importer = StoreImporter::imputing(array, variants, config.store(), scheduler);
+    Ok(Arc::new(importer.excluding(exclude, false)))
 }
 
 /// Runs one of a site's workers until the process is killed.
@@ -173,6 +175,10 @@ pub(crate) fn worker(args: &NodeArgs) -> Result<()> {
     let mut config = Loaded::<WorkerConfig>::read(&args.config)?;
     config.settings.threads = args.threads.or(config.settings.threads);
     let settings = &config.settings;
+    ensure!(
+        settings.imputation.as_ref().is_none_or(|imputation| imputation.exclude.is_none()),
+        "a worker's [imputation] table cannot have `exclude`; move it to the gateway's"
+    );
     let tls = TlsDialer::new(config.identity(&settings.key)?);
     let dialer = Arc::new(GatewayDialer { tls, settings_path: args.config.clone() });
     let host = rustix::system::uname().nodename().to_string_lossy().into_owned();

@@ -33,6 +33,7 @@ mod error;
 mod formats;
 mod import;
 mod input;
+mod overlap;
 mod record;
 mod simd_level;
 mod store;
@@ -49,8 +50,11 @@ pub use formats::{
     PhasedVariant, expand_pattern, find_genotype_files, has_genotype_files, other_model_warning,
     with_sidecar_files,
 };
-pub use import::{Exclusions, Import, ImportReport};
+pub use import::{
+    Exclusions, Import, ImportReport, MAX_GAP_PERCENT, judged_for_gaps, records_contradict,
+};
 pub use input::bgzf;
+pub use overlap::{Overlap, alleles_clash, unlikely_gap};
 pub use record::{FloatDecoder, QuantisedDecoder};
 pub use simd_level::SimdLevel;
 pub use store::{

@@ -191,7 +191,10 @@ impl StoreImporter {
             Some(scheduler) => {
                 let contents = self.contents()?;
                 let source = Digest::of("cofit stamp", &(fingerprint, contents));
-                scheduler.fill(&self.files[0], &list, &self.store, source).map_err(failed)?;
+                let exclusions = self.exclusions()?;
+                scheduler
+                    .fill(&self.files[0], &list, &exclusions, &self.store, source)
+                    .map_err(failed)?;
                 (None, contents)
             }
             None => (
@@ -289,9 +292,9 @@ impl StoreImporter {
         tracing::warn!(chunk, "importing a damaged chunk again");
         let list = self.list()?;
         match &self.imputing {
-            Some(scheduler) => {
-                scheduler.repair(&self.files[0], &list, &self.store, chunk).map_err(failed)
-            }
+            Some(scheduler) => scheduler
+                .repair(&self.files[0], &list, &self.exclusions()?, &self.store, chunk)
+                .map_err(failed),
             None => self.import(&list, &self.exclusions()?).repair(chunk).map_err(failed),
         }
     }

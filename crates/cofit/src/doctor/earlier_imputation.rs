@@ -33,19 +33,24 @@ pub(super) fn check(
         let finding = format!("{ORIGIN}, and without its copy of the model it cannot be checked");
         return findings.warn("store", finding, REMEDY);
     };
-    let array = ArrayGenotypes::read(array, &model, folder);
-    let imputer = match array.and_then(|array| Imputer::new(model, array, list)) {
+    let checked = ArrayGenotypes::read(array, &model, folder);
+    let imputer = match checked.and_then(|array| Imputer::new(model, array, list)) {
         Ok(imputer) => imputer,
         Err(error) => {
             let finding = format!("{ORIGIN} from an array that is now refused: {error}");
             return findings.fail("store", finding, REMEDY);
         }
     };
-    findings.site_warnings("genotypes", &imputer.array().store_warnings(list));
+    match imputer.store_warnings(list, array) {
+        Ok(warnings) => findings.site_warnings("genotypes", &warnings),
+        Err(error) => findings.fail("store", error, REMEDY),
+    }
     let matching = imputer.array().matching();
     let markers = matching.doubtful_strand
         + matching.odd_frequency
         + matching.low_call_rate
+        + matching.conflicting
+        + matching.halved_males
         + matching.mirrored_indels;
     match (markers, imputer.mirrored_indels()) {
         (0, 0) => findings.ok("store", format!("{ORIGIN}; no marker that it used is now left out")),

@@ -105,24 +105,34 @@ impl LocalCluster {
             )
         };
         let store = config.store();
-        if let Some(imputation) = &config.settings.imputation {
+        let followed = |exclude: &Option<PathBuf>| {
+            let usual = folder.join("exclude.txt");
+            let own = exclude.clone().filter(|path| *path != usual);
+            own.or(Some(usual).filter(|path| path.exists()))
+        };
+        if let Some(mut imputation) = config.settings.imputation.clone() {
             // Settings that somebody has pointed elsewhere are theirs to maintain.
             if imputation.file.starts_with(&folder) {
                 ensure!(found.is_none(), switched("only an array", "genotypes"));
                 let is_same = array.is_none_or(|array| array == imputation.file);
                 ensure!(is_same, switched("the earlier one", "an array of another name"));
+                let exclude = followed(&imputation.exclude);
+                if imputation.exclude != exclude {
+                    imputation.exclude = exclude;
+                    config.settings.imputation = Some(imputation.clone());
+                    config::write(&path, &config.settings)?;
+                }
             }
             let array = vec![config.path(&imputation.file)];
             return Ok(StoreImporter::new(array, self.variants_path(), store, Shard::WHOLE)
+                .excluding(imputation.exclude.map(|file| config.path(&file)), false)
                 .has_other_contents());
         }
         let Some(genotypes) = &mut config.settings.genotypes else { return Ok(false) };
         if genotypes.files.iter().all(|file| file.starts_with(&folder)) {
             ensure!(found.is_some() || array.is_none(), switched("genotypes", "only an array"));
             let Some(files) = found else { return Ok(false) };
-            let usual = folder.join("exclude.txt");
-            let own = genotypes.exclude.clone().filter(|path| *path != usual);
-            let exclude = own.or(Some(usual).filter(|path| path.exists()));
+            let exclude = followed(&genotypes.exclude);
             if genotypes.files != files || genotypes.exclude != exclude {
                 (genotypes.files, genotypes.exclude) = (files, exclude);
                 config::write(&path, &config.settings)?;

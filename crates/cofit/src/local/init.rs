@@ -296,6 +296,7 @@ impl LocalCluster {
                 file,
                 variants: variants.clone(),
                 address: ports.address()?,
+                exclude: None,
             }),
             None => None,
         };
@@ -322,7 +323,8 @@ impl LocalCluster {
                 exclude: site.exclude.clone(),
                 exclude_palindromic: None,
             }),
-            imputation: imputation.clone(),
+            imputation: (imputation.clone())
+                .map(|table| ImputationConfig { exclude: site.exclude.clone(), ..table }),
         };
         config::write(&self.config_path(&gateway.name), &settings)?;
         self.node_list.nodes.push(gateway);

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use cofit_genotypes::VariantList;
 use cofit_imputation::model::Model;
 use cofit_imputation::panel::{Build, DEFAULT_MIN_POOL, ReleaseLog};
-use cofit_imputation::site::ArrayGenotypes;
+use cofit_imputation::site::{ArrayGenotypes, Imputer};
 use cofit_masking::Identity;
 use cofit_protocol::Custodian;
 
@@ -81,12 +81,14 @@ impl LocalCluster {
                 panel.display()
             )
         })?;
-        let array = ArrayGenotypes::read(array, model, &self.directory)
-            .with_context(|| format!("site {site}"))?;
-        eprintln!("{site}: {}", array.matching().notices().join("; "));
-        for warning in array.store_warnings(&VariantList::read_tsv(&self.variants_path())?) {
+        let context = || format!("site {site}");
+        let checked = ArrayGenotypes::read(array, model, &self.directory).with_context(context)?;
+        eprintln!("{site}: {}", checked.matching().notices().join("; "));
+        let list = VariantList::read_tsv(&self.variants_path())?;
+        let imputer = Imputer::new(Model::open(model.path())?, checked, &list)?;
+        for warning in imputer.store_warnings(&list, array).with_context(context)? {
             eprintln!("warning: site {site}: {warning}");
         }
-        Ok(array.people().len() as u64)
+        Ok(imputer.array().people().len() as u64)
     }
 }

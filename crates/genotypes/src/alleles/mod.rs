@@ -70,7 +70,7 @@ impl Variant<'_> {
 
     /// Returns whether an allele is unknown, which PLINK 1 writes as `0` and VCF as `.` when nobody
     /// in the file has it.
-    pub(crate) fn lacks_an_allele(&self) -> bool {
+    pub fn lacks_an_allele(&self) -> bool {
         is_unknown(self.reference) || is_unknown(self.alternate)
     }
 

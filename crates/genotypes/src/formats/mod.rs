@@ -39,10 +39,10 @@ pub(crate) struct Locator {
     pub alternates: u16,
 }
 
-/// The reason why a well-formed record has no dosages. It is left out, and the import goes on.
+/// The reason why a well-formed record lacks some or all dosages. The import counts it and goes on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum OddRecord {
-    /// A sample has more than two copies of the chromosome.
+    /// Some samples have more than two copies of the chromosome. Only their dosages are missing.
     Polyploid,
     /// FORMAT has none of DS, HDS, GP and GT.
     NoGenotypes,
@@ -91,7 +91,7 @@ trait VariantSource: Send + Sync {
 /// Reads dosages from a file, with buffers that belong to one thread.
 pub(crate) trait DosageReader {
     /// Reads one variant as `Dense` or `Float` dosages between 0 and 2, in the file's order of
-    /// samples. If the record is odd, it returns the reason, and `into` means nothing.
+    /// samples. If the record is odd, it returns the reason. Without genotypes, `into` means nothing.
     fn read(&mut self, at: Locator, into: &mut Dosages) -> Result<Option<OddRecord>, InputError>;
 }
 
@@ -103,6 +103,8 @@ pub struct GenotypeFile {
     pub(crate) paths: Vec<PathBuf>,
     pub(crate) format: GenotypeFormat,
     pub(crate) origin: ImputationOrigin,
+    /// Whether the format shows that the file is whole. An uncompressed VCF or BCF does not.
+    pub(crate) has_end_mark: bool,
     sample_ids: Vec<String>,
     family_ids: Vec<String>,
     source: Box<dyn VariantSource>,
@@ -168,6 +170,8 @@ impl GenotypeFile {
             GenotypeFormat::Bgen => ImputationOrigin::default(),
             _ => ImputationOrigin::read(variants.as_ref().unwrap_or(&main))?,
         };
+        let has_end_mark = !matches!(format, GenotypeFormat::Vcf | GenotypeFormat::Bcf)
+            || crate::input::Compression::of(&main)? != crate::input::Compression::Plain;
         let (SampleIds { ids: sample_ids, family_ids, .. }, source) = match format {
             GenotypeFormat::Pgen | GenotypeFormat::Bed => {
                 let variants = variants.ok_or_else(|| lacking(format.variant_suffixes()))?;
@@ -180,7 +184,7 @@ impl GenotypeFile {
         if sample_ids.is_empty() {
             return Err(InputError::new(&paths[0], "holds no samples; export it with genotypes"));
         }
-        Ok(Self { paths, format, origin, sample_ids, family_ids, source })
+        Ok(Self { paths, format, origin, has_end_mark, sample_ids, family_ids, source })
     }
 
     /// Returns the samples' IIDs, in the order of the dosages.

@@ -12,6 +12,8 @@ use crate::{ChromosomeKey, InputError, VariantList, chromosome_key};
 
 const MODEL_PREFIX: &str = "##cofit_model=";
 const WARNING_PREFIX: &str = "##cofit_warning=";
+/// Marks a file whose array was checked for false phase, contradictory probes and halved males.
+const CHECKS_LINE: &str = "##cofit_array_checks=2";
 const FIELD_SEPARATOR: &str = " | ";
 /// The size of a BCF's magic number and header length, which precede the header's text.
 const BCF_PREAMBLE_BYTES: u64 = 9;
@@ -55,24 +57,34 @@ impl ImputationOrigin {
             let fields = [check, &chromosomes, verdict, detail].map(String::as_str);
             format!("{WARNING_PREFIX}{}\n", fields.join(FIELD_SEPARATOR))
         });
-        models.chain(warnings).collect()
+        models.chain([format!("{CHECKS_LINE}\n")]).chain(warnings).collect()
     }
 
     /// Reads the header of a VCF, a BCF or a `.pvar`, into which plink2 copies such lines.
     pub(super) fn read(input: &InputFile) -> Result<Self, InputError> {
         let mut stream = InputStream::random(input, Compression::of(input)?);
         let (mut origin, mut line) = (Self::default(), Vec::new());
+        let mut is_checked = false;
         let mut read = || -> Result<(), ParseError> {
             if stream.fill_buf()?.starts_with(b"BCF") {
                 stream.bytes(BCF_PREAMBLE_BYTES, &mut line)?;
             }
             while stream.line(&mut line)? && without_byte_order_mark(&line).starts_with(b"##") {
+                is_checked |= line.trim_ascii_end() == CHECKS_LINE.as_bytes();
                 origin.take_line(String::from_utf8_lossy(&line).trim_end());
             }
             Ok(())
         };
         // The format's own reader says better what is wrong with a damaged header.
         read().ok();
+        if !origin.models.is_empty() && !is_checked {
+            let verdict = "an earlier release imputed its genotypes, and may have used calls that \
+                           were not phased, or the wrong one of two probes; the site should run \
+                           `cofit impute` on its array again, and import the new file";
+            let detail = format!("in {}", input.path.display());
+            let warning = SiteWarning::new("earlier imputation", verdict, detail);
+            origin.warnings.push(ArrayWarning { warning, chromosomes: Vec::new() });
+        }
         Ok(origin)
     }
 

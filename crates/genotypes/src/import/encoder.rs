@@ -1,7 +1,7 @@
 //! Reads the records of a chunk's variants, merges those that share a variant, and encodes them.
 
+use std::collections::BTreeSet;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use cofit_core::CHUNK_VARIANTS;
 
@@ -22,22 +22,37 @@ const MAX_DISCORDANT_PERCENT: usize = 25;
 pub(super) struct ChunkEncoder<'a> {
     site: &'a SiteFiles,
     list: &'a VariantList,
-    variants_read: AtomicU64,
-    left_out: Mutex<OmittedRecords>,
+    findings: Mutex<ChunkFindings>,
+}
+
+/// What only the reading of the records shows.
+#[derive(Default)]
+pub(super) struct ChunkFindings {
+    /// The variants at which some or all samples lost their dosages.
+    pub left_out: OmittedRecords,
+    /// The number of variants at which no record has genotypes.
+    pub empty_variants: u64,
+    /// The chunks that added to these counts.
+    chunks: BTreeSet<u32>,
 }
 
 impl<'a> ChunkEncoder<'a> {
     pub(super) fn new(site: &'a SiteFiles, list: &'a VariantList) -> Self {
-        Self { site, list, variants_read: AtomicU64::new(0), left_out: Mutex::default() }
+        Self { site, list, findings: Mutex::default() }
     }
 
     pub(super) fn buffer(&self) -> EncodedChunk {
         EncodedChunk::new(self.site.samples.ids.len())
     }
 
-    /// Returns the records that were left out so far, and the number of variants that were read.
-    pub(super) fn finish(self) -> (OmittedRecords, u64) {
-        (self.left_out.into_inner().expect("no thread panicked"), self.variants_read.into_inner())
+    /// Returns whether something was counted when the chunk was encoded.
+    pub(super) fn has_findings(&self, chunk: u32) -> bool {
+        self.findings.lock().expect("no thread panicked").chunks.contains(&chunk)
+    }
+
+    /// Returns what was found in the chunks that were encoded.
+    pub(super) fn finish(self) -> ChunkFindings {
+        self.findings.into_inner().expect("no thread panicked")
     }
 
     pub(super) fn encode<'b>(
@@ -50,7 +65,8 @@ impl<'a> ChunkEncoder<'a> {
         let variants = start..self.list.len().min(start.saturating_add(CHUNK_VARIANTS));
         let sources = within(&self.site.sources, &variants);
         let readers = self.site.files.iter().map(|_| None).collect();
-        let mut reader = RecordReader { site: self.site, readers, buffers: Default::default() };
+        let (buffers, partial_losses) = Default::default();
+        let mut reader = RecordReader { site: self.site, readers, buffers, partial_losses };
         for variant in variants {
             let records = within(sources, &(variant..variant + 1));
             let merged;
@@ -65,18 +81,20 @@ impl<'a> ChunkEncoder<'a> {
                     merged.as_ref().map_err(|&reason| reason)
                 }
             };
-            self.variants_read.fetch_add(1, Ordering::Relaxed);
+            let lost = dosages.err();
             match dosages {
                 Ok(dosages) => encoded.push(dosages).map_err(|why| {
                     let SourceRecord { file, at, .. } = records[0];
                     let path = &self.site.files[file as usize].paths[0];
                     InputError::new(path, format!("record {}: {why}", at.number))
                 })?,
-                Err(reason) => {
-                    let mut left_out = self.left_out.lock().expect("no thread panicked");
-                    left_out.add(reason, self.list.get(variant));
-                    encoded.push_absent();
-                }
+                Err(_) => encoded.push_absent(),
+            }
+            for reason in std::mem::take(&mut reader.partial_losses).into_iter().chain(lost) {
+                let mut findings = self.findings.lock().expect("no thread panicked");
+                findings.left_out.add(reason, self.list.get(variant));
+                findings.empty_variants += u64::from(lost == Some(Reason::NoGenotypes));
+                findings.chunks.insert(chunk);
             }
         }
         Ok(encoded)
@@ -89,6 +107,8 @@ struct RecordReader<'a> {
     readers: Vec<Option<Box<dyn DosageReader + 'a>>>,
     /// The dosages as they were read, and in quantised form if they were floats that have one.
     buffers: (Dosages, Option<Dosages>),
+    /// Why some of the samples have no dosage at the variant that is being read.
+    partial_losses: BTreeSet<Reason>,
 }
 
 impl RecordReader<'_> {
@@ -97,7 +117,7 @@ impl RecordReader<'_> {
         let (file, (raw, quantised)) = (record.file as usize, &mut self.buffers);
         let reader = self.readers[file].get_or_insert_with(|| self.site.files[file].reader());
         match reader.read(record.at, raw)? {
-            Some(OddRecord::Polyploid) => return Ok(Err(Reason::Polyploid)),
+            Some(OddRecord::Polyploid) => _ = self.partial_losses.insert(Reason::Polyploid),
             Some(OddRecord::NoGenotypes) => return Ok(Err(Reason::NoGenotypes)),
             None => {}
         }
@@ -112,33 +132,37 @@ impl RecordReader<'_> {
         Ok(Ok(dosages))
     }
 
-    /// Combines several records of one variant. Each sample gets its dosage from the first file that
-    /// has one, and later records of the same file are only compared.
+    /// Combines several records of one variant. Each sample gets its dosage from the first that has
+    /// one.
     fn merge(&mut self, records: &[SourceRecord]) -> Result<Result<Dosages, Reason>, InputError> {
         let mut merged = vec![f64::NAN; self.site.samples.ids.len()];
-        let (mut values, mut last_file) = (Vec::new(), Err(Reason::NoGenotypes));
+        let (mut values, mut empty_files) = (Vec::new(), Vec::new());
         for record in records {
-            match self.read(record)? {
-                Ok(dosages) => dosages.to_f64(&mut values),
-                Err(reason) => {
-                    last_file = last_file.or(Err(reason));
-                    continue;
-                }
-            }
-            if contradict(&merged, &values) {
+            let Ok(dosages) = self.read(record)? else {
+                empty_files.push(record.file);
+                continue;
+            };
+            dosages.to_f64(&mut values);
+            if records_contradict(&merged, &values) {
                 return Ok(Err(Reason::Conflicting));
-            } else if last_file != Ok(record.file) {
-                let gaps = merged.iter_mut().zip(&values).filter(|(ours, _)| ours.is_nan());
-                gaps.for_each(|(ours, &theirs)| *ours = theirs);
             }
-            last_file = Ok(record.file);
+            let gaps = merged.iter_mut().zip(&values).filter(|(ours, _)| ours.is_nan());
+            gaps.for_each(|(ours, &theirs)| *ours = theirs);
         }
-        Ok(last_file.map(|_| Dosages::quantise(&merged).unwrap_or(Dosages::Float(merged))))
+        if empty_files.len() == records.len() {
+            return Ok(Err(Reason::NoGenotypes));
+        } else if !empty_files.is_empty() {
+            let theirs = self.site.samples.held_by(empty_files.into_iter());
+            if theirs.iter().zip(&merged).any(|(&is_theirs, dosage)| is_theirs && dosage.is_nan()) {
+                self.partial_losses.insert(Reason::NoGenotypes);
+            }
+        }
+        Ok(Ok(Dosages::quantise(&merged).unwrap_or(Dosages::Float(merged))))
     }
 }
 
 /// Returns whether two records disagree too often about the people who have a dosage in both.
-fn contradict(one: &[f64], other: &[f64]) -> bool {
+pub fn records_contradict(one: &[f64], other: &[f64]) -> bool {
     let pairs = one.iter().zip(other).filter(|(a, b)| !a.is_nan() && !b.is_nan());
     let discordant = pairs.clone().filter(|&(a, b)| (a - b).abs() > 0.5).count();
     let carriers_of = |major: f64| {

@@ -43,7 +43,8 @@ impl Exclusions {
         Ok(exclusions)
     }
 
-    pub(super) fn contains(&self, variant: Variant) -> bool {
+    /// Returns whether a variant of the list is excluded.
+    pub fn contains(&self, variant: Variant) -> bool {
         (self.palindromic && variant.trimmed().kind() == AlleleKind::PalindromicSnp)
             || (variant.id != "." && self.ids.contains(variant.id))
             || (!self.places.is_empty() && self.places.contains(&place_of(variant)))

@@ -1,11 +1,13 @@
 //! Matches the records of one genotype file to the variants of the list.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use super::indels::left_aligned_form;
 use super::report::{OmittedRecords, Reason};
 use crate::alleles::{ListMatcher, is_unknown};
 use crate::formats::Locator;
+use crate::overlap::alleles_clash;
 use crate::{
     AlleleKind, AlleleMatch, AlleleMismatch, AlleleOrder, ChromosomeKey, Counterpart, GenotypeFile,
     GenotypeFormat, InputError, Orientation, OrientationVotes, Variant, VariantList,
@@ -37,6 +39,12 @@ pub(super) struct FileMatches {
     pub left_out: OmittedRecords,
     /// The number of the file's records on each chromosome, with each ALT allele counted.
     pub records: BTreeMap<ChromosomeKey, u64>,
+    /// The chromosome and position of the file's last record.
+    pub last: Option<(ChromosomeKey, u32)>,
+    /// The first listed variant of each position at which a record's alleles clash with the list's.
+    pub clashes: BTreeSet<u32>,
+    /// The listed indels that the file seems to have further to the right.
+    pub shifted: BTreeSet<u32>,
 }
 
 /// The records that know only one of their alleles, by chromosome, position and that allele. Each
@@ -59,6 +67,12 @@ pub(super) fn match_file(
         }
         let (_, key, chromosome) = &current;
         *matches.records.entry(key.clone()).or_default() += 1;
+        matches.last = Some((key.clone(), variant.position));
+        matches.shifted.extend(left_aligned_form(variant, list, chromosome));
+        let here = list.at_position(chromosome, variant.position);
+        if alleles_clash(variant, here.clone().map(|index| list.get(index))) {
+            matches.clashes.insert(here.start);
+        }
         if !variant.is_placed() {
             return matches.left_out.add(Reason::Unplaced, variant);
         } else if variant.lacks_an_allele() && at.alternates == 1 {
@@ -117,6 +131,18 @@ pub(super) fn match_file(
 }
 
 impl FileMatches {
+    /// Leaves out the records whose variants, given by their indices in the list, pass `test`.
+    pub(super) fn leave_out(
+        &mut self,
+        list: &VariantList,
+        reason: Reason,
+        test: impl Fn(u32) -> bool,
+    ) {
+        for source in self.sources.extract_if(.., |source| test(source.variant)) {
+            self.left_out.add(reason, list.get(source.variant));
+        }
+    }
+
     /// Where the file has a variant's alleles in both orders, keeps the records that follow the
     /// file's orientation. For an indel those are a mirrored pair that nothing tells apart.
     fn keep_one_order(&mut self, list: &VariantList, orientation: Orientation) {

@@ -3,8 +3,10 @@
 //! The files are read once to match their variants to the list. The chunks are then read and
 //! encoded in parallel.
 
+mod coverage;
 mod encoder;
 mod exclusions;
+mod indels;
 mod matching;
 mod report;
 mod samples;
@@ -16,10 +18,11 @@ use std::path::{Path, PathBuf};
 use cofit_core::CHUNK_VARIANTS;
 use rayon::prelude::*;
 
-use encoder::ChunkEncoder;
+pub use coverage::{MAX_GAP_PERCENT, judged_for_gaps};
+pub use encoder::records_contradict;
+use encoder::{ChunkEncoder, ChunkFindings};
 pub use exclusions::Exclusions;
 pub use report::ImportReport;
-use report::Reason;
 use site_files::{SiteFiles, fingerprint};
 use warnings::ImportWarnings;
 
@@ -59,38 +62,12 @@ impl<'a> Import<'a> {
     /// # Errors
     ///
     /// Fails if a file is unreadable, is malformed or changes during the import, if the files have
-    /// no variant of the list, or if the store cannot be written.
+    /// no variant of the list, if a file is cut short, on another build than the others or not
+    /// left-aligned, or if the store cannot be written.
     pub fn run(&self) -> Result<ImportReport, ImportError> {
         self.on_threads(|| {
             let site = SiteFiles::open(self)?;
-            let (list, variants, sample_ids) =
-                (self.list.digest(), self.list.len(), site.samples.ids.clone());
-            // A finished store is imported again only when it may be wrong, so none of it is
-            // reused.
-            let writer = match Store::open(self.store) {
-                Ok(_) => StoreWriter::create(self.store, list, variants, sample_ids, self.shard)?,
-                Err(_) => StoreWriter::resume(
-                    self.store,
-                    list,
-                    variants,
-                    sample_ids,
-                    self.shard,
-                    site.fingerprint,
-                )?,
-            };
-            let writer = writer.with_family_ids(site.samples.family_ids.clone());
-            let models = site.files.iter().flat_map(|file| file.origin.models.iter().cloned());
-            let writer = writer.with_panel_models(models.collect());
-            site.warnings.iter().for_each(|warning| writer.warn(warning.clone()));
-            let encoder = ChunkEncoder::new(&site, self.list);
-            // `par_bridge` hands out the chunks in order, so the files are read from front to back.
-            let chunks = writer.missing_chunks().into_iter().par_bridge();
-            chunks.try_for_each_init(
-                || encoder.buffer(),
-                |buffer, chunk| {
-                    Ok::<_, ImportError>(writer.put_encoded(chunk, encoder.encode(chunk, buffer)?)?)
-                },
-            )?;
+            let (writer, findings) = self.write_chunks(&site)?;
             if fingerprint(self, &site.files)? != site.fingerprint {
                 return Err(InputError::new(
                     &self.files[0],
@@ -98,9 +75,11 @@ impl<'a> Import<'a> {
                 )
                 .into());
             }
-            let (left_out, variants_read) = encoder.finish();
-            let empty = left_out.get(Reason::NoGenotypes).map(|empty| empty.count);
-            if empty == Some(variants_read) {
+            let ChunkFindings { left_out, empty_variants, .. } = findings;
+            let variants = site.sources.chunk_by(|a, b| a.variant == b.variant);
+            let variants_read =
+                variants.filter(|v| self.shard.holds(v[0].variant / CHUNK_VARIANTS)).count() as u64;
+            if empty_variants > 0 && empty_variants == variants_read {
                 let problem = "FORMAT has none of DS, HDS, GP and GT; export the file with one";
                 return Err(InputError::new(&self.files[0], problem).into());
             }
@@ -112,6 +91,44 @@ impl<'a> Import<'a> {
             report.note_left_out(&left_out);
             Ok(report)
         })
+    }
+
+    /// Writes the chunks that no checkpoint has, and returns the unfinished writer.
+    fn write_chunks(&self, site: &SiteFiles) -> Result<(StoreWriter, ChunkFindings), ImportError> {
+        let (list, variants, sample_ids) =
+            (self.list.digest(), self.list.len(), site.samples.ids.clone());
+        // A finished store is imported again only when it may be wrong, so none of it is
+        // reused.
+        let writer = match Store::open(self.store) {
+            Ok(_) => StoreWriter::create(self.store, list, variants, sample_ids, self.shard)?,
+            Err(_) => StoreWriter::resume(
+                self.store,
+                list,
+                variants,
+                sample_ids,
+                self.shard,
+                site.fingerprint,
+            )?,
+        };
+        let writer = writer.with_family_ids(site.samples.family_ids.clone());
+        let models = site.files.iter().flat_map(|file| file.origin.models.iter().cloned());
+        let writer = writer.with_panel_models(models.collect());
+        site.warnings.iter().for_each(|warning| writer.warn(warning.clone()));
+        let encoder = ChunkEncoder::new(site, self.list);
+        // `par_bridge` hands out the chunks in order, so the files are read from front to back.
+        let chunks = writer.missing_chunks().into_iter().par_bridge();
+        chunks.try_for_each_init(
+            || encoder.buffer(),
+            |buffer, chunk| {
+                let encoded = encoder.encode(chunk, buffer)?;
+                // A checkpoint has no counts, so a resumed import must find them again.
+                if encoder.has_findings(chunk) {
+                    writer.keep_out_of_checkpoints(chunk);
+                }
+                Ok::<_, ImportError>(writer.put_encoded(chunk, encoded)?)
+            },
+        )?;
+        Ok((writer, encoder.finish()))
     }
 
     /// Imports a damaged chunk again, while other processes may be reading the store.
@@ -188,5 +205,33 @@ impl<'a> Import<'a> {
         work: impl FnOnce() -> Result<T, ImportError> + Send,
     ) -> Result<T, ImportError> {
         rayon::ThreadPoolBuilder::new().num_threads(self.threads).build()?.install(work)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_resumed_import_reports_what_an_uninterrupted_one_does() {
+        let folder = tempfile::tempdir().unwrap();
+        let record = |position, dosages| format!("1 {position} . A G . . . DS {dosages}\n");
+        let sound = (1..=300).map(|position| record(position, "0 1 2"));
+        let contradictory = (1..=9).map(|position| record(position, "2 0 1"));
+        let vcf = "#CHROM POS ID REF ALT QUAL FILTER INFO FORMAT a b c\n".to_owned()
+            + &sound.chain(contradictory).collect::<String>();
+        let files = [folder.path().join("genotypes.vcf")];
+        std::fs::write(&files[0], vcf.replace(' ', "\t")).unwrap();
+        let list = VariantList::of_files(&files).unwrap();
+        let [whole, resumed] = ["whole", "resumed"].map(|name| folder.path().join(name));
+
+        let import = Import::new(&files, &list, &resumed);
+        let (writer, _) = import.write_chunks(&SiteFiles::open(&import).unwrap()).unwrap();
+        writer.checkpoint().unwrap();
+        drop(writer);
+        let reports = [&whole, &resumed].map(|store| Import { store, ..import }.run().unwrap());
+        let [whole, resumed] = [whole, resumed].map(|store| Store::open(&store).unwrap());
+        assert_eq!(whole.inventory().warnings.len(), 1);
+        assert_eq!((whole.inventory(), &reports[0]), (resumed.inventory(), &reports[1]));
     }
 }

@@ -27,6 +27,7 @@ pub(super) enum Reason {
     Polyploid,
     NoGenotypes,
     CodedAlleles,
+    OtherBuild,
 }
 
 impl Reason {
@@ -41,9 +42,10 @@ impl Reason {
             Self::MirroredPair => "left out as mirrored indels that cannot be told apart",
             Self::OtherStrand => "left out as they are on the other strand",
             Self::ReversedMultiallelic => "left out as multiallelic records without REF first",
+            Self::OtherBuild => "left out as chance matches from another genome build",
             Self::Excluded => "excluded by the settings",
             Self::Conflicting => "left out as their records contradict each other",
-            Self::Polyploid => "left out as polyploid",
+            Self::Polyploid => "with polyploid calls, which are read as missing",
             Self::NoGenotypes => "left out for lack of genotypes",
             Self::CodedAlleles => "left out as their alleles are codes, such as I and D",
         }

@@ -11,7 +11,7 @@ use super::matching::{SourceRecord, match_file};
 use super::report::{OmittedRecords, Reason};
 use super::samples::SampleUnion;
 use super::warnings::{ImportWarnings, within};
-use super::{Import, ImportReport};
+use super::{Import, ImportReport, coverage, indels};
 use crate::alleles::ListMatcher;
 use crate::{ChromosomeKey, GenotypeFile, HAPLOID_X, InputError, VariantList};
 
@@ -44,8 +44,12 @@ impl SiteFiles {
         let matcher = ListMatcher::new(list);
         let numbered = files.par_iter().zip(0..files.len() as u32);
         let matches: Vec<_> = numbered.map(|file| match_file(file, list, &matcher)).collect();
-        let matches = matches.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let mut matches = matches.into_iter().collect::<Result<Vec<_>, _>>()?;
         let (mut warnings, mut report) = (ImportWarnings::new(list), ImportReport::default());
+        coverage::leave_out_chance_matches(list, &files, &samples, &mut matches, &mut warnings)?;
+        for (file, matches) in files.iter().zip(&mut matches) {
+            indels::check(import, file, matches, &mut warnings)?;
+        }
         let mut sources = Vec::new();
         for (file, matches) in files.iter_mut().zip(&matches) {
             warnings.check_file(file, matches);
@@ -55,6 +59,7 @@ impl SiteFiles {
         }
         sources.sort_by_key(|source| source.variant);
         warnings.check_coverage(&sources, &matches);
+        coverage::check_gaps(import, &files, &samples, &matches, &sources, &mut warnings)?;
 
         let mut site = Self { files, fingerprint, samples, sources, report, warnings: Vec::new() };
         site.check_samples(list, &mut warnings)?;

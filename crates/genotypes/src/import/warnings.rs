@@ -18,7 +18,7 @@ const MIN_COVERAGE_PERCENT: u64 = 60;
 /// The number of listed variants below which coverage is not judged.
 const MIN_VARIANTS_FOR_COVERAGE: u64 = 20;
 /// The share of the site's samples, in percent, that a chromosome's files may lack.
-const MAX_ABSENT_SAMPLES_PERCENT: usize = 2;
+pub(super) const MAX_ABSENT_SAMPLES_PERCENT: usize = 2;
 
 /// For each reason that can be a warning: the check, the share of the records that may be left out
 /// without one, in thousandths, and the verdict.
@@ -72,8 +72,8 @@ const LEFT_OUT_CHECKS: [(Reason, &str, u64, &str); 8] = [
         Reason::Polyploid,
         "polyploid records",
         10,
-        "many records were left out because they are polyploid; the site should export diploid \
-         genotypes, and import them again",
+        "many records have polyploid calls, which were read as missing; the site should export \
+         diploid genotypes, and import them again",
     ),
     (
         Reason::NoGenotypes,
@@ -97,9 +97,19 @@ impl<'a> ImportWarnings<'a> {
     }
 
     /// Adds a warning about some chromosomes. It concerns every scan if the list has none of them.
-    fn add<'k>(&mut self, warning: SiteWarning, on: impl IntoIterator<Item = &'k ChromosomeKey>) {
+    pub(super) fn add<'k>(
+        &mut self,
+        warning: SiteWarning,
+        on: impl IntoIterator<Item = &'k ChromosomeKey>,
+    ) {
         let ranges = on.into_iter().filter_map(|key| self.chromosomes.get(key).cloned());
         warning.on_chromosomes(ranges).add_to(&mut self.warnings);
+    }
+
+    /// Returns whether [`Self::check_coverage`] has warned about the chromosome with these variants.
+    pub(super) fn lacks_much_of(&self, chromosome: &Range<u32>) -> bool {
+        let mut about = self.warnings.iter().filter(|w| w.variants.contains(chromosome));
+        about.any(|warning| ["coverage", "genome build"].contains(&&*warning.check))
     }
 
     /// Warns where more than a small share of `records` records were left out for one reason.

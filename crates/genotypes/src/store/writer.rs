@@ -45,6 +45,8 @@ pub struct StoreWriter {
 struct WrittenChunks {
     /// Each chunk's offset and digest.
     chunks: BTreeMap<u32, (u64, Digest)>,
+    /// The chunks that a resumed writer must write again.
+    not_checkpointed: BTreeSet<u32>,
     /// The offset at which the next chunk will be written.
     end: u64,
     /// The number of bytes written since the last automatic checkpoint.
@@ -161,6 +163,12 @@ impl StoreWriter {
         warning.add_to(&mut locked(&self.written).warnings);
     }
 
+    /// Leaves a chunk out of every checkpoint, so that a resumed writer lacks it. Call this before
+    /// the chunk is written.
+    pub(crate) fn keep_out_of_checkpoints(&self, chunk: u32) {
+        locked(&self.written).not_checkpointed.insert(chunk);
+    }
+
     /// Returns the shard's chunks that have not been written yet, in ascending order.
     pub fn missing_chunks(&self) -> Vec<u32> {
         let written = locked(&self.written);
@@ -255,11 +263,12 @@ impl StoreWriter {
     fn save_index(&self, name: &str) -> Result<(), StoreError> {
         // The list is copied before the sync, so that the index names only chunks that are on the
         // disk.
-        let (chunks, offsets) = locked(&self.written)
-            .chunks
-            .iter()
+        let written = locked(&self.written);
+        let (chunks, offsets) = (written.chunks.iter())
+            .filter(|(chunk, _)| name == INDEX_FILE || !written.not_checkpointed.contains(chunk))
             .map(|(&chunk, &(at, digest))| ((chunk, digest), at))
             .unzip();
+        drop(written);
         self.data.sync_data().map_err(StoreError::io(&self.dir))?;
         let warnings = locked(&self.written).warnings.clone();
         let inventory = Inventory { chunks, warnings, ..self.inventory.clone() };

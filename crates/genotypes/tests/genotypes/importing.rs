@@ -27,7 +27,7 @@ fn variants_match_on_position_and_alleles_in_any_order() {
     let store = Store::open(&folder.path("store")).unwrap();
     assert_eq!(store.inventory().sample_ids, ["a", "b", "c", "d"]);
     let fine = format!("{} 2 0 .", 2.0 - 0.123456789);
-    let expected = rows(&[". . . .", "1 . 0 2", ". . 1 2", &fine, "1.9 0.123 . .", ". . . ."]);
+    let expected = rows(&[". . . .", "1 . 0 2", ". . 1 2", &fine, "1.9 0.123 0 .", ". . . ."]);
     assert_same(&rows_of_store(&store), &expected, "store");
     let summary = store.summary(0).unwrap().into_iter().map(|s| (s.present, s.carriers));
     assert!(summary.eq([(false, 0), (true, 2), (true, 1), (true, 1), (true, 1), (false, 0)]));

@@ -4,6 +4,7 @@
 
 mod bad_files;
 mod by_hand;
+mod coverage;
 mod importing;
 mod lists;
 mod storing;

@@ -96,6 +96,11 @@ impl Model {
         Ok(bytes)
     }
 
+    /// Returns the path of the model's file.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     /// Reads and decodes a chunk.
     ///
     /// # Errors

@@ -218,16 +218,13 @@ impl ModelBuilder<'_> {
         &self,
         PhasedVariant { variant, alleles, unphased }: &PhasedVariant,
     ) -> Result<(), Error> {
-        let (person, problem) = match unphased {
-            Some(person) => (*person, "is unphased"),
+        let problem = match unphased {
+            Some(_) => "is unphased",
             None if !alleles.contains(&NO_CALL) => return Ok(()),
-            None => {
-                (alleles.iter().take_while(|&&allele| allele != NO_CALL).count() / 2, "has no call")
-            }
+            None => "has no call",
         };
         let problem = format!(
-            "{} {problem} at {variant}, and a panel's genotypes must be phased and complete. {}",
-            self.people[person],
+            "a sample {problem} at {variant}, and a panel's genotypes must be phased and complete. {}",
             crate::phasing::phasing_advice(self.build.panel)
         );
         Err(Error::input(self.build.panel, problem))

@@ -7,11 +7,12 @@ use std::path::Path;
 
 use cofit_core::SiteWarning;
 use cofit_genotypes::{
-    AlleleMismatch, ArrayWarning, ChromosomeKey, Counterpart, HaplotypeFile, Orientation,
-    OrientationVotes, PhasedVariant, VariantList, chromosome_key,
+    AlleleKind, AlleleMatch, AlleleMismatch, ArrayWarning, ChromosomeKey, Counterpart,
+    HaplotypeFile, Orientation, OrientationVotes, PhasedVariant, Variant, VariantList,
+    chromosome_key,
 };
 
-use super::checks::{ArrayChecks, flipped_stretches};
+use super::checks::{ArrayChecks, check_phase, flipped_stretches};
 use super::finder::VariantFinder;
 use super::markers::{CallFile, ChromosomeMarkers, Marker, TypedVariant};
 use super::matching::MarkerMatching;
@@ -58,10 +59,14 @@ impl ArrayGenotypes {
         let file = HaplotypeFile::open(path)?;
         let people = file.sample_ids().to_vec();
         let mut calls = CallFile::create(scratch, people.len())?;
-        let (mut chromosomes, markers) = read_markers(&file, path, model, &mut calls)?;
-        resolve(&mut chromosomes, model)?;
-        let warnings =
-            if is_checked { ArrayChecks::run(&mut chromosomes, &calls)? } else { Vec::new() };
+        let mut finder = VariantFinder::new(model)?;
+        let (mut chromosomes, markers) = read_markers(&file, path, &mut finder, &mut calls)?;
+        resolve(&mut chromosomes, &mut finder)?;
+        let mut warnings = Vec::new();
+        if is_checked {
+            check_phase(&chromosomes, &calls, path)?;
+            warnings = ArrayChecks::run(&mut chromosomes, &mut calls)?;
+        }
         let matching = MarkerMatching::of(markers, &chromosomes);
         matching.check(&extent(model)).map_err(|problem| Error::input(path, problem))?;
 
@@ -93,9 +98,14 @@ impl ArrayGenotypes {
 
     /// Returns the warnings that a store of `list` keeps if it is imputed from this array: those of
     /// the checks, and one for the list's chromosomes that are not imputed.
-    pub fn store_warnings(&self, list: &VariantList) -> Vec<SiteWarning> {
+    pub(super) fn store_warnings(&self, list: &VariantList) -> Vec<SiteWarning> {
         let mut warnings: Vec<_> = self.warnings.iter().filter_map(|w| w.for_list(list)).collect();
-        let absent = list.chromosomes().into_iter().filter(|(name, _)| !self.covers(name));
+        let is_absent = |name: &str| {
+            let is_explained =
+                self.matching.halved_males > 0 && chromosome_key(name) == ChromosomeKey::X;
+            !self.covers(name) && !is_explained
+        };
+        let absent = list.chromosomes().into_iter().filter(|(name, _)| is_absent(name));
         let chromosomes: Vec<_> = absent.map(|(name, _)| name).collect();
         if !chromosomes.is_empty() {
             let verdict = "its array has no marker that the panel has on one or more chromosomes, \
@@ -134,23 +144,24 @@ impl ArrayGenotypes {
 fn read_markers(
     file: &HaplotypeFile,
     path: &Path,
-    model: &Model,
+    finder: &mut VariantFinder,
     calls: &mut CallFile,
 ) -> Result<(Vec<ChromosomeMarkers>, u64), Error> {
-    let (mut finder, mut total) = (VariantFinder::new(model), 0);
-    let mut by_key: BTreeMap<ChromosomeKey, Vec<Marker>> = BTreeMap::new();
+    let (mut total, mut by_key) = (0, BTreeMap::<ChromosomeKey, Vec<Marker>>::new());
     file.for_each(|PhasedVariant { variant, alleles, unphased }| {
-        if let Some(person) = *unphased {
+        // The message goes to logs, so it does not say who is heterozygous.
+        if unphased.is_some() {
             let problem = format!(
-                "the genotypes are unphased, first {}'s at {variant}, and imputation needs haplotypes. {}",
-                file.sample_ids()[person],
+                "the genotypes are unphased, first at {variant}, and imputation needs haplotypes. {}",
                 phasing_advice(path)
             );
             return Err(Error::input(path, problem));
         }
         total += 1;
-        if finder.seek(variant.chromosome, variant.position)? {
-            let (found, sets) = (finder.find(variant), [0, 1].map(|a| HaplotypeSet::with(alleles, a)));
+        let Some(listed) = finder.at(variant)? else { return Ok(()) };
+        let sets = [0, 1].map(|allele| HaplotypeSet::with(alleles, allele));
+        for completed in with_both_alleles(*variant, &listed) {
+            let found = AlleleMatch::find(completed, listed.iter().copied());
             by_key.entry(chromosome_key(variant.chromosome)).or_default().push(Marker {
                 position: variant.position,
                 found,
@@ -159,6 +170,7 @@ fn read_markers(
                 variant: None,
                 is_flipped: false,
                 fault: None,
+                lacks_an_allele: variant.lacks_an_allele(),
             });
         }
         Ok(())
@@ -171,14 +183,31 @@ fn read_markers(
     Ok((chromosomes.collect(), total))
 }
 
+/// Returns the record itself, unless it lacks an allele, as when nobody at the site has ALT. It then
+/// stands for each of the `listed` SNPs that have its one allele, and gets their other allele.
+fn with_both_alleles<'a>(record: Variant<'a>, listed: &[(u32, Variant<'a>)]) -> Vec<Variant<'a>> {
+    if !record.lacks_an_allele() {
+        return vec![record];
+    }
+    let is_snp = |v: &Variant| matches!(v.kind(), AlleleKind::Snp | AlleleKind::PalindromicSnp);
+    let snps = listed.iter().map(|&(_, variant)| variant).filter(is_snp);
+    let orders =
+        snps.flat_map(|v| [v, Variant { reference: v.alternate, alternate: v.reference, ..v }]);
+    let has_allele = |v: &Variant| {
+        v.reference.eq_ignore_ascii_case(record.reference)
+            || v.alternate.eq_ignore_ascii_case(record.alternate)
+    };
+    orders.filter(has_allele).collect()
+}
+
 /// Decides which variant each marker is, once the array's SNPs have voted on the order of its
 /// alleles. The SNPs of a stretch on the other strand are complemented.
-fn resolve(chromosomes: &mut [ChromosomeMarkers], model: &Model) -> Result<(), Error> {
-    let mut finder = VariantFinder::new(model);
+fn resolve(chromosomes: &mut [ChromosomeMarkers], finder: &mut VariantFinder) -> Result<(), Error> {
     let mut votes = OrientationVotes::default();
-    chromosomes.iter().flat_map(|c| &c.markers).for_each(|marker| votes.add(&marker.found));
+    let voters = chromosomes.iter().flat_map(|c| &c.markers).filter(|m| !m.lacks_an_allele);
+    voters.for_each(|marker| votes.add(&marker.found));
     let order = votes.orientation().order;
-    for ChromosomeMarkers { name, markers, .. } in chromosomes {
+    for ChromosomeMarkers { markers, .. } in chromosomes {
         let on = |marker: &Marker, is_on_other_strand| {
             marker.found.resolve(Orientation { order, is_on_other_strand })
         };
@@ -189,7 +218,6 @@ fn resolve(chromosomes: &mut [ChromosomeMarkers], model: &Model) -> Result<(), E
         for (index, marker) in markers.iter_mut().enumerate() {
             let is_in_stretch = stretches.binary_search(&index).is_ok();
             if let Ok(Counterpart { index: number, swapped }) = on(marker, is_in_stretch) {
-                finder.seek(name, marker.position)?;
                 let panel_frequency = finder.frequency(number)?.into();
                 marker.variant = Some(TypedVariant { number, swapped, panel_frequency });
             }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use cofit_genotypes::{AlleleMatch, ChromosomeKey, Variant, chromosome_key};
+use cofit_genotypes::{ChromosomeKey, Variant, chromosome_key};
 
 use crate::Error;
 use crate::model::{Block, Model, ModelLocus};
@@ -13,6 +13,10 @@ use crate::model::{Block, Model, ModelLocus};
 pub(super) struct VariantFinder<'a> {
     model: &'a Model,
     chromosomes: BTreeMap<ChromosomeKey, Range<usize>>,
+    /// The model's index of each chunk's first variant.
+    chunk_starts: Vec<u32>,
+    /// The few variants that trimming moves, perhaps out of their chunk, by their new place.
+    moved: BTreeMap<(ChromosomeKey, u32), Vec<(u32, ModelLocus)>>,
     chunk: Option<usize>,
     blocks: Vec<Block>,
     /// The variants of the current chunk.
@@ -22,13 +26,25 @@ pub(super) struct VariantFinder<'a> {
 }
 
 impl<'a> VariantFinder<'a> {
-    pub(super) fn new(model: &'a Model) -> Self {
-        let mut chromosomes = BTreeMap::new();
+    /// Reads every chunk once, to find the variants that trimming moves.
+    pub(super) fn new(model: &'a Model) -> Result<Self, Error> {
+        let (mut chromosomes, mut moved) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+        let (mut chunk_starts, mut number) = (Vec::new(), 0);
         for (index, chunk) in model.manifest().chunks.iter().enumerate() {
             chromosomes.entry(chromosome_key(&chunk.chromosome)).or_insert(index..index).end =
                 index + 1;
+            chunk_starts.push(number);
+            for locus in model.loci(index)? {
+                let position = trimmed(&locus, &chunk.chromosome).position;
+                if position != locus.position {
+                    let place = (chromosome_key(&chunk.chromosome), position);
+                    moved.entry(place).or_default().push((number, locus));
+                }
+                number += 1;
+            }
         }
-        Self { model, chromosomes, chunk: None, blocks: Vec::new(), loci: Vec::new(), first: 0 }
+        let (blocks, loci) = Default::default();
+        Ok(Self { model, chromosomes, chunk_starts, moved, chunk: None, blocks, loci, first: 0 })
     }
 
     /// Yields each of the model's chromosomes, with its name and the indices of its variants.
@@ -40,16 +56,18 @@ impl<'a> VariantFinder<'a> {
     }
 
     /// Moves to the chunk that spans a position. Returns `false` if there is none.
-    pub(super) fn seek(&mut self, chromosome: &str, position: u32) -> Result<bool, Error> {
-        let Some(range) = self.chromosomes.get(&chromosome_key(chromosome)) else {
-            return Ok(false);
-        };
+    fn seek(&mut self, chromosome: &ChromosomeKey, position: u32) -> Result<bool, Error> {
+        let Some(range) = self.chromosomes.get(chromosome) else { return Ok(false) };
         let entries = &self.model.manifest().chunks[range.clone()];
         let index = entries.partition_point(|entry| entry.positions[1] < position);
         if entries.get(index).is_none_or(|entry| position < entry.positions[0]) {
             return Ok(false);
         }
-        let chunk = range.start + index;
+        self.load(range.start + index)?;
+        Ok(true)
+    }
+
+    fn load(&mut self, chunk: usize) -> Result<(), Error> {
         if self.chunk != Some(chunk) {
             self.blocks = self.model.blocks(chunk)?;
             self.loci = self
@@ -60,27 +78,31 @@ impl<'a> VariantFinder<'a> {
                 .collect();
             (self.chunk, self.first) = (Some(chunk), self.model.variants_of(chunk..chunk).start);
         }
-        Ok(true)
+        Ok(())
     }
 
-    /// Compares the variant with those of the current chunk, which have their indices in the model.
-    pub(super) fn find(&self, variant: &Variant) -> AlleleMatch {
-        let (first, last) = (variant.position, variant.trimmed().position);
-        let start = self.loci.partition_point(|locus| locus.position < first);
-        let end = self.loci.partition_point(|locus| locus.position <= last);
-        let listed = (start..end).map(|index| {
-            let ModelLocus { position, id, reference, alternate } = &self.loci[index];
-            (
-                self.first + index as u32,
-                Variant { position: *position, id, reference, alternate, ..*variant },
-            )
-        });
-        AlleleMatch::find(*variant, listed)
+    /// Returns the model's variants that are at the variant's position once both are trimmed, with
+    /// their indices in the model. Returns `None` if the position lies outside the model.
+    pub(super) fn at<'b>(
+        &'b mut self,
+        variant: &Variant<'b>,
+    ) -> Result<Option<Vec<(u32, Variant<'b>)>>, Error> {
+        let place = (chromosome_key(variant.chromosome), variant.trimmed().position);
+        let is_within = self.seek(&place.0, place.1)?;
+        let (loci, moved) = (if is_within { &self.loci[..] } else { &[] }, self.moved.get(&place));
+        let start = loci.partition_point(|locus| locus.position < place.1);
+        let here = (self.first + start as u32..).zip(&loci[start..]);
+        let here = here.take_while(|(_, locus)| locus.position == place.1);
+        let found = (here.chain(moved.into_iter().flatten().map(|(index, locus)| (*index, locus))))
+            .map(|(index, locus)| (index, trimmed(locus, variant.chromosome)))
+            .filter(|(_, found)| found.position == place.1);
+        Ok((is_within || moved.is_some()).then(|| found.collect()))
     }
 
-    /// Estimates the panel's frequency of ALT from the pooled counts of a variant in the current
-    /// chunk, given its index in the model.
-    pub(super) fn frequency(&self, number: u32) -> Result<f32, Error> {
+    /// Estimates the panel's frequency of ALT from the pooled counts of a variant, given its index
+    /// in the model.
+    pub(super) fn frequency(&mut self, number: u32) -> Result<f32, Error> {
+        self.load(self.chunk_starts.partition_point(|&start| start <= number) - 1)?;
         let mut variants =
             self.blocks.iter().flat_map(|block| block.variants.iter().map(move |v| (block, v)));
         let (block, variant) =
@@ -99,4 +121,9 @@ impl<'a> VariantFinder<'a> {
         }
         Ok(alt / manifest.haplotypes() as f32)
     }
+}
+
+fn trimmed<'a>(locus: &'a ModelLocus, chromosome: &'a str) -> Variant<'a> {
+    let ModelLocus { position, id, reference, alternate } = locus;
+    Variant { chromosome, position: *position, id, reference, alternate }.trimmed()
 }

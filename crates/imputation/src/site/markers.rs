@@ -27,6 +27,8 @@ pub(super) struct Marker {
     pub is_flipped: bool,
     /// Why a check left it out, if one did.
     pub fault: Option<Fault>,
+    /// Whether its record has only one allele, so that the other was taken from the model.
+    pub lacks_an_allele: bool,
 }
 
 /// The model's variant that a marker types.
@@ -51,6 +53,10 @@ pub(super) enum Fault {
     Frequency,
     /// Too many people, or a block of people, have no call.
     CallRate,
+    /// Another probe for the same variant contradicts it.
+    Conflicting,
+    /// It is on X, where the males have half their dosages.
+    HalvedMales,
 }
 
 impl Marker {
@@ -114,8 +120,12 @@ impl CallFile {
     /// Appends the haplotypes with REF and those with ALT, and returns their row.
     pub(super) fn push(&mut self, sets: &[HaplotypeSet; 2]) -> Result<u32, Error> {
         let groups = sets[0].lane_groups().zip(sets[1].lane_groups()).take(self.groups());
-        let row: Vec<[u16; 2]> = groups.map(<[u16; 2]>::from).collect();
-        self.file.write_all(bytemuck::cast_slice(&row)).map_err(Error::io(&self.folder))?;
+        self.push_groups(&groups.map(<[u16; 2]>::from).collect::<Vec<_>>())
+    }
+
+    /// Appends a row that has, for each group, the haplotypes with REF and those with ALT.
+    pub(super) fn push_groups(&mut self, row: &[[u16; 2]]) -> Result<u32, Error> {
+        self.file.write_all(bytemuck::cast_slice(row)).map_err(Error::io(&self.folder))?;
         self.rows += 1;
         Ok(self.rows - 1)
     }

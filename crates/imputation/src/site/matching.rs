@@ -34,6 +34,10 @@ pub struct MarkerMatching {
     pub odd_frequency: u64,
     /// The number of markers left out because too many people, or a block of people, lack them.
     pub low_call_rate: u64,
+    /// The number of markers left out because their probes contradict each other.
+    pub conflicting: u64,
+    /// The number of markers on X left out because the males have half their dosages.
+    pub halved_males: u64,
     /// The number of indels left out because they may be the mirrors of the model's.
     pub mirrored_indels: u64,
     /// The number of markers with a minor allele frequency above 5% that lie within the model's
@@ -74,9 +78,11 @@ impl MarkerMatching {
                     Some(Fault::DoubtfulStrand) => &mut counts.doubtful_strand,
                     Some(Fault::Frequency) => &mut counts.odd_frequency,
                     Some(Fault::CallRate) => &mut counts.low_call_rate,
+                    Some(Fault::Conflicting) => &mut counts.conflicting,
+                    Some(Fault::HalvedMales) => &mut counts.halved_males,
                 } += 1;
             }
-            if markers.iter().any(|marker| marker.variant.is_some()) {
+            if markers.iter().any(|m| m.variant.is_some() && m.fault != Some(Fault::HalvedMales)) {
                 counts.model_variants += variants.len() as u64;
             }
         }
@@ -89,6 +95,8 @@ impl MarkerMatching {
             (self.doubtful_strand, "as A/T or C/G markers of doubtful strand"),
             (self.odd_frequency, "for their allele frequency"),
             (self.low_call_rate, "for their call rate"),
+            (self.conflicting, "as their probes contradict each other"),
+            (self.halved_males, "on X, as males must be haploid or homozygous there"),
             (self.mirrored_indels, "as mirrored indels"),
         ];
         let found = reasons.into_iter().filter(|&(count, _)| count > 0);

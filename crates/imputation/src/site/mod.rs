@@ -5,6 +5,7 @@
 mod array_genotypes;
 mod checks;
 mod finder;
+mod list_matching;
 mod markers;
 mod matching;
 mod store;

@@ -1,13 +1,15 @@
 //! Produces dosages as chunks of a site's store, in the order of the consortium's variant list.
 
-use cofit_core::CHUNK_VARIANTS;
+use std::path::Path;
+
+use cofit_core::{CHUNK_VARIANTS, SiteWarning};
 use cofit_genotypes::{
     AlleleMatch, AlleleMismatch, Counterpart, Dosages, OrientationVotes, VariantList,
 };
 use rayon::prelude::*;
 
 use super::ArrayGenotypes;
-use super::finder::VariantFinder;
+use super::list_matching::match_list;
 use super::window::{ImputationWindow, ImputedWindow, dosages, windows};
 use crate::Error;
 use crate::model::Model;
@@ -31,6 +33,8 @@ pub struct Imputer {
     /// One entry for each variant of the list, which is `None` if it cannot be imputed.
     positions: Vec<Option<WindowPosition>>,
     mirrored_indels: usize,
+    /// What the comparison of the model with the list found.
+    warnings: Vec<SiteWarning>,
     current: Option<(u32, ImputedWindow)>,
 }
 
@@ -53,14 +57,9 @@ impl Imputer {
     ) -> Result<Self, Error> {
         let cores: Vec<_> =
             windows.iter().map(|window| model.variants_of(window.core.clone())).collect();
-        let mut finder = VariantFinder::new(&model);
-        let (mut matches, mut votes) = (Vec::new(), OrientationVotes::default());
-        for variant in list.iter() {
-            let within = array.covers(variant.chromosome)
-                && finder.seek(variant.chromosome, variant.position)?;
-            let found = within.then(|| finder.find(&variant)).inspect(|found| votes.add(found));
-            matches.push(found);
-        }
+        let (matches, warnings) = match_list(&model, &array, list)?;
+        let mut votes = OrientationVotes::default();
+        matches.iter().flatten().for_each(|found| votes.add(found));
         let orientation = votes.orientation();
         let position = |found: AlleleMatch| {
             let Counterpart { index, swapped } = found.resolve(orientation).ok()?;
@@ -72,7 +71,34 @@ impl Imputer {
             |found: &&AlleleMatch| found.resolve(orientation) == Err(AlleleMismatch::MirrorListed);
         let mirrored_indels = matches.iter().flatten().filter(is_mirror).count();
         let positions = matches.into_iter().map(|found| found.and_then(position)).collect();
-        Ok(Self { model, array, windows, positions, mirrored_indels, current: None })
+        Ok(Self { model, array, windows, positions, mirrored_indels, warnings, current: None })
+    }
+
+    /// Returns the warnings that the store keeps: those about the array, and those about the part
+    /// of `list` that cannot be imputed. `path` is the array's, for the message.
+    ///
+    /// # Errors
+    ///
+    /// Fails if no variant of the list can be imputed.
+    pub fn store_warnings(
+        &self,
+        list: &VariantList,
+        path: &Path,
+    ) -> Result<Vec<SiteWarning>, Error> {
+        if self.positions.iter().all(Option::is_none) {
+            let problem = "no variant of the list can be imputed from it, because the panel's model \
+                           has none on its chromosomes. Check that the panel, the array and the \
+                           variant list are on one genome build, and lift over those that are not";
+            return Err(Error::input(path, problem));
+        }
+        Ok([self.array.store_warnings(list), self.warnings.clone()].concat())
+    }
+
+    /// Leaves out the list's variants with these indices, so that the site lacks them.
+    pub fn exclude(&mut self, variants: &[u32]) {
+        for &variant in variants {
+            self.positions.get_mut(variant as usize).map(Option::take);
+        }
     }
 
     /// Returns the array genotypes from which the dosages are imputed.

@@ -33,6 +33,8 @@ struct ImputationInputs {
     samples: Digest,
     /// A digest of the array's contents.
     array: Digest,
+    /// The list's variants that the site leaves out, which only the gateway's settings name.
+    excluded: Vec<u32>,
 }
 
 /// A worker's answer to a run: its chunks in order, or the reason why it failed.
@@ -44,9 +46,10 @@ impl ImputationInputs {
         list: Digest,
         samples: &[String],
         array: &Path,
+        excluded: Vec<u32>,
     ) -> Result<Self, BoxError> {
         let samples = Digest::of("cofit array people", samples);
-        Ok(Self { model, list, samples, array: array_digest(array)? })
+        Ok(Self { model, list, samples, array: array_digest(array)?, excluded })
     }
 }
 

@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use cofit_core::{CHUNK_VARIANTS, Digest};
 use cofit_genotypes::{
-    EncodedChunk, HaplotypeFile, Shard, StoreError, StoreRepair, StoreWriter, VariantList,
+    EncodedChunk, Exclusions, HaplotypeFile, Shard, StoreError, StoreRepair, StoreWriter,
+    VariantList,
 };
 use cofit_imputation::model::Model;
-use cofit_imputation::site::ArrayGenotypes;
+use cofit_imputation::site::{ArrayGenotypes, Imputer};
 use cofit_protocol::{CharterChain, Custodian};
 use cofit_transport::{Dial, Link, handshake};
 use tokio::runtime::Handle;
@@ -61,6 +62,7 @@ enum RunOutcome {
 struct ImputationFiles<'a> {
     array: &'a Path,
     list: &'a VariantList,
+    exclusions: &'a Exclusions,
     store: &'a Path,
     samples: &'a [String],
 }
@@ -118,15 +120,17 @@ impl ImputationScheduler {
         &self,
         array: &Path,
         list: &VariantList,
+        exclusions: &Exclusions,
         store: &Path,
         source: Digest,
     ) -> Result<(), BoxError> {
         std::fs::create_dir_all(store)?;
         let digest = self.fetch_model(store);
-        let checked = ArrayGenotypes::read(array, &Model::open(&model_path(store))?, store)?;
-        let (samples, warnings) = (checked.people().to_vec(), checked.store_warnings(list));
+        let model = Model::open(&model_path(store))?;
+        let checked = ArrayGenotypes::read(array, &model, store)?;
+        let samples = checked.people().to_vec();
         checked.matching().notices().iter().for_each(|notice| tracing::info!("{notice}"));
-        drop(checked);
+        let warnings = Imputer::new(model, checked, list)?.store_warnings(list, array)?;
         let writer = StoreWriter::resume(
             store,
             list.digest(),
@@ -139,7 +143,7 @@ impl ImputationScheduler {
         warnings.into_iter().for_each(|warning| writer.warn(warning));
         let missing = writer.missing_chunks();
         tracing::info!(chunks = list.chunks(), missing = missing.len(), "imputing on the workers");
-        let site = ImputationFiles { array, list, store, samples: &samples };
+        let site = ImputationFiles { array, list, exclusions, store, samples: &samples };
         let mut next_save = Instant::now();
         self.collect(&site, missing, |chunks, remaining| {
             chunks.iter().try_for_each(|(chunk, encoded)| writer.put_encoded(*chunk, encoded))?;
@@ -161,6 +165,7 @@ impl ImputationScheduler {
         &self,
         array: &Path,
         list: &VariantList,
+        exclusions: &Exclusions,
         store: &Path,
         chunk: u32,
     ) -> Result<(), BoxError> {
@@ -175,7 +180,7 @@ impl ImputationScheduler {
             .filter_map(|c| repair.is_damaged(c).map(|is| is.then_some(c)).transpose());
         let damaged = damaged.collect::<Result<Vec<u32>, StoreError>>()?;
         let samples = HaplotypeFile::open(array)?.sample_ids().to_vec();
-        let site = ImputationFiles { array, list, store, samples: &samples };
+        let site = ImputationFiles { array, list, exclusions, store, samples: &samples };
         self.collect(&site, damaged, |chunks, _| {
             for (chunk, encoded) in chunks {
                 if !repair.restore(*chunk, encoded)? {
@@ -214,11 +219,13 @@ impl ImputationScheduler {
     /// number still to come.
     fn collect(
         &self,
-        &ImputationFiles { array, list, store, samples }: &ImputationFiles,
+        &ImputationFiles { array, list, exclusions, store, samples }: &ImputationFiles,
         chunks: Vec<u32>,
         mut write: impl FnMut(&[(u32, EncodedChunk)], usize) -> Result<(), BoxError>,
     ) -> Result<(), BoxError> {
-        let inputs = ImputationInputs::new(self.fetch_model(store), list.digest(), samples, array)?;
+        let excluded = (0..list.len()).filter(|&v| exclusions.contains(list.get(v))).collect();
+        let model = self.fetch_model(store);
+        let inputs = ImputationInputs::new(model, list.digest(), samples, array, excluded)?;
         let max_run_chunks =
             (MAX_RUN_DOSAGES / (samples.len() * CHUNK_VARIANTS as usize)).clamp(1, MAX_RUN_CHUNKS);
         let (outcomes, mut inbox) = mpsc::channel(1);

@@ -102,6 +102,7 @@ impl ImputingWorker {
                 list.digest(),
                 array.people(),
                 &self.array,
+                inputs.excluded.clone(),
             )? != *inputs
         {
             return Err(
@@ -109,6 +110,8 @@ impl ImputingWorker {
                     .into(),
             );
         }
-        Ok(Imputer::new(model, array, &list)?)
+        let mut imputer = Imputer::new(model, array, &list)?;
+        imputer.exclude(&inputs.excluded);
+        Ok(imputer)
     }
 }

@@ -24,9 +24,7 @@ pub(super) fn to_dosages(
     at: Locator,
     into: &mut Dosages,
 ) -> Result<Option<OddRecord>, ParseError> {
-    let Some(block) = ProbabilityBlock::parse(block, sample_count, at)? else {
-        return Ok(Some(OddRecord::Polyploid));
-    };
+    let block = ProbabilityBlock::parse(block, sample_count, at)?;
     match u16::try_from(block.denominator) {
         Ok(denominator) if denominator <= Dosages::MAX_DENOMINATOR => {
             let mut codes = into.take_codes();
@@ -41,7 +39,8 @@ pub(super) fn to_dosages(
             *into = Dosages::Float(values);
         }
     }
-    Ok(None)
+    let most_copies = block.ploidies.iter().fold(0, |most, &ploidy| most.max(ploidy & 0x7f));
+    Ok((most_copies > 2).then_some(OddRecord::Polyploid))
 }
 
 struct ProbabilityBlock<'a> {
@@ -57,12 +56,7 @@ struct ProbabilityBlock<'a> {
 }
 
 impl<'a> ProbabilityBlock<'a> {
-    /// Returns `None` if a sample has more than two copies of the chromosome.
-    fn parse(
-        bytes: &'a [u8],
-        sample_count: usize,
-        at: Locator,
-    ) -> Result<Option<Self>, ParseError> {
+    fn parse(bytes: &'a [u8], sample_count: usize, at: Locator) -> Result<Self, ParseError> {
         let mut cursor = ByteCursor(bytes);
         let (stored_count, alleles, _ploidy_range) = (cursor.u32()?, cursor.u16()?, cursor.u16()?);
         let ploidies = cursor.bytes(sample_count)?;
@@ -75,9 +69,6 @@ impl<'a> ProbabilityBlock<'a> {
         {
             return Err(ParseError::damaged("its probabilities have a wrong header"));
         }
-        if ploidies.iter().fold(0, |most, &ploidy| most.max(ploidy & 0x7f)) > 2 {
-            return Ok(None);
-        }
         let block = Self {
             ploidies,
             phased: phased == 1,
@@ -87,18 +78,25 @@ impl<'a> ProbabilityBlock<'a> {
             allele,
             alternates,
         };
-        let stored = [0, 1, 2].map(|ploidy| block.stored_for(ploidy));
-        let count: usize = ploidies.iter().map(|&ploidy| stored[usize::from(ploidy & 0x7f)]).sum();
-        if (count * bits).div_ceil(8) != block.values.len() {
+        let stored = ploidies.iter().map(|&ploidy| block.stored_for(ploidy & 0x7f));
+        if stored.fold(0, usize::saturating_add).saturating_mul(bits).div_ceil(8)
+            != block.values.len()
+        {
             return Err(ParseError::damaged("its probabilities have the wrong size"));
         }
-        Ok(Some(block))
+        Ok(block)
     }
 
     /// Returns the number of probabilities that are stored for a sample of this ploidy.
     fn stored_for(&self, ploidy: u8) -> usize {
         match ploidy {
             2 if !self.phased => self.alternates * (self.alternates + 3) / 2,
+            // The number of genotypes is a binomial coefficient. No block can reach the cap.
+            3.. if !self.phased => {
+                let next =
+                    |count: usize, k: usize| (count * (self.alternates + k) / k).min(1 << 40);
+                (1..=usize::from(ploidy)).fold(1, next) - 1
+            }
             _ => usize::from(ploidy) * self.alternates,
         }
     }

@@ -145,7 +145,7 @@ impl DosageReader for VcfReader<'_> {
         let (mut ploidy, mut is_polyploid) = (RecordPloidy::default(), false);
         let has_genotypes = self.for_each_sample(at, |sample, fields| {
             if fields.ploidy() > Some(2) {
-                is_polyploid = true;
+                (is_polyploid, values[sample]) = (true, f64::NAN);
                 return Ok(());
             } else if is_sex_chromosome && is_haploid[sample] {
                 ploidy.add(sample, fields);

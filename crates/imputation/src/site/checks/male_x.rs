@@ -2,6 +2,7 @@
 
 use cofit_genotypes::{ChromosomeKey, HAPLOID_X, chromosome_key};
 
+use super::super::markers::Fault;
 use super::{ArrayChecks, FlaggedMarkers};
 use crate::Error;
 use crate::hmm::LANES;
@@ -14,7 +15,7 @@ const SUGGESTIVE_HETEROZYGOTES: u32 = 10;
 const MAX_SUGGESTIVE_PERCENT: usize = 10;
 
 impl ArrayChecks<'_> {
-    /// Warns if many people are often heterozygous on X, and never homozygous for ALT.
+    /// Leaves X out if many people are often heterozygous there, and never homozygous for ALT.
     pub(super) fn check_males_on_x(&mut self) -> Result<(), Error> {
         let on_x = self.chromosomes.iter().find(|c| chromosome_key(&c.name) == ChromosomeKey::X);
         let Some(x) = on_x else { return Ok(()) };
@@ -43,12 +44,16 @@ impl ArrayChecks<'_> {
             || (suggestive >= 3 && 100 * suggestive > MAX_SUGGESTIVE_PERCENT * self.calls.people)
         {
             let verdict = "its males' dosages on chromosome X seem to be halved, because its array \
-                           gives them a second copy that always has REF, as in `0|1`; the site \
-                           should write males as haploid or homozygous, and impute again";
+                           gives them a second copy that always has REF, as in `0|1`, so X was \
+                           not imputed; the site should write males as haploid or homozygous, and \
+                           impute again";
             let mut found = FlaggedMarkers::default();
             found.add(&x.name, markers[0].position);
             let found = FlaggedMarkers { count: suggestive.max(conclusive), ..found };
             self.warn("array ploidy", verdict, "people have such calls", found);
+            let on_x =
+                self.chromosomes.iter_mut().filter(|c| chromosome_key(&c.name) == ChromosomeKey::X);
+            on_x.flat_map(|x| &mut x.markers).for_each(|m| _ = m.leave_out(Fault::HalvedMales));
         }
         Ok(())
     }

@@ -7,13 +7,16 @@
 
 mod call_rate;
 mod coverage;
+mod duplicates;
 mod frequency;
 mod male_x;
+mod phase;
 mod strand;
 
 use cofit_core::SiteWarning;
 use cofit_genotypes::ArrayWarning;
 
+pub(super) use phase::check_phase;
 pub(super) use strand::flipped_stretches;
 
 use super::markers::{CallFile, ChromosomeMarkers, Fault, Marker};
@@ -60,9 +63,11 @@ impl<'a> ArrayChecks<'a> {
     /// Runs every check, marks the markers to leave out, and returns the warnings.
     pub(super) fn run(
         chromosomes: &'a mut [ChromosomeMarkers],
-        calls: &'a CallFile,
+        calls: &'a mut CallFile,
     ) -> Result<Vec<ArrayWarning>, Error> {
+        duplicates::merge_probes(chromosomes, calls)?;
         let mut checks = Self { chromosomes, calls, warnings: Vec::new() };
+        checks.check_duplicates();
         checks.check_coverage();
         checks.check_males_on_x()?;
         // Exchanged alleles come first, because they would also look like strand flips.

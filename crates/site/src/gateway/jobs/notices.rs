@@ -18,12 +18,16 @@ pub(super) async fn gather(
     others: Vec<SiteWarning>,
     sum: &mut impl SecureSum,
 ) -> Vec<String> {
-    let is_scanned = |range: &Range<VariantIndex>| scan.request.variants.overlaps(range);
+    let conditioning = &scan.request.analysis.conditioning;
+    let is_used = |range: &Range<VariantIndex>| {
+        scan.request.variants.overlaps(range)
+            || conditioning.iter().any(|named| range.contains(&named.variant))
+    };
     let Freeze { model, models_in_use, .. } = &scan.freeze.record;
     let other_model = other_model_warning(&manifest.panel_models, model.as_deref(), models_in_use);
     let mut warnings = Vec::new();
     for warning in manifest.warnings.iter().cloned().chain(other_model).chain(others) {
-        if warning.variants.is_empty() || warning.variants.iter().any(is_scanned) {
+        if warning.variants.is_empty() || warning.variants.iter().any(is_used) {
             warning.add_to(&mut warnings);
         }
     }

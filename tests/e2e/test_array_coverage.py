@@ -1,0 +1,180 @@
+"""A site that imputes loses no variant or typed call unnoticed, and uses no doubtful one."""
+
+import re
+import shutil
+from dataclasses import replace
+
+import numpy as np
+import pandas as pd
+import pytest
+
+from . import faulty_arrays as arrays
+from .cluster import NO_ADMISSION, Cluster, Failed, cofit, flags
+from .faulty_arrays import PEOPLE, Record, edited, first, write_vcf
+from .test_faulty_arrays import SCAN, Imputation, notices_by_site, write_site
+
+
+@pytest.fixture(scope="module")
+def imputation(tmp_path_factory):
+    return Imputation(tmp_path_factory.mktemp("arrays"))
+
+
+def unphased(record, people=first(PEOPLE)):
+    pairs = record.haplotypes.reshape(-1, 2).copy()
+    pairs[people] = np.sort(pairs[people])
+    return replace(record, haplotypes=pairs.ravel())
+
+
+def test_unphased_calls_that_are_written_as_phased_are_refused(imputation):
+    array = edited(imputation.clean, unphased)
+    # Exchanging REF and ALT afterwards turns 0|1 into 1|0.
+    for faulty in (array, edited(array, Record.swapped, lambda index, _: index % 2)):
+        done = imputation.run(faulty, check=False)
+        assert done.returncode and "seem to be unphased" in done.stderr and "beagle" in done.stderr
+
+
+def test_an_unphased_batch_is_refused(tmp_path):
+    imputation = Imputation(tmp_path)
+    on_20 = [record for record in imputation.population.panel if record.chromosome == "20"]
+    spread = lambda records: [replace(r, position=3 * r.position) for r in records]
+    write_vcf(tmp_path / "panel/wide.vcf", spread(on_20), "other")
+    imputation.build(imputation.model, "--release-log", tmp_path / "log", panel="wide.vcf")
+    array = spread(record for record in imputation.clean if record.chromosome == "20")
+    assert imputation.warnings(array) == []
+    done = imputation.run(edited(array, lambda r: unphased(r, first(20))), check=False)
+    assert done.returncode and "people all have their alleles in one order" in done.stderr
+
+
+def test_no_error_names_the_person_of_an_unphased_call(imputation, tmp_path):
+    path = write_vcf(tmp_path / "array.vcf", imputation.clean, "id_")
+    path.write_text(path.read_text().replace("|", "/"))
+    out, genetic_map = tmp_path / "out", imputation.folder / "panel/genetic.map"
+    for words in (
+        ("impute", *flags(model=imputation.model, target=path, out=out)),
+        ("panel", "build", path, *flags(map=genetic_map, out=out)),
+    ):
+        said = cofit(*words, check=False).stderr
+        assert "unphased" in said and not re.search(r"id_\d", said)
+
+
+def with_second_probes(array, probes):
+    """Replaces every tenth record by those that `probes` returns."""
+    return [new for k, r in enumerate(array) for new in (probes(r) if k % 10 == 0 else [r])]
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_probes_that_contradict_each_other_are_not_used(imputation, order):
+    def with_failed_probe(record):
+        return [record, replace(record, haplotypes=record.haplotypes[::-1])][::order]
+
+    array = with_second_probes(imputation.clean, with_failed_probe)
+    (warning,) = imputation.warnings(array)
+    assert "several probes" in warning
+    others = with_second_probes(imputation.clean, lambda _: [])
+    assert (imputation.dosages(array) == imputation.dosages(others)).all()
+
+
+def test_probes_that_agree_fill_each_others_missing_calls(imputation):
+    def split(record):
+        other = record.swapped() if len(record.ref + record.alt) == 2 else record
+        return [record.without(first(120)), other.without(~first(200))]
+
+    array = with_second_probes(imputation.clean, split)
+    assert imputation.warnings(array) == []
+    assert (imputation.dosages(array) == imputation.dosages(imputation.clean)).all()
+
+
+def test_typed_calls_at_a_marker_without_alt_are_kept(imputation):
+    def is_rare(_, record):
+        return len(record.ref + record.alt) == 2 and abs(record.haplotypes.mean() - 0.5) > 0.45
+
+    def monomorphic(record):
+        return replace(record, haplotypes=0 * record.haplotypes + round(record.haplotypes.mean()))
+
+    def without_alt(record):
+        return replace(record.swapped() if record.haplotypes[0] else record, alt=".")
+
+    both = edited(imputation.clean, monomorphic, is_rare)
+    chosen = {record.key: record for record in both if np.ptp(record.haplotypes) == 0}
+    assert {record.haplotypes[0] for record in chosen.values()} == {0, 1}
+    dosages = imputation.dosages(edited(both, without_alt, lambda _, r: r.key in chosen))
+    assert (dosages == imputation.dosages(both)).all()
+    assert (np.ptp(dosages, axis=1) == 0).sum() >= len(chosen) - 2
+
+
+def test_x_is_not_imputed_if_males_are_halved(imputation):
+    on_20 = [record for record in imputation.clean if record.chromosome == "20"]
+    halved = imputation.dosages(arrays.halved_males(imputation.clean))
+    assert np.array_equal(halved, imputation.dosages(on_20))
+
+
+def consortium(imputation, data, panel, listed):
+    """Three sites with arrays, a panel, and a list whose ids are the numbers of its lines."""
+    write_vcf(data / "panel/haplotypes.vcf", panel, "panel")
+    shutil.copy(imputation.folder / "panel/genetic.map", data / "panel")
+    lines = [f"{r.chromosome}\t{r.position}\t{k}\t{r.ref}\t{r.alt}\n" for k, r in enumerate(listed)]
+    (data / "variants.tsv").write_text("".join(lines))
+    for seed, name in enumerate("abc"):
+        write_vcf(write_site(data, name) / "array.vcf", imputation.population.array(seed), name)
+    return Cluster(data, data.parent / "state", NO_ADMISSION)
+
+
+def moved(records):
+    """The records on another build. One lands on a variant with its alleles, as some always do."""
+    return edited(records, lambda r: replace(r, position=r.position + 60_137), lambda k, _: k != 99)
+
+
+def test_a_panel_on_another_build_than_the_list_stops_the_site(imputation, tmp_path):
+    panel = imputation.population.panel
+    with pytest.raises(Failed, match=r"site \w: .*one genome build"):
+        with consortium(imputation, tmp_path / "data", panel, moved(panel)):
+            pass
+
+
+@pytest.fixture(scope="module")
+def cluster(imputation, tmp_path_factory):
+    """The panel has a shared first base in a third of its SNPs, the list has X on another build,
+    and site a excludes a hundred variants."""
+    panel, data = imputation.population.panel, tmp_path_factory.mktemp("imputing") / "data"
+
+    def padded(r):
+        return replace(r, position=r.position - 1, ref="C" + r.ref, alt="C" + r.alt)
+
+    on_20, on_x = ([r for r in panel if r.chromosome == name] for name in ("20", "X"))
+    untrimmed = edited(panel, padded, lambda k, r: k % 3 == 0 and len(r.ref + r.alt) == 2)
+    cluster = consortium(imputation, data, untrimmed, on_20 + moved(on_x))
+    exclude(cluster, range(100))
+    with cluster:
+        yield cluster
+
+
+def exclude(cluster, numbers):
+    (cluster.data / "sites/a/exclude.txt").write_text("".join(f"{k}\n" for k in numbers))
+
+
+def results(cluster, chromosome):
+    return pd.read_table(cluster.scan(*SCAN, "--chr", chromosome), index_col="ID")
+
+
+def test_panel_variants_with_a_shared_first_base_are_imputed(cluster):
+    is_estimated = results(cluster, "20").STATUS.loc[200:] == "OK"
+    assert is_estimated.groupby(is_estimated.index % 3).mean().min() > 0.9
+    assert notices_by_site(cluster, "--chr", "20") == []
+
+
+def test_a_chromosome_on_another_build_is_left_out_with_a_notice(cluster):
+    notices = notices_by_site(cluster, "--chr", "X")
+    assert [site for site, text in notices if "another genome build" in text] == list("abc")
+    assert "OK" not in set(results(cluster, "X").STATUS)
+
+
+def test_a_site_that_imputes_leaves_out_the_variants_that_it_excludes(cluster):
+    def used():
+        return set(results(cluster, "20").query("N_CALLED == N").index)
+
+    before = used()
+    assert not before & set(range(100)) and before & set(range(100, 200))
+    exclude(cluster, range(100, 200))
+    cluster.up()
+    after = used()
+    assert after & set(range(100)) and not after & set(range(100, 200))
