@@ -1,19 +1,17 @@
 # `audit check` rejects a log that was archived before a restart
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the operator's tools.
 
-**How it showed.** If no file is left in the folder, the gateway starts a new chain, and the reunited log has
-"missing" lines for good.
+**How it showed.** If no file is left in the folder, the gateway starts a new chain, and the reunited log has "missing" lines for
+good.
 
-**Cause.** A gateway that starts takes the last hash only from the `.log` files in the folder. This comes from
-reading the code.
+**Cause.** A gateway that starts takes the last hash only from the `.log` files in the folder.
 
-**Fix.** None yet. Proposed: keep that hash in a small file too.
+**Fix.** The gateway notes the chain's end in `state_dir/audit.end`, and uses the note if the file that it names has gone.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** One more small write for each line. The note is not synced, so after a power cut the newest file must stay until the
+gateway has started.
 
-**Test.**
-`tests/known_issues/test_verifying.py::test_an_audit_log_is_whole_although_it_was_archived_before_a_restart`,
-which is expected to fail.
+**Test.** `a_start_continues_the_files_that_were_moved_away` in `crates/site`.

@@ -1,18 +1,15 @@
 # `audit check` rejects a true log after the clock was set back
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of scans under load and faults.
 
-**How it showed.** It happens if the step crosses midnight (UTC). Each restart adds a break until the false date
-has passed.
+**How it showed.** It happens if the step crosses midnight (UTC). Each restart adds a break until the false date has passed.
 
-**Cause.** Files are named by the clock, and are checked and continued in the order of their names. This comes
-from reading the code.
+**Cause.** Files are named by the clock, and are checked and continued in the order of their names.
 
-**Fix.** None yet. Proposed: never open a file with an earlier name than the newest one.
+**Fix.** The gateway never opens a file with an earlier date than the newest one.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** Until the false date has passed, or that file is moved away, all lines go to it.
 
-**Test.** `tests/known_issues/test_verifying.py::test_an_audit_log_is_whole_although_the_clock_was_set_back`,
-which is expected to fail.
+**Test.** `a_file_that_a_wrong_clock_named_is_continued` in `crates/site`.

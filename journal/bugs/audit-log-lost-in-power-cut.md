@@ -1,16 +1,16 @@
 # A power cut can lose the last second of the audit log
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A review of the documents against the promises.
 
 **How it showed.** Messages that were sent can be missing from the log. This was found by reading.
 
-**Cause.** The log is synced about once a second, and not before each message. This comes from reading the
-code.
+**Cause.** The log is synced about once a second, and not before each message.
 
-**Fix.** None yet. Proposed: sync before sending.
+**Fix.** A message waits until its line is on the disk. Messages that wait together share one sync, which runs off the runtime's
+threads.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** Each round waits for one sync at each site. See [performance](../../docs/performance.md).
 
-**Test.** None. It needs a power cut, which the tests cannot make.
+**Test.** `tests/faults/test_audit_log_faults.py::test_a_power_cut_loses_no_line_of_a_message_that_was_sent`.

@@ -1,17 +1,16 @@
 # A copy of a local cluster writes to the original
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the operator's tools.
 
 **How it showed.** `local up` on a copied folder runs the original's ledger and state.
 
-**Cause.** The settings have absolute paths. This comes from reading the code.
+**Cause.** The settings have absolute paths.
 
-**Fix.** None yet. Proposed: write relative paths, or refuse.
+**Fix.** `local up` and `local start` refuse a directory whose settings name another one's charter and keys, and say how to make
+it a cluster of its own.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** None.
 
-**Test.**
-`tests/known_issues/test_operator_commands.py::test_a_copy_of_a_local_cluster_leaves_the_original_alone`,
-which is expected to fail.
+**Test.** `tests/operating/test_local_again.py::test_a_copy_runs_only_once_its_settings_name_its_own_files`.

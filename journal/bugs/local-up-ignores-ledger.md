@@ -1,17 +1,15 @@
 # `local up --ledger URL` is ignored for an existing cluster
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the operator's tools.
 
 **How it showed.** The command succeeds, and later results go to the embedded ledger.
 
-**Cause.** The option is used only for a new cluster. This comes from reading the code.
+**Cause.** The option is used only for a new cluster.
 
-**Fix.** None yet. Proposed: apply or refuse an option that differs.
+**Fix.** The command fails unless every coordinator's settings name that ledger, and says how to move one.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** A command that repeats a ledger's URL in another spelling now fails.
 
-**Test.**
-`tests/known_issues/test_operator_commands.py::test_local_up_does_not_succeed_on_another_ledger_than_it_was_given`,
-which is expected to fail.
+**Test.** `tests/operating/test_local_again.py::test_another_ledger_than_the_clusters_is_refused`.

@@ -1,16 +1,16 @@
 # `local up` overwrites the only charter
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the operator's tools.
 
 **How it showed.** If `nodes.toml` is lost, the charter is replaced and the ledger is then refused.
 
-**Cause.** A folder without that file is taken for a new cluster. This comes from reading the code.
+**Cause.** A folder without that file is taken for a new cluster.
 
-**Fix.** None yet. Proposed: refuse to initialise where a ledger exists.
+**Fix.** A charter is overwritten only if a marker shows that its cluster was never finished. Otherwise the list of nodes is
+written again from their settings, or the command fails.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** None.
 
-**Test.** `tests/known_issues/test_operator_commands.py::test_local_up_keeps_the_only_charter`, which is
-expected to fail.
+**Test.** `tests/operating/test_local_again.py::test_a_lost_list_of_nodes_costs_neither_the_charter_nor_the_results`.

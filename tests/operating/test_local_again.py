@@ -1,6 +1,7 @@
 """`cofit local up` on a cluster that exists follows the genotypes and the list in its data."""
 
 import shutil
+from contextlib import closing
 
 import pytest
 from e2e.cluster import NO_ADMISSION, Cluster, synth
@@ -53,3 +54,56 @@ def test_rules_that_would_not_apply_cause_a_warning(cluster):
     assert "keeps its own, under the policy none" in cluster.up().stderr
     cluster.options["policy"], cluster.rules["min_difference"] = None, 0
     assert "keeps its own" in cluster.up().stderr
+
+
+def refusal(cluster, state, *options):
+    done = cluster.run("local", "up", cluster.data, "--state", state, *options, check=False)
+    assert done.returncode != 0
+    return done.stderr
+
+
+def test_another_ledger_than_the_clusters_is_refused(cluster):
+    said = refusal(cluster, cluster.state, "--ledger", "postgres://cofit:secret@127.0.0.1:1/cofit")
+    assert "another ledger" in said and "secret" not in said
+    own = cluster.state / "ledger"
+    cluster.run("local", "up", cluster.data, "--state", cluster.state, "--ledger", own)
+
+
+def test_a_copy_runs_only_once_its_settings_name_its_own_files(cluster, tmp_path):
+    cluster.down()
+    before = cluster.run("ledger", "check", "--ledger", cluster.state / "ledger").stdout
+    copy = shutil.copytree(cluster.state, tmp_path / "copy")
+    with closing(Cluster(cluster.data, copy)) as copied:
+        assert "replace that path" in refusal(cluster, copy)
+        for path in [*copy.glob("*.toml"), *copy.glob("config/*.toml")]:
+            path.write_text(path.read_text().replace(str(cluster.state), str(copy)))
+        cluster.run("local", "up", cluster.data, "--state", copy)
+        copied.scan(*HEIGHT.arguments())
+    assert cluster.run("ledger", "check", "--ledger", cluster.state / "ledger").stdout == before
+
+
+def test_a_lost_list_of_nodes_costs_neither_the_charter_nor_the_results(cluster, tmp_path):
+    scan, charter = cluster.submit(*HEIGHT.arguments()), cluster.state / "charter.toml"
+    cluster.wait(scan)
+    cluster.down()
+    before, nodes = charter.read_text(), sorted(map(str, cluster.status()["nodes"]))
+    (cluster.state / "nodes.toml").unlink()
+    other = shutil.copytree(cluster.data, tmp_path / "other")
+    assert cluster.run("local", "up", other, "--state", cluster.state, check=False).returncode
+    cluster.up()
+    cluster.run("scan", "results", scan, "--out", tmp_path / "scan.tsv")
+    cluster.down()
+    assert (charter.read_text(), sorted(map(str, cluster.status()["nodes"]))) == (before, nodes)
+
+
+def test_a_store_is_kept_while_one_of_its_sites_files_is_away(cluster, tmp_path):
+    files = cluster.data / "sites/site01/genotypes"
+    for name, chromosomes in [("a", "1-8"), ("b", "9-23")]:
+        plink2("--pfile", files, "--chr", chromosomes, "--make-pgen", "--out", f"{files}.{name}")
+    for suffix in (".pgen", ".pvar", ".psam"):
+        files.with_suffix(suffix).unlink()
+    cluster.up()
+    away = files.with_suffix(".a.pgen").rename(tmp_path / "away")
+    assert "genotypes.a.pgen is missing" in refusal(cluster, cluster.state)
+    away.rename(files.with_suffix(".a.pgen"))
+    assert "freeze" not in cluster.up().stderr

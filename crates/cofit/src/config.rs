@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use cofit_client::Analyst;
-use cofit_genotypes::{Shard, expand_pattern};
+use cofit_genotypes::Shard;
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::{CharterChain, parse_toml};
 use cofit_site::StoreImporter;
@@ -256,9 +256,9 @@ impl<T> Loaded<T> {
             index < count,
             "shard = [{index}, {count}] must count from 0 and stay below {count}"
         );
-        let files = files.iter().flat_map(|file| expand_pattern(&self.path(file))).collect();
+        let patterns = Vec::from_iter(files.iter().map(|file| self.path(file)));
         let importer =
-            StoreImporter::new(files, self.path(variants), store, Shard { index, count })
+            StoreImporter::matching(&patterns, self.path(variants), store, Shard { index, count })
                 .excluding(
                     exclude.as_ref().map(|file| self.path(file)),
                     exclude_palindromic.unwrap_or(false),

@@ -47,8 +47,8 @@ pub use dosages::{Dosages, MISSING};
 pub use error::{ImportError, InputError, StoreError};
 pub use formats::{
     ArrayWarning, GenotypeFile, GenotypeFormat, HaplotypeFile, ImputationOrigin, NO_CALL,
-    PhasedVariant, expand_pattern, find_genotype_files, has_genotype_files, other_model_warning,
-    with_sidecar_files,
+    PhasedVariant, expand_pattern, find_genotype_files, has_genotype_files, matches_pattern,
+    other_model_warning, with_sidecar_files,
 };
 pub use import::{
     Exclusions, Import, ImportReport, MAX_GAP_PERCENT, judged_for_gaps, records_contradict,

@@ -7,9 +7,10 @@ use std::sync::{Arc, Mutex};
 use cofit_core::{Digest, SiteWarning};
 use cofit_genotypes::{
     Exclusions, IMPORTER_VERSION, Import, ImportReport, Inventory, Shard, Store, VariantList,
-    other_model_warning, with_sidecar_files,
+    expand_pattern, other_model_warning, with_sidecar_files,
 };
 
+use crate::imported_files;
 use crate::imputation::ImputationScheduler;
 use crate::store_source::{self, StoreSource};
 
@@ -22,6 +23,8 @@ const MAX_IMPORT_ATTEMPTS: usize = 3;
 /// without an operator. The methods block, so async code must call them on a blocking thread.
 pub struct StoreImporter {
     files: Vec<PathBuf>,
+    /// Whether `files` has one that a pattern matched at the last import, and does not now.
+    has_absent_match: bool,
     variant_list: PathBuf,
     store: PathBuf,
     /// The file that names the variants to leave out, if there is one.
@@ -54,6 +57,7 @@ impl StoreImporter {
         let import_lock = Mutex::new(());
         Self {
             files,
+            has_absent_match: false,
             variant_list,
             store,
             exclude: None,
@@ -63,6 +67,20 @@ impl StoreImporter {
             imputing: None,
             import_lock,
         }
+    }
+
+    /// Creates an importer of the files that `patterns` match. If some that the store was imported
+    /// from have only gone away, they count as missing, as they would if they were named one by one.
+    pub fn matching(
+        patterns: &[PathBuf],
+        variant_list: PathBuf,
+        store: PathBuf,
+        shard: Shard,
+    ) -> Self {
+        let found = Vec::from_iter(patterns.iter().flat_map(|pattern| expand_pattern(pattern)));
+        let earlier = imported_files::with_absent(&store, patterns, &found);
+        let has_absent_match = earlier.is_some();
+        Self { has_absent_match, ..Self::new(earlier.unwrap_or(found), variant_list, store, shard) }
     }
 
     /// Sets the number of threads for an import. The default, which `None` leaves in place, is
@@ -113,13 +131,16 @@ impl StoreImporter {
         if self.needs_import() {
             return self.import_now();
         } else if let Some(path) = self.missing_input() {
-            tracing::warn!("{} does not exist, so the store keeps the last import", path.display());
+            let (path, remedy) = (path.display(), self.remedy());
+            tracing::warn!("{path} does not exist, so the store keeps the last import; {remedy}");
         } else if let Some(source) =
             self.inventory().and_then(|held| StoreSource::read(&self.store, &held))
             && source.inodes != inodes
         {
-            // This only saves reading the files again next time.
+            // This saves reading the files again next time.
             StoreSource { inodes, ..source }.write(&self.store).ok();
+            // The files may have moved.
+            imported_files::write(&self.store, &self.files).ok();
         }
         Ok(None)
     }
@@ -137,8 +158,8 @@ impl StoreImporter {
     pub fn import_on_request(&self) -> Result<Option<ImportReport>, ImporterError> {
         let _guard = self.import_lock.lock().expect("no import panicked");
         if let Some(path) = self.missing_input() {
-            let problem = "does not exist, so nothing was imported; check its path in the settings";
-            return Err(ImporterError(format!("{}: {problem}", path.display())));
+            let problem = "does not exist, so nothing was imported";
+            return Err(ImporterError(format!("{}: {problem}; {}", path.display(), self.remedy())));
         }
         if self.needs_import() { self.import_now() } else { Ok(None) }
     }
@@ -157,6 +178,16 @@ impl StoreImporter {
         self.inputs().find(|path| !path.exists())
     }
 
+    /// Says what to do about a [missing input](Self::missing_input).
+    fn remedy(&self) -> String {
+        if self.has_absent_match {
+            let record = imported_files::path(&self.store);
+            format!("put it back, or delete {} to import without it", record.display())
+        } else {
+            "check its path in the settings".into()
+        }
+    }
+
     fn inputs(&self) -> impl Iterator<Item = PathBuf> {
         let files = self.files.iter().flat_map(|file| with_sidecar_files(file));
         files.chain([self.variant_list.clone()]).chain(self.exclude.clone())
@@ -171,6 +202,7 @@ impl StoreImporter {
             let outcome = self.import_once(inodes);
             if inodes == store_source::inodes(self.inputs()) {
                 let (report, source) = outcome?;
+                imported_files::write(&self.store, &self.files).map_err(failed)?;
                 return source.write(&self.store).map(|()| report).map_err(failed);
             }
             let problem = "the genotype files changed while they were read";

@@ -34,6 +34,7 @@ mod backoff;
 mod blocking;
 mod consent;
 pub mod gateway;
+mod imported_files;
 mod importer;
 pub mod imputation;
 mod store_source;

@@ -4,9 +4,9 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use cofit_core::Digest;
-use cofit_genotypes::{Shard, Store, VariantList};
+use cofit_genotypes::{Shard, Store, VariantList, expand_pattern};
 use cofit_imputation::model::Model;
 use cofit_site::StoreImporter;
 use rayon::prelude::*;
@@ -132,6 +132,16 @@ impl LocalCluster {
         if genotypes.files.iter().all(|file| file.starts_with(&folder)) {
             ensure!(found.is_some() || array.is_none(), switched("genotypes", "only an array"));
             let Some(files) = found else { return Ok(false) };
+            let named = Vec::from_iter(genotypes.files.iter().flat_map(|f| expand_pattern(f)));
+            if let Some(absent) = named.iter().find(|file| !files.contains(file))
+                && files.iter().all(|file| named.contains(file))
+            {
+                bail!(
+                    "{} is missing, and the store would lose its genotypes; put it back, or remove it from `files` in {}",
+                    absent.display(),
+                    path.display()
+                );
+            }
             let exclude = followed(&genotypes.exclude);
             if genotypes.files != files || genotypes.exclude != exclude {
                 (genotypes.files, genotypes.exclude) = (files, exclude);

@@ -16,6 +16,7 @@ use cofit_protocol::{Charter, Coordinator, Member};
 use cofit_site::StoreImporter;
 use rayon::prelude::*;
 
+use super::location::UNFINISHED_NODE_LIST;
 use super::panel::find_haplotypes;
 use super::ports::PortAllocator;
 use super::{LocalCluster, LocalNode, NodeList, NodeRole, UpArgs};
@@ -90,6 +91,8 @@ pub(crate) fn init(directory: PathBuf, data: PathBuf, args: &UpArgs) -> Result<L
     }
     charter.check()?;
 
+    let unfinished = cluster.directory.join(UNFINISHED_NODE_LIST);
+    config::write(&unfinished, &cluster.node_list)?;
     config::write(&cluster.charter_path(), &charter)?;
     for Member { name, .. } in &charter.analysts {
         let profile =
@@ -99,8 +102,9 @@ pub(crate) fn init(directory: PathBuf, data: PathBuf, args: &UpArgs) -> Result<L
     if let Some(warning) = small_group_warning(&charter).filter(|_| rules.policy.has_checks()) {
         eprintln!("{warning}");
     }
-    // This is written last, because its presence marks the cluster as complete.
-    config::write(&cluster.directory.join("nodes.toml"), &cluster.node_list)?;
+    // The list gets its name last, because its presence marks the cluster as complete.
+    std::fs::rename(unfinished, cluster.directory.join("nodes.toml"))?;
+    std::fs::File::open(&cluster.directory)?.sync_all()?;
     Ok(cluster)
 }
 

@@ -13,6 +13,7 @@
 
 mod changes;
 mod init;
+mod location;
 mod members;
 mod panel;
 mod ports;
@@ -165,6 +166,7 @@ pub(crate) async fn run(command: LocalCommand, output: &Printer) -> Result<()> {
             let found = cluster.node_list.nodes.iter().find(|candidate| candidate.name == node);
             let found = found
                 .with_context(|| format!("there is no node {node}; see `cofit local status`"))?;
+            cluster.check_is_original()?;
             cluster.upgrade_files()?;
             let pid = cluster.restart(found)?;
             output.print(
@@ -185,6 +187,7 @@ pub(crate) async fn up(args: &UpArgs) -> Result<LocalCluster> {
     let directory = std::path::absolute(&args.state.state)?;
     let data =
         args.data.canonicalize().with_context(|| format!("cannot read {}", args.data.display()))?;
+    LocalCluster::recover_node_list(&directory, &data)?;
     let cluster = if directory.join("nodes.toml").exists() {
         let mut cluster = LocalCluster::open(&directory)?;
         let (state, other) = (directory.display(), cluster.node_list.data.display());
@@ -192,6 +195,8 @@ pub(crate) async fn up(args: &UpArgs) -> Result<LocalCluster> {
             cluster.node_list.data == data,
             "{state} holds a cluster over {other}; choose another --state"
         );
+        cluster.check_is_original()?;
+        args.ledger.as_deref().map_or(Ok(()), |ledger| cluster.check_ledger(ledger))?;
         eprintln!("starting the cluster in {state} again, with the settings that it has");
         cluster.upgrade_files()?;
         cluster.warn_of_unused_rules(args)?;

@@ -17,7 +17,8 @@ use std::path::{Path, PathBuf};
 
 pub use origin::{ArrayWarning, ImputationOrigin, other_model_warning};
 pub use paths::{
-    GenotypeFormat, expand_pattern, find_genotype_files, has_genotype_files, with_sidecar_files,
+    GenotypeFormat, expand_pattern, find_genotype_files, has_genotype_files, matches_pattern,
+    with_sidecar_files,
 };
 use sample_ids::SampleIds;
 pub use vcf::{HaplotypeFile, NO_CALL, PhasedVariant};

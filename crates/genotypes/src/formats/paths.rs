@@ -101,6 +101,13 @@ pub fn expand_pattern(path: &Path) -> Vec<PathBuf> {
     if found.is_empty() { vec![path.into()] } else { found }
 }
 
+/// Returns whether `pattern` would match a file at `path`.
+pub fn matches_pattern(pattern: &Path, path: &Path) -> bool {
+    let options = glob::MatchOptions { require_literal_separator: true, ..Default::default() };
+    let pattern = pattern.to_str().and_then(|pattern| glob::Pattern::new(pattern).ok());
+    pattern.is_some_and(|pattern| pattern.matches_path_with(path, options))
+}
+
 /// Returns whether a folder has any file that [`find_genotype_files`] would consider.
 pub fn has_genotype_files(dir: &Path) -> bool {
     let is_genotypes =

@@ -1,13 +1,15 @@
-//! The sender that writes every message to the audit log before it leaves the site.
+//! The sender that has every message in the audit log, on the disk, before it leaves the site.
 
 use std::io;
 use std::sync::Arc;
 
 use cofit_protocol::site::{AnyId, FromSite, Reply};
-use cofit_transport::Sender;
+use cofit_transport::{AbortOnDrop, Frame, Reservation, Sender, spawn};
 use metrics::counter;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use super::GatewayState;
+use crate::blocking::run_blocking;
 
 /// The sending half of a link to a coordinator. Every message of a session leaves through it.
 #[derive(Clone)]
@@ -17,14 +19,44 @@ pub(super) struct AuditedSender {
     pub coordinator: Arc<str>,
     /// The link itself, against whose budget jobs reserve memory. Never send on it directly.
     pub link: Sender,
+    /// The messages whose lines have been written, and may not be on the disk yet.
+    logged: UnboundedSender<(Frame, Reservation)>,
 }
 
 impl AuditedSender {
+    /// Returns a sender, and the task that passes its messages to the link.
+    pub(super) fn new(
+        site: Arc<GatewayState>,
+        coordinator: &str,
+        link: Sender,
+    ) -> (Self, AbortOnDrop<()>) {
+        let (logged, waiting) = unbounded_channel();
+        let sender = Self { site, coordinator: coordinator.into(), link, logged };
+        (sender.clone(), spawn(sender.send_once_synced(waiting)))
+    }
+
+    /// Sends each message once its line is on the disk. Those that wait together share one sync.
+    async fn send_once_synced(self, mut waiting: UnboundedReceiver<(Frame, Reservation)>) {
+        let mut messages = Vec::new();
+        while waiting.recv_many(&mut messages, usize::MAX).await > 0 {
+            let site = self.site.clone();
+            if let Err(error) = run_blocking(move || site.audit.sync()).await {
+                return self.disconnect(&error);
+            }
+            for (frame, reservation) in messages.drain(..) {
+                drop(reservation);
+                self.link.send_frame(&frame);
+            }
+        }
+    }
+
     /// Writes a description of `message` to the audit log, and sends it only if that succeeded.
     pub(super) fn send(&self, message: &FromSite) {
         if self.audit(&describe(message)) {
             update_metrics(message);
-            self.link.send(message);
+            let frame = Frame::of(message);
+            let reservation = self.link.reserve(frame.size_bytes());
+            self.logged.send((frame, reservation)).ok();
         }
     }
 
@@ -48,7 +80,9 @@ impl AuditedSender {
     }
 
     fn record(&self, line: &str, must_sync: bool) -> bool {
-        let written = self.site.audit.write(&self.coordinator, line, must_sync);
+        let written = self.site.audit.write(&self.coordinator, line);
+        let written =
+            written.and_then(|()| if must_sync { self.site.audit.sync() } else { Ok(()) });
         written.inspect_err(|error| self.disconnect(error)).is_ok()
     }
 

@@ -51,11 +51,7 @@ pub(super) async fn serve(
     handshake(&mut link, Some(site.charter().root())).await?;
     tracing::info!(coordinator = %coordinator.name, "connected");
     link_gauge(&coordinator.name).set(1);
-    let sender = AuditedSender {
-        site: site.clone(),
-        coordinator: coordinator.name.as_str().into(),
-        link: link.sender,
-    };
+    let (sender, _sending) = AuditedSender::new(site.clone(), &coordinator.name, link.sender);
     sender.send(&FromSite::Instance(site.instance));
     if site.charter().editions().len() > 1 {
         sender.send(&FromSite::Charter(Box::new(site.charter().clone())));
