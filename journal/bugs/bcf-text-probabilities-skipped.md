@@ -1,17 +1,16 @@
 # A BCF whose GP or HDS is text gives hard calls
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the input files.
 
 **How it showed.** The same file as a VCF gives dosages.
 
-**Cause.** A field of the wrong type is skipped. This comes from reading the code.
+**Cause.** A field of the wrong type was skipped.
 
-**Fix.** None yet. Proposed: fail, as for DS.
+**Fix.** Text and integers are read as in a VCF.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** None.
 
-**Test.**
-`tests/known_issues/test_genotype_files.py::test_a_bcf_with_probabilities_as_text_gives_their_dosages`, which
-is expected to fail.
+**Test.** `tests/e2e/test_counted_alleles.py`, and
+`a_bcf_gives_the_dosages_of_its_vcf_whatever_type_it_declares` in `crates/genotypes/tests/genotypes/ploidy.rs`.

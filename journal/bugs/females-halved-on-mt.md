@@ -1,17 +1,16 @@
 # Females' uncertain dosages on MT are halved
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the input files.
 
 **How it showed.** It happens in a VCF from plink2 that has both X and MT.
 
-**Cause.** Ploidy is learnt on X and applied to MT. This comes from reading the code.
+**Cause.** Ploidy was learnt on X and applied to MT.
 
-**Fix.** None yet. Proposed: survey each chromosome.
+**Fix.** X, Y and MT are each surveyed. On Y and MT, anyone's haploid call shows that a `GT` of `.` is haploid.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** None that was measured.
 
-**Test.**
-`tests/known_issues/test_genotype_files.py::test_uncertain_dosages_on_mt_are_doubled_for_females_too`, which
-is expected to fail.
+**Test.** `tests/e2e/test_counted_alleles.py`, and `ploidy_is_learnt_on_each_chromosome` in
+`crates/genotypes/tests/genotypes/ploidy.rs`.

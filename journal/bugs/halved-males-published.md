@@ -1,19 +1,24 @@
 # Halved males on X are published
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the input files.
 
 **How it showed.** Males written as `0/1` for one copy count half. There is only a warning, and none in a PGEN
 or beside some haploid males.
 
-**Cause.** Only VCF and BCF are surveyed, a few haploid males cancel the finding, and a finding leaves nothing
-out. This comes from reading the code.
+**Cause.** Only VCF and BCF were surveyed, a few haploid males cancelled the finding, and a finding left nothing
+out.
 
-**Fix.** None yet. Proposed: survey the decoded dosages, and leave the records out.
+**Fix.** The decoded dosages of up to 3,000 records of X are surveyed in every format, for people who are
+heterozygous at too many independent variants and never homozygous. This finding, and the two that `DS` gives,
+now leave out the site's X, with a notice. We tried windows of 30 to 3,000 variants of real people's autosomes,
+from two arrays and from sequencing, in 40 to 427 people. None of 3,360 files of females alone or with sound
+males lost X. With half of the people halved, all 432 windows of 300 or more array variants did, except those of
+rare variants alone. [Shorter windows](halved-males-on-few-variants.md) are often missed.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** A site with such a file adds nothing on X, also for its other files' people. So does one whose file
+has only `DS` and no sign of males, until it adds `GT` or `HDS`. The survey's time was not measured.
 
-**Test.** `tests/known_issues/test_genotype_files.py::test_halved_males_are_not_used`,
-`tests/known_issues/test_genotype_files.py::test_halved_males_in_one_batch_are_not_used`, which are expected
-to fail.
+**Test.** `tests/e2e/test_counted_alleles.py`, `tests/e2e/test_misleading_files.py` and
+`crates/genotypes/tests/genotypes/ploidy.rs`.

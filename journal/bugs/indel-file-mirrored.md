@@ -1,18 +1,19 @@
 # A file of indels alone has mirrored indels exchanged
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the input files.
 
 **How it showed.** `AT>A` is read as the list's `A>AT`.
 
-**Cause.** A file without SNPs has no orientation, so its indels match in either order. This comes from
-reading the code.
+**Cause.** A file without SNPs had no order of alleles, so its indels matched in either order.
 
-**Fix.** None yet. Proposed: take the orientation from the site's other files.
+**Fix.** It takes the order of the site's other files of its format, unless most of its own indels contradict
+that. With no such file, a VCF, BCF or PGEN is taken as it stands, and a BGEN or `.bed` is judged by its indels.
+Indels that go against the order are left out, with a warning if the order was only assumed or if over 5% do.
+Files that are ordered by frequency still match in either order.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** Such a file is listed twice. The time was not measured.
 
-**Test.**
-`tests/known_issues/test_genotype_files.py::test_a_file_of_indels_alone_keeps_mirrored_indels_apart`, which is
-expected to fail.
+**Test.** `tests/e2e/test_counted_alleles.py`, and `a_file_of_indels_alone_has_the_order_of_the_other_files` in
+`crates/genotypes/tests/genotypes/alleles.rs`.

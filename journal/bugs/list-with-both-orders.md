@@ -1,17 +1,18 @@
 # A SNP that a hand-written list has in both orders gives two rows
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** The fix for [the same fault in a union of lists](list-splits-swapped-snp.md).
 
 **How it showed.** Each row can have the dosages of only some of the sites.
 
-**Cause.** A list that was written by hand is taken as it is.
+**Cause.** A list that was written by hand was taken as it is, and a record supplies only one variant.
 
-**Fix.** None yet. Proposed: refuse such a list, and name the SNP.
+**Fix.** Reading a list keeps the first of the two lines, as it does for exact repeats. Refusing the list would
+have stopped every node of a consortium that has one at its upgrade.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** Such a list gets another digest, so it needs a new freeze, and every site needs its genotype files to
+import them again.
 
-**Test.**
-`tests/known_issues/test_genotype_files.py::test_a_snp_that_the_list_has_in_both_orders_gives_one_row`, which is
-expected to fail.
+**Test.** `tests/e2e/test_counted_alleles.py`, and `a_snp_that_is_listed_in_both_orders_is_one_variant` in
+`crates/genotypes/tests/genotypes/alleles.rs`.

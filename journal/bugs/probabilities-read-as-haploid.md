@@ -1,17 +1,18 @@
 # Three GP values on a record with two ALTs are read as haploid
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the input files.
 
 **How it showed.** Both alleles' rows are wrong.
 
-**Cause.** Ploidy is taken from the length of GP, although GT is diploid. This comes from reading the code.
+**Cause.** Ploidy was taken from the length of GP, although GT is diploid.
 
-**Fix.** None yet. Proposed: fail where the two disagree.
+**Fix.** The import stops if GP has the length of a diploid sample with fewer alleles, and GT is diploid, or is
+unknown on an autosome.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** Such a file must be exported again.
 
-**Test.**
-`tests/known_issues/test_genotype_files.py::test_three_probabilities_for_two_alts_are_not_a_haploid_call`,
-which is expected to fail.
+**Test.** `tests/e2e/test_counted_alleles.py`, and
+`three_probabilities_for_two_alts_are_haploid_only_if_the_sample_can_be` in
+`crates/genotypes/tests/genotypes/ploidy.rs`.

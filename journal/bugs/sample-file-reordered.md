@@ -1,16 +1,17 @@
 # A reordered `.sample` passes
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the input files.
 
 **How it showed.** People get others' genotypes if the BGEN's own ids are those of `ID_1`.
 
-**Cause.** The BGEN's ids are not compared with that column. This comes from reading the code.
+**Cause.** The BGEN's ids were not compared with that column.
 
-**Fix.** None yet. Proposed: compare it too.
+**Fix.** They are, unless two people share a value in it, as families do.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** None.
 
-**Test.** `tests/known_issues/test_genotype_files.py::test_a_reordered_sample_file_is_not_used`, which is
-expected to fail.
+**Test.** `tests/e2e/test_counted_alleles.py`, and
+`a_sample_file_is_compared_with_a_bgen_that_has_its_first_column` in
+`crates/genotypes/tests/genotypes/alleles.rs`.

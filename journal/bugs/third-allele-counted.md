@@ -1,17 +1,19 @@
 # A third allele is counted as the effect allele
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the input files.
 
 **How it showed.** Where the list has `A>G` and the site `G>A,T`, copies of T count as G.
 
-**Cause.** The dosage is two less the copies of A. This comes from reading the code.
+**Cause.** The dosage was two less the copies of A. The same happened if the record was split into `G>A` and
+`G>T`.
 
-**Fix.** None yet. Proposed: count the record's REF, or leave it out.
+**Fix.** Where a record's REF is the allele to count, the other alleles that replace that base are subtracted
+too, from the same record or from its neighbours at that position. For an indel, the record's other alleles are.
+Split indels do not show that they were one record, and are read singly.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** Those records are read once more for each further allele. The time was not measured.
 
-**Test.**
-`tests/known_issues/test_genotype_files.py::test_a_third_allele_is_not_counted_as_the_effect_allele`, which is
-expected to fail.
+**Test.** `tests/e2e/test_counted_alleles.py`, and `a_third_allele_is_not_counted_with_ref` in
+`crates/genotypes/tests/genotypes/alleles.rs`.

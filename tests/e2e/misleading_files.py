@@ -118,11 +118,15 @@ def halved(people, dosages):
     return {variant: row * people.ploidies(variant[0]) / 2 for variant, row in dosages.items()}
 
 
+def without_x(people, fault):
+    return without(people.dosages(), lambda variant: fault and variant[0] == "X")
+
+
 @case("no GT shows their ploidy", chromosomes="X")
 def no_gt(site, people, fault):
     dosages = halved(people, people.dosages()) if fault else people.dosages()
     people.write_expected(site, dosages)
-    return dosages
+    return without_x(people, fault)
 
 
 @case("DS has the haploid scale", chromosomes="X")
@@ -130,7 +134,7 @@ def fixploidy(site, people, fault):
     source = write(site, people, people.records_of(people.dosages()), "source.vcf")
     command, options = ("+fixploidy", ["--", "-f", 2]) if fault else ("view", [])
     tool("bcftools", command, source, "-Ob", "-o", site / "genotypes.bcf", *options)
-    return halved(people, people.dosages()) if fault else people.dosages()
+    return without_x(people, fault)
 
 
 @case("their alleles are codes")
@@ -156,7 +160,15 @@ def with_males_written(site, people, as_text):
 @case("never 1|1", chromosomes="X")
 def heterozygous_males(site, people, fault):
     with_males_written(site, people, "0|{0}" if fault else "{0}|{0}")
-    return halved(people, people.dosages()) if fault else people.dosages()
+    return without_x(people, fault)
+
+
+@case("never 1|1", chromosomes="X")
+def heterozygous_males_in_a_pgen(site, people, fault):
+    with_males_written(site, people, "0|{0}" if fault else "{0}")
+    source = (site / "genotypes.vcf").rename(site / "source.vcf")
+    plink2("--vcf", source, "--make-pgen", "--out", site / "genotypes")
+    return without_x(people, fault)
 
 
 @case("which are read as missing", chromosomes="X")
@@ -237,6 +249,7 @@ def partly_other_strand(site, people, fault):
     lost = [v for v in VARIANTS[:30] if fault and v[2:] in [("A", "C"), ("C", "T")]]
     records = zip(VARIANTS, people.records_of(people.dosages()))
     write(site, people, [flipped(r) if variant in lost else r for variant, r in records])
+    lost += [v for v in VARIANTS if fault and v[0] == "1" and v[2:] in [("A", "T"), ("C", "G")]]
     return without(people.dosages(), lambda variant: variant in lost)
 
 

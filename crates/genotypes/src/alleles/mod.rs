@@ -60,6 +60,11 @@ impl Variant<'_> {
         }
     }
 
+    /// Returns whether a [trimmed](Self::trimmed) variant is a SNP of either kind.
+    pub(crate) fn is_snp(&self) -> bool {
+        matches!(self.kind(), AlleleKind::Snp | AlleleKind::PalindromicSnp)
+    }
+
     /// Returns whether the variant has a place in the genome. Tools write chromosome or position 0
     /// for all that have none, so those cannot be told apart.
     pub(crate) fn is_placed(&self) -> bool {
@@ -195,6 +200,16 @@ impl AlleleMatch {
     /// Returns a listed variant that matches in some orientation, to name in messages.
     pub(crate) fn any(&self) -> Option<u32> {
         self.forward.into_iter().chain(self.complemented).flatten().next()
+    }
+
+    /// Returns the listed variant that has the record's alleles in the other order.
+    pub(crate) fn swapped(&self) -> Option<u32> {
+        self.forward[1]
+    }
+
+    /// Returns whether the record's ALT may turn out to be its counterpart's REF, on either strand.
+    pub(crate) fn may_be_swapped(&self) -> bool {
+        self.forward[1].or(self.complemented[1]).is_some()
     }
 
     /// Chooses the record's counterpart, given the orientation of its file.

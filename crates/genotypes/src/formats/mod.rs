@@ -58,8 +58,17 @@ pub(crate) enum PloidyDoubt {
     CallsDisagree,
     /// Many samples often have calls such as `0|1`, and never `1|1`.
     HeterozygousCalls,
+    /// The same, but with so few independent variants that females may show it too.
+    FewHomozygotes,
     /// Many samples often have calls such as `1/.`, which are read as missing.
     HalfCalls,
+}
+
+impl PloidyDoubt {
+    /// Returns whether the site's chromosome X must be left out.
+    pub(crate) fn costs_x(self) -> bool {
+        matches!(self, Self::NoCalls | Self::CallsDisagree | Self::HeterozygousCalls)
+    }
 }
 
 type VariantVisitor<'a> = &'a mut dyn FnMut(Variant, Locator);
@@ -78,12 +87,14 @@ trait VariantSource: Send + Sync {
         Ok(())
     }
 
-    /// Learns the samples' ploidy from the `surveyed` records, in a format that does not always
-    /// state it. It then applies to the records with the numbers `affected`, in ascending order.
+    /// Learns the samples' ploidy on one chromosome from the `surveyed` records, in a format that
+    /// does not always state it. It then applies to the records with the numbers `affected`, in
+    /// ascending order. Once this has been called, all other records are taken to be autosomal.
     fn infer_ploidy(
         &mut self,
         _surveyed: &[Locator],
         _affected: Vec<u32>,
+        _is_x: bool,
     ) -> Result<Option<PloidyDoubt>, InputError> {
         Ok(None)
     }
@@ -230,8 +241,9 @@ impl GenotypeFile {
         &mut self,
         surveyed: &[Locator],
         affected: Vec<u32>,
+        is_x: bool,
     ) -> Result<Option<PloidyDoubt>, InputError> {
-        self.source.infer_ploidy(surveyed, affected)
+        self.source.infer_ploidy(surveyed, affected, is_x)
     }
 
     pub(crate) fn prepare_to_seek(&mut self, scratch: &Path) -> Result<(), InputError> {
@@ -260,7 +272,11 @@ impl VariantList {
                 |id: &&String| others.iter().any(|&other| people[other].contains(*id));
             2 * people[file].iter().filter(is_in_others).count() > people[file].len()
         };
-        Ok(if lists.len() == 1 { lists.remove(0) } else { Self::merge(&lists, is_addition) })
+        Ok(if lists.len() == 1 {
+            lists.remove(0).with_each_snp_once()
+        } else {
+            Self::merge(&lists, is_addition)
+        })
     }
 }
 

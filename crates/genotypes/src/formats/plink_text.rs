@@ -8,6 +8,9 @@ use crate::error::ParseError;
 use crate::input::{Compression, InputFile, InputStream};
 use crate::{InputError, Variant};
 
+/// The place of the sex among the columns of a `.fam`, counted from 0.
+const FAM_SEX_COLUMN: usize = 4;
+
 /// Visits each line that is neither blank nor a `##` comment, with its number.
 fn for_each_line(
     input: &InputFile,
@@ -46,18 +49,42 @@ fn ids(line: &str, iid_column: usize) -> Result<[&str; 2], ParseError> {
     Ok([if iid_column == 0 { "" } else { field(line, 0)? }, field(line, iid_column)?])
 }
 
-/// Reads the ids of a `.psam` or `.fam`.
+/// Reads the ids of a `.psam` or `.fam`. It fails if the first person looks like a header without `#`.
 pub(super) fn read_psam(input: &InputFile) -> Result<SampleIds, InputError> {
-    let (mut samples, mut column) = (SampleIds::default(), 1);
+    let (mut samples, mut column, mut has_header) = (SampleIds::default(), 1, false);
+    // The first line's sex, while that is no code and no other line has it.
+    let mut odd_sex = None;
     for_each_line(input, |line, number| {
         if !samples.ids.is_empty() || !line.starts_with('#') {
+            let ([_, id], sex) = (ids(line, column)?, field(line, FAM_SEX_COLUMN).ok());
+            if samples.ids.is_empty() && !has_header {
+                let is_named = id.trim_matches('"').eq_ignore_ascii_case("IID");
+                odd_sex = sex
+                    .filter(|sex| !is_sex_code(sex))
+                    .or(is_named.then_some(id))
+                    .map(String::from);
+            } else if odd_sex.as_deref() == sex {
+                odd_sex = None;
+            }
             samples.push(ids(line, column)?, "line", number)?;
         } else if line.starts_with("#FID") || line.starts_with("#IID") {
-            column = column_named(line, "IID")?;
+            (column, has_header) = (column_named(line, "IID")?, true);
         }
         Ok(())
     })?;
+    if odd_sex.is_some() {
+        let problem = "its first line seems to be a header, so people would get each other's \
+                       genotypes; remove that line, or if it is a person, write the sex as 1, 2 or 0";
+        return Err(InputError::new(&input.path, problem));
+    }
     Ok(samples)
+}
+
+fn is_sex_code(field: &str) -> bool {
+    let codes = ["m", "f", "u", "male", "female", "unknown", "other", "na", "nan", "n/a", "."];
+    let field = field.trim_matches('"');
+    codes.iter().any(|code| code.eq_ignore_ascii_case(field))
+        || field.parse().is_ok_and(|code: f64| code <= 3.0 || code == 9.0)
 }
 
 /// Reads the IIDs of an Oxford `.sample`, from the column ID_2 if there is one, and otherwise from

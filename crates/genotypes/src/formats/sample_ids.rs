@@ -1,6 +1,6 @@
 //! Collects the ids of a file's samples.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use crate::error::ParseError;
 
@@ -39,14 +39,16 @@ impl SampleIds {
         Ok(())
     }
 
-    /// Returns whether most of `names` name these samples, as IID or FID_IID, but some of them at
-    /// another position. Names that are unrelated, as after anonymisation, are no contradiction.
+    /// Returns whether most of `names` name these samples, but some of them at another position. A
+    /// name may be the IID, FID_IID, or the FID if no two samples share one. Names that are unrelated,
+    /// as after anonymisation, are no contradiction.
     pub(super) fn are_reordered_in(&self, names: &[String]) -> bool {
+        let has_own_fids = HashSet::<_>::from_iter(&self.family_ids).len() == self.ids.len();
         let spellings = |place: usize| {
             let (family, id) = (&self.family_ids[place], &self.ids[place]);
-            [id.clone(), format!("{family}_{id}")]
+            [id.clone(), format!("{family}_{id}"), if has_own_fids { family } else { id }.clone()]
         };
-        let known: std::collections::HashSet<_> = (0..self.ids.len()).flat_map(spellings).collect();
+        let known: HashSet<_> = (0..self.ids.len()).flat_map(spellings).collect();
         let named = names.iter().zip(0..self.ids.len()).filter(|(name, _)| known.contains(*name));
         2 * named.clone().count() > names.len()
             && named.into_iter().any(|(name, place)| !spellings(place).contains(name))

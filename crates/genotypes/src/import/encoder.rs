@@ -9,7 +9,7 @@ use super::matching::SourceRecord;
 use super::report::{OmittedRecords, Reason};
 use super::site_files::SiteFiles;
 use super::warnings::within;
-use crate::formats::{DosageReader, OddRecord};
+use crate::formats::{DosageReader, Locator, OddRecord};
 use crate::store::EncodedChunk;
 use crate::{Dosages, InputError, VariantList};
 
@@ -127,6 +127,10 @@ impl RecordReader<'_> {
         let dosages = quantised.as_mut().unwrap_or(raw);
         if record.swapped {
             dosages.swap_alleles();
+            let third_alleles = self.site.third_alleles[file].of(record.at);
+            if !third_alleles.is_empty() {
+                *dosages = without_alleles(dosages, third_alleles, reader.as_mut())?;
+            }
         }
         self.site.samples.arrange(file, dosages);
         Ok(Ok(dosages))
@@ -159,6 +163,26 @@ impl RecordReader<'_> {
         }
         Ok(Ok(Dosages::quantise(&merged).unwrap_or(Dosages::Float(merged))))
     }
+}
+
+/// Subtracts the copies of other alleles from `dosages`, where the file gives them.
+fn without_alleles(
+    dosages: &Dosages,
+    alleles: &[Locator],
+    reader: &mut dyn DosageReader,
+) -> Result<Dosages, InputError> {
+    let (mut rest, mut other, mut copies) = (Vec::new(), Dosages::default(), Vec::new());
+    dosages.to_f64(&mut rest);
+    for &at in alleles {
+        if reader.read(at, &mut other)? != Some(OddRecord::NoGenotypes) {
+            other.to_f64(&mut copies);
+            for (rest, copies) in rest.iter_mut().zip(&copies).filter(|pair| *pair.1 > 0.0) {
+                // Rounded dosages can add up to a little more than 2. A missing one stays missing.
+                *rest = (*rest - copies).clamp(0.0, 2.0);
+            }
+        }
+    }
+    Ok(Dosages::quantise(&rest).unwrap_or(Dosages::Float(rest)))
 }
 
 /// Returns whether two records disagree too often about the people who have a dosage in both.

@@ -3,15 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use rayon::prelude::*;
+
 use super::indels::left_aligned_form;
 use super::report::{OmittedRecords, Reason};
-use crate::alleles::{ListMatcher, is_unknown};
+use super::third_alleles::{ThirdAlleleFinder, ThirdAlleles};
+use super::warnings::MAX_OTHER_STRAND_THOUSANDTHS;
+use crate::alleles::{ListMatcher, MIN_VOTES, is_unknown};
 use crate::formats::Locator;
 use crate::overlap::alleles_clash;
 use crate::{
     AlleleKind, AlleleMatch, AlleleMismatch, AlleleOrder, ChromosomeKey, Counterpart, GenotypeFile,
-    GenotypeFormat, InputError, Orientation, OrientationVotes, Variant, VariantList,
-    chromosome_key,
+    GenotypeFormat, InputError, Orientation, OrientationVotes, VariantList, chromosome_key,
 };
 
 /// The number of a `.bed`'s SNPs that must go against the list's order before the file is taken to
@@ -36,6 +39,14 @@ pub(super) struct FileMatches {
     /// The records that supply a variant, in the list's order.
     pub sources: Vec<SourceRecord>,
     pub votes: OrientationVotes,
+    /// The order of alleles in which the file was read.
+    pub order: AlleleOrder,
+    /// The votes of its indels, if it has too few SNPs to show that order.
+    pub indel_votes: OrientationVotes,
+    /// Whether the order was only assumed, because no SNP of the site's shows it.
+    pub is_order_assumed: bool,
+    has_indels: bool,
+    pub third_alleles: ThirdAlleles,
     pub left_out: OmittedRecords,
     /// The number of the file's records on each chromosome, with each ALT allele counted.
     pub records: BTreeMap<ChromosomeKey, u64>,
@@ -51,18 +62,45 @@ pub(super) struct FileMatches {
 /// comes with whether the allele is its ALT.
 type Monomorphic = BTreeMap<(u32, u32, u32, String), Vec<(Locator, bool)>>;
 
-/// Reads the variants of file number `file`, finds its orientation, and matches them.
-pub(super) fn match_file(
+/// Matches each of a site's files. One with indels and too few SNPs to show its order of alleles is
+/// matched again, in the light of the site's other files of that format.
+pub(super) fn match_files(
+    files: &[GenotypeFile],
+    list: &VariantList,
+    matcher: &ListMatcher,
+) -> Result<Vec<FileMatches>, InputError> {
+    let numbered = || files.par_iter().zip(0..files.len() as u32);
+    let first: Vec<_> = numbered().map(|file| match_file(file, None, list, matcher)).collect();
+    let first = first.into_iter().collect::<Result<Vec<_>, _>>()?;
+    let voted = files.iter().zip(&first).filter(|(_, found)| found.votes.total() >= MIN_VOTES);
+    let orders: Vec<_> = voted.map(|(file, found)| (file.format, found.order)).collect();
+    let again = numbered().zip(first).map(|(file, found)| {
+        let others = orders.iter().filter(|other| other.0 == file.0.format).map(|other| other.1);
+        match others.reduce(|one, other| if one == other { one } else { AlleleOrder::Mixed }) {
+            Some(order) if found.lacks_an_order() && found.has_indels => {
+                match_file(file, Some(order), list, matcher)
+            }
+            _ => Ok(found),
+        }
+    });
+    again.collect::<Vec<_>>().into_iter().collect()
+}
+
+/// Reads the variants of file number `file`, finds its orientation, and matches them. `elsewhere` is
+/// the order of alleles in the site's other files.
+fn match_file(
     (genotypes, file): (&GenotypeFile, u32),
+    elsewhere: Option<AlleleOrder>,
     list: &VariantList,
     matcher: &ListMatcher,
 ) -> Result<FileMatches, InputError> {
     let (mut matches, mut candidates) = (FileMatches::default(), Vec::new());
-    let mut monomorphic = Monomorphic::new();
+    let (mut monomorphic, mut third_alleles) = (Monomorphic::new(), ThirdAlleleFinder::default());
     let mut current = (None::<String>, ChromosomeKey::X, 0..0);
     genotypes.list(&mut |variant, at| {
         if current.0.as_deref() != Some(variant.chromosome) {
             let key = chromosome_key(variant.chromosome);
+            third_alleles.end_position();
             current = (Some(variant.chromosome.into()), key.clone(), matcher.chromosome(&key));
         }
         let (_, key, chromosome) = &current;
@@ -86,6 +124,7 @@ pub(super) fn match_file(
         }
         let found = AlleleMatch::find(variant, matcher.at(chromosome, variant.trimmed().position));
         matches.votes.add(&found);
+        third_alleles.add(variant, at, found.may_be_swapped());
         match found.any() {
             Some(example) => candidates.push((found, at, example)),
             None if variant.has_coded_allele() => {
@@ -96,6 +135,12 @@ pub(super) fn match_file(
     })?;
 
     let mut orientation = matches.votes.orientation();
+    matches.has_indels = candidates.iter().any(|candidate| candidate.0.kind == AlleleKind::Indel);
+    if matches.lacks_an_order() && matches.has_indels {
+        candidates.iter().for_each(|candidate| matches.indel_votes.add_indel(&candidate.0));
+        orientation.order = matches.order_without_snps(genotypes.format, elsewhere);
+        matches.is_order_assumed = elsewhere.is_none();
+    }
     // PLINK 1 puts the major allele first, and so agrees with a list from other such files except
     // near a frequency of one half. Its SNPs then dissent more often than its indels do.
     let mirrors =
@@ -126,7 +171,10 @@ pub(super) fn match_file(
     }
     matches.sources.sort_by_key(|source| source.variant);
     matches.keep_one_order(list, orientation);
-    matches.add_monomorphic(monomorphic, file, list, matcher);
+    matches.order = orientation.order;
+    matches.add_monomorphic(monomorphic, file, matcher);
+    matches.leave_out_doubtful_strand(list);
+    matches.third_alleles = third_alleles.finish(&matches.sources);
     Ok(matches)
 }
 
@@ -141,6 +189,46 @@ impl FileMatches {
         for source in self.sources.extract_if(.., |source| test(source.variant)) {
             self.left_out.add(reason, list.get(source.variant));
         }
+    }
+
+    /// Returns whether the file has too few SNPs to show its order of alleles.
+    fn lacks_an_order(&self) -> bool {
+        self.votes.total() < MIN_VOTES && self.votes.orientation().order == AlleleOrder::Mixed
+    }
+
+    /// Chooses the order of such a file. Its indels say less than SNPs would, since one that goes
+    /// against the others may be a listed indel's mirror.
+    fn order_without_snps(
+        &self,
+        format: GenotypeFormat,
+        elsewhere: Option<AlleleOrder>,
+    ) -> AlleleOrder {
+        let own = self.indel_votes.orientation().order;
+        let is_by_frequency = format == GenotypeFormat::Bed
+            && own == AlleleOrder::Mixed
+            && (elsewhere.is_none()
+                || self.indel_votes.dissent() >= MIN_DISSENT_OF_FREQUENCY_ORDER);
+        let has_dissenting_snps = elsewhere.is_none() && self.votes.total() > 0;
+        if is_by_frequency || has_dissenting_snps || elsewhere == Some(AlleleOrder::Mixed) {
+            return AlleleOrder::Mixed;
+        }
+        // A BGEN does not say which allele is REF.
+        let stated = if format == GenotypeFormat::Bgen { own } else { AlleleOrder::Aligned };
+        self.indel_votes.majority().or(elsewhere).unwrap_or(stated)
+    }
+
+    /// Leaves out the A/T and C/G SNPs of each chromosome that has SNPs on both strands, unless the
+    /// file has very few on the other. Nothing shows which strand they are on.
+    fn leave_out_doubtful_strand(&mut self, list: &VariantList) {
+        let Some(flipped) = self.left_out.get(Reason::OtherStrand).cloned() else { return };
+        if 1000 * flipped.count <= MAX_OTHER_STRAND_THOUSANDTHS * self.sources.len() as u64 {
+            return;
+        }
+        self.leave_out(list, Reason::DoubtfulStrand, |index| {
+            let variant = list.get(index);
+            variant.trimmed().kind() == AlleleKind::PalindromicSnp
+                && flipped.chromosomes.contains(&chromosome_key(variant.chromosome))
+        });
     }
 
     /// Where the file has a variant's alleles in both orders, keeps the records that follow the
@@ -164,39 +252,46 @@ impl FileMatches {
     }
 
     /// Matches records that know one allele to the variants at their position that have it and
-    /// that the file does not otherwise supply. With several of those, it must not matter which
-    /// record is which.
-    fn add_monomorphic(
-        &mut self,
-        monomorphic: Monomorphic,
-        file: u32,
-        list: &VariantList,
-        matcher: &ListMatcher,
-    ) {
+    /// that the file does not otherwise supply. One record can supply all such SNPs, since it says
+    /// that everyone has its base. An indel needs a record of its own.
+    fn add_monomorphic(&mut self, monomorphic: Monomorphic, file: u32, matcher: &ListMatcher) {
         let is_on_other_strand = self.votes.orientation().is_on_other_strand;
         let mut added = Vec::new();
         for ((start, end, position, known), records) in monomorphic {
             let chromosome: Range<u32> = start..end;
             let is_free = |index| self.sources.binary_search_by_key(&index, |s| s.variant).is_err();
-            let is_listed_alternate = |(index, listed): (u32, Variant)| {
+            let mut wanted = Vec::new();
+            for (index, listed) in matcher.at(&chromosome, position) {
                 let alleles = [listed.reference, listed.alternate];
                 let place = alleles.iter().position(|&allele| allele == known);
-                let place =
-                    place.or(alleles.iter().position(|a| a.eq_ignore_ascii_case(&known)))?;
-                (is_free(index) && !is_on_other_strand).then_some((index, place == 1))
-            };
-            let wanted: Vec<_> =
-                matcher.at(&chromosome, position).filter_map(is_listed_alternate).collect();
-            let is_clear =
-                wanted.len() <= records.len() && wanted.iter().all(|one| one.1 == wanted[0].1);
-            let mut wanted = wanted.into_iter().filter(|_| is_clear);
-            for (at, is_alternate) in records {
-                if let Some((variant, is_listed_alternate)) = wanted.next() {
-                    let swapped = is_alternate != is_listed_alternate;
-                    added.push(SourceRecord { variant, file, at, swapped });
-                } else if let Some((neighbour, _)) = matcher.at(&chromosome, position).next() {
-                    self.left_out.add(Reason::Monomorphic, list.get(neighbour));
+                let place = place.or(alleles.iter().position(|a| a.eq_ignore_ascii_case(&known)));
+                let Some(is_listed_alternate) = place.map(|place| place == 1) else { continue };
+                let is_substitution = listed.reference.len() == listed.alternate.len();
+                // `A` is the ALT of the deletion AT>A, and also the REF of any SNP at its position.
+                let follows_order = |&(_, is_alternate): &(Locator, bool)| match self.order {
+                    AlleleOrder::Aligned => is_alternate == is_listed_alternate,
+                    AlleleOrder::Reversed => is_alternate != is_listed_alternate,
+                    AlleleOrder::Mixed => !is_listed_alternate,
+                };
+                if is_free(index)
+                    && !is_on_other_strand
+                    && (is_substitution || records.iter().all(follows_order))
+                {
+                    wanted.push((index, is_listed_alternate, is_substitution));
                 }
+            }
+            if wanted.len() > records.len() {
+                wanted.retain(|&(.., is_substitution)| is_substitution);
+            }
+            for (&(variant, is_listed_alternate, _), &(at, is_alternate)) in
+                wanted.iter().zip(records.iter().cycle())
+            {
+                let swapped = is_alternate != is_listed_alternate;
+                added.push(SourceRecord { variant, file, at, swapped });
+            }
+            if let Some((_, neighbour)) = matcher.at(&chromosome, position).next() {
+                (wanted.len()..records.len())
+                    .for_each(|_| self.left_out.add(Reason::Monomorphic, neighbour));
             }
         }
         self.sources.extend(added);

@@ -6,11 +6,13 @@
 mod coverage;
 mod encoder;
 mod exclusions;
+mod halved_males;
 mod indels;
 mod matching;
 mod report;
 mod samples;
 mod site_files;
+mod third_alleles;
 mod warnings;
 
 use std::path::{Path, PathBuf};

@@ -28,6 +28,8 @@ pub(super) enum Reason {
     NoGenotypes,
     CodedAlleles,
     OtherBuild,
+    DoubtfulStrand,
+    HalvedMales,
 }
 
 impl Reason {
@@ -48,6 +50,8 @@ impl Reason {
             Self::Polyploid => "with polyploid calls, which are read as missing",
             Self::NoGenotypes => "left out for lack of genotypes",
             Self::CodedAlleles => "left out as their alleles are codes, such as I and D",
+            Self::DoubtfulStrand => "left out as A/T or C/G SNPs of doubtful strand",
+            Self::HalvedMales => "left out as males' dosages on X seem to be halved",
         }
     }
 }

@@ -7,17 +7,22 @@ use std::path::PathBuf;
 use cofit_core::{Digest, SiteWarning};
 use rayon::prelude::*;
 
-use super::matching::{SourceRecord, match_file};
+use super::halved_males::are_males_halved;
+use super::matching::{FileMatches, SourceRecord, match_files};
 use super::report::{OmittedRecords, Reason};
 use super::samples::SampleUnion;
+use super::third_alleles::ThirdAlleles;
 use super::warnings::{ImportWarnings, within};
 use super::{Import, ImportReport, coverage, indels};
 use crate::alleles::ListMatcher;
+use crate::formats::PloidyDoubt;
 use crate::{ChromosomeKey, GenotypeFile, HAPLOID_X, InputError, VariantList};
 
 /// The number of a file's records from which its samples' ploidy is inferred. Most variants may be
 /// rare, and only common ones show that a sample can have a dosage above 1.
 const MAX_PLOIDY_RECORDS: usize = 1000;
+/// The number in which halved males are sought. Only common and independent ones help there.
+const MAX_HALVED_MALES_RECORDS: usize = 3000;
 
 /// A site's open genotype files, with their records matched to the list.
 pub(super) struct SiteFiles {
@@ -26,6 +31,8 @@ pub(super) struct SiteFiles {
     pub samples: SampleUnion,
     /// The records that supply the variants, in the order of the list and then of the files.
     pub sources: Vec<SourceRecord>,
+    /// Each file's third alleles.
+    pub third_alleles: Vec<ThirdAlleles>,
     pub report: ImportReport,
     pub warnings: Vec<SiteWarning>,
 }
@@ -42,18 +49,19 @@ impl SiteFiles {
         files.par_iter_mut().try_for_each(|file| file.prepare_to_seek(store))?;
 
         let matcher = ListMatcher::new(list);
-        let numbered = files.par_iter().zip(0..files.len() as u32);
-        let matches: Vec<_> = numbered.map(|file| match_file(file, list, &matcher)).collect();
-        let mut matches = matches.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let mut matches = match_files(&files, list, &matcher)?;
         let (mut warnings, mut report) = (ImportWarnings::new(list), ImportReport::default());
         coverage::leave_out_chance_matches(list, &files, &samples, &mut matches, &mut warnings)?;
         for (file, matches) in files.iter().zip(&mut matches) {
             indels::check(import, file, matches, &mut warnings)?;
         }
-        let mut sources = Vec::new();
+        let (mut sources, mut halved) = (Vec::new(), None);
         for (file, matches) in files.iter_mut().zip(&matches) {
             warnings.check_file(file, matches);
-            infer_ploidy(file, &matches.sources, list, &matcher, &mut warnings)?;
+            if let Some(doubt) = infer_ploidy(file, matches, list, &matcher)? {
+                warnings.add_ploidy(file, &ChromosomeKey::X, doubt);
+                halved = halved.or(doubt.costs_x().then(|| file.paths[0].clone()));
+            }
             report.note_left_out(&matches.left_out);
             sources.extend_from_slice(&matches.sources);
         }
@@ -61,8 +69,25 @@ impl SiteFiles {
         warnings.check_coverage(&sources, &matches);
         coverage::check_gaps(import, &files, &samples, &matches, &sources, &mut warnings)?;
 
-        let mut site = Self { files, fingerprint, samples, sources, report, warnings: Vec::new() };
+        let third_alleles = matches.iter().map(|found| found.third_alleles.clone()).collect();
+        let mut site = Self {
+            files,
+            fingerprint,
+            samples,
+            sources,
+            third_alleles,
+            report,
+            warnings: Vec::new(),
+        };
         site.check_samples(list, &mut warnings)?;
+        if let Some(path) = halved {
+            site.leave_out_x(list, &matcher);
+            if let Some(warning) = warnings.warnings.iter().find(|found| found.check == "ploidy")
+                && site.sources.is_empty()
+            {
+                return Err(InputError::new(&path, warning.verdict.clone()));
+            }
+        }
         site.exclude_and_count(import);
         if site.sources.is_empty() {
             let problem = format!(
@@ -102,6 +127,16 @@ impl SiteFiles {
         Ok(())
     }
 
+    /// Leaves out X for all the site's people, since not every halved male can be recognised.
+    fn leave_out_x(&mut self, list: &VariantList, matcher: &ListMatcher) {
+        let (on_x, mut left_out) =
+            (matcher.chromosome(&ChromosomeKey::X), OmittedRecords::default());
+        for source in self.sources.extract_if(.., |source| on_x.contains(&source.variant)) {
+            left_out.add(Reason::HalvedMales, list.get(source.variant));
+        }
+        self.report.note_left_out(&left_out);
+    }
+
     /// Removes the excluded variants from the sources, and completes the report.
     fn exclude_and_count(&mut self, Import { list, exclusions, .. }: &Import) {
         let mut left_out = OmittedRecords::default();
@@ -134,33 +169,49 @@ impl SiteFiles {
     }
 }
 
-/// Has a file infer its samples' ploidy from its records on X, or else on Y or the mitochondrion.
+/// Has a file infer its samples' ploidy on X, on Y and on the mitochondrion, from its records of
+/// each. Returns any sign that males are misread on X. On the other two everyone has the same scale,
+/// so a doubt there biases nothing between the sexes.
 fn infer_ploidy(
     file: &mut GenotypeFile,
-    sources: &[SourceRecord],
+    matches: &FileMatches,
     list: &VariantList,
     matcher: &ListMatcher,
-    warnings: &mut ImportWarnings,
-) -> Result<(), InputError> {
-    let chromosomes = [ChromosomeKey::X, ChromosomeKey::Y, ChromosomeKey::Mitochondrion];
-    let records = chromosomes.each_ref().map(|key| within(sources, &matcher.chromosome(key)));
-    let Some(chosen) = records.iter().position(|records| !records.is_empty()) else {
-        return Ok(());
-    };
-    let is_haploid = |source: &SourceRecord| HAPLOID_X.contains(&list.position(source.variant));
-    let has_haploid_part = chosen == 0 && records[0].iter().any(is_haploid);
-    let surveyed: Vec<_> =
-        records[chosen].iter().filter(|source| !has_haploid_part || is_haploid(source)).collect();
-    let step = surveyed.len().div_ceil(MAX_PLOIDY_RECORDS);
-    let surveyed: Vec<_> = surveyed.iter().step_by(step).map(|source| source.at).collect();
-    let mut affected: Vec<_> = records.concat().iter().map(|source| source.at.number).collect();
-    affected.sort_unstable();
-    // On the other two chromosomes everyone has the same scale, so a doubt there biases nothing
-    // between the sexes.
-    if let Some(doubt) = file.infer_ploidy(&surveyed, affected)?.filter(|_| chosen == 0) {
-        warnings.add_ploidy(file, &ChromosomeKey::X, doubt);
+) -> Result<Option<PloidyDoubt>, InputError> {
+    let mut doubt_on_x = None;
+    for key in [ChromosomeKey::X, ChromosomeKey::Y, ChromosomeKey::Mitochondrion] {
+        let (records, is_x) =
+            (within(&matches.sources, &matcher.chromosome(&key)), key == ChromosomeKey::X);
+        let is_haploid = |source: &SourceRecord| HAPLOID_X.contains(&list.position(source.variant));
+        let has_haploid_part = is_x && records.iter().any(is_haploid);
+        let candidates: Vec<_> = records
+            .iter()
+            .copied()
+            .filter(|source| !has_haploid_part || is_haploid(source))
+            .collect();
+        let sample = |most: usize| {
+            Vec::from_iter(
+                candidates.iter().copied().step_by(candidates.len().div_ceil(most).max(1)),
+            )
+        };
+        let surveyed: Vec<_> = sample(MAX_PLOIDY_RECORDS).iter().map(|source| source.at).collect();
+        let third = records.iter().flat_map(|source| matches.third_alleles.of(source.at));
+        let affected = records.iter().map(|source| &source.at).chain(third);
+        let mut affected: Vec<_> = affected.map(|at| at.number).collect();
+        affected.sort_unstable();
+        let doubt = file.infer_ploidy(&surveyed, affected, is_x)?;
+        if !is_x || records.is_empty() {
+            continue;
+        }
+        doubt_on_x = match doubt {
+            Some(PloidyDoubt::NoCalls | PloidyDoubt::CallsDisagree) => doubt,
+            _ if are_males_halved(file, &sample(MAX_HALVED_MALES_RECORDS))? => {
+                Some(PloidyDoubt::HeterozygousCalls)
+            }
+            _ => doubt,
+        };
     }
-    Ok(())
+    Ok(doubt_on_x)
 }
 
 /// Returns a digest of the exclusions, and of the files' paths, sizes, times and inodes.

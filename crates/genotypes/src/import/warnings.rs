@@ -9,6 +9,7 @@ use cofit_core::SiteWarning;
 
 use super::matching::{FileMatches, SourceRecord};
 use super::report::{OmittedRecords, Reason};
+use crate::alleles::MIN_VOTES;
 use crate::formats::PloidyDoubt;
 use crate::{ChromosomeKey, GenotypeFile, VariantList};
 
@@ -19,6 +20,11 @@ const MIN_COVERAGE_PERCENT: u64 = 60;
 const MIN_VARIANTS_FOR_COVERAGE: u64 = 20;
 /// The share of the site's samples, in percent, that a chromosome's files may lack.
 pub(super) const MAX_ABSENT_SAMPLES_PERCENT: usize = 2;
+/// The share of a file's variants, in thousandths, that may be on the other strand before its A/T
+/// and C/G SNPs are in doubt.
+pub(super) const MAX_OTHER_STRAND_THOUSANDTHS: u64 = 5;
+/// The share of the indels in a file without SNPs, in percent, of which only the mirrors may be listed.
+const MAX_MIRRORS_PERCENT: u64 = 5;
 
 /// For each reason that can be a warning: the check, the share of the records that may be left out
 /// without one, in thousandths, and the verdict.
@@ -26,10 +32,10 @@ const LEFT_OUT_CHECKS: [(Reason, &str, u64, &str); 8] = [
     (
         Reason::OtherStrand,
         "strand",
-        5,
-        "some of its SNPs are on the other strand. Those were left out, but its A/T and C/G SNPs \
-         cannot be checked and may have the wrong sign; the site should put its files on the \
-         forward strand, or set `exclude_palindromic`, and import them again",
+        MAX_OTHER_STRAND_THOUSANDTHS,
+        "some of its SNPs are on the other strand. Those were left out, and so were the A/T and C/G \
+         SNPs of their chromosomes, whose strand cannot be checked; the site should put its files \
+         on the forward strand, and import them again",
     ),
     (
         Reason::MirroredPair,
@@ -138,12 +144,15 @@ impl<'a> ImportWarnings<'a> {
                            the file on the forward strand, and import it again";
             self.add(SiteWarning::new("flipped file", verdict, &detail), records.keys());
         }
-        // If as many SNPs go against the file's order, these indels may only do the same.
+        // If as many SNPs go against the file's order, these indels may only do the same. In a file
+        // without SNPs, they may if they are many, or if no other file shows the order.
+        let (against, indels) = (matches.indel_votes.dissent(), matches.indel_votes.total());
+        let are_many = against >= MIN_VOTES && 100 * against > MAX_MIRRORS_PERCENT * indels;
         if let Some(found) = left_out.get(Reason::MirrorListed)
-            && votes.dissent() >= found.count
+            && (votes.dissent() >= found.count || are_many || matches.is_order_assumed)
         {
             let verdict = "indels were taken for the mirror images of listed ones and left out, \
-                           although its files do not always have REF in the same place; the site \
+                           although its files do not always show which allele is REF; the site \
                            should export them with the reference genome's allele first, and import \
                            them again";
             self.add(SiteWarning::new("allele order", verdict, &detail), &found.chromosomes);
@@ -198,22 +207,29 @@ impl<'a> ImportWarnings<'a> {
         }
     }
 
-    /// Warns that males' dosages on a chromosome of a file may be halved or lost.
+    /// Warns that males' dosages on a chromosome of a file are missing, or may be halved and so cost
+    /// the site that chromosome.
     pub(super) fn add_ploidy(&mut self, file: &GenotypeFile, on: &ChromosomeKey, why: PloidyDoubt) {
         let verdict = match why {
             PloidyDoubt::NoCalls => {
-                "males' dosages on chromosome X may be halved: many people's DS never exceeds 1, \
-                 and no GT shows their ploidy; the site should export GT or HDS as well, or code \
-                 males from 0 to 2, and import again"
+                "males' dosages on chromosome X may be halved, so its X was left out: many people's \
+                 DS never exceeds 1, and no GT shows their ploidy; the site should export GT or HDS \
+                 as well, and import again"
             }
             PloidyDoubt::CallsDisagree => {
-                "males' dosages on chromosome X seem to be halved: GT is diploid but DS has the \
-                 haploid scale, as after `bcftools +fixploidy`; the site should import the file \
-                 with its original ploidy"
+                "males' dosages on chromosome X seem to be halved, so its X was left out: GT is \
+                 diploid but DS has the haploid scale, as after `bcftools +fixploidy`; the site \
+                 should import the file with its original ploidy"
             }
             PloidyDoubt::HeterozygousCalls => {
-                "males' dosages on chromosome X seem to be halved: many people have calls such as \
-                 0|1 and never 1|1; the site should write males as 1 or 1|1, and import again"
+                "males' dosages on chromosome X seem to be halved, so its X was left out: many \
+                 people have calls such as 0|1 and never 1|1; the site should write males as 1 or \
+                 1|1, and import again"
+            }
+            PloidyDoubt::FewHomozygotes => {
+                "many people have calls such as 0|1 on chromosome X and never 1|1, and there are too \
+                 few variants to tell halved males from females; the site should check that it \
+                 writes males as 1 or 1|1, and if not, correct them and import again"
             }
             PloidyDoubt::HalfCalls => {
                 "males seem to have no dosages on chromosome X: many people have calls such as 1/., \
@@ -221,7 +237,8 @@ impl<'a> ImportWarnings<'a> {
             }
         };
         let detail = format!("in {}", file.paths[0].display());
-        self.add(SiteWarning::new("ploidy", verdict, detail), [on]);
+        let check = if why.costs_x() { "ploidy" } else { "calls on X" };
+        self.add(SiteWarning::new(check, verdict, detail), [on]);
     }
 }
 

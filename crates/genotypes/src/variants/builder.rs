@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::chromosome::{ChromosomeKey, chromosome_key, is_pseudoautosomal};
 use super::{NameTable, Variant, VariantList};
+use crate::AlleleMatch;
+use crate::alleles::ListMatcher;
 
 /// Collects variants in any order, to be sorted into a [`VariantList`].
 #[derive(Default)]
@@ -76,6 +78,32 @@ impl VariantListBuilder {
                 }
             }
         }
+        list
+    }
+}
+
+impl VariantList {
+    /// Removes each SNP that the list already has with its alleles exchanged. A site's record would
+    /// supply only one of the two, so each would have the dosages of some of the sites.
+    pub(crate) fn with_each_snp_once(self) -> Self {
+        let (mut matcher, mut repeated) = (None, BTreeSet::new());
+        for chromosome in self.chromosomes_by_key().into_values() {
+            for index in chromosome.clone() {
+                let variant = self.get(index);
+                let follows_another = index > 0 && self.position(index - 1) == variant.position;
+                if (follows_another || variant.reference.len() > 1) && variant.trimmed().is_snp() {
+                    let matcher = matcher.get_or_insert_with(|| ListMatcher::new(&self));
+                    let here = matcher.at(&chromosome, variant.trimmed().position);
+                    let other = AlleleMatch::find(variant, here).swapped();
+                    repeated.extend(other.map(|other| other.max(index)));
+                }
+            }
+        }
+        if repeated.is_empty() {
+            return self;
+        }
+        let mut list = Self::default();
+        (0..self.len()).filter(|k| !repeated.contains(k)).for_each(|k| list.push(&self.get(k)));
         list
     }
 }

@@ -13,7 +13,8 @@ const REFERENCE_LINE: &str = "##reference";
 
 impl VariantList {
     /// Reads a list from a text file. If the file has a header line, its columns may be in any
-    /// order. A line with several ALT alleles gives one trimmed variant for each.
+    /// order. A line with several ALT alleles gives one trimmed variant for each. Of a SNP that is
+    /// listed with its alleles in both orders, the first line is kept.
     ///
     /// # Errors
     ///
@@ -53,7 +54,7 @@ impl VariantList {
                 builder.push(variant);
             }
         }
-        Ok(Self { is_reference_aligned, ..builder.finish() })
+        Ok(Self { is_reference_aligned, ..builder.finish().with_each_snp_once() })
     }
 
     /// Writes the list, with a header line, atomically and durably.

@@ -191,7 +191,8 @@ fn a_few_variants_on_x_without_calls_show_whether_males_are_halved() {
             let cells: Vec<_> = (0..people.len()).map(dosage).map(|d| d.to_string()).collect();
             format!("X {position} A C DS {}", cells.join(" "))
         };
-        let records: Vec<_> = (1..=8).map(&mut record).collect();
+        let mut records: Vec<_> = (1..=8).map(&mut record).collect();
+        records.push(records[0].replacen('X', "1", 1));
         let records: Vec<_> = records.iter().map(String::as_str).collect();
         folder.write("in.vcf", small_vcf(&people.join(" "), &records));
         folder.imported("in.vcf", &folder.list("in.vcf"));

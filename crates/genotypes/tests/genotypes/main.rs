@@ -2,11 +2,13 @@
 //!
 //! They need plink2, bcftools, bgzip and Debian's shapeit4-example package.
 
+mod alleles;
 mod bad_files;
 mod by_hand;
 mod coverage;
 mod importing;
 mod lists;
+mod ploidy;
 mod storing;
 mod support;
 mod written_by_others;

@@ -45,6 +45,12 @@ pub(super) fn open(
             sample_file.path.display()
         );
         return Err(InputError::new(&file.genotypes.path, problem));
+    } else if file.ends_in_padding().map_err(failed)? {
+        let problem = format!(
+            "holds fewer samples than {} lists, so a line such as a header was added there and people would get each other's genotypes; use the .fam that was written with it",
+            sample_file.path.display()
+        );
+        return Err(InputError::new(&file.genotypes.path, problem));
     }
     Ok((samples, Box::new(file)))
 }
@@ -70,6 +76,37 @@ impl Pgen {
             }
         }
         Ok(false)
+    }
+
+    /// Returns whether the last sample of a `.bed` is only padding, because its `.fam` has gained a
+    /// line. PLINK pads with zeros, which read as homozygous for the first allele. No real person is
+    /// that in every record, including many in which few others are.
+    fn ends_in_padding(&self) -> std::io::Result<bool> {
+        const MAX_CHECKED_RECORDS: u32 = 2000;
+        /// The number of records, with under a quarter of such homozygotes, that are evidence enough.
+        const MIN_TELLING_RECORDS: u32 = 30;
+        /// The number of other people who are compared.
+        const MAX_COMPARED_PEOPLE: usize = 1000;
+        let PgenHeader { variants, sample_count, is_bed, .. } = self.header;
+        if !is_bed || sample_count % 4 == 1 {
+            return Ok(false);
+        }
+        let skipped = sample_count.saturating_sub(MAX_COMPARED_PEOPLE) / 4;
+        let (people, mut bytes, mut telling) = (sample_count - 4 * skipped, Vec::new(), 0);
+        let mut is_always_zero = vec![true; people];
+        for index in (0..variants).step_by(variants.div_ceil(MAX_CHECKED_RECORDS).max(1) as usize) {
+            let start = self.header.span(index).start + skipped as u64;
+            self.genotypes.read_at(start, people.div_ceil(4) as u64, &mut bytes)?;
+            let is_zero = |person: usize| bytes[person / 4] >> (2 * (person % 4)) & 3 == 0;
+            if !is_zero(people - 1) {
+                return Ok(false);
+            }
+            is_always_zero.iter_mut().enumerate().for_each(|(k, always)| *always &= is_zero(k));
+            telling += u32::from(4 * (0..people).filter(|&k| is_zero(k)).count() < people);
+        }
+        // In a short stretch of linked variants, others have the same calls. Padding is in the last byte.
+        let others = &is_always_zero[..(people - 1) / 4 * 4];
+        Ok(telling >= MIN_TELLING_RECORDS && !others.contains(&true))
     }
 }
 

@@ -10,7 +10,7 @@ use super::of_sample;
 use super::typed::{self, BcfType, Element};
 use crate::Variant;
 use crate::error::ParseError;
-use crate::formats::{Locator, VariantVisitor};
+use crate::formats::{Locator, VariantVisitor, text};
 use crate::input::{ByteCursor, InputStream};
 
 /// Limits the memory that a malformed length can take.
@@ -129,17 +129,35 @@ impl FormatBlock<'_> {
         ds_field.dosage(at)
     }
 
-    /// Replaces `numbers` with the sample's floats, and returns them.
-    fn floats<'a>(&self, sample: usize, numbers: &'a mut Vec<Option<f64>>) -> &'a [Option<f64>] {
+    /// Replaces `numbers` with the sample's values, and returns them. A header that declares the
+    /// wrong type leaves them as text or as integers.
+    fn numbers<'a>(
+        &self,
+        sample: usize,
+        numbers: &'a mut Vec<Option<f64>>,
+    ) -> Result<&'a [Option<f64>], ParseError> {
         numbers.clear();
-        for &element in self.of(sample).as_chunks().0 {
-            match typed::float(element) {
-                Element::Value(value) => numbers.push(Some(value.into())),
-                Element::Missing => numbers.push(None),
-                Element::Padding => break,
+        let mut push = |element: Element<f64>| match element {
+            Element::Value(value) => numbers.push(Some(value)),
+            Element::Missing => numbers.push(None),
+            Element::Padding => {}
+        };
+        let bytes = self.of(sample);
+        match self.kind {
+            BcfType::Float => {
+                bytes.as_chunks().0.iter().for_each(|&one| push(typed::float(one).widened()));
             }
+            BcfType::Integer(width) => {
+                bytes.chunks_exact(width).for_each(|one| push(typed::integer(one).widened()));
+            }
+            BcfType::Text => {
+                for one in text(bytes)?.trim_end_matches('\0').split(',') {
+                    push(typed::number_in_text(one)?);
+                }
+            }
+            BcfType::Empty => {}
         }
-        numbers
+        Ok(numbers)
     }
 }
 
@@ -161,6 +179,7 @@ fn find_blocks<'a>(
             (Some(place @ 0), BcfType::Integer(_)) | (Some(place @ 1..), BcfType::Float) => {
                 found[place] = block;
             }
+            (Some(place @ 2..), _) if stride > 0 => found[place] = block,
             (Some(0 | 1), _) if stride > 0 => {
                 return Err(ParseError("GT or DS has the wrong type; declare DS as Type=Float and convert the file again".into()));
             }
@@ -202,12 +221,13 @@ pub(super) fn read_fields(
         };
         if !fields.is_settled() {
             if let Some(block) = hds {
+                let values = block.numbers(sample, &mut numbers);
                 fields
-                    .set_expected(ExpectedCopies::of_hds(block.floats(sample, &mut numbers), at))?;
+                    .set_expected(values.and_then(|values| ExpectedCopies::of_hds(values, at)))?;
             }
             if let Some(block) = gp.filter(|_| fields.expected.is_none()) {
-                fields
-                    .set_expected(ExpectedCopies::of_gp(block.floats(sample, &mut numbers), at))?;
+                let values = block.numbers(sample, &mut numbers);
+                fields.set_expected(values.and_then(|values| ExpectedCopies::of_gp(values, at)))?;
             }
         }
         visit(sample, &fields)

@@ -41,6 +41,8 @@ impl GtField {
 pub(super) struct ExpectedCopies {
     copies: f64,
     ploidy: u32,
+    /// Whether it was read as haploid from a GP that is as long as a diploid one of fewer alleles.
+    may_be_diploid: bool,
 }
 
 impl ExpectedCopies {
@@ -77,9 +79,11 @@ impl ExpectedCopies {
         }
         let (alleles, wanted) = (usize::from(at.alternates) + 1, usize::from(at.allele));
         if values.len() == alleles {
-            return Ok(values[wanted].map(|copies| Self::rounded(copies, 1)));
+            let may_be_diploid = (2..alleles).any(|fewer| fewer * (fewer + 1) / 2 == alleles);
+            let haploid = |copies| Self { may_be_diploid, ..Self::rounded(copies, 1) };
+            return Ok(values[wanted].map(haploid));
         } else if values.len() > alleles * (alleles + 1) / 2 {
-            return Ok(Some(Self { copies: 0.0, ploidy: 3 }));
+            return Ok(Some(Self::rounded(0.0, 3)));
         } else if values.len() < alleles * (alleles + 1) / 2 {
             return Err(ParseError("GP does not have one value per genotype; fix it".into()));
         }
@@ -92,7 +96,8 @@ impl ExpectedCopies {
     /// Rounds a sum to nine decimals. A sum of short decimals is then one again, and so is stored
     /// as compactly as a DS.
     fn rounded(copies: f64, ploidy: u32) -> Self {
-        Self { copies: ((copies * 1e9).round() / 1e9).min(ploidy.into()) + 0.0, ploidy }
+        let copies = ((copies * 1e9).round() / 1e9).min(ploidy.into()) + 0.0;
+        Self { copies, ploidy, may_be_diploid: false }
     }
 }
 
@@ -158,6 +163,22 @@ impl SampleFields {
             Some(expected) if !self.is_settled() => Some(expected.ploidy),
             _ => (self.gt.is_called() || self.gt.ploidy > 2).then_some(self.gt.ploidy),
         }
+    }
+
+    /// Fails if GP has one value for each allele, but the sample is diploid. Three values are then
+    /// those of one ALT allele, which were kept when records were joined.
+    #[inline]
+    pub(super) fn check_gp_length(&self, is_autosome: bool) -> Result<(), ParseError> {
+        if self.expected.is_some_and(|expected| expected.may_be_diploid)
+            && (self.gt.ploidy == 2 || is_autosome && !self.gt.is_called())
+        {
+            return Err(ParseError(
+                "GP has too few values for a diploid sample and these ALT alleles; import the \
+                 records as they were before they were joined, or remove GP"
+                    .into(),
+            ));
+        }
+        Ok(())
     }
 
     /// Returns the dosage, from DS, else HDS, else GP, else GT, and doubled if it is haploid.

@@ -33,10 +33,15 @@ struct Vcf {
     input: InputFile,
     compression: Compression,
     header: VcfHeader,
-    /// Whether each sample is haploid on the sex chromosomes, once that has been inferred.
+    /// The samples' ploidy on X, on Y and on the mitochondrion, once that has been inferred.
+    ploidies: Vec<ChromosomePloidy>,
+}
+
+struct ChromosomePloidy {
+    /// Whether each sample is haploid on the chromosome.
     is_haploid: Vec<bool>,
-    /// The numbers of the records to which `is_haploid` applies, in ascending order.
-    sex_chromosome_records: Vec<u32>,
+    /// The numbers of the chromosome's records, in ascending order.
+    records: Vec<u32>,
 }
 
 pub(super) fn open(input: InputFile) -> Result<OpenedFile, InputError> {
@@ -57,8 +62,7 @@ impl Vcf {
         let compression = Compression::of(&input)?;
         let (header, ids) = read_header(&mut InputStream::random(&input, compression))
             .map_err(|error| error.in_file(&input.path))?;
-        let (is_haploid, sex_chromosome_records) = Default::default();
-        Ok((Self { input, compression, header, is_haploid, sex_chromosome_records }, ids))
+        Ok((Self { input, compression, header, ploidies: Vec::new() }, ids))
     }
 
     /// Adds the file and the line or record number to an error.
@@ -103,8 +107,10 @@ impl VariantSource for Vcf {
         &mut self,
         surveyed: &[Locator],
         affected: Vec<u32>,
+        is_x: bool,
     ) -> Result<Option<PloidyDoubt>, InputError> {
-        let mut survey = PloidySurvey::new(self.header.sample_count);
+        let people = if surveyed.is_empty() { 0 } else { self.header.sample_count };
+        let mut survey = PloidySurvey::new(people);
         let mut reader = VcfReader::new(self);
         for &at in surveyed {
             reader.for_each_sample(at, |sample, fields| {
@@ -114,8 +120,8 @@ impl VariantSource for Vcf {
             survey.end_record();
         }
         drop(reader);
-        let (is_haploid, doubt) = survey.finish();
-        (self.is_haploid, self.sex_chromosome_records) = (is_haploid, affected);
+        let (is_haploid, doubt) = survey.finish(is_x);
+        self.ploidies.push(ChromosomePloidy { is_haploid, records: affected });
         Ok(doubt)
     }
 
@@ -138,18 +144,20 @@ struct VcfReader<'a> {
 
 impl DosageReader for VcfReader<'_> {
     fn read(&mut self, at: Locator, into: &mut Dosages) -> Result<Option<OddRecord>, InputError> {
-        let Vcf { header, is_haploid, sex_chromosome_records, .. } = self.file;
+        let Vcf { header, ploidies, .. } = self.file;
         let mut values = into.take_values();
         values.resize(header.sample_count, 0.0);
-        let is_sex_chromosome = sex_chromosome_records.binary_search(&at.number).is_ok();
+        let known = ploidies.iter().find(|known| known.records.binary_search(&at.number).is_ok());
+        let is_autosome = known.is_none() && !ploidies.is_empty();
         let (mut ploidy, mut is_polyploid) = (RecordPloidy::default(), false);
         let has_genotypes = self.for_each_sample(at, |sample, fields| {
             if fields.ploidy() > Some(2) {
                 (is_polyploid, values[sample]) = (true, f64::NAN);
                 return Ok(());
-            } else if is_sex_chromosome && is_haploid[sample] {
+            } else if known.is_some_and(|known| known.is_haploid[sample]) {
                 ploidy.add(sample, fields);
             }
+            fields.check_gp_length(is_autosome)?;
             values[sample] = fields.dosage()?;
             Ok(())
         })?;

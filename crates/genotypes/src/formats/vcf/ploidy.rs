@@ -13,6 +13,8 @@ const MAX_ODD_PERCENT: usize = 5;
 /// Males count as doubled if the samples without a homozygous DS are under this share of those
 /// expected. The share is near 1 or above if males are halved, and nearer one half if not.
 const MAX_SHARE_OF_EXPECTED: f64 = 0.8;
+/// They also do if homozygous values are this many times as many as diploid samples would give.
+const MIN_HOMOZYGOUS_EXCESS: f64 = 4.0;
 /// The number of calls of one kind from which a person counts as often having them. Not tuned.
 const MIN_TELLING_CALLS: u32 = 10;
 
@@ -38,6 +40,8 @@ pub(super) struct PloidySurvey {
     has_double_dot: bool,
     /// The calls `1/1` that have a DS, and those of them whose DS is at most 1.
     homozygous_calls: [usize; 2],
+    /// The number of DS values above 1.5, and the number expected of diploid samples.
+    homozygous_ds: [f64; 2],
     /// The sum and the number of the current record's DS values.
     record_ds: (f64, f64),
     /// The chance that a diploid sample is homozygous for ALT in none of the records so far, under
@@ -52,6 +56,7 @@ impl PloidySurvey {
             people,
             has_double_dot: false,
             homozygous_calls: [0; 2],
+            homozygous_ds: [0.0; 2],
             record_ds: (0.0, 0.0),
             chance_of_no_homozygote: 1.0,
         }
@@ -60,7 +65,9 @@ impl PloidySurvey {
     /// Ends the record whose samples have been added.
     pub(super) fn end_record(&mut self) {
         let (sum, count) = std::mem::take(&mut self.record_ds);
-        self.chance_of_no_homozygote *= 1.0 - (sum / (2.0 * count.max(1.0))).powi(2);
+        let chance = (sum / (2.0 * count.max(1.0))).powi(2);
+        self.chance_of_no_homozygote *= 1.0 - chance;
+        self.homozygous_ds[1] += chance * count;
     }
 
     pub(super) fn add(&mut self, sample: usize, fields: &SampleFields) {
@@ -79,6 +86,7 @@ impl PloidySurvey {
             person.has_ds_without_ploidy |= fields.ploidy().is_none();
             person.has_ds_above_1 |= ds > 1.0;
             person.has_homozygous_ds |= ds > 1.5;
+            self.homozygous_ds[0] += f64::from(ds > 1.5);
             self.record_ds = (self.record_ds.0 + ds, self.record_ds.1 + 1.0);
             if gt.ploidy == 2 && gt.copies == 2 {
                 self.homozygous_calls[0] += 1;
@@ -107,10 +115,13 @@ impl PloidySurvey {
     }
 
     /// Returns whether each sample is haploid, and any sign that dosages will still be halved.
-    pub(super) fn finish(self) -> (Vec<bool>, Option<PloidyDoubt>) {
+    pub(super) fn finish(self, is_x: bool) -> (Vec<bool>, Option<PloidyDoubt>) {
+        // On Y and the mitochondrion, one person's haploid call shows the ploidy of all.
+        let dot_is_haploid = self.has_double_dot
+            || (!is_x && self.people.iter().any(|person| person.has_haploid_call));
         let is_haploid = |person: &PersonEvidence| {
             person.has_haploid_call
-                || (self.has_double_dot && person.has_lone_dot && !person.has_diploid_gt)
+                || (dot_is_haploid && person.has_lone_dot && !person.has_diploid_gt)
         };
         let looks_halved = |person: &PersonEvidence| {
             person.has_ds_without_ploidy
@@ -120,14 +131,17 @@ impl PloidySurvey {
         // show as more people with a homozygous DS than diploid samples would give.
         let never_homozygous = self.people.iter().filter(|p| !p.has_homozygous_ds).count() as f64;
         let expected = self.chance_of_no_homozygote * self.people.len() as f64;
-        let has_doubled_males = never_homozygous < MAX_SHARE_OF_EXPECTED * expected;
+        // Among rare variants they show as far more homozygous values.
+        let [homozygous_ds, expected_ds] = self.homozygous_ds;
+        let has_doubled_males = never_homozygous < MAX_SHARE_OF_EXPECTED * expected
+            || homozygous_ds > MIN_HOMOZYGOUS_EXCESS * (expected_ds + 1.0);
         let [homozygous, low] = self.homozygous_calls;
         let doubt = if low >= 3 && 100 * low > MAX_ODD_PERCENT * homozygous {
             Some(PloidyDoubt::CallsDisagree)
         } else if self.are_many(|person| person.half_calls >= MIN_TELLING_CALLS) {
             Some(PloidyDoubt::HalfCalls)
         } else if self.has_heterozygous_males() {
-            Some(PloidyDoubt::HeterozygousCalls)
+            Some(PloidyDoubt::FewHomozygotes)
         } else {
             (self.are_many(looks_halved) && !has_doubled_males).then_some(PloidyDoubt::NoCalls)
         };

@@ -19,6 +19,17 @@ pub(super) enum Element<T> {
     Padding,
 }
 
+impl<T: Into<f64>> Element<T> {
+    #[inline]
+    pub(super) fn widened(self) -> Element<f64> {
+        match self {
+            Self::Value(value) => Element::Value(value.into()),
+            Self::Missing => Element::Missing,
+            Self::Padding => Element::Padding,
+        }
+    }
+}
+
 impl BcfType {
     pub(super) fn bytes(self) -> usize {
         match self {
@@ -62,6 +73,17 @@ pub(super) fn string<'a>(record: &mut ByteCursor<'a>) -> Result<&'a str, ParseEr
     let (kind, length) = descriptor(record)?;
     let string = crate::formats::text(record.bytes(length * kind.bytes())?)?.trim_end_matches('\0');
     Ok(if string.is_empty() { "." } else { string })
+}
+
+/// Parses one of the comma-separated numbers in a string. htslib marks a missing string with byte 7.
+pub(super) fn number_in_text(text: &str) -> Result<Element<f64>, ParseError> {
+    match text.parse::<f64>() {
+        Ok(value) => Ok(if value.is_nan() { Element::Missing } else { Element::Value(value) }),
+        Err(_) if matches!(text, "" | "." | "\x07") => Ok(Element::Missing),
+        Err(_) => {
+            Err(ParseError("a dosage or probability is not a number; fix it, or write `.`".into()))
+        }
+    }
 }
 
 #[inline]

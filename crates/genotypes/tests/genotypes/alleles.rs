@@ -1,0 +1,146 @@
+//! Tests that an import counts the list's ALT, in the right people.
+
+use cofit_genotypes::{GenotypeFile, Store, VariantList};
+
+use crate::support::*;
+
+/// Imports files together, and returns the dosages and the checks that warned.
+pub(crate) fn outcome(folder: &Folder, names: &[&str], list: &VariantList) -> (Vec<Row>, String) {
+    let files: Vec<_> = names.iter().map(|name| folder.path(name)).collect();
+    import(&files, list, &folder.path("store")).run().unwrap();
+    let store = Store::open(&folder.path("store")).unwrap();
+    let checks: Vec<_> = store.inventory().warnings.iter().map(|found| &found.check[..]).collect();
+    (rows_of_store(&store), checks.join(", "))
+}
+
+fn strs(lines: &[String]) -> Vec<&str> {
+    lines.iter().map(String::as_str).collect()
+}
+
+/// A list of these variants on chromosome 1, and of ten SNPs on chromosome 2.
+fn list_with_snps(lines: &[&str]) -> VariantList {
+    let snps: Vec<_> = (1..=10).map(|position| format!("2 {position} v A C")).collect();
+    list_of(&[lines, &strs(&snps)].concat())
+}
+
+/// A VCF of three people, with these records and with those SNPs, each with the given `alleles`.
+fn vcf_with_snps(records: &[&str], alleles: impl Fn(u32) -> &'static str) -> String {
+    let snps: Vec<_> =
+        (1..=10).map(|at| format!("2 {at} {} GT 0/0 0/1 1/1", alleles(at))).collect();
+    small_vcf("a b c", &[records, &strs(&snps)].concat())
+}
+
+#[test]
+fn a_record_without_alt_supplies_every_snp_and_no_indel_that_has_it_as_alt() {
+    let folder = Folder::new();
+    let list = list_with_snps(&[
+        "1 1 v AT A",
+        "1 2 v A AT",
+        "1 3 v AT A",
+        "1 4 v A G",
+        "1 4 v A C",
+        "1 4 v AT A",
+        "1 5 v G A",
+    ]);
+    let records =
+        ["1 A", "2 AT", "3 AT", "4 A", "5 A"].map(|at| format!("1 {at} . GT 0/0 0/0 ./."));
+    let expected = rows(&[". . .", ". . .", "0 0 .", "0 0 .", "0 0 .", ". . .", "2 2 ."]);
+    for (order, dissenting) in [("aligned", 0), ("mixed", 4)] {
+        let alleles = |at| if at <= dissenting { "C A" } else { "A C" };
+        folder.write("in.vcf", vcf_with_snps(&strs(&records), alleles));
+        assert_same(&folder.imported("in.vcf", &list)[..7], &expected, order);
+    }
+}
+
+#[test]
+fn a_file_of_indels_alone_has_the_order_of_the_other_files() {
+    let folder = Folder::new();
+    let list = list_with_snps(&["1 1 v A AT", "1 2 v A AT", "1 3 v A AT", "1 3 v AT A"]);
+    let indels = ["1 A AT GT 0/1 0/0 0/0", "2 AT A GT 0/0 0/1 0/0", "3 AT A GT 0/0 0/0 0/1"];
+    folder.write("indels.vcf", small_vcf("a b c", &strs(&indels.map(|rest| format!("1 {rest}")))));
+    folder.write("snps.vcf", vcf_with_snps(&[], |_| "A C"));
+    let expected = rows(&["1 0 0", ". . .", ". . .", "0 0 1"]);
+    for name in ["indels", "snps"] {
+        folder.plink2(&format!("--vcf {name}.vcf --export bgen-1.2 bits=8 --out {name}"));
+    }
+    for (files, warnings) in [
+        (&["indels.vcf", "snps.vcf"][..], ""),
+        (&["indels.bgen", "snps.bgen"], ""),
+        (&["indels.vcf", "snps.bgen"], "allele order"),
+    ] {
+        let (dosages, checks) = outcome(&folder, files, &list);
+        assert_same(&dosages[..4], &expected, &files.join(" "));
+        assert_eq!(checks, warnings, "{files:?}");
+    }
+}
+
+#[test]
+fn a_third_allele_is_not_counted_with_ref() {
+    let folder = Folder::new();
+    let list = list_with_snps(&["1 1 v A G", "1 1 v G T", "1 2 v A G", "1 3 v C T"]);
+    let records = [
+        "1 1 G A,T GT 0/2 1/2 0/0",
+        "1 2 G A,* GT 0/2 ./. 0/1",
+        // The last allele changes the next base, and so has the T.
+        "1 3 TA CA,TG GT 0/2 1/2 1/1",
+    ];
+    folder.write("in.vcf", vcf_with_snps(&records, |_| "A C"));
+    folder.run("bcftools norm -m- -o split.vcf in.vcf; bcftools view -Ob -o in.bcf in.vcf");
+    folder.plink2("--vcf in.vcf --make-pgen --out in");
+    let expected = rows(&["1 0 2", "1 1 0", "1 . 1", "2 1 0"]);
+    for name in ["in.vcf", "split.vcf", "in.bcf", "in.pgen"] {
+        assert_same(&folder.imported(name, &list)[..4], &expected, name);
+    }
+}
+
+#[test]
+fn a_snp_that_is_listed_in_both_orders_is_one_variant() {
+    let lines = "1 5 a A G\n1 5 b G A\n1 5 c A AT\n1 5 d AT A\n1 6 e TC TG\n1 7 f G C\n1 7 g G T\n";
+    let folder = Folder::new();
+    let list = VariantList::read_tsv(&folder.write("variants.tsv", lines)).unwrap();
+    assert_eq!(list.iter().map(|variant| variant.id).collect::<String>(), "acdeg");
+}
+
+#[test]
+fn palindromic_snps_are_left_out_where_others_are_on_both_strands() {
+    let (folder, list) = (Folder::new(), list_with_snps(&["1 1 v A T", "2 20 v A T"]));
+    let records = ["1 1 A T GT 0/0 0/1 1/1", "2 20 A T GT 0/0 0/1 1/1"];
+    folder.write("in.vcf", vcf_with_snps(&records, |at| if at == 3 { "T G" } else { "A C" }));
+    let (dosages, checks) = outcome(&folder, &["in.vcf"], &list);
+    assert_eq!([dosages[0].clone(), dosages[11].clone()][..], rows(&["0 1 2", ". . ."]));
+    assert_eq!(checks, "strand");
+}
+
+#[test]
+fn a_fam_with_a_line_too_many_is_refused() {
+    let (folder, cohort) = (Folder::new(), Cohort::new(202, 300));
+    folder.write("in.vcf", &cohort.vcf);
+    folder.plink2("--vcf in.vcf --make-bed --out in");
+    let fam = String::from_utf8(folder.read("in.fam")).unwrap();
+    let open = |fam: String| {
+        folder.write("in.fam", fam);
+        GenotypeFile::open(&folder.path("in.bed")).map(drop)
+    };
+    for header in ["FID IID PAT MAT SEX PHENO", "V1 V2 V3 V4 V5 V6", "0 1 2 3 4 5", "FID IID"] {
+        assert_says(open(format!("{header}\n{fam}")).unwrap_err(), &["in.fam", "a header"]);
+    }
+    assert_says(open(format!("0 new 0 0 1 -9\n{fam}")).unwrap_err(), &["in.fam", "was added"]);
+    for sex in ["0", "NA", "F", "2.0", "Frau"] {
+        open((0..202).map(|k| format!("0 p{k} 0 0 {sex} -9\n")).collect()).unwrap();
+    }
+}
+
+#[test]
+fn a_sample_file_is_compared_with_a_bgen_that_has_its_first_column() {
+    let folder = Folder::new();
+    folder.write("in.vcf", small_vcf("x_a y_b z_c", &["1 1 A C GT 0/0 0/1 1/1"]));
+    folder.plink2("--vcf in.vcf --id-delim --export bgen-1.2 id-paste=fid --out in");
+    let open = |people: &str| {
+        folder.write("in.sample", format!("ID_1 ID_2\n0 0\n{people}"));
+        GenotypeFile::open(&folder.path("in.bgen")).map(drop)
+    };
+    assert_says(open("y b\nx a\nz c\n").unwrap_err(), &["another order"]);
+    open("x a\ny b\nz c\n").unwrap();
+    // Families that merely have the same names as the BGEN's samples are no contradiction.
+    open("y a\ny b\nx c\n").unwrap();
+}
