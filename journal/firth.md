@@ -52,3 +52,29 @@ opening inner products of per-site steps; we did not think the tail worth that.
   variants built to have a huge effect. The test also caps their number, and 2 of 16 other seeds exceed that cap.
   Those figures predate `numerics-review.md`, which found two causes other than the stride, and removed them.
   It also says why the strides are now 0.5, or a tenth of BETA.
+  The next section replaces that tuning by a definition that does not depend on the stride.
+
+## Following the climb
+
+Tuning the strides never ended the mismatches, because any finite step can cross the ridge between two maxima. The climb that the
+model means is the limit of ever shorter steps of Fisher scoring: the solution of dθ/dt = I⁻¹ U from the null fit, where U is the
+penalised score. It does not depend on how the columns are scaled or mixed, and it has one end unless it runs into a saddle point.
+We did not define the estimate as the highest maximum, since no affordable search can show that a maximum is the highest.
+The limit can differ from where moderate steps end. On one row of the cohort that showed the bug, Fisher scoring in whole or half
+steps ends at a BETA of -0.577, as cofit used to, and in fifths or twentieths at -0.544, as cofit now does.
+
+**The usual steps stay where the objective is clearly concave** (`newton/concavity.rs`). That needs small leverages at the null fit,
+covariates that keep their information, and a curvature of at least 0.6 of the information along every step. Rare variants of large
+cohorts with shared covariates usually pass, and keep their Taylor series.
+
+**Any other fit starts again and integrates the equation** (`newton/flow.rs`), with a Runge-Kutta pair and without the series. Near
+the end it takes the usual steps, and goes back if those gain more than a near maximum allows.
+
+**A climb that slowed down is checked** (`newton/fit/trace.rs`). Each step is pushed aside by three times its estimated error. A
+second climb is pushed the other way, so that the true path should lie between the two. If they end apart, both are repeated at a
+sixteenth of the tolerance, down to 1e-6. Mirror images, as at a site with one case and one control, have the same estimate and
+objective, and so count as one end.
+
+**No new total is opened.** The error in a site's own columns could have been pooled, but one site often has nearly all of it. The
+step's length is chosen from the totals that each round already had: the shared score, the own columns' decrement and the log
+determinant. The push needs no total, because each site knows its own part of the error.

@@ -13,7 +13,10 @@ be one site's own](status-shows-a-sites-mean.md), so the rule takes it at its la
 whether the sites store dosages exactly, as codes, or as rounded floats.
 
 **Fix.** None yet. A smaller margin would let wrong rows through. The rows would be accurate if the two means, and the
-conditioning variant's column of the design, had more digits than one float64. That was not tried.
+conditioning variant's column of the design, had more digits than one float64. That was designed, and not built.
+Each site could add the means' lost digits, times its sum of those residuals, to its product with the trait. But a
+gateway knows those digits, so comparing a corrected total with an uncorrected one would give it that sum. Every round,
+the first visit's too, would have to use the longer means from the start, and plans would have to store them.
 
 **Cost.** None so far, since nothing has changed.
 

@@ -1,21 +1,25 @@
-# Firth's fit can end at another maximum
+# Firth's fit could end at another maximum
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the fits.
 
 **How it showed.** With site covariates and few cases, 5 of 30 rows were off by up to 0.044, and in another
-cohort 6 of 89 by up to 0.16. Heavy-tailed covariates do it too, and the penalised null model behind `P` has
+cohort 6 of 89 by up to 0.16. Heavy-tailed covariates did it too, and the penalised null model behind `P` had
 the same problem.
 
-**Cause.** The penalised likelihood has several maxima, and which one a climb reaches depends on its steps.
-This comes from reading the code.
+**Cause.** The penalised likelihood has several maxima, and a step of finite length can cross from one's slope to
+another's. Nothing limited the step of a site's own coefficients. The fit also left Fisher scoring for another matrix
+as soon as the shared coefficients' step was short, while the sites' own were still far from their end.
 
-**Fix.** None yet. Proposed: define the estimate so that it does not depend on the path, or publish none where
-climbs disagree.
+**Fix.** A fit whose objective is not clearly concave now [follows the climb](../firth.md#following-the-climb) as a
+differential equation, and checks its end from both sides. A row has no estimate only if the climb has no single end.
+The sites open the same kinds of totals as before, at more points.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** Such a fit takes several hundred rounds instead of about a hundred, and reads every sample in each. With site
+covariates and a rare trait, that applies to nearly every `FIRTH` row. Scans of small cohorts in which half of the rows are Firth's
+took three to five times as long. The cost at 620,000 people was not measured.
 
-**Test.**
-`tests/known_issues/test_firth.py::test_firths_fit_with_site_covariates_ends_at_the_documented_maximum`, which
-is expected to fail.
+**Test.** The first two tests in `tests/e2e/test_firth.py`, and `firth.rs` in the `pooled` tests of `cofit-kernels`. Those used to allow
+one Firth row in twenty at another maximum, and now allow none. The reference fit in `tests/oracle/fast.py` took steps of a
+fixed length, and now integrates the climb with scipy. `bench/firth.py` compares fresh cohorts with it.

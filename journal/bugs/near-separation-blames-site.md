@@ -1,19 +1,19 @@
-# A trait that a covariate nearly decides can stop its scan
+# A trait that a covariate nearly decides could stop its scan
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of this release's fixes.
 
-**How it showed.** With site covariates and a small site, that site declines every batch and its workers are
-blamed. The scan ends `incomplete` after the timeout.
+**How it showed.** With site covariates and a small site, that site declined every batch and its workers were
+blamed. The scan ended `incomplete` after the timeout.
 
-**Cause.** It was not traced. The site's sums exceed their bounds only without `--full-newton`, probably because
-its weights nearly vanish, which makes its own columns huge once they are scaled.
+**Cause.** The small site's weights nearly vanish along some of its own columns, which become huge when they are whitened.
+The shortcuts compute in float32 and keep every residual above 1e-25, so their sums with such columns are meaningless
+and exceed their bounds.
 
-**Fix.** None yet. Proposed: take the exact path for a variant whose sums are out of range.
+**Fix.** The null fit turns the shortcuts off if its pooled bound on the length of a row is above 2^25. The scan then runs
+as with `--full-newton`. That bound was already known to every site, so no new total is opened.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** Such a scan is slower. The shortcuts' error bounds could hardly have ended any of its fits.
 
-**Test.**
-`tests/known_issues/test_firth.py::test_a_trait_that_a_covariate_nearly_decides_does_not_stop_its_scan`, which
-is expected to fail.
+**Test.** `test_a_trait_that_a_covariate_nearly_decides` in `tests/e2e/test_firth.py`.

@@ -51,7 +51,8 @@ class Model(NamedTuple):
 
 def write_sites(folder: Path, sites, table, dosages):
     """Writes each site's people. A site lacks a variant if it has no dosage for it."""
-    header = '##fileformat=VCFv4.2\n##FORMAT=<ID=DS,Number=A,Type=Float,Description="Dosage">\n'
+    header = "##fileformat=VCFv4.2\n##contig=<ID=1>\n"
+    header += '##FORMAT=<ID=DS,Number=A,Type=Float,Description="Dosage">\n'
     header += "#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT\t"
     for site in np.unique(sites):
         path, here = folder / "sites" / f"site{site}", np.flatnonzero(sites == site)

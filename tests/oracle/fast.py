@@ -7,12 +7,15 @@ covariates from the genotype changes neither its estimate nor its standard error
 import weakref
 
 import numpy as np
+from scipy.integrate import RK45
 from scipy.linalg import LinAlgError, cho_solve, cholesky, solve_triangular
 
 from .design import ML_BOUND, Fit
 
 # On the squared length of a step, in standard errors.
 CONVERGED = 1e-22
+# On the error of a step along Firth's climb, in log odds and relative to them.
+CLIMB_TOLERANCE = 1e-5
 
 _null_fits = weakref.WeakKeyDictionary()
 
@@ -110,14 +113,49 @@ def _maximum_likelihood(x, y, start):
 
 
 def _firth(x, y, start, hold_last=False):
-    """Short steps, as the penalised likelihood can have several maxima and the nearest is meant.
+    """The penalised likelihood can have several maxima. The one that is meant ends Fisher scoring in
+    arbitrarily short steps, so scipy integrates that differential equation until it all but stops.
 
-    Fisher scoring alone is slow where the penalty's curvature matters, so BFGS corrects it.
     With `hold_last`, the genotype's coefficient stays where it starts.
     """
-    point, inverse = _Point(x, y, start, penalised=True), None
+    point = None
+
+    def velocity(_, coefficients):
+        nonlocal point
+        try:
+            point = _Point(x, y, coefficients, penalised=True)
+        except (LinAlgError, ValueError):
+            # The step is then rejected, after its later stages have been tried at NaN.
+            return np.full(len(x), np.nan)
+        free_rows = _free_rows(point, hold_last)
+        return free_rows.T @ (free_rows @ point.gradient)
+
+    tolerances = {"rtol": CLIMB_TOLERANCE, "atol": CLIMB_TOLERANCE / np.abs(x).max(axis=1)}
+    path, slow = RK45(velocity, 0, start, np.inf, max_step=1.4, **tolerances), 1e-5
+    for _ in range(20_000):
+        if path.step():
+            break
+        # The last evaluation of a step is at its end.
+        if path.f @ point.gradient < slow:
+            end = _finish(x, y, point, hold_last)
+            # A large gain shows that the path was only passing a saddle point.
+            if slow < 1e-14 or (end and end.value - point.value < 20 * slow + 1e-9):
+                return end
+            slow /= 100
+    return None
+
+
+def _free_rows(point, hold_last):
+    """The rows of the inverse Cholesky root that belong to the coefficients which may move."""
+    count = len(point.root)
+    return solve_triangular(point.root, np.eye(count), lower=True)[: count - hold_last]
+
+
+def _finish(x, y, point, hold_last):
+    """Fisher scoring alone is slow where the penalty's curvature matters, so BFGS corrects it."""
+    inverse = None
     for _ in range(1000):
-        free_rows = solve_triangular(point.root, np.eye(len(x)), lower=True)[: len(x) - hold_last]
+        free_rows = _free_rows(point, hold_last)
         decrement = np.sum((free_rows @ point.gradient) ** 2)
         if decrement < CONVERGED:
             return point

@@ -2,6 +2,7 @@
 //! data.
 
 mod cohort;
+mod firth;
 mod fused;
 mod groups;
 mod leaders;
@@ -76,12 +77,12 @@ fn check_all_but(
     cohort: &PooledCohort,
     min_carriers: u32,
 ) -> ScanResult {
-    let (scan, final_predictors) = scan_by(settings, cohort, min_carriers).unwrap();
+    let (scan, _) = scan_by(settings, cohort, min_carriers).unwrap();
     let oracle = Oracle::new(cohort);
     assert!(scan.rows.iter().map(|row| row.variant as usize).eq(0..cohort.variants.len()));
     // Where a variant all but decides the trait, Firth's objective has several maxima, and the
-    // length of the steps decides which is reached. Such a row must still be one of them.
-    let (elsewhere, absent) = (AtomicUsize::new(0), AtomicUsize::new(0));
+    // oracle's usual steps can be too long. Such a row must be the end of its careful climb.
+    let (refitted, absent) = (AtomicUsize::new(0), AtomicUsize::new(0));
     let row_error = |row: &Row| {
         let mut expected = oracle.fit(row.variant as usize, min_carriers as usize);
         if let (Outcome::NoConvergence(_), Expected::Fit { se, .. }) = (row.outcome, expected)
@@ -91,12 +92,9 @@ fn check_all_but(
             return 0.0;
         }
         let penalised = matches!(expected, Expected::Fit { method: Method::Firth, .. });
-        if penalised
-            && TOLERANCE < error(row, &oracle, expected)
-            && final_predictors.contains_key(&row.variant)
-        {
-            expected = oracle.firth_from(row.variant as usize, &final_predictors[&row.variant]);
-            elsewhere.fetch_add(1, Ordering::Relaxed);
+        if penalised && TOLERANCE < error(row, &oracle, expected) {
+            expected = oracle.careful_firth(row.variant as usize);
+            refitted.fetch_add(1, Ordering::Relaxed);
         }
         let error = error(row, &oracle, expected);
         if error > TOLERANCE {
@@ -105,12 +103,12 @@ fn check_all_but(
         error
     };
     let worst = scan.rows.par_iter().map(row_error).reduce(|| 0.0, f64::max);
-    let (firth, elsewhere) = (count(&scan, Method::Firth), elsewhere.into_inner());
+    let (firth, refitted) = (count(&scan, Method::Firth), refitted.into_inner());
     println!(
-        "{} rows, {firth} Firth, {elsewhere} at another maximum, worst error {worst:.1e}",
+        "{} rows, {firth} Firth, {refitted} climbed carefully, worst error {worst:.1e}",
         scan.rows.len()
     );
-    assert!(worst <= TOLERANCE && elsewhere <= 3 + firth / 20);
+    assert!(worst <= TOLERANCE);
     let absent = absent.into_inner();
     println!("{absent} without an estimate");
     assert!(absent <= max_absent, "{absent} rows have no estimate");

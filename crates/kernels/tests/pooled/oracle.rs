@@ -139,16 +139,19 @@ impl<'a> Oracle<'a> {
         }
     }
 
-    /// Computes Firth's fit starting from `predictor` instead of from the null fit.
-    pub(crate) fn firth_from(&self, variant: usize, predictor: &[f64]) -> Expected {
+    /// Computes Firth's fit in far shorter steps, which matters if its objective has several maxima.
+    pub(crate) fn careful_firth(&self, variant: usize) -> Expected {
         let genotype = self.genotype(variant).unwrap();
-        let start = dot(&genotype, predictor) / dot(&genotype, &genotype);
         let columns = [&self.basis[..], &[genotype]].concat();
-        let (predictor, change, se) =
-            fisher_scoring(&columns, &self.outcome, predictor.to_vec(), Objective::Penalised)
-                .unwrap();
-        let chisq = self.chisq(&columns, &predictor, true);
-        Expected::Fit { beta: start + change, se, chisq, method: Method::Firth }
+        let climb = |kind| {
+            let (near, first) = creep(&columns, &self.outcome, self.null_predictor.clone(), kind);
+            let (predictor, rest, se) =
+                fisher_scoring(&columns, &self.outcome, near, kind).unwrap();
+            (score(&columns, &self.outcome, &predictor, kind).objective, first + rest, se)
+        };
+        let (objective, beta, se) = climb(Objective::Penalised);
+        let chisq = (2.0 * (objective - climb(Objective::PenalisedNull).0)).max(0.0);
+        Expected::Fit { beta, se, chisq, method: Method::Firth }
     }
 
     /// Returns the likelihood-ratio statistic of the fit that has this linear predictor.
@@ -268,4 +271,35 @@ fn fisher_scoring(
         }
     }
     None
+}
+
+/// Follows Fisher scoring in very short steps, by the midpoint rule, until it has nearly stopped.
+/// Returns the linear predictor and the last column's coefficient.
+fn creep(
+    columns: &[Vec<f64>],
+    outcome: &[f64],
+    mut predictor: Vec<f64>,
+    kind: Objective,
+) -> (Vec<f64>, f64) {
+    let moved = |from: &[f64], step: &[f64], length: f64| {
+        let change = |i: usize| columns.iter().zip(step).map(|(x, s)| x[i] * s).sum::<f64>();
+        Vec::from_iter(from.iter().enumerate().map(|(i, eta)| eta + length * change(i)))
+    };
+    let mut beta = 0.0;
+    for _ in 0..100_000 {
+        let here = score(columns, outcome, &predictor, kind);
+        if here.decrement < 1e-4 {
+            break;
+        }
+        let whole = moved(&predictor, &here.step, 1.0);
+        let relative = whole
+            .iter()
+            .zip(&predictor)
+            .map(|(to, eta)| (to - eta).abs() / (1.0 + 0.1 * eta.abs()));
+        let length = 0.04 / relative.fold(0.4, f64::max);
+        let step = score(columns, outcome, &moved(&predictor, &here.step, 0.5 * length), kind).step;
+        beta += length * step[columns.len() - 1];
+        predictor = moved(&predictor, &step, length);
+    }
+    (predictor, beta)
 }

@@ -1,6 +1,6 @@
 //! Splits a cohort into sites that fit it together, each from a real store.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use cofit_core::sum::{LocalSum, local_sums};
 use cofit_core::{
@@ -10,8 +10,8 @@ use cofit_core::{
 use cofit_genotypes::{Dosages, MISSING, Shard, Store, StoreWriter};
 use cofit_kernels::{Engine, PreparedDesign, Scratch};
 use cofit_regression::{
-    Design, IterationBudget, NewtonPoint, NullFitError, NullModel, Partials, SiteModel, Task, Work,
-    Workers, fit_batch, fit_null,
+    IterationBudget, NullFitError, NullModel, Partials, SiteModel, Task, Work, Workers, fit_batch,
+    fit_null,
 };
 use futures::executor::block_on;
 use tempfile::TempDir;
@@ -27,8 +27,8 @@ pub(crate) struct ScanResult {
     pub deferred: usize,
 }
 
-/// For each variant, every analysed sample's linear predictor at the last Newton-Raphson point.
-pub(crate) type FinalPredictors = BTreeMap<u32, Vec<f64>>;
+/// The variants that needed Newton-Raphson rounds.
+pub(crate) type NewtonVariants = BTreeSet<u32>;
 
 /// Which kernels run, and whether the shortcuts are on.
 #[derive(Clone, Copy, Debug)]
@@ -46,7 +46,7 @@ impl KernelSettings {
 pub(crate) fn scan(
     cohort: &PooledCohort,
     min_carriers: u32,
-) -> Result<(ScanResult, FinalPredictors), NullFitError> {
+) -> Result<(ScanResult, NewtonVariants), NullFitError> {
     scan_by(KernelSettings::usual(), cohort, min_carriers)
 }
 
@@ -54,7 +54,7 @@ pub(crate) fn scan_by(
     settings: KernelSettings,
     cohort: &PooledCohort,
     min_carriers: u32,
-) -> Result<(ScanResult, FinalPredictors), NullFitError> {
+) -> Result<(ScanResult, NewtonVariants), NullFitError> {
     let rules = &DisclosureThresholds { min_carriers, ..DisclosureThresholds::default() };
     let mut scans: Vec<_> = std::thread::scope(|threads| {
         let sums = local_sums(cohort.sites).into_iter().enumerate();
@@ -67,11 +67,7 @@ pub(crate) fn scan_by(
     });
     let shared: Vec<_> = scans.iter().map(|one| one.as_ref().map(|(scan, _)| scan)).collect();
     assert!(shared.iter().all(|scan| *scan == shared[0]), "the sites disagree");
-    let (scan, mut final_predictors) = scans.remove(0)?;
-    for (variant, predictor) in scans.into_iter().flat_map(|other| other.unwrap().1) {
-        final_predictors.entry(variant).or_default().extend(predictor);
-    }
-    Ok((scan, final_predictors))
+    scans.remove(0)
 }
 
 async fn scan_at(
@@ -80,7 +76,7 @@ async fn scan_at(
     site: usize,
     rules: &DisclosureThresholds,
     mut sum: LocalSum,
-) -> Result<(ScanResult, FinalPredictors), NullFitError> {
+) -> Result<(ScanResult, NewtonVariants), NullFitError> {
     let samples = cohort.samples_at(site);
     let columns = columns_of(cohort, &samples);
     let null = fit_null(&columns, &mut sum).await?;
@@ -95,7 +91,7 @@ async fn scan_at(
         postcard::from_bytes(&wire(model.design())).unwrap(),
     );
     let mut worker =
-        LocalWorker { store, prepared, scratch: Scratch::default(), points: BTreeMap::new() };
+        LocalWorker { store, prepared, scratch: Scratch::default(), evaluated: BTreeSet::new() };
 
     let mut variants: Vec<u32> = (0..cohort.variants.len() as u32).collect();
     let mut rows =
@@ -109,37 +105,7 @@ async fn scan_at(
             .unwrap(),
     );
     rows.sort_by_key(|row| row.variant);
-    let final_predictor = |(variant, point): (u32, NewtonPoint)| {
-        let analysed = samples.iter().filter(|&&i| cohort.analysed[i]);
-        let dosages = analysed.map(|&i| cohort.variants[variant as usize][i]);
-        (variant, predictor_at(model.design(), &point, dosages))
-    };
-    Ok((
-        ScanResult { null, rows, deferred: variants.len() },
-        worker.points.into_iter().map(final_predictor).collect(),
-    ))
-}
-
-fn predictor_at(
-    design: &Design,
-    point: &NewtonPoint,
-    dosages: impl Iterator<Item = f64>,
-) -> Vec<f64> {
-    let sample = |(i, dosage): (usize, f64)| {
-        let along = |weights: &[f64]| {
-            design.columns.iter().zip(weights).map(|(x, b)| x[i] * b).sum::<f64>()
-        };
-        let mean = point.genotype.mean;
-        let mut centred = if dosage.is_nan() { 0.0 } else { dosage - mean };
-        if let Some(males) = &design.males {
-            centred -= 0.5 * (males.indicator[i] * (centred + mean) - males.share * mean);
-        }
-        let beta = point.coefficients[design.columns.len()];
-        design.predictor[i]
-            + along(&point.coefficients)
-            + beta * (centred - along(&point.genotype.projection_coefficients))
-    };
-    dosages.enumerate().map(sample).collect()
+    Ok((ScanResult { null, rows, deferred: variants.len() }, worker.evaluated))
 }
 
 pub(crate) fn wire(value: &impl serde::Serialize) -> Vec<u8> {
@@ -201,8 +167,7 @@ struct LocalWorker {
     store: Store,
     prepared: PreparedDesign,
     scratch: Scratch,
-    /// The last point asked about, by variant.
-    points: BTreeMap<u32, NewtonPoint>,
+    evaluated: NewtonVariants,
 }
 
 impl Workers for LocalWorker {
@@ -215,8 +180,7 @@ impl Workers for LocalWorker {
                     // The series could lead that fit to another maximum, which no check would notice.
                     assert!(is_start || point.series_radius == 0.0, "a null model used the series");
                 }
-                let points = task.variants().iter().copied().zip(points.clone());
-                self.points.extend(points.filter(|(_, at)| at.coefficients.last() != Some(&0.0)));
+                self.evaluated.extend(task.variants());
             }
             let chunk = self.store.read(task.chunk(), task.variants()).unwrap();
             cofit_kernels::run(&chunk, &[(&self.prepared, task)], &mut self.scratch).unwrap()

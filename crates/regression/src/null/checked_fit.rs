@@ -83,5 +83,6 @@ async fn fit_and_check(
     }
     null.lengths = squares.iter().map(|square| square.sqrt()).collect();
     null.leverage = LeverageMoments::pooled(leverages, sum).await;
+    null.shortcuts = null.leverage.suits_shortcuts();
     Some(share)
 }

@@ -71,6 +71,14 @@ impl LeverageMoments {
         Self { weight: totals[0], kurtosis: totals[1], longest, longest_own }
     }
 
+    /// Returns whether every row is short enough for the shortcuts' sums in float32.
+    ///
+    /// If all weights along some column nearly vanish, whitening makes that column huge. Float32 then
+    /// holds neither the weights nor the products, and no shortcut could end a fit anyway.
+    pub(super) fn suits_shortcuts(&self) -> bool {
+        self.longest_row() <= libm::ldexp(1.0, *LENGTH_EXPONENTS.end() + 1)
+    }
+
     /// Returns an upper bound on the length of any sample's whole row. It uses that `kurtosis` is
     /// at least the intercept's part of the leverage.
     pub(crate) fn longest_row(&self) -> f64 {

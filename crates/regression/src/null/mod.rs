@@ -166,7 +166,7 @@ impl NullModel {
     /// Copies the options of `analysis` that affect the variants' fits but not the null fit.
     pub fn with_options(self, analysis: &Analysis) -> Self {
         Self {
-            shortcuts: !analysis.full_newton,
+            shortcuts: self.shortcuts && !analysis.full_newton,
             firth: analysis.firth,
             test: analysis.test,
             info: analysis.info,

@@ -36,9 +36,10 @@ impl NullModel {
         let mut null = if columns.offsets.contains_key(&segment.chromosome) {
             let offset =
                 ChromosomeOffset { chromosome: segment.chromosome, unit: self.offset_unit() };
-            let Self { shortcuts, firth, test, info, .. } = *self;
+            let Self { firth, test, info, .. } = *self;
             let (fitted, partly_shared) =
                 (fit_with(columns, Some(offset), sum).await?.0, self.partly_shared.clone());
+            let shortcuts = self.shortcuts && fitted.shortcuts;
             Self { shortcuts, firth, test, info, partly_shared, ..fitted }
         } else {
             self.clone()

@@ -22,9 +22,22 @@ pub(super) struct Maximum {
     /// The log-likelihood there, with Firth's penalty if the fit `is_penalised`.
     pub objective: f64,
     pub is_penalised: bool,
+    /// The objective's least curvature there, as a share of the information.
+    pub curvature: f64,
 }
 
 impl Maximum {
+    /// Returns whether another climb ended at the same height, to within the fits' tolerances.
+    pub(super) fn has_objective_of(self, other: Self) -> bool {
+        (self.objective - other.objective).abs() <= 1e-6 + 1e-11 * self.objective.abs()
+    }
+
+    /// Returns whether another climb ended with the same β and SE. Where the SE is huge, rounding
+    /// alone parts them, which is judged later.
+    pub(super) fn has_fit_of(self, other: Self) -> bool {
+        (self.beta - other.beta).abs().max((self.se - other.se).abs()) <= 3e-7 + 1e-8 * self.se
+    }
+
     /// Returns whether the test needs the penalised null model, and so [`Self::against`].
     pub(super) fn needs_penalised_null(self, null: &NullModel) -> bool {
         self.is_penalised && null.test == Test::LikelihoodRatio

@@ -39,6 +39,8 @@ pub(super) const MIN_COVARIATE_STEP_SHARE: f64 = 0.05;
 /// The genotype is residualised again once its SE has grown by this factor, and exceeds this value.
 /// Tuned.
 pub(super) const MAX_SE_GROWTH: f64 = 30.0;
+/// Before the last steps of the exact path, this factor is enough for that. Tuned.
+pub(super) const MAX_FINAL_SE_GROWTH: f64 = 1.5;
 /// Firth's fit uses Fisher scoring while its steps are longer than this, in standard errors. Tuned.
 pub(super) const MIN_SCORING_STEP_SE: f64 = 0.5;
 /// Fisher scoring ends after this many rounds, because it can oscillate around a maximum for ever.
@@ -49,3 +51,20 @@ pub(super) const MAX_SCORING_ROUNDS: u32 = 400;
 pub(super) const MAX_ML_ROUNDS: u32 = 100;
 /// Firth's fit is reported as not converged after this many rounds.
 pub(super) const MAX_FIRTH_ROUNDS: u32 = 6000;
+/// The tolerances of successive attempts to follow Firth's climb, relative to its speed. Tuned.
+pub(super) const FLOW_TOLERANCES: [f64; 4] = [4e-3, 2.5e-4, 1.5e-5, 1e-6];
+/// A climb that has not come near a maximum after this many rounds is reported as not converged.
+pub(super) const MAX_FLOW_ROUNDS: u32 = 40_000;
+/// The climb's path is first left when the maximum seems this near, in standard errors. Tuned.
+pub(super) const FINISH_DISTANCE_SE: f64 = 0.02;
+/// From there, the objective may gain this many times as much as expected. Tuned.
+pub(super) const MAX_FINISH_GAIN_FACTOR: f64 = 4.0;
+/// The path is left for good at this speed, in standard errors, where rounding begins to hide the
+/// rate at which it slows. Tuned.
+pub(super) const MIN_FLOW_SPEED: f64 = 1e-8;
+/// From this SE on, Firth's fit takes the exact path, which measures the curvature that the estimate
+/// of its rounding error needs. Tuned.
+pub(super) const MAX_UNTRACED_SE: f64 = 100.0;
+/// A measured curvature counts as at least this share of the information. Derived: a flatter
+/// objective does not converge within [`MAX_FIRTH_ROUNDS`].
+pub(super) const MIN_CURVATURE_SHARE: f64 = 1e-3;

@@ -4,7 +4,9 @@
 //! cannot, and compute all fits with Firth's penalty.
 
 mod approximation;
+mod concavity;
 mod fit;
+mod flow;
 mod lbfgs;
 mod likelihood_ratio;
 mod limits;
@@ -17,7 +19,6 @@ pub(super) use self::fit::NewtonFit;
 use self::limits::MIN_DECREMENT;
 use self::system::{LocalPart, NewtonSystem};
 use super::IterationBudget;
-use super::calls::GenotypeColumn;
 use super::context::{BatchContext, BatchError};
 use super::rounding::{self, Candidate, Sensitivity};
 use crate::fixed_point::FixedPointLayout;
@@ -43,6 +44,7 @@ pub(crate) async fn run(
     for round in 1.. {
         if budget == IterationBudget::FirstPass {
             newton_fits.retain(|fit| match fit.is_penalised() {
+                true if fit.is_traced() => false,
                 true => round <= MAX_FIRST_PASS_FIRTH_ROUNDS && model.null.firth != Firth::Fallback,
                 false => round <= MAX_FIRST_PASS_ROUNDS,
             });
@@ -73,7 +75,7 @@ pub(crate) async fn run(
             );
             match outcome {
                 Some(Outcome::Fitted(_, estimate)) => {
-                    candidates.push(candidate(&model.null, &fit.column, estimate))
+                    candidates.push(candidate(&model.null, fit, estimate))
                 }
                 Some(outcome) => rows.push(Row { variant: fit.column.variant, outcome }),
                 None => {}
@@ -85,15 +87,17 @@ pub(crate) async fn run(
 }
 
 /// Estimates the rounding error of a fit that has converged. It matters only to Firth's fits with an
-/// SE in the thousands.
-fn candidate(null: &NullModel, column: &GenotypeColumn, estimate: Estimate) -> Candidate {
+/// SE in the thousands. An error in the score moves the estimate further where the penalty flattens
+/// the objective.
+fn candidate(null: &NullModel, fit: &NewtonFit, estimate: Estimate) -> Candidate {
+    let (column, curvature) = (&fit.column, fit.curvature());
     let (Estimate { beta, se, .. }, all) = (estimate, &column.genotype.projection_coefficients);
     let cancelled = match all.len().checked_sub(null.lengths.len()) {
         Some(own) => 2.0 * null.basis.terms_along(&all[own..]),
         None => 0.0,
     };
-    let magnified = se * se * cancelled * null.max_residual_length();
+    let magnified = se * se * cancelled * null.max_residual_length() / curvature;
     let error = f64::EPSILON * (2.0 * beta.abs() + se + magnified) + 2.0 * MIN_DECREMENT * se;
-    let sensitivity = Sensitivity { error, information: 1.0 / (se * se), cancelled };
+    let sensitivity = Sensitivity { error, information: curvature / (se * se), cancelled };
     Candidate::new(null, column, estimate, sensitivity)
 }

@@ -1,22 +1,26 @@
 //! One variant's Newton-Raphson fit, with step halving.
 //!
 //! It maximises the likelihood. If that has no usable maximum, it restarts and maximises the
-//! likelihood with Firth's penalty (Firth 1993; Heinze and Schemper 2002).
+//! likelihood with Firth's penalty (Firth 1993; Heinze and Schemper 2002). That objective can have several
+//! maxima. Unless it stays clearly concave, the fit restarts on the exact path of [`trace`].
 //!
 //! Every decision here depends on pooled totals only, so all sites take the same one. The
 //! coefficients of a site's own columns differ between the sites, and never enter a decision.
 
+mod firth;
+mod trace;
+
 use cofit_core::Outcome;
 
+use self::trace::{Trace, Verdict};
 use super::approximation::{ApproximationPolicy, ApproximationStage};
+use super::concavity::{self, Concavity};
 use super::lbfgs::Lbfgs;
 use super::likelihood_ratio::Maximum;
 use super::limits::{
     APPROXIMATE_STAGE_DECREMENT, BOUNDED_STAGE_TOLERANCE, FIRTH_TOLERANCE, MAX_FIRTH_ROUNDS,
-    MAX_ML_BETA_OR_SE, MAX_ML_ROUNDS, MAX_ROUNDS_WITHOUT_PROGRESS, MAX_SCORING_ROUNDS,
-    MAX_SE_GROWTH, MIN_32_BIT_DECREMENT, MIN_COVARIATE_STEP_SHARE, MIN_DECREMENT,
-    MIN_SCORING_STEP_SE, ML_TOLERANCE, PENALISED_NULL_DECREMENT, PERTURBATION_SHARE,
-    STALLED_TOLERANCE,
+    MAX_ML_BETA_OR_SE, MAX_ML_ROUNDS, MAX_SE_GROWTH, MAX_UNTRACED_SE, MIN_32_BIT_DECREMENT,
+    MIN_CURVATURE_SHARE, MIN_DECREMENT, ML_TOLERANCE, PENALISED_NULL_DECREMENT,
 };
 use super::remainder::{EvaluationRequest, RemainderCorrections};
 use super::system::{self, NewtonSystem};
@@ -54,6 +58,9 @@ pub(crate) struct NewtonFit {
     /// Firth's fit, once it has converged. The rounds after that fit the penalised null model, in
     /// which β is held at zero.
     alternative: Option<Maximum>,
+    concavity: Concavity,
+    /// Set while Firth's fit is on the exact path.
+    trace: Option<Box<Trace>>,
 }
 
 /// What the next round computes. Each step of Firth's fit takes two rounds.
@@ -91,6 +98,8 @@ impl NewtonFit {
             last_progress: 0,
             column_se: None,
             alternative: None,
+            concavity: Concavity::new(1.0),
+            trace: None,
         }
     }
 
@@ -152,6 +161,10 @@ impl NewtonFit {
         if self.raise_precision(system.as_ref()) {
             return None;
         }
+        let calls = self.column.calls;
+        if self.follows_flow() {
+            return (!self.follow_flow(null, system)).then_some(Outcome::NoConvergence(calls));
+        }
         let se = system.as_ref().map_or(f64::MAX, NewtonSystem::se);
         let maximum = match std::mem::replace(&mut self.phase, NewtonPhase::Penalty) {
             NewtonPhase::Likelihood => {
@@ -164,31 +177,39 @@ impl NewtonFit {
             }
             NewtonPhase::Penalty => {
                 if let Some(fisher) = self.accept(system, 0.5)
-                    && !self.residualise_again(null, &fisher)
+                    && (self.is_traced() || !self.residualise_again(null, &fisher, MAX_SE_GROWTH))
                 {
                     self.phase = NewtonPhase::PenalisedScore(Box::new(fisher));
                 }
+                self.check_finish();
                 None
             }
             NewtonPhase::PenalisedScore(fisher) => {
-                let system = if self.alternative.is_some() {
-                    system.map(NewtonSystem::holding_beta)
-                } else {
-                    system
-                };
-                system.and_then(|system| self.firth(null, &fisher, &system))
+                system.and_then(|system| self.firth(null, &fisher, &self.restricted(system)))
             }
         };
+        let is_exhausted = self.round_count >= MAX_FIRTH_ROUNDS && !self.follows_flow();
+        let is_in_doubt = !(concavity::holds_at(null) && self.concavity.holds())
+            || is_exhausted
+            || maximum.is_some_and(|maximum| maximum.se > MAX_UNTRACED_SE);
+        if is_in_doubt && self.is_penalised() && !self.is_traced() {
+            self.start_trace(0, None);
+            return None;
+        }
         let is_over =
             maximum.is_some() || self.round_count >= ApproximationPolicy::MAX_APPROXIMATE_ROUNDS;
         if is_over && self.policy.is_approximate() {
             self.leave_approximate_stage(se);
             return None;
         }
-        let calls = self.column.calls;
-        let exhausted =
-            (self.round_count >= MAX_FIRTH_ROUNDS).then_some(Outcome::NoConvergence(calls));
-        let Some(maximum) = maximum else { return exhausted };
+        let Some(maximum) = maximum else {
+            return is_exhausted.then_some(Outcome::NoConvergence(calls));
+        };
+        match self.confirm(maximum) {
+            Verdict::Confirmed => {}
+            Verdict::Restarted => return None,
+            Verdict::NoSingleEnd => return Some(Outcome::NoConvergence(calls)),
+        }
         let estimate = match self.alternative {
             Some(alternative) => alternative.against(maximum.objective),
             None if maximum.needs_penalised_null(null) => {
@@ -200,7 +221,19 @@ impl NewtonFit {
             }
             None => maximum.estimate(null),
         };
+        self.alternative.get_or_insert(maximum);
         Some(Outcome::Fitted(calls, estimate))
+    }
+
+    /// Returns the least curvature that was measured at the estimate of a fit that has ended, as a
+    /// share of the information.
+    pub(super) fn curvature(&self) -> f64 {
+        self.alternative.map_or(1.0, |maximum| maximum.curvature)
+    }
+
+    /// Restricts a penalised system to the coefficients that the present climb may move.
+    fn restricted(&self, system: NewtonSystem) -> NewtonSystem {
+        if self.alternative.is_some() { system.holding_beta() } else { system }
     }
 
     /// Gives later rounds more bits if this round had too few. Returns whether to repeat the round.
@@ -219,33 +252,6 @@ impl NewtonFit {
         widens
     }
 
-    /// Residualises the genotype under the current weights if the SE has grown a lot, and returns
-    /// whether it did.
-    ///
-    /// Under separation the carriers' weights vanish, and the information is then a small
-    /// difference of large sums over the other samples. Residualising avoids that cancellation.
-    fn residualise_again(&mut self, null: &NullModel, fisher: &NewtonSystem) -> bool {
-        let before = *self.column_se.get_or_insert(fisher.se());
-        if self.policy.stage != ApproximationStage::Exact
-            || fisher.se() < MAX_SE_GROWTH * before.max(1.0)
-        {
-            return false;
-        }
-        let (more, beta) = (fisher.projection_coefficients(), last(&self.best_point));
-        let projection_coefficients = &mut self.column.genotype.projection_coefficients;
-        projection_coefficients.resize(more.len(), 0.0);
-        add_scaled(projection_coefficients, 1.0, &more);
-        add_scaled(&mut self.best_point, beta, &more);
-        // The numbers that a site sends do not depend on the part that lies in its own columns.
-        let shared = projection_coefficients.iter().rev().zip(null.lengths.iter().rev());
-        let from_shared: f64 = shared.map(|(part, length)| part.abs() * length).sum();
-        self.column.length = (4.0 + 2.0 * from_shared) * f64::from(null.sample_count()).sqrt();
-        (self.word_count, self.objective, self.lbfgs) =
-            (WordCount::Two, f64::NEG_INFINITY, Lbfgs::default());
-        (self.column_se, self.least_decrement) = (Some(fisher.se()), f64::INFINITY);
-        true
-    }
-
     /// Continues from the current point in the bounded stage, whose objective differs slightly.
     fn leave_approximate_stage(&mut self, se: f64) {
         (self.policy, self.objective, self.uses_32_bit_fields) =
@@ -254,6 +260,7 @@ impl NewtonFit {
         self.phase =
             if self.is_penalised() { NewtonPhase::Penalty } else { NewtonPhase::Likelihood };
         self.lbfgs.skip_next_pair();
+        self.concavity.skip_next_step();
     }
 
     /// Moves to the tried point if the objective there is no lower, and otherwise halves the step.
@@ -305,47 +312,18 @@ impl NewtonFit {
         None
     }
 
-    /// Chooses the next step of Firth's fit. Returns the maximum if the fit has converged.
-    fn firth(
-        &mut self,
-        null: &NullModel,
-        fisher: &NewtonSystem,
-        penalised: &NewtonSystem,
-    ) -> Option<Maximum> {
-        let shared = &self.best_point[self.best_point.len() - penalised.score.len()..];
-        let mut step = penalised.inverse_factor.squared_times(&penalised.score);
-        let is_scoring = penalised.length_of(&step) > MIN_SCORING_STEP_SE
-            && self.round_count < MAX_SCORING_ROUNDS;
-        if self.scoring.is_some() {
-            self.lbfgs = Lbfgs::default();
-        } else {
-            step = self.lbfgs.step(shared, penalised);
-        }
-        self.scoring = is_scoring.then(PackedTriangle::default);
-        let decrement = penalised.length_of(&step) + penalised.local_decrement;
-        self.uses_32_bit_fields &= decrement > MIN_32_BIT_DECREMENT;
-        if decrement < self.least_decrement {
-            (self.least_decrement, self.last_progress) = (decrement, self.round_count);
-        }
-        // A fit that has taken many rounds converges slowly, so many more steps of this size
-        // remain.
-        let remaining = decrement * (f64::from(self.round_count) / 20.0).max(1.0);
-        let stalled = self.round_count > self.last_progress + MAX_ROUNDS_WITHOUT_PROGRESS;
-        let converged = remaining <= self.tolerated_decrement(fisher)
-            || (stalled && decrement * fisher.se() <= STALLED_TOLERANCE);
-        let share = self.set_step(penalised, &step);
-        if converged {
-            return Some(self.maximum(last(&self.best_point) + last(&step), fisher.se()));
-        }
-        let taken = decrement * share * self.limit_covariate_step(null);
-        // Exact symmetry, as at a site with one case and one control, can hold the fit on a saddle
-        // point.
-        add_scaled(&mut self.step, PERTURBATION_SHARE * taken.min(1.0), &penalised.perturbation());
-        None
-    }
-
     fn maximum(&self, beta: f64, se: f64) -> Maximum {
-        Maximum { beta, se, objective: self.objective, is_penalised: self.is_penalised() }
+        let curvature = match self.is_traced() {
+            true => self.concavity.least_curvature.max(MIN_CURVATURE_SHARE),
+            false => 1.0,
+        };
+        Maximum {
+            beta,
+            se,
+            curvature,
+            objective: self.objective,
+            is_penalised: self.is_penalised(),
+        }
     }
 
     /// Returns the Newton decrement at which the fit ends. The decrement bounds the error of β in
@@ -363,38 +341,20 @@ impl NewtonFit {
 
     /// Sets the next step, shortened so that β moves a bounded distance. Returns the share that is
     /// kept.
-    ///
-    /// With a rare trait, a Newton-Raphson step can overshoot by hundreds. Firth's objective can
-    /// also have several maxima, of which the nearest is wanted.
     fn set_step(&mut self, system: &NewtonSystem, shared: &[f64]) -> f64 {
-        let (max_step, share) = if self.is_penalised() { (0.5, 0.1) } else { (2.5, 0.5) };
-        let limit =
-            (max_step / self.column.length.min(1.0)).max(share * last(&self.best_point).abs());
-        let shrink = (limit / last(shared).abs()).min(1.0);
+        let shrink = (self.max_beta_step() / last(shared).abs()).min(1.0);
         self.step = system.with_local_step(shared);
         self.step.iter_mut().for_each(|part| *part *= shrink);
         shrink
     }
 
-    /// Shortens the step so that the shared covariates change no sample's log odds by more than 1,
-    /// unless that would make the fit too slow. Returns the share of the step that is kept.
+    /// Returns how far β may move in one step.
     ///
-    /// The penalty acts strongly on a sample with outlying covariates. A whole step can carry that
-    /// sample to another maximum, while the gain from the genotype hides the loss.
-    fn limit_covariate_step(&mut self, null: &NullModel) -> f64 {
-        let length = |coefficients: &[f64]| {
-            let end = coefficients.len() - 1;
-            let covariates = &coefficients[end - null.basis.covariates().count()..end];
-            dot(covariates, covariates).sqrt()
-        };
-        let limit = null
-            .leverage
-            .longest
-            .recip()
-            .max(MIN_COVARIATE_STEP_SHARE * length(&self.best_point).max(1.0));
-        let shrink = if length(&self.step) > limit { limit / length(&self.step) } else { 1.0 };
-        self.step.iter_mut().for_each(|part| *part *= shrink);
-        shrink
+    /// With a rare trait, a Newton-Raphson step can overshoot by hundreds. Firth's steps must also
+    /// be short enough to notice where the objective is not concave.
+    fn max_beta_step(&self) -> f64 {
+        let (max_step, share) = if self.is_penalised() { (0.5, 0.1) } else { (2.5, 0.5) };
+        (max_step / self.column.length.min(1.0)).max(share * last(&self.best_point).abs())
     }
 
     /// Restarts from the null fit with Firth's penalty.
