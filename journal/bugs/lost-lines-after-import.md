@@ -1,17 +1,19 @@
 # Lost lines go unnoticed after a new import
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the input files.
 
 **How it showed.** A phenotype file that was cut short is analysed.
 
-**Cause.** The check is skipped whenever the genotyped people change. This comes from reading the code.
+**Cause.** The site remembered a flag for each position in the list of samples, which meant nothing once that list
+changed.
 
-**Fix.** None yet. Proposed: remember people by a digest of their id.
+**Fix.** It remembers the ids of the files' lines, and matches them to the present samples. That also covers renamed
+samples, and newly genotyped people whose lines were there before.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** `history_dir/inputs/listed` is in format 2, and holds ids but no participant's value. Format 1 is still obeyed
+while the samples are the same, and is replaced at the first reading. The larger record's cost in time was not measured.
 
-**Test.**
-`tests/known_issues/test_phenotype_files.py::test_lines_that_are_lost_during_a_new_import_are_noticed`, which
-is expected to fail.
+**Test.** `tests/e2e/test_doubtful_phenotypes.py::test_lines_that_are_lost_during_a_new_import_are_noticed`, and
+`crates/phenotypes/tests/files.rs`.

@@ -1,17 +1,15 @@
 # -9 in a categorical covariate drops people with no warning
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the input files.
 
 **How it showed.** The same column as a numeric covariate gives a notice.
 
-**Cause.** Codes are reported only for numeric columns. This comes from reading the code.
+**Cause.** Codes were reported only for columns that were read as numbers.
 
-**Fix.** None yet. Proposed: report them for all.
+**Fix.** Every column of labels gives the notice too: categorical covariates, strata, filters and `--males`.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** None.
 
-**Test.**
-`tests/known_issues/test_phenotype_files.py::test_minus_nine_in_a_categorical_covariate_gives_a_notice`, which
-is expected to fail.
+**Test.** `tests/e2e/test_doubtful_phenotypes.py::test_minus_nine_among_labels_gives_a_notice`.

@@ -1,17 +1,17 @@
 # A trait of 1 and 2 runs as a quantity
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the input files.
 
 **How it showed.** It happens if one site has a third code.
 
-**Cause.** The sites with two values do not count against that site. This comes from reading the code.
+**Cause.** Sites with only 0 and 1 counted against those with a quantity, and sites with 1 and 2 did not.
 
-**Fix.** None yet. Proposed: fail, and name the sites.
+**Fix.** They count too. The scan fails and names both kinds of site. Where the sites with a quantity are not
+outnumbered, each site with nothing above 2 gets a notice.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** A true count that exceeds 2 at under half of the sites now needs `--model linear`.
 
 **Test.**
-`tests/known_issues/test_phenotype_files.py::test_a_trait_of_ones_and_twos_is_not_a_quantity_for_one_sites_third_code`,
-which is expected to fail.
+`tests/e2e/test_doubtful_phenotypes.py::test_a_trait_of_ones_and_twos_is_not_a_quantity_for_one_sites_third_code`.

@@ -1,17 +1,17 @@
 # A line of `recode.txt` for an unknown column is ignored
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the input files.
 
 **How it showed.** With a misspelt name, the codes are used as values.
 
-**Cause.** The names are not checked. This comes from reading the code.
+**Cause.** The names were not checked.
 
-**Fix.** None yet. Proposed: fail.
+**Fix.** Scans wait, and their status and `cofit doctor` give the line's number. The operator corrects the line, or
+confirms once that the site lacks that column, as where sites share one `recode.txt`.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** A site that already has such a line waits after the upgrade until its operator has done either.
 
-**Test.**
-`tests/known_issues/test_phenotype_files.py::test_a_misspelt_column_in_the_recode_file_stops_the_scan`, which
-is expected to fail.
+**Test.** `tests/e2e/test_doubtful_phenotypes.py::test_an_emptied_or_misspelt_recode_file_is_waited_for`, and
+`crates/phenotypes/tests/files.rs`.

@@ -1,17 +1,15 @@
 # `--pheno 'rint(y)'` with `--offsets` fails
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the clients.
 
 **How it showed.** REGENIE's list names the trait `y`, and the sites look for `rint(y)`.
 
-**Cause.** The list is searched for the text of the expression. This comes from reading the code.
+**Cause.** The list was searched only for the text of the expression.
 
-**Fix.** None yet. Proposed: fall back on the column's name, with a notice that step 1 must have used
-`--apply-rint`.
+**Fix.** If the list lacks `rint(y)`, the site uses `y`, with a notice that step 1 should have had `--apply-rint`.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** None.
 
-**Test.** `tests/known_issues/test_phenotype_files.py::test_a_rank_transformed_trait_can_have_offsets`, which is
-expected to fail.
+**Test.** `tests/e2e/test_doubtful_phenotypes.py::test_a_rank_transformed_trait_has_the_offsets_of_its_column`.

@@ -1,16 +1,18 @@
 # `covariates.csv` beside `covariates.tsv` is ignored
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the input files.
 
 **How it showed.** Scans use the earlier file.
 
-**Cause.** Only the first file that exists is read. This comes from reading the code.
+**Cause.** Only the first file that existed was read. `cofit local up` chose among `phenotypes.tsv` and `phenotypes.csv`
+in the same way.
 
-**Fix.** None yet. Proposed: refuse two.
+**Fix.** Several such files must hold the same table, as a file and its gzipped copy do. Otherwise scans wait, and
+`cofit local up` stops.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** None for a site with one file.
 
-**Test.** `tests/known_issues/test_phenotype_files.py::test_two_covariate_files_that_disagree_are_not_used`,
-which is expected to fail.
+**Test.** `tests/e2e/test_doubtful_phenotypes.py::test_two_covariate_files_that_disagree_are_waited_for`, and
+`crates/phenotypes/tests/files.rs`.

@@ -13,8 +13,8 @@ use crate::output::{Printer, table};
 /// The subcommands of `cofit phenotypes`.
 #[derive(clap::Subcommand)]
 pub(crate) enum PhenotypesCommand {
-    /// Declare that the phenotype files are whole although they have lost rows, so that scans stop
-    /// waiting for them
+    /// Declare that the phenotype files are right as they are, although they have lost rows or codes
+    /// or recode.txt names an absent column, so that scans stop waiting for them
     Confirm {
         /// The gateway's settings
         #[arg(long, value_name = "FILE")]

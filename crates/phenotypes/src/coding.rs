@@ -60,8 +60,8 @@ impl TraitCoding {
 
 /// Returns the family that the analysis asks for, or else the one that the sites' codings imply.
 ///
-/// A trait is quantitative only if it is so at more sites than it is binary. If some site has only 0
-/// and 1 for it, that adds to `notices`.
+/// A trait is quantitative only if it is so at as many sites as it is binary, in any coding. Each site
+/// that has only 0 and 1 for it, or nothing above 2, then adds to `notices`.
 pub(crate) fn family(
     analysis: &Analysis,
     codings: &[(SiteName, TraitCoding)],
@@ -77,17 +77,22 @@ pub(crate) fn family(
         (sites_with(&[BinaryWithCodes, Quantitative]), sites_with(&[OneTwo]));
     let quantitative = sites_with(&[Quantitative]).len();
     let is_quantitative =
-        quantitative > 0 && quantitative >= sites_with(&[Binary, BinaryWithCodes]).len();
+        quantitative > 0 && quantitative >= sites_with(&[Binary, OneTwo, BinaryWithCodes]).len();
     match analysis.family {
         Some(Family::Linear) => Ok(Family::Linear),
         None if is_quantitative => {
-            notices.extend(sites_with(&[Binary]).iter().map(|site| {
-                format!(
-                    "site {site} has only 0 and 1 for the trait {name}, which is a quantity at other \
-                     sites; ask it whether it holds the same trait"
-                )
-            }));
+            for (coding, values) in [(Binary, "0 and 1"), (OneTwo, "values among 0, 1 and 2")] {
+                notices.extend(sites_with(&[coding]).iter().map(|site| {
+                    format!(
+                        "site {site} has only {values} for the trait {name}, which is a quantity at \
+                         other sites; ask it whether it holds the same trait"
+                    )
+                }));
+            }
             Ok(Family::Linear)
+        }
+        _ if !not_binary.is_empty() && !one_two.is_empty() => {
+            Err(ModelError::PlinkCodingAndOthers { name, sites: one_two, others: not_binary })
         }
         _ if !not_binary.is_empty() => Err(ModelError::NotBinary { name, sites: not_binary }),
         _ if !one_two.is_empty() => Err(ModelError::PlinkCoding { name, sites: one_two }),

@@ -51,7 +51,7 @@ impl ColumnReport {
     ) -> Result<(Self, PrivateCounts), TableError> {
         table.parse_numbers(&analysis.numeric_columns())?;
         let outcome = values(table, samples, &analysis.phenotype)?;
-        offsets::read(table, samples, analysis, has_values(&outcome))?;
+        let mut notices = offsets::read(table, samples, analysis, has_values(&outcome))?.notices;
         for filter in &analysis.filters {
             meets(filter, table, samples)?;
         }
@@ -82,7 +82,6 @@ impl ColumnReport {
             levels.push(counts.iter().filter(is_named).map(|(label, _)| label.clone()).collect());
             private.levels.push(counts.into_keys().collect());
         }
-        let mut notices = Vec::new();
         if let Some(males) = analysis
             .males
             .as_ref()
@@ -92,8 +91,13 @@ impl ColumnReport {
                 "has fewer than {MIN_SAMPLES} people with {males}, and counts no others as male"
             ));
         }
-        for name in analysis.numeric_columns().into_iter().collect::<BTreeSet<_>>() {
-            notices.extend(table.missing_codes(name)?.notices(name));
+        let numeric = BTreeSet::from_iter(analysis.numeric_columns());
+        for name in analysis.columns().collect::<BTreeSet<_>>() {
+            let codes = match numeric.contains(name) {
+                true => table.missing_codes(name)?,
+                false => table.labels_and_codes(name, samples)?.1,
+            };
+            notices.extend(codes.notices(name));
         }
         for name in analysis.covariates.iter().chain(&analysis.site_covariates) {
             let is_missing = values(table, samples, name)?.into_iter().map(f64::is_nan);

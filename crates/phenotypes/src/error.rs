@@ -51,6 +51,22 @@ pub enum ModelError {
         /// The sites that have other values.
         sites: Vec<String>,
     },
+    /// The trait looks like PLINK's coding at some sites, and has further values at others.
+    #[error(
+        "the trait {name} has values among 0, 1 and 2 at {}, which looks like PLINK's 1/2 coding, and \
+         other values at {}. Each site declares its codes with a line like `{name} 1=0 2=1 0=NA 3=NA` \
+         in recode.txt, beside its phenotype file. If it is a quantity, pass --model linear",
+        .sites.join(", "),
+        .others.join(", ")
+    )]
+    PlinkCodingAndOthers {
+        /// The trait.
+        name: String,
+        /// The sites at which it is coded as PLINK does.
+        sites: Vec<String>,
+        /// The sites that have other values.
+        others: Vec<String>,
+    },
     /// The named categorical covariate has a level that is too rare for any site to reveal.
     #[error(
         "the categorical covariate {0} has a level that fewer than {MIN_SAMPLES} people \

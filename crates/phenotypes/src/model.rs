@@ -175,7 +175,7 @@ fn build(
     if *family == Family::Logistic && outcome.iter().enumerate().any(is_not_binary) {
         return Err(table.error(TableErrorKind::NotBinary(analysis.phenotype.clone())));
     }
-    let offsets = offsets::read(table, samples, analysis, has_values(&outcome))?;
+    let offsets = offsets::read(table, samples, analysis, has_values(&outcome))?.by_chromosome;
     let shared = analysis.covariates.iter().map(numbers).collect::<Result<Vec<_>, _>>()?;
     let own = analysis.site_covariates.iter().map(numbers).collect::<Result<Vec<_>, _>>()?;
     let shared_labels = analysis.categorical.iter().map(labels).collect::<Result<Vec<_>, _>>()?;

@@ -24,12 +24,17 @@ pub(crate) fn read_bytes(path: &Path) -> io::Result<Vec<u8>> {
     open(path)?.read_to_end(&mut bytes).map(|_| bytes)
 }
 
+/// Returns whether a file that starts with `bytes` is compressed with gzip.
+pub(crate) fn is_gzipped(bytes: &[u8]) -> bool {
+    bytes.starts_with(&[0x1f, 0x8b])
+}
+
 /// Returns the text in `bytes`, with line feeds for line ends and without byte-order marks.
 ///
 /// The bytes may be compressed with gzip, and in UTF-8, UTF-16 or Latin-1. It is an error if they are
 /// cut short in a way that shows, or are not text.
 pub(crate) fn decode(mut bytes: Vec<u8>) -> io::Result<String> {
-    if bytes.starts_with(&[0x1f, 0x8b]) {
+    if is_gzipped(&bytes) {
         let limit = (1 << 20) + MAX_COMPRESSION_RATIO * bytes.len() as u64;
         let mut plain = Vec::new();
         if MultiGzDecoder::new(&bytes[..]).take(limit).read_to_end(&mut plain)? as u64 == limit {

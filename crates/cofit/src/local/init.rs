@@ -129,7 +129,8 @@ pub(super) fn find_site_genotypes(folder: &Path) -> Result<Option<Vec<PathBuf>>>
 pub(super) fn find_sites(data: &Path) -> Result<Vec<SiteInputs>> {
     let site = |folder: PathBuf| {
         let name = folder.file_name().unwrap_or_default().to_string_lossy().into_owned();
-        let phenotypes = find_table(&folder, "phenotypes").unwrap_or(folder.join("phenotypes.tsv"));
+        let phenotypes =
+            find_table(&folder, "phenotypes")?.unwrap_or(folder.join("phenotypes.tsv"));
         PhenotypeFiles::parse(&phenotypes, &[])?;
         let (genotypes, array) =
             match (find_site_genotypes(&folder)?, find_haplotypes(&folder, "array")) {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use super::GenotypedSamples;
-use crate::table::matching::{as_number, split_id};
+use crate::table::ids::{as_number, split_id};
 
 /// One line of a withdrawal list.
 pub(super) struct ListEntry {

@@ -18,7 +18,7 @@ use cofit_core::{Digest, SiteWarning};
 
 pub use self::withdrawal_record::WithdrawalDoubt;
 pub use self::withdrawals::{WithdrawalList, Withdrawn};
-use crate::table::FileContents;
+use crate::table::{FileContents, TableErrorKind, TableFile};
 use crate::{PhenotypeTable, TableError, text};
 
 /// The largest files whose table is kept. This limits the memory that a gateway holds between scans.
@@ -39,9 +39,42 @@ pub struct GenotypedSamples<'a> {
 
 /// Returns the table in `folder` that is called `stem`, with any of the usual endings, if there is
 /// one.
-pub fn find_table(folder: &Path, stem: &str) -> Option<PathBuf> {
+///
+/// # Errors
+///
+/// Fails if there are several that do not hold the same table.
+pub fn find_table(folder: &Path, stem: &str) -> Result<Option<PathBuf>, TableError> {
+    let paths = tables_named(folder, stem);
+    if paths.len() > 1 {
+        require_same(&paths.iter().cloned().map(read).collect::<Result<Vec<_>, _>>()?)?;
+    }
+    Ok(paths.into_iter().next())
+}
+
+fn tables_named(folder: &Path, stem: &str) -> Vec<PathBuf> {
     let endings = ["tsv", "txt", "csv", "tsv.gz", "txt.gz", "csv.gz"];
-    endings.iter().map(|ending| folder.join(format!("{stem}.{ending}"))).find(|path| is_there(path))
+    let paths = endings.iter().map(|ending| folder.join(format!("{stem}.{ending}")));
+    paths.filter(|path| is_there(path)).collect()
+}
+
+/// Fails unless all `versions` hold the same table, as a file and its compressed copy do.
+fn require_same(versions: &[FileContents]) -> Result<(), TableError> {
+    let [(path, bytes), others @ ..] = versions else { return Ok(()) };
+    for (other, others_bytes) in others {
+        let first = TableFile::read(path, bytes.clone())?;
+        if !TableFile::read(other, others_bytes.clone()).is_ok_and(|it| it.has_same_cells(&first)) {
+            let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+            return Err(TableError::new(other, TableErrorKind::TwoVersions(name)));
+        }
+    }
+    Ok(())
+}
+
+fn read(path: PathBuf) -> Result<FileContents, TableError> {
+    match text::read_bytes(&path) {
+        Ok(bytes) => Ok((path, bytes)),
+        Err(error) => Err(TableError::io(&path, &error)),
+    }
 }
 
 /// Returns whether `path` exists. A broken link or an error counts as existing, so that the file is
@@ -54,8 +87,9 @@ fn is_there(path: &Path) -> bool {
 pub struct PhenotypeFiles {
     path: PathBuf,
     memory_dir: PathBuf,
-    /// The last table, and the digests of the files and the cohort that it was made for.
-    cache: Mutex<Option<([Digest; 2], Arc<PhenotypeTable>)>>,
+    /// The last table, and the digests of the files, the cohort and the withdrawals that it was made
+    /// for.
+    cache: Mutex<Option<([Digest; 3], Arc<PhenotypeTable>)>>,
 }
 
 /// The hash domain of one file's contents.
@@ -96,8 +130,10 @@ impl PhenotypeFiles {
     ///
     /// # Errors
     ///
-    /// Fails if a file cannot be read or split into columns. It also fails if a file has gone, or has
-    /// lost the line of somebody who has not `withdrawn`, unless the operator has confirmed that.
+    /// Fails if a file cannot be read or split into columns, or if two covariate files differ. Unless
+    /// the operator has confirmed the files, it also fails if one has gone or seems cut short, as when
+    /// it has lost the line of somebody who has not `withdrawn`, or if `recode.txt` names a column that
+    /// does not exist.
     pub fn read(
         &self,
         cohort: GenotypedSamples,
@@ -121,13 +157,13 @@ impl PhenotypeFiles {
         withdrawn: &[bool],
         remembers: bool,
     ) -> Result<Arc<PhenotypeTable>, TableError> {
-        let (digest, table) = self.table(cohort)?;
+        let (digest, table) = self.table(cohort, withdrawn)?;
         if table.check_ids().is_err() {
             // No column can be read, so the scan fails and names the line. Copying never causes this.
             return Ok(table);
         }
-        let seen = whole::Seen::new(&table, cohort.samples, table.has_recode());
-        if whole::check(&self.path, &self.memory_dir, digest, &seen, withdrawn)? && remembers {
+        let new = whole::check(&self.memory_dir, digest, &table, cohort.samples, withdrawn)?;
+        if let Some(seen) = new.filter(|_| remembers) {
             whole::remember(&self.memory_dir, &seen)?;
         }
         Ok(table)
@@ -137,21 +173,28 @@ impl PhenotypeFiles {
     ///
     /// Files that have not changed are only hashed, a piece at a time. The allocator would keep a
     /// buffer of their size for every thread that had read them whole.
-    fn table(&self, cohort: GenotypedSamples) -> Result<(Digest, Arc<PhenotypeTable>), TableError> {
+    fn table(
+        &self,
+        cohort: GenotypedSamples,
+        withdrawn: &[bool],
+    ) -> Result<(Digest, Arc<PhenotypeTable>), TableError> {
         let cache = || self.cache.lock().unwrap_or_else(PoisonError::into_inner);
-        let cached = cache().clone();
+        let (cached, flags) = (cache().clone(), Digest::of("cofit withdrawn flags", withdrawn));
         if let Some((key, table)) = cached
-            && key == [self.digest()?, cohort.digest]
+            && key == [self.digest()?, cohort.digest, flags]
         {
             return Ok((key[0], table));
         }
         let InputBytes { tables, recode, digest } = InputBytes::take(&self.path)?;
         let is_small =
             tables.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() <= MAX_CACHED_BYTES;
-        let (key, mut cache) = ([digest, cohort.digest], cache());
+        let (key, mut cache) = ([digest, cohort.digest, flags], cache());
         let table = match cache.take().filter(|(cached, _)| *cached == key) {
             Some((_, table)) => table,
-            None => Arc::new(PhenotypeTable::new(tables, recode, cohort.families.into())?),
+            None => {
+                let table = PhenotypeTable::new(tables, recode, cohort.families.into())?;
+                Arc::new(table.for_people(cohort.samples, withdrawn))
+            }
         };
         *cache = is_small.then(|| (key, table.clone()));
         Ok((digest, table))
@@ -195,10 +238,13 @@ impl PhenotypeFiles {
     }
 }
 
-/// Returns the paths of the tables that go with a phenotype file, and of its `recode.txt`.
+/// Returns the paths of a phenotype file and of every covariate file beside it, and that of its
+/// `recode.txt`.
 fn paths(path: &Path) -> (Vec<PathBuf>, Option<PathBuf>) {
-    let covariates = find_table(cofit_core::durable::folder_of(path), "covariates");
-    let tables = [path.to_owned()].into_iter().chain(covariates.filter(|other| other != path));
+    let covariates = tables_named(cofit_core::durable::folder_of(path), "covariates").into_iter();
+    let tables = [path.to_owned()]
+        .into_iter()
+        .chain(covariates.filter(|other| other.file_name() != path.file_name()));
     (tables.collect(), Some(path.with_file_name("recode.txt")).filter(|path| is_there(path)))
 }
 
@@ -208,16 +254,14 @@ fn combined_digest(tables: Vec<Digest>, recode: Option<Digest>) -> Digest {
 
 impl InputBytes {
     fn take(path: &Path) -> Result<Self, TableError> {
-        let read = |path: PathBuf| match text::read_bytes(&path) {
-            Ok(bytes) => Ok((path, bytes)),
-            Err(error) => Err(TableError::io(&path, &error)),
-        };
         let (tables, recode) = paths(path);
-        let tables = tables.into_iter().map(read).collect::<Result<Vec<_>, _>>()?;
+        let mut tables = tables.into_iter().map(read).collect::<Result<Vec<_>, _>>()?;
         let recode = recode.map(read).transpose()?;
         let digest = |(_, bytes): &FileContents| Digest::of_bytes(FILE_DOMAIN, bytes);
         let digest =
             combined_digest(tables.iter().map(digest).collect(), recode.as_ref().map(digest));
+        require_same(&tables[1..])?;
+        tables.truncate(ROLES.len());
         Ok(Self { tables, recode, digest })
     }
 }

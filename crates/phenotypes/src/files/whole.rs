@@ -1,30 +1,62 @@
-//! Notices that a site's phenotype files have lost lines, as a half-copied file has.
+//! Notices that a site's phenotype files have lost something, as half-copied files have, or that its
+//! `recode.txt` does not fit them.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use cofit_core::Digest;
-use cofit_core::format::Stored;
+use cofit_core::format::{self, FormatError, Stored};
 use serde::{Deserialize, Serialize};
 
 use super::{ROLES, remembered};
-use crate::table::TableErrorKind;
+use crate::table::matching::Matches;
+use crate::table::{Recodings, Replacements, TableErrorKind, TableFile};
 use crate::{PhenotypeTable, TableError};
 
 const SEEN_FILE: &str = "listed";
 const CONFIRMATION_FILE: &str = "confirmed";
+/// The most doubts that one message gives, so that it stays readable in a scan's status.
+const MAX_DOUBTS: usize = 5;
 
-/// Which files a site has, and which of its genotyped samples each one lists.
-#[derive(PartialEq, Serialize, Deserialize)]
+/// What a site's files were like when they were last used. It holds ids, but no participant's value.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Seen {
-    /// The digest of the sample ids, to which the flags in `listed` refer by position.
-    samples: Digest,
-    listed: Vec<Vec<bool>>,
-    has_recode: bool,
+    files: Vec<SeenFile>,
+    /// The replacements in `recode.txt`, if there was one.
+    recode: Option<BTreeMap<String, Replacements>>,
+    /// The columns that `recode.txt` named and the files lacked, as the operator had confirmed.
+    absent_columns: BTreeSet<String>,
+}
+
+/// What is remembered of a phenotype or covariate file.
+#[derive(PartialEq, Serialize, Deserialize)]
+enum SeenFile {
+    /// All that format 1 held: a digest of the genotyped samples' ids, and whether each had a line.
+    Flags(Digest, Vec<bool>),
+    /// Each line's FID, a tab, its IID and a line break, and how the file ended. These ids can be
+    /// matched to the samples of any later import.
+    Lines(String, FileEnd),
+}
+
+/// The last cell of a file.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct FileEnd {
+    column: String,
+    length: usize,
+    /// Whether no line break followed it.
+    is_open: bool,
 }
 
 impl Stored for Seen {
     const NAME: &'static str = "the record of who is in the phenotype files";
-    const FORMAT: u8 = 1;
+    const FORMAT: u8 = 2;
+
+    fn from_earlier(_format: u8, body: &[u8]) -> Result<Self, FormatError> {
+        let (samples, listed, has_recode): (Digest, Vec<Vec<bool>>, bool) =
+            format::decode(Self::NAME, body)?;
+        let files = listed.into_iter().map(|flags| SeenFile::Flags(samples, flags)).collect();
+        Ok(Self { files, recode: has_recode.then(BTreeMap::new), absent_columns: BTreeSet::new() })
+    }
 }
 
 /// The digest of files that the operator has declared whole.
@@ -37,48 +69,155 @@ impl Stored for Confirmation {
 }
 
 impl Seen {
-    pub(super) fn new(table: &PhenotypeTable, samples: &[String], has_recode: bool) -> Self {
-        let matches = table.matches(samples);
-        let listed =
-            matches.by_file.iter().map(|file| file.lines.iter().map(Option::is_some).collect());
-        Self { samples: Digest::of("cofit samples", samples), listed: listed.collect(), has_recode }
+    fn new(table: &PhenotypeTable) -> Self {
+        let recode = table.recodings().map(|recodings| recodings.columns.clone());
+        let named = recode.iter().flat_map(BTreeMap::keys);
+        let absent_columns = named.filter(|name| !table.has(name)).cloned().collect();
+        Self { files: table.files().iter().map(SeenFile::new).collect(), recode, absent_columns }
     }
 
-    /// Says what `now` has lost since `self`, apart from the lines of those who have `withdrawn`.
-    fn loss(&self, now: &Self, withdrawn: &[bool]) -> Option<String> {
-        if self.listed.len() > now.listed.len() {
-            return Some("the covariate file beside it has gone".into());
-        } else if self.has_recode && !now.has_recode {
-            return Some("the recode.txt beside it has gone".into());
+    /// Returns every doubt about `table`, which is seen as `now`, each with its remedy. All are given
+    /// at once, because one confirmation settles them all.
+    fn doubts(
+        &self,
+        now: &Self,
+        table: &PhenotypeTable,
+        samples: &[String],
+        withdrawn: &[bool],
+    ) -> Vec<String> {
+        let mut doubts = Vec::new();
+        if self.files.len() > now.files.len() {
+            doubts.push("the covariate file beside it has gone. Put it back".into());
         }
-        let has_lost_lines = |(before, now): (&Vec<bool>, &Vec<bool>)| {
-            let mut samples = before.iter().zip(now).zip(withdrawn);
-            samples.any(|((&was, &is), &has_withdrawn)| was && !is && !has_withdrawn)
+        let matches = table.matches(samples);
+        for (index, (before, now)) in self.files.iter().zip(&now.files).enumerate() {
+            let (role, matches) = (ROLES[index], &matches.by_file[index]);
+            let needed = || (0..samples.len()).filter(|&at| withdrawn.get(at) != Some(&true));
+            let listed = before.listed(samples, table.families(), matches);
+            let file = &table.files()[index];
+            let last = file.lines.len().checked_sub(1);
+            if needed().any(|at| listed.get(at) == Some(&true) && matches.lines[at].is_none()) {
+                doubts.push(format!(
+                    "the {role} has lost rows, as if it were half copied. Put the whole file back"
+                ));
+            } else if now.seems_cut(before, file) && needed().any(|at| matches.lines[at] == last) {
+                doubts.push(format!(
+                    "the {role} has no line break after its last value, which seems to be cut. Put \
+                     the whole file back, or end that line"
+                ));
+            }
+        }
+        let Some(recodings) = table.recodings() else {
+            let gone = "the recode.txt beside it has gone. Put it back";
+            doubts.extend(self.recode.as_ref().map(|_| gone.into()));
+            return doubts;
         };
-        let file = self.listed.iter().zip(&now.listed).position(has_lost_lines);
-        let file = file.filter(|_| self.samples == now.samples)?;
-        Some(format!("the {} has lost rows, as if it were half copied", ROLES[file]))
+        if self.has_lost_replacement(recodings, table) {
+            doubts.push(
+                "the recode.txt beside it has lost a code that is still in use, as if it were half \
+                 copied. Put the whole file back"
+                    .into(),
+            );
+        }
+        let unknown = now.absent_columns.difference(&self.absent_columns);
+        doubts.extend(unknown.map(|name| {
+            format!(
+                "line {} of the recode.txt beside it names a column that the files lack. Correct \
+                 the name, or remove the line",
+                recodings.lines[name]
+            )
+        }));
+        doubts
+    }
+
+    /// Returns whether a code that `table` still holds has lost its replacement, or the end of it.
+    fn has_lost_replacement(&self, now: &Recodings, table: &PhenotypeTable) -> bool {
+        let text = |label: &Option<String>| label.clone().unwrap_or("NA".into());
+        self.recode.iter().flatten().any(|(name, replacements)| {
+            replacements.iter().any(|(code, before)| {
+                let is_lost =
+                    now.columns.get(name).and_then(|all| all.get(code)).is_none_or(|to| {
+                        now.has_open_end && to != before && text(before).starts_with(&text(to))
+                    });
+                is_lost && table.has_written_label(name, code)
+            })
+        })
     }
 }
 
-/// Fails if the files, which have this `digest` and hold `now`, have lost something and are not
-/// confirmed. Otherwise it returns whether there is anything new to [`remember`].
+impl SeenFile {
+    fn new(file: &TableFile) -> Self {
+        let ids =
+            file.ids().into_iter().flat_map(|(family, id)| [family, "\t", id, "\n"]).collect();
+        let column = file.names.last().cloned().unwrap_or_default();
+        Self::Lines(
+            ids,
+            FileEnd { column, length: last_cell(file).len(), is_open: file.has_open_end },
+        )
+    }
+
+    /// Returns whether each of `samples` had a line, or nothing if that is not known. `now` has their
+    /// lines in the present file.
+    fn listed(&self, samples: &[String], families: &[String], now: &Matches) -> Vec<bool> {
+        match self {
+            // The release that wrote these flags took another family's line for the sample's own.
+            Self::Flags(digest, flags) if *digest == Digest::of("cofit samples", samples) => flags
+                .iter()
+                .zip(&now.has_other_family)
+                .map(|(&was, &other)| was && !other)
+                .collect(),
+            Self::Flags(..) => Vec::new(),
+            Self::Lines(ids, _) => {
+                let ids: Vec<_> = ids.lines().filter_map(|line| line.split_once('\t')).collect();
+                Matches::new(&ids, samples, families).lines.iter().map(Option::is_some).collect()
+            }
+        }
+    }
+
+    /// Returns whether `file`, which is seen as `self`, seems to stop within its last value.
+    ///
+    /// Some programs never end a file's last line. So an open end counts only if the same cell was
+    /// longer `before`, or if the cell is new and the file used to end its last line.
+    fn seems_cut(&self, before: &Self, file: &TableFile) -> bool {
+        let (Self::Lines(ids, end), Self::Lines(earlier_ids, earlier)) = (self, before) else {
+            return false;
+        };
+        let is_same_cell = end.column == earlier.column
+            && ids.lines().next_back() == earlier_ids.lines().next_back();
+        let is_shorter = is_same_cell && end.length < earlier.length;
+        let is_new = !is_same_cell || end.length > earlier.length;
+        end.is_open && last_cell(file) != "NA" && (is_shorter || (is_new && !earlier.is_open))
+    }
+}
+
+fn last_cell(file: &TableFile) -> &str {
+    file.lines.last().map_or("", |line| file.cell(line, file.names.len() - 1))
+}
+
+/// Fails if the files, which have this `digest` and hold `table`, are in doubt and not confirmed.
+/// Otherwise it returns what there is to [`remember`], if anything is new.
 pub(super) fn check(
-    phenotypes: &Path,
     memory_dir: &Path,
     digest: Digest,
-    now: &Seen,
+    table: &PhenotypeTable,
+    samples: &[String],
     withdrawn: &[bool],
-) -> Result<bool, TableError> {
+) -> Result<Option<Seen>, TableError> {
+    let now = Seen::new(table);
     if remembered::load(&memory_dir.join(CONFIRMATION_FILE)) == Ok(Some(Confirmation(digest))) {
-        return Ok(true);
+        return Ok(Some(now));
     }
-    let lost = |loss| TableError::new(phenotypes, TableErrorKind::Lost(loss));
-    let before = remembered::load::<Seen>(&memory_dir.join(SEEN_FILE))
-        .map_err(|_| lost("the site cannot read its record of the rows that it had".into()))?;
-    match before.as_ref().and_then(|before| before.loss(now, withdrawn)) {
-        Some(loss) => Err(lost(loss)),
-        None => Ok(before.as_ref() != Some(now)),
+    let doubtful = |doubt| table.error(TableErrorKind::Doubtful(doubt));
+    let before = remembered::load::<Seen>(&memory_dir.join(SEEN_FILE)).map_err(|_| {
+        doubtful("the site cannot read its record of the rows that it had. Check that the files are whole".into())
+    })?;
+    let before = before.unwrap_or_default();
+    if before == now {
+        return Ok(None);
+    }
+    match &before.doubts(&now, table, samples, withdrawn)[..] {
+        [] => Ok(Some(now)),
+        doubts => Err(doubtful(doubts[..doubts.len().min(MAX_DOUBTS)].join(". Also, "))),
     }
 }
 

@@ -17,11 +17,11 @@ fn is_missing(cell: &[u8]) -> bool {
 }
 
 /// Returns the cell as a label, or `None` if it is missing. Numbers get one spelling, so that one
-/// site's 1.0 matches another's 1.
+/// site's 1.0 matches another's 1, and -0.0 matches 0.
 pub(crate) fn label_of(cell: &[u8]) -> Option<String> {
     match number(cell) {
         Some(value) if value.is_nan() => None,
-        Some(value) if value.abs() < 1e15 => Some(value.to_string()),
+        Some(value) if value.abs() < 1e15 => Some((value + 0.0).to_string()),
         _ => Some(String::from_utf8_lossy(cell).into()),
     }
 }

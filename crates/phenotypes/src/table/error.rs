@@ -55,10 +55,15 @@ pub(crate) enum TableErrorKind {
     #[error("line {line} is not a column's name and replacements, such as `asthma 1=0 2=1 0=NA`")]
     NotARecoding { line: usize },
     #[error(
-        "{0}. Put the whole file back. If it is right as it is, the site's operator runs `cofit \
-         phenotypes confirm --gateway FILE`"
+        "{0}. If the files are right as they are, the site's operator runs `cofit phenotypes \
+         confirm --gateway FILE`"
     )]
-    Lost(String),
+    Doubtful(String),
+    #[error(
+        "differs from {0} beside it, and only one of the two can be read. Merge them, or move the \
+         earlier one away"
+    )]
+    TwoVersions(String),
     #[error(
         "the withdrawal list cannot be read: {0}. Put it back as plain text; an empty file adds \
          no withdrawals"
@@ -95,6 +100,16 @@ pub(crate) enum TableErrorKind {
     NotPredictions,
     #[error("line 1, column {0} is a person who has an earlier column. Make the IIDs unique")]
     DuplicateSample(usize),
+    #[error(
+        "line {0} has no line break after it, so its last value may be cut. Copy the whole file, or \
+         end that line"
+    )]
+    OpenEnd(usize),
+    #[error(
+        "gives a path in another folder for the trait {0}, and {1}. Put that trait's .loco file \
+         beside the list, and write only the file's name in the list"
+    )]
+    DoubtfulOffsets(String, &'static str),
     #[error("has no line for chromosome {0}. Check that the file is whole")]
     NoChromosome(u8),
 }

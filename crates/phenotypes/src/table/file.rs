@@ -6,28 +6,41 @@ use std::path::{Path, PathBuf};
 
 use memchr::memchr_iter;
 
+use super::cell::label_of;
 use super::{TableError, TableErrorKind};
+use crate::text;
 
 /// One file's text, with tabs between its cells.
-pub(super) struct TableFile {
+pub(crate) struct TableFile {
     pub path: PathBuf,
     pub names: Vec<String>,
     pub lines: Vec<Line>,
     pub text: String,
+    /// Whether nothing shows that the last value is whole: neither a line break nor a checksum.
+    pub has_open_end: bool,
     id_column: usize,
     family_column: Option<usize>,
 }
 
 /// A line's number in the file, counted from 1, and the range of its bytes.
-pub(super) struct Line {
+pub(crate) struct Line {
     pub number: usize,
     bytes: Range<usize>,
 }
 
 impl TableFile {
+    /// Decodes and parses the `bytes` of the file at `path`.
+    pub(crate) fn read(path: &Path, bytes: Vec<u8>) -> Result<Self, TableError> {
+        let is_gzipped = text::is_gzipped(&bytes);
+        let text = text::decode(bytes).map_err(|error| TableError::io(path, &error))?;
+        let last_line = text.rsplit('\n').next().unwrap_or_default();
+        let has_open_end = !is_gzipped && !lines_of(last_line).is_empty();
+        Ok(Self { has_open_end, ..Self::parse(path, text)? })
+    }
+
     /// Tries tabs, commas, semicolons and white space in turn, and takes the first separator that
     /// gives an IID column and the same number of cells on every line.
-    pub(super) fn parse(path: &Path, text: String) -> Result<Self, TableError> {
+    fn parse(path: &Path, text: String) -> Result<Self, TableError> {
         let (text, mut problem) = match Self::index(path, text) {
             Ok(file) => return Ok(file),
             Err(unread) => unread,
@@ -61,7 +74,15 @@ impl TableFile {
                 return Err((text, ragged));
             }
         }
-        let mut file = Self { path: path.into(), names, lines, text, id_column, family_column };
+        let mut file = Self {
+            path: path.into(),
+            names,
+            lines,
+            text,
+            has_open_end: false,
+            id_column,
+            family_column,
+        };
         file.names[0] = file.names[0].trim_start_matches('#').into();
         file.names[id_column] = "IID".into();
         family_column.into_iter().for_each(|column| file.names[column] = "FID".into());
@@ -74,14 +95,28 @@ impl TableFile {
     }
 
     /// Returns one cell of a line, without padding or quotes.
-    pub(super) fn cell(&self, line: &Line, column: usize) -> &str {
+    pub(crate) fn cell(&self, line: &Line, column: usize) -> &str {
         unquoted(self.text[line.bytes.clone()].split('\t').nth(column).unwrap_or_default())
     }
 
     /// Returns each line's FID, which is empty if the file has none, and its IID.
-    pub(super) fn ids(&self) -> Vec<(&str, &str)> {
+    pub(crate) fn ids(&self) -> Vec<(&str, &str)> {
         let family = |line| self.family_column.map_or("", |column| self.cell(line, column));
         self.lines.iter().map(|line| (family(line), self.cell(line, self.id_column))).collect()
+    }
+
+    /// Returns whether `other` has the same columns and the same values on the same lines, however
+    /// it separates or spells them.
+    pub(crate) fn has_same_cells(&self, other: &Self) -> bool {
+        let is_same = |(own, others): (&[u8], &[u8])| {
+            let [own, others] = [own, others].map(super::cell::unquoted);
+            own == others || label_of(own) == label_of(others)
+        };
+        let mut lines = self.lines.iter().zip(&other.lines);
+        self.names == other.names
+            && self.ids() == other.ids()
+            && lines
+                .all(|(own, others)| self.raw_cells(own).zip(other.raw_cells(others)).all(is_same))
     }
 
     /// Checks that each line names a person, and that no two name the same one.

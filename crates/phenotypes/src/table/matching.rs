@@ -2,9 +2,12 @@
 //!
 //! A sample's id is its IID, or its FID, a tab and its IID where that IID repeats at the site.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 
 use cofit_core::SiteWarning;
+
+use super::ids::{self, PersonId, plain_number, split_id};
 
 /// The share of the genotyped samples that may lack a line without a warning.
 const MAX_UNLISTED_SHARE: f64 = 0.05;
@@ -15,22 +18,21 @@ const MAX_MISMATCHED_SHARE: f64 = 0.01;
 pub(crate) struct Matches {
     /// Each sample's index among the file's lines.
     pub lines: Vec<Option<usize>>,
+    /// Whether each sample was denied a line with its IID, because that names another family.
+    pub has_other_family: Vec<bool>,
     /// The number of lines in the file.
     line_count: usize,
     /// The number of samples that match only as numbers, such as `0600` and `600`.
     renumbered: usize,
+    /// The number of lines that name nobody, and whose id seems to have been rounded.
+    rounded: usize,
 }
 
-/// Splits a sample's id into its FID and IID. `family` is its FID if the id has none.
-pub(crate) fn split_id<'a>(id: &'a str, family: Option<&'a String>) -> (&'a str, &'a str) {
-    id.split_once('\t').unwrap_or((family.map_or("", String::as_str), id))
-}
+/// A person's FID and IID, in the spelling in which they are compared.
+type SpeltId<'a> = (Cow<'a, str>, Cow<'a, str>);
 
-/// Returns a numeric id as a spreadsheet would save it, or `None` for any other id.
-pub(crate) fn as_number(id: &str) -> Option<&str> {
-    let digits = id.strip_suffix(".0").unwrap_or(id);
-    let is_number = !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit());
-    is_number.then(|| digits.trim_start_matches('0'))
+fn as_written<'a>((family, id): PersonId<'a>) -> SpeltId<'a> {
+    (family.into(), id.into())
 }
 
 impl Matches {
@@ -38,39 +40,107 @@ impl Matches {
     ///
     /// Each rule pairs those that the earlier rules left, and only where one sample and one line
     /// have the same key. `families` has each sample's FID, or is empty.
-    pub(crate) fn new(ids: &[(&str, &str)], samples: &[String], families: &[String]) -> Self {
-        let sample = |index: usize| split_id(&samples[index], families.get(index));
-        let joined = |(family, id)| Some(format!("{family}_{id}"));
-        let name = |index: usize| Some(sample(index).1.to_owned());
-        let is_unique = |index: &usize| !samples[*index].contains('\t');
-        let unique_id = |index| Some(index).filter(is_unique).map(|index| sample(index).1);
+    pub(crate) fn new(lines: &[PersonId], samples: &[String], families: &[String]) -> Self {
+        let people = (0..samples.len()).map(|index| split_id(&samples[index], families.get(index)));
+        let people: Vec<_> = people.collect();
+        let is_unique = |index: usize| !samples[index].contains('\t');
+        let mut matches = Self {
+            lines: vec![None; samples.len()],
+            has_other_family: vec![false; samples.len()],
+            line_count: lines.len(),
+            renumbered: 0,
+            rounded: 0,
+        };
 
-        let (lines, line_count) = (vec![None; samples.len()], ids.len());
-        let mut matches = Self { lines, line_count, renumbered: 0 };
-        matches.pair(unique_id, |line| Some(ids[line].1));
-        matches.pair(|index| Some(sample(index)), |line| Some(ids[line]));
-        // PLINK names the samples of a VCF `FID_IID`, where the FID is often the IID or zero.
-        matches.pair(name, |line| joined(ids[line]));
-        matches.pair(name, |line| joined((ids[line].1, ids[line].1)));
-        matches.pair(name, |line| joined(("0", ids[line].1)));
-        matches.renumbered =
-            matches.pair(|index| as_number(unique_id(index)?), |line| as_number(ids[line].1));
+        let (own, listed) = (ids::families(&people), ids::families(lines));
+        let is_same =
+            |sample: usize, line: usize| Some(own[sample].as_ref()? == listed[line].as_ref()?);
+        let do_families_decide = own.iter().any(Option::is_some) && {
+            let by_iid =
+                matches.candidates(|sample| Some(people[sample].1), |line| Some(lines[line].1));
+            let are_same = by_iid.into_iter().filter_map(|(sample, line)| is_same(sample, line));
+            let repeated = ids::repeated_count(&people).max(ids::repeated_count(lines));
+            ids::do_families_decide(are_same, repeated)
+        };
+        let differ = |sample, line| do_families_decide && is_same(sample, line) == Some(false);
+
+        matches.apply_rules(
+            |at| as_written(people[at]),
+            |at| as_written(lines[at]),
+            is_unique,
+            differ,
+        );
+        // Where some ids were rounded, one that looks round may have been rounded too.
+        let has_rounded_id =
+            |&(family, id): &PersonId| ids::is_rounded(family) || ids::is_rounded(id);
+        let is_exact = !lines.iter().chain(&people).any(has_rounded_id);
+        let as_numbers =
+            |(family, id)| (plain_number(family, is_exact), plain_number(id, is_exact));
+        matches.renumbered = matches.apply_rules(
+            |at| as_numbers(people[at]),
+            |at| as_numbers(lines[at]),
+            is_unique,
+            differ,
+        );
+        matches.rounded = matches.free_lines().filter(|&line| has_rounded_id(&lines[line])).count();
+        for (has_other_family, line) in matches.has_other_family.iter_mut().zip(&matches.lines) {
+            *has_other_family &= line.is_none();
+        }
         matches
     }
 
-    /// Applies one rule, and returns how many samples it matched.
-    fn pair<K: Eq + std::hash::Hash>(
+    /// Applies every rule to one spelling of the ids, and returns how many samples that matched. It
+    /// pairs no sample and line whose families `differ`.
+    fn apply_rules<'a>(
         &mut self,
-        sample_key: impl Fn(usize) -> Option<K>,
-        line_key: impl Fn(usize) -> Option<K>,
+        sample: impl Fn(usize) -> SpeltId<'a>,
+        line: impl Fn(usize) -> SpeltId<'a>,
+        is_unique: impl Fn(usize) -> bool,
+        differ: impl Fn(usize, usize) -> bool,
     ) -> usize {
+        let (name, iid) = (|at| Some(sample(at).1), |at| line(at).1);
+        let joined = |family: &str, id: &str| Some(Cow::from(format!("{family}_{id}")));
+        let by_iid = self.candidates(|at| name(at).filter(|_| is_unique(at)), |at| Some(iid(at)));
+        let mut count = self.pair(by_iid, &differ);
+        count += self.pair(self.candidates(|at| Some(sample(at)), |at| Some(line(at))), &differ);
+        // PLINK names the samples of a VCF `FID_IID`, where the FID is often the IID or zero.
+        count += self.pair(self.candidates(name, |at| joined(&line(at).0, &iid(at))), |_, _| false);
+        count += self.pair(self.candidates(name, |at| joined(&iid(at), &iid(at))), &differ);
+        count + self.pair(self.candidates(name, |at| joined("0", &iid(at))), &differ)
+    }
+
+    fn free_lines(&self) -> impl Iterator<Item = usize> {
         let mut is_free = vec![true; self.line_count];
         self.lines.iter().flatten().for_each(|&line| is_free[line] = false);
+        (0..self.line_count).filter(move |&line| is_free[line])
+    }
+
+    /// Returns the unmatched samples and lines that are alone in having one key.
+    fn candidates<K: Eq + std::hash::Hash>(
+        &self,
+        sample_key: impl Fn(usize) -> Option<K>,
+        line_key: impl Fn(usize) -> Option<K>,
+    ) -> Vec<(usize, usize)> {
         let unmatched = (0..self.lines.len()).filter(|&sample| self.lines[sample].is_none());
         let samples = by_unique_key(unmatched, sample_key);
-        let lines = by_unique_key((0..self.line_count).filter(|&line| is_free[line]), line_key);
-        let pairs = samples.iter().filter_map(|(key, &sample)| sample.zip(*lines.get(key)?));
-        pairs.map(|(sample, line)| self.lines[sample] = Some(line)).count()
+        if samples.is_empty() {
+            return Vec::new();
+        }
+        let lines = by_unique_key(self.free_lines(), line_key);
+        samples.iter().filter_map(|(key, &sample)| sample.zip(*lines.get(key)?)).collect()
+    }
+
+    /// Matches the `candidates` whose families do not `differ`, and returns their number.
+    fn pair(
+        &mut self,
+        candidates: Vec<(usize, usize)>,
+        differ: impl Fn(usize, usize) -> bool,
+    ) -> usize {
+        let (denied, pairs): (Vec<_>, Vec<_>) =
+            candidates.into_iter().partition(|&(sample, line)| differ(sample, line));
+        denied.iter().for_each(|&(sample, _)| self.has_other_family[sample] = true);
+        pairs.iter().for_each(|&(sample, line)| self.lines[sample] = Some(line));
+        pairs.len()
     }
 
     /// Returns the warnings about the file, which `role` names, such as "phenotype file". Samples
@@ -102,10 +172,31 @@ impl Matches {
         if renumbered > 0 {
             let verdict = format!(
                 "sample ids in its {role} match its genotypes only as numbers, as when a \
-                 spreadsheet drops leading zeros; they were matched so, but save them as text"
+                 spreadsheet drops leading zeros or R writes 1e+05; they were matched so, but save \
+                 them as text"
             );
             let detail = format!("{renumbered} ids");
             warnings.push(SiteWarning::new(&format!("numeric ids in the {role}"), verdict, detail));
+        }
+        let denied = self.has_other_family.iter().zip(withdrawn);
+        let denied =
+            denied.filter(|&(&is_denied, &has_withdrawn)| is_denied && !has_withdrawn).count();
+        if denied > 0 {
+            let verdict = format!(
+                "its {role} has a genotyped person's IID under another FID, and that line was not \
+                 used; correct the FID if it is the same person, and otherwise give the genotyped \
+                 person a line of NA"
+            );
+            let detail = format!("{denied} people");
+            warnings.push(SiteWarning::new(&format!("families in the {role}"), verdict, detail));
+        }
+        if self.rounded > 0 && unlisted > 0 {
+            let verdict = format!(
+                "sample ids in its {role} were rounded, as when a spreadsheet writes 1.23457E+11, \
+                 so people are left out; write the file again with the ids as text"
+            );
+            let detail = format!("{} ids", self.rounded);
+            warnings.push(SiteWarning::new(&format!("rounded ids in the {role}"), verdict, detail));
         }
         warnings
     }
@@ -133,12 +224,34 @@ mod tests {
     }
 
     #[test]
-    fn families_decide_only_where_an_iid_repeats() {
+    fn families_tell_people_with_one_iid_apart() {
         let ids = [("f", "1"), ("g", "1"), ("other", "2"), ("f", "3"), ("g", "3")];
         let found = lines(&ids, &["g\t1", "f\t1", "2", "3"], &["g", "f", "f", "g"]);
-        assert_eq!(found, [Some(1), Some(0), Some(2), Some(4)]);
+        assert_eq!(found, [Some(1), Some(0), None, Some(4)]);
         assert_eq!(lines(&ids, &["3"], &[]), [None]);
         assert_eq!(lines(&[("", "1")], &["f\t1", "g\t1"], &[]), [None, None]);
+    }
+
+    #[test]
+    fn an_iid_decides_alone_where_the_fids_name_no_families() {
+        let (ids, all) = ([("f", "a"), ("f", "b"), ("07", "c")], [Some(0), Some(1), Some(2)]);
+        for families in [["f", "f", "7"], ["f", "0", "c"], ["a", "b", "c"], ["plate"; 3]] {
+            assert_eq!(lines(&ids, &["a", "b", "c"], &families), all, "{families:?}");
+        }
+        assert_eq!(lines(&ids, &["a", "b", "c"], &["f", "f", "g"]), [Some(0), Some(1), None]);
+        // Family 3 is a family, although one of its members has that number too.
+        let ids = [("3", "1"), ("2", "3")];
+        assert_eq!(lines(&ids, &["1", "3"], &["3", "3"]), [Some(0), None]);
+    }
+
+    #[test]
+    fn scientific_notation_matches_unless_ids_were_rounded() {
+        let ids =
+            [("", "1e+05"), ("2e+05", "2e+05"), ("3e+05", "1"), ("", "12000000"), ("", "4e5")];
+        let samples = ["100000", "200000_200000", "300000\t1", "1.2e+07", "400000"];
+        assert_eq!(lines(&ids, &samples, &[]), [Some(0), Some(1), Some(2), Some(3), None]);
+        let ids = [("", "1.23457E+11"), ("", "1.2E+11")];
+        assert_eq!(lines(&ids, &["123457000000", "120000000000"], &[]), [None, None]);
     }
 
     #[test]

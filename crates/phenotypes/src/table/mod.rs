@@ -5,6 +5,7 @@ mod cell;
 mod copy;
 mod error;
 mod file;
+pub(crate) mod ids;
 pub(crate) mod matching;
 mod missing_codes;
 mod numbers;
@@ -18,10 +19,10 @@ pub(crate) use self::cell::{MAX_ABS_VALUE, label_of, number};
 pub use self::copy::TableCopy;
 pub use self::error::TableError;
 pub(crate) use self::error::TableErrorKind;
-use self::file::TableFile;
+pub(crate) use self::file::TableFile;
 use self::matching::Matches;
 use self::missing_codes::{MissingCodes, PLINK_MISSING};
-use self::recode::Replacements;
+pub(crate) use self::recode::{Recodings, Replacements};
 use crate::text;
 
 /// The most numeric columns that are cached in the samples' order. Tuned: it holds the covariates and
@@ -38,12 +39,15 @@ pub struct PhenotypeTable {
     /// The phenotype file, and then the covariate file if there is one.
     files: Vec<TableFile>,
     names: Vec<String>,
-    replacements: BTreeMap<String, Replacements>,
+    recodings: Recodings,
     /// The file from which the replacements were read.
     recode: Option<FileContents>,
     /// The FID of each genotyped sample, or nothing if they are not known.
     families: Vec<String>,
     ids_are_sound: Result<(), TableError>,
+    /// Whether each line of each file belongs to somebody who may be analysed, or nothing if that is
+    /// not known.
+    is_needed: Vec<Vec<bool>>,
     parsed: numbers::ParsedColumns,
     last_matches: Mutex<Option<Arc<SampleMatches>>>,
 }
@@ -80,17 +84,18 @@ impl PhenotypeTable {
         families: Vec<String>,
     ) -> Result<Self, TableError> {
         let decode = |path: &Path, bytes| text::decode(bytes).map_err(|e| TableError::io(path, &e));
-        let parse = |(path, bytes): FileContents| TableFile::parse(&path, decode(&path, bytes)?);
+        let parse = |(path, bytes): FileContents| TableFile::read(&path, bytes);
         let files = files.into_iter().map(parse).collect::<Result<Vec<_>, _>>()?;
-        let replacements = match &recode {
+        let recodings = match &recode {
             Some((path, bytes)) => recode::parse(path, &decode(path, bytes.clone())?)?,
-            None => BTreeMap::new(),
+            None => Recodings::default(),
         };
         let mut seen = BTreeSet::from(["FID", "IID"]);
         let names = files.iter().flat_map(|file| &file.names).filter(|name| seen.insert(name));
         Ok(Self {
             names: names.cloned().collect(),
-            replacements,
+            recodings,
+            is_needed: Vec::new(),
             recode,
             families,
             ids_are_sound: files.iter().try_for_each(TableFile::check_ids),
@@ -98,6 +103,29 @@ impl PhenotypeTable {
             last_matches: Mutex::default(),
             files,
         })
+    }
+
+    /// Tells the table who may be analysed: the `samples` that are not flagged in `withdrawn`. On
+    /// anybody else's line, a value that cannot be read is then missing, and no error.
+    ///
+    /// The values that can be read stay, because the disclosure checks compare a column with what it
+    /// was before a withdrawal.
+    #[must_use]
+    pub fn for_people(mut self, samples: &[String], withdrawn: &[bool]) -> Self {
+        let flags = |(file, matches): (&TableFile, &Matches)| {
+            let mut is_needed = vec![false; file.lines.len()];
+            for (sample, line) in matches.lines.iter().enumerate() {
+                line.iter()
+                    .for_each(|&line| is_needed[line] = withdrawn.get(sample) != Some(&true));
+            }
+            is_needed
+        };
+        self.is_needed = self.files.iter().zip(&self.matches(samples).by_file).map(flags).collect();
+        self
+    }
+
+    fn is_needed(&self, file: usize, line: usize) -> bool {
+        self.is_needed.get(file).is_none_or(|lines| lines[line])
     }
 
     /// Checks that each line names a person, and that nobody has two lines.
@@ -149,8 +177,28 @@ impl PhenotypeTable {
         last.insert(matches).clone()
     }
 
-    pub(crate) fn has_recode(&self) -> bool {
-        self.recode.is_some()
+    /// Returns the phenotype file, and then the covariate file if there is one.
+    pub(crate) fn files(&self) -> &[TableFile] {
+        &self.files
+    }
+
+    /// Returns the FID of each genotyped sample, or nothing if they are not known.
+    pub(crate) fn families(&self) -> &[String] {
+        &self.families
+    }
+
+    /// Returns what `recode.txt` declares, if there is one.
+    pub(crate) fn recodings(&self) -> Option<&Recodings> {
+        self.recode.as_ref().map(|_| &self.recodings)
+    }
+
+    /// Returns whether some line has `label` in the named column, before any replacement.
+    pub(crate) fn has_written_label(&self, name: &str, label: &str) -> bool {
+        self.locations(name).into_iter().flatten().any(|(file, column)| {
+            let file = &self.files[file];
+            let mut cells = file.lines.iter().map(|line| file.cell(line, column));
+            cells.any(|cell| label_of(cell.as_bytes()).as_deref() == Some(label))
+        })
     }
 
     /// Returns one vector per name, in the order of `samples`. An entry is NaN if the value is
@@ -189,20 +237,31 @@ impl PhenotypeTable {
         name: &str,
         samples: &[String],
     ) -> Result<Vec<Option<String>>, TableError> {
-        let replacements = self.replacements.get(name);
+        Ok(self.labels_and_codes(name, samples)?.0)
+    }
+
+    /// Returns what [`Self::labels`] does, and whether a label of -9 was read as missing. No other
+    /// number is suspect, since a label's size means nothing.
+    pub(crate) fn labels_and_codes(
+        &self,
+        name: &str,
+        samples: &[String],
+    ) -> Result<(Vec<Option<String>>, MissingCodes), TableError> {
+        let replacements = self.recodings.columns.get(name);
         let mut labels = self.gather(name, samples, |file, column, line| {
             let file = &self.files[file];
             let label = label_of(file.cell(&file.lines[line], column).as_bytes())?;
             replacements.and_then(|all| all.get(&label).cloned()).unwrap_or(Some(label))
         })?;
         let code = Some(PLINK_MISSING.to_string());
-        if labels.contains(&code) && !self.declares(name, PLINK_MISSING) {
-            // Among labels that are not numbers, -9 cannot be a value.
-            if self.missing_codes(name).map_or(true, |codes| codes.has_plink_code) {
-                labels.iter_mut().filter(|label| **label == code).for_each(|label| *label = None);
-            }
+        // Among labels that are not numbers, -9 cannot be a value.
+        let has_plink_code = labels.contains(&code)
+            && !self.declares(name, PLINK_MISSING)
+            && self.missing_codes(name).map_or(true, |codes| codes.has_plink_code);
+        if has_plink_code {
+            labels.iter_mut().filter(|label| **label == code).for_each(|label| *label = None);
         }
-        Ok(labels)
+        Ok((labels, MissingCodes { has_plink_code, has_other_code: false }))
     }
 
     /// Returns the undeclared codes for a missing value in a numeric column.
@@ -222,11 +281,13 @@ impl PhenotypeTable {
         let (mut values, matches) = (vec![None; samples.len()], self.matches(samples));
         for (file, column) in self.locations(name)? {
             for (known, line) in values.iter_mut().zip(&matches.by_file[file].lines) {
-                let Some(value) = line.and_then(|line| value(file, column, line)) else { continue };
-                if known.as_ref().is_some_and(|known| *known != value) {
+                let Some(line) = *line else { continue };
+                let Some(value) = value(file, column, line) else { continue };
+                let disagrees = known.as_ref().is_some_and(|known| *known != value);
+                if disagrees && self.is_needed(file, line) {
                     return Err(self.files[file].error(TableErrorKind::Conflict(name.into())));
                 }
-                *known = Some(value);
+                *known = (!disagrees).then_some(value);
             }
         }
         Ok(values)
@@ -244,7 +305,7 @@ impl PhenotypeTable {
 
     /// Returns whether the site has declared what `code` means in the named column.
     fn declares(&self, name: &str, code: f64) -> bool {
-        self.replacements.get(name).is_some_and(|all| all.contains_key(&code.to_string()))
+        self.recodings.columns.get(name).is_some_and(|all| all.contains_key(&code.to_string()))
     }
 
     pub(crate) fn folder(&self) -> &Path {

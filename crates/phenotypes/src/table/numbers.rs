@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use super::cell::{label_of, number, unquoted};
-use super::file::TableFile;
 use super::missing_codes::{MissingCodes, PLINK_MISSING, has_other_code, has_plink_code};
 use super::{NumericColumn, PhenotypeTable, TableError, TableErrorKind};
 
@@ -53,9 +52,9 @@ impl PhenotypeTable {
                 }
             }
         }
-        for (index, (file, columns)) in self.files.iter().zip(wanted).enumerate() {
+        for (index, columns) in wanted.into_iter().enumerate() {
             let columns = Vec::from_iter(columns);
-            for (&column, result) in columns.iter().zip(self.parse_columns(file, &columns)) {
+            for (&column, result) in columns.iter().zip(self.parse_columns(index, &columns)) {
                 found.insert((index, column), Arc::new(result?));
             }
         }
@@ -78,10 +77,11 @@ impl PhenotypeTable {
         /// The number of columns that are parsed in one pass over a file, which bounds the memory.
         const PASS_COLUMNS: usize = 64;
         let mut unvisited: BTreeSet<_> = self.names.iter().collect();
-        for (file, matches) in self.files.iter().zip(&self.matches(samples).by_file) {
+        for (index, matches) in self.matches(samples).by_file.iter().enumerate() {
+            let file = &self.files[index];
             let columns = (0..file.names.len()).filter(|&at| unvisited.remove(&file.names[at]));
             for columns in columns.collect::<Vec<_>>().chunks(PASS_COLUMNS) {
-                for (&column, parsed) in columns.iter().zip(self.parse_columns(file, columns)) {
+                for (&column, parsed) in columns.iter().zip(self.parse_columns(index, columns)) {
                     let in_order = |parsed: &NumericColumn| -> Vec<f64> {
                         let value = |line: &Option<usize>| line.map(|line| parsed.values[line]);
                         matches.lines.iter().map(|line| value(line).unwrap_or(f64::NAN)).collect()
@@ -94,16 +94,18 @@ impl PhenotypeTable {
         }
     }
 
-    /// Parses `columns`, which are in ascending order, and applies the codes for missing values.
+    /// Parses `columns` of the file at `index`, which are in ascending order, and applies the codes
+    /// for missing values.
     fn parse_columns(
         &self,
-        file: &TableFile,
+        index: usize,
         columns: &[usize],
     ) -> Vec<Result<NumericColumn, TableError>> {
+        let file = &self.files[index];
         let replacements: Vec<_> =
-            columns.iter().map(|&column| self.replacements.get(&file.names[column])).collect();
+            columns.iter().map(|&column| self.recodings.columns.get(&file.names[column])).collect();
         let mut parsed = vec![Ok(Vec::new()); columns.len()];
-        for line in file.lines.iter().filter(|_| !columns.is_empty()) {
+        for (at, line) in file.lines.iter().enumerate().filter(|_| !columns.is_empty()) {
             let (mut cells, mut next) = (file.raw_cells(line), 0);
             for ((&column, values), replacements) in
                 columns.iter().zip(&mut parsed).zip(&replacements)
@@ -116,6 +118,7 @@ impl PhenotypeTable {
                 };
                 match (&mut *values, value) {
                     (Ok(values), Some(value)) => values.push(value),
+                    (Ok(values), None) if !self.is_needed(index, at) => values.push(f64::NAN),
                     (Ok(_), None) => *values = Err(line.number),
                     (Err(_), _) => {}
                 }

@@ -48,7 +48,8 @@ impl SiteData {
         for columns in kept_columns::of_any_plan(site, scan.digest) {
             site.check_consent(&manifest, &columns.analysed)?;
         }
-        Ok(Self::new(site, Inputs { table: table.into(), withdrawn }, manifest))
+        let table = table.for_people(&manifest.samples, &withdrawn.flags).into();
+        Ok(Self::new(site, Inputs { table, withdrawn }, manifest))
     }
 
     fn new(site: &GatewayState, inputs: Inputs, manifest: Arc<SiteManifest>) -> Self {

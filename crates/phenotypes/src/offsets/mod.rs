@@ -1,0 +1,267 @@
+//! Reads the offsets for each sample and chromosome that REGENIE's step 1 writes.
+//!
+//! The file `NAME_pred.list`, beside the phenotype file, has a line `TRAIT PATH` for each trait.
+//! The file at that path has a header of `FID_IID` and one such name per sample, and then one line
+//! per chromosome.
+
+mod list;
+
+use std::collections::{BTreeMap, HashMap};
+use std::io::{self, BufRead, BufReader, Read};
+use std::path::Path;
+
+use cofit_core::{Analysis, Digest, Expression, lines_within};
+use flate2::read::MultiGzDecoder;
+
+use self::list::PredictionList;
+use crate::table::ids::{self, PersonId};
+use crate::table::{TableErrorKind, number};
+use crate::{PhenotypeTable, TableError, text};
+
+/// The end of the name of a file that lists a run's traits.
+const LIST_SUFFIX: &str = "_pred.list";
+
+/// A trait's offsets at one site.
+#[derive(Default)]
+pub(crate) struct Offsets {
+    /// The offsets of each chromosome on which the analysis has a segment, in the samples' order.
+    pub by_chromosome: BTreeMap<u8, Vec<f64>>,
+    /// Warnings about them, each of which continues a sentence that starts with the site.
+    pub notices: Vec<String>,
+}
+
+/// Returns the analysis's offsets for `samples`. If they are not `needed`, no file is read and all are
+/// NaN.
+pub(crate) fn read(
+    table: &PhenotypeTable,
+    samples: &[String],
+    analysis: &Analysis,
+    needed: bool,
+) -> Result<Offsets, TableError> {
+    let Some(run) = &analysis.offsets else { return Ok(Offsets::default()) };
+    let missing = analysis.segments.iter().map(|s| (s.chromosome, vec![f64::NAN; samples.len()]));
+    let mut offsets = Offsets { by_chromosome: missing.collect(), notices: Vec::new() };
+    if needed {
+        let list = PredictionList::read(&table.folder().join(format!("{run}{LIST_SUFFIX}")))?;
+        let mut name = analysis.phenotype.as_str();
+        if let Some(column) = ranked_column(name).filter(|_| !list.traits().any(|it| it == name)) {
+            offsets.notices.push(format!(
+                "uses its offsets of {column} for {name}, which suit it if REGENIE's step 1 was run \
+                 with --apply-rint"
+            ));
+            name = column;
+        }
+        let path = list.find(name)?;
+        let file = open(&path).map_err(|error| TableErrorKind::NoOffsets(error.to_string()));
+        let filled = file.and_then(|file| fill(file, samples, table.families(), &mut offsets));
+        filled.map_err(|kind| TableError::new(&path, kind))?;
+    }
+    Ok(offsets)
+}
+
+/// Returns `y` if `phenotype` is `rint(y)`. REGENIE lists a trait that it ranked under its own name.
+fn ranked_column(phenotype: &str) -> Option<&str> {
+    let Ok(Expression::Rint(argument)) = Expression::parse(phenotype) else { return None };
+    let Expression::Column(name) = *argument else { return None };
+    Some(name)
+}
+
+/// Returns whether `run` is free of path separators and other special characters, so that it cannot
+/// name a file outside the phenotype file's folder.
+pub(crate) fn is_plain_name(run: &str) -> bool {
+    run.chars().all(|c| c.is_ascii_alphanumeric() || "_-.".contains(c))
+}
+
+/// Returns a digest of every list in `folder`, and of the offsets that each gives for each trait. A
+/// file that cannot be read yields no offsets, and counts as absent.
+pub(crate) fn digest(folder: &Path) -> Result<Digest, TableError> {
+    let unlisted = |error| TableError::io(folder, &error);
+    let mut digests = BTreeMap::new();
+    for file in std::fs::read_dir(folder).map_err(unlisted)? {
+        let list = file.map_err(unlisted)?.path();
+        let name = list.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        let list = name.ends_with(LIST_SUFFIX).then(|| PredictionList::read(&list).ok()).flatten();
+        let Some(list) = list else { continue };
+        for phenotype in list.traits() {
+            let file = list.find(phenotype).ok().and_then(|path| text::open(&path).ok());
+            let digest = file.and_then(|file| Digest::of_reader("cofit offsets", file).ok());
+            digests.insert((name.clone(), phenotype.to_owned()), digest);
+        }
+    }
+    Ok(Digest::of("cofit files of offsets", &digests))
+}
+
+/// Opens a file of predictions. The checksum of a gzipped one shows that it is whole, so its last
+/// line is ended here.
+fn open(path: &Path) -> io::Result<Box<dyn BufRead>> {
+    let mut file = BufReader::new(text::open(path)?);
+    Ok(if text::is_gzipped(file.fill_buf()?) {
+        Box::new(BufReader::new(MultiGzDecoder::new(file).chain(&b"\n"[..])))
+    } else {
+        Box::new(file)
+    })
+}
+
+/// The longest line that is read. A line has one entry per sample, and this allows five million.
+const MAX_LINE_BYTES: u64 = 256 << 20;
+
+/// The mark that is read after a file. It joins the last value unless white space ends that, as REGENIE's does.
+const END_MARK: &str = "\0";
+
+fn fill(
+    file: impl BufRead,
+    samples: &[String],
+    families: &[String],
+    Offsets { by_chromosome: offsets, notices }: &mut Offsets,
+) -> Result<(), TableErrorKind> {
+    let mut lines = lines_within(file.chain(END_MARK.as_bytes()), MAX_LINE_BYTES)
+        .map(|line| line.map_err(|e| TableErrorKind::NoOffsets(e.to_string())));
+    let header = lines.next().transpose()?.unwrap_or_default();
+    let (places, has_other_family) = match_samples(&header, samples, families)?;
+    if has_other_family {
+        notices.push(
+            "has a genotyped person's IID under another FID in its offsets, and leaves that person \
+             out. If it is the same person, the site should correct the FID"
+                .into(),
+        );
+    }
+    let mut lacking: Vec<u8> = offsets.keys().copied().collect();
+    for (line, text) in (2..).zip(lines) {
+        let text = text?;
+        let last = text.strip_suffix(END_MARK);
+        let mut cells = last.unwrap_or(&text).split_ascii_whitespace();
+        let Some(chromosome) = cells.next().and_then(|cell| cell.parse().ok()) else { continue };
+        let Some(values) = offsets.get_mut(&chromosome) else { continue };
+        if last.is_some_and(|text| !text.ends_with(char::is_whitespace)) {
+            return Err(TableErrorKind::OpenEnd(line));
+        }
+        lacking.retain(|&other| other != chromosome);
+        let mut found = 0;
+        for (column, cell) in cells.enumerate() {
+            let not_a_number =
+                || TableErrorKind::NotANumber { line, column: (column + 2).to_string() };
+            let value = number(cell.as_bytes()).ok_or_else(not_a_number)?;
+            places.get(column).into_iter().flatten().for_each(|&place| values[place] = value);
+            found += 1;
+        }
+        if found != places.len() {
+            return Err(TableErrorKind::Ragged {
+                line,
+                found: found + 1,
+                expected: places.len() + 1,
+            });
+        }
+    }
+    lacking.first().map_or(Ok(()), |&chromosome| Err(TableErrorKind::NoChromosome(chromosome)))
+}
+
+/// Returns the index in `samples` of each column of the header, and whether a sample has no column
+/// but one with its IID in another family. `families` has each sample's FID, or is empty.
+///
+/// Ids may contain underscores. So a name that is not a sample's FID and IID is split in the middle
+/// if it has the form IID_IID, and otherwise where that leaves the longest known IID.
+fn match_samples(
+    header: &str,
+    samples: &[String],
+    families: &[String],
+) -> Result<(Vec<Option<usize>>, bool), TableErrorKind> {
+    let mut names = header.split_ascii_whitespace();
+    if names.next() != Some("FID_IID") {
+        return Err(TableErrorKind::NotPredictions);
+    }
+    let people = (0..samples.len()).map(|at| ids::split_id(&samples[at], families.get(at)));
+    let people: Vec<_> = people.collect();
+    let own = ids::families(&people);
+    let known: HashMap<&str, usize> = samples.iter().map(String::as_str).zip(0..).collect();
+    let with_family =
+        (0..samples.len()).filter(|&at| own[at].is_some() || samples[at].contains('\t'));
+    let joined: HashMap<_, usize> =
+        with_family.map(|at| (format!("{}_{}", people[at].0, people[at].1), at)).collect();
+    let split = |name| {
+        let splits = || str::match_indices(name, '_').map(|(at, _)| (&name[..at], &name[at + 1..]));
+        let with_place = |person: PersonId<'_>| known.get(person.1).copied();
+        let person = splits().find(|(family, id)| family == id);
+        let person = person.or_else(|| splits().find(|&person| with_place(person).is_some()));
+        match (joined.get(name), person.and_then(with_place)) {
+            (Some(&place), _) => (people[place], Some(place)),
+            (_, Some(place)) => (person.unwrap_or_default(), Some(place)),
+            _ => (("", name), known.get(name).copied()),
+        }
+    };
+    let (columns, mut places): (Vec<PersonId>, Vec<_>) = names.map(split).unzip();
+
+    let listed = ids::families(&columns);
+    let is_same = |(place, family): (&Option<usize>, &Option<_>)| {
+        Some(own[(*place)?].as_ref()? == family.as_ref()?)
+    };
+    let are_same: Vec<_> = places.iter().zip(&listed).map(is_same).collect();
+    let mut denied = Vec::new();
+    if ids::do_families_decide(are_same.iter().flatten().copied(), ids::repeated_count(&columns)) {
+        let others = places.iter_mut().zip(are_same).filter(|(_, is_same)| *is_same == Some(false));
+        denied.extend(others.filter_map(|(place, _)| place.take()));
+    }
+    let mut taken = vec![false; samples.len()];
+    for (place, column) in places.iter().zip(2..) {
+        if place.is_some_and(|place| std::mem::replace(&mut taken[place], true)) {
+            return Err(TableErrorKind::DuplicateSample(column));
+        }
+    }
+    Ok((places, denied.iter().any(|&sample| !taken[sample])))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn second_chromosome(text: &str) -> Result<String, TableErrorKind> {
+        Ok(in_families(text, &[])?.0)
+    }
+
+    fn in_families(text: &str, families: &[&str]) -> Result<(String, usize), TableErrorKind> {
+        let by_chromosome = BTreeMap::from([(2, vec![f64::NAN; 3])]);
+        let mut offsets = Offsets { by_chromosome, notices: Vec::new() };
+        let families = Vec::from_iter(families.iter().map(|&family| family.to_owned()));
+        fill(text.as_bytes(), &["1", "a_1", "b"].map(String::from), &families, &mut offsets)?;
+        Ok((format!("{:?}", offsets.by_chromosome[&2]), offsets.notices.len()))
+    }
+
+    #[test]
+    fn nobody_gets_the_offset_of_another_family() {
+        for (header, offsets, notices) in [
+            ("f_1 f_a_1 other_b x_y", "[1.0, 2.0, NaN]", 1),
+            ("f_1 f_a_1 other_b g_b", "[1.0, 2.0, 4.0]", 0),
+            ("1_1 0_a_1 b_b x_y", "[1.0, 2.0, 3.0]", 0),
+            ("plate_1 plate_a_1 plate_b x_y", "[1.0, 2.0, 3.0]", 0),
+        ] {
+            let found = in_families(&format!("FID_IID {header}\n2 1 2 3 4\n"), &["f", "f", "g"]);
+            assert_eq!(found, Ok((offsets.into(), notices)), "{header}");
+        }
+    }
+
+    #[test]
+    fn only_a_cut_in_a_needed_value_is_an_error() {
+        assert_eq!(second_chromosome("FID_IID b_b\n2 -0."), Err(TableErrorKind::OpenEnd(2)));
+        for text in ["FID_IID b_b\n2 -0.5 ", "FID_IID b_b\r\n2 -0.5\r\n3 1"] {
+            assert_eq!(second_chromosome(text).as_deref(), Ok("[NaN, NaN, -0.5]"));
+        }
+    }
+
+    #[test]
+    fn samples_are_found_whatever_their_family() {
+        let text = "FID_IID c_1_c_1 fam_2_a_1 0_b \n1 9 9 9 \n2 7 0.5 NA \n";
+        assert_eq!(second_chromosome(text).as_deref(), Ok("[NaN, 0.5, NaN]"));
+    }
+
+    #[test]
+    fn damage_is_named() {
+        for (text, kind) in [
+            ("IID b\n2 1\n", TableErrorKind::NotPredictions),
+            ("FID_IID b_b 0_b\n2 1 1\n", TableErrorKind::DuplicateSample(3)),
+            ("FID_IID b_b\n1 1\n", TableErrorKind::NoChromosome(2)),
+            ("FID_IID b_b 1_1\n2 1\n", TableErrorKind::Ragged { line: 2, found: 2, expected: 3 }),
+            ("FID_IID b_b\n2 x\n", TableErrorKind::NotANumber { line: 2, column: "2".into() }),
+        ] {
+            assert_eq!(second_chromosome(text), Err(kind));
+        }
+    }
+}
