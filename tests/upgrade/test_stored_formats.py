@@ -117,6 +117,19 @@ class TestSecondRelease:
                 resume_until(cluster, scan_id, lambda status: status["state"] == "complete")
                 check_finishes(cluster, release, name, scan_id)
 
+    def test_its_unfinished_scans_name_a_store_whose_files_are_gone(self, cluster, scans):
+        for path in cluster.data.glob("sites/a/genotypes.*"):
+            path.unlink()
+        try:
+            for node in cluster.status()["nodes"]:
+                cluster.start(node["name"])
+            cluster.wait(scans["in_flight"])
+            notices = " ".join(cluster.scan_status(scans["in_flight"])["notices"])
+        finally:
+            cluster.close()
+        # The checks that give the notice are not made if the sites are too slow.
+        assert "site a: an earlier release imported" in notices or "submit the scan" in notices
+
     def test_its_logistic_plans_give_no_more_rows(self, cluster, scans):
         scan = scans["stopped"]["binary"]
         with cluster:

@@ -200,7 +200,12 @@ fn infer_ploidy(
         let mut affected: Vec<_> = affected.map(|at| at.number).collect();
         affected.sort_unstable();
         let doubt = file.infer_ploidy(&surveyed, affected, is_x)?;
-        if !is_x || records.is_empty() {
+        // Males are diploid in a file that has only the pseudoautosomal regions.
+        let mut listed = matcher.chromosome(&key).map(|variant| list.position(variant));
+        if !is_x
+            || records.is_empty()
+            || !has_haploid_part && listed.any(|at| HAPLOID_X.contains(&at))
+        {
             continue;
         }
         doubt_on_x = match doubt {

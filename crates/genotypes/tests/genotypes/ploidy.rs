@@ -86,13 +86,24 @@ fn females_alone_are_not_taken_for_halved_males() {
 }
 
 #[test]
-fn rare_variants_without_calls_show_whether_males_are_halved() {
-    let (folder, rare) = (Folder::new(), Population { variants: 20, frequency: 10, ..UNLINKED });
-    for scale in [1, 2] {
+fn few_or_rare_variants_without_calls_show_whether_males_are_halved() {
+    let folder = Folder::new();
+    for (variants, frequency, scale) in [(20, 10, 1), (20, 10, 2), (1, 300, 1), (1, 300, 2)] {
         let dosage = |person, [a, b]: [u8; 2]| if person % 2 == 0 { scale * a } else { a + b };
-        rare.write(&folder, "DS", |person, alleles| dosage(person, alleles).to_string());
-        assert_eq!(keeps_x(&folder, "in.vcf"), scale == 2);
+        let population = Population { variants, frequency, ..UNLINKED };
+        population.write(&folder, "DS", |person, alleles| dosage(person, alleles).to_string());
+        assert_eq!(keeps_x(&folder, "in.vcf"), scale == 2, "{variants} variants");
     }
+}
+
+#[test]
+fn a_file_of_a_pseudoautosomal_region_does_not_cost_x() {
+    let folder = Folder::new();
+    folder.write("par.vcf", small_vcf("a b c", &["X 100000 A C DS 0 1 0.5"]));
+    folder.write("rest.vcf", small_vcf("a b c", &["X 5000000 A C GT 0 1 0/1"]));
+    let list = list_of(&["X 100000 v A C", "X 5000000 v A C"]);
+    let expected = (rows(&["0 1 0.5", "0 2 1"]), String::new());
+    assert_eq!(outcome(&folder, &["par.vcf", "rest.vcf"], &list), expected);
 }
 
 #[test]

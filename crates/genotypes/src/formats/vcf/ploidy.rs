@@ -13,8 +13,9 @@ const MAX_ODD_PERCENT: usize = 5;
 /// Males count as doubled if the samples without a homozygous DS are under this share of those
 /// expected. The share is near 1 or above if males are halved, and nearer one half if not.
 const MAX_SHARE_OF_EXPECTED: f64 = 0.8;
-/// They also do if homozygous values are this many times as many as diploid samples would give.
-const MIN_HOMOZYGOUS_EXCESS: f64 = 4.0;
+/// They also do if the inbreeding coefficient is above this. Doubled males raise it to about their
+/// share of the people, and a mixture of distant ancestries with halved males to about 0.1.
+const MIN_INBREEDING_OF_DOUBLED: f64 = 0.2;
 /// The number of calls of one kind from which a person counts as often having them. Not tuned.
 const MIN_TELLING_CALLS: u32 = 10;
 
@@ -40,8 +41,9 @@ pub(super) struct PloidySurvey {
     has_double_dot: bool,
     /// The calls `1/1` that have a DS, and those of them whose DS is at most 1.
     homozygous_calls: [usize; 2],
-    /// The number of DS values above 1.5, and the number expected of diploid samples.
-    homozygous_ds: [f64; 2],
+    /// The number of DS values above 1.5, the number expected of diploid samples, and that of
+    /// haploid ones who are doubled.
+    homozygous_ds: [f64; 3],
     /// The sum and the number of the current record's DS values.
     record_ds: (f64, f64),
     /// The chance that a diploid sample is homozygous for ALT in none of the records so far, under
@@ -56,7 +58,7 @@ impl PloidySurvey {
             people,
             has_double_dot: false,
             homozygous_calls: [0; 2],
-            homozygous_ds: [0.0; 2],
+            homozygous_ds: [0.0; 3],
             record_ds: (0.0, 0.0),
             chance_of_no_homozygote: 1.0,
         }
@@ -68,6 +70,7 @@ impl PloidySurvey {
         let chance = (sum / (2.0 * count.max(1.0))).powi(2);
         self.chance_of_no_homozygote *= 1.0 - chance;
         self.homozygous_ds[1] += chance * count;
+        self.homozygous_ds[2] += sum / 2.0;
     }
 
     pub(super) fn add(&mut self, sample: usize, fields: &SampleFields) {
@@ -131,10 +134,11 @@ impl PloidySurvey {
         // show as more people with a homozygous DS than diploid samples would give.
         let never_homozygous = self.people.iter().filter(|p| !p.has_homozygous_ds).count() as f64;
         let expected = self.chance_of_no_homozygote * self.people.len() as f64;
-        // Among rare variants they show as far more homozygous values.
-        let [homozygous_ds, expected_ds] = self.homozygous_ds;
+        // With very few or rare variants, they show only as more homozygous values.
+        let [found, if_diploid, if_doubled] = self.homozygous_ds;
+        let needed = MIN_INBREEDING_OF_DOUBLED * (if_doubled - if_diploid);
         let has_doubled_males = never_homozygous < MAX_SHARE_OF_EXPECTED * expected
-            || homozygous_ds > MIN_HOMOZYGOUS_EXCESS * (expected_ds + 1.0);
+            || found - if_diploid > needed.max(3.0 * (if_diploid + 1.0).sqrt());
         let [homozygous, low] = self.homozygous_calls;
         let doubt = if low >= 3 && 100 * low > MAX_ODD_PERCENT * homozygous {
             Some(PloidyDoubt::CallsDisagree)

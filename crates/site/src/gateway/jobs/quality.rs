@@ -58,6 +58,8 @@ pub(super) async fn check(
         }
     });
     warnings.extend(findings.await.genotype_warnings());
+    // A plan that was made before the upgrade lacks this notice.
+    warnings.extend(manifest.earlier_import().cloned());
     let mut notices = notices::share(site, scan, &warnings, sum).await;
     if digest.is_none() && scan.is_genome_wide() {
         let is_mixed = site.quality.has_other_site_set(scan.digest, &sites);

@@ -7,6 +7,9 @@ use cofit_genotypes::{IMPORTER_VERSION, Inventory};
 
 use crate::worker::messages::PinnedChunk;
 
+/// The name of the check that a store which an earlier release imported fails.
+const EARLIER_IMPORT: &str = "earlier import";
+
 /// Describes a site's complete set of genotypes, which may be spread over several workers' shards.
 pub(crate) struct SiteManifest {
     /// The digest of the variant list against which the genotypes were imported.
@@ -120,7 +123,7 @@ impl SiteManifest {
                     "{release} imported its genotypes, and may have misread them; its operator \
                      should put the files back and run `cofit import`"
                 );
-                warnings.push(SiteWarning::new("earlier import", verdict, ""));
+                warnings.push(SiteWarning::new(EARLIER_IMPORT, verdict, ""));
             }
             let kept = compatible.flat_map(|worker| &worker.inventory.warnings);
             kept.for_each(|warning| warning.clone().add_to(&mut warnings));
@@ -135,6 +138,11 @@ impl SiteManifest {
                 chunks,
             })
         })
+    }
+
+    /// Returns the warning that an earlier release imported a store, if one did.
+    pub(crate) fn earlier_import(&self) -> Option<&SiteWarning> {
+        self.warnings.iter().find(|warning| warning.check == EARLIER_IMPORT)
     }
 
     /// Returns whether every chunk can be read by at least one of `workers`.
