@@ -1,6 +1,5 @@
 """Small cohorts whose true values a test knows, while it spoils the files of one site."""
 
-import gzip
 import itertools
 import subprocess
 
@@ -46,16 +45,6 @@ def write_records(path, people, records, fields=None):
     with open(path, "wb") as out:
         subprocess.run(["bgzip"], input="\n".join([*lines, ""]).encode(), stdout=out, check=True)
     return path
-
-
-def edit_records(path, edit):
-    """Replaces each record, which is a list of columns, by the records that `edit` returns."""
-    lines = []
-    for line in gzip.decompress(path.read_bytes()).decode().splitlines():
-        lines += [line] if line[0] == "#" else ["\t".join(new) for new in edit(line.split("\t"))]
-    draft = path.with_name("draft")
-    draft.write_bytes(gzip.compress("\n".join([*lines, ""]).encode(), 1))
-    draft.replace(path)
 
 
 class Study:

@@ -62,6 +62,10 @@ impl SiteFiles {
                 warnings.add_ploidy(file, &ChromosomeKey::X, doubt);
                 halved = halved.or(doubt.costs_x().then(|| file.paths[0].clone()));
             }
+            // Earlier releases imputed X although they had found that the males were halved.
+            if file.origin.warnings.iter().any(|found| found.warning.check == "array ploidy") {
+                halved.get_or_insert_with(|| file.paths[0].clone());
+            }
             report.note_left_out(&matches.left_out);
             sources.extend_from_slice(&matches.sources);
         }
