@@ -1,17 +1,18 @@
 # A `ledger.sqlite` that is part copied is not recognised
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** The fix for [the same fault with an empty file](empty-ledger-file-deletes-log.md).
 
-**How it showed.** A coordinator that starts meanwhile opens it like a damaged ledger. We cannot rule out that
-it spoils the file or its log.
+**How it showed.** A coordinator that started meanwhile could move the log into the file, where the copy then overwrote it. A test
+lost a committed batch in that way.
 
 **Cause.** Only a file that is missing or empty is refused before SQLite opens it.
 
-**Fix.** None yet. Proposed: compare the file's length with its header and its log first.
+**Fix.** A file that lacks pages which its log does not have either is refused before anything is written.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** A ledger file that has lost its end must be backed up and restored before it is served. A copy that gives the file its
+full length first, or writes over a whole one, is not recognised.
 
-**Test.** None. Eight cuts of the file lost no scan once the whole file was back. A copy that goes on while the
-file is open was not tried.
+**Test.** `a_file_that_is_still_being_copied_is_not_written_to` in `crates/ledger`. Without the fix it loses the batch that only
+the log had.

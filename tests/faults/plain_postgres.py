@@ -32,8 +32,8 @@ class Server:
                 )
             else:
                 self.run("initdb", "--no-sync", "-A", "trust", "-U", "cofit", "--locale=C", "data")
-            options = f"-p {self.port} -c unix_socket_directories="
-            self.run("pg_ctl", "-D", "data", "-l", "log", "-o", options, "start")
+            self.options = f"-p {self.port} -c unix_socket_directories="
+            self.run("pg_ctl", "-D", "data", "-l", "log", "-o", self.options, "start")
             undo.callback(self.crash)
             self._undo = undo.pop_all()
         return self

@@ -163,6 +163,18 @@ class TestReading:
         said = failure(ledger(study.ledger, "check", check=False))
         assert f"entry {sequence}" in said and "rolled back" not in said
 
+    def test_a_loss_is_not_accepted_over_a_hash_that_a_repair_can_mend(self, study, tmp_path):
+        with tables(study.ledger) as db:
+            (witnessed,) = db.execute("SELECT witnessed FROM watermark").fetchone()
+            for sequence in range(witnessed, study.entries + 1):
+                flip_hash(db, sequence)
+        study.start()
+        approver = ("--profile", study.cluster.state / "approver.toml")
+        done = cofit("ledger", "accept-loss", "--reason", "none", *approver, check=False)
+        assert "needs no backup" in failure(done)
+        ledger(study.ledger, "repair", study.ledger)
+        assert sound_entries(study.ledger) == study.entries
+
     def test_a_damaged_scan_does_not_hold_up_another(self, study, tmp_path):
         damage(study.ledger, batch_of(study.newer))
         study.start()
@@ -216,8 +228,7 @@ class TestCopying:
             server.run("pg_checksums", "--enable", "--no-sync", "-D", "data", check=False)
             file = server.folder / "data" / bodies
             flip(file, file.stat().st_size // 2 // PAGE * PAGE + 8000)
-            options = f"-p {server.port} -c unix_socket_directories="
-            server.run("pg_ctl", "-D", "data", "-l", "log", "-o", options, "start")
+            server.run("pg_ctl", "-D", "data", "-l", "log", "-o", server.options, "start")
 
             said = failure(ledger(server.url(), "backup", tmp_path / "new", check=False))
             assert "entries are damaged" in said
@@ -272,3 +283,33 @@ def test_a_damaged_claim_does_not_publish_a_variant_twice(tmp_path):
         assert cluster.outcome(scan)["published"] == 30_000
         cluster.results(scan)
         ledger(cluster.state / "ledger", "backup", tmp_path / "backup")
+
+
+def test_rows_that_postgres_leaves_out_are_noticed(tmp_path):
+    """PostgreSQL takes a page of zeros for a new one, so its rows vanish with no error."""
+    data, out = synth(tmp_path / "data", sites=3, people=900, variants=16_000), tmp_path / "out.tsv"
+    with Server() as server, Cluster(data, tmp_path / "state", policy="none", ledger=server.url()) as cluster:
+        scans = []
+        for trait in ["height", "bmi", "disease"]:
+            cluster.wait(scan := cluster.submit("--pheno", trait))
+            scans.append(scan)
+        rows = cluster.results(scans[0]).read_bytes()
+        cluster.kill(COORDINATOR)
+        ledger(server.url(), "backup", tmp_path / "backup")
+        newest = f"FROM cofit.entries WHERE name = '{scans[0]}' ORDER BY sequence DESC LIMIT 1"
+        page = int(server.sql(f"SELECT (ctid::text::point)[0] {newest}"))
+        table = server.folder / "data" / server.sql("SELECT pg_relation_filepath('cofit.entries')")
+        server.run("pg_ctl", "-D", "data", "stop")
+        with open(table, "r+b") as file:
+            file.seek(page * PAGE)
+            file.write(bytes(PAGE))
+        server.run("pg_ctl", "-D", "data", "-l", "log", "start", "-o", server.options)
+        cluster.start(COORDINATOR)
+        assert "damaged" in failure(cluster.run("scan", "list", check=False))
+        exported = cluster.run("scan", "results", scans[0], "--out", out, check=False)
+        assert "ledger check" in failure(exported)
+
+        ledger(server.url(), "repair", tmp_path / "backup")
+        listed = lambda: cluster.run("scan", "list", check=False).stdout
+        until(lambda: all(scan in listed() for scan in scans), "the repaired ledger to be read")
+        assert cluster.results(scans[0], out).read_bytes() == rows

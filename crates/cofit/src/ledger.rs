@@ -60,6 +60,15 @@ pub(crate) async fn run(
     profile: &AnalystProfile,
     output: &Printer,
 ) -> Result<()> {
+    // A backup logs the entries that it sets aside.
+    let warnings = tracing_subscriber::fmt().with_max_level(tracing::Level::WARN);
+    warnings
+        .with_writer(std::io::stderr)
+        .with_target(false)
+        .with_ansi(false)
+        .without_time()
+        .try_init()
+        .ok();
     match command {
         LedgerCommand::Check(ledger) => {
             let report = maintenance::check(&LedgerCopy::open(&ledger.url).await?).await?;

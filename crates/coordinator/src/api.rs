@@ -54,11 +54,19 @@ pub(crate) async fn answer(
     };
     let answer = async {
         handler.check_ledger_status()?;
-        coordinator
-            .view
-            .tolerate_full_disk(coordinator.view.catch_up().await)
-            .await
-            .map_err(request_error)?;
+        let view = &coordinator.view;
+        // Another coordinator may be writing to a new primary, which only a commit here rules out.
+        let may_be_stale = charter.coordinators.len() > 1 && view.ledger.can_be_replaced();
+        let read = match request {
+            // These name what they want by its digest or position, or confirm for themselves.
+            Request::Batches { .. }
+            | Request::Document(_)
+            | Request::Variants(..)
+            | Request::Snapshot(_) => view.catch_up().await,
+            _ if may_be_stale => view.confirm(0).await,
+            _ => view.catch_up().await,
+        };
+        view.tolerate_full_disk(read).await.map_err(request_error)?;
         handler.serve(request).await
     };
     let answer = answer.await;

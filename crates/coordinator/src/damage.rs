@@ -96,6 +96,18 @@ impl LedgerView {
         ))))
     }
 
+    /// Returns the number of the newest entry if it is damaged, and a repair needs no backup. An
+    /// entry that followed its wrong hash would make the damage permanent.
+    pub(crate) async fn repairable_head(&self) -> Result<Option<u64>, LedgerError> {
+        let head = self.ledger.head().await?.sequence;
+        let read = self.ledger.records(RecordFilter::Everything, head.saturating_sub(1), head, 0);
+        let Some(record) = read.await?.pop().filter(|record| !record.is_sound()) else {
+            return Ok(None);
+        };
+        let corrected = tokio::task::spawn_blocking(move || record.corrected()).await;
+        Ok(corrected.ok().flatten().map(|_| head))
+    }
+
     /// Adds the plan on all of a scan's sites, if the event that announced it may have been skipped.
     pub(crate) async fn add_unannounced_plan(
         &self,
@@ -117,7 +129,9 @@ impl LedgerView {
         &self,
         status: &mut ScanStatus,
     ) -> Result<(), LedgerError> {
-        if status.state.has_ended() && status.state != ScanState::Complete {
+        // A skipped event may have been the one that ended the scan.
+        let may_have_ended = status.state.has_ended() || lock(&self.skipped_event).is_some();
+        if may_have_ended && status.state != ScanState::Complete {
             match self.ledger.published(&status.id.0).await {
                 Err(LedgerError::Corrupt(_)) => status.published += 1,
                 result => drop(result?),

@@ -69,6 +69,13 @@ pub(crate) async fn accept(coordinator: &Coordinator, signed: Signed<LossAccepta
         return Err(rejected("your clock is behind the last accepted loss; set it, and try again"));
     }
 
+    if let Some(sequence) = view.repairable_head().await.map_err(request_error)? {
+        return Err(rejected(format!(
+            "entry {sequence} is damaged, and not lost; have the coordinator's operator run `cofit \
+             ledger repair`, which needs no backup for this"
+        )));
+    }
+
     let key = format!("loss/{}", generation.0);
     let loss = AcceptedLoss { lost_upto, acceptance: signed };
     let entry = LedgerEvent::LossAccepted(Box::new(loss)).entry(Some(key));

@@ -22,6 +22,14 @@ pub(crate) struct BatchList {
     pub variants: String,
 }
 
+impl BatchList {
+    /// Returns whether this may stand in for a batch that a backup could not read. Its zeros agree
+    /// with each other, and prove nothing.
+    fn is_blank(&self) -> bool {
+        count_variants(&self.variants) == 0
+    }
+}
+
 /// The unverified reads of a back end.
 #[async_trait]
 pub(crate) trait StoredLists: Ledger {
@@ -98,7 +106,9 @@ pub(crate) async fn progress(
         let Some(newest) = lists.first() else { return Ok(PublishedCount::default()) };
         stored = u32::try_from(newest.published).map_or(0, u64::from);
         let before = lists.get(1).map_or(Ok(0), |list| u32::try_from(list.published));
-        if before.is_ok_and(|before| u64::from(before) + count_variants(&newest.variants) == stored)
+        if !lists.iter().any(BatchList::is_blank)
+            && before
+                .is_ok_and(|before| u64::from(before) + count_variants(&newest.variants) == stored)
         {
             return Ok(PublishedCount { published: stored, note });
         }
@@ -124,7 +134,9 @@ pub(crate) async fn published(ledger: &impl StoredLists, scan: &str) -> Result<V
     if lists.last().map_or(Ok(0), |newest| u64::try_from(newest.published)) != Ok(listed) {
         return Err(damaged());
     }
-    if claims == VariantSet::of(lists.iter().flat_map(|list| words(&list.variants))) {
+    if !lists.iter().any(BatchList::is_blank)
+        && claims == VariantSet::of(lists.iter().flat_map(|list| words(&list.variants)))
+    {
         return bitmap(claims.0);
     }
     let Recount { variants, damaged_variants, .. } = recount(ledger, scan, u64::MAX).await?;

@@ -157,7 +157,8 @@ pub trait Ledger: Send + Sync {
     /// Frees the lease and invalidates its token. A lease with an outdated token is ignored.
     async fn release(&self, lease: &Lease) -> Result<()>;
 
-    /// Returns the name and holder of every unexpired lease, sorted by name.
+    /// Returns the name and holder of every unexpired lease, sorted by name. The leases that hold
+    /// the note of a rollback never expire, whatever the clock says.
     async fn leases(&self) -> Result<Vec<(String, String)>>;
 
     /// Returns the sequence number and body of every event in a range.
@@ -199,6 +200,12 @@ pub trait Ledger: Send + Sync {
             }
             after = last;
         }
+    }
+
+    /// Returns whether another server can take this one's place. Reads can then be stale, until
+    /// [`Ledger::confirm`] has shown that they are not.
+    fn can_be_replaced(&self) -> bool {
+        false
     }
 
     /// Forgets the newest position that this handle has seen, so that it can be used on a ledger

@@ -177,6 +177,25 @@ impl LedgerRecord {
         Self { position, previous: position.hash, content: EntryColumns::default() }
     }
 
+    /// Makes a record from a row. A key that was written again while its first entry was lost is in
+    /// two entries, and the table has one of them with `?` and its sequence number added.
+    pub(crate) fn from_row(
+        position: LedgerPosition,
+        previous: Digest,
+        content: EntryColumns,
+    ) -> Self {
+        let stored = Self { position, previous, content };
+        let marked = stored.content.name.as_deref().and_then(|name| name.rsplit_once('?'));
+        if let Some((key, _)) = marked.filter(|(_, mark)| mark.parse() == Ok(position.sequence)) {
+            let mut unmarked = stored.clone();
+            unmarked.content.name = Some(key.into());
+            if unmarked.is_sound() {
+                return unmarked;
+            }
+        }
+        stored
+    }
+
     /// Returns whether the record's hash matches its content and the preceding hash.
     pub fn is_sound(&self) -> bool {
         self.computed_position() == self.position

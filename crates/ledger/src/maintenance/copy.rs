@@ -36,10 +36,15 @@ pub async fn backup(source: &LedgerCopy, directory: &Path) -> Result<LedgerPosit
     let mut extent = source.extent().await?;
     let target = SqliteLedger::open(directory).await?;
     let (held, shared) = compare(source, extent.last, destination, &target).await?;
+    // Otherwise the source is merely shorter, as after damage to its newest entries.
+    let has_other_entries = shared < held.min(extent.last);
     if shared < held {
         // A member that a failover left behind can have commits that were never acknowledged. They
         // give way only once the sites have witnessed other entries in their place.
-        if shared < target.witnessed().await?.max(1) || extent.witnessed <= shared {
+        if !has_other_entries
+            || shared < target.witnessed().await?.max(1)
+            || extent.witnessed <= shared
+        {
             return Err(not_in_source(shared + 1));
         }
         sqlite::set_aside(directory, shared)?;
@@ -203,6 +208,7 @@ fn not_in_source(sequence: u64) -> LedgerError {
     LedgerError::Corrupt(format!(
         "the destination's entry {sequence} is not in the source, so the source was rolled back, \
          or one of them is damaged or another consortium's. Nothing is ever overwritten: run \
-         `cofit ledger check` on both, or copy into an empty directory or database"
+         `cofit ledger check` on both. If the source has lost its newest entries, restore the \
+         destination into an empty place; otherwise copy into an empty directory or database"
     ))
 }

@@ -62,9 +62,12 @@ async fn replacement(
         return Ok(Some(offered));
     }
     let Some(record) = own.record.corrected() else { return Ok(None) };
-    let is_in_chain = next.previous == record.position.hash
-        || (!next.is_sound()
-            && ledger.entry(sequence - 1).await?.record.position.hash == record.previous);
+    let mut is_in_chain = next.previous == record.position.hash;
+    if !is_in_chain && !next.is_sound() {
+        let before = ledger.entry(sequence - 1).await?.record;
+        let is_before = |before: &LedgerRecord| before.position.hash == record.previous;
+        is_in_chain = is_before(&before) || before.corrected().as_ref().is_some_and(is_before);
+    }
     Ok(is_in_chain.then_some(StoredEntry { record, published: own.published }))
 }
 

@@ -197,6 +197,10 @@ impl Ledger for PostgresLedger {
         with_connection!(self.writes, release(lease))
     }
 
+    fn can_be_replaced(&self) -> bool {
+        true
+    }
+
     fn forget_position(&self) {
         self.acknowledged.forget();
     }

@@ -13,12 +13,15 @@ use tokio_postgres::types::{FromSql, Type};
 use super::connection::{HostConnection, SqlParameter};
 use crate::derived::BatchList;
 use crate::error::unless_damaged;
+use crate::maintenance::NOTE_LEASES;
 use crate::record::{AcknowledgedPosition, EntryColumns, to_sql_integer};
 use crate::{Confirmed, Lease, LedgerError, LedgerRecord, RecordFilter, Result};
 
 pub(super) const SCHEMA_VERSION: i64 = 1;
 pub(super) const RECORD_COLUMNS: &str =
     "sequence, hash, previous, kind, name, variants, note, body";
+/// What a row without its large body is taken to weigh, in choosing a statement's timeout.
+const TYPICAL_ROW_BYTES: usize = 1024;
 /// The most rows that one statement returns. A longer read uses several statements.
 const MAX_PAGE_ROWS: usize = 1000;
 
@@ -236,6 +239,12 @@ impl Queries<'_> {
         upto: u64,
         max_bytes: usize,
     ) -> Result<Vec<LedgerRecord>> {
+        // Any lost entry may have been an event. A read of one entry costs nothing to check.
+        if matches!(selection, RecordFilter::Events)
+            || (matches!(selection, RecordFilter::Everything) && upto == after + 1)
+        {
+            self.require_every_row(after, upto).await?;
+        }
         let (mut records, mut taken_bytes) = (Vec::new(), 0);
         loop {
             // The sizes are read first, to choose the rows that fit and the timeout for reading
@@ -260,6 +269,21 @@ impl Queries<'_> {
             }
             (after, taken_bytes) = (last, taken_bytes + bytes);
         }
+    }
+
+    /// Fails if a row of the range is gone. PostgreSQL takes a page of zeros for a new one, whatever
+    /// its checksum, and leaves its rows out with no error.
+    async fn require_every_row(self, after: u64, upto: u64) -> Result<()> {
+        // The hash is in no index, so the table's own pages are read.
+        let sql =
+            "SELECT count(length(hash)) FROM cofit.entries WHERE sequence > $1 AND sequence <= $2";
+        let parameters: [SqlParameter; 2] =
+            [(&to_sql_integer(after), Type::INT8), (&to_sql_integer(upto), Type::INT8)];
+        let bytes = ((upto - after) as usize).saturating_mul(TYPICAL_ROW_BYTES);
+        if count(&self.connection.row(sql, &parameters, bytes).await?, 0)? == upto - after {
+            return Ok(());
+        }
+        Err(LedgerError::damaged(format!("an entry from {} to {upto} is missing", after + 1)))
     }
 
     async fn page(
@@ -331,8 +355,9 @@ impl Queries<'_> {
     pub(super) async fn leases(self) -> Result<Vec<(String, String)>> {
         self.durable(0).await?;
         let sql = "SELECT name, holder FROM cofit.leases WHERE holder IS NOT NULL
-                   AND renewed <= clock_timestamp() AND expires > clock_timestamp() ORDER BY name";
-        let rows = self.connection.rows(sql, &[], 0).await?;
+                   AND (renewed <= clock_timestamp() AND expires > clock_timestamp() OR name = ANY($1))
+                   ORDER BY name";
+        let rows = self.connection.rows(sql, &[(&&NOTE_LEASES[..], Type::TEXT_ARRAY)], 0).await?;
         rows.iter().map(|row| Ok((column(row, 0)?, column(row, 1)?))).collect()
     }
 }
@@ -374,9 +399,5 @@ pub(super) fn record(row: &Row) -> Result<LedgerRecord> {
         body: column(row, 7).unwrap_or_default(),
     };
     let [hash, previous] = [1, 2].map(|index| digest(row, index).unwrap_or(Digest([0; 32])));
-    Ok(LedgerRecord {
-        position: LedgerPosition { sequence: count(row, 0)?, hash },
-        previous,
-        content,
-    })
+    Ok(LedgerRecord::from_row(LedgerPosition { sequence: count(row, 0)?, hash }, previous, content))
 }

@@ -1,6 +1,7 @@
 //! Opens the SQLite database, runs each request in one transaction, and detects replaced files.
 
 use cofit_core::LedgerPosition;
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -11,6 +12,7 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior, ffi};
 use serde::Serialize;
 
+use super::pages::PAGE_BYTES;
 use super::{SqliteRequest, corrections, encode, queries, reads, wal};
 use crate::{LedgerError, Result};
 
@@ -172,6 +174,25 @@ pub(super) fn require_contents(path: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Fails if the database file is shorter than it should be, as during a copy, unless the log has
+/// the missing pages. SQLite would move the log into the file, where the copy would overwrite it.
+fn require_all_pages(connection: &Connection, path: &Path) -> Result<()> {
+    // The file is not opened a second time, since closing it would drop this process's locks.
+    let pages: u32 = connection.pragma_query_value(None, "page_count", |row| row.get(0))?;
+    let pages = u64::from(pages);
+    let whole_pages = || io::Result::Ok(fs::metadata(path)?.len() / PAGE_BYTES as u64);
+    if whole_pages()? >= pages {
+        return Ok(());
+    }
+    // The length is read again after the log, which a checkpoint may be moving into the file.
+    let frames = wal::committed_frames(&path.with_file_name(format!("{DATABASE_FILE}-wal")))?;
+    let logged: HashSet<_> = frames.iter().map(|(page, _)| u64::from(*page)).collect();
+    if (whole_pages()? + 1..=pages).all(|page| logged.contains(&page)) {
+        return Ok(());
+    }
+    Err(LedgerError::damaged(format!("{DATABASE_FILE} is cut short, or is still being copied")))
+}
+
 pub(super) fn connect(path: &Path) -> Result<Connection> {
     require_contents(path)?;
     let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
@@ -185,6 +206,7 @@ pub(super) fn connect(path: &Path) -> Result<Connection> {
          PRAGMA cell_size_check = ON; PRAGMA journal_size_limit = 67108864",
     )?;
     check_version(&connection)?;
+    require_all_pages(&connection, path)?;
     Ok(connection)
 }
 

@@ -177,8 +177,7 @@ impl RawPages {
             body: body.into(),
         };
         let position = LedgerPosition { sequence, hash: Digest(hash.try_into().ok()?) };
-        let record =
-            LedgerRecord { position, previous: Digest(previous.try_into().ok()?), content };
+        let record = LedgerRecord::from_row(position, Digest(previous.try_into().ok()?), content);
         // The serial type 9 stands for the number 1.
         let published = if types[5] == 9 { 1 } else { integer(published) as i64 };
         Some(StoredEntry { record, published })

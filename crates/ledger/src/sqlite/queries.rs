@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 use cofit_core::{Digest, LedgerPosition};
 use rusqlite::{Connection, OptionalExtension, Row, params};
 
+use crate::maintenance::NOTE_LEASES;
 use crate::record::{BATCH, EntryColumns, HashChain, to_sql_integer};
 use crate::{Confirmed, Lease, LedgerError, Result};
 
@@ -100,9 +101,12 @@ pub(super) fn release(db: &Connection, lease: &Lease) -> Result<()> {
 pub(super) fn leases(db: &Connection) -> Result<Vec<(String, String)>> {
     let mut select = db.prepare_cached(
         "SELECT name, holder FROM leases
-         WHERE holder IS NOT NULL AND renewed_ms <= ?1 AND expires_ms > ?1 ORDER BY name",
+         WHERE holder IS NOT NULL AND (renewed_ms <= ?1 AND expires_ms > ?1 OR name IN (?2, ?3))
+         ORDER BY name",
     )?;
-    Ok(select.query_map([now_ms()], |row| row.try_into())?.collect::<Result<_, _>>()?)
+    Ok(select
+        .query_map((now_ms(), NOTE_LEASES[0], NOTE_LEASES[1]), |row| row.try_into())?
+        .collect::<Result<_, _>>()?)
 }
 
 fn now_ms() -> i64 {

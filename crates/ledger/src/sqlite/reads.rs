@@ -154,7 +154,7 @@ pub(super) fn stored(row: &Row) -> rusqlite::Result<StoredEntry> {
         body: bytes(7).unwrap_or_default(),
     };
     let position = LedgerPosition { sequence: row.get(0)?, hash: digest(1) };
-    let record = LedgerRecord { position, previous: digest(2), content };
+    let record = LedgerRecord::from_row(position, digest(2), content);
     Ok(StoredEntry { record, published: row.get(8).unwrap_or(0) })
 }
 

@@ -9,6 +9,7 @@ use cofit_ledger::maintenance::{
     restore,
 };
 use cofit_ledger::{Ledger, MemoryLedger, RecordFilter, SqliteLedger};
+use rusqlite::config::DbConfig;
 
 use crate::conformance::{ALL, batch, event};
 use crate::server::Server;
@@ -262,4 +263,91 @@ async fn an_entry_that_lost_its_link_does_not_renumber_the_later_ones() {
     let saved = SqliteLedger::open(spare.path()).await.unwrap();
     assert!(saved.events(1, 2).await.is_err());
     assert_eq!(saved.events(2, ALL).await, Ok(vec![(3, b"3".into())]));
+}
+
+/// A backup that was killed has its entries, and not yet the watermark.
+#[tokio::test]
+async fn a_backup_keeps_the_entries_that_its_source_has_lost() {
+    let (_directory, shorter) = altered(
+        "DROP TRIGGER main.entries_never_go; DELETE FROM main.entries WHERE sequence = 3;
+         UPDATE watermark SET witnessed = 3",
+    )
+    .await;
+    let (spare, _) = altered("UPDATE watermark SET witnessed = 1").await;
+    let before = contents(spare.path()).await;
+    let error = backup(&shorter, spare.path()).await.unwrap_err().to_string();
+    assert!(error.contains("entry 3 is not in the source"), "{error}");
+    assert_eq!(contents(spare.path()).await, before);
+}
+
+#[tokio::test]
+async fn the_stand_ins_for_unreadable_batches_do_not_count_as_no_rows() {
+    for lost in [2, 5] {
+        let live = tempfile::tempdir().unwrap();
+        let (ledger, _) = with_five_batches(live.path()).await;
+        let database = rusqlite::Connection::open(live.path().join("ledger.sqlite")).unwrap();
+        database.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false).unwrap();
+        let blank =
+            "UPDATE entries SET body = x'', variants = '[]', published = 0 WHERE sequence > ?1";
+        database.execute(blank, [5 - lost]).unwrap();
+        database.execute("DELETE FROM claims", []).unwrap();
+        let readable = ledger.batches("a", 0, ALL, usize::MAX).await.unwrap().len() as u64;
+        assert!(ledger.progress("a", ALL).await.unwrap().published > readable);
+        assert!(ledger.published("a").await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_is_still_being_copied_is_not_written_to() {
+    let live = tempfile::tempdir().unwrap();
+    let ledger = SqliteLedger::open(live.path()).await.unwrap();
+    let large = batch("b", [0], &"rows".repeat(20_000));
+    ledger.append(None, vec![large, event(None, "ended")]).await.unwrap();
+    ledger.append(None, vec![batch("a", [0], "only in the log")]).await.unwrap();
+    let whole = fs::read(live.path().join("ledger.sqlite")).unwrap();
+    for length in (100..whole.len() - 8192).step_by(8192) {
+        let copy = copy_with(live.path(), "", |_| {});
+        let file = copy.path().join("ledger.sqlite");
+        fs::write(&file, &whole[..length]).unwrap();
+        if let Ok(early) = SqliteLedger::open(copy.path()).await {
+            early.append(None, vec![event(None, "empties the log")]).await.ok();
+        }
+        fs::write(&file, &whole).unwrap();
+        let ledger = SqliteLedger::open(copy.path()).await.unwrap();
+        assert_eq!(ledger.batches("a", 0, ALL, usize::MAX).await.unwrap().len(), 1, "{length}");
+    }
+}
+
+#[tokio::test]
+async fn a_note_of_a_rollback_counts_after_the_clock_is_set_back() {
+    let live = tempfile::tempdir().unwrap();
+    let ledger = SqliteLedger::open(live.path()).await.unwrap();
+    let position = LedgerPosition { sequence: 9, ..LedgerPosition::default() };
+    let noted = [SeenPosition { position, generation: 0, signer: String::new() }];
+    note_rollback(&ledger, &noted).await.unwrap();
+    let database = rusqlite::Connection::open(live.path().join("ledger.sqlite")).unwrap();
+    database.execute("UPDATE leases SET renewed_ms = renewed_ms + 86400000", []).unwrap();
+    assert_eq!(noted_positions(&ledger).await.unwrap(), noted);
+    note_rollback(&ledger, &[]).await.unwrap();
+    assert_eq!(noted_positions(&ledger).await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn a_key_that_was_written_again_while_its_entry_was_lost_is_repaired() {
+    let [live, spare, later] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let ledger = SqliteLedger::open(live.path()).await.unwrap();
+    ledger.append(None, vec![event(Some("key"), "first"), event(None, "other")]).await.unwrap();
+    let copy_of = |folder: &tempfile::TempDir| LedgerCopy::open_directory(folder.path()).unwrap();
+    backup(&copy_of(&live), spare.path()).await.unwrap();
+    let database = rusqlite::Connection::open(live.path().join("ledger.sqlite")).unwrap();
+    database.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false).unwrap();
+    database.execute("UPDATE entries SET name = NULL, body = x'' WHERE sequence = 1", []).unwrap();
+    let head = ledger.append(None, vec![event(Some("key"), "first")]).await.unwrap();
+    assert_eq!(head.sequence, 3);
+
+    let (_, report) = repair(live.path().to_str().unwrap(), &copy_of(&spare)).await.unwrap();
+    assert_eq!(report.require_sound(), Ok(head));
+    assert_eq!(backup(&copy_of(&live), later.path()).await, Ok(head));
+    let server = Server::start();
+    assert_eq!(restore(&copy_of(&later), &server.url()).await, Ok(head));
 }
