@@ -38,7 +38,7 @@ def cofit(*words, check=True, program=None, timeout=HANG_TIMEOUT_S, **options):
     command = [str(word) for word in (program or COFIT, *words)]
     done = subprocess.run(
         command,
-        stdin=subprocess.DEVNULL,
+        stdin=None if "input" in options else subprocess.DEVNULL,
         capture_output=True,
         text=True,
         timeout=timeout,
@@ -125,10 +125,11 @@ class Cluster:
     def __exit__(self, *_):
         self.close()
 
-    def run(self, *words, check=True):
+    def run(self, *words, check=True, **options):
         """Any command, as this cluster's analyst."""
         env = {**os.environ, "COFIT_PROFILE": str(self.profile)}
-        return cofit(*words, check=check, program=self.program, timeout=self.timeout, env=env)
+        options |= {"program": self.program, "timeout": self.timeout, "env": env}
+        return cofit(*words, check=check, **options)
 
     def as_approver(self, *words, check=True):
         """Any command, as this cluster's approver."""

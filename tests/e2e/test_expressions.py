@@ -20,6 +20,8 @@ def add_columns(site, table):
     table["lipid"] = np.exp(random.normal(size=people)).round(1)  # has ties, and a few zeros
     table["weight"] = np.where(random.random(people) < 0.05, np.nan, random.normal(75, 9, people))
     table["smoker"] = random.choice(["never", "former", "current", None], people)
+    table["log(height)"] = random.normal(size=people)
+    table["treated"] = random.choice(["TRUE", "FALSE"] if site == "site02" else ["1", "0"], people)
     table["private"] = random.normal(size=people)
     table["visit"] = [f"2020-{site}-{number}" for number in range(people)]
     if site == "site02":
@@ -70,6 +72,8 @@ def test_a_plan_matches_the_pooled_fit(cluster, model, keep_if):
     "arguments, phrase",
     [
         (["--pheno", "height+age"], "never a sum"),
+        (["--pheno", "height", "--keep-if", "smoker!='never'"], "leaves nobody out"),
+        (["--pheno", "log(height)"], "also an expression"),
         (["--pheno", "log(height*age)"], "sum of columns"),
         (["--pheno", "height", "--keep-if", "age"], "age<50"),
         (["--pheno", "rint(private)"], "site03 does not allow column private"),
@@ -80,6 +84,12 @@ def test_a_plan_matches_the_pooled_fit(cluster, model, keep_if):
 def test_what_is_not_allowed(cluster, arguments, phrase):
     done = cluster.run("scan", "submit", *arguments, "--dry-run", check=False)
     assert done.returncode != 0 and phrase in done.stderr, done.stderr
+
+
+def test_a_site_that_writes_an_excluded_label_otherwise_is_named(cluster):
+    cluster.wait(scan := cluster.submit("--pheno", "height", "--keep-if", "treated!=1"))
+    (notice,) = [text for text in cluster.scan_status(scan)["notices"] if "treated!=1" in text]
+    assert "site02" in notice and "site01" not in notice
 
 
 def test_nothing_said_before_admission_depends_on_the_filter(cluster):

@@ -31,6 +31,7 @@ def cluster(tmp_path_factory):
         table = read_phenotypes(site)
         # One person lacks this covariate, so the sites hold a scan that would leave them out.
         table["lacked"] = table.PC1.mask((table.index == 0) & (index == 0))
+        table["height/age"], table["unused"] = table.height / table.age, 1
         write_phenotypes(site, table)
     with Cluster(data, folder / "state") as cluster:
         yield cluster
@@ -143,6 +144,24 @@ def test_a_second_run_of_the_workflow_scans_nothing(cluster, analyst):
     shutil.rmtree(analyst.folder / "results")
     shutil.rmtree(analyst.folder / ".snakemake")
     assert run_workflow() == hits and len(scans(cluster)) == before + 2
+
+
+def test_the_workflow_scans_a_trait_with_a_slash_in_its_name(cluster, analyst):
+    settings = ["--config", "traits=height/age", "covar=sex"]
+    analyst.run("snakemake", "--snakefile", PYTHON / "examples/Snakefile", "--cores", "1", *settings)
+    assert "height/age" in [scan["phenotype"] for scan in scans(cluster)]
+
+
+def test_each_scan_of_a_loop_gives_its_notice(analyst):
+    shown = analyst.python("""
+        import warnings
+        shown = []
+        warnings.showwarning = lambda message, *_: shown.append(str(message))
+        for _ in range(2):
+            consortium.submit("height", covar="age,unused", site_intercepts=True).wait(progress=False)
+        print(json.dumps(shown))
+    """)
+    assert len([text for text in shown if "unused" in text]) == 2, shown
 
 
 def test_the_workflow_rejects_a_study_that_was_read_as_a_number(analyst):

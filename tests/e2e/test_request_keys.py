@@ -1,11 +1,13 @@
 """Submitting again with the same request key gives the same scan."""
 
 import json
+import shutil
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from .cluster import Cluster, synth
+from .cluster import COFIT, Cluster, cofit, synth, until
 
 
 @pytest.fixture(scope="module")
@@ -101,3 +103,32 @@ def test_a_key_that_extends_another_does_not_hide_it(cluster):
     first = cluster.submit("--pheno", "height", "--request-key", "study")
     cluster.submit("--pheno", "height", "--covar", "age", "--request-key", "study/height")
     assert cluster.submit("--pheno", "height", "--request-key", "study") == first
+
+
+def test_lists_may_come_from_a_pipe(cluster):
+    words = ["scan", "submit", "--request-key", "piped"]
+    ids = [line.split()[2] for line in (cluster.state / "variants.tsv").read_text().splitlines()]
+    first = cluster.run(*words, "--traits", "/dev/stdin", input="height\nbmi\n").stdout
+    assert len(first.splitlines()) == 2
+    words = ["scan", "submit", "--request-key", "few", "--pheno", "height,bmi"]
+    words += ["--extract", "/dev/stdin"]
+    first, again = (cluster.run(*words, input="\n".join(ids[1:5])).stdout for _ in range(2))
+    assert first == again
+
+
+def test_a_dry_run_of_several_traits_says_that_it_judges_each_alone(cluster):
+    said = cluster.run("scan", "submit", "--pheno", "height,bmi", "--dry-run").stdout
+    assert said.count("not compared with the other traits") == 2
+
+
+def test_a_command_runs_while_its_caller_locks_the_charters_folder(cluster, tmp_path):
+    charter = shutil.copy(cluster.state / "charter.toml", tmp_path)
+    key = cluster.state / "keys/analyst.key"
+    (tmp_path / "analyst.toml").write_text(f'charter = "{charter}"\nkey = "{key}"\n')
+    new_key = cofit("key", "new", tmp_path / "new.key").stdout.strip()
+    cofit("charter", "add", cluster.state / "charter.toml", "--analyst", f"new,{new_key}")
+    latest = tmp_path / "charter.toml.latest"
+    words = ["scan", "submit", "--pheno", "height", "--profile", tmp_path / "analyst.toml"]
+    until(lambda: cofit(*words) and latest.exists(), "the analyst to learn of the amendment")
+    latest.unlink()
+    subprocess.run(["flock", tmp_path, COFIT, *words], check=True, timeout=120)

@@ -7,14 +7,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cofit_core::defence::Defence;
-use cofit_core::{Analysis, Expression};
+use cofit_core::{Analysis, Condition, Expression};
 use serde::{Deserialize, Serialize};
 
 use crate::coding::TraitCoding;
 use crate::evaluate::{evaluate, meets};
 use crate::limits::{MAX_LEVELS, MAX_SITE_LEVEL_VALUES, MAX_SITE_LEVELS, MIN_SAMPLES};
 use crate::model::{has_values, indicator, values};
-use crate::table::TableErrorKind;
+use crate::table::{TableErrorKind, label_of};
 use crate::{PhenotypeTable, TableError, offsets};
 
 /// The share of a site's people with the trait who may lack one covariate without a notice.
@@ -40,6 +40,9 @@ pub(crate) struct PrivateCounts {
     pub levels: Vec<BTreeSet<String>>,
     /// The number of samples with the label that marks males, capped at [`MIN_SAMPLES`].
     pub males: usize,
+    /// For each of the [`excluded_labels`], whether anybody has it. A column of many values counts as
+    /// having every label, since such a label could name a person.
+    pub has_excluded: Vec<bool>,
 }
 
 impl ColumnReport {
@@ -49,6 +52,11 @@ impl ColumnReport {
         samples: &[String],
         analysis: &Analysis,
     ) -> Result<(Self, PrivateCounts), TableError> {
+        for (text, expression) in analysis.expressions() {
+            if table.has(text) && expression != Expression::Column(text) {
+                return Err(table.error(TableErrorKind::NamedLikeExpression(text.clone())));
+            }
+        }
         table.parse_numbers(&analysis.numeric_columns())?;
         let outcome = values(table, samples, &analysis.phenotype)?;
         let mut notices = offsets::read(table, samples, analysis, has_values(&outcome))?.notices;
@@ -99,6 +107,18 @@ impl ColumnReport {
             };
             notices.extend(codes.notices(name));
         }
+        for (column, label) in excluded_labels(analysis) {
+            let counts = label_counts(table, samples, column)?;
+            let count = label_of(label.as_bytes()).and_then(|label| counts.get(&label).copied());
+            let is_broad = counts.len() <= MAX_LEVELS;
+            private.has_excluded.push(count.is_some() || !is_broad);
+            if is_broad && !counts.is_empty() && count.unwrap_or(0) < MIN_SAMPLES {
+                notices.push(format!(
+                    "has fewer than {MIN_SAMPLES} people with {column}={label}, so {column}!={label} \
+                     leaves out few or none there. Check how the site writes that label"
+                ));
+            }
+        }
         for name in analysis.covariates.iter().chain(&analysis.site_covariates) {
             let is_missing = values(table, samples, name)?.into_iter().map(f64::is_nan);
             notices.extend(notice_of_gaps(name, is_missing.collect(), &outcome));
@@ -118,6 +138,14 @@ impl ColumnReport {
         let (lacking, coding) = (lacking(table, analysis), TraitCoding::of(&outcome));
         Ok((Self { lacking, coding, levels, notices }, private))
     }
+}
+
+/// Returns the column and the label of each filter that leaves out one label.
+pub(crate) fn excluded_labels(analysis: &Analysis) -> impl Iterator<Item = (&String, &String)> {
+    analysis.filters.iter().filter_map(|filter| match &filter.condition {
+        Condition::NotEqual(label) => Some((&filter.column, label)),
+        _ => None,
+    })
 }
 
 /// Returns a notice if the site has the covariate `name`, but not for many who have the outcome.

@@ -82,6 +82,11 @@ pub enum ModelError {
     /// Too few samples have the label that marks males.
     #[error("fewer than {MIN_SAMPLES} people have the label given to --males: check that label")]
     FewMales,
+    /// Nobody has the label that a filter leaves out. The fields are the column and the label.
+    #[error(
+        "nobody has the label {1} in column {0}, so that filter leaves nobody out: check the label, or drop the filter"
+    )]
+    UnknownExcludedLabel(String, String),
     /// The analysis is too large or has an invalid option. The text says what to change.
     #[error("{0}")]
     Unsupported(String),

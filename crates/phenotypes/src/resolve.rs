@@ -7,7 +7,7 @@ use cofit_core::decode::decode_within;
 use cofit_core::defence::Defence;
 use cofit_core::{Analysis, Family, Firth, SecureSum, SiteName};
 
-use crate::column_report::{ColumnReport, PrivateCounts};
+use crate::column_report::{ColumnReport, PrivateCounts, excluded_labels};
 use crate::limits::{MAX_COLUMNS, MAX_LEVELS, MAX_MESSAGE_BYTES, MAX_SEGMENTS, MIN_SAMPLES};
 use crate::offsets::is_plain_name;
 use crate::{ModelError, PhenotypeTable, ResolvedModel, coding, own_components};
@@ -122,23 +122,32 @@ fn notices_of_lacking_columns(
     Ok(notices)
 }
 
-/// Fails if somebody has a level that no site has named, or if too few people are labelled as males.
-/// The round reveals only how many sites have such levels, and a capped count of the males.
+/// Fails if somebody has a level that no site has named, if too few people are labelled as males, or
+/// if nobody has a label that a filter leaves out. The round reveals only how many sites have such
+/// levels and labels, and a capped count of the males.
 async fn check_rare_labels(
     analysis: &Analysis,
     levels: &[BTreeSet<String>],
     private: &PrivateCounts,
     sum: &mut impl SecureSum,
 ) -> Result<(), ModelError> {
-    if levels.is_empty() && analysis.males.is_none() {
+    let excluded = Vec::from_iter(excluded_labels(analysis));
+    if levels.is_empty() && analysis.males.is_none() && excluded.is_empty() {
         return Ok(());
     }
     let mut mine = vec![private.males as i64];
+    mine.extend(private.has_excluded.iter().copied().map(i64::from));
     for (own, named) in private.levels.iter().zip(levels) {
         mine.extend([own.len() > MAX_LEVELS, !own.is_subset(named)].map(i64::from));
     }
     let totals = sum.sum_i64(mine).await;
     let (males, flags) = totals.split_first().ok_or(ModelError::UndecodableMessage)?;
+    let (holders, flags) =
+        flags.split_at_checked(excluded.len()).ok_or(ModelError::UndecodableMessage)?;
+    if let Some(((column, label), _)) = excluded.iter().zip(holders).find(|(_, sites)| **sites == 0)
+    {
+        return Err(ModelError::UnknownExcludedLabel((*column).clone(), (*label).clone()));
+    }
     let is_few =
         *males == 0 || (*males < MIN_SAMPLES as i64 && Defence::MinSampleCount.is_enabled());
     if analysis.males.is_some() && is_few {

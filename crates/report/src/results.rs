@@ -267,9 +267,9 @@ impl Results {
         &self.site_sets
     }
 
-    /// Returns the site set with the most sites.
+    /// Returns the site set with the most sites, among those that have rows if any has.
     pub fn full_site_set(&self) -> Option<&SiteSetInfo> {
-        self.site_sets.iter().max_by_key(|site_set| site_set.sites.len())
+        self.site_sets.iter().max_by_key(|site_set| (site_set.rows > 0, site_set.sites.len()))
     }
 
     /// Returns the sites that the rows of `site_set` lack because the scan was reduced.
@@ -286,7 +286,8 @@ impl Results {
     }
 
     fn unreduced_sites(&self) -> Option<&SiteSet> {
-        self.unplanned_sites.as_ref().or_else(|| Some(&self.full_site_set()?.sites))
+        let planned = self.site_sets.iter().map(|site_set| &site_set.sites);
+        self.unplanned_sites.as_ref().or_else(|| planned.max_by_key(|sites| sites.len()))
     }
 
     /// Returns the number of published rows.

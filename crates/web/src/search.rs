@@ -27,8 +27,26 @@ pub(crate) fn search(
     let query = query.trim();
     by_position(list, genome, query).or_else(|| {
         let is_named = |&variant: &VariantIndex| list.get(variant).id.eq_ignore_ascii_case(query);
-        (0..list.len()).into_par_iter().find_first(is_named).map(SearchResult::Variant)
+        let named = || (0..list.len()).into_par_iter().filter(is_named);
+        one_or_region(list, genome, named().min()?, named().max()?)
     })
+}
+
+/// Returns a variant if it is the only match, and otherwise the region from the first to the last.
+fn one_or_region(
+    list: &VariantList,
+    genome: &[AxisChromosome],
+    first: VariantIndex,
+    last: VariantIndex,
+) -> Option<SearchResult> {
+    if first == last {
+        return Some(SearchResult::Variant(first));
+    }
+    let place = |variant| {
+        let chromosome = genome.iter().find(|chromosome| chromosome.variants.contains(&variant))?;
+        Some(chromosome.offset + f64::from(list.position(variant)))
+    };
+    Some(SearchResult::Region { from: place(first)?, to: place(last)? })
 }
 
 fn by_position(list: &VariantList, genome: &[AxisChromosome], query: &str) -> Option<SearchResult> {
@@ -56,8 +74,9 @@ fn by_position(list: &VariantList, genome: &[AxisChromosome], query: &str) -> Op
             Some((first, last)) => Some(region(position(first)?, position(last)?)),
             None => {
                 let at = position(span)?;
-                let variant = chromosome.between(list, at, at).find(is_covered);
-                Some(variant.map_or(region(at, at), SearchResult::Variant))
+                let mut here = chromosome.between(list, at, at).filter(is_covered);
+                let only = here.next().filter(|_| here.next().is_none());
+                Some(only.map_or(region(at, at), SearchResult::Variant))
             }
         },
         [at, one, other] => {
@@ -111,6 +130,20 @@ mod tests {
     }
 
     #[test]
+    fn an_id_of_two_alleles_gives_their_place_and_not_the_first() {
+        let variant = |alternate| Variant {
+            chromosome: "1",
+            position: 5,
+            id: "rs7",
+            reference: "A",
+            alternate,
+        };
+        let list: VariantList = ["C", "G"].into_iter().map(variant).collect();
+        let found = search(&list, &lay_out(&list), "rs7");
+        assert_eq!(found, Some(SearchResult::Region { from: 0.0, to: 0.0 }));
+    }
+
+    #[test]
     fn ids_positions_and_regions_are_found() {
         let variants = [
             ("1", 100, "rs1", "C"),
@@ -128,10 +161,11 @@ mod tests {
         let list: VariantList = variants.into_iter().map(variant).collect();
         let find = |query| search(&list, &lay_out(&list), query);
         for (query, variant) in
-            [(" RS2", 1), ("1:x", 2), ("chr1:1,100", 1), ("1:1100:t:a", 2), ("X:5", 3)]
+            [(" RS2", 1), ("1:x", 2), ("chr1:100", 0), ("1:1100:t:a", 2), ("X:5", 3)]
         {
             assert_eq!(find(query), Some(SearchResult::Variant(variant)), "{query}");
         }
+        assert_eq!(find("1:1,100"), Some(SearchResult::Region { from: 1000.0, to: 1000.0 }));
         assert_eq!(find("chr1"), Some(SearchResult::Region { from: 0.0, to: 1000.0 }));
         assert_eq!(find("1:700-200"), Some(SearchResult::Region { from: 100.0, to: 600.0 }));
         for query in ["", "rs9", "2:5", "1:1100:A:G", ":::", "1:-", "chr", "é", "chré"] {

@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import subprocess
+import sys
 import warnings
 from contextlib import suppress
 from dataclasses import dataclass
@@ -66,9 +67,18 @@ class Program:
         if process.returncode != 0:
             raise failure(process.returncode, stderr)
         for line in stderr.splitlines():
-            warnings.warn(line, CofitWarning, stacklevel=3)
+            warn(line, stacklevel=3)
         reply: dict[str, Any] = json.loads(stdout)
         return reply
+
+
+def warn(text: str, stacklevel: int) -> None:
+    """Warns as `warnings.warn` does, but also if another scan has just had the same notice."""
+    frame = sys._getframe(1)
+    for _ in range(stacklevel - 1):
+        frame = frame.f_back or frame
+    module = frame.f_globals.get("__name__", "<string>")
+    warnings.warn_explicit(text, CofitWarning, frame.f_code.co_filename, frame.f_lineno, module)
 
 
 def failure(exit_code: int, stderr: str) -> CofitError:

@@ -6,11 +6,10 @@ import json
 import os
 import subprocess
 import tempfile
-import warnings
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal, NoReturn
 
-from ._program import CofitError, CofitWarning, Program, StrPath, failure
+from ._program import CofitError, Program, StrPath, failure, warn
 from ._records import ScanStatus, parse
 
 if TYPE_CHECKING:
@@ -77,7 +76,7 @@ class Scan:
             status = parse(ScanStatus, reply)
             _show(status, bar)
         for notice in status.notices:
-            warnings.warn(notice, CofitWarning, stacklevel=2)
+            warn(f"scan {self.id}: {notice}", stacklevel=2)
         if status.state != "complete":
             raise ScanNotComplete(status)
         return status

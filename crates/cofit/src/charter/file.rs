@@ -5,19 +5,38 @@
 //! `FILE.diverged` is a charter that a coordinator has set aside, because it was made by amending an
 //! old edition.
 
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use cofit_core::durable;
 use cofit_protocol::CharterChain;
 
 use crate::config::read_charter;
 
+/// How long a change of the charter waits for its folder's lock. The value is a choice.
+const MAX_UPDATE_WAIT: Duration = Duration::from_secs(60);
+/// The same for [`remember`], which the next command or change repeats.
+const MAX_REMEMBER_WAIT: Duration = Duration::from_secs(5);
+
 /// Waits until no other process is changing a file in the folder of `path`. Several nodes and
 /// commands may share a charter, and none may overwrite a change that it has not read.
-fn lock(path: &Path) -> Option<File> {
-    File::open(durable::folder_of(path)).inspect(|folder| drop(folder.lock())).ok()
+///
+/// The wait has a `limit`, since `flock FOLDER cofit` holds this lock until the command has ended.
+fn lock(path: &Path, limit: Duration) -> Result<Option<File>> {
+    let (name, began) = (durable::folder_of(path), Instant::now());
+    let Ok(folder) = File::open(name) else { return Ok(None) };
+    while matches!(folder.try_lock(), Err(TryLockError::WouldBlock)) {
+        ensure!(
+            began.elapsed() < limit,
+            "cannot change {}: another process has locked {}; try again without that lock",
+            path.display(),
+            name.display()
+        );
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    Ok(Some(folder))
 }
 
 /// Replaces the file at `path` atomically. Use [`update`] for a file that others may change.
@@ -32,7 +51,7 @@ pub(crate) fn update(
     path: &Path,
     change: impl FnOnce(&CharterChain) -> Result<CharterChain>,
 ) -> Result<()> {
-    let _guard = lock(path);
+    let _guard = lock(path, MAX_UPDATE_WAIT)?;
     let old = read_charter(path)?;
     let new = change(&old)?;
     if new == old { Ok(()) } else { write(path, &new) }
@@ -69,7 +88,10 @@ pub(crate) fn remember(path: &Path, seen: &CharterChain) -> Result<()> {
     if seen.editions().len() == 1 {
         return Ok(());
     }
-    let _guard = lock(path);
+    if latest(path).is_some_and(|kept| seen.merged_with(&kept) == kept) {
+        return Ok(());
+    }
+    let _guard = lock(path, MAX_REMEMBER_WAIT)?;
     let kept = latest(path);
     let both = kept.as_ref().map_or_else(|| seen.clone(), |kept| seen.merged_with(kept));
     if kept.as_ref() == Some(&both) { Ok(()) } else { write(&latest_path(path), &both) }

@@ -2,6 +2,7 @@
 
 mod export;
 mod follow;
+mod list_file;
 mod model;
 mod selection;
 mod status;

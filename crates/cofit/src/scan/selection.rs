@@ -2,9 +2,8 @@
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
-use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use cofit_client::{Analyst, FoundVariants};
 use cofit_genotypes::{
     ChromosomeKey, GenomePosition, Variant, VariantList, VariantQuery, chromosome_covers,
@@ -12,6 +11,8 @@ use cofit_genotypes::{
 };
 use cofit_protocol::Selection;
 use cofit_protocol::analyst::FreezeSummary;
+
+use super::list_file::ListFile;
 
 /// The options that choose a scan's variants. If both are given, a variant must satisfy both.
 #[derive(clap::Args)]
@@ -23,7 +24,7 @@ pub(crate) struct SelectionArgs {
     region: Vec<Region>,
     /// Only the variants that this file lists, by ID or as CHR:POS:REF:ALT
     #[arg(long, value_name = "FILE")]
-    extract: Option<PathBuf>,
+    extract: Option<ListFile>,
 }
 
 /// One value of `--region`.
@@ -112,9 +113,8 @@ impl SelectionArgs {
         let query = (!spans.is_empty()).then(|| VariantQuery { spans, ..VariantQuery::default() });
         let FoundVariants { list, indices } = analyst.find_variants(freeze.digest, query).await?;
         let mut chosen = self.in_regions(&list)?;
-        if let Some(path) = &self.extract {
-            let text = std::fs::read_to_string(path)
-                .with_context(|| format!("cannot read {}", path.display()))?;
+        if let Some(file) = &self.extract {
+            let (path, text) = (&file.path, file.text()?);
             let wanted: BTreeSet<&str> = text.split_whitespace().collect();
             let mut unmatched = wanted.clone();
             chosen.retain(|&index| {

@@ -1,7 +1,6 @@
 //! `cofit scan submit` turns its options into one request for each trait, and submits them.
 
 use std::io::IsTerminal;
-use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -12,6 +11,7 @@ use cofit_protocol::{OnSiteLoss, ScanId, ScanLabels, ScanRequest};
 use serde_json::json;
 
 use super::follow;
+use super::list_file::ListFile;
 use super::model::ModelArgs;
 use super::selection::SelectionArgs;
 use crate::output::{Printer, table};
@@ -34,7 +34,7 @@ pub struct SubmitArgs {
     pheno: Vec<String>,
     /// A file of trait names instead: one scan for each, with the same options and one shared pass
     #[arg(long, value_name = "FILE", conflicts_with = "pheno")]
-    traits: Option<PathBuf>,
+    traits: Option<ListFile>,
     /// Only these sites, which must make up whole privacy groups
     #[arg(long, value_delimiter = ',', value_name = "A,B,C")]
     sites: Vec<String>,
@@ -187,6 +187,11 @@ async fn give_verdicts(
         verdicts.push(follow(analyst, id).await?);
     }
     let describe = |verdict: &ScanStatus| match &verdict.reason {
+        // Dry runs leave no history, so the sites do not compare them with each other.
+        None if verdicts.len() > 1 => format!(
+            "{}: the sites would admit this scan alone; it was not compared with the other traits\n",
+            verdict.phenotype
+        ),
         None => format!("{}: the sites would admit this scan\n", verdict.phenotype),
         Some(reason) => format!("{}: {}: {reason}\n", verdict.phenotype, verdict.state),
     };
@@ -260,9 +265,8 @@ impl SubmitArgs {
 
     /// Returns the traits from `--pheno`, or from the lines of the `--traits` file.
     fn phenotypes(&self) -> Result<Vec<String>> {
-        let Some(path) = &self.traits else { return Ok(self.pheno.clone()) };
-        let text = std::fs::read_to_string(path)
-            .with_context(|| format!("cannot read {}", path.display()))?;
+        let Some(file) = &self.traits else { return Ok(self.pheno.clone()) };
+        let (path, text) = (&file.path, file.text()?);
         let names =
             text.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
         let names: Vec<_> = names.map(String::from).collect();

@@ -50,6 +50,8 @@ pub(crate) enum TableErrorKind {
         "column {0} has too many different values to pick people by. Add a column of broad classes"
     )]
     Identifying(String),
+    #[error("has a column named {0}, which is also an expression. Give the column a plain name")]
+    NamedLikeExpression(String),
     #[error("has other values for column {0} than the phenotype file. Keep it in one file")]
     Conflict(String),
     #[error("line {line} is not a column's name and replacements, such as `asthma 1=0 2=1 0=NA`")]

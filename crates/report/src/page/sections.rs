@@ -14,6 +14,14 @@ const MAX_EXPANDED_LOCI: usize = 25;
 /// The number of loci in both tables together, which bounds the page's size.
 const MAX_LISTED_LOCI: usize = 2000;
 
+/// Cuts a long name or allele, and gives its length, since the start alone may be another variant's.
+fn shortened(text: &str, limit: usize) -> String {
+    match text.chars().count() {
+        length if length > limit => format!("{text:.limit$}… ({length})"),
+        _ => text.into(),
+    }
+}
+
 impl Report<'_> {
     pub(super) fn overview(&self) -> String {
         let (provenance, full) = (&self.results.provenance, self.results.full_site_set());
@@ -96,9 +104,9 @@ impl Report<'_> {
             let estimate = status.estimate()?;
             let is_linear = estimate.method == Method::LeastSquares;
             Some([
-                escape(&format!("{:.30}", variant.id)),
+                escape(&shortened(variant.id, 30)),
                 escape(&format!("{}:{}", variant.chromosome, variant.position)),
-                escape(&format!("{:.10}/{:.10}", variant.reference, variant.alternate)),
+                escape(&[variant.reference, variant.alternate].map(|a| shortened(a, 10)).join("/")),
                 rounded(status.calls()?.alt_frequency),
                 rounded(estimate.beta),
                 rounded(estimate.se),

@@ -133,3 +133,24 @@ fn a_refusal_is_forged_if_the_scan_never_refused() {
     results.has_had_refusals = false;
     assert!(compare(&results, &path).unwrap_err().problem.starts_with("line 5"));
 }
+
+#[test]
+fn the_report_and_the_metadata_describe_the_rows_that_there_are() {
+    let alternate = "ATTTTTTTTTTTT";
+    let variant = Variant { chromosome: "1", position: 10, id: "rs1", reference: "A", alternate };
+    let mut results =
+        Results::new(Arc::new([variant].into_iter().collect()), Provenance::default());
+    results.add_site_set(["a", "b", "c"].map(Into::into).into_iter().collect(), 977, None);
+    let reduced = results.add_site_set(["a", "b"].map(Into::into).into_iter().collect(), 644, None);
+    let calls = CallStats { samples: 644, alt_frequency: 0.25, info: None };
+    let method = Method::LeastSquares;
+    let estimate = Estimate { beta: 1.0, se: 0.1, chisq: 100.0, log10p: 22.8, method };
+    results.insert(reduced, Row { variant: 0, outcome: Outcome::Fitted(calls, estimate) }).unwrap();
+
+    let html = cofit_report::Report::new(&results).html();
+    assert!(html.contains("<b>644</b>people") && html.contains("A/ATTTTTTTTT… (13)"));
+    let folder = tempfile::tempdir().unwrap();
+    write_export(&results, Format::Ssf, &folder.path().join("a.tsv"), |_| Vec::new()).unwrap();
+    let metadata = fs::read_to_string(folder.path().join("a.tsv-meta.yaml")).unwrap();
+    assert!(metadata.contains("after other sites were lost") && !metadata.contains("977"));
+}

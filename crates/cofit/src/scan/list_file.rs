@@ -1,0 +1,34 @@
+//! A file of names that an option gives.
+
+use std::convert::Infallible;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::sync::OnceLock;
+
+use anyhow::{Context, Result};
+
+/// A file that is read only once, since it may be a pipe.
+#[derive(Clone)]
+pub(super) struct ListFile {
+    pub path: PathBuf,
+    text: OnceLock<String>,
+}
+
+impl FromStr for ListFile {
+    type Err = Infallible;
+
+    fn from_str(path: &str) -> Result<Self, Infallible> {
+        Ok(Self { path: path.into(), text: OnceLock::new() })
+    }
+}
+
+impl ListFile {
+    pub(super) fn text(&self) -> Result<&str> {
+        if let Some(text) = self.text.get() {
+            return Ok(text);
+        }
+        let text = std::fs::read_to_string(&self.path)
+            .with_context(|| format!("cannot read {}", self.path.display()))?;
+        Ok(self.text.get_or_init(|| text))
+    }
+}
