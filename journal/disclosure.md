@@ -76,6 +76,32 @@ the workload scans raw although an analyst would take their logarithm. The other
 complete traits, which differ from earlier columns in a few hundred people or fewer. We loosened no threshold and left the workload alone. `strict` is no use at
 30,000 people, and the awkward mix doubles its holds at 620,000.
 
+## What the rules for one site's sums cost
+
+The share check, and the rules for [site sets](bugs/groups-leave-one-site.md) and [each variant](bugs/absent-sites-hold-variant.md), came after the
+figures above. The workload's share of scans held is the same with and without them. It has no trait in a wrong unit, and none at under ten sites.
+
+| workload | before | after |
+|---|---|---|
+| `standard`, 30,000 people, 600 scans | 2.0% | 2.0% |
+| the same, awkward | 8.8% | 8.8% |
+| `standard`, 5,000 people, 600 scans, none approved | 5.3% | 5.3% |
+| `strict`, 620,000 people, 300 scans | 10.3% | 10.3% |
+
+These are the shares of 4,000 variants withheld in a synthetic consortium of 14 sites and 30,000 people, with site intercepts.
+
+| scan | `standard`, before | after | `strict`, before | after |
+|---|---|---|---|---|
+| height | 3.2% | 3.2% | 24.3% | 24.3% |
+| a common disease | 3.2% | 3.3% | 24.3% | 24.3% |
+| height in one sex | 4.2% | 4.4% | 29.1% | 29.1% |
+| height in the other | 4.5% | 4.8% | 30.1% | 30.1% |
+| 1 case in 500 | 3.5% | 9.7% | held | held |
+| a complete trait that three sites lack | 3.9% | 9.2% | held | held |
+
+In the last two, some sites analyse nobody and the others everybody, so subtracting a scan of everyone gives the absent sites' allele counts. The
+further variants are those that one or two of them carry. An admission of thirty scans takes 16 rounds instead of 10.
+
 ## Time
 
 These are the largest site's computing times (206,000 people, 12 registered covariates), on two to five threads of a heavily shared machine. They leave out

@@ -1,17 +1,18 @@
 # One site may have nearly all the analysed people
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of privacy.
 
 **How it showed.** With 99% of them, the published estimates are its own.
 
-**Cause.** A site's share is limited only among the genotyped people. This comes from reading the code.
+**Cause.** A site's share was limited only among the genotyped people.
 
-**Fix.** None yet. Proposed: limit it for each scan.
+**Fix.** The [share check](trait-varies-at-one-site.md) weighs the analysed people as it does the trait. The limits allow for the consortium's own
+imbalance, or one with a huge site could run nothing: a site with 96% of the genotyped may have nine times those odds among the analysed. Only a
+consortium of one group can be that uneven, and the threat model says what its large site accepts.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** [The measurements](../disclosure.md#what-the-rules-for-one-sites-sums-cost) give the share of scans held.
 
-**Test.**
-`tests/known_issues/test_disclosure.py::test_a_trait_that_one_site_has_for_nearly_all_its_people_is_not_published`,
-which is expected to fail.
+**Test.** `test_a_trait_that_few_sites_supply_runs_only_with_their_consent` in `tests/disclosure/test_one_site.py`, and
+`crates/disclosure/tests/checks/sharing.rs`, which also runs uneven consortia.

@@ -24,12 +24,11 @@ Such a variant is counted twice, so the sites can subtract the two totals. That 
    at no site or at three or more.
 5. The coordinator and the analyst see no count. They learn that it fell short on R, as they did from the withheld row.
 
-As in any scan, a group's carriers within a stratum may all be at one site, and the total does not say at which. In a group of three or four, a member
+The scan on all sites [stops before this count](absent-sites-hold-variant.md) if G's analysed people carry the variant at only one or two sites. In a group of three or four, a member
 can subtract its own part.
 
-One case is weaker. If a shared covariate varies at only some sites, the filter also counts how many of those have a carrier. If just one of them is
-in G, the difference says whether that site has any carrier, though not how many. The same totals were already revealed by submitting the scan
-again, and by batches that were in flight when the site was lost. Closing that needs a rule on each group's number of such sites.
+If a shared covariate varies at only some sites, the filter also counts how many of those have a carrier. The pair check ensures that
+[G has none or three of them](recount-shows-carrier.md).
 
 A row that is `COLLINEAR` or `NO_CONVERGENCE` on fewer sites stays final. Its sums on R have been revealed, and fitting it again would reveal
 those of G.

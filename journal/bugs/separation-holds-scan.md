@@ -10,7 +10,10 @@ without it. A rebuild does not help.
 **Cause.** The site leaves the [separated people](separation-missed.md) out, so the two scans do differ in who
 is analysed at that site alone.
 
-**Fix.** None yet. The message names this cause.
+**Fix.** None. The hold cannot simply be lifted, since the difference is real: `N_CALLED` and `ALT_FREQ` of the two scans give the separated
+people's allele counts, and those people are all controls or all cases of one site. Counting them in those columns would not help. Their weights in the
+fit are zero in one scan and not in the other, so the scores differ by their sum too. An approval with that site's consent runs the scan, and the
+message says so.
 
 **Cost.** None so far, since nothing has changed.
 

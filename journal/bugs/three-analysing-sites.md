@@ -1,17 +1,20 @@
 # Three analysing sites suffice, whatever the groups' size
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of privacy.
 
 **How it showed.** One of them solved one scan for another's allele counts.
 
-**Cause.** The least number of sites is fixed at three. This comes from reading the code.
+**Cause.** The least number of sites was fixed at three.
 
-**Fix.** None yet. Proposed: ask for `min_group_size` analysing sites.
+**Fix.** The share check asks for `min_group_size` sites with five people each, unless the consortium is smaller than that. Fewer sites need an
+approval and their own consent, which lasts as long as the same people are analysed.
 
-**Cost.** None so far, since nothing has changed.
+Under `standard`, a site that has the trait but no case counts, although its intercept leaves it out. Otherwise a trait with 1 case in 500 would often
+be held. The three or four sites that have cases are then [as exposed as a consortium of that size](few-sites-solve.md).
 
-**Test.**
-`tests/known_issues/test_disclosure.py::test_a_trait_of_three_sites_is_not_published_where_groups_have_five`,
-which is expected to fail.
+**Cost.** A trait that only three or four sites have is held until they consent.
+
+**Test.** `test_a_trait_that_few_sites_supply_runs_only_with_their_consent` and `test_a_trait_with_one_case_in_500_needs_no_approval`
+in `tests/disclosure/test_one_site.py`.

@@ -85,8 +85,11 @@ def test_that_also_holds_if_three_sites_lacked_it_before_a_rebuild(cluster):
     values = {site: read_phenotypes(cluster.data / "sites" / site).y9 for site in "ab"}
     blank(cluster, "abc", "y9")
     status = run(cluster, "y9")
-    if status["state"] == "held":
-        runs_once_approved(cluster, status["id"])
+    if "distance check" in status["reason"]:
+        cluster.approve(status["id"])
+        status = cluster.outcome(status["id"])
+    assert "share check" in status["reason"]
+    runs_once_approved(cluster, status["id"])
     for site in "ab":
         edit(cluster, site, lambda table: table.__setitem__("y9", values[site]))
     cluster.rebuild()

@@ -227,6 +227,7 @@ def test_three_sites_must_count_even_if_the_gate_takes_fewer(data, tmp_path, min
     rules, keep_if = {**SMALL_GROUPS, "min_carriers": min_carriers}, ["age<45"]
     with Cluster(data.folder, tmp_path / "state", rules) as guarded:
         rows, _ = finish(guarded, *scan.arguments(), "--keep-if", *keep_if)
+        scan = replace(scan, groups=guarded.status()["groups"])
     young = Derived(data, scan, keep_if)
     assert compare(young, scan, rows, jobs=1).require().kinds["OLS"] > 100
     assert compare(young, replace(scan, needs_voters=False), rows, jobs=1).problems

@@ -106,4 +106,5 @@ class History:
             tuple(sites.split(",")) if sites else None,
             self.min_carriers,
             tuple(map(tuple, self.groups)),
+            needs_voters=True,
         )

@@ -61,7 +61,7 @@ def test_a_filter_that_omits_three_people_does_not_show_their_genotypes(start, t
 def test_a_trait_that_is_nearly_all_one_persons_is_held(start, tmp_path):
     study = Study(tmp_path, sites=6)
     study.table["y"] = 0.0
-    study.table.loc[[7, 307, 607], "y"] = [0.8, 0.001, 0.002]
+    study.table.loc[[7, 307, 607], "y"] = [0.8, 0.3, 0.2]
     require_no_estimates(start(study.write(), STANDARD), *MODEL, "--model", "linear")
 
 
@@ -94,69 +94,6 @@ def test_a_notice_does_not_give_the_largest_value_at_a_site(start, tmp_path):
 
     tallest = study.table.height.max()
     require(notices(tallest - 0.01) == notices(tallest + 0.01), "notices show the tallest person")
-
-
-# One site
-
-
-@known_issue("the test that a sum is shared does not look at the trait")
-def test_a_trait_that_varies_at_one_site_is_not_published(start, tmp_path):
-    study = Study(tmp_path, sites=6)
-    study.table.loc[~study.at("a"), "y"] = -999
-    require_no_estimates(start(study.write(), STANDARD), *MODEL)
-
-
-@known_issue("a site's share is limited among the genotyped, and not among the analysed")
-def test_a_trait_that_one_site_has_for_nearly_all_its_people_is_not_published(start, tmp_path):
-    study = Study(tmp_path, sites=10, people=[3000] + [800] * 9)
-    few = study.at("bc") & (study.table.groupby(study.home).cumcount() < 14)
-    study.table.loc[~(study.at("a") | few), "y"] = np.nan
-    require_no_estimates(start(study.write(), STANDARD), *MODEL)
-
-
-@known_issue("a covariate counts as shared unless one site alone dominates it")
-def test_a_covariate_that_two_sites_dominate_is_not_used(start, tmp_path):
-    study = Study(tmp_path, sites=6)
-    study.table["weight"] = (70 + 9 * study.normal()) * np.where(study.at("ab"), 1000, 1)
-    require_no_estimates(start(study.write(), STANDARD), *MODEL, "--covar", "weight")
-
-
-@known_issue("without site intercepts, a covariate may single out two sites")
-def test_a_covariate_whose_value_only_two_sites_share_is_not_used(start, tmp_path):
-    study = Study(tmp_path, sites=6)
-    study.table["array"] = np.where(study.at("ab"), 3, 2)
-    require_no_estimates(start(study.write(), STANDARD), "--pheno", "y", "--covar", "array")
-
-
-@known_issue("three analysing sites suffice, whatever the size of the privacy groups")
-def test_a_trait_of_three_sites_is_not_published_where_groups_have_five(start, tmp_path):
-    study = Study(tmp_path, sites=10)
-    study.table.loc[~study.at("abc"), "y"] = np.nan
-    require_no_estimates(start(study.write(), STANDARD), *MODEL, "--info")
-
-
-@known_issue("nothing asks which of the sites that lack a trait hold the variant")
-def test_two_traits_do_not_differ_by_the_one_other_site_that_has_a_variant(start, tmp_path):
-    study = Study(tmp_path, sites=6)
-    study.table["ldl"] = np.where(study.at("abc"), study.normal(), np.nan)
-    for variant in snps(5):
-        study.dosages[variant][study.at("ef")] = np.nan
-    cluster = start(study.write(), STANDARD)
-    everyone = allele_counts(cluster, *MODEL)
-    some = allele_counts(cluster, "--pheno", "ldl", "--site-intercepts")
-    require_hidden(study, study.at("d"), everyone, some)
-
-
-@known_issue("the pair check adds up the differing sites of all absent groups")
-def test_all_sites_less_two_groups_are_not_one_site(start, tmp_path):
-    study = Study(tmp_path, sites=15, people=range(250, 175, -5))
-    study.table.loc[study.at("lmno"), "y"] = np.nan
-    cluster = start(study.write(), STANDARD)
-    *others, third = cluster.status()["groups"]
-    assert third == list("klmno")
-    if everyone := allele_counts(cluster, *MODEL):
-        groups = [allele_counts(cluster, *MODEL, "--sites", ",".join(sites)) for sites in others]
-        require_hidden(study, study.at("k"), everyone, *groups)
 
 
 # What follows from exact results, where no fix is known

@@ -69,6 +69,10 @@ def test_results_outlive_every_change_of_members_and_keys(tmp_path):
             exports[scan_id] = cluster.results(scan_id, tmp_path / f"{scan_id}.tsv")
             return exports[scan_id]
 
+        def is_pooled(scan_id, trait, *covariates):
+            scan = Scan(trait, covariates, groups=cluster.status()["groups"], needs_voters=True)
+            compare(Data(data), scan, export(scan_id), sample=100).require()
+
         export(cluster.submit("--pheno", "height"))
 
         # An analyst joins and two nodes rotate their keys, all during a scan and with no restart.
@@ -84,7 +88,7 @@ def test_results_outlive_every_change_of_members_and_keys(tmp_path):
         for node in (GATEWAY, COORDINATOR):
             until(lambda: "switched to the new key" in cluster.log(node), f"{node}'s new key")
         cluster.signal(WORKER, signal.SIGCONT)
-        compare(Data(data), Scan("disease", ["age"]), export(running), sample=100).require()
+        is_pooled(running, "disease", "age")
         export(cofit("scan", "submit", "--pheno", "height", "--profile", ben).stdout.strip())
         assert pids(cluster) == at_first
 
@@ -107,7 +111,7 @@ def test_results_outlive_every_change_of_members_and_keys(tmp_path):
             scan_id = cluster.submit("--pheno", "height")
             if cluster.wait(scan_id, check=False).returncode != 0:
                 cluster.as_approver("scan", "approve", scan_id, "--reason", "the sites changed")
-            compare(Data(data), Scan("height", []), export(scan_id), sample=100).require()
+            is_pooled(scan_id, "height")
 
         everyone = [f"site0{number}" for number in range(1, 8)]
         (outside / "site07").rename(data / "sites/site07")

@@ -23,12 +23,12 @@ class Scan:
     site_intercepts: bool = False
     sites: Optional[Sequence[str]] = None
     min_carriers: int = 20
-    # The privacy groups, from `local status`. They bear only on fits that leave some sites out.
+    # The privacy groups, from `local status`. They decide which rare variants are withheld.
     groups: Sequence[Sequence[str]] = ()
     test: Optional[str] = None
     site_covar: Sequence[str] = ()
     site_cat_covar: Sequence[str] = ()
-    # Whether the policy has checks, so that a variant needs three of each shared column's voters.
+    # Whether the policy has checks, so that a variant needs three of each column's voters.
     needs_voters: bool = False
 
     @property
@@ -116,7 +116,10 @@ class Design:
         for column in shared:
             self._add(column)
         voters = (self._voters(column, own_basis) for column in shared if scan.needs_voters)
-        self.voters = [sites for sites in voters if sites]
+        self.voters, self.has_checks = [sites for sites in voters if sites], scan.needs_voters
+        varying = [site for site, y in self._by_site(self.y).items() if np.ptp(y) > 0]
+        if scan.needs_voters and 3 <= len(varying) < len(self.analysed):
+            self.voters.append(varying)
 
     def _by_site(self, values):
         ends = np.cumsum([chosen.sum() for chosen in self.analysed.values()])

@@ -56,7 +56,7 @@ def _block(data, design, min_carriers, groups, fit_all, variants):
             rows.append(Expected("CLOSED"))
             continue
         passes = passes_carrier_filter(dosages, design.analysed, min_carriers, design.own)
-        if not (passes and _has_enough_voters(dosages, design)):
+        if not (passes and _has_enough_voters(dosages, design, groups, min_carriers)):
             rows.append(Expected("WITHHELD"))
             continue
         pooled = np.concatenate([dosages[site][chosen] for site, chosen in design.analysed.items()])
@@ -87,12 +87,20 @@ def passes_carrier_filter(dosages, analysed, min_carriers, site_covariates=None)
     return counted >= min_carriers and sum(_counted_carriers(d) > 0 for d in dosages.values()) >= 3
 
 
-def _has_enough_voters(dosages, design):
-    """Whether three of each shared column's voters count in the carrier filter."""
+def _has_enough_voters(dosages, design, groups, min_carriers):
+    """Whether three of each column's voters count in the carrier filter, and no or three sites of
+    each privacy group that another scan could leave out."""
 
     def counts(site):
         return passes_carrier_filter(dosages, {site: design.analysed[site]}, 1, design.own)
 
+    if design.has_checks and min_carriers > 0 and len(groups) > 1:
+        analysing = [[site for site in group if site in design.analysed] for group in groups]
+        if _exposes_a_group(dosages, groups):
+            if not all(analysing):
+                return False
+        elif any(0 < sum(map(counts, sites)) < 3 for sites in analysing if len(sites) >= 3):
+            return False
     return all(sum(map(counts, sites)) >= 3 for sites in design.voters)
 
 

@@ -52,7 +52,7 @@ pub use row::{CallStats, Estimate, Method, Outcome, Row};
 pub use row_counts::RowCounts;
 pub use sites::{SiteName, SiteSet};
 pub use sum::{SecureSum, in_lockstep};
-pub use thresholds::{DisclosureThresholds, Policy};
+pub use thresholds::{DisclosureThresholds, MIN_SITE_SHARE, Policy};
 pub use warning::SiteWarning;
 
 /// A variant's index in the consortium's variant list, which is in genome order.

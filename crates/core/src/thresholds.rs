@@ -5,6 +5,10 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+/// The share of a sum from which a site counts in full as one of the three that the sum needs. It is
+/// part of the disclosure rules, and leaves 1% beside the largest site.
+pub const MIN_SITE_SHARE: f64 = 0.005;
+
 /// Which checks a scan must pass before it runs. `docs/disclosure.md` compares the policies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]

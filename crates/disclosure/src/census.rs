@@ -102,6 +102,17 @@ impl VariantEligibility {
         }
     }
 
+    /// Returns whether it is known that none of `sites` holds the variant.
+    pub(crate) fn is_lacked_by(
+        &self,
+        variant: VariantIndex,
+        freeze_sites: &SiteSet,
+        sites: &SiteSet,
+    ) -> bool {
+        self.code(variant) & !REDUCIBLE < UNLISTED
+            && self.holders_among(variant, freeze_sites, sites) == 0
+    }
+
     fn code(&self, variant: VariantIndex) -> u16 {
         let code = self.tables.codes.as_chunks().0.get(variant as usize);
         code.map_or(CLOSED, |&bytes| u16::from_le_bytes(bytes))

@@ -52,7 +52,7 @@ pub use files::{
     GenotypedSamples, PhenotypeFiles, WithdrawalDoubt, WithdrawalList, Withdrawn, find_table,
 };
 pub use input_digest::input_digest;
-pub use model::{ResolvedModel, columns, count_left_out, has_level, levels, values};
+pub use model::{OF_ONE_CLASS, ResolvedModel, columns, count_left_out, has_level, levels, values};
 pub use resolve::resolve_model;
 pub use table::{PhenotypeTable, TableCopy, TableError};
 pub use traits::{TraitKind, TraitSummary, list_traits};

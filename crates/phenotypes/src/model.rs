@@ -154,6 +154,9 @@ pub fn count_left_out(
     Ok(build(table, samples, model, withdrawn)?.1)
 }
 
+/// The reason that [`count_left_out`] gives for the people of a site that has only one class.
+pub const OF_ONE_CLASS: &str = "at a site without both cases and controls";
+
 fn build(
     table: &PhenotypeTable,
     samples: &[String],
@@ -256,7 +259,7 @@ fn build(
         male,
     };
     columns.restore_invariants();
-    count("at a site without both cases and controls", &columns.analysed);
+    count(OF_ONE_CLASS, &columns.analysed);
     Ok((columns, left_out))
 }
 

@@ -115,16 +115,15 @@ fn approve_all(network: &mut Network, held: Vec<HeldScan>) -> usize {
     }
     let submissions = [approved, others].concat();
     let decisions = network.decide(&submissions);
-    let is_admitted =
-        |decision: &CheckResult| matches!(decision.verdict, CheckVerdict::Admitted(_));
-    assert!(decisions[..causes.len()].iter().all(is_admitted), "an approved scan was held");
+    // An approval lifts one check, so an approved scan may come back with another cause.
     causes.len() + approve_all(network, holds(submissions, decisions))
 }
 
 fn check_name(cause: &Cause) -> &'static str {
     match cause {
         Cause::TooFewPeople => "size",
-        Cause::Pair { .. } | Cause::Consent { .. } => "pair",
+        Cause::Pair { .. } | Cause::SiteSets { .. } | Cause::Consent { .. } => "pair",
+        Cause::Share { .. } => "share",
         Cause::Distance { .. } => "distance",
         Cause::Outlier { .. } => "outlier",
     }

@@ -9,6 +9,7 @@ use serde_bytes::ByteBuf;
 use super::column::{ColumnSource, Role};
 use super::coverage::approved_distances;
 use super::decide::{CheckTotals, JobVerdicts, decide};
+use super::differences::add_voters;
 use super::distance::Distances;
 use super::evaluate::Evaluator;
 use super::history::{
@@ -19,6 +20,7 @@ use super::job::{CheckJob, Submission, Target};
 use super::messages::gather;
 use super::outlier::find_outliers;
 use super::pair::{Comparer, Pairs};
+use super::share::{Shares, find_exposures};
 use super::verdict::{Cause, CheckResult, CheckVerdict, Hold};
 use crate::Consortium;
 
@@ -71,8 +73,13 @@ pub async fn admit(
     // Each check is run only on the scans that have passed those before it.
     let pairs = Pairs::sum(&job, sum).await;
     let approved_distances = &approved_distances(&job, &pairs, sum).await;
-    let mut evidence =
-        CheckTotals { pairs: &pairs, approved_distances, distances: None, outliers: None };
+    let mut evidence = CheckTotals {
+        pairs: &pairs,
+        approved_distances,
+        distances: None,
+        outliers: None,
+        shares: None,
+    };
     let distances = match &evaluator.values {
         Some(values) => {
             let columns = passing_columns(&job, evidence);
@@ -83,10 +90,13 @@ pub async fn admit(
     evidence.distances = distances.as_ref();
     let columns = passing_columns(&job, evidence);
     let outliers = find_outliers(&job, &pairs, columns, evaluator.values.as_ref(), sum).await;
-    let outcome = decide(&job, CheckTotals { outliers: Some(&outliers), ..evidence });
+    evidence.outliers = Some(&outliers);
+    let shares = find_exposures(&job, &pairs, passing_columns(&job, evidence), source, sum).await;
+    let mut outcome = decide(&job, CheckTotals { shares: Some(&shares), ..evidence });
+    add_voters(&job, &pairs, &mut outcome, sum).await?;
 
     let mut body = Body::new(consortium, history.next_number(), Event::Admission);
-    let (mut part, max_consents) = enter_columns(&job, &pairs, &outcome, &mut body);
+    let (mut part, max_consents) = enter_columns(&job, &pairs, &shares, &outcome, &mut body);
     if !view.withdrawals_in_ledger {
         part.withdrawals =
             Some(view.withdrawals.map_or_else(|| evaluator.withdrawals(), <[_]>::to_vec));
@@ -96,7 +106,7 @@ pub async fn admit(
     let scans = evaluated.iter().enumerate();
     let report = ClosingStatement {
         scans: scans
-            .map(|(i, scan)| (scan.fingerprint, withholds_consent(&job, &outcome, i)))
+            .map(|(i, scan)| (scan.fingerprint, withholds_consent(&job, &shares, &outcome, i)))
             .collect(),
         part: if has_record { history.seal(&part, &body, max_consents) } else { ByteBuf::new() },
     };
@@ -122,6 +132,7 @@ fn passing_columns(job: &CheckJob, evidence: CheckTotals) -> Vec<usize> {
 fn enter_columns(
     job: &CheckJob,
     pairs: &Pairs,
+    shares: &Shares,
     outcome: &JobVerdicts,
     body: &mut Body,
 ) -> (PrivatePart, usize) {
@@ -177,6 +188,12 @@ fn enter_columns(
             }));
         }
     }
+    for (column, exposure) in (0..job.scans.len()).flat_map(|scan| shares.of(job, scan)) {
+        if let Some(&reference) = references.get(&column).filter(|_| exposure.is_approved) {
+            max_consents += 1;
+            consents.extend(exposure.needs_my_consent.then_some((reference, EntryRef::Zero)));
+        }
+    }
     part.consents = consents.into_iter().collect();
     (part, max_consents)
 }
@@ -203,8 +220,9 @@ fn objections(job: &CheckJob, pairs: &[(usize, Target)]) -> impl Iterator<Item =
 }
 
 /// Returns whether an approved scan is held for want of this site's consent.
-fn withholds_consent(job: &CheckJob, outcome: &JobVerdicts, scan: usize) -> bool {
+fn withholds_consent(job: &CheckJob, shares: &Shares, outcome: &JobVerdicts, scan: usize) -> bool {
     !job.scans[scan].has_consent() && objections(job, &outcome.consent_pairs[scan]).next().is_some()
+        || shares.withholds_consent(job, scan)
 }
 
 /// Completes the verdicts with what the sites reported.

@@ -30,6 +30,7 @@ pub(crate) enum Check {
     Pair,
     Distance,
     Outlier,
+    Share,
 }
 
 impl Check {
@@ -40,6 +41,7 @@ impl Check {
             Self::Pair => "held by the pair check: ",
             Self::Distance => "held by the distance check: ",
             Self::Outlier => "held by the outlier check: ",
+            Self::Share => "held by the share check: ",
         }
     }
 }

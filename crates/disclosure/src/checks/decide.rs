@@ -14,6 +14,7 @@ use super::history::Standing;
 use super::job::{CheckJob, Scan, Target};
 use super::outlier::{Outliers, approved_versions};
 use super::pair::Pairs;
+use super::share::Shares;
 use super::verdict::{Cause, CheckVerdict, CoveredColumn, Earlier, Voters};
 
 static NO_VOTERS_NEEDED: Voters = Voters(Vec::new());
@@ -26,6 +27,7 @@ pub(crate) struct CheckTotals<'a> {
     pub(crate) approved_distances: &'a BTreeSet<usize>,
     pub(crate) distances: Option<&'a Distances>,
     pub(crate) outliers: Option<&'a Outliers>,
+    pub(crate) shares: Option<&'a Shares>,
 }
 
 /// The verdicts of a job.
@@ -101,6 +103,7 @@ impl Decider<'_> {
             return Err(scan.held(Cause::Distance { column, role, others }));
         }
         self.check_outliers(scan)?;
+        self.check_shares(scan)?;
         Ok(all_voters)
     }
 
@@ -126,8 +129,13 @@ impl Decider<'_> {
                 if needs_absent { self.job.consortium.absent_sites() } else { SiteSet::default() };
             return Err(Cause::Consent { sites: SiteSet::default(), absent });
         }
+        if !pairs.pair(column, target).is_near() {
+            let spec = &self.job.columns[column].spec;
+            return Err(Cause::SiteSets { column: spec.name.clone(), role: spec.role });
+        }
         // A column that nearly every site lacks fails against many others, but zero explains it best.
-        let target = if pairs.pair(column, Target::Zero).passes() { target } else { Target::Zero };
+        let zero = pairs.pair(column, Target::Zero);
+        let target = if zero.is_near() && !zero.passes() { Target::Zero } else { target };
         let (other_scan, other) = match target {
             Target::Zero => (None, None),
             Target::Entry(index) => {
@@ -166,7 +174,7 @@ impl Decider<'_> {
         let has_consent = || {
             let mut own = self.visible_pairs(scan).filter(|&(c, _)| c == column);
             scan.is_exempt_from(Check::Pair, None)
-                && own.any(|(c, target)| self.evidence.pairs.pair(c, target).needs_consent())
+                && own.any(|(c, target)| self.evidence.pairs.pair(c, target).is_near())
         };
         let is_approved = scan.is_exempt_from(Check::Distance, Some(spec))
             || self.evidence.approved_distances.contains(&column);
@@ -199,6 +207,28 @@ impl Decider<'_> {
             self.standings[column].iter_mut().for_each(|s| s.outliers_approved = is_approved);
         }
         if columns.is_empty() { Ok(()) } else { Err(scan.held(Cause::Outlier { columns })) }
+    }
+
+    /// Returns a scan's verdict if it would expose a site that has not consented. The hold names every
+    /// such column, since an approval would cover them all.
+    fn check_shares(&self, scan: &Scan) -> Result<(), CheckVerdict> {
+        let Some(shares) = self.evidence.shares else { return Ok(()) };
+        let (mut columns, mut lacks_consent) = (Vec::new(), false);
+        for column in scan.columns.clone() {
+            let exposure = shares.0.get(&column).ok_or(CheckVerdict::Deferred)?;
+            let Some(exposure) = exposure.as_ref().filter(|it| it.is_objected_to) else { continue };
+            let spec = &self.job.columns[column].spec;
+            lacks_consent = true;
+            if !exposure.is_approved {
+                columns.push((spec.name.clone(), spec.role, exposure.concentration));
+            }
+        }
+        let (sites, absent) = Default::default();
+        match (columns.is_empty(), lacks_consent) {
+            (false, _) => Err(scan.held(Cause::Share { columns })),
+            (true, true) => Err(scan.held(Cause::Consent { sites, absent })),
+            (true, false) => Ok(()),
+        }
     }
 
     /// Returns the id of the first scan in which a column's outliers were approved, with these values

@@ -26,6 +26,8 @@ pub(crate) struct Summary {
     pub(crate) scale: Scale,
     /// The spread of the values among the analysed people.
     pub(crate) spread: Spread,
+    /// Whether the digested values differ among the people who have one.
+    pub(crate) varies: bool,
 }
 
 /// One scan's columns, as this site sees them.
@@ -234,6 +236,7 @@ impl<'a> Evaluator<'a> {
                 Summary { digests, scale, ..Summary::default() }
             };
             summary.spread = Spread::of(*role, values, analysed);
+            summary.varies |= summary.spread.min < summary.spread.max;
             summaries.push((column.spec(), summary));
         }
         Ok((self.digester.fingerprint(&scan.id, &used), summaries))
@@ -262,7 +265,9 @@ impl<'a> Evaluator<'a> {
             .for_each(|(value, _)| *value = 0.0);
         let used = self.digester.digest(role, &values, &present);
         let scale = self.store(used, role, &values, &present);
-        Summary { digests: Digests { used, baseline: used }, scale, ..Summary::default() }
+        let Spread { min, max, .. } = Spread::of(role, &values, &present);
+        let digests = Digests { used, baseline: used };
+        Summary { digests, scale, varies: min < max, ..Summary::default() }
     }
 
     /// Keeps the values for the distance check, if that applies to them, and returns their scale.

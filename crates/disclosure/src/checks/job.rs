@@ -15,7 +15,7 @@ use crate::{Consortium, MIN_SITES};
 
 /// The number of people that three sites must each analyse. A smaller scan is held with one fixed
 /// message before its columns are compared, or a filter could be used to look up one person.
-const MIN_ANALYSED_PEOPLE: usize = 5;
+pub(crate) const MIN_ANALYSED_PEOPLE: usize = 5;
 
 /// A scan that waits to be checked.
 #[derive(Clone, Debug)]

@@ -5,6 +5,7 @@ mod approval;
 mod column;
 mod coverage;
 mod decide;
+mod differences;
 mod digest;
 mod distance;
 mod evaluate;
@@ -15,6 +16,8 @@ mod messages;
 mod outlier;
 mod pair;
 mod rebuild;
+mod share;
+mod site_sets;
 mod verdict;
 
 pub use admit::{Admissions, admit};
@@ -25,5 +28,6 @@ pub use history::{History, HistoryError, HistoryRecord, agree, fingerprint};
 pub use job::Submission;
 pub use rebuild::{Rebuilt, rebuild};
 pub use verdict::{
-    Cause, CheckResult, CheckVerdict, CoveredColumn, Earlier, Fingerprints, Hold, Voters,
+    Cause, CheckResult, CheckVerdict, Concentration, CoveredColumn, Earlier, Fingerprints, Hold,
+    Voters,
 };

@@ -10,6 +10,8 @@
 //!
 //! A pair passes if it counts at three sites or no site objects. Consent therefore never makes a
 //! pair fail, and a lost consent never makes one pass.
+//!
+//! [`site_sets`] adds the rule for scans on different sites, and [`super::differences`] that for each variant.
 
 use std::collections::BTreeSet;
 
@@ -18,6 +20,7 @@ use cofit_core::{SecureSum, SiteSet};
 use super::digest::{ColumnDigest, Digests};
 use super::history::Known;
 use super::job::{CheckJob, Target};
+use super::site_sets::{self, SiteSets, sites_among};
 use crate::counts::Counts;
 use crate::{Consortium, MIN_SITES};
 
@@ -31,6 +34,7 @@ pub(crate) struct Pairs {
     outside: Vec<PairTotals>,
     /// For each column, the latest entry that has its definition.
     same_definition: Vec<Option<usize>>,
+    pub(crate) site_sets: SiteSets,
 }
 
 /// At how many sites a pair differs, counts and is objected to.
@@ -39,22 +43,30 @@ pub(crate) struct PairTotals {
     pub(crate) differs: usize,
     pub(crate) counts: usize,
     pub(crate) objects: usize,
+    /// Whether, with other scans on other sites, the pair gives a sum over just one or two sites.
+    pub(crate) isolates: bool,
 }
 
 impl PairTotals {
     pub(crate) fn passes(self) -> bool {
-        self.objects == 0 || self.counts >= MIN_SITES
+        self.objects == 0 || self.counts >= MIN_SITES && !self.isolates
     }
 
     /// Returns whether the pair can pass only by consent.
     pub(crate) fn needs_consent(self) -> bool {
+        self.is_near() || self.isolates
+    }
+
+    /// Returns whether the two columns are the same but for one or two sites.
+    pub(crate) fn is_near(self) -> bool {
         self.differs > 0 && self.counts < MIN_SITES
     }
 }
 
 /// The totals that the pair round opens about one column alone.
 pub(crate) struct ColumnTotals {
-    /// For each privacy group, at how many sites the column is not zero.
+    /// For each privacy group, at how many sites the column varies or, if it does at none of them, is
+    /// not zero. A site's constant hides nothing beside another's values, as its allele counts cancel.
     pub(crate) nonzero: Vec<usize>,
     /// Whether the column has more than two values.
     pub(crate) is_quantitative: bool,
@@ -106,7 +118,7 @@ impl<'a> Comparer<'a> {
 }
 
 impl Pairs {
-    /// Compares every column of the job with everything before it, in one round.
+    /// Compares every column of the job with everything before it, in one or two rounds.
     pub(crate) async fn sum(job: &CheckJob<'_>, sum: &mut impl SecureSum) -> Self {
         let Consortium { groups, me, .. } = *job.consortium;
         let entries = &job.view.entries;
@@ -125,9 +137,10 @@ impl Pairs {
             mine.push(
                 (column.summary.spread.is_quantitative() && !column.spec.role.is_local()).into(),
             );
-            groups
-                .iter()
-                .for_each(|g| mine.push((g.contains(me) && used != ColumnDigest::ZERO).into()));
+            for is_member in groups.iter().map(|group| group.contains(me)) {
+                mine.push((is_member && used != ColumnDigest::ZERO).into());
+                mine.push((is_member && column.summary.varies).into());
+            }
 
             let comparer = Comparer::new(job, index);
             let has_consent = job.scan_of(index).is_some_and(|scan| scan.has_consent());
@@ -137,11 +150,14 @@ impl Pairs {
                     .into_iter()
                     .for_each(|bit| mine.push(bit.into()));
             }
-            starts.push(starts[index] + 2 + groups.len() + 3 * (1 + entries.len() + index));
+            starts.push(starts[index] + 2 + 2 * groups.len() + 3 * (1 + entries.len() + index));
         }
         let absent = job.consortium.absent_sites();
         let outside = entries.iter().map(|known| outside_totals(known, &absent)).collect();
-        Self { totals: mine.sum(sum).await, starts, groups: groups.len(), outside, same_definition }
+        let (totals, site_sets) = (mine.sum(sum).await, SiteSets::default());
+        let pairs =
+            Self { totals, starts, groups: groups.len(), outside, same_definition, site_sets };
+        Self { site_sets: site_sets::compare(job, &pairs, sum).await, ..pairs }
     }
 
     /// Returns the totals of a pair, including what the sites outside the job add.
@@ -151,13 +167,21 @@ impl Pairs {
             Target::Entry(index) => (1 + index, self.outside[index]),
             Target::Column(index) => (1 + self.outside.len() + index, PairTotals::default()),
         };
-        let total =
-            |field| self.totals.get(self.starts[column] + 2 + self.groups + 3 * position + field);
+        let start = self.starts[column] + 2 + 2 * self.groups + 3 * position;
+        let total = |field| self.totals.get(start + field);
         PairTotals {
             differs: total(0) + outside.differs,
             counts: total(1) + outside.counts,
             objects: total(2) + outside.objects,
+            isolates: self.site_sets.isolating.contains(&(column, target)),
         }
+    }
+
+    /// Returns at how many of the job's own sites a pair differs.
+    pub(crate) fn differing_in_job(&self, column: usize, target: Target) -> usize {
+        let outside =
+            if let Target::Entry(index) = target { self.outside[index].differs } else { 0 };
+        self.pair(column, target).differs - outside
     }
 
     pub(crate) fn column(&self, column: usize) -> ColumnTotals {
@@ -165,7 +189,10 @@ impl Pairs {
         ColumnTotals {
             duplicate_of: self.same_definition[column].filter(|_| total(0) == 0),
             is_quantitative: total(1) > 0,
-            nonzero: (0..self.groups).map(|group| total(2 + group)).collect(),
+            nonzero: (0..self.groups)
+                .map(|group| [total(2 + 2 * group), total(3 + 2 * group)])
+                .map(|[nonzero, varying]| if varying > 0 { varying } else { nonzero })
+                .collect(),
         }
     }
 
@@ -181,11 +208,6 @@ impl Pairs {
 /// Only each group's number of such sites is known. If the groups have changed since, the fewest
 /// possible are counted and the most possible object. A site that has left adds nothing.
 fn outside_totals(known: &Known, absent: &SiteSet) -> PairTotals {
-    let mut totals = PairTotals::default();
-    for (group, &nonzero) in known.body.groups.iter().zip(&known.entry.nonzero) {
-        let absent = absent.intersection(group).count();
-        totals.counts += nonzero.saturating_sub(group.len() - absent);
-        totals.objects += nonzero.min(absent);
-    }
-    PairTotals { differs: totals.objects, ..totals }
+    let [counts, objects] = sites_among(&known.body.groups, &known.entry.nonzero, absent);
+    PairTotals { differs: objects, counts, objects, isolates: false }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use cofit_core::{Digest, Expression, SiteName, SiteSet, VariantIndex};
+use cofit_core::{Digest, Expression, Policy, SiteName, SiteSet, VariantIndex};
 use serde::{Deserialize, Serialize};
 
 use super::approval::Check;
@@ -64,21 +64,34 @@ pub enum CheckVerdict {
     Failed(String),
 }
 
-/// For each column that needed votes in the distance check, the sites at which it is far from all
-/// earlier columns. The default allows every variant.
+/// The sets of sites that hide a scan's differences from earlier ones: those at which a column differs
+/// from one that it equals elsewhere, and those at which it passed the distance check. The default
+/// allows every variant.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Voters(pub(crate) Vec<SiteSet>);
 
 impl Voters {
-    /// Returns whether three of each column's voters hold `variant` in their files. Otherwise the
-    /// people who hide the column's difference from earlier ones add nothing to that variant's sums.
+    /// Returns whether three sites of each set hold `variant` in their files. Otherwise the people
+    /// who hide a difference from earlier scans add nothing to that variant's sums.
+    ///
+    /// Under the standard policy a set has every site that differs, so it may also have no holder.
     pub fn allow(
         &self,
+        policy: Policy,
         census: &VariantEligibility,
         freeze_sites: &SiteSet,
         variant: VariantIndex,
     ) -> bool {
-        self.0.iter().all(|voters| census.holders_among(variant, freeze_sites, voters) >= MIN_SITES)
+        self.0.iter().all(|voters| {
+            let holders = census.holders_among(variant, freeze_sites, voters);
+            holders >= MIN_SITES
+                || policy != Policy::Strict && census.is_lacked_by(variant, freeze_sites, voters)
+        })
+    }
+
+    /// Returns the sets of sites.
+    pub fn sets(&self) -> &[SiteSet] {
+        &self.0
     }
 
     /// Adds the requirements of `other`, and drops those that a smaller set implies.
@@ -115,6 +128,13 @@ pub enum Cause {
         /// The column from which it differs.
         earlier: Earlier,
     },
+    /// With scans on other site sets, a column gives a sum over only one or two sites.
+    SiteSets {
+        /// The column's name.
+        column: String,
+        /// The column's role.
+        role: Role,
+    },
     /// A column is too close to a linear combination of earlier ones.
     Distance {
         /// The column's name.
@@ -129,6 +149,11 @@ pub enum Cause {
         /// The name and the role of each such column.
         columns: Vec<(String, Role)>,
     },
+    /// Too few sites supply the analysed people or the trait.
+    Share {
+        /// The name and the role of each such column, and how it fails.
+        columns: Vec<(String, Role, Concentration)>,
+    },
     /// The scan is approved, but singles out sites that have not consented.
     Consent {
         /// The sites of the job that must consent.
@@ -136,6 +161,15 @@ pub enum Cause {
         /// The sites outside the job that may have to. They can answer only in a job on all sites.
         absent: SiteSet,
     },
+}
+
+/// How a column fails the share check.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Concentration {
+    /// Fewer sites have it than a privacy group needs.
+    FewSites,
+    /// One or two sites have nearly all of it.
+    Dominated,
 }
 
 /// The other column of a pair that failed the pair check.
@@ -205,6 +239,34 @@ impl fmt::Display for Hold {
                 }
                 write!(f, "Otherwise {APPROVE}, and the sites that differ must then consent")
             }
+            Cause::SiteSets { column, role } => write!(
+                f,
+                "{}{} has been scanned on other sets of sites, and only one or two sites of some \
+                 privacy group supply it, so subtracting the scans could expose those sites. Use \
+                 the same --sites as before, or {APPROVE}, and the sites that differ must then consent",
+                Check::Pair.heading(),
+                describe(column, *role),
+            ),
+            Cause::Share { columns } => {
+                let fault = |(column, role, how): &(String, Role, Concentration)| {
+                    let how = match (how, role) {
+                        (Concentration::FewSites, _) => {
+                            "is at fewer sites than a privacy group has"
+                        }
+                        (_, Role::Analysed) => "is almost only people of one or two sites",
+                        _ => "varies almost only at one or two sites",
+                    };
+                    format!("{} {how}", describe(column, *role))
+                };
+                write!(
+                    f,
+                    "{}{}, so the results could expose those sites' own sums. Look at `cofit \
+                     traits`, and ask the sites whether they use one unit and write NA for a \
+                     missing value. Otherwise {APPROVE}, and those sites must then consent",
+                    Check::Share.heading(),
+                    Vec::from_iter(columns.iter().map(fault)).join(" and "),
+                )
+            }
             Cause::Distance { column, role, others } => write!(
                 f,
                 "{}{} is carried by too few people, or differs in too few from a combination of \
@@ -241,11 +303,7 @@ impl fmt::Display for Hold {
             }
             Cause::Consent { sites, absent } => {
                 let all: SiteSet = sites.union(absent).cloned().collect();
-                write!(
-                    f,
-                    "approved, but held by the pair check until the sites that it singles out \
-                     consent: {all}"
-                )
+                write!(f, "approved, but held until the sites that it singles out consent: {all}")
             }
         }
     }

@@ -65,6 +65,7 @@ fn a_truncated_file_and_a_complete_trait_that_one_site_lacks_are_held() {
 fn a_complete_trait_that_three_sites_lacked_is_held_when_only_one_does_after_a_rebuild() {
     for policy in [Standard, Strict] {
         let mut network = six_sites(policy);
+        network.rules.min_group_size = 3;
         network.copy("y", "partial");
         (3..6).for_each(|site| network.column(site, "partial").fill(f64::NAN));
         let model = Model::of("partial");

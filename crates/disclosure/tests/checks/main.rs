@@ -7,6 +7,7 @@ mod damage;
 mod holds;
 mod network;
 mod sequences;
+mod sharing;
 mod strict;
 
 use cofit_core::{Policy, SiteName, SiteSet};
@@ -43,6 +44,12 @@ fn summary(verdict: &CheckVerdict) -> String {
             format!("pair {column}: {scan}")
         }
         Cause::Pair { column, earlier, .. } => format!("pair {column}: {earlier:?}"),
+        Cause::SiteSets { column, .. } => format!("site sets {column}"),
+        Cause::Share { columns } => {
+            let names =
+                Vec::from_iter(columns.iter().map(|(name, _, how)| format!("{name}: {how:?}")));
+            format!("share {}", names.join(", "))
+        }
         Cause::Distance { column, .. } => format!("distance {column}"),
         Cause::Outlier { columns } => {
             let names = Vec::from_iter(columns.iter().map(|(name, _)| &**name));

@@ -124,7 +124,7 @@ fn a_variant_is_allowed_only_if_three_voters_hold_it() {
             panic!("held")
         };
         assert_eq!(
-            [0, 1, 2].map(|variant| voters.allow(&census, &network.present, variant)),
+            [0, 1, 2].map(|variant| voters.allow(Strict, &census, &network.present, variant)),
             [true, true, false]
         );
     }

@@ -31,6 +31,7 @@ pub(crate) use self::options::wants_firth;
 use self::profile::Unfinished;
 pub(crate) use self::profile::{NullProjection, SeriesStart, is_clear_of_covariates};
 use self::rounding::Candidate;
+pub use self::voters::PrivacyGroups;
 use crate::{DosageCounts, SampleGroup, SiteModel, Workers};
 
 /// Says how many rounds [`fit_batch`] may spend on variants that converge slowly.
@@ -75,10 +76,12 @@ pub async fn fit_batch(
         Some(null_stats) => null_stats.counts(),
         None => calls::count(&mut context, thresholds, variants, SampleGroup::All).await?,
     };
-    let passed =
-        calls::filter_by_carriers(&mut context, thresholds, variants, counts, &mut rows).await?;
+    let all = variants.iter().copied().zip(counts).collect();
     let counts_here = |counts: &DosageCounts| counts.counted_carriers > 0;
-    let passed = voters::filter(&mut context, passed, counts_here, &mut rows).await?;
+    let passed = voters::filter(&mut context, all, counts_here, &mut rows).await?;
+    let (variants, counts): (Vec<_>, _) = passed.into_iter().unzip();
+    let passed =
+        calls::filter_by_carriers(&mut context, thresholds, &variants, counts, &mut rows).await?;
     let passed = options::filter_each_sex(&mut context, thresholds, passed, &mut rows).await?;
     let mut called = calls::pool(&mut context, passed).await?;
     if null.info && null.male_share.is_none() {

@@ -58,7 +58,7 @@ pub enum NullFitError {
     /// The scan fails the shared-covariate test, so it must be refused.
     #[error(
         "the covariate {} is not shared: it varies at fewer than {MIN_VOTERS} sites, or almost \
-         only at one, so a total would be those sites' own sum. No approval allows that. Drop it, \
+         only at one or two, so a total would be those sites' own sum. No approval allows that. Drop it, \
          or give it as a site covariate with --site-covar or --site-cat-covar, which may need \
          approval and those sites' consent",
         .covariates.join(", ")
@@ -69,16 +69,24 @@ pub enum NullFitError {
     },
     /// The shared intercept fails the shared-covariate test, so the scan must be refused.
     #[error(
-        "the intercept is not shared: one site has almost all of the information, so a total would \
-         be that site's own sum. No approval allows that. Pass --site-intercepts"
+        "the intercept is not shared: one or two sites have almost all of the information, so a \
+         total would be their own sum. No approval allows that. Pass --site-intercepts"
     )]
     InterceptNotShared,
+    /// What the model leaves of the trait fails that test, so the scan must be refused.
+    #[error(
+        "the trait is not shared: what the covariates, the offsets or the intercept leave of it is \
+         almost only at one or two sites, so a total would be those sites' own sum. No approval \
+         allows that. Pass --site-intercepts, and drop any covariate or offsets from which some \
+         sites compute the trait"
+    )]
+    TraitNotShared,
 }
 
 impl NullFitError {
     /// Returns whether the scan asks for what the disclosure rules never allow, as opposed to a
     /// model that has no fit.
     pub fn is_refusal(&self) -> bool {
-        matches!(self, Self::NotShared { .. } | Self::InterceptNotShared)
+        matches!(self, Self::NotShared { .. } | Self::InterceptNotShared | Self::TraitNotShared)
     }
 }

@@ -5,6 +5,7 @@
 mod basis;
 mod case_rates;
 mod checked_fit;
+mod combinations;
 mod data;
 mod error;
 mod leverage;

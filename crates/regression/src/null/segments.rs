@@ -3,6 +3,7 @@
 use cofit_core::{Columns, Family, SecureSum, Segment};
 use serde::{Deserialize, Serialize};
 
+use super::combinations::CountingShares;
 use super::{NullFitError, NullModel, add, fit_with};
 use crate::linalg::total;
 
@@ -33,12 +34,40 @@ impl NullModel {
         columns: &Columns,
         sum: &mut impl SecureSum,
     ) -> Result<Self, NullFitError> {
+        self.fit_segment(segment, columns, false, sum).await
+    }
+
+    /// Is like [`Self::for_segment`], but also tests that what the offsets leave is shared.
+    ///
+    /// # Errors
+    ///
+    /// Also fails as [`fit_null_if_shared`](super::fit_null_if_shared) does.
+    pub async fn for_segment_if_shared(
+        &self,
+        segment: &Segment,
+        columns: &Columns,
+        sum: &mut impl SecureSum,
+    ) -> Result<Self, NullFitError> {
+        self.fit_segment(segment, columns, true, sum).await
+    }
+
+    async fn fit_segment(
+        &self,
+        segment: &Segment,
+        columns: &Columns,
+        must_be_shared: bool,
+        sum: &mut impl SecureSum,
+    ) -> Result<Self, NullFitError> {
         let mut null = if columns.offsets.contains_key(&segment.chromosome) {
             let offset =
                 ChromosomeOffset { chromosome: segment.chromosome, unit: self.offset_unit() };
             let Self { firth, test, info, .. } = *self;
-            let (fitted, partly_shared) =
-                (fit_with(columns, Some(offset), sum).await?.0, self.partly_shared.clone());
+            let (fitted, share) = fit_with(columns, Some(offset), sum).await?;
+            if must_be_shared {
+                let counting = CountingShares::pool(self, columns, sum).await;
+                counting.test(&fitted, &share, columns, sum).await?;
+            }
+            let partly_shared = self.partly_shared.clone();
             let shortcuts = self.shortcuts && fitted.shortcuts;
             Self { shortcuts, firth, test, info, partly_shared, ..fitted }
         } else {

@@ -4,18 +4,21 @@
 //! aliased with their own columns. These are the column's *voters*. The test has three parts:
 //!
 //! 1. A column must have no voters, or at least [`MIN_VOTERS`].
-//! 2. No site may hold nearly all the information on any combination of the shared columns.
-//! 3. A variant is withheld unless [`MIN_VOTERS`] of each column's voters count in its gate. That
-//!    part is in `batch/voters.rs`.
+//! 2. No site may hold nearly all the information on any combination of the shared columns, and
+//!    no two sites on any combination of those and the trait (see `combinations.rs`).
+//! 3. A variant is withheld unless [`MIN_VOTERS`] of each column's voters count in its gate, and as
+//!    many of each set that [`further_votes`] gives. That part is in `batch/voters.rs`.
 
 use std::borrow::Cow;
 
-use cofit_core::{Columns, Covariate, DisclosureThresholds, SecureSum};
+use cofit_core::{Columns, Covariate, DisclosureThresholds, Family, SecureSum};
 
+use super::basis::ColumnScale;
+use super::combinations::{CountingShares, negative_direction, squares_about_mean};
 use super::own_columns::{OwnColumns, standardise};
 use super::{NullFitError, NullModel, add, fit_with};
 use crate::MIN_INDEPENDENT_SHARE;
-use crate::linalg::{PackedTriangle, add_scaled, dot};
+use crate::linalg::{PackedTriangle, add_scaled, dot, total};
 
 /// The fewest sites that a total may be a sum over. With two, each could subtract its own part.
 pub(crate) const MIN_VOTERS: u32 = 3;
@@ -25,6 +28,9 @@ const MAX_INFORMATION_SHARE: f64 = 0.99;
 /// Differences below this share of a column's values are taken for rounding error. Derived: it is
 /// a few thousand units in the last place.
 const MIN_RELATIVE_VARIATION: f64 = 1e-12;
+/// A site has a material part of a column if its variance there is this share of the pooled one. In a
+/// unit that is 30 times too large it has not.
+const MIN_MATERIAL_VARIANCE: f64 = 1e-3;
 /// The name by which messages refer to a categorical covariate's reference level.
 const REFERENCE_LEVEL: &str = "(its first level)";
 
@@ -64,10 +70,16 @@ pub async fn fit_null_if_shared(
     if dominated[0] > 0.0 {
         return Err(NullFitError::InterceptNotShared);
     }
+    CountingShares::pool(&null, columns, sum).await.test(&null, &share, columns, sum).await?;
+
+    let covariates = voters.len();
+    let further = further_votes(&null, columns).into_iter().map(f64::from);
+    voters.extend(add(sum, further.collect()).await);
     // Where every site votes, the gate alone usually asks for carriers at enough of them.
-    let gate_suffices =
-        |place: usize| voters[place] == sites && thresholds.filter_needs_three_sites();
-    let needs_count = |&place: &usize| 0.0 < voters[place] && !gate_suffices(place);
+    let gate_suffices = |place: usize| {
+        voters[place] == sites && (thresholds.filter_needs_three_sites() || place >= covariates)
+    };
+    let needs_count = |&place: &usize| voters[place] >= MIN_VOTERS.into() && !gate_suffices(place);
     null.partly_shared = (0..voters.len()).filter(needs_count).collect();
     Ok(null)
 }
@@ -86,8 +98,41 @@ pub(super) fn votes_for_partly_shared(null: &NullModel, columns: &Columns) -> Ve
     if null.partly_shared.is_empty() {
         return Vec::new();
     }
-    let votes = votes(columns, &with_reference_levels(columns));
+    let mut votes = votes(columns, &with_reference_levels(columns));
+    if null.partly_shared.iter().any(|&place| place >= votes.len()) {
+        votes.extend(further_votes(null, columns));
+    }
     null.partly_shared.iter().map(|&place| votes.get(place) == Some(&true)).collect()
+}
+
+/// Says whether this site is in each further set of sites that a total can be a sum over.
+///
+/// The trait has voters like a covariate. Each of these columns is also almost only the sum of the
+/// sites that have a material part of it. And without site intercepts, subtracting a constant removes
+/// the sites at which the column has only that value, which is either above its mean or below.
+fn further_votes(null: &NullModel, columns: &Columns) -> Vec<bool> {
+    let outcome = Covariate { name: String::new(), values: columns.outcome.clone() };
+    let mut votes = votes(columns, &[Cow::Owned(outcome)]);
+    let mut add_column = |values: &[f64], scale: ColumnScale, variance: f64| {
+        let values = scale.apply(&columns.of_analysed(values));
+        let (squares, side) = (squares_about_mean(&values), total(&values));
+        votes.push(squares > MIN_MATERIAL_VARIANCE * variance * values.len() as f64);
+        if !columns.site_intercepts {
+            votes.extend([squares > 0.0 || side > 0.0, squares > 0.0 || side < 0.0]);
+        }
+    };
+    let variance = match null.family {
+        Family::Linear => null.loss / f64::from(null.samples),
+        Family::Logistic => 0.0,
+    };
+    add_column(&columns.outcome, null.outcome_scale, variance);
+    for (source, combination) in null.basis.sources_as_combinations() {
+        if let Some((place, scale)) = source {
+            let variance = dot(&combination, &combination) / null.weight();
+            add_column(&columns.covariates[place].values, scale, variance);
+        }
+    }
+    votes
 }
 
 /// Says for each of the `candidates` whether this site's own columns leave some of it.
@@ -112,22 +157,10 @@ fn votes(columns: &Columns, candidates: &[Cow<Covariate>]) -> Vec<bool> {
 /// Returns a combination of the shared columns on which this site holds too much of the pooled
 /// information, if there is one.
 ///
-/// The design is whitened, so the site's information matrix is its share. No eigenvalue of that
-/// exceeds the limit exactly if the limit minus the share has a Cholesky factor, and the row at
-/// which factoring fails gives a combination that exceeds it.
+/// The design is whitened, so the site's information matrix is its share.
 fn dominated_direction(share: &PackedTriangle) -> Option<Vec<f64>> {
-    let dimension = share.dimension();
     let slack = |i, j| MAX_INFORMATION_SHARE * f64::from(i == j) - share[(i, j)];
-    let slack = PackedTriangle::from_fn(dimension, slack);
-    let mut factor = PackedTriangle::identity(dimension);
-    let failed = (0..dimension).find(|&i| {
-        let pivot = factor.eliminate_row(&slack, i);
-        factor[(i, i)] = if pivot > 0.0 { pivot.sqrt() } else { 1.0 };
-        pivot <= 0.0
-    })?;
-    let mut direction = factor.inverse().row(failed).to_vec();
-    direction.resize(dimension, 0.0);
-    Some(direction)
+    negative_direction(&PackedTriangle::from_fn(share.dimension(), slack))
 }
 
 /// Returns the shared covariates, followed by an indicator of each categorical one's reference

@@ -6,6 +6,7 @@ use super::leverage::{longest, squared_lengths};
 use super::null_columns::NullColumns;
 use super::sharing::votes_for_partly_shared;
 use super::{AnalysedData, NullModel, SiteNorms, named_covariates};
+use crate::PrivacyGroups;
 use crate::design::{Design, DesignShape, MaleSamples};
 use crate::elimination::Elimination;
 use crate::linalg::{PackedTriangle, dot, total};
@@ -30,6 +31,8 @@ pub struct SiteModel {
     pub(crate) longest_row: f64,
     /// This site's vote for each shared column for which only some sites vote.
     pub(crate) votes: Vec<bool>,
+    /// The privacy groups whose carrying sites are counted, if there are several.
+    pub(crate) groups: Option<PrivacyGroups>,
     /// The cross products of a column of ones, weighted as in [`NullStats`](crate::NullStats).
     pub(crate) ones_products: CrossProducts,
     /// This site's part of the score at the null fit. All sites' parts add up to zero.
@@ -93,6 +96,7 @@ impl SiteModel {
             unweighted,
             longest_row,
             votes,
+            groups: None,
             ones_products,
             null_score,
             norms,
@@ -111,6 +115,12 @@ impl SiteModel {
     pub fn with_contributing_sites(mut self, sites: SiteSet) -> Self {
         self.contributing = Some(sites);
         self
+    }
+
+    /// Makes the model's batches withhold a variant that a group's analysed people carry at only one
+    /// or two sites, if another scan could fit it without that group.
+    pub fn with_privacy_groups(self, groups: Option<PrivacyGroups>) -> Self {
+        Self { groups, ..self }
     }
 
     /// Returns how many of the design's first columns belong to this site alone: its intercept and

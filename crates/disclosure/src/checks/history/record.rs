@@ -66,7 +66,8 @@ pub(crate) struct HistoryEntry {
     /// The column's scan, as an index into the record's scans, or `None` for the column of everyone.
     pub(crate) scan: Option<usize>,
     pub(crate) spec: ColumnSpec,
-    /// For each of the record's groups, at how many sites the column is not zero.
+    /// For each of the record's groups, at how many sites the column varies or, if it does at
+    /// none of them, is not zero. Release 0.2.0 always counted the latter.
     pub(crate) nonzero: Vec<usize>,
     pub(crate) standing: Standing,
 }

@@ -1,5 +1,5 @@
-//! The rounds that come before anything else about a variant: each member's minimum-carrier filter,
-//! the shared-covariate test (see `null/sharing.rs`), and then its call count and mean dosage.
+//! The rounds that come before anything else about a variant: each member's counts of carrying sites
+//! (see `batch/voters.rs`), its minimum-carrier filter, and then its call count and mean dosage.
 
 use cofit_core::{DisclosureThresholds, Outcome};
 
@@ -7,7 +7,6 @@ use super::series::score_field;
 use super::{FirstVisit, SharedFit};
 use crate::group::packing::{Field, Totals, Upload};
 use crate::group::{GroupError, SharedPartials, SharedTask, SharedWork};
-use crate::null::MIN_VOTERS;
 use crate::{BatchError, SiteModel};
 
 /// The width of a sum of dosages. Derived: it is exact for 16-bit dosages of 100 million people, and
@@ -87,12 +86,12 @@ impl FirstVisit<'_> {
         self.finish_where(|_, _| (totals.take(field) < needed).then_some(Outcome::Withheld));
     }
 
-    /// Counts, for each shared column that varies at only some sites, how many of those carry the
-    /// variant. `null/sharing.rs` gives the reason.
+    /// Counts, in each set of sites whose sum could be told apart, how many carry the variant.
+    /// `batch/voters.rs` gives the reason.
     pub(super) fn write_voters(&self, upload: &mut Upload) -> Result<(), GroupError> {
         let field = Field::count(self.site_count as u64);
         for fit in &self.fits {
-            for &vote in &self.model(fit).votes {
+            for vote in self.model(fit).counted_sets(self.variants[fit.at]) {
                 let counts_here = vote && fit.counts[2] > 0.0;
                 upload.push(field, counts_here.into()).map_err(self.blame(fit.member))?;
             }
@@ -102,9 +101,10 @@ impl FirstVisit<'_> {
 
     pub(super) fn read_voters(&mut self, totals: &mut Totals) {
         let field = Field::count(self.site_count as u64);
-        self.finish_where(|model, _| {
-            let lacking = model.votes.iter().filter(|_| totals.take(field) < MIN_VOTERS.into());
-            (lacking.count() > 0).then_some(Outcome::Withheld)
+        let variants = self.variants.clone();
+        self.finish_where(|model, fit| {
+            let has_enough = model.has_enough_sites(variants[fit.at], || totals.take(field));
+            (!has_enough).then_some(Outcome::Withheld)
         });
     }
 

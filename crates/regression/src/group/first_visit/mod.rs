@@ -87,9 +87,9 @@ pub(super) async fn run<'a>(
     let all = &mut visits;
     ask(all, workers, |v| v.tally_tasks(thresholds), FirstVisit::take_tally).await?;
     let mut rounds = Rounds { seeds, index: 0, sum };
+    rounds.run(all, FirstVisit::write_voters, FirstVisit::read_voters).await?;
     let write_gate = |v: &FirstVisit, upload: &mut Upload| v.write_gate(thresholds, upload);
     rounds.run(all, write_gate, |v, totals| v.read_gate(thresholds, totals)).await?;
-    rounds.run(all, FirstVisit::write_voters, FirstVisit::read_voters).await?;
     rounds.run(all, FirstVisit::write_calls, FirstVisit::read_calls).await?;
     rounds.run(all, FirstVisit::write_direction, FirstVisit::read_direction).await?;
     ask(all, workers, FirstVisit::series_tasks, FirstVisit::take_series).await?;

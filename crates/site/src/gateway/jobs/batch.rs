@@ -14,6 +14,7 @@ use cofit_protocol::site::{BatchPart, MAX_GROUP_MEMBERS};
 use cofit_protocol::{BATCH_VARIANTS, Batch, BatchHeader, Selection};
 use cofit_regression::{GroupError, GroupMember, IterationBudget, SiteModel, fit_group};
 
+use super::absent_sites::{counted_groups, lacks_a_group, rarely_carried};
 use super::recipe::{disallowed_column, is_eligible};
 use super::{DeclineReason, GatewayState, VerifiedPlan, admitted_columns, frozen_genotypes};
 use crate::blocking::block_in_place_future;
@@ -100,8 +101,14 @@ impl BatchJob {
         sum: &mut impl SecureSum,
     ) -> Result<Vec<Batch>, Declines> {
         let checked = self.members.iter().map(|member| member.check(site, sites));
-        let (allowed, mut rows): (Vec<_>, Vec<_>) =
+        let (mut allowed, mut rows): (Vec<_>, Vec<_>) =
             all_or_declines((0..).zip(checked))?.into_iter().unzip();
+        for (index, Member { plan, .. }) in self.members.iter().enumerate() {
+            let rare = rarely_carried(site, plan, &allowed[index], sum).await;
+            let rare = rare.map_err(|reason| vec![(index, reason)])?;
+            allowed[index].retain(|variant| !rare.contains(variant));
+            rows[index].extend(rare.into_iter().map(withheld));
+        }
 
         // Each segment of the genome has its own model, so a member's variants may take several steps.
         let mut left: Vec<&[VariantIndex]> = allowed.iter().map(Vec::as_slice).collect();
@@ -185,13 +192,19 @@ impl Member {
         if must_wait && Defence::VariantEligibility.is_enabled() {
             return Err("a batch holds variants that must wait for the full site set".into());
         }
+        let lacks_a_group = lacks_a_group(site, plan);
         let may_reveal = |&variant: &VariantIndex| {
             (is_eligible(site, &plan.scan, sites, variant)
-                && plan.admitted.voters.allow(census, &freeze.sites, variant))
+                && (!lacks_a_group || census.reducible(variant))
+                && plan.admitted.voters.allow(
+                    site.charter().rules.policy,
+                    census,
+                    &freeze.sites,
+                    variant,
+                ))
                 || !Defence::VariantEligibility.is_enabled()
         };
         let (allowed, disallowed): (Vec<_>, Vec<_>) = variants.iter().partition(may_reveal);
-        let withheld = |variant| Row { variant, outcome: Outcome::Withheld };
         Ok((allowed, disallowed.into_iter().map(withheld).collect()))
     }
 
@@ -215,6 +228,10 @@ impl Member {
         };
         Batch::new(plan.digest, sites.clone(), header, plan.admitted.inputs.clone(), &rows)
     }
+}
+
+fn withheld(variant: VariantIndex) -> Row {
+    Row { variant, outcome: Outcome::Withheld }
 }
 
 /// Splits off the first of `variants` that share a segment, and returns them with that segment.
@@ -283,6 +300,7 @@ async fn build_model(
     let dither_key = Digest::of("cofit dither key", &(site.history_secret(), null_model));
     let model = SiteModel::new(null_model, &columns)
         .with_dither_key(dither_key)
+        .with_privacy_groups(counted_groups(site, plan))
         .with_contributing_sites(plan.admitted.contributing.clone());
     Ok(reserve(site.pool.register_model((plan.digest, segment), manifest, model)))
 }

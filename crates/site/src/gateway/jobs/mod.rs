@@ -4,6 +4,7 @@
 //! Every site runs the same code on its own data, and sees the same totals. All sites therefore
 //! arrive at the same record, which each of them signs.
 
+mod absent_sites;
 mod admit;
 mod admitted_columns;
 mod batch;

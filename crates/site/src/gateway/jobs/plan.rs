@@ -196,7 +196,7 @@ async fn pool_means(
     for named in &analysis.conditioning {
         let (halved, rules) = (analysis.is_hemizygous(named.variant), &site.charter().rules);
         let mut mean = None;
-        if checked.voters.allow(&freeze.eligibility, &freeze.sites, named.variant) {
+        if checked.voters.allow(rules.policy, &freeze.eligibility, &freeze.sites, named.variant) {
             mean = mean_if_enough_carriers(data.dosages(named)?, halved, columns, rules, sum).await;
         }
         // The variant passed the filter before the separated people were left out.
@@ -215,7 +215,7 @@ async fn pool_means(
 }
 
 /// Fits the genome-wide null model, and one for each of the analysis's segments. If the policy has
-/// checks, the first fit includes the shared-covariate test.
+/// checks, each fit includes the shared-covariate test.
 async fn fit_nulls(
     site: &GatewayState,
     analysis: &Analysis,
@@ -230,7 +230,10 @@ async fn fit_nulls(
     let whole = whole.with_options(analysis);
     let mut segments = Vec::new();
     for segment in &analysis.segments {
-        segments.push(whole.for_segment(segment, columns, sum).await?);
+        segments.push(match rules.policy.has_checks() {
+            true => whole.for_segment_if_shared(segment, columns, sum).await?,
+            false => whole.for_segment(segment, columns, sum).await?,
+        });
     }
     Ok((whole, segments))
 }

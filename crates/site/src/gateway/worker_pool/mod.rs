@@ -181,9 +181,18 @@ impl WorkerPool {
         manifest: &SiteManifest,
         enough: u32,
     ) -> Vec<VariantSummary> {
+        self.summaries_of(manifest.chunks(), enough).await
+    }
+
+    /// Does the same for the variants of some chunks.
+    pub(super) async fn summaries_of(
+        &self,
+        chunks: &[PinnedChunk],
+        enough: u32,
+    ) -> Vec<VariantSummary> {
         let priority = self.next_serial();
         let mut summaries = Vec::new();
-        for chunks in manifest.chunks().chunks(1024) {
+        for chunks in chunks.chunks(1024) {
             let tasks = chunks
                 .iter()
                 .map(|&chunk| (chunk, TaskKind::Describe(ChunkQuery::Summary { enough })));

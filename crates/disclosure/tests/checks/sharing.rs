@@ -1,0 +1,163 @@
+//! No sum is one site's own: the share check, and the pair check across site sets and at each variant.
+
+use cofit_core::Policy::{self, Standard, Strict};
+use cofit_disclosure::checks::{CheckVerdict, Voters};
+use cofit_disclosure::{Consortium, VariantCounts, take_census};
+
+use crate::cohort::Model;
+use crate::network::{Network, approved};
+use crate::{sites, six_sites, summary};
+
+/// Adds a normal trait that only the first `people(site)` people of each site have.
+fn add_trait(network: &mut Network, name: &str, people: impl Fn(usize) -> usize) {
+    network.add(name, |r, site, person| if person < people(site) { r.normal() } else { f64::NAN });
+}
+
+/// Returns nine sites in three groups.
+fn three_groups() -> Network {
+    let mut network = Network::new(Standard, &[400; 9], 1);
+    network.rules.min_group_size = 3;
+    network.groups = ["abc", "def", "ghi"].map(sites).into();
+    network
+}
+
+impl Network {
+    fn check_on(&mut self, letters: &str, model: &Model) -> String {
+        self.present = sites(letters);
+        let verdict = self.check(model);
+        // The coordinator gives the absent sites the ledger's records before their next job.
+        for site in &mut self.sites {
+            self.ledger.iter().for_each(|record| site.history.insert(record.clone()).unwrap());
+        }
+        verdict
+    }
+
+    fn voters(&mut self, model: &Model) -> Voters {
+        let submission = self.submission(model);
+        match self.decide(&[submission]).remove(0).verdict {
+            CheckVerdict::Admitted(voters) => voters,
+            verdict => panic!("{verdict:?}"),
+        }
+    }
+}
+
+#[test]
+fn a_trait_that_one_or_two_sites_supply_is_held() {
+    let mut network = six_sites(Standard);
+    network.add("filled", |r, site, _| if site == 0 { r.normal() } else { -999.0 });
+    network.add("one_unit", |r, site, _| r.normal() * if site == 3 { 18.0 } else { 1.0 });
+    network.add("two_units", |r, site, _| r.normal() * if site > 3 { 1000.0 } else { 1.0 });
+    network.add("uneven", |r, site, _| r.normal() * if site == 0 { 3.0 } else { 1.0 });
+    assert_eq!(
+        network.check_all(&["filled", "one_unit", "two_units", "uneven"].map(Model::of)),
+        [
+            "share filled: Dominated",
+            "share one_unit: Dominated",
+            "share two_units: Dominated",
+            "admitted"
+        ]
+    );
+}
+
+#[test]
+fn only_the_exposed_site_must_consent_and_it_does_so_once() {
+    for policy in [Standard, Strict] {
+        let mut network = six_sites(policy);
+        network
+            .add("mg", |r, site, _| r.chance(0.5) as u8 as f64 * if site == 0 { 9.0 } else { 1.0 });
+        network.sites.iter_mut().for_each(|site| site.consents = false);
+        let submission = network.submission(&Model::of("mg"));
+        let hold = network.decide(std::slice::from_ref(&submission)).remove(0);
+        assert_eq!(summary(&hold.verdict), "share mg: Dominated");
+        let again = [approved(&submission, &hold)];
+        assert_eq!(summary(&network.decide(&again)[0].verdict), "consent a; absent ");
+        network.sites[0].consents = true;
+        assert_eq!(summary(&network.decide(&again)[0].verdict), "admitted");
+        network.sites[0].consents = false;
+        assert_eq!(network.check(&Model::of("mg").and("age")), "admitted");
+    }
+}
+
+#[test]
+fn a_scan_needs_people_at_as_many_sites_as_a_group_has_and_not_nearly_all_at_one() {
+    let mut network = Network::new(Standard, &[3000, 800, 800, 800, 800, 800, 800, 800], 1);
+    add_trait(&mut network, "lopsided", |site| if site == 0 { 3000 } else { 14 });
+    add_trait(&mut network, "at_four", |site| if site < 4 { 700 } else { 0 });
+    add_trait(&mut network, "at_five", |site| if site < 5 { 600 } else { 0 });
+    let held = "share who is analysed: Dominated, lopsided: Dominated";
+    assert_eq!(network.check(&Model::of("lopsided")), held);
+    assert_eq!(network.check(&Model::of("at_four")), "share who is analysed: FewSites");
+    assert_eq!(network.check(&Model::of("at_five")), "admitted");
+    assert_eq!(network.approve(&Model::of("at_four")), "admitted");
+}
+
+#[test]
+fn uneven_consortia_and_rare_traits_are_not_held() {
+    for sizes in [&[100, 2000, 50_000][..], &[40_000, 40_000, 150], &[500; 8]] {
+        let mut network = Network::new(Standard, sizes, 1);
+        add_trait(&mut network, "height", |_| usize::MAX);
+        network.add("rare", |_, site, person| f64::from(person % 500 == 0 && site < 3));
+        let models = ["height", "rare"].map(Model::of);
+        assert_eq!(network.check_all(&models), ["admitted"; 2], "{sizes:?}");
+        assert_eq!(network.check(&Model::of("height").of_sex(0)), "admitted");
+    }
+}
+
+#[test]
+fn no_combination_of_site_sets_leaves_one_site() {
+    let (all, ldl) = ("abcdefghi", Model::of("ldl"));
+    for order in [[all, "abc", "def"], ["abc", "def", all], ["abcghi", all, "defghi"]] {
+        let mut network = three_groups();
+        add_trait(&mut network, "ldl", |site| if site < 7 { 300 } else { 0 });
+        let verdicts = order.map(|letters| network.check_on(letters, &ldl));
+        assert_eq!(verdicts, ["admitted", "admitted", "site sets who is analysed"], "{order:?}");
+        assert_eq!(network.check_on(order[0], &ldl), "admitted");
+
+        // An approved scan is checked on all sites, so that each can be asked.
+        network.present = sites(order[2]);
+        let submission = network.submission(&ldl);
+        let hold = network.decide(std::slice::from_ref(&submission)).remove(0);
+        network.present = sites(all);
+        let verdict = &network.decide(&[approved(&submission, &hold)])[0].verdict;
+        assert_eq!(summary(verdict), "admitted");
+
+        let mut network = three_groups();
+        add_trait(&mut network, "ldl", |_| 300);
+        assert_eq!(order.map(|letters| network.check_on(letters, &ldl)), ["admitted"; 3]);
+    }
+}
+
+#[test]
+fn a_group_is_not_left_out_if_a_column_varies_at_only_one_of_its_sites() {
+    for order in [["abcdefghi", "abcdef"], ["abcdef", "abcdefghi"]] {
+        let mut network = three_groups();
+        add_trait(&mut network, "height", |_| 400);
+        network.add("dose", |r, site, _| if site < 7 { r.normal() } else { 5.0 });
+        let model = Model::of("height").and("dose");
+        assert_eq!(network.check_on(order[0], &model), "admitted");
+        assert!(network.check_on(order[1], &model).contains(" dose"), "{order:?}");
+    }
+}
+
+#[test]
+fn a_variant_needs_three_holders_or_none_among_the_sites_at_which_two_scans_differ() {
+    let mut network = Network::new(Standard, &[400; 8], 1);
+    add_trait(&mut network, "height", |_| 400);
+    add_trait(&mut network, "ldl", |site| if site < 5 { 400 } else { 0 });
+    network.copy("height", "corrected");
+    (5..8).for_each(|site| network.column(site, "corrected")[0] += 1.0);
+    let census = network.run(async |consortium: &Consortium, site, sum| {
+        let counts = |holders| VariantCounts { present: site.files.index < holders, carriers: 9 };
+        Ok(take_census(consortium, &[5, 6, 7, 8].map(counts), sum).await)
+    });
+    let (census, all) = (census.unwrap(), network.present.clone());
+    let mut allowed = |policy: Policy, name| {
+        let voters = network.voters(&Model::of(name));
+        [0, 1, 2, 3].map(|variant| voters.allow(policy, &census, &all, variant))
+    };
+    for _ in 0..2 {
+        assert_eq!(allowed(Standard, "ldl"), [true, false, false, true]);
+        assert_eq!(allowed(Standard, "height"), [true; 4]);
+        assert_eq!(allowed(Standard, "corrected"), [true, false, false, true]);
+    }
+}

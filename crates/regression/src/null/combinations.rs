@@ -1,0 +1,163 @@
+//! The part of the shared-covariate test that looks at every combination of the shared columns and
+//! the trait. None may be almost all two sites' own, since each could subtract its part and read the
+//! other's.
+//!
+//! Let S be a site's share of the information on those columns, so that the sites' shares add up to
+//! the identity I, and let c be the share from which a site counts. The site's vote is the matrix
+//! S(S + cI)⁻¹, which is at most I and at most S/c. If the votes add up to [`MIN_VOTES`] times I, then
+//! without any two sites 0.4c of every combination is left.
+
+use cofit_core::{Columns, Family, MIN_SITE_SHARE, SecureSum};
+
+use super::null_columns::NullColumns;
+use super::sharing::MIN_VOTERS;
+use super::{AnalysedData, NullFitError, NullModel, add};
+use crate::linalg::{PackedTriangle, dot, total};
+
+/// The votes that every combination needs. Two sites cannot give more than 2.
+const MIN_VOTES: f64 = 2.4;
+/// If three sites each give this much in every direction, no matrix is opened.
+const AMPLE_VOTE: f64 = 0.85;
+/// A matrix of votes is rounded to one part in this many, divided by the root of its dimension.
+const VOTE_STEPS: f64 = 16.0;
+/// People or a trait are *spread* if three sites have this share each, or more sites as much together.
+const SPREAD_SHARE: f64 = 8.0 * MIN_SITE_SHARE;
+/// Where they are not spread, a site counts from this part of its own share of them.
+const MIN_PART_OF_OWN_SHARE: f64 = 0.1;
+/// A smaller share than this is taken for none. Derived: its tenth is far above rounding error.
+const MIN_RESOLVED_SHARE: f64 = 1e-7;
+
+/// The shares from which this site counts. Each is `None` if fewer than three sites have any.
+///
+/// The admission has judged how the people and the trait are spread, and has obtained the consent of
+/// any site that they expose. So where they are not spread, the test asks only that the model makes
+/// that no worse.
+#[derive(Clone, Copy)]
+pub(super) struct CountingShares {
+    by_people: Option<f64>,
+    by_trait: Option<f64>,
+}
+
+impl CountingShares {
+    /// Finds them in two rounds.
+    pub(super) async fn pool(
+        null: &NullModel,
+        columns: &Columns,
+        sum: &mut impl SecureSum,
+    ) -> Self {
+        let outcome = null.outcome_scale.apply(&columns.of_analysed(&columns.outcome));
+        let squares = squares_about_mean(&outcome);
+        let all_squares = add(sum, vec![squares]).await[0];
+        let of_people = outcome.len() as f64 / f64::from(null.samples);
+        let of_trait =
+            if all_squares > 0.0 { of_people.min(squares / all_squares) } else { of_people };
+        let votes = |share: f64| {
+            [(share >= MIN_RESOLVED_SHARE).into(), (8.0 * (share / SPREAD_SHARE).min(1.0)) as i64]
+        };
+        let totals = sum.sum_i64([votes(of_people), votes(of_trait)].concat()).await;
+        let counting = |share: f64, totals: &[i64]| {
+            let own = MIN_PART_OF_OWN_SHARE * share.max(MIN_RESOLVED_SHARE);
+            let is_spread = totals[1] >= 8 * i64::from(MIN_VOTERS);
+            let counting = if is_spread { MIN_SITE_SHARE } else { MIN_SITE_SHARE.min(own) };
+            (totals[0] >= MIN_VOTERS.into()).then_some(counting)
+        };
+        Self {
+            by_people: counting(of_people, &totals[..2]),
+            by_trait: counting(of_trait, &totals[2..]),
+        }
+    }
+
+    /// Tests a fitted model, given this site's `share` of the information on its shared columns.
+    pub(super) async fn test(
+        self,
+        null: &NullModel,
+        share: &PackedTriangle,
+        columns: &Columns,
+        sum: &mut impl SecureSum,
+    ) -> Result<(), NullFitError> {
+        // The information of a logistic model is where the cases are.
+        let counting = match null.family {
+            Family::Logistic => self.by_trait.or(self.by_people),
+            Family::Linear => self.by_people,
+        };
+        if let Some(counting) = counting
+            && let Some(direction) = unshared_direction(share, counting, sum).await
+        {
+            let named = null.basis.covariates_along(&direction).into_iter();
+            let covariates = Vec::from_iter(named.map(|at| columns.covariates[at].name.clone()));
+            return Err(match covariates.is_empty() {
+                true => NullFitError::InterceptNotShared,
+                false => NullFitError::NotShared { covariates },
+            });
+        }
+        let Some(counting) = self.by_trait else { return Ok(()) };
+        match unshared_direction(&share_with_trait(null, columns), counting, sum).await {
+            Some(_) => Err(NullFitError::TraitNotShared),
+            None => Ok(()),
+        }
+    }
+}
+
+/// Returns this site's share of what the offsets and its own columns leave of the trait. For a linear
+/// model that comes with the shared columns, and for a logistic model it is the share of the weights.
+fn share_with_trait(null: &NullModel, columns: &Columns) -> PackedTriangle {
+    let NullColumns { outcome, weights, columns: mut all, own, .. } =
+        NullColumns::new(null, &AnalysedData::of(columns, null.offset));
+    if null.family == Family::Logistic {
+        return PackedTriangle::from_fn(1, |_, _| total(&weights) / null.weight());
+    }
+    all.push(outcome);
+    PackedTriangle::gram(&all[own..], &weights)
+}
+
+/// Returns the sum of squares of `values` about their mean, which is exactly zero for a constant.
+pub(super) fn squares_about_mean(values: &[f64]) -> f64 {
+    let shifted = Vec::from_iter(values.iter().map(|value| value - values[0]));
+    let mean = total(&shifted) / values.len().max(1) as f64;
+    let centred = Vec::from_iter(shifted.iter().map(|value| value - mean));
+    dot(&centred, &centred)
+}
+
+/// Returns a combination that has too few votes, if there is one. All sites get the same.
+async fn unshared_direction(
+    share: &PackedTriangle,
+    counting: f64,
+    sum: &mut impl SecureSum,
+) -> Option<Vec<f64>> {
+    let dimension = share.dimension();
+    let shifted = |by: f64| {
+        PackedTriangle::from_fn(dimension, |i, j| share[(i, j)] + by * f64::from(i == j)).cholesky()
+    };
+    let is_ample = shifted(-counting * AMPLE_VOTE / (1.0 - AMPLE_VOTE)).is_some();
+    if dimension == 0 || sum.sum_i64(vec![is_ample.into()]).await[0] >= MIN_VOTERS.into() {
+        return None;
+    }
+    // The vote equals I - c(S + cI)⁻¹. It is rounded, so that a small site's S does not show.
+    let steps = VOTE_STEPS * libm::ceil(libm::sqrt(dimension as f64));
+    let inverse = shifted(counting).map(|factor| factor.inverse());
+    let vote = PackedTriangle::from_fn(dimension, |i, j| {
+        let Some(inverse) = &inverse else { return 0.0 };
+        let solved: f64 = (i..dimension).map(|k| inverse[(k, i)] * inverse[(k, j)]).sum();
+        (f64::from(i == j) - counting * solved).clamp(-1.0, 1.0)
+    });
+    let mine = vote.packed().iter().map(|entry| (steps * entry).round() as i64);
+    let mut votes = sum.sum_i64(mine.collect()).await.into_iter();
+    negative_direction(&PackedTriangle::from_fn(dimension, |i, j| {
+        votes.next().unwrap_or(0) as f64 / steps - MIN_VOTES * f64::from(i == j)
+    }))
+}
+
+/// Returns a direction in which a symmetric matrix is not positive, if there is one. The row at which
+/// Cholesky's factoring fails gives it.
+pub(super) fn negative_direction(matrix: &PackedTriangle) -> Option<Vec<f64>> {
+    let dimension = matrix.dimension();
+    let mut factor = PackedTriangle::identity(dimension);
+    let failed = (0..dimension).find(|&i| {
+        let pivot = factor.eliminate_row(matrix, i);
+        factor[(i, i)] = if pivot > 0.0 { pivot.sqrt() } else { 1.0 };
+        pivot <= 0.0
+    })?;
+    let mut direction = factor.inverse().row(failed).to_vec();
+    direction.resize(dimension, 0.0);
+    Some(direction)
+}

@@ -1,0 +1,75 @@
+//! The rules for sites that a scan leaves out, or that another scan could leave out.
+//!
+//! A site that analyses nobody is as absent from a sum as one that is not connected, so subtracting
+//! the scan from one of everyone gives the absent sites' sum.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use cofit_core::defence::Defence;
+use cofit_core::{CHUNK_VARIANTS, SecureSum, SiteSet, VariantIndex};
+use cofit_disclosure::MIN_SITES;
+use cofit_regression::PrivacyGroups;
+
+use super::{DeclineReason, GatewayState, VerifiedPlan, frozen_genotypes};
+
+/// Returns the groups whose carrying sites a scan must count, among its analysed people.
+///
+/// The freeze counted everybody's carriers, and a stratum may have fewer. A group that is absent cannot
+/// be asked, so each scan that includes it withholds what its absence would expose. A group with fewer
+/// than three analysing sites is left to the pair check.
+pub(super) fn counted_groups(site: &GatewayState, plan: &VerifiedPlan) -> Option<PrivacyGroups> {
+    let charter = site.charter();
+    let is_counted =
+        |group: &&SiteSet| group.intersection(&plan.admitted.contributing).count() >= MIN_SITES;
+    let groups = charter.groups.iter().filter(is_counted);
+    let census = plan.scan.freeze.record.eligibility.clone();
+    (applies(site) && charter.groups.len() > 1).then(|| PrivacyGroups {
+        is_member: groups.map(|group| group.contains(&site.name)).collect(),
+        is_reducible: Arc::new(move |variant| census.reducible(variant)),
+    })
+}
+
+/// Returns whether a scan analyses nobody of some privacy group.
+pub(super) fn lacks_a_group(site: &GatewayState, plan: &VerifiedPlan) -> bool {
+    let mut groups = site.charter().groups.iter();
+    applies(site) && groups.any(|group| group.is_disjoint(&plan.admitted.contributing))
+}
+
+/// Returns those of `variants` that just one or two sites carry, among sites that analyse nobody and
+/// alone set the scan apart from an earlier one. It takes a round only if there are such sites.
+pub(super) async fn rarely_carried(
+    site: &GatewayState,
+    plan: &VerifiedPlan,
+    variants: &[VariantIndex],
+    sum: &mut impl SecureSum,
+) -> Result<BTreeSet<VariantIndex>, DeclineReason> {
+    let is_absent =
+        |set: &&SiteSet| set.is_disjoint(&plan.admitted.contributing) && set.is_subset(&plan.sites);
+    let sets = Vec::from_iter(plan.admitted.voters.sets().iter().filter(is_absent));
+    if sets.is_empty() || variants.is_empty() || !applies(site) {
+        return Ok(BTreeSet::new());
+    }
+    let mut carried = BTreeSet::new();
+    if sets.iter().any(|set| set.contains(&site.name)) {
+        let manifest = frozen_genotypes(site, &plan.scan.freeze).await?;
+        let numbers = BTreeSet::from_iter(variants.iter().map(|variant| variant / CHUNK_VARIANTS));
+        let chunks = numbers.iter().filter_map(|&number| manifest.chunks().get(number as usize));
+        let summaries = site.pool.summaries_of(&Vec::from_iter(chunks.copied()), 1).await;
+        let all = numbers.iter().flat_map(|n| n * CHUNK_VARIANTS..(n + 1) * CHUNK_VARIANTS);
+        let all = all.zip(summaries).filter(|(_, summary)| summary.present && summary.carriers > 0);
+        carried.extend(all.map(|(variant, _)| variant));
+    }
+    let mine = variants.iter().flat_map(|variant| {
+        sets.iter().map(|set| i64::from(set.contains(&site.name) && carried.contains(variant)))
+    });
+    let totals = sum.sum_i64(mine.collect()).await;
+    let is_too_few = |&sites: &i64| 0 < sites && sites < MIN_SITES as i64;
+    let counts = variants.iter().zip(totals.chunks(sets.len()));
+    Ok(counts.filter(|(_, counts)| counts.iter().any(is_too_few)).map(|it| *it.0).collect())
+}
+
+fn applies(site: &GatewayState) -> bool {
+    let rules = &site.charter().rules;
+    rules.policy.has_checks() && rules.min_carriers > 0 && Defence::VariantEligibility.is_enabled()
+}
