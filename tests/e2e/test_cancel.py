@@ -3,11 +3,13 @@
 import json
 import re
 import shutil
+import subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack
 
 import pytest
 from faults.rig import repeating
+from faults.test_export_files import mounted
 
 from .cluster import NO_ADMISSION, Cluster, Failed, cofit, paused, synth, until
 from .settings import amend
@@ -197,3 +199,16 @@ def test_no_row_is_published_after_a_confirmed_cancel(tmp_path):
         # Once a later scan has ended, all that was committed before it has been witnessed.
         cluster.wait(cluster.submit("--pheno", "height", "--chr", "22"))
         assert cluster.scan_status(scan_id)["published"] == published
+
+
+def test_a_resume_counts_although_a_site_cannot_note_it(cluster):
+    (history := cluster.state / "archive/site02").mkdir(parents=True, exist_ok=True)
+    with mounted(history / "accepted", "-t", "tmpfs", "tmpfs") as notes:
+        with paused(cluster.node(name=WORKER)["pid"]):
+            scan = cluster.submit("--pheno", "height", "--site-timeout", "1m")
+            cluster.run("scan", "cancel", scan)
+            until(lambda: sites_with_a_note(cluster) == 3, "the sites to note the cancel")
+            remount = ["mount", "-o", "remount,ro", notes]
+            until(lambda: subprocess.run(remount).returncode == 0, "the notes to be read-only")
+            cluster.run("scan", "resume", scan)
+        assert cluster.outcome(scan)["state"] == "complete"

@@ -313,3 +313,30 @@ def test_rows_that_postgres_leaves_out_are_noticed(tmp_path):
         listed = lambda: cluster.run("scan", "list", check=False).stdout
         until(lambda: all(scan in listed() for scan in scans), "the repaired ledger to be read")
         assert cluster.results(scans[0], out).read_bytes() == rows
+
+
+@pytest.mark.parametrize("command", ["restore", "check"])
+def test_an_index_that_points_at_a_lost_page_is_rebuilt_or_noticed(study, command):
+    """New rows take those places, and a read through the index then gives some twice."""
+    with Server() as server:
+        ledger(server.url(), "restore", study.backup)
+        table = server.folder / "data" / server.sql("SELECT pg_relation_filepath('cofit.entries')")
+        last_page = server.sql("SELECT pg_relation_size('cofit.entries') / 8192 - 1")
+        server.run("pg_ctl", "-D", "data", "stop")
+        with open(table, "r+b") as file:
+            file.seek(int(last_page) * PAGE)
+            file.write(bytes(PAGE))
+        server.run("pg_ctl", "-D", "data", "-l", "log", "start", "-o", server.options)
+        if command == "check":
+            server.sql(
+                "SET session_replication_role = replica; "
+                "INSERT INTO cofit.entries SELECT 1000 + n, hash, previous, kind, NULL, published, "
+                "variants, note, body FROM cofit.entries, generate_series(1, 200) n "
+                "WHERE sequence = (SELECT min(sequence) FROM cofit.entries WHERE kind = 'event')"
+            )
+            assert "an index" in failure(ledger(server.url(), "check", check=False))
+        else:
+            ledger(server.url(), "restore", study.backup)
+            by_name = "SELECT hash FROM cofit.entries ORDER BY kind, name OFFSET 0"
+            count = server.sql(f"SET enable_seqscan = off; SELECT count(*) FROM ({by_name}) AS found")
+            assert int(count) == study.entries

@@ -4,6 +4,7 @@
 //! another, whichever back ends the two use. A damaged entry is copied as it is, and one that cannot
 //! be read leaves an empty one in its place, so that a repair can mend the copy later.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use cofit_core::LedgerPosition;
@@ -13,7 +14,8 @@ use super::repair::correct_derived_values;
 use super::walk::Walk;
 use super::{Extent, LedgerCopy, StoredEntry};
 use crate::error::unless_damaged;
-use crate::{Ledger, LedgerError, Location, Result, SqliteLedger, postgres, sqlite};
+use crate::record::BATCH;
+use crate::{Ledger, LedgerError, LedgerRecord, Location, Result, SqliteLedger, postgres, sqlite};
 
 /// Copies a ledger into an embedded ledger in `directory`, reads the whole copy back, and returns
 /// its head. If the directory holds an earlier backup, only new entries are copied.
@@ -91,6 +93,12 @@ pub async fn restore(backup: &LedgerCopy, url: &str) -> Result<LedgerPosition> {
     let (held, shared) = compare(backup, extent.last, destination, &*target).await?;
     if shared < held {
         return Err(not_in_source(shared + 1));
+    }
+    if let Location::Postgres(url) = destination
+        && held < extent.last
+    {
+        // If a page was lost, the indices still point at the places that the new rows will take.
+        postgres::rebuild_indices(url).await?;
     }
     backup.copy_note_to(&*target).await?;
     copy_entries(backup, held, &mut extent, destination, &*target).await?;
@@ -175,6 +183,7 @@ async fn copy_entries(
     target: &dyn Ledger,
 ) -> Result<()> {
     let (mut walk, mut reached) = (Walk::new(source, after, extent.last), after);
+    let mut names = BTreeSet::new();
     loop {
         let page = match walk.next_page().await {
             Ok(Some(page)) => page,
@@ -186,13 +195,38 @@ async fn copy_entries(
             Err(error) => return Err(error),
         };
         reached += page.len() as u64;
-        let page: Vec<StoredEntry> = page.into_iter().map(|entry| entry.stored).collect();
+        let mut page: Vec<StoredEntry> = page.into_iter().map(|entry| entry.stored).collect();
+        for StoredEntry { record, .. } in &mut page {
+            disown_doubtful_batch(source, record, &mut names).await?;
+        }
         match destination {
             Location::Directory(directory) => sqlite::add_copies(directory, &page)?,
             Location::Postgres(url) => postgres::add_copies(url, &page).await?,
         }
     }
     target.confirm(extent.witnessed.min(reached)).await.map(drop)
+}
+
+/// Turns a damaged batch into an entry of unknown kind, if its scan's id may be what is damaged. The
+/// copy has no claims for it, so its true scan would otherwise publish those variants again.
+///
+/// `names` collects the parts of the sound entries' keys, among which are the scans' ids.
+async fn disown_doubtful_batch(
+    source: &LedgerCopy,
+    record: &mut LedgerRecord,
+    names: &mut BTreeSet<String>,
+) -> Result<()> {
+    let Some(name) = &record.content.name else { return Ok(()) };
+    if record.is_sound() {
+        names.extend(name.split('/').map(String::from));
+    } else if record.content.kind == BATCH && !names.contains(name) {
+        let claims = unless_damaged(source.0.claim_sums().await)?.unwrap_or_default().0;
+        names.extend(claims.into_keys());
+        if !names.contains(name) {
+            (record.content.kind, record.content.name) = (String::new(), None);
+        }
+    }
+    Ok(())
 }
 
 fn source_damage(source: &str, extent: &Extent) -> Option<String> {

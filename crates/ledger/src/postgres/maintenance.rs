@@ -186,7 +186,13 @@ impl CopyReader for PostgresCopy {
                 result => result?,
             };
         }
-        Ok(Vec::new())
+        // After a page was lost, an index still points at its places, which new rows then take.
+        let [table, by_sequence, by_name] = [PROBES[0], PROBES[1], PROBES[3]]
+            .map(|probe| format!("(SELECT count(*) FROM ({probe} OFFSET 0) AS probe)"));
+        let sql = format!("SELECT {table} = ALL (ARRAY[{by_sequence}, {by_name}])");
+        let is_same = self.connection.row(&sql, &[], WHOLE_TABLE_BYTES).await?;
+        let damage = "an index of the entries has other rows than their table";
+        Ok(Vec::from_iter((!column::<bool>(&is_same, 0)?).then(|| damage.into())))
     }
 
     async fn unsafe_settings(&self) -> Result<Vec<String>> {

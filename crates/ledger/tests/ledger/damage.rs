@@ -351,3 +351,25 @@ async fn a_key_that_was_written_again_while_its_entry_was_lost_is_repaired() {
     let server = Server::start();
     assert_eq!(restore(&copy_of(&later), &server.url()).await, Ok(head));
 }
+
+#[tokio::test]
+async fn a_batch_whose_scan_is_in_doubt_is_copied_as_an_entry_that_stops_scans() {
+    for (damage, is_doubtful) in [("name = 'c'", true), ("body = x'00'", false)] {
+        let (live, spare) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        with_five_batches(live.path()).await;
+        let database = rusqlite::Connection::open(live.path().join("ledger.sqlite")).unwrap();
+        database.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false).unwrap();
+        database.execute(&format!("UPDATE entries SET {damage} WHERE sequence = 5"), []).unwrap();
+        // The log has the sound version, which a backup would find.
+        database
+            .execute_batch(
+                "PRAGMA wal_checkpoint(TRUNCATE); VACUUM; PRAGMA wal_checkpoint(TRUNCATE)",
+            )
+            .unwrap();
+        let source = LedgerCopy::open_directory(live.path()).unwrap();
+        assert!(backup(&source, spare.path()).await.is_err());
+        let copy = SqliteLedger::open(spare.path()).await.unwrap();
+        assert_eq!(copy.events(0, ALL).await.is_err(), is_doubtful);
+        assert!(is_doubtful || copy.published("a").await.is_err());
+    }
+}

@@ -6,8 +6,9 @@
 //! Of a scan's cancels and resumes, the note keeps the one with the highest number. A coordinator
 //! therefore cannot run a scan that this site knows to be cancelled.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::{Mutex, PoisonError};
+use std::sync::PoisonError;
 
 use cofit_core::format::Stored;
 use cofit_core::{Digest, durable};
@@ -18,6 +19,9 @@ use cofit_protocol::{ControlRequest, ScanRequest, Signed};
 use super::GatewayState;
 use super::audit::AuditedSender;
 use super::decline::DeclineReason;
+
+/// The cancels and resumes whose notes could not be written, as on a full disk, by their scans.
+pub(super) type UnwrittenControls = BTreeMap<Digest, ControlRequest>;
 
 /// Notes a cancel or a resume, unless its signer has no authority over `scan` or it is not the latest.
 ///
@@ -35,16 +39,20 @@ pub(super) fn accept_control(
         ScanControl::Prioritise(_) => return,
     };
     // Each coordinator's link shows the same requests, and an earlier one must not overwrite a later.
-    static NOTING: Mutex<()> = Mutex::new(());
-    let _turn = NOTING.lock().unwrap_or_else(PoisonError::into_inner);
-    if site.latest_control(digest).is_some_and(|latest| latest.number >= request.body.number) {
+    let mut unwritten = site.unwritten_controls.lock().unwrap_or_else(PoisonError::into_inner);
+    if site
+        .latest_control(digest, &unwritten)
+        .is_some_and(|latest| latest.number >= request.body.number)
+    {
         return;
     }
     // If the key is new, the coordinator shows the request again once this site has accepted it.
     let Some(signer) = request.authority(scan, site.charter()) else { return };
     let (id, note) = (&request.body.scan, site.note(digest));
     sender.audit(&format!("scan {id} was {verb} by {signer}"));
+    unwritten.remove(&digest);
     if let Err(error) = durable::write(&note, &request.body.to_stored()) {
+        unwritten.insert(digest, request.body.clone());
         tracing::error!("cannot note in {} that scan {id} was {verb}: {error}", note.display());
     }
 }
@@ -69,7 +77,8 @@ impl GatewayState {
 
     /// Declines if the latest that this site has heard of the scan with this digest is its cancel.
     pub(super) fn check_not_cancelled(&self, scan: Digest) -> Result<(), DeclineReason> {
-        match self.latest_control(scan) {
+        let unwritten = self.unwritten_controls.lock().unwrap_or_else(PoisonError::into_inner);
+        match self.latest_control(scan, &unwritten) {
             Some(ControlRequest { control: ScanControl::Cancel, scan, .. }) if self.settings.membership.is_behind() => Err(format!(
                 "scan {scan} was cancelled, and the site takes no resume under a new key until it has \
                  accepted the newest charter; its operator decides on that with `cofit charter accept`"
@@ -83,8 +92,13 @@ impl GatewayState {
         }
     }
 
-    fn latest_control(&self, scan: Digest) -> Option<ControlRequest> {
-        ControlRequest::from_stored(&std::fs::read(self.note(scan)).ok()?).ok()
+    fn latest_control(
+        &self,
+        scan: Digest,
+        unwritten: &UnwrittenControls,
+    ) -> Option<ControlRequest> {
+        let noted = || ControlRequest::from_stored(&std::fs::read(self.note(scan)).ok()?).ok();
+        unwritten.get(&scan).cloned().or_else(noted)
     }
 
     fn note(&self, name: Digest) -> PathBuf {
