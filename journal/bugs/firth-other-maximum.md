@@ -18,8 +18,11 @@ The sites open the same kinds of totals as before, at more points.
 
 **Cost.** Such a fit takes several hundred rounds instead of about a hundred, and reads every sample in each. With site
 covariates and a rare trait, that applies to nearly every `FIRTH` row. Scans of small cohorts in which half of the rows are Firth's
-took three to five times as long. The cost at 620,000 people was not measured.
+took three to five times as long. A scan of 620,000 people with 0.2% cases, shared covariates and site intercepts
+kept the usual steps, and its cost did not change. When its 27 Firth rows in 1,000 were made to follow their climbs, it took three
+times the CPU and five times the bytes. Scans with site covariates were not measured at that size.
 
 **Test.** The first two tests in `tests/e2e/test_firth.py`, and `firth.rs` in the `pooled` tests of `cofit-kernels`. Those used to allow
 one Firth row in twenty at another maximum, and now allow none. The reference fit in `tests/oracle/fast.py` took steps of a
-fixed length, and now integrates the climb with scipy. `bench/firth.py` compares fresh cohorts with it.
+fixed length, and now integrates the climb with scipy. `bench/firth.py` compares fresh cohorts with it. Of 8,640 of its rows, 4,738 were
+Firth's, and none was wrong or lacked an estimate.

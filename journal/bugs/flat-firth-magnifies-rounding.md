@@ -14,6 +14,7 @@ was 0.047 of that in one direction, which magnifies the rounding of the residual
 slows near its end is the objective's least curvature, and the last steps measure it too. The rule divides its
 estimates of the rounding by the least value seen. It is still an estimate, and not a bound.
 
-**Cost.** Some more `FIRTH` rows with an `SE` in the thousands have no estimate, this one among them.
+**Cost.** Some more `FIRTH` rows with an `SE` in the thousands have no estimate, this one among them. Of that run's 103,600 rows,
+4,070 have none, where 4,054 had none before. The worst error fell to 4e-7.
 
 **Test.** `test_an_estimate_is_right_or_absent_where_the_objective_is_flat` in `tests/e2e/test_firth.py`.

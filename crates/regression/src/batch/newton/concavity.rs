@@ -16,6 +16,12 @@ const MAX_KURTOSIS: f64 = 1.0;
 /// The longest that a row of the whitened design may be. Derived: at any weight, a person with such a
 /// row takes at most 2/27 of its square from the curvature.
 const MAX_ROW_LENGTH: f64 = 2.3;
+/// If the covariates give nobody a higher leverage than this, they take at most half as much from the
+/// curvature, and the kurtosis matters only for the sites' intercepts. Derived.
+const MAX_SMALL_LEVERAGE: f64 = 0.5;
+/// The most that the kurtosis may then be. Derived: every site's weights add up to at least its
+/// inverse, which is twice the sum at which one case and one control give an intercept two maxima.
+const MAX_KURTOSIS_OF_INTERCEPTS: f64 = 2.5;
 /// The most that the log determinant of the covariates' information may fall. Tuned.
 const MAX_LOG_INFORMATION_LOSS: f64 = 0.5;
 /// The least curvature that a step may meet, as a share of the information. Tuned.
@@ -28,7 +34,11 @@ const MIN_MEASURED_SERIES_STEP: f64 = 0.02;
 
 /// Returns whether the covariates alone leave Firth's objective clearly concave at the null fit.
 pub(super) fn holds_at(null: &NullModel) -> bool {
-    null.leverage.kurtosis <= MAX_KURTOSIS && null.leverage.longest_row() <= MAX_ROW_LENGTH
+    let bounds = &null.leverage;
+    let leverage = bounds.longest * bounds.longest + bounds.longest_own * bounds.longest_own;
+    let max_kurtosis =
+        if leverage <= MAX_SMALL_LEVERAGE { MAX_KURTOSIS_OF_INTERCEPTS } else { MAX_KURTOSIS };
+    bounds.kurtosis <= max_kurtosis && bounds.longest_row() <= MAX_ROW_LENGTH
 }
 
 /// What a fit's steps have shown of the objective's shape. It comes from pooled totals only.
