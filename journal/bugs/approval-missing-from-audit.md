@@ -13,5 +13,5 @@
 **Cost.** None so far, since nothing has changed.
 
 **Test.**
-`tests/known_issues/test_verifying.py::test_an_approval_is_in_the_audit_log_of_every_connected_site`, which is
+`tests/known_issues/test_audit_logs.py::test_an_approval_is_in_the_audit_log_of_every_connected_site`, which is
 expected to fail.

@@ -1,17 +1,16 @@
-# A submission of several traits can stop halfway
+# A submission of several traits stopped halfway and named no scan
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the operator's tools and the clients.
 
-**How it showed.** If it meets a new freeze it prints no ids, and submitting again runs some traits twice.
+**How it showed.** If it met a new freeze it printed no ids, and submitting again as it advised ran some traits twice.
 
-**Cause.** The ids and the key are not printed on that failure. This comes from reading the code.
+**Cause.** The request key was printed only if no coordinator answered, and the accepted scans never.
 
-**Fix.** None yet. Proposed: print them on every failure.
+**Fix.** Any failure after the first scan names the accepted scans, and the key with which the same command submits only
+the others.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** None.
 
-**Test.**
-`tests/known_issues/test_clients.py::test_a_submission_that_stops_halfway_names_the_scans_that_were_taken`,
-which is expected to fail.
+**Test.** `tests/e2e/test_request_keys.py::test_a_submission_that_stops_halfway_names_its_scans_and_its_key`.

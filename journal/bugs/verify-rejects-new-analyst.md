@@ -1,17 +1,18 @@
-# A new analyst's early export never verifies with an older charter
+# A new analyst's early export never verified with an older charter
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of access and exports.
 
-**How it showed.** It happens if the sites had not yet accepted the analyst.
+**How it showed.** An analyst exported before half of the sites had accepted the edition that added them. A colleague's
+`verify` called the export altered, also after the sites had accepted.
 
-**Cause.** The export embeds an edition without endorsements. This comes from reading the code.
+**Cause.** The export carried that edition without the endorsements that make a reader of an earlier one trust it.
 
-**Fix.** None yet. Proposed: refuse such an export, or fetch later editions.
+**Fix.** An export waits up to 20 seconds for half of the sites to endorse the exporter's key, and otherwise fails and
+says why. For such exports of earlier releases, `verify` with a profile takes in the later editions before it gives up,
+and with `--charter` it advises a later edition.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** A new analyst, or one with a new key, cannot export until half of the sites have accepted that key.
 
-**Test.**
-`tests/known_issues/test_verifying.py::test_a_new_analysts_export_verifies_with_the_earlier_charter`, which is
-expected to fail.
+**Test.** `tests/e2e/test_verifying.py::test_a_new_analyst_exports_only_what_verifies_with_the_earlier_charter`.

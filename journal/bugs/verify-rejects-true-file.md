@@ -1,18 +1,18 @@
-# `verify` calls a true file without a sidecar altered
+# `verify` called a true file without a sidecar altered
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of access and exports.
 
-**How it showed.** It happens after a wider scan of the same model, and for a GWAS-SSF file from a running
-scan that left out alleles.
+**How it showed.** It happened after a wider scan of the same model, and for a GWAS-SSF file from a running scan that
+left out alleles.
 
-**Cause.** The search stops at the newest scan whose rows match, and counts rows that GWAS-SSF has no place
-for. This comes from reading the code.
+**Cause.** The search stopped at the newest scan whose rows matched. To find how far a scan had got, it also counted
+rows that GWAS-SSF has no place for.
 
-**Fix.** None yet. Proposed: try every scan, and count with the format's rule.
+**Fix.** The search goes on, and prefers a scan that the file has every row of. The count uses the format's own rule.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** A file that lacks rows and names no scan is now compared with every scan. This was not measured.
 
-**Test.** `tests/known_issues/test_verifying.py::test_a_true_file_verifies_after_a_wider_scan_of_its_model`,
-which is expected to fail.
+**Test.** `tests/e2e/test_verifying.py::test_a_true_file_verifies_after_a_wider_scan_of_its_model` and
+`test_an_early_ssf_export_verifies_online_although_it_leaves_out_some_alleles`.

@@ -1,13 +1,16 @@
 """Submitting again with the same request key gives the same scan."""
 
 import json
+import os
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from operating.test_charter import GATEWAY, WORKER, profile, rotate
 
 from .cluster import COFIT, Cluster, cofit, synth, until
+from .settings import amend, settings_of
 
 
 @pytest.fixture(scope="module")
@@ -132,3 +135,72 @@ def test_a_command_runs_while_its_caller_locks_the_charters_folder(cluster, tmp_
     until(lambda: cofit(*words) and latest.exists(), "the analyst to learn of the amendment")
     latest.unlink()
     subprocess.run(["flock", tmp_path, COFIT, *words], check=True, timeout=120)
+
+
+def test_a_key_rejects_options_that_select_more_only_on_a_new_freeze(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=900, variants=400)
+    lines = (data / "variants.tsv").read_text().splitlines(keepends=True)
+    fewer = [line for line in lines if not line.startswith("22\t")]
+    assert fewer != lines
+    (data / "variants.tsv").write_text("".join(fewer))
+    with Cluster(data, tmp_path / "state", policy="none") as cluster:
+        words = {n: ["--pheno", "height", "--request-key", f"to {n}", "--chr"] for n in (21, 22)}
+        scans = {n: cluster.submit(*words[n], f"1-{n}") for n in words}
+        assert cluster.submit(*words[21], "1-20,21") == scans[21]
+        for scan in scans.values():
+            cluster.wait(scan)
+        (data / "variants.tsv").write_text("".join(lines))
+        cluster.up()
+        assert {n: cluster.submit(*words[n], f"1-{n}") for n in words} == scans
+        done = cluster.run("scan", "submit", *words[21], "1-22", check=False)
+        assert done.returncode != 0 and f"belongs to scan {scans[21]}" in done.stderr
+
+
+def test_simultaneous_submissions_alone_and_in_a_list_give_one_scan(cluster, tmp_path):
+    """Both commands wait for their list of variants until both have found the key unused."""
+    lines = (cluster.state / "variants.tsv").read_text().splitlines()
+    ids = "\n".join(line.split("\t")[2] for line in lines[1:9])
+
+    def submit(traits, pipe):
+        words = ["--pheno", traits, "--request-key", "race", "--extract", pipe, "--json"]
+        answer = json.loads(cluster.run("scan", "submit", *words).stdout)
+        return answer.get("ids") or [answer["id"]]
+
+    before, pipes = count_scans(cluster), [tmp_path / "alone", tmp_path / "list"]
+    for pipe in pipes:
+        os.mkfifo(pipe)
+    with ThreadPoolExecutor(2) as pool:
+        answers = pool.map(submit, ["height", "height,disease"], pipes)
+        with open(pipes[0], "w") as first, open(pipes[1], "w") as second:
+            first.write(ids)
+            second.write(ids)
+        alone, listed = answers
+    assert alone == listed[:1] and count_scans(cluster) == before + 2
+
+
+def test_a_submission_that_stops_halfway_names_its_scans_and_its_key(cluster):
+    """The coordinator rejects the second trait, whose name makes its key too long."""
+    key = "k" * 2041
+    words = ["scan", "submit", "--request-key", key, "--pheno"]
+    done = cluster.run(*words, "height,disease", check=False)
+    assert done.returncode == 1 and f"--request-key {key}" in done.stderr
+    assert cluster.submit(*words[2:], "height") in done.stderr
+
+
+def test_commands_with_the_first_charter_follow_a_sites_new_key(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=900, variants=200)
+    with Cluster(data, tmp_path / "state", policy="none") as cluster:
+        file, key = cluster.state / "charter.toml", settings_of(cluster.profile)["key"]
+        first, second = (
+            profile(tmp_path, name, shutil.copy(file, tmp_path / f"{name}.charter"), key)
+            for name in ("first", "second")
+        )
+        _, new_key = rotate(cluster, GATEWAY, "site", "site02", file)
+        amend(cluster.config(WORKER), gateway_key=new_key)
+        until(lambda: "switched to the new key" in cluster.log(GATEWAY), "the new key")
+        cluster.run("freeze", "--variants", cluster.state / "variants.tsv")
+        words = ["--pheno", "height", "--request-key", "study"]
+        scan = cluster.submit(*words)
+        cluster.wait(scan)
+        assert cofit("scan", "submit", *words, "--profile", first).stdout.strip() == scan
+        assert "height" in cofit("traits", "--profile", second).stdout

@@ -1,14 +1,12 @@
 """A client reaches a sound coordinator, and `scan wait` outlasts any outage."""
 
-import json
 import signal
 import subprocess
 
-from e2e.cluster import COFIT, until
+from e2e.cluster import COFIT
 from faults.rig import signal_all
 
 from .marker import inconclusive, known_issue, require
-from .study import Study
 from .support import (
     COORDINATOR,
     HEIGHT,
@@ -40,29 +38,3 @@ def test_waiting_by_a_prefix_outlasts_an_outage_of_over_a_minute(start, undo):
     waiting = undo.enter_context(subprocess.Popen(command))
     undo.callback(waiting.kill)
     require(not soon(lambda: waiting.poll() is not None, 65), "the command gives up")
-
-
-@known_issue("a submission that meets a new freeze prints no ids", strict=False)
-def test_a_submission_that_stops_halfway_names_the_scans_that_were_taken(start, undo, tmp_path):
-    study, traits = Study(tmp_path, sites=3), [f"y{k}" for k in range(90)]
-    study.table = study.table.assign(**{trait: study.normal() for trait in traits})
-    cluster = start(study.write())
-
-    def taken():
-        listed = json.loads(cluster.run("scan", "list", "--json").stdout)
-        return [scan["id"] for scan in listed["scans"]]
-
-    command = [COFIT, "scan", "submit", "--pheno", *traits, "--profile", cluster.profile]
-    output = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
-    client = undo.enter_context(subprocess.Popen(command, **output))
-    undo.callback(client.kill)
-    until(taken, "the first scan", interval_s=0)
-    client.send_signal(signal.SIGSTOP)
-    variants = study.data / "variants.tsv"
-    variants.write_text("".join(variants.read_text().splitlines(True)[:-5]))
-    cluster.up()
-    client.send_signal(signal.SIGCONT)
-    said = client.communicate()[0]
-    if client.returncode == 0:
-        inconclusive("the submission ended before the new freeze")
-    require("--request-key" in said or all(scan in said for scan in taken()), said)

@@ -28,7 +28,9 @@ impl CoordinatorApi for Analyst {
     }
 
     async fn update_charter(&mut self) -> Result<(), Error> {
-        let shown = crate::ask!(self, Request::Charter, Charter);
+        let Reply::Charter(shown) = self.ask(Request::Charter).await? else {
+            return Err(crate::untrusted("the reply does not match the request"));
+        };
         let trusted = self.charter.following_sites(&shown);
         if let Some(save) = self.save_charter.as_ref().filter(|_| trusted != *self.charter) {
             save(&trusted.merged_with(&shown));

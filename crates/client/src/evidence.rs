@@ -7,14 +7,15 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cofit_core::decode::decode_within;
 use cofit_core::format::{self, FormatError, Stored};
 use cofit_core::{Digest, Row, VariantIndex};
 use cofit_genotypes::{IdentityProof, VariantList};
 use cofit_protocol::{
-    Batch, BatchOutline, Certified, CharterChain, Cohort, Disagreement, PlanPins, ScanPins,
-    ScanRequest, Selection, Signable, Signed, VerificationError,
+    Batch, BatchOutline, Certified, Charter, CharterChain, Cohort, Disagreement, PlanPins,
+    ScanPins, ScanRequest, Selection, Signable, Signed, VerificationError,
 };
 use cofit_report::{Provenance, Results, Sidecar, VariantStatus};
 use rayon::prelude::*;
@@ -22,10 +23,14 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::reader::note_mixture;
-use crate::{Analyst, ScanReader};
+use crate::{Analyst, CoordinatorApi, Error, ScanReader};
 
 /// The number of batches that are decoded at a time, which bounds the memory for their rows.
 const BATCHES_PER_STEP: usize = 256;
+/// How long an export waits for the sites to accept the exporter's key. Sites that follow the
+/// charter by themselves take a few seconds.
+const ACCEPTANCE_TIMEOUT: Duration = Duration::from_secs(20);
+const ACCEPTANCE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// All that is needed to rebuild an export's rows. Of a plan or a freeze, it has only the digest.
 #[derive(Serialize, Deserialize)]
@@ -67,7 +72,10 @@ pub enum EvidenceError {
     #[error(transparent)]
     Batch(#[from] VerificationError),
     /// It is not what an analyst of the trusted charter signed.
-    #[error("it was altered, or its signature is of no analyst in the charter that you trust")]
+    #[error(
+        "it was altered, or its signature is of no analyst in the charter that you trust; if the \
+         exporter joined later, get a later edition from the consortium"
+    )]
     Unsigned,
     /// Its batches are of plans that disagree in this way.
     #[error("its rows are of {0}")]
@@ -187,6 +195,36 @@ impl Evidence {
 }
 
 impl Analyst {
+    /// Waits until the charter shows that the sites have accepted this analyst's key. An export
+    /// carries that charter, and a reader with an earlier edition has no other reason to trust it.
+    pub(crate) async fn wait_until_key_is_accepted(&mut self) -> Result<(), Error> {
+        let began = tokio::time::Instant::now();
+        while !self.is_key_accepted() {
+            if began.elapsed() > ACCEPTANCE_TIMEOUT {
+                return Err(Error::KeyNotAccepted);
+            }
+            tokio::time::sleep(ACCEPTANCE_POLL_INTERVAL).await;
+            self.update_charter().await?;
+        }
+        Ok(())
+    }
+
+    fn is_key_accepted(&self) -> bool {
+        let (key, editions) = (self.identity.public(), self.charter.editions());
+        let lists_key =
+            |charter: &Charter| charter.analysts.iter().any(|a| a.keys().any(|held| *held == key));
+        let Some(first @ 1..) = editions.iter().position(|edition| lists_key(&edition.charter))
+        else {
+            return true;
+        };
+        // A later edition's sites count too, since those of the time may have left without signing.
+        editions[first - 1..].iter().any(|edition| {
+            let sites = &edition.charter.sites;
+            let is_endorser = |key| self.charter.is_endorsed_by(first, key);
+            2 * sites.iter().filter(|site| site.keys().any(is_endorser)).count() >= sites.len()
+        })
+    }
+
     /// Signs `evidence` together with the sidecar's `description`, and encodes it.
     pub fn sign_evidence(&self, evidence: Evidence, description: Digest) -> Vec<u8> {
         let signed = Signed::new(Evidence { description, ..evidence }, &self.identity);

@@ -105,6 +105,13 @@ pub enum Error {
          its hash; ask its operator to run `cofit ledger check`"
     )]
     MissingRows,
+    /// The sites have not accepted this analyst's key, so others could not verify what it signs.
+    #[error(
+        "half of the sites have yet to accept the edition of the charter that lists your key, so \
+         readers with an earlier edition could not verify this export; export it once they have run \
+         `cofit charter accept`, or ask an earlier analyst to"
+    )]
+    KeyNotAccepted,
     /// A reply has an invalid signature, or is inconsistent with the request.
     #[error("the coordinator's answer cannot be trusted: {0}")]
     Untrusted(String),
@@ -116,11 +123,11 @@ impl From<VerificationError> for Error {
     }
 }
 
-/// Sends a request and returns the contents of the expected kind of reply. Any other kind is an
-/// error.
+/// Sends a request with [`reader::ask_with_charter`], and returns the contents of the expected kind
+/// of reply. Any other kind is an error.
 macro_rules! ask {
     ($analyst:expr, $request:expr, $kind:ident) => {
-        match $crate::CoordinatorApi::ask($analyst, $request).await? {
+        match $crate::reader::ask_with_charter($analyst, $request).await? {
             cofit_protocol::analyst::Reply::$kind(reply) => reply,
             _ => {
                 return Err($crate::Error::Untrusted("the reply does not match the request".into()))
@@ -173,9 +180,7 @@ impl Analyst {
     ///
     /// Returns [`Error::NoFreeze`] if there is none.
     pub async fn current_freeze(&mut self) -> Result<FreezeSummary, Error> {
-        let freeze = self.overview().await?.freeze.ok_or(Error::NoFreeze)?;
-        self.update_charter().await?;
-        Ok(freeze)
+        self.overview().await?.freeze.ok_or(Error::NoFreeze)
     }
 
     /// Uploads a variant list, and has every site freeze its genotypes against it.

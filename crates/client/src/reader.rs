@@ -41,6 +41,38 @@ pub trait CoordinatorApi {
     fn ask(&mut self, request: Request) -> impl Future<Output = Result<Reply, Error>> + Send;
 }
 
+/// Sends a request, and then brings the charter up to date if the reply has or names a record that
+/// the sites signed. The record may have signatures by any key that the coordinator knew by then.
+pub(crate) async fn ask_with_charter(
+    source: &mut impl CoordinatorApi,
+    request: Request,
+) -> Result<Reply, Error> {
+    let reply = source.ask(request).await?;
+    let is_charter_needed = match reply {
+        Reply::Overview(_)
+        | Reply::Snapshot(_)
+        | Reply::Traits(_)
+        | Reply::WithKey(Some(_))
+        | Reply::Freezes(_) => true,
+        // One of the replies above has named these.
+        Reply::Batches(_) | Reply::Document(_) | Reply::Variants(_) => false,
+        // No signature in these is verified.
+        Reply::Done
+        | Reply::Submitted(_)
+        | Reply::Status(_)
+        | Reply::List(_)
+        | Reply::WebLogin(_)
+        | Reply::Charter(_)
+        | Reply::Rebuilt(_)
+        | Reply::WithKey(None)
+        | Reply::ControlNumber(_) => false,
+    };
+    if is_charter_needed {
+        source.update_charter().await?;
+    }
+    Ok(reply)
+}
+
 /// The verified variant list of a freeze. Readers of scans on the same freeze can share it.
 pub struct FrozenVariants {
     /// The digest that identifies the freeze.
@@ -86,7 +118,6 @@ pub async fn snapshot(source: &mut impl CoordinatorApi, id: &ScanId) -> Result<S
     if snapshot.request.id() != *id {
         return Err(untrusted("it describes another scan"));
     }
-    source.update_charter().await?;
     Ok(snapshot)
 }
 
@@ -155,7 +186,9 @@ async fn list_of_another_freeze(
     tried: Digest,
     wanted: Digest,
 ) -> Option<VariantList> {
-    let Ok(Reply::Freezes(freezes)) = source.ask(Request::Freezes).await else { return None };
+    let Ok(Reply::Freezes(freezes)) = ask_with_charter(source, Request::Freezes).await else {
+        return None;
+    };
     for other in freezes.into_iter().rev().filter(|other| *other != tried) {
         match freeze(source, other).await {
             Ok(outline) if outline.list == wanted => {

@@ -41,12 +41,13 @@ impl Analyst {
     ///
     /// # Errors
     ///
-    /// Fails as [`Analyst::results`] does.
+    /// Fails as [`Analyst::results`] does, and with [`Error::KeyNotAccepted`].
     pub async fn results_with_evidence(
         &mut self,
         id: &ScanId,
     ) -> Result<(Results, Evidence, u64), Error> {
         let snapshot = snapshot(self, id).await?;
+        self.wait_until_key_is_accepted().await?;
         if let Some((results, evidence)) = self.look_up_results(&snapshot).await? {
             return Ok((results, evidence, 0));
         }

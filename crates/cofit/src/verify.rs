@@ -2,18 +2,27 @@
 //! from the file's sidecar or else from the running consortium.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use cofit_client::{Analyst, CheckedBatch, ProvenExport, prove, read_results};
+use anyhow::{Context, Result, bail, ensure};
+use cofit_client::{
+    Analyst, CheckedBatch, CoordinatorApi, EvidenceError, ProvenExport, prove, read_results,
+    snapshot,
+};
 use cofit_core::{Outcome, Row};
-use cofit_protocol::ScanId;
+use cofit_genotypes::VariantList;
+use cofit_protocol::{CharterChain, ScanId};
 use cofit_report::{
-    Checked, Mismatch, Sidecar, compare, read_provenance, read_sidecar, sidecar_path,
+    Checked, Mismatch, Sidecar, compare, fits_ssf, read_provenance, read_sidecar, sidecar_path,
 };
 use serde_json::json;
 
 use crate::config::{AnalystProfile, read_charter};
 use crate::output::Printer;
+
+/// How long to wait for the charter's later editions. A sidecar is checked without them if no
+/// coordinator answers.
+const CHARTER_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The options of `cofit verify`.
 #[derive(clap::Args)]
@@ -43,7 +52,7 @@ pub(crate) async fn run(
     let path = sidecar_path(&args.file);
     let sidecar = if args.online { Ok(None) } else { read_sidecar(&args.file) };
     match sidecar.with_context(|| format!("cannot read {}", path.display()))? {
-        Some(sidecar) => against_sidecar(&args, sidecar, profile, output),
+        Some(sidecar) => against_sidecar(&args, sidecar, profile, output).await,
         None => {
             let lack = format!(
                 "{} is missing or has no signatures, so only the running consortium can check the file",
@@ -61,7 +70,7 @@ pub(crate) async fn run(
     }
 }
 
-fn against_sidecar(
+async fn against_sidecar(
     args: &VerifyArgs,
     sidecar: Sidecar,
     profile: &AnalystProfile,
@@ -71,7 +80,14 @@ fn against_sidecar(
         Some(path) => read_charter(path)?,
         None => profile.charter().context("pass the charter that you trust as --charter FILE")?,
     };
-    let ProvenExport { results, request, exporter } = prove(&sidecar, &charter)
+    let mut proven = prove(&sidecar, &charter);
+    if matches!(proven, Err(EvidenceError::Unsigned))
+        && args.charter.is_none()
+        && let Some(later) = latest_charter(profile).await
+    {
+        proven = prove(&sidecar, &later);
+    }
+    let ProvenExport { results, request, exporter } = proven
         .with_context(|| format!("{} cannot be trusted", sidecar_path(&args.file).display()))?;
     warn_of_mixture(sidecar.provenance.mixture().or(results.provenance.mixture()));
     drop(sidecar);
@@ -104,6 +120,15 @@ fn against_sidecar(
     output.print(&text, &object)
 }
 
+/// Returns the profile's charter with the later editions that the sites have endorsed. Releases up to
+/// 0.2.0 let a new analyst export before that, so the sidecar may not show those endorsements.
+async fn latest_charter(profile: &AnalystProfile) -> Option<CharterChain> {
+    let mut analyst = profile.analyst().ok()?;
+    analyst.retry_timeout = Duration::ZERO;
+    tokio::time::timeout(CHARTER_TIMEOUT, analyst.update_charter()).await.ok();
+    Some(analyst.charter().clone())
+}
+
 fn warn_of_mixture(notice: Option<&str>) {
     notice.into_iter().for_each(|notice| eprintln!("notice: {notice}"));
 }
@@ -125,8 +150,8 @@ fn all_signed(rows: u64, lacking: u64, id: &ScanId) -> String {
     }
 }
 
-/// Succeeds if the file matches a scan in the ledger. Otherwise it reports the mismatch with the
-/// scan that matched the most rows.
+/// Succeeds if the file matches a scan in the ledger, and prefers one that it has every row of.
+/// Otherwise it reports the mismatch with the scan that matched the most rows.
 async fn against_ledger(
     args: VerifyArgs,
     profile: &AnalystProfile,
@@ -140,6 +165,8 @@ async fn against_ledger(
     };
     let mut nearest: Option<Mismatch> = None;
     let mut unreadable = None;
+    // Several scans of one model can have the file's rows, and more besides.
+    let mut wider = Vec::new();
     for id in candidates {
         let results = match analyst.results(&id).await {
             Err(error @ cofit_client::Error::Unavailable(_)) => return Err(error.into()),
@@ -151,29 +178,45 @@ async fn against_ledger(
             Ok(results) => results,
         };
         match compare(&results, &args.file) {
-            Ok(Checked { rows, lacking, superseded, has_every_status, .. }) => {
-                warn_of_mixture(results.provenance.mixture());
-                drop(results);
-                let is_whole = lacking == 0
-                    || args.filtered
-                    || is_earlier_export(&mut analyst, &id, &args.file, rows, has_every_status)
-                        .await?;
-                ensure!(is_whole, removed(&args.file, lacking, &id));
-                let mut text = all_signed(rows, lacking, &id);
-                if superseded > 0 {
-                    text += &format!("\n{superseded} of those are REFUSED here; export it again");
+            Ok(checked) => {
+                let mixture = results.provenance.mixture().map(String::from);
+                if checked.lacking == 0 || args.filtered {
+                    return print_match(&id, checked, mixture, output);
                 }
-                let object =
-                    json!({ "id": id, "rows": rows, "lacking": lacking, "superseded": superseded });
-                return output.print(&text, &object);
+                wider.push((id, checked, mixture));
             }
             Err(mismatch) => {
                 nearest = nearest.into_iter().chain([mismatch]).max_by_key(|m| m.rows_matched)
             }
         }
     }
+    wider.sort_by_key(|(_, checked, _)| checked.lacking);
+    for (id, checked, mixture) in &wider {
+        if is_earlier_export(&mut analyst, id, &args.file, checked).await? {
+            return print_match(id, *checked, mixture.clone(), output);
+        }
+    }
+    if let Some((id, checked, _)) = wider.first() {
+        let doubt = unreadable.map_or_else(String::new, |error| format!("\n{error:#}"));
+        bail!("{}{doubt}", removed(&args.file, checked.lacking, id));
+    }
     unreadable.map_or(Ok(()), Err)?;
     Err(nearest.context("the consortium has no scans to check this file against")?.into())
+}
+
+fn print_match(
+    id: &ScanId,
+    Checked { rows, lacking, superseded, .. }: Checked,
+    mixture: Option<String>,
+    output: &Printer,
+) -> Result<()> {
+    warn_of_mixture(mixture.as_deref());
+    let mut text = all_signed(rows, lacking, id);
+    if superseded > 0 {
+        text += &format!("\n{superseded} of those are REFUSED here; export it again");
+    }
+    let object = json!({ "id": id, "rows": rows, "lacking": lacking, "superseded": superseded });
+    output.print(&text, &object)
 }
 
 /// Returns whether a file that lacks rows was exported while the scan was still running. Such a
@@ -182,10 +225,18 @@ async fn is_earlier_export(
     analyst: &mut Analyst,
     id: &ScanId,
     file: &Path,
-    rows: u64,
-    has_every_status: bool,
+    &Checked { rows, has_every_status, .. }: &Checked,
 ) -> Result<bool> {
-    let is_held = |row: &&Row| has_every_status || matches!(row.outcome, Outcome::Fitted(..));
+    let mut ssf_list = None;
+    if !has_every_status {
+        let freeze = snapshot(analyst, id).await?.request.body.freeze;
+        ssf_list = Some(analyst.variant_list(freeze).await?);
+    }
+    let is_held = |row: &&Row| {
+        ssf_list.as_ref().is_none_or(|list: &VariantList| {
+            matches!(row.outcome, Outcome::Fitted(..)) && fits_ssf(&list.get(row.variant))
+        })
+    };
     let mut seen = 0;
     let earlier = read_results(analyst, id, |batch: CheckedBatch| {
         seen += batch.rows.iter().filter(is_held).count() as u64;

@@ -315,7 +315,11 @@ impl RequestHandler<'_> {
         request.analysis.check_size().map_err(rejected)?;
         request.labels.check().map_err(rejected)?;
         let request = request.clone();
-        if self.same_key(&request)?.is_none() && view.scan(&id).is_none() {
+        if let Some(earlier) = self.same_key(&request)? {
+            let sequence = view.head.borrow().sequence;
+            view.wait_until_witnessed(sequence).await.map_err(request_error)?;
+            return Ok(Reply::Submitted(earlier));
+        } else if view.scan(&id).is_none() {
             self.check_memory_limit(&request)?;
             let freeze = self.coordinator.usable_freeze().await.map_err(request_error)?;
             let freeze = freeze.filter(|freeze| freeze.digest == request.freeze);
@@ -326,15 +330,16 @@ impl RequestHandler<'_> {
             }
         }
         // The ledger stores one event for each key, so concurrent submissions also give one scan.
-        let event_key = match &request.labels.request_key {
-            Some(key) => format!("request/{}/{key}", self.analyst),
-            None => format!("scan/{id}"),
-        };
+        let event_key = view.registry.borrow().event_key(self.analyst, &request);
+        let event_key = event_key.unwrap_or_else(|| format!("scan/{id}"));
         self.record_entries(vec![LedgerEvent::Submitted(signed).entry(Some(event_key))]).await?;
         match self.same_key(&request)? {
             Some(earlier) => Ok(Reply::Submitted(earlier)),
             None if request.labels.request_key.is_none() => Ok(Reply::Submitted(id)),
-            None => Err(rejected("that request key was used with a revoked key; choose another")),
+            None => Err(rejected(
+                "that request key was used with a revoked key, or just now for another model; \
+                 choose another",
+            )),
         }
     }
 
@@ -342,18 +347,19 @@ impl RequestHandler<'_> {
     /// asked for something else.
     fn same_key(&self, request: &ScanRequest) -> Result<Option<ScanId>, RequestError> {
         let registry = self.coordinator.view.registry.borrow();
-        let key = request.labels.request_key.as_deref();
-        let Some(scan) = key.and_then(|key| registry.with_request_key(self.analyst, key)) else {
-            return Ok(None);
-        };
-        if !scan.request.body.asks_the_same_as(request) {
-            return Err(rejected(format!(
+        let scans = registry.sharing_key(self.analyst, request);
+        if let Some(scan) = scans.iter().find(|scan| scan.request.body.asks_the_same_as(request)) {
+            return Ok(Some(scan.id.clone()));
+        }
+        let key = &request.labels.request_key;
+        match scans.iter().find(|scan| scan.request.body.labels.request_key == *key) {
+            None => Ok(None),
+            Some(scan) => Err(rejected(format!(
                 "that request key belongs to scan {}, which has another model, freeze, sites, \
                  variants or rule for lost sites; choose a new key",
                 scan.id
-            )));
+            ))),
         }
-        Ok(Some(scan.id.clone()))
     }
 
     /// Rejects a request that would take the analyst's stored requests over the memory limit. Every

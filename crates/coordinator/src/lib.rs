@@ -43,6 +43,7 @@ mod health;
 mod lease;
 mod ledger_view;
 mod loss;
+mod request_key;
 mod scan;
 mod sites;
 mod stored_event;

@@ -36,8 +36,8 @@ mod results;
 pub mod summary;
 
 pub use export::{
-    Checked, Format, Mismatch, Sidecar, compare, read_provenance, read_sidecar, safe_destination,
-    sidecar_path, stream_bgzipped_tsv, write_export,
+    Checked, Format, Mismatch, Sidecar, compare, fits_ssf, read_provenance, read_sidecar,
+    safe_destination, sidecar_path, stream_bgzipped_tsv, write_export,
 };
 pub use page::{Page, Report, rounded};
 pub use plot::{Axis, Figure};

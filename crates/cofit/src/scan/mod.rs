@@ -4,6 +4,7 @@ mod export;
 mod follow;
 mod list_file;
 mod model;
+mod nonce;
 mod selection;
 mod status;
 mod submit;

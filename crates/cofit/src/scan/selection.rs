@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use anyhow::{Result, ensure};
 use cofit_client::{Analyst, FoundVariants};
+use cofit_core::Digest;
 use cofit_genotypes::{
     ChromosomeKey, GenomePosition, Variant, VariantList, VariantQuery, chromosome_covers,
     chromosome_key, is_pseudoautosomal,
@@ -100,6 +101,14 @@ pub(crate) fn positional_id(variant: &Variant) -> String {
 }
 
 impl SelectionArgs {
+    /// Returns a digest of what the options ask for on any freeze, whatever the order of their values.
+    pub(crate) fn digest(&self) -> Result<Digest> {
+        let regions = self.region.iter().map(|region| (region.span(), &region.pseudoautosomal));
+        let text = self.extract.as_ref().map(ListFile::text).transpose()?;
+        let names = text.as_ref().map(|text| BTreeSet::from_iter(text.split_whitespace()));
+        Ok(Digest::of("cofit variant options", &(BTreeSet::from_iter(regions), names)))
+    }
+
     /// Returns the selected variants of the freeze. It fails if there are none.
     pub(crate) async fn resolve(
         &self,

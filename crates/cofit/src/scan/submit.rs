@@ -3,17 +3,17 @@
 use std::io::IsTerminal;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use cofit_client::{Analyst, Error, fresh_nonce};
-use cofit_core::{Analysis, SiteSet};
+use cofit_core::{Analysis, Digest, SiteSet};
 use cofit_protocol::analyst::{FreezeSummary, ScanState, ScanStatus};
 use cofit_protocol::{OnSiteLoss, ScanId, ScanLabels, ScanRequest};
 use serde_json::json;
 
-use super::follow;
 use super::list_file::ListFile;
 use super::model::ModelArgs;
 use super::selection::SelectionArgs;
+use super::{follow, nonce};
 use crate::output::{Printer, table};
 
 /// The text that follows the options in `cofit scan submit --help`.
@@ -104,10 +104,7 @@ pub(crate) async fn run(analyst: &mut Analyst, args: &SubmitArgs, output: &Print
         request.labels.request_key =
             Some(if phenotypes.len() == 1 { key.clone() } else { format!("{key}/{phenotype}") });
         let id = match analyst.submit(request).await {
-            Err(error @ Error::Unavailable(_)) if !args.dry_run => bail!(
-                "{error}. The scan may have been submitted all the same. To be sure that it runs \
-                 once, repeat this command with --request-key {key}"
-            ),
+            Err(error) if !args.dry_run => return Err(stopped(error, &scans, &key)),
             id => id?,
         };
         scans.push((phenotype, id));
@@ -129,7 +126,8 @@ pub(crate) async fn run(analyst: &mut Analyst, args: &SubmitArgs, output: &Print
 /// Returns the scan of this trait that already has the command's request key, if there is one.
 ///
 /// The options are applied to that scan's own freeze, since a later one may have other sites and
-/// number its variants differently. It is an error if they then ask for anything else.
+/// number its variants differently. It is an error if they then ask for anything else, or if they
+/// have changed and there is a later freeze, where they may select more.
 async fn earlier_scan(
     analyst: &mut Analyst,
     args: &SubmitArgs,
@@ -163,12 +161,39 @@ async fn earlier_scan(
         let is_same = |asked: &ScanRequest| {
             asked.analysis.phenotype == phenotype && asked.asks_the_same_as(&earlier.body)
         };
-        if asked.iter().any(is_same) {
+        let is_reworded =
+            nonce::records_others(earlier.body.nonce, args.freeze_dependent_options()?);
+        if asked.iter().any(is_same) && !(is_reworded && is_replaced(analyst, summary).await?) {
             return Ok(Some(id));
         }
         failure = Some(anyhow!(differs));
     }
     failure.map_or(Ok(None), Err)
+}
+
+/// Returns whether `freeze` is no longer the one that new scans get.
+async fn is_replaced(analyst: &mut Analyst, freeze: FreezeSummary) -> Result<bool> {
+    Ok(analyst.overview().await?.freeze.is_none_or(|current| current.digest != freeze.digest))
+}
+
+/// Adds to a failed submission's error which scans exist all the same, and how to submit the others
+/// without running any twice.
+fn stopped(error: Error, accepted: &[(String, ScanId)], key: &str) -> anyhow::Error {
+    let is_in_doubt = matches!(error, Error::Unavailable(_));
+    if accepted.is_empty() && !is_in_doubt {
+        return error.into();
+    }
+    let mut text = format!("{error}.");
+    if is_in_doubt {
+        text += " The scan may have been submitted all the same.";
+    }
+    if !accepted.is_empty() {
+        let rows = accepted.iter().map(|(phenotype, id)| [id.to_string(), phenotype.clone()]);
+        text += &format!(" These scans were accepted:\n{}", table(rows).trim_end());
+    }
+    anyhow!(
+        "{text}\nTo be sure that each trait runs once, repeat this command with --request-key {key}"
+    )
 }
 
 /// Returns a request key for a command that was given none, so that it too can be repeated safely.
@@ -232,13 +257,14 @@ async fn requests_on(
 ) -> Result<Vec<ScanRequest>> {
     let variants = args.selection.resolve(analyst, freeze).await?;
     let analysis = args.model.resolve(analyst, freeze.digest, &variants).await?;
+    let options = args.freeze_dependent_options()?;
     let analysis_of = |phenotype| {
         let mut analysis = Analysis { phenotype, ..analysis.clone() };
         analysis.site_intercepts |= analysis.needs_site_intercepts();
         analysis.check_expressions().map(|()| analysis).map_err(anyhow::Error::msg)
     };
     let request = |analysis| ScanRequest {
-        nonce: fresh_nonce(),
+        nonce: nonce::recording(options),
         freeze: freeze.digest,
         analysis,
         sites: sites.clone(),
@@ -255,6 +281,12 @@ async fn requests_on(
 }
 
 impl SubmitArgs {
+    /// Returns a digest of the options whose effect depends on the freeze.
+    fn freeze_dependent_options(&self) -> Result<Digest> {
+        let sites = self.sites_among(SiteSet::default());
+        Ok(Digest::of("cofit scan options", &(self.selection.digest()?, sites)))
+    }
+
     /// Returns the sites that `--sites` names, or else `all`.
     fn sites_among(&self, all: SiteSet) -> SiteSet {
         match &self.sites[..] {

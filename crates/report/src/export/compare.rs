@@ -22,6 +22,9 @@ use crate::{Results, VariantStatus};
 const MAX_LINE_BYTES: u64 = 16 << 20;
 /// Limits the memory that its header can take. No layout has this many columns.
 const MAX_COLUMNS: usize = 64;
+/// Limits the zeros before a number's first other digit. pandas 2 reads only 17 digits, zeros
+/// included, so it would take a padded number for another. cofit writes at most 5.
+const MAX_LEADING_ZEROS: usize = 9;
 
 /// The row counts of an export that passed [`compare()`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -143,6 +146,9 @@ impl<R: BufRead> LineReader<R> {
     fn next(&mut self) -> std::io::Result<Option<&str>> {
         self.line.clear();
         let bytes = self.reader.by_ref().take(MAX_LINE_BYTES).read_line(&mut self.line)?;
+        if bytes as u64 == MAX_LINE_BYTES && !self.line.ends_with('\n') {
+            return Err(std::io::Error::other("a line is longer than any in an export"));
+        }
         Ok((bytes > 0).then(|| self.line.trim_end_matches(['\n', '\r'])))
     }
 }
@@ -260,13 +266,21 @@ fn cells_equal<L: Layout>(expected: &Cell, found: &Cell) -> bool {
     let equal = |a: f64, b: f64| a == b || (a.is_nan() && b.is_nan());
     match (expected, found) {
         (Cell::Missing, Cell::Text(text)) => text == L::MISSING,
-        (Cell::Count(count), Cell::Text(text)) => text.parse() == Ok(f64::from(*count)),
-        (Cell::Real(real), Cell::Text(text)) => text.parse().is_ok_and(|found| equal(*real, found)),
+        (Cell::Count(count), Cell::Text(text)) => number(text) == Some(f64::from(*count)),
+        (Cell::Real(real), Cell::Text(text)) => {
+            number(text).is_some_and(|found| equal(*real, found))
+        }
         (Cell::Real(real), Cell::Real(found)) => equal(*real, *found),
         (Cell::TinyP(_), Cell::Text(text)) => *text == cell_text::<L>(expected),
         (Cell::TinyP(log10p), Cell::Real(found)) => libm::exp10(-log10p) == *found,
         _ => expected == found,
     }
+}
+
+/// Parses a number, unless it is padded so that other programs may read it differently.
+fn number(text: &str) -> Option<f64> {
+    let zeros = text.bytes().filter(u8::is_ascii_digit).take_while(|&digit| digit == b'0').count();
+    text.parse().ok().filter(|&number| number == 0.0 || zeros <= MAX_LEADING_ZEROS)
 }
 
 fn cell_text<L: Layout>(cell: &Cell) -> String {

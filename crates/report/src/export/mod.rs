@@ -5,7 +5,9 @@
 
 mod compare;
 mod earlier;
+mod footer;
 mod layout;
+mod other_schemas;
 mod output;
 mod pages;
 mod parquet;
@@ -25,6 +27,7 @@ use layout::{InfoLayout, Layout, NativeLayout};
 pub(crate) use output::write_atomically;
 use output::{OutputFiles, with_prefix};
 pub use sidecar::{Sidecar, read_provenance, read_sidecar, sidecar_path};
+pub use ssf::fits_ssf;
 pub(crate) use ssf::p_value;
 
 use crate::Results;

@@ -5,6 +5,7 @@
 
 use std::fs::File;
 use std::io::{self, Read};
+use std::ops::Range;
 use std::sync::Arc;
 
 use parquet::basic::Compression;
@@ -13,6 +14,7 @@ use parquet::column::page::{Page, PageMetadata, PageReader};
 use parquet::column::reader::{ColumnReader, get_column_reader};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::ColumnChunkMetaData;
+use parquet::file::page_index::offset_index::PageLocation;
 use parquet::file::serialized_reader::SerializedPageReader;
 
 /// The maximum decompressed size of a page. Common writers make pages of about one megabyte.
@@ -20,14 +22,54 @@ const MAX_PAGE_BYTES: usize = 64 << 20;
 
 /// Opens a column chunk for reading, with every page checked.
 pub(super) fn column_reader(file: &Arc<File>, chunk: &ColumnChunkMetaData) -> Result<ColumnReader> {
+    let pages =
+        CheckedPages { pages: stored_pages(file, chunk, None)?, compression: chunk.compression() };
+    Ok(get_column_reader(chunk.column_descr_ptr(), Box::new(pages)))
+}
+
+/// Opens a column chunk's pages without decompressing them, one after another or at `locations`.
+fn stored_pages(
+    file: &Arc<File>,
+    chunk: &ColumnChunkMetaData,
+    locations: Option<Vec<PageLocation>>,
+) -> Result<SerializedPageReader<File>> {
     if chunk.byte_range().1 > file.metadata()?.len() {
         return Err(problem("a column claims to be longer than the file"));
     }
     let as_stored =
         chunk.clone().into_builder().set_compression(Compression::UNCOMPRESSED).build()?;
-    let pages = SerializedPageReader::new(file.clone(), &as_stored, 0, None)?;
-    let pages = CheckedPages { pages, compression: chunk.compression() };
-    Ok(get_column_reader(chunk.column_descr_ptr(), Box::new(pages)))
+    SerializedPageReader::new(file.clone(), &as_stored, 0, locations)
+}
+
+/// Returns the rows of each data page. Returns `None` unless the `locations` in an offset index lead
+/// to the same pages and rows as reading the column chunk from its start.
+pub(super) fn page_rows(
+    file: &Arc<File>,
+    chunk: &ColumnChunkMetaData,
+    locations: Vec<PageLocation>,
+) -> Result<Option<Vec<Range<usize>>>> {
+    let (start, length) = chunk.byte_range();
+    let is_inside = |page: &PageLocation| {
+        let end = page.offset.saturating_add(page.compressed_page_size.into());
+        start as i64 <= page.offset && page.offset < end && end as u64 <= start + length
+    };
+    if !locations.iter().all(is_inside) {
+        return Ok(None);
+    }
+    let first_rows = Vec::from_iter(locations.iter().map(|page| page.first_row_index));
+    let mut located = stored_pages(file, chunk, Some(locations))?;
+    let (mut rows, mut end) = (Vec::new(), 0);
+    let content = |p: &Page| (p.page_type(), p.encoding(), p.num_values(), p.buffer().clone());
+    for page in stored_pages(file, chunk, None)? {
+        let page = page?;
+        if located.get_next_page()?.as_ref().map(content) != Some(content(&page)) {
+            return Ok(None);
+        } else if page.is_data_page() {
+            rows.push(end..end + page.num_values() as usize);
+            end += page.num_values() as usize;
+        }
+    }
+    Ok(rows.iter().map(|rows| rows.start as i64).eq(first_rows).then_some(rows))
 }
 
 fn problem(what: &str) -> ParquetError {

@@ -18,18 +18,19 @@ use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 
+use super::footer::{self, Value};
 use super::layout::{Cell, InfoLayout, Layout, NativeLayout};
 use super::output::OutputFiles;
 use super::pages::column_reader;
 use super::unreadable;
 use crate::Results;
 
-const PROVENANCE_KEY: &str = "cofit.provenance";
+pub(super) const PROVENANCE_KEY: &str = "cofit.provenance";
 const VARIANTS_PER_ROW_GROUP: u32 = 262_144;
 const ROWS_PER_READ: usize = 8192;
 
 /// A buffer for consecutive rows of one column.
-struct ColumnBuffer {
+pub(super) struct ColumnBuffer {
     /// Parquet's definition levels: 1 for each row that has a value, else 0.
     present: Vec<i16>,
     values: ColumnValues,
@@ -42,7 +43,7 @@ enum ColumnValues {
 }
 
 impl ColumnBuffer {
-    fn named(name: &str) -> Self {
+    pub(super) fn named(name: &str) -> Self {
         let values = match name {
             "CHROM" | "ID" | "REF" | "ALT" | "METHOD" | "STATUS" | "SITES" => {
                 ColumnValues::Texts(vec![])
@@ -69,28 +70,42 @@ impl ColumnBuffer {
         }
     }
 
-    /// Replaces the column with the reader's next rows.
-    fn read(&mut self, reader: &mut ColumnReader) -> Result<()> {
+    /// Replaces the column with the reader's next rows, up to `max_rows` of them.
+    pub(super) fn read(&mut self, reader: &mut ColumnReader, max_rows: usize) -> Result<()> {
         self.present.clear();
         let present = Some(&mut self.present);
         let (rows, ..) = match (reader, &mut self.values) {
             (ColumnReader::ByteArrayColumnReader(reader), ColumnValues::Texts(texts)) => {
                 texts.clear();
-                reader.read_records(ROWS_PER_READ, present, None, texts)
+                reader.read_records(max_rows, present, None, texts)
             }
             (ColumnReader::Int64ColumnReader(reader), ColumnValues::Counts(counts)) => {
                 counts.clear();
-                reader.read_records(ROWS_PER_READ, present, None, counts)
+                reader.read_records(max_rows, present, None, counts)
             }
             (ColumnReader::DoubleColumnReader(reader), ColumnValues::Reals(reals)) => {
                 reals.clear();
-                reader.read_records(ROWS_PER_READ, present, None, reals)
+                reader.read_records(max_rows, present, None, reals)
             }
             _ => Err(ParquetError::General("a column is not of the type that cofit writes".into())),
         }?;
         // A column that cannot be null has no levels.
         self.present.resize(rows, 1);
         Ok(())
+    }
+
+    /// Returns each row's value as it is stored.
+    pub(super) fn values(&self) -> Vec<Option<Value<'_>>> {
+        let mut places = 0..;
+        let value = |place: usize| match &self.values {
+            ColumnValues::Texts(texts) => Value::Text(texts[place].data()),
+            ColumnValues::Counts(counts) => Value::Count(counts[place]),
+            ColumnValues::Reals(reals) => Value::Real(reals[place]),
+        };
+        self.present
+            .iter()
+            .map(|&present| (present != 0).then(|| places.next().map(value))?)
+            .collect()
     }
 
     fn cells(&self) -> impl Iterator<Item = Cell<'_>> {
@@ -205,7 +220,8 @@ pub(super) fn column_names(file: &File) -> Result<Vec<String>, String> {
     Ok(columns.iter().map(|column| column.path().string()).collect())
 }
 
-/// Calls `take` with each row of a file whose [`column_names`] are those of `L`.
+/// Calls `take` with each row of a file whose [`column_names`] are those of `L`, and then checks
+/// that the footer is true of those rows.
 pub(super) fn for_each_row<L: Layout>(
     file: File,
     take: impl FnMut(&[Cell]) -> Result<(), String>,
@@ -241,13 +257,15 @@ fn read_rows<L: Layout>(
 ) -> Result<(), String> {
     let footer = SerializedFileReader::new(file.try_clone().map_err(unreadable)?);
     let (footer, file) = (footer.map_err(unreadable)?, Arc::new(file));
-    let (mut columns, mut number) = (empty_columns::<L>(), 0u64);
+    let (mut columns, mut number) = (empty_columns::<L>(), 0usize);
+    let mut group_rows = Vec::new();
     for group in footer.metadata().row_groups() {
+        let rows_before = number;
         let readers = group.columns().iter().map(|chunk| column_reader(&file, chunk));
         let mut readers = readers.collect::<Result<Vec<_>>>().map_err(unreadable)?;
         loop {
             for (column, reader) in columns.iter_mut().zip(&mut readers) {
-                column.read(reader).map_err(unreadable)?;
+                column.read(reader, ROWS_PER_READ).map_err(unreadable)?;
             }
             let rows = columns.iter().map(|column| column.present.len()).max().unwrap_or(0);
             if rows == 0 {
@@ -262,6 +280,7 @@ fn read_rows<L: Layout>(
                 take(&row).map_err(|problem| format!("row {number}: {problem}"))?;
             }
         }
+        group_rows.push(number - rows_before);
     }
-    Ok(())
+    footer::check(&file, footer.metadata(), &group_rows)
 }

@@ -26,6 +26,14 @@ pub(super) fn write(results: &Results, files: &mut OutputFiles) -> io::Result<u6
 /// The columns of GWAS-SSF version 1.0.
 pub(super) struct SsfLayout;
 
+/// Returns whether GWAS-SSF can hold a variant's alleles and chromosome.
+pub fn fits_ssf(variant: &Variant) -> bool {
+    let is_sequence = |allele: &str| allele.bytes().all(|base| b"ACGTacgt".contains(&base));
+    is_sequence(variant.reference)
+        && is_sequence(variant.alternate)
+        && chromosome_number(variant.chromosome).is_some()
+}
+
 impl Layout for SsfLayout {
     const COLUMNS: &[&str] = &[
         "chromosome",
@@ -55,11 +63,7 @@ impl Layout for SsfLayout {
     }
 
     fn includes(variant: &Variant, status: &VariantStatus) -> bool {
-        let is_sequence = |allele: &str| allele.bytes().all(|base| b"ACGTacgt".contains(&base));
-        status.estimate().is_some()
-            && is_sequence(variant.reference)
-            && is_sequence(variant.alternate)
-            && chromosome_number(variant.chromosome).is_some()
+        status.estimate().is_some() && fits_ssf(variant)
     }
 
     fn cells<'a>(listed: ListedVariant<'a>, status: VariantStatus<'a>, row: &mut Vec<Cell<'a>>) {

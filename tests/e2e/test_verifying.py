@@ -1,0 +1,171 @@
+"""`verify` passes a true export, and no file that another program would read differently."""
+
+import gzip
+import json
+import shutil
+import struct
+import subprocess
+from types import SimpleNamespace
+
+import pytest
+from known_issues.support import HEIGHT, WORKER, add_analyst, finish, own_charter
+from operating.support import names
+
+from .cluster import NO_ADMISSION, Cluster, cofit, paused, synth, until
+from .consumers import programs
+from .test_standalone_exports import sidecar
+
+# Writes copies of a Parquet export. Readers get the same rows from those named "same".
+REWRITE = """
+import decimal, json, os, sys, pandas, pyarrow, pyarrow.parquet as parquet
+table, rows = parquet.read_table(sys.argv[1]), pandas.read_parquet(sys.argv[1])
+os.chdir(sys.argv[2])
+parquet.write_table(table, "same-arrow")
+filters = {name: {"ndv": 999} for name in ("POS", "ID", "BETA")}
+indexes = {"write_page_index": True, "bloom_filter_options": filters}
+small = {"row_group_size": 700, "data_page_size": 512, "write_batch_size": 64}
+parquet.write_table(table, "same-indexed", data_page_version="2.0", **indexes, **small)
+parquet.write_table(table, "same-bare", store_schema=False, write_statistics=False)
+pandas.read_parquet(sys.argv[1], dtype_backend="numpy_nullable").to_parquet("same-pandas")
+
+described = json.loads(pyarrow.Table.from_pandas(rows).schema.metadata[b"pandas"])
+for column in described["columns"]:
+    column["name"] = {"REF": "ALT", "ALT": "REF"}.get(column["name"], column["name"])
+parquet.write_table(table.replace_schema_metadata({"pandas": json.dumps(described)}), "renamed")
+assert list(pandas.read_parquet("renamed").REF) == list(rows.ALT)
+tenths = [decimal.Decimal(at) / 10 for at in rows.POS]
+tenths = table.set_column(1, "POS", pyarrow.array(tenths, pyarrow.decimal128(18, 1)))
+parquet.write_table(tenths, "decimal", store_decimal_as_integer=True, store_schema=False)
+parquet.write_table(table.set_column(1, "POS", table["POS"].cast("duration[s]")), "duration")
+parquet.write_table(table, "sorted", sorting_columns=[parquet.SortingColumn(13)])
+"""
+
+
+@pytest.fixture(scope="module")
+def study(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("verifying")
+    # The names of ten sites are long enough that their statistics are shortened.
+    data = synth(folder / "data", sites=10, people=3000, variants=1500)
+    with Cluster(data, folder / "state", NO_ADMISSION) as cluster:
+        scan = finish(cluster, "--pheno", "disease")
+        tsv, parquet = (cluster.results(scan, folder / name) for name in ("a.tsv", "a.parquet"))
+        subprocess.run([programs("analyst") / "python", "-c", REWRITE, parquet, folder], check=True)
+        yield SimpleNamespace(cluster=cluster, folder=folder, tsv=tsv, parquet=parquet)
+
+
+def verify(study, copy):
+    shutil.copy(sidecar(study.tsv), sidecar(copy))
+    return cofit("verify", copy, "--charter", study.cluster.state / "charter.toml", check=False)
+
+
+@pytest.mark.parametrize("name", ["same-arrow", "same-indexed", "same-bare", "same-pandas"])
+def test_a_parquet_file_that_was_only_rewritten_verifies(study, name):
+    done = verify(study, study.folder / name)
+    assert done.returncode == 0, done.stderr
+
+
+@pytest.mark.parametrize(
+    "name, problem",
+    [
+        ("renamed", "other columns"),
+        ("decimal", "POS is declared"),
+        ("duration", "other columns"),
+        ("sorted", "sort order"),
+    ],
+)
+def test_a_parquet_file_that_readers_show_differently_is_rejected(study, name, problem):
+    done = verify(study, study.folder / name)
+    assert done.returncode == 1 and problem in done.stderr
+
+
+def thrift_count(value):
+    """A field of 64 bits that follows the field before it, for a value from 64 to 8,191."""
+    return bytes([0x16, 2 * value & 127 | 128, 2 * value >> 7])
+
+
+@pytest.mark.parametrize("claim", ["number of rows", "statistics", "page index"])
+def test_a_false_claim_about_a_parquet_files_values_is_rejected(study, tmp_path, claim):
+    positions = [int(line.split("\t")[1]) for line in study.tsv.read_text().splitlines()[1:]]
+    true, false = (struct.pack("<q", end(positions)) for end in (max, min))
+    if claim == "number of rows":
+        true, false = thrift_count(len(positions)), thrift_count(len(positions) // 2)
+    data = study.parquet.read_bytes()
+    footer = len(data) - 8 - struct.unpack("<I", data[-8:-4])[0]
+    if claim == "page index":
+        at = data.rindex(true, 0, footer)
+        data = data[:at] + false + data[at + 8 :]
+    else:
+        data = data[:footer] + data[footer:].replace(true, false)
+    (forged := tmp_path / "forged.parquet").write_bytes(data)
+    done = verify(study, forged)
+    assert done.returncode == 1 and f"false {claim}" in done.stderr
+
+
+def test_a_row_that_is_joined_to_a_very_long_line_is_noticed(study, tmp_path):
+    lines, forged = study.tsv.read_text().splitlines(), tmp_path / "forged.tsv.gz"
+    cells = lines[5].split("\t")
+    cells[5] += "." + "0" * ((16 << 20) - len(lines[5]) - 1)
+    lines[5:7] = ["\t".join(cells) + lines[6]]
+    forged.write_bytes(gzip.compress("\n".join([*lines, ""]).encode()))
+    done = verify(study, forged)
+    assert done.returncode == 1 and "line 6" in done.stderr
+
+
+def test_a_number_that_is_padded_until_pandas_misreads_it_is_rejected(study, tmp_path):
+    rows = [line.split("\t") for line in study.tsv.read_text().splitlines()]
+    people, forged = rows[5][5], tmp_path / "forged.tsv"
+    rows[5][5] = f"0.{'0' * 20}{people}e{20 + len(people)}"
+    forged.write_text("".join("\t".join(row) + "\n" for row in rows))
+    assert "line 6: N of" in verify(study, forged).stderr
+
+
+def test_a_true_file_verifies_after_a_wider_scan_of_its_model(study, tmp_path):
+    cluster = study.cluster
+    scan = finish(cluster, *HEIGHT, "--chr", "22")
+    trial = cluster.results(scan, tmp_path / "trial.tsv")
+    sidecar(trial).unlink()
+    finish(cluster, *HEIGHT)
+    assert json.loads(cluster.run("verify", trial, "--json").stdout)["id"] == scan
+    header, _, *rest = trial.read_text().splitlines(True)
+    trial.write_text("".join([header, *rest]))
+    assert f"1 of scan {scan} were removed" in cluster.run("verify", trial, check=False).stderr
+
+
+def test_an_early_ssf_export_verifies_online_although_it_leaves_out_some_alleles(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=900, variants=40_000, format="bed")
+    listed = [line.split("\t") for line in (data / "variants.tsv").read_text().splitlines()]
+    symbolic = {(row[0], row[1]): row[4] for row in listed[1::2]}
+    for row in listed[1::2]:
+        row[4] = "<DEL>"
+    (data / "variants.tsv").write_text("".join("\t".join(row) + "\n" for row in listed))
+    for bim in data.glob("sites/*/genotypes.bim"):
+        rows = [line.split() for line in bim.read_text().splitlines()]
+        for row in rows:
+            alternate = symbolic.get((row[0], row[3]))
+            row[4:] = ["<DEL>" if allele == alternate else allele for allele in row[4:]]
+        bim.write_text("".join("\t".join(row) + "\n" for row in rows))
+    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+        with paused(cluster.node(name=WORKER)["pid"]):
+            scan, out = cluster.submit(*HEIGHT), tmp_path / "early.tsv.gz"
+            for _ in range(2):
+                cluster.hold_midway(scan, WORKER)
+            cluster.run("scan", "results", scan, "--out", out, "--format", "ssf")
+        cluster.wait(scan)
+        assert json.loads(cluster.run("verify", out, "--online", "--json").stdout)["lacking"] > 0
+
+
+def test_a_new_analyst_exports_only_what_verifies_with_the_earlier_charter(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=1500, variants=200)
+    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+        scan, out = finish(cluster, *HEIGHT), tmp_path / "height.tsv"
+        file = cluster.state / "charter.toml"
+        earlier = shutil.copy(file, tmp_path / "earlier.toml")
+        copies = [own_charter(cluster, gateway) for gateway in names(cluster, "gateway")]
+        export = ("scan", "results", scan, "--out", out, "--profile", add_analyst(cluster, "ben"))
+        assert "have yet to accept" in cofit(*export, check=False).stderr and not out.exists()
+
+        for copy in copies:
+            shutil.copy(file, draft := tmp_path / "draft.toml")
+            draft.replace(copy)
+        until(lambda: cofit(*export, check=False).returncode == 0, "the sites to accept ben")
+        cofit("verify", out, "--charter", earlier)
