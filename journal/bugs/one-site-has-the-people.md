@@ -12,6 +12,9 @@
 imbalance, or one with a huge site could run nothing: a site with 96% of the genotyped may have nine times those odds among the analysed. Only a
 consortium of one group can be that uneven, and the threat model says what its large site accepts.
 
+The same limit applies within a privacy group, whose sum shows when a scan leaves it out. The pair check counts a group that one site dominates as that
+site alone, so the second of two such scans is held, or refused if it is a rerun. A rerun is also refused if the remaining sites fail the share check.
+
 **Cost.** [The measurements](../disclosure.md#what-the-rules-for-one-sites-sums-cost) give the share of scans held.
 
 **Test.** `test_a_trait_that_few_sites_supply_runs_only_with_their_consent` in `tests/disclosure/test_one_site.py`, and

@@ -20,6 +20,7 @@ use cofit_core::{SecureSum, SiteSet};
 use super::digest::{ColumnDigest, Digests};
 use super::history::Known;
 use super::job::{CheckJob, Target};
+use super::share::dominates_its_group;
 use super::site_sets::{self, SiteSets, sites_among};
 use crate::counts::Counts;
 use crate::{Consortium, MIN_SITES};
@@ -67,6 +68,7 @@ impl PairTotals {
 pub(crate) struct ColumnTotals {
     /// For each privacy group, at how many sites the column varies or, if it does at none of them, is
     /// not zero. A site's constant hides nothing beside another's values, as its allele counts cancel.
+    /// A group in which one site has nearly all the people or the trait counts as that site alone.
     pub(crate) nonzero: Vec<usize>,
     /// Whether the column has more than two values.
     pub(crate) is_quantitative: bool,
@@ -118,10 +120,11 @@ impl<'a> Comparer<'a> {
 }
 
 impl Pairs {
-    /// Compares every column of the job with everything before it, in one or two rounds.
+    /// Compares every column of the job with everything before it, in up to three rounds.
     pub(crate) async fn sum(job: &CheckJob<'_>, sum: &mut impl SecureSum) -> Self {
         let Consortium { groups, me, .. } = *job.consortium;
         let entries = &job.view.entries;
+        let dominates = dominates_its_group(job, sum).await;
         let mut mine = Counts::new(sum.site_count());
         let (mut starts, mut same_definition) = (vec![0], Vec::new());
         for (index, column) in job.columns.iter().enumerate() {
@@ -140,6 +143,7 @@ impl Pairs {
             for is_member in groups.iter().map(|group| group.contains(me)) {
                 mine.push((is_member && used != ColumnDigest::ZERO).into());
                 mine.push((is_member && column.summary.varies).into());
+                mine.push((is_member && dominates[index]).into());
             }
 
             let comparer = Comparer::new(job, index);
@@ -150,7 +154,7 @@ impl Pairs {
                     .into_iter()
                     .for_each(|bit| mine.push(bit.into()));
             }
-            starts.push(starts[index] + 2 + 2 * groups.len() + 3 * (1 + entries.len() + index));
+            starts.push(starts[index] + 2 + 3 * groups.len() + 3 * (1 + entries.len() + index));
         }
         let absent = job.consortium.absent_sites();
         let outside = entries.iter().map(|known| outside_totals(known, &absent)).collect();
@@ -167,7 +171,7 @@ impl Pairs {
             Target::Entry(index) => (1 + index, self.outside[index]),
             Target::Column(index) => (1 + self.outside.len() + index, PairTotals::default()),
         };
-        let start = self.starts[column] + 2 + 2 * self.groups + 3 * position;
+        let start = self.starts[column] + 2 + 3 * self.groups + 3 * position;
         let total = |field| self.totals.get(start + field);
         PairTotals {
             differs: total(0) + outside.differs,
@@ -190,8 +194,12 @@ impl Pairs {
             duplicate_of: self.same_definition[column].filter(|_| total(0) == 0),
             is_quantitative: total(1) > 0,
             nonzero: (0..self.groups)
-                .map(|group| [total(2 + 2 * group), total(3 + 2 * group)])
-                .map(|[nonzero, varying]| if varying > 0 { varying } else { nonzero })
+                .map(|group| [2, 3, 4].map(|field| total(field + 3 * group)))
+                .map(|counts| match counts {
+                    [nonzero, 0, 0] => nonzero,
+                    [_, varying, 0] => varying,
+                    _ => 1,
+                })
                 .collect(),
         }
     }

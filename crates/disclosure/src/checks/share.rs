@@ -14,11 +14,11 @@ use cofit_core::{MIN_SITE_SHARE, SecureSum};
 
 use super::approval::Check;
 use super::column::{ColumnSource, Role};
-use super::job::{CheckJob, MIN_ANALYSED_PEOPLE, Target};
+use super::job::{CheckJob, MIN_ANALYSED_PEOPLE, NewColumn, Target};
 use super::pair::{Comparer, Pairs};
 use super::verdict::Concentration;
-use crate::MIN_SITES;
 use crate::counts::count_sites;
+use crate::{Consortium, MIN_SITES};
 
 /// The most that one site may weigh, as a multiple of all the others together. That is 90%.
 const MAX_ODDS: f64 = 9.0;
@@ -82,9 +82,7 @@ pub(crate) async fn find_exposures(
     sum: &mut impl SecureSum,
 ) -> Shares {
     let mut shares = Shares(columns.iter().map(|&column| (column, None)).collect());
-    let is_tested =
-        |&column: &usize| matches!(job.columns[column].spec.role, Role::Analysed | Role::Outcome);
-    let tested: Vec<usize> = columns.into_iter().filter(is_tested).collect();
+    let tested = Vec::from_iter(columns.into_iter().filter(|&column| is_weighed(job, column)));
     if tested.is_empty() || !Defence::MinSampleCount.is_enabled() {
         return shares;
     }
@@ -146,6 +144,46 @@ impl Shares {
     }
 }
 
+/// Says for each column of the job whether this site outweighs the rest of its privacy group, so that a
+/// scan without the group would show nearly this site's own sum. It takes a round if there are several.
+pub(crate) async fn dominates_its_group(job: &CheckJob<'_>, sum: &mut impl SecureSum) -> Vec<bool> {
+    let Consortium { groups, me, .. } = *job.consortium;
+    let weighed = Vec::from_iter((0..job.columns.len()).filter(|&column| is_weighed(job, column)));
+    let mut dominates = vec![false; job.columns.len()];
+    if groups.len() < 2 || weighed.is_empty() {
+        return dominates;
+    }
+    let in_each_group = |&column: &usize| {
+        groups.iter().map(move |group| if group.contains(me) { weight(job, column) } else { 0.0 })
+    };
+    let mine = Vec::from_iter(weighed.iter().flat_map(in_each_group));
+    let totals = sum.sum_f64(mine.clone()).await;
+    for (index, (mine, total)) in mine.into_iter().zip(totals).enumerate() {
+        dominates[weighed[index / groups.len()]] |= mine > 0.0 && mine > MAX_ODDS * (total - mine);
+    }
+    dominates
+}
+
+fn is_weighed(job: &CheckJob, column: usize) -> bool {
+    let NewColumn { scan, spec, .. } = &job.columns[column];
+    scan.is_some() && matches!(spec.role, Role::Analysed | Role::Outcome)
+}
+
+/// Returns this site's rounded weight in a column.
+fn weight(job: &CheckJob, column: usize) -> f64 {
+    let spread = &job.columns[column].summary.spread;
+    let each = match job.columns[column].spec.role {
+        _ if spread.people < MIN_ANALYSED_PEOPLE => 0.0,
+        Role::Analysed => 1.0,
+        _ => spread.deviation.powi(2),
+    };
+    on_grid(spread.people as f64 * each)
+}
+
+fn on_grid(weight: f64) -> f64 {
+    GRID_RATIO.powf(weight.min(MAX_WEIGHT).log(GRID_RATIO).round())
+}
+
 /// Adds the sites' rounded weights, and returns this site's part of each column.
 async fn pool_weights(
     job: &CheckJob<'_>,
@@ -153,20 +191,13 @@ async fn pool_weights(
     source: &impl ColumnSource,
     sum: &mut impl SecureSum,
 ) -> Vec<Part> {
-    let on_grid = |x: f64| GRID_RATIO.powf(x.min(MAX_WEIGHT).log(GRID_RATIO).round());
     let in_scan = |column: usize| {
         let scan = job.scan_of(column).map(|scan| &scan.submission.scan);
         scan.filter(|scan| scan.sites.contains(job.consortium.me))
     };
     let weights = columns.iter().flat_map(|&column| {
-        let spread = &job.columns[column].summary.spread;
-        let each = match job.columns[column].spec.role {
-            _ if spread.people < MIN_ANALYSED_PEOPLE => 0.0,
-            Role::Analysed => 1.0,
-            _ => spread.deviation.powi(2),
-        };
         let genotyped = in_scan(column).map_or(0, |_| source.people().len());
-        [spread.people as f64 * each, genotyped as f64].map(on_grid)
+        [weight(job, column), on_grid(genotyped as f64)]
     });
     let mine: Vec<f64> = weights.collect();
     let totals = sum.sum_f64(mine.clone()).await;

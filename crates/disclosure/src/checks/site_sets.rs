@@ -100,8 +100,10 @@ fn isolating(
     };
     // Columns without a site in common are alike only for want of anything to compare.
     let overlapping = alike.iter().copied().filter(|&target| !sites_of(target).is_disjoint(own));
-    let is_isolated =
-        overlapping.clone().next().is_some() && isolates(Target::Column(column), &inside);
+    // A single atom is the whole scan, which the other checks judge.
+    let is_isolated = inside.len() > 1
+        && overlapping.clone().next().is_some()
+        && isolates(Target::Column(column), &inside);
     let isolating = overlapping.filter(|&target| isolates(target, &outside));
     isolating.chain(is_isolated.then_some(Target::Zero)).collect()
 }

@@ -140,6 +140,17 @@ fn a_group_is_not_left_out_if_a_column_varies_at_only_one_of_its_sites() {
 }
 
 #[test]
+fn a_group_is_not_left_out_if_one_of_its_sites_has_nearly_all_its_people() {
+    for order in [["abcdefghi", "abcdef"], ["abcdef", "abcdefghi"]] {
+        let mut network = three_groups();
+        add_trait(&mut network, "ldl", |site| if site < 7 { 300 } else { 6 });
+        assert_eq!(network.check_on(order[0], &Model::of("ldl")), "admitted");
+        let verdict = network.check_on(order[1], &Model::of("ldl"));
+        assert!(verdict.contains("who is analysed"), "{order:?}: {verdict}");
+    }
+}
+
+#[test]
 fn a_variant_needs_three_holders_or_none_among_the_sites_at_which_two_scans_differ() {
     let mut network = Network::new(Standard, &[400; 8], 1);
     add_trait(&mut network, "height", |_| 400);

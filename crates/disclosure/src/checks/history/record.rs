@@ -67,7 +67,8 @@ pub(crate) struct HistoryEntry {
     pub(crate) scan: Option<usize>,
     pub(crate) spec: ColumnSpec,
     /// For each of the record's groups, at how many sites the column varies or, if it does at
-    /// none of them, is not zero. Release 0.2.0 always counted the latter.
+    /// none of them, is not zero. It is one if a single site has nearly all of the column there.
+    /// Release 0.2.0 always counted the sites at which it is not zero.
     pub(crate) nonzero: Vec<usize>,
     pub(crate) standing: Standing,
 }
