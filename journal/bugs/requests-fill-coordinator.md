@@ -1,19 +1,25 @@
 # Stored requests can fill a coordinator's memory
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of hostile requests.
 
-**How it showed.** Long filters took 15 times the limit, and padding from a changed client has no limit. Since cancels are
-shown to the sites again on every new link, each with its scan's request, this is worse than in 0.2.0: if the cancelled requests
-exceed the coordinator's `peer_memory_mb`, every site's link ends at once after a restart, until that setting is raised.
+**How it showed.** Long filters took 15 times the limit, and padding from a changed client had no limit. Once cancels were shown
+to the sites on every new link, such requests also ended every site's link after each restart of the coordinator.
 
-**Cause.** A request's size counts only its columns' names. This comes from reading the code.
+**Cause.** A request's size counted only its columns' names. Nothing counted, signed or refused the field that holds the bytes of
+release 0.1.0. Each cancel was sent with its scan's whole request, and all of them at once. A link also read 16 MiB ahead, whatever its budget.
 
-**Fix.** None yet. Proposed: count the whole signed request, and pace the cancels that a new link is shown.
+**Fix.** A request's size is measured by decoding the whole of it. A coordinator takes no request that has the earlier bytes, reads the
+ledger's events in pages, and drops padding as it reads. A cancel travels with only the digest and the signature of its scan's request, and
+the next waits while the link has a backlog. A link reads ahead at most an eighth of its budget.
 
-**Cost.** None so far, since nothing has changed.
+A signature without its value does not show what kind of value was signed, so an analyst can have a cancel noted under any digest. A
+site therefore no longer takes any note for an accepted approval, but only an empty one.
 
-**Test.**
-`tests/known_issues/test_stuck_scans.py::test_an_analysts_stored_requests_stay_near_the_memory_limit`, which
-is expected to fail.
+**Cost.** One message has changed. Long requests that a ledger already holds stay in memory, and their analyst can submit no more until
+the limit is above them. A padded scan that was left queued now runs.
+
+**Test.** `test_an_analysts_stored_requests_stay_near_the_memory_limit` and
+`test_cancelled_requests_beyond_the_limit_do_not_cut_the_sites_off` in `tests/e2e/test_memory_limits.py`, and
+`testing/attacks/tests/protocol/padding.rs`.

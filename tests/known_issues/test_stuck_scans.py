@@ -141,20 +141,6 @@ def test_a_cancelled_and_resumed_scan_still_checks_the_sites(start, tmp_path):
     require(any("site02" in notice for notice in status["notices"]), status["notices"])
 
 
-@known_issue("the size of a stored request leaves out the values of its filters")
-def test_an_analysts_stored_requests_stay_near_the_memory_limit(start):
-    cluster = start()
-    amend(cluster.config(COORDINATOR), peer_memory_mb=16)
-    restart(cluster, COORDINATOR)
-    finish(cluster, *HEIGHT)
-    cluster.kill(WORKER)
-    filters = ["--keep-if", "age!=" + "x" * 1000] * 900
-    for _ in range(40):
-        if cluster.run("scan", "submit", *HEIGHT, *filters, check=False).returncode:
-            return
-    require(False, "36 MB of requests are kept under a limit of 16 MB")
-
-
 @known_issue("people who are separated at one site make two scans differ at that site")
 def test_a_site_covariate_that_separates_people_does_not_hold_a_scan(start, tmp_path):
     study = Study(tmp_path)

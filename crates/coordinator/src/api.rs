@@ -227,6 +227,10 @@ impl RequestHandler<'_> {
     }
 
     fn check_signature<T: Signable>(&self, request: &Signed<T>) -> Result<(), RequestError> {
+        // Such a request carries bytes that its signature need not cover.
+        if request.is_from_earlier_release() {
+            return Err(rejected("the request is in an earlier release's format; make it again"));
+        }
         match request.current_analyst(&self.coordinator.charter()) {
             Ok(signer) if signer == self.analyst => Ok(()),
             _ => Err(rejected("the request is not signed with your key")),
@@ -320,7 +324,7 @@ impl RequestHandler<'_> {
             view.wait_until_witnessed(sequence).await.map_err(request_error)?;
             return Ok(Reply::Submitted(earlier));
         } else if view.scan(&id).is_none() {
-            self.check_memory_limit(&request)?;
+            self.check_memory_limit(signed.size_bytes())?;
             let freeze = self.coordinator.usable_freeze().await.map_err(request_error)?;
             let freeze = freeze.filter(|freeze| freeze.digest == request.freeze);
             let freeze =
@@ -364,11 +368,11 @@ impl RequestHandler<'_> {
 
     /// Rejects a request that would take the analyst's stored requests over the memory limit. Every
     /// coordinator keeps every submitted request in memory, also after a restart.
-    fn check_memory_limit(&self, request: &ScanRequest) -> Result<(), RequestError> {
+    fn check_memory_limit(&self, size_bytes: usize) -> Result<(), RequestError> {
         let registry = self.coordinator.view.registry.borrow();
         let own = registry.scans.values().filter(|scan| scan.analyst == self.analyst);
-        let kept: usize = own.map(|scan| scan.request.body.size_bytes()).sum();
-        if kept + request.size_bytes() > self.coordinator.peer_memory_bytes() {
+        let kept: usize = own.map(|scan| scan.size_bytes).sum();
+        if kept + size_bytes > self.coordinator.peer_memory_bytes() {
             return Err(rejected(
                 "your requests fill the memory that the coordinator allows one analyst; \
                  ask its operator to raise `peer_memory_mb`",

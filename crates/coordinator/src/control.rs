@@ -5,11 +5,12 @@
 //! somebody else's took effect, finds its number taken and changes nothing.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use cofit_core::Digest;
 use cofit_protocol::analyst::{Reply, RequestError, Response, ScanControl, ScanState};
 use cofit_protocol::site::ToSite;
-use cofit_protocol::{CharterChain, ControlRequest, ScanId, Signed};
+use cofit_protocol::{CharterChain, ControlRequest, DetachedSignature, ScanId, Signed};
 use cofit_transport::Sender;
 
 use crate::Coordinator;
@@ -17,13 +18,18 @@ use crate::api::{rejected, request_error};
 use crate::ledger_view::{LedgerEvent, RegisteredScan, TerminalStatus};
 use crate::supervisor::lease_name;
 
+/// A site is shown no further cancel while this much is waiting to be sent to it.
+const MAX_BACKLOG_BYTES: usize = 64 << 10;
+const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
 /// The signed changes that a scan has had.
 #[derive(Clone, Default)]
 pub(crate) struct ScanControls {
     /// The [`identify`] digest of each, in the order of their numbers.
     applied: Vec<Digest>,
-    /// The latest cancel or resume by somebody with authority, which the sites obey too.
-    latest: Option<Signed<ControlRequest>>,
+    /// The latest cancel or resume by somebody with authority, which the sites obey too, with the
+    /// signature that shows them who owns the scan.
+    latest: Option<Box<(DetachedSignature, Signed<ControlRequest>)>>,
 }
 
 impl ScanControls {
@@ -103,15 +109,21 @@ impl Coordinator {
     pub(crate) async fn send_controls(&self, link: Sender) {
         let (mut registry, mut shown) = (self.view.registry.subscribe(), BTreeMap::new());
         loop {
+            let mut unshown = Vec::new();
             for scan in registry.borrow_and_update().scans.values() {
                 let Some(latest) = &scan.controls.latest else { continue };
-                let (state, number) = (scan.state(), latest.body.number);
+                let (state, number) = (scan.state(), latest.1.body.number);
                 let is_final =
                     matches!(state, ScanState::Complete | ScanState::Failed | ScanState::Refused);
                 if !is_final && shown.insert(scan.id.clone(), number) != Some(number) {
-                    let control = Box::new(((*scan.request).clone(), latest.clone()));
-                    link.send(&ToSite::Controlled(control));
+                    unshown.push(ToSite::Controlled(latest.clone()));
                 }
+            }
+            for message in unshown {
+                while link.backlog_bytes() > MAX_BACKLOG_BYTES {
+                    tokio::time::sleep(BACKLOG_POLL_INTERVAL).await;
+                }
+                link.send(&message);
             }
             registry.changed().await.expect("the coordinator keeps its registry");
         }
@@ -121,8 +133,7 @@ impl Coordinator {
     pub(crate) fn show_latest_control(&self, id: &ScanId) {
         let Some(scan) = self.view.scan(id) else { return };
         if let Some(latest) = scan.controls.latest {
-            let shown = Box::new(((*scan.request).clone(), latest));
-            self.site_connections.broadcast(&ToSite::Controlled(shown));
+            self.site_connections.broadcast(&ToSite::Controlled(latest));
         }
     }
 }
@@ -145,7 +156,7 @@ impl RegisteredScan {
             (ScanControl::Resume, state @ (ScanState::Refused | ScanState::Failed)) => {
                 Err(format!("scan {id} is {state}, which is final; submit a new one"))
             }
-            _ if request.authority(&self.request, charter).is_some() => Ok(true),
+            _ if request.authority(&self.request.detached(), charter).is_some() => Ok(true),
             (ScanControl::Resume, state) if state != ScanState::Cancelled => {
                 Ok(matches!(state, ScanState::Incomplete | ScanState::Held))
             }
@@ -169,8 +180,10 @@ impl RegisteredScan {
         }
         self.apply_unsigned_control(control);
         let is_for_sites = !matches!(control, ScanControl::Prioritise(_));
-        if is_for_sites && request.authority(&self.request, charter).is_some() {
-            self.controls.latest = Some(request);
+        let owner =
+            self.controls.latest.as_ref().map_or_else(|| self.request.detached(), |it| it.0);
+        if is_for_sites && request.authority(&owner, charter).is_some() {
+            self.controls.latest = Some(Box::new((owner, request)));
         }
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use cofit_core::format::Stored;
 use cofit_core::{LedgerPosition, SiteSet};
 use cofit_ledger::maintenance::SeenPosition;
-use cofit_ledger::{Entry, Lease, Ledger, LedgerError, RecordFilter};
+use cofit_ledger::{Entry, Lease, Ledger, LedgerError};
 use cofit_masking::PublicKey;
 use cofit_protocol::analyst::{FreezeSummary, ScanControl, ScanState};
 use cofit_protocol::{
@@ -88,6 +88,8 @@ impl LedgerEvent {
 pub(crate) struct RegisteredScan {
     pub id: ScanId,
     pub request: Arc<Signed<ScanRequest>>,
+    /// The memory that the request takes.
+    pub size_bytes: usize,
     pub analyst: String,
     /// The sequence number of the entry that submitted the scan.
     pub submitted: u64,
@@ -270,19 +272,7 @@ impl LedgerView {
         if confirmed.head != known {
             self.require_position(seen(self.witnessed_form(known), None), "this coordinator")
                 .await?;
-            let mut events = Vec::new();
-            let (after, upto) = (known.sequence, confirmed.head.sequence);
-            for record in self.ledger.records(RecordFilter::Events, after, upto, usize::MAX).await?
-            {
-                let sequence = record.position.sequence;
-                let Some(body) = self.event_body(record).await else { continue };
-                let unreadable = |error| {
-                    let reason = format!("cannot read ledger entry {sequence}: {error}");
-                    self.status.send_replace(LedgerStatus::Invalid(reason.clone()));
-                    LedgerError::Unavailable(reason)
-                };
-                events.push((sequence, LedgerEvent::from_stored(&body).map_err(unreadable)?));
-            }
+            let events = self.read_events(known.sequence, confirmed.head.sequence).await?;
             if let Err(reason) = lock(&self.recorded_charter).read(&events, &self.charter) {
                 self.status.send_replace(LedgerStatus::Invalid(reason.clone()));
                 return Err(LedgerError::Unavailable(reason));
@@ -428,6 +418,7 @@ impl ScanRegistry {
                     id: request.id(),
                     analyst: request.past_analyst(charter).unwrap_or("(revoked)").to_owned(),
                     notices: notices_of_request(&request.body, charter),
+                    size_bytes: request.size_bytes(),
                     request: request.into(),
                     submitted: sequence,
                     priority: 0,

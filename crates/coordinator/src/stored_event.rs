@@ -2,13 +2,17 @@
 //! the earlier formats lack.
 
 use cofit_core::format::{FormatError, Stored, decode};
-use cofit_ledger::LedgerError;
+use cofit_ledger::{LedgerError, RecordFilter};
 use cofit_protocol::format1::{Event, site_set};
 use cofit_protocol::{Certified, Cohort, Plan, ScanId, keys};
 
 use crate::Coordinator;
-use crate::ledger_view::{LedgerEvent, RegisteredScan, TerminalStatus};
+use crate::admission::AdmissionEvent;
+use crate::ledger_view::{LedgerEvent, LedgerStatus, LedgerView, RegisteredScan, TerminalStatus};
 use crate::scan::{SiteWait, WaitCause};
+
+/// The most bytes of events that are read at once, unless a single event is larger.
+const MAX_PAGE_BYTES: usize = 8 << 20;
 
 impl Stored for LedgerEvent {
     const NAME: &'static str = "a ledger event";
@@ -38,6 +42,47 @@ impl Stored for LedgerEvent {
                 )
             }
         })
+    }
+}
+
+impl LedgerEvent {
+    /// Drops the padding that a changed client could add to a request in releases up to 0.2.0.
+    fn without_padding(mut self) -> Self {
+        match &mut self {
+            Self::Submitted(request) => request.drop_padding(),
+            Self::SignedControl(request) => request.drop_padding(),
+            Self::Admission(AdmissionEvent::Approved(_, approval)) => approval.drop_padding(),
+            _ => {}
+        }
+        self
+    }
+}
+
+impl LedgerView {
+    /// Returns the events of a range with their sequence numbers. It reads a page at a time, so that
+    /// it holds little more than what it returns.
+    pub(crate) async fn read_events(
+        &self,
+        mut after: u64,
+        upto: u64,
+    ) -> Result<Vec<(u64, LedgerEvent)>, LedgerError> {
+        let mut events = Vec::new();
+        while after < upto {
+            let page =
+                self.ledger.records(RecordFilter::Events, after, upto, MAX_PAGE_BYTES).await?;
+            after = page.last().map_or(upto, |last| last.position.sequence.max(after + 1));
+            for record in page {
+                let sequence = record.position.sequence;
+                let Some(body) = self.event_body(record).await else { continue };
+                let event = LedgerEvent::from_stored(&body).map_err(|error| {
+                    let reason = format!("cannot read ledger entry {sequence}: {error}");
+                    self.status.send_replace(LedgerStatus::Invalid(reason.clone()));
+                    LedgerError::Unavailable(reason)
+                })?;
+                events.push((sequence, event.without_padding()));
+            }
+        }
+        Ok(events)
     }
 }
 

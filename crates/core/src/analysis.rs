@@ -199,6 +199,20 @@ impl Analysis {
         Ok(())
     }
 
+    /// Returns roughly how many columns the model has, counting who is analysed and the outcome. A
+    /// categorical covariate counts as one, since only the sites know its levels.
+    pub fn column_count(&self) -> usize {
+        let own = self.site_covariates.len() + self.site_categorical.len();
+        let offsets = if self.offsets.is_some() { self.segments.len() } else { 0 };
+        2 + self.covariates.len() + self.categorical.len() + self.conditioning.len() + own + offsets
+    }
+
+    /// Returns how many times the disclosure checks list each column: once more for the males, if
+    /// their dosages are halved.
+    pub fn checked_copies(&self) -> usize {
+        1 + usize::from(self.males.is_some())
+    }
+
     /// Returns the index in `segments` of the segment that holds `variant`, if any does.
     pub fn segment_of(&self, variant: VariantIndex) -> Option<usize> {
         self.segments.iter().position(|segment| segment.variants.contains(&variant))

@@ -39,6 +39,12 @@ impl ResolvedModel {
         &self.levels
     }
 
+    /// Returns roughly how many columns the model has, with one for each level but the reference.
+    pub fn column_count(&self) -> usize {
+        let further = self.levels.iter().map(|levels| levels.len().saturating_sub(2));
+        self.analysis.column_count() + further.sum::<usize>()
+    }
+
     /// Returns warnings for the analyst, such as which sites lack a column.
     pub fn notices(&self) -> &[String] {
         &self.notices

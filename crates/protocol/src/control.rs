@@ -4,7 +4,7 @@ use cofit_core::format::Stored;
 use serde::{Deserialize, Serialize};
 
 use crate::analyst::ScanControl;
-use crate::{CharterChain, ScanId, ScanRequest, Signable, Signed};
+use crate::{CharterChain, DetachedSignature, ScanId, Signable, Signed};
 
 /// A request to change a scan that was already submitted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,22 +28,25 @@ impl Signable for ControlRequest {
 }
 
 impl Signed<ControlRequest> {
-    /// Returns the signer's name, if this request is for `scan` and they have authority over it.
+    /// Returns the signer's name, if this request is for the scan whose request has the signature
+    /// `scan`, and they have authority over it.
     ///
     /// Its owner has that for every change. An approver may resume it, and may cancel it once its key
     /// is revoked. Resuming a scan that is not cancelled needs no authority.
     pub fn authority<'a>(
         &self,
-        scan: &Signed<ScanRequest>,
+        scan: &DetachedSignature,
         charter: &'a CharterChain,
     ) -> Option<&'a str> {
-        let signer = self.analyst(charter).ok().filter(|_| self.body.scan == scan.id())?;
+        let is_for_scan = self.body.scan == ScanId::of(scan.digest);
+        let signer = self.analyst(charter).ok().filter(|_| is_for_scan)?;
+        let owner = scan.past_analyst(charter);
+        let mut keys = charter.analysts.iter().flat_map(|analyst| analyst.keys());
         let as_approver = match self.body.control {
             ScanControl::Resume => true,
-            ScanControl::Cancel => scan.analyst(charter).is_err(),
+            ScanControl::Cancel => owner.is_none() || keys.all(|key| *key != scan.signer),
             ScanControl::Prioritise(_) => false,
         };
-        let is_owner = scan.past_analyst(charter).is_ok_and(|owner| owner == signer);
-        (is_owner || as_approver && charter.is_approver(signer)).then_some(signer)
+        (owner == Some(signer) || as_approver && charter.is_approver(signer)).then_some(signer)
     }
 }

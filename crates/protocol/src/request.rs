@@ -7,6 +7,7 @@ use std::fmt;
 use std::ops::Range;
 use std::time::Duration;
 
+use cofit_core::decode::decode_first;
 use cofit_core::format::{FormatError, Stored};
 use cofit_core::{Analysis, Digest, SiteSet, VariantIndex};
 use serde::{Deserialize, Serialize};
@@ -103,12 +104,22 @@ impl Signed<ScanRequest> {
     pub fn id(&self) -> ScanId {
         ScanId::of(self.digest())
     }
+
+    /// Returns roughly how much memory a node takes to keep the request. It is measured by decoding
+    /// the whole of it, so that no field is left out.
+    pub fn size_bytes(&self) -> usize {
+        let bytes = postcard::to_stdvec(self).expect("our own types serialise");
+        let decoded = decode_first::<Self>(&bytes, usize::MAX);
+        SCAN_OVERHEAD_BYTES + decoded.map_or(bytes.len(), |decoded| decoded.memory_bytes)
+    }
 }
 
 impl Signable for ScanRequest {
     const DOMAIN: &'static str = "cofit scan request";
 }
 
+/// The memory that is assumed for a scan's state, apart from its request.
+const SCAN_OVERHEAD_BYTES: usize = 4096;
 /// The most variants in a look-up. The value is a choice: it covers a locus and its surroundings.
 const MAX_LOOK_UP_VARIANTS: u64 = 10_000;
 
@@ -123,16 +134,6 @@ impl ScanRequest {
     /// ledger, use [`Signed::id`].
     pub fn id(&self) -> ScanId {
         ScanId::of(self.digest())
-    }
-
-    /// Returns roughly how much memory the request takes.
-    pub fn size_bytes(&self) -> usize {
-        let Analysis { conditioning, segments, .. } = &self.analysis;
-        let names =
-            self.analysis.columns().chain(conditioning.iter().map(|variant| &*variant.name));
-        let names: usize = names.map(|name| name.len() + 64).sum();
-        let lists = size_of_val(&self.variants.0[..]) + size_of_val(&segments[..]);
-        4096 + 64 * self.sites.len() + names + lists
     }
 
     /// Returns whether the two requests allow the same rows, so that one scan can answer both.
@@ -181,7 +182,7 @@ impl ScanId {
     /// The number of hexadecimal digits in an id.
     pub const DIGITS: usize = 12;
 
-    fn of(request: Digest) -> Self {
+    pub(crate) fn of(request: Digest) -> Self {
         Self(format!("{request:.*}", Self::DIGITS))
     }
 }

@@ -123,8 +123,21 @@ impl<T: Signable> Signed<T> {
 
     /// Returns the digest that the signature is made on.
     fn statement(&self) -> Digest {
-        let digest = self.digest();
-        self.expires.map_or(digest, |at| Digest::of("cofit expiring request", &(digest, at)))
+        statement(self.digest(), self.expires)
+    }
+
+    /// Returns the signature with the value's digest in place of the value.
+    pub fn detached(&self) -> DetachedSignature {
+        let Self { signer, signature, expires, .. } = *self;
+        DetachedSignature { digest: self.digest(), signer, signature, expires }
+    }
+
+    /// Drops bytes that claim to be the value's earlier form and are not. No signature covers them,
+    /// so the digest stays the same.
+    pub fn drop_padding(&mut self) {
+        if self.original.is_some() && self.digest() == self.body.digest() {
+            self.original = None;
+        }
     }
 
     /// Converts a value that was signed in an earlier format, and keeps the bytes that were signed.
@@ -212,6 +225,33 @@ impl<T: Signable> Signed<T> {
     pub fn is_from_coordinator(&self, charter: &Charter) -> bool {
         let mut keys = charter.coordinators.iter().flat_map(|coordinator| coordinator.keys());
         keys.any(|key| *key == self.signer) && self.is_authentic()
+    }
+}
+
+/// Returns the digest that is signed for a value with this digest and this expiry.
+fn statement(digest: Digest, expires: Option<u64>) -> Digest {
+    expires.map_or(digest, |at| Digest::of("cofit expiring request", &(digest, at)))
+}
+
+/// The signature of a [`Signed`] value, without the value. It shows who signed a digest, and has
+/// the same small size for every value. It does not show what kind of value has that digest.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DetachedSignature {
+    /// The digest of the signed value.
+    pub digest: Digest,
+    /// The key that is claimed to have signed it.
+    pub signer: PublicKey,
+    signature: Signature,
+    expires: Option<u64>,
+}
+
+impl DetachedSignature {
+    /// Returns the name of the analyst who signed, under any edition of the charter.
+    pub fn past_analyst<'a>(&self, charter: &'a CharterChain) -> Option<&'a str> {
+        let statement = statement(self.digest, self.expires);
+        charter
+            .past_analyst(&self.signer)
+            .filter(|_| self.signer.verify(&statement, &self.signature))
     }
 }
 

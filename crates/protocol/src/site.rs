@@ -12,8 +12,8 @@ use serde_bytes::ByteBuf;
 
 use crate::history::{Approval, HistoryJob, HistoryUpdate};
 use crate::{
-    Certified, CharterChain, ControlRequest, Freeze, FreezeRequest, Plan, ScanRequest, Selection,
-    Signed, WitnessedPosition,
+    Certified, CharterChain, ControlRequest, DetachedSignature, Freeze, FreezeRequest, Plan,
+    ScanRequest, Selection, Signed, WitnessedPosition,
 };
 
 /// A message from a coordinator to a gateway.
@@ -65,7 +65,9 @@ pub enum ToSite {
     /// key has been replaced.
     Approved(Box<Signed<Approval>>),
     /// Shows that a scan was cancelled or resumed. The site takes no part in a cancelled scan.
-    Controlled(Box<(Signed<ScanRequest>, Signed<ControlRequest>)>),
+    ///
+    /// The first value is the signature of the scan's request, which shows who owns it.
+    Controlled(Box<(DetachedSignature, Signed<ControlRequest>)>),
 }
 
 /// Signed data that several jobs refer to. The site verifies it once, when it arrives.
@@ -159,6 +161,9 @@ pub enum FromSite {
     Instance(GatewayInstance),
     /// Gives the charter that the site has accepted, with its endorsement, if it has been amended.
     Charter(Box<CharterChain>),
+    /// Reports that the gateway ended its last link to this coordinator, because the work on it needed
+    /// more memory than the gateway allows. It comes before [`Self::Capacity`].
+    OverBudget,
 }
 
 /// A random number that a gateway draws when it starts. It lets a coordinator tell a gateway that

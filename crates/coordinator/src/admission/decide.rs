@@ -24,6 +24,8 @@ use crate::{Coordinator, lock};
 /// The most scans in one job, and the most bytes of their requests.
 const MAX_CANDIDATES: usize = 64;
 const MAX_CANDIDATE_BYTES: usize = 16 << 20;
+/// The most columns of one job's scans. The sites compare every pair of them.
+const MAX_CANDIDATE_COLUMNS: usize = 4096;
 /// How long a lone scan waits for others. Once there are several, each wait is twice as long.
 const GATHERING_PAUSE: Duration = Duration::from_millis(500);
 /// How long a steady stream of submissions can put off a job.
@@ -185,11 +187,25 @@ impl Applicant<'_> {
         scans
             .retain(|scan| scan.id == *self.scan || !(has_begun(self.scan) || has_begun(&scan.id)));
         scans.sort_by_key(|scan| scan.submitted);
-        let (mut count, mut bytes) = (0, 0);
+        // Each analyst has an equal share of a job, so one's wide scans do not keep another's out.
+        let mut columns_by_analyst = BTreeMap::<_, usize>::new();
+        let mut ranked = Vec::from_iter(scans.into_iter().map(|scan| {
+            let columns = columns_by_analyst.entry(&scan.analyst).or_default();
+            *columns += checked_columns(scan);
+            (*columns, scan)
+        }));
+        ranked.sort_by_key(|&(rank, _)| rank);
+        let mut scans = Vec::from_iter(ranked.into_iter().map(|(_, scan)| scan));
+        let (mut count, mut bytes, mut columns) = (0, 0, 0);
         scans.retain(|scan| {
-            (count, bytes) = (count + 1, bytes + scan.request.body.size_bytes());
-            scan.id == *self.scan || (count < MAX_CANDIDATES && bytes < MAX_CANDIDATE_BYTES)
+            (count, bytes) = (count + 1, bytes + scan.size_bytes);
+            columns += checked_columns(scan);
+            let fits = count < MAX_CANDIDATES
+                && bytes < MAX_CANDIDATE_BYTES
+                && columns < MAX_CANDIDATE_COLUMNS;
+            fits || scan.id == *self.scan
         });
+        scans.sort_by_key(|scan| scan.submitted);
         Ok(scans.into_iter().cloned().collect())
     }
 
@@ -270,6 +286,12 @@ impl Applicant<'_> {
         view.append(None, entries(&output, events)).await?;
         Ok(refusal)
     }
+}
+
+/// Returns roughly how many columns the checks compare for a scan.
+fn checked_columns(scan: &RegisteredScan) -> usize {
+    let analysis = &scan.request.body.analysis;
+    analysis.column_count() * analysis.checked_copies()
 }
 
 /// Returns what a ruling does to its scan, with the reason that the analyst is shown.

@@ -10,7 +10,7 @@ use cofit_core::{SiteName, SiteSet};
 use cofit_protocol::CharterChain;
 use cofit_protocol::analyst::SiteHealth;
 use cofit_protocol::site::{AnyId, FromSite, GatewayInstance, Reply, ToSite};
-use cofit_transport::{Frame, Link, Reservation, Sender};
+use cofit_transport::{Frame, Link, LinkError, Reservation, Sender};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
@@ -54,10 +54,18 @@ pub(crate) struct SiteCounters {
     pub useful_uploads: AtomicU64,
     disconnections: AtomicU64,
     bytes_up: AtomicU64,
+    overruns: Mutex<Overruns>,
     last_disk_error: Mutex<Option<Instant>>,
     /// The gateway processes that have been accepted, with the current one last.
     instances: Mutex<VecDeque<GatewayInstance>>,
     last_duplicate: Mutex<Option<Instant>>,
+}
+
+/// Counts a site's links that ended because their work needed more memory than a node allows.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Overruns {
+    pub at_gateway: u64,
+    pub at_coordinator: u64,
 }
 
 /// One observation of a site, for one scan's failure detector.
@@ -148,6 +156,7 @@ impl SiteConnections {
             match message {
                 FromSite::Witnessed(memory) => witnesses.record_report(&connection.site, memory),
                 FromSite::Instance(_) => {}
+                FromSite::OverBudget => lock(&connection.counters.overruns).at_gateway += 1,
                 FromSite::Charter(charter) => hear_charter(*charter),
                 FromSite::DiskError => {
                     *lock(&connection.counters.last_disk_error) = Some(Instant::now())
@@ -170,6 +179,9 @@ impl SiteConnections {
             }
         };
         tracing::warn!(site = %connection.site, "lost its link: {error}");
+        if matches!(error, LinkError::OverBudget { .. }) {
+            lock(&connection.counters.overruns).at_coordinator += 1;
+        }
         self.close(&connection);
     }
 
@@ -262,6 +274,10 @@ impl SiteConnections {
             .borrow()
             .values()
             .for_each(|connection| connection.sender.send_frame(&frame));
+    }
+
+    pub(super) fn overruns(&self, site: &SiteName) -> Overruns {
+        lock(&self.counters).get(site).map(|site| *lock(&site.overruns)).unwrap_or_default()
     }
 
     pub(crate) fn connected_sites(&self) -> usize {

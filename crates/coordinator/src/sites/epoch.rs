@@ -20,6 +20,7 @@ use cofit_transport::Live;
 
 use super::debts::{Purpose, Queue};
 use super::exchange::{Exchange, ExchangeError, sanitise};
+use super::overruns::JobOverruns;
 use super::{SharedJobContext, SiteConnections};
 use crate::lock;
 
@@ -70,6 +71,7 @@ pub(crate) struct AttemptHistory {
     /// rounds does not count as progress.
     rounds_completed: Vec<u32>,
     failed_checks: u32,
+    overruns: JobOverruns,
     /// The size of one site's upload in each round of the last attempt, in bytes.
     pub upload_bytes: Vec<usize>,
 }
@@ -157,7 +159,9 @@ impl EpochManager {
         &self,
         attempts: &mut JobAttempts<'_>,
     ) -> Result<Option<Vec<CertifiedOutput<R>>>, JobFailure> {
-        let error = match self.epoch(attempts.sites).await {
+        let epoch = self.epoch(attempts.sites).await;
+        attempts.history.overruns.check(&self.site_connections, attempts.sites)?;
+        let error = match epoch {
             Err(error) => error,
             Ok(epoch) => match self.run(&epoch, attempts).await {
                 Ok(finished) => return Ok(Some(finished)),

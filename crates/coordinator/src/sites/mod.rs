@@ -9,6 +9,7 @@ mod debts;
 mod epoch;
 mod exchange;
 mod job_context;
+mod overruns;
 
 pub(crate) use connections::{SiteActivity, SiteConnections};
 pub(crate) use debts::{Queue, Receipt};

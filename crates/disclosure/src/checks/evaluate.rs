@@ -281,9 +281,11 @@ impl<'a> Evaluator<'a> {
     }
 }
 
+/// The most scans whose columns are in memory at once.
+pub const MAX_SCANS_AT_ONCE: usize = 8;
+
 /// Maps `items` in parallel, a few at a time, since each holds a scan's columns in memory.
 fn in_batches<T: Sync, R: Send>(items: &[T], map: impl Fn(&T) -> R + Sync) -> Vec<R> {
-    const MAX_SCANS_AT_ONCE: usize = 8;
     items
         .chunks(MAX_SCANS_AT_ONCE)
         .flat_map(|batch| batch.par_iter().map(&map).collect::<Vec<_>>())

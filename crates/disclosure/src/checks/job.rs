@@ -17,6 +17,10 @@ use crate::{Consortium, MIN_SITES};
 /// message before its columns are compared, or a filter could be used to look up one person.
 pub(crate) const MIN_ANALYSED_PEOPLE: usize = 5;
 
+/// The most pairs of columns that one job compares, unless its first scan alone has more. The scans
+/// beyond that are left for a later job. The counts of a pair take one to two bytes.
+const MAX_PAIRS: usize = 8 << 20;
+
 /// A scan that waits to be checked.
 #[derive(Clone, Debug)]
 pub struct Submission {
@@ -137,6 +141,8 @@ impl<'a> CheckJob<'a> {
                 scan.early_verdict = Some(CheckVerdict::Failed(failure.clone()));
             } else if large_sites < MIN_SITES && !scan.is_exempt_from(Check::Size, None) {
                 scan.early_verdict = Some(scan.held(Cause::TooFewPeople));
+            } else if !job.has_room_for(evaluated.specs.len()) {
+                scan.early_verdict = Some(CheckVerdict::Deferred);
             } else {
                 let columns =
                     evaluated.specs.iter().cloned().zip(evaluated.summaries.iter().flatten());
@@ -150,6 +156,13 @@ impl<'a> CheckJob<'a> {
             job.scans.push(scan);
         }
         job
+    }
+
+    /// Returns whether the job can take a scan with this many columns. It always takes one.
+    fn has_room_for(&self, columns: usize) -> bool {
+        let columns = self.columns.len() + columns;
+        self.columns.iter().all(|column| column.scan.is_none())
+            || columns * (self.view.entries.len() + columns / 2) <= MAX_PAIRS
     }
 
     pub(crate) fn is_strict(&self) -> bool {

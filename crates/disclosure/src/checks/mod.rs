@@ -23,6 +23,7 @@ mod verdict;
 pub use admit::{Admissions, admit};
 pub use approval::{ApprovedHold, TestedVariants};
 pub use column::{Column, ColumnSource, Role, ScanDefinition, checked_columns};
+pub use evaluate::MAX_SCANS_AT_ONCE;
 pub use freeze::{FreezeVerdict, accept_freeze};
 pub use history::{History, HistoryError, HistoryRecord, agree, fingerprint};
 pub use job::Submission;

@@ -1,9 +1,10 @@
 //! What the size, pair and outlier checks hold, and what they let pass.
 
 use cofit_core::Policy::{Standard, Strict};
-use cofit_disclosure::checks::Submission;
+use cofit_disclosure::checks::{CheckVerdict, Submission};
 
 use crate::cohort::Model;
+use crate::network::Network;
 use crate::{sites, six_sites, summary};
 
 #[test]
@@ -31,6 +32,25 @@ fn thirty_scans_take_as_many_rounds_as_one() {
         });
         assert_eq!(rounds[0], rounds[1]);
     }
+}
+
+#[test]
+fn a_job_leaves_scans_for_later_once_it_has_too_many_pairs_of_columns() {
+    let mut network = Network::new(Standard, &[100; 3], 1);
+    network.add("y", |r, _, _| r.uniform());
+    let mut wide = Model::of("y");
+    for name in (0..1500).map(|index| format!("x{index}")) {
+        network.add(&name, |r, _, _| r.uniform());
+        wide = wide.and(&name);
+    }
+    let submissions = [(); 3].map(|()| network.submission(&wide));
+    let decisions = network.admit(&submissions).unwrap();
+    let is_deferred = decisions.iter().map(|result| result.verdict == CheckVerdict::Deferred);
+    assert_eq!(Vec::from_iter(is_deferred), [false, false, true]);
+    assert!(matches!(
+        network.admit(&submissions[2..]).unwrap()[0].verdict,
+        CheckVerdict::Admitted(_)
+    ));
 }
 
 #[test]

@@ -14,7 +14,7 @@ use cofit_core::format::Stored;
 use cofit_core::{Digest, durable};
 use cofit_protocol::analyst::ScanControl;
 use cofit_protocol::history::Approval;
-use cofit_protocol::{ControlRequest, ScanRequest, Signed};
+use cofit_protocol::{ControlRequest, DetachedSignature, Signed};
 
 use super::GatewayState;
 use super::audit::AuditedSender;
@@ -29,10 +29,10 @@ pub(super) type UnwrittenControls = BTreeMap<Digest, ControlRequest>;
 /// only when the scan runs, which may be after a rotation.
 pub(super) fn accept_control(
     sender: &AuditedSender,
-    scan: &Signed<ScanRequest>,
+    scan: &DetachedSignature,
     request: &Signed<ControlRequest>,
 ) {
-    let (site, digest) = (&sender.site, scan.digest());
+    let (site, digest) = (&sender.site, scan.digest);
     let verb = match request.body.control {
         ScanControl::Cancel => "cancelled",
         ScanControl::Resume => "resumed",
@@ -62,7 +62,8 @@ impl GatewayState {
     /// accepted it, now or earlier.
     pub(super) fn accept_approval(&self, approval: &Signed<Approval>) -> bool {
         let note = self.note(Digest::of("cofit accepted", &(approval.digest(), approval.signer)));
-        if note.exists() {
+        // An analyst can have a cancel noted under any digest, but such a note is never empty.
+        if note.metadata().is_ok_and(|note| note.len() == 0) {
             return true;
         }
         let charter = self.charter();

@@ -130,6 +130,7 @@ fn describe(message: &FromSite) -> String {
             return format!("sent that it has accepted charter {}", charter.fingerprint());
         }
         FromSite::DiskError => return "sent that it cannot write".into(),
+        FromSite::OverBudget => return "sent that its last link needed too much memory".into(),
         FromSite::Reply(id, reply) => (id, reply),
     };
     let what = match reply {

@@ -81,7 +81,8 @@ pub(super) struct VerifiedScan {
     /// The link to the coordinator that sent the request, against whose budget its jobs reserve
     /// memory.
     pub link: Sender,
-    _reservation: Reservation,
+    /// Counts the request and its description.
+    _reservation: [Reservation; 2],
 }
 
 /// A signed plan that admits a scan on a site set, with the state that its batches share.
@@ -192,6 +193,7 @@ impl ContextCache {
         let ScanRequest { analysis, sites, .. } = &request;
         let description = format!("{kind} {} by {analyst} on {sites}: {analysis}", request.id());
         let (digest, link) = (request.digest(), sender.link.clone());
+        let _reservation = [reservation, link.reserve(description.len())];
         Ok(Arc::new(VerifiedScan {
             timeliness,
             description,
@@ -199,7 +201,7 @@ impl ContextCache {
             request,
             freeze,
             link,
-            _reservation: reservation,
+            _reservation,
         }))
     }
 

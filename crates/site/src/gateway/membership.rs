@@ -116,8 +116,9 @@ pub(super) async fn serve_coordinators(
 
 async fn keep_connected(site: Arc<GatewayState>, coordinator: Coordinator, dialer: Arc<dyn Dial>) {
     let mut backoff = Backoff::new(&coordinator.name);
+    let mut was_over_budget = false;
     loop {
-        let Err(error) = session::serve(&site, &coordinator, &*dialer).await;
+        let Err(error) = session::serve(&site, &coordinator, &*dialer, &mut was_over_budget).await;
         backoff.wait(error.to_string()).await;
     }
 }

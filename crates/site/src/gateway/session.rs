@@ -11,7 +11,7 @@ use cofit_core::SiteSet;
 use cofit_masking::{Epoch, KeyExchange, KeyShare, Offer, PairedExchange};
 use cofit_protocol::site::{AnyId, EpochId, FromSite, Job, JobId, Reply, ToSite, epoch_context};
 use cofit_protocol::{Coordinator, Signed, WitnessedPosition};
-use cofit_transport::{AbortOnDrop, Dial, MemoryBudget, Reservation, handshake, spawn};
+use cofit_transport::{AbortOnDrop, Dial, LinkError, MemoryBudget, Reservation, handshake, spawn};
 use tokio::sync::watch;
 
 use super::GatewayState;
@@ -40,10 +40,13 @@ const JOB_OVERHEAD_BYTES: usize = 32 << 10;
 type ShownPosition = (Signed<WitnessedPosition>, Option<WitnessedPosition>);
 
 /// Connects to `coordinator`, and handles its messages until the link fails.
+///
+/// `was_over_budget` says whether the last link needed too much memory, which the next one reports.
 pub(super) async fn serve(
     site: &Arc<GatewayState>,
     coordinator: &Coordinator,
     dialer: &dyn Dial,
+    was_over_budget: &mut bool,
 ) -> Result<Infallible, BoxError> {
     let keys = site.settings.membership.charter.get().coordinator_keys(coordinator);
     let mut link = dialer.dial_any(&coordinator.address, &keys).await?;
@@ -53,6 +56,9 @@ pub(super) async fn serve(
     link_gauge(&coordinator.name).set(1);
     let (sender, _sending) = AuditedSender::new(site.clone(), &coordinator.name, link.sender);
     sender.send(&FromSite::Instance(site.instance));
+    if std::mem::take(was_over_budget) {
+        sender.send(&FromSite::OverBudget);
+    }
     if site.charter().editions().len() > 1 {
         sender.send(&FromSite::Charter(Box::new(site.charter().clone())));
     }
@@ -68,8 +74,9 @@ pub(super) async fn serve(
         jobs: BTreeMap::new(),
     };
     loop {
-        let message = link.receiver.recv().await?;
-        session.handle(message, link.receiver.keep_last());
+        let message = link.receiver.recv().await;
+        *was_over_budget = matches!(message, Err(LinkError::OverBudget { .. }));
+        session.handle(message?, link.receiver.keep_last());
     }
 }
 

@@ -50,6 +50,11 @@ impl LinkUsage {
         state.budget = Some(budget.clone());
     }
 
+    /// Returns the budget's limit, if the link has one yet.
+    pub(super) fn limit_bytes(&self) -> Option<usize> {
+        self.state().budget.as_ref().map(|budget| budget.limit_bytes)
+    }
+
     /// Counts `bytes`, and also returns the budget's limit if it is now exceeded.
     pub(super) fn reserve(&self, bytes: usize) -> (Reservation, Option<usize>) {
         let mut state = self.state();

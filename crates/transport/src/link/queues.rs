@@ -16,6 +16,9 @@ const MAX_BACKLOG_BYTES: usize = 1 << 30;
 /// The link stops reading when this much is waiting to be received, which applies backpressure to
 /// the peer. A larger frame is still read if the queue is empty.
 const MAX_INCOMING_BYTES: usize = 16 << 20;
+/// It also stops at its memory budget divided by this, so that a node which is merely slow to take
+/// its messages does not end the link.
+const INCOMING_QUEUES_PER_BUDGET: usize = 8;
 const DEFAULT_FRAME_LIMIT_BYTES: usize = 256 << 20;
 /// The extra cost charged for each frame, so that empty frames also fill the queue.
 const FRAME_OVERHEAD_BYTES: usize = 64;
@@ -121,9 +124,10 @@ impl LinkQueues {
     ///
     /// A frame above the frame limit waits too, because the receiver may yet raise the limit.
     pub(super) async fn wait_for_room(&self, length: usize) -> Option<Reservation> {
+        let share = self.usage.limit_bytes().unwrap_or(usize::MAX) / INCOMING_QUEUES_PER_BUDGET;
+        let max_bytes = MAX_INCOMING_BYTES.min(share);
         let admitted = self.wait(&self.room, |state| {
-            let fits =
-                state.incoming.is_empty() || state.incoming_bytes + length <= MAX_INCOMING_BYTES;
+            let fits = state.incoming.is_empty() || state.incoming_bytes + length <= max_bytes;
             let admitted = fits && length <= state.frame_limit;
             state.blocked_length = (!admitted).then_some(length);
             if length > state.frame_limit {

@@ -103,7 +103,7 @@ fn sites_run_a_cancelled_scan_only_after_a_later_resume_by_its_owner_or_an_appro
             ("approver", &id, 2, Resume, true),
             ("analyst", &id, 1, Cancel, true),
         ] {
-            let shown = Box::new((request.clone(), control(signer, of, number, change)));
+            let shown = Box::new((request.detached(), control(signer, of, number, change)));
             attacker.send_to(&SITES, &ToSite::Controlled(shown));
             let planned = attacker.plan(epoch, scan).await.err();
             for refusal in [planned, attacker.run(epoch, plan.batch(COMMON)).await.err()] {

@@ -18,6 +18,7 @@ mod keys;
 mod memory;
 mod mixtures;
 mod oracles;
+mod padding;
 mod readers;
 mod scope;
 mod totals;

@@ -29,7 +29,12 @@ use crate::sites::JobFailure;
 /// Holds two schedulers for each site set: one for look-ups, and one for all other scans. Each has
 /// its own window, so that neither a long scan nor a set that waits for a site delays the others.
 #[derive(Default)]
-pub(crate) struct BatchSchedulers(Mutex<BTreeMap<(SiteSet, bool), Weak<SchedulerHandle>>>);
+pub(crate) struct BatchSchedulers {
+    running: Mutex<BTreeMap<(SiteSet, bool), Weak<SchedulerHandle>>>,
+    /// When the ledger last failed to answer a commit of rows. That ends the commit's scans, and so
+    /// may end their scheduler, but the next one must start with a narrow window.
+    last_failed_commit: Mutex<Option<tokio::time::Instant>>,
+}
 
 /// Keeps a scheduler's task running for as long as a scan is registered with it.
 struct SchedulerHandle {
@@ -55,7 +60,7 @@ impl BatchSchedulers {
     /// Registers a scan that has yet to be admitted, so that a new pass waits for it.
     pub(super) fn reserve(&self, driver: &ScanDriver, sites: &SiteSet) -> Registration {
         let is_look_up = driver.request().is_look_up(driver.freeze.record.eligibility.variants());
-        let mut schedulers = lock(&self.0);
+        let mut schedulers = lock(&self.running);
         schedulers.retain(|_, scheduler| scheduler.strong_count() > 0);
         let slot = schedulers.entry((sites.clone(), is_look_up)).or_default();
         let running = slot.upgrade().filter(|scheduler| !scheduler.events.is_closed());

@@ -15,7 +15,7 @@ use cofit_ledger::{Entry, LedgerError};
 use cofit_protocol::site::IterationBudget::{self, FirstPass, UntilConverged};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{AbortHandle, JoinError, JoinSet};
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use super::job::{self, AttemptOutcome, FittedPart, JobPart};
 use super::pass::{Parts, Pass, ScanWork};
@@ -106,6 +106,7 @@ impl Scheduler {
         sites: SiteSet,
         is_for_look_ups: bool,
     ) -> Self {
+        let window = BatchWindow::after(*lock(&coordinator.schedulers.last_failed_commit));
         Self {
             coordinator,
             sites,
@@ -114,7 +115,7 @@ impl Scheduler {
             } else {
                 MAX_ADMISSION_WAIT
             },
-            window: BatchWindow::default(),
+            window,
             passes: BTreeMap::new(),
             registered: BTreeMap::new(),
             scans: BTreeMap::new(),
@@ -349,6 +350,11 @@ impl Scheduler {
     }
 
     fn end_commit(&mut self, (jobs, failures): Committed) {
+        // The jobs' own traffic may have starved the write, so fewer of them must run next time.
+        if failures.iter().any(|(_, error)| matches!(error, LedgerError::Unavailable(_))) {
+            *lock(&self.coordinator.schedulers.last_failed_commit) = Some(Instant::now());
+            self.window.count_restart();
+        }
         failures.into_iter().for_each(|(id, error)| self.end_scan(id, Err(error.into())));
         for (&id, scan) in &self.scans {
             let mut parts = jobs.iter().flat_map(|(_, parts)| parts);

@@ -108,6 +108,11 @@ pub(super) struct BatchWindow {
 }
 
 impl BatchWindow {
+    /// Returns the window of a new scheduler, which is narrow for a while after a `setback`.
+    pub(super) fn after(setback: Option<Instant>) -> Self {
+        Self { last_restart: setback.map(|at| (at, 0)), ..Self::default() }
+    }
+
     pub(super) fn count_finished(&mut self) {
         self.finished.push_back(Instant::now());
     }
@@ -186,6 +191,14 @@ mod tests {
         assert_eq!(window.size(), 5);
         tokio::time::advance(RESTART_RECOVERY_TIME).await;
         assert_eq!(window.size(), MIN_WINDOW_JOBS);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_new_window_is_narrow_only_soon_after_a_setback() {
+        let setback = Some(Instant::now());
+        assert_eq!(BatchWindow::after(setback).size(), 2);
+        tokio::time::advance(RESTART_RECOVERY_TIME).await;
+        assert_eq!(BatchWindow::after(setback).size(), MIN_WINDOW_JOBS);
     }
 
     const WEEK_BATCH_BYTES: usize = 30 * 512 * 100;

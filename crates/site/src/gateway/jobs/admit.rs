@@ -1,5 +1,6 @@
 //! The admission job, which applies the disclosure checks to several scans at once.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cofit_core::defence::Defence;
@@ -66,6 +67,7 @@ pub(super) async fn decide(
         }
     })
     .await;
+    let _reservation = data.reserve_columns(&run.sender.link, columns_held(&prepared))?;
     let mut submissions = Vec::new();
     for (applicant, checked) in applicants.iter().zip(&prepared).filter(|(a, _)| !a.has_lapsed) {
         let Ok(checked) = checked else { continue };
@@ -101,6 +103,18 @@ pub(super) async fn decide(
         decisions.push(Decision { scan: applicant.scan.digest, sites: applicant.sites, ruling });
     }
     Ok((record, HistoryOutcome::Decided(decisions)))
+}
+
+/// Returns the most columns whose values the checks hold at once: those of the widest few scans, and
+/// every scan's conditioning variants.
+fn columns_held(prepared: &[Result<CheckedScan, Rejection>]) -> usize {
+    let models = || prepared.iter().flatten().map(|checked| &checked.recipe.model);
+    let mut widths =
+        Vec::from_iter(models().map(|m| m.column_count() * m.analysis().checked_copies()));
+    widths.sort_unstable();
+    let conditioning = models().flat_map(|model| &model.analysis().conditioning);
+    let variants = BTreeSet::from_iter(conditioning.map(|named| named.variant));
+    widths.iter().rev().take(checks::MAX_SCANS_AT_ONCE).sum::<usize>() + variants.len()
 }
 
 /// Returns, for each candidate, whether some site of the job accepted its approval while the

@@ -10,6 +10,7 @@ use cofit_phenotypes::OF_ONE_CLASS;
 use cofit_protocol::history::Recipe;
 use cofit_protocol::{OnSiteLoss, SeparatedFit};
 use cofit_regression::leave_out_separated;
+use cofit_transport::{Reservation, Sender};
 
 use super::{DeclineReason, GatewayState, VerifiedScan};
 use crate::gateway::inputs::Inputs;
@@ -82,6 +83,20 @@ impl SiteData {
             if exists && !self.dosages.contains_key(&variant) {
                 self.dosages.insert(variant, site.pool.dosages(&self.manifest, variant).await);
             }
+        }
+    }
+
+    /// Counts this many columns against the budget of `link`, before they are computed. Fails if that
+    /// has ended the link, so that they never are.
+    pub(super) fn reserve_columns(
+        &self,
+        link: &Sender,
+        columns: usize,
+    ) -> Result<Reservation, DeclineReason> {
+        let reservation = link.reserve(columns * self.people().len() * size_of::<f64>());
+        match link.is_closed() {
+            true => Err("its link ended before it had computed the columns".into()),
+            false => Ok(reservation),
         }
     }
 

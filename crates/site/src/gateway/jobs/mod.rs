@@ -73,7 +73,7 @@ impl ResolvedJob {
                 let mut scans = Vec::new();
                 if let HistoryTask::Admit { freeze, candidates } = &job.task {
                     for candidate in candidates {
-                        let reservation = sender.link.reserve(candidate.request.body.size_bytes());
+                        let reservation = sender.link.reserve(candidate.request.size_bytes());
                         let scan = contexts.verify_scan(
                             sender,
                             *freeze,

@@ -94,6 +94,7 @@ async fn fit(
     if scan.request.dry_run {
         return Ok(Verdict::Admissible([checked.recipe.model.notices(), &notices].concat()));
     }
+    let _reservation = data.reserve_columns(&scan.link, checked.recipe.model.column_count())?;
     data.fetch_dosages(site, &checked.recipe).await;
     // Offsets are read from their file each time, so the pin is taken from the same reading.
     let read = |recipe: &_| -> Result<_, String> {
@@ -114,7 +115,6 @@ async fn fit(
         if pinned.is_some_and(|pinned| pinned != pin) {
             return Err(INPUTS_CHANGED.into());
         }
-        let _reservation = scan.link.reserve(fitted.size_bytes());
         let conditioning_means = match pool_means(site, scan, data, &checked, &fitted, sum).await? {
             Ok(means) => means,
             Err(refusal) => return Ok(Verdict::Refused(refusal)),

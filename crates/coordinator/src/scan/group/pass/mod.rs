@@ -71,6 +71,18 @@ impl ScanInPass {
         self.work.batches.is_empty() && self.load.jobs(IterationBudget::FirstPass) == 0
     }
 
+    /// Returns as many of `variants` as fit in one round of full Newton-Raphson, and defers the rest.
+    /// Only a model with hundreds of columns has any.
+    fn defer_excess(&mut self, variants: Selection) -> Selection {
+        let row_bytes = (self.work.row_bytes)(IterationBudget::UntilConverged);
+        let max_rows = (MAX_ROUND_BYTES / row_bytes.max(1)).max(1);
+        if variants.count() <= max_rows as u64 {
+            return variants;
+        }
+        self.deferred.extend(variants.iter().skip(max_rows));
+        variants.iter().take(max_rows).collect()
+    }
+
     fn next_batch(&self, cursor: u32) -> Option<u32> {
         self.work.batches.range(cursor..).next().or(self.work.batches.first()).copied()
     }
@@ -187,6 +199,7 @@ impl Pass {
                 break;
             };
             let variants = take(scan);
+            let variants = scan.defer_excess(variants);
             let rows = variants.count() as usize;
             bytes += rows * (scan.work.row_bytes)(budget);
             worst_bytes += rows * (scan.work.row_bytes)(IterationBudget::UntilConverged);

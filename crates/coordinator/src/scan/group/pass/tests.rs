@@ -66,6 +66,18 @@ fn a_batch_that_is_too_large_for_one_job_is_divided_by_scans() {
 }
 
 #[test]
+fn a_batch_whose_round_would_not_fit_in_a_message_is_divided_by_variants() {
+    let row_bytes = Box::new(|_| MAX_ROUND_BYTES / 200);
+    let mut pass = pass_of([ScanWork { row_bytes, ..work(0..1) }]);
+    let mut jobs = vec![pass.next_batch().unwrap()];
+    pass.note_published(MemberId(0), FirstPass, &[]);
+    jobs.extend(std::iter::from_fn(|| pass.next_deferred()));
+    let variants = jobs.into_iter().map(|(mut parts, _)| parts.remove(0).1);
+    let expected = [0..200, 200..400, 400..512].map(Selection::from_iter);
+    assert_eq!(Vec::from_iter(variants), expected);
+}
+
+#[test]
 fn the_deferred_variants_of_all_scans_share_a_job() {
     let mut pass = pass_of([work(0..2), work(0..2)]);
     let (a, b) = (MemberId(0), MemberId(1));

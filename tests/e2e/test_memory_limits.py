@@ -1,0 +1,103 @@
+"""Whatever one analyst submits, the nodes stay near `peer_memory_mb`, and scans finish or say why
+they cannot."""
+
+import re
+
+import numpy as np
+import pytest
+from operating.support import restart
+
+from .cluster import NO_ADMISSION, SMALL_GROUPS, Cluster, synth, until
+from .settings import amend
+
+COORDINATOR, GATEWAY, WORKER = "coordinator-1", "site02-gateway", "site01-worker-1"
+HEIGHT = ("--pheno", "height")
+# These make a request of nearly a megabyte.
+LONG_FILTERS = ["--keep-if", "age!=" + "x" * 1000] * 900
+NOISE = [f"noise{index}" for index in range(30)]
+# A batch of this scan has rounds of about two megabytes.
+LARGE_ROUNDS = ("--pheno", "disease", "--covar", ",".join(NOISE), "--full-newton")
+AMPLE_MB = 4000
+
+
+@pytest.fixture(scope="module")
+def data(tmp_path_factory):
+    data = synth(tmp_path_factory.mktemp("memory") / "data", sites=3, people=900, variants=600)
+    random = np.random.default_rng(1)
+    for path in sorted(data.glob("sites/*/phenotypes.tsv")):
+        header, *lines = path.read_text().splitlines()
+        lines = ["\t".join([line, *map(str, random.random(len(NOISE)))]) for line in lines]
+        path.write_text("\n".join(["\t".join([header, *NOISE]), *lines, ""]))
+    return data
+
+
+@pytest.fixture
+def cluster(data, tmp_path):
+    with Cluster(data, tmp_path / "state", NO_ADMISSION, workers=1) as cluster:
+        yield cluster
+
+
+def limit(cluster, name, megabytes):
+    amend(cluster.config(name), peer_memory_mb=megabytes)
+    restart(cluster, name)
+
+
+def audit_log(cluster, name):
+    logs = (cluster.state / cluster.node(name=name)["state_dir"] / "audit").glob("*.log")
+    return "".join(log.read_text() for log in logs)
+
+
+def test_an_analysts_stored_requests_stay_near_the_memory_limit(cluster):
+    limit(cluster, COORDINATOR, 8)
+    cluster.scan(*HEIGHT)
+    cluster.kill(WORKER)
+    tries = [cluster.run("scan", "submit", *HEIGHT, *LONG_FILTERS, check=False) for _ in range(10)]
+    assert all(done.returncode == 0 for done in tries[:4])
+    assert "raise `peer_memory_mb`" in tries[-1].stderr
+
+
+def test_cancelled_requests_beyond_the_limit_do_not_cut_the_sites_off(cluster):
+    cluster.kill(WORKER)
+    cluster.kill(GATEWAY)
+    cancelled = [cluster.submit(*HEIGHT, *LONG_FILTERS) for _ in range(6)]
+    for scan in cancelled:
+        cluster.run("scan", "cancel", scan)
+    scan = cluster.submit(*HEIGHT)
+    limit(cluster, COORDINATOR, 3)
+    amend(cluster.config(GATEWAY), peer_memory_mb=3)
+    cluster.start(GATEWAY)
+    cluster.start(WORKER)
+    assert cluster.outcome(scan)["state"] == "complete"
+    until(
+        lambda: all(f"{scan} was cancelled" in audit_log(cluster, GATEWAY) for scan in cancelled),
+        "the site that was away to hear of every cancel",
+    )
+
+
+@pytest.mark.parametrize(
+    "node, cause",
+    [(GATEWAY, "site02 .* than its gateway allows"), (COORDINATOR, "than the coordinator allows")],
+    ids=["gateway", "coordinator"],
+)
+def test_a_scan_that_does_not_fit_says_so_and_runs_once_the_limit_is_raised(cluster, node, cause):
+    cluster.kill(WORKER)
+    scan = cluster.submit(*LARGE_ROUNDS, "--site-timeout", "1h")
+    limit(cluster, node, 1)
+    cluster.start(WORKER)
+    until(
+        lambda: re.search(f"{cause}.*`peer_memory_mb`", cluster.scan_status(scan)["reason"] or ""),
+        "the status to name the limit",
+    )
+    limit(cluster, node, AMPLE_MB)
+    status = cluster.outcome(scan)
+    assert (status["state"], status["published"]) == ("complete", status["variants"])
+
+
+def test_wide_scans_are_admitted_a_few_at_a_time(data, tmp_path):
+    traits = ",".join(f"height^{1 + j / 100:.2f}" for j in range(12))
+    covariates = ",".join(f"age^{1 + j / 1000:.3f}" for j in range(498))
+    with Cluster(data, tmp_path / "state", SMALL_GROUPS, workers=1) as cluster:
+        model = ["--pheno", traits, "--covar", covariates, "--site-intercepts"]
+        cluster.run("scan", "submit", *model, "--dry-run")
+        sizes = re.findall(r"checking (\d+) scans", audit_log(cluster, GATEWAY))
+        assert max(map(int, sizes)) <= 9
