@@ -13,6 +13,7 @@
 //! run(*vcf, b"#CHROM is all that this file has");
 //! ```
 
+mod commands;
 mod exports;
 mod files;
 mod ledger;
@@ -56,6 +57,7 @@ pub const TARGETS: &[(&str, Target)] = &[
     ("worker", nodes::worker),
     ("responses", nodes::responses),
     ("requests", nodes::requests),
+    ("commands", commands::analyst),
     ("links", nodes::links),
     ("totals", totals::lying_site),
     ("web", web::request),

@@ -83,6 +83,10 @@ fn at_site(message: ToSite) {
             let (handshake, _) = KeyExchange::begin(&identity("a"), Digest::default());
             assert!(handshake.pair(0, &[identity("a").public()], &offers).is_err());
         }
+        ToSite::Controlled(shown) => {
+            assert!(shown.1.authority(&shown.0, &charter().into()).is_none())
+        }
+        ToSite::Approved(approval) => assert!(approval.analyst(&charter()).is_err()),
         ToSite::Total { total, .. } => assert!(total.words() <= total.size_bytes()),
         _ => {}
     }
