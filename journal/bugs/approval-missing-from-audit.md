@@ -1,17 +1,18 @@
 # An approval can be missing from audit logs
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of access and exports.
 
 **How it showed.** If any site is down, the sites outside the scan get no line.
 
-**Cause.** The approval goes to them only if all are ready. This comes from reading the code.
+**Cause.** The approval goes to them only if all are ready.
 
-**Fix.** None yet. Proposed: send it to every ready group.
+**Fix.** The coordinator shows every site each approval that is in the ledger, apart from any job, and again
+when a site connects. The site writes each to its audit log once, so one that was down gets the line when it
+returns. Showing an approval in this way releases nothing.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** A new message, which is sent for each approval whenever a site connects. After the upgrade, each site
+logs the earlier approvals once.
 
-**Test.**
-`tests/known_issues/test_audit_logs.py::test_an_approval_is_in_the_audit_log_of_every_connected_site`, which is
-expected to fail.
+**Test.** `tests/disclosure/test_kept_records.py::test_an_approval_reaches_the_audit_log_of_every_site_once`.

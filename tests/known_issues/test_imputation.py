@@ -1,6 +1,5 @@
 """Sites that impute from arrays, and the custodian's panel."""
 
-import gzip
 import json
 
 from e2e.cluster import cofit, flags, until
@@ -20,20 +19,6 @@ def arrays(tmp_path, sites=3):
 def build(data, out, *words, panel=PANEL, check=True):
     options = flags(map=data / "panel/genetic.map", out=out, threads=1)
     return cofit("panel", "build", data / panel, *options, *words, check=check)
-
-
-@known_issue("a small region has too few markers to be recognised under other names")
-def test_a_region_is_not_released_again_under_other_sample_names(tmp_path):
-    data, log = arrays(tmp_path), ["--release-log", tmp_path / "releases"]
-    build(data, tmp_path / "first", *log)
-    lines = gzip.decompress((data / PANEL).read_bytes()).decode().splitlines()
-    meta = [line for line in lines if line.startswith("##")]
-    header, *records = (line.split("\t") for line in lines[len(meta) :])
-    header[9:] = [f"renamed{k}" for k in range(len(header) - 9)]
-    region = ["\t".join(columns[:-1]) for columns in [header, *records[:50]]]
-    (data / "second.vcf").write_text("\n".join([*meta, *region, ""]))
-    done = build(data, tmp_path / "second", *log, panel="second.vcf", check=False)
-    require(done.returncode, "the region is released again, without one person")
 
 
 def pin_new_model(cluster):

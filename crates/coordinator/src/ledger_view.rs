@@ -8,11 +8,12 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use cofit_core::format::Stored;
-use cofit_core::{LedgerPosition, SiteSet};
+use cofit_core::{LedgerPosition, SiteName, SiteSet};
 use cofit_ledger::maintenance::SeenPosition;
 use cofit_ledger::{Entry, Lease, Ledger, LedgerError};
 use cofit_masking::PublicKey;
 use cofit_protocol::analyst::{FreezeSummary, ScanControl, ScanState};
+use cofit_protocol::site::SealedWithdrawals;
 use cofit_protocol::{
     Charter, CharterChain, Cohort, ControlRequest, Endorsement, LedgerGeneration, OnSiteLoss,
     ScanId, ScanRequest, Signed, WitnessedPosition,
@@ -66,6 +67,8 @@ pub(crate) enum LedgerEvent {
     SignedControl(Box<Signed<ControlRequest>>),
     /// A coordinator carried on although the ledger may lack entries.
     PossibleLoss(PossibleLoss),
+    /// A site added to the copy of its withdrawals.
+    Withdrawals(SiteName, SealedWithdrawals),
 }
 
 /// The state in which a scan ended, and the reason to show to the analyst.
@@ -120,6 +123,8 @@ pub(crate) struct ScanRegistry {
     pub freezes: Vec<cofit_core::Digest>,
     pub scans: BTreeMap<ScanId, RegisteredScan>,
     pub history: HistoryIndex,
+    /// The parts of the copy of each site's withdrawals.
+    pub withdrawals: BTreeMap<SiteName, Vec<SealedWithdrawals>>,
     pub generation: LedgerGeneration,
     /// A description of each accepted or possible loss, oldest first.
     pub accepted_losses: Vec<String>,
@@ -412,6 +417,9 @@ impl ScanRegistry {
             LedgerEvent::FrozenByEarlierRelease => self.freeze = None,
             LedgerEvent::LossAccepted(loss) => self.apply_loss(sequence, &loss, charter),
             LedgerEvent::PossibleLoss(loss) => self.apply_possible_loss(sequence, loss),
+            LedgerEvent::Withdrawals(site, part) => {
+                self.withdrawals.entry(site).or_default().push(part)
+            }
             LedgerEvent::Admission(event) => self.apply_admission(event, charter),
             LedgerEvent::Submitted(request) => {
                 let scan = RegisteredScan {

@@ -45,6 +45,7 @@ mod ledger_view;
 mod loss;
 mod request_key;
 mod scan;
+mod site_records;
 mod sites;
 mod stored_event;
 mod supervisor;
@@ -59,13 +60,15 @@ use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::CharterChain;
 use cofit_protocol::analyst::{Request, Response};
 use cofit_protocol::history::ConsentGiven;
+use cofit_protocol::site::StoppedScans;
 use cofit_transport::{HandshakeError, Link, Live, MemoryBudget, handshake};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 use admission::AdmissionQueues;
 use ledger_view::LedgerView;
 use scan::{BatchSchedulers, FreezeCache};
+use site_records::WithdrawalReports;
 use sites::{EpochManager, SiteConnections};
 use witness::WitnessTracker;
 
@@ -83,6 +86,8 @@ pub struct Coordinator {
     charter: Live<CharterChain>,
     /// The charter that each site last reported.
     site_charters: std::sync::Mutex<BTreeMap<SiteName, CharterChain>>,
+    /// The scans that each site last said a withdrawal has stopped.
+    stopped_scans: watch::Sender<BTreeMap<SiteName, StoppedScans>>,
     identity: Live<Identity>,
     view: LedgerView,
     witnesses: WitnessTracker,
@@ -138,6 +143,7 @@ impl Coordinator {
             site_connections,
             charter,
             site_charters: std::sync::Mutex::default(),
+            stopped_scans: watch::Sender::default(),
             freezes: FreezeCache::default(),
             excerpts: Default::default(),
             quality_permits: Default::default(),
@@ -252,12 +258,15 @@ impl Coordinator {
             Some(site) => {
                 let sending = self.send_charters(link.sender.clone(), link.peer);
                 let showing = self.send_controls(link.sender.clone());
+                let reports = WithdrawalReports::default();
+                let keeping = self.keep_in_step(&site, link.sender.clone(), &reports);
                 let hear = |charter| self.hear_charter(&site, charter);
                 tokio::select! {
                     biased;
                     () = sending => {}
                     () = showing => {}
-                    () = self.site_connections.serve(site.clone(), link, &self.witnesses, hear) => {}
+                    () = keeping => {}
+                    () = self.site_connections.serve(site.clone(), link, &self.witnesses, &reports, hear) => {}
                 }
             }
             None if role == "custodian" => {

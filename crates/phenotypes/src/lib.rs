@@ -49,7 +49,8 @@ mod traits;
 
 pub use error::ModelError;
 pub use files::{
-    GenotypedSamples, PhenotypeFiles, WithdrawalDoubt, WithdrawalList, Withdrawn, find_table,
+    GenotypedSamples, PhenotypeFiles, WithdrawalCopy, WithdrawalDoubt, WithdrawalList, Withdrawn,
+    find_table,
 };
 pub use input_digest::input_digest;
 pub use model::{OF_ONE_CLASS, ResolvedModel, columns, count_left_out, has_level, levels, values};

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use cofit_core::Digest;
-use cofit_phenotypes::{GenotypedSamples, WithdrawalList};
+use cofit_phenotypes::{GenotypedSamples, WithdrawalCopy, WithdrawalList};
 use tempfile::TempDir;
 
 const SAMPLES: [&str; 7] = ["a", "f\t1", "g\t1", "h_b", "0600", "a21", "a214"];
@@ -150,4 +150,53 @@ fn one_sound_copy_is_enough_and_none_is_not_taken_for_empty() {
     copies.iter().for_each(|copy| fs::write(copy, "damaged").unwrap());
     site.list = Site::open(&site.folder);
     assert_eq!(site.write(""), None);
+}
+
+impl Site {
+    /// Catches up with `copy`, adds what that lacks, and returns who is left out.
+    fn agree(&self, copy: &mut WithdrawalCopy) -> Vec<usize> {
+        self.list.restore(copy).unwrap();
+        let (left_out, _) = self.read(&SAMPLES, &[]).unwrap();
+        self.list.lacking_in(copy).into_iter().for_each(|part| copy.merge(part));
+        assert_eq!(self.list.restore(copy).unwrap(), 0);
+        assert!(self.list.lacking_in(copy).is_none());
+        left_out
+    }
+
+    fn listing(text: &str) -> Self {
+        let site = Self::new();
+        site.write(text);
+        site
+    }
+}
+
+#[test]
+fn a_site_that_has_lost_its_record_gets_it_back_from_the_copy() {
+    let mut copy = WithdrawalCopy::default();
+    assert_eq!(Site::listing("a\n").agree(&mut copy), [0]);
+    assert_eq!(Site::listing("a214\n").agree(&mut copy), [0, 6]);
+    assert_eq!(Site::listing("").agree(&mut copy), [0, 6]);
+
+    let without_a_list = Site::new();
+    assert_eq!(without_a_list.list.restore(&copy).unwrap(), 2);
+    assert_eq!(without_a_list.read(&SAMPLES, &[]), None);
+    assert_eq!(without_a_list.write(""), Some((vec![0, 6], false)));
+}
+
+#[test]
+fn the_copy_brings_back_no_mistake_and_an_old_decision_forgets_no_later_withdrawal() {
+    let (mut copy, site) = (WithdrawalCopy::default(), Site::listing("a\n"));
+    assert_eq!(site.agree(&mut copy), [0]);
+    site.write("");
+    site.list.forget("a").unwrap();
+    assert!(site.agree(&mut copy).is_empty());
+    assert!(Site::listing("").agree(&mut copy).is_empty());
+
+    // On another disk the person withdraws after all, and the entry leaves the list again.
+    let later = Site::listing("a\n");
+    later.write("");
+    assert_eq!(later.agree(&mut copy), [0]);
+    assert_eq!(site.agree(&mut copy), [0]);
+    site.list.forget("a").unwrap();
+    assert!(site.agree(&mut copy).is_empty());
 }

@@ -182,7 +182,8 @@ impl ScanId {
     /// The number of hexadecimal digits in an id.
     pub const DIGITS: usize = 12;
 
-    pub(crate) fn of(request: Digest) -> Self {
+    /// Returns the id of the scan whose request has this digest.
+    pub fn of(request: Digest) -> Self {
         Self(format!("{request:.*}", Self::DIGITS))
     }
 }

@@ -3,6 +3,8 @@
 //! The coordinator gives an increasing id to everything that it asks a gateway to hold: a job
 //! context, an epoch or a job. The gateway forgets all of them when the link ends.
 
+use std::collections::BTreeSet;
+
 pub use cofit_core::{AnyId, ContextId, EpochId, JobId};
 use cofit_core::{Digest, PROTOCOL_VERSION, SiteSet};
 use cofit_masking::{KeyShare, Masked, Offer, Signature};
@@ -13,7 +15,7 @@ use serde_bytes::ByteBuf;
 use crate::history::{Approval, HistoryJob, HistoryUpdate};
 use crate::{
     Certified, CharterChain, ControlRequest, DetachedSignature, Freeze, FreezeRequest, Plan,
-    ScanRequest, Selection, Signed, WitnessedPosition,
+    ScanId, ScanRequest, Selection, Signed, WitnessedPosition,
 };
 
 /// A message from a coordinator to a gateway.
@@ -68,6 +70,13 @@ pub enum ToSite {
     ///
     /// The first value is the signature of the scan's request, which shows who owns it.
     Controlled(Box<(DetachedSignature, Signed<ControlRequest>)>),
+    /// Shows every part of the ledger's copy of the site's withdrawals. A site begins no job on its
+    /// participants' data before it has been shown them.
+    Withdrawals(Vec<SealedWithdrawals>),
+    /// Lists scans that the ledger says are over, for a site that may have missed [`Self::ScanEnded`].
+    ScansEnded(BTreeSet<ScanId>),
+    /// Shows an approval that is in the ledger, for the site's audit log only.
+    RecordedApproval(Box<Signed<Approval>>),
 }
 
 /// Signed data that several jobs refer to. The site verifies it once, when it arrives.
@@ -164,6 +173,29 @@ pub enum FromSite {
     /// Reports that the gateway ended its last link to this coordinator, because the work on it needed
     /// more memory than the gateway allows. It comes before [`Self::Capacity`].
     OverBudget,
+    /// Gives what the ledger's copy of the site's withdrawals lacks.
+    Withdrawals(SealedWithdrawals),
+    /// Reports the scans that cannot continue, because somebody whom they analyse has withdrawn.
+    Stopped(StoppedScans),
+}
+
+/// A part of a site's record of withdrawals, which is padded, and which only that site can decrypt.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct SealedWithdrawals(pub ByteBuf);
+
+/// The scans that a withdrawal at one site has stopped.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct StoppedScans {
+    /// The fingerprint of the site's present genotypes. The report holds for freezes that have it.
+    pub genotypes: Digest,
+    /// The scans.
+    pub scans: BTreeSet<ScanId>,
+}
+
+impl StoppedScans {
+    /// The reason that such a scan fails with.
+    pub const REASON: &str = "somebody has withdrawn since the scan was admitted. Its published rows \
+        remain; submit it again, after `cofit history rebuild` if it is then held";
 }
 
 /// A random number that a gateway draws when it starts. It lets a coordinator tell a gateway that

@@ -64,6 +64,8 @@ pub(crate) struct ScanAdmission {
     pub approval: Option<Signed<Approval>>,
     /// Who has approved the scan, and why.
     pub approvals: Vec<String>,
+    /// Those approvals as they were signed, for the sites' audit logs.
+    pub signed_approvals: Vec<Signed<Approval>>,
 }
 
 impl ScanRegistry {
@@ -89,6 +91,7 @@ impl ScanRegistry {
                 let note = format!("{approver}: {}", approval.body.reason);
                 if !scan.admission.approvals.contains(&note) {
                     scan.admission.approvals.push(note);
+                    scan.admission.signed_approvals.push(approval.clone());
                 }
                 // A late copy of an earlier approval does not displace that of the latest hold.
                 let is_latest = |a: &Signed<Approval>| Some(a.body.hold) == scan.admission.hold;

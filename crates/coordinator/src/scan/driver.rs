@@ -11,7 +11,7 @@ use std::time::Duration;
 use cofit_core::{Digest, SiteSet};
 use cofit_ledger::{Lease, LedgerError};
 use cofit_protocol::analyst::ScanState;
-use cofit_protocol::site::{JobContext, ToSite};
+use cofit_protocol::site::{JobContext, StoppedScans, ToSite};
 use cofit_protocol::{CharterChain, Member, OnSiteLoss, ScanId, ScanRequest, Verdict};
 
 use super::failure_detector::{FailureDetector, TICK};
@@ -195,8 +195,23 @@ impl ScanDriver {
                 let is_whole = self.count_published().await? == self.request().variants.count();
                 Ok(if is_whole { TerminalStatus { state: ScanState::Complete, reason: None } } else { status })
             }
+            status = self.wait_for_withdrawal() => {
+                self.wait_for_commit().await;
+                status
+            }
             status = self.clone().run() => status,
         }
+    }
+
+    /// Ends the scan when a site says that somebody whom it analyses has withdrawn. A scan that waits
+    /// for another site has no job in which to find that out.
+    async fn wait_for_withdrawal(&self) -> Result<TerminalStatus, LedgerError> {
+        let site = self.coordinator.stopping_site(&self.scan.id, &self.freeze.record).await;
+        if self.count_published().await? == self.request().variants.count() {
+            return std::future::pending().await;
+        }
+        let failure = JobFailure::Stopped(site, StoppedScans::REASON.into());
+        Ok(ended(ScanState::Failed, failure.to_string()))
     }
 
     async fn run(self: Arc<Self>) -> Result<TerminalStatus, LedgerError> {

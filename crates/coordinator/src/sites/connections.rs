@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use super::debts::{DebtId, Debts, Receipt};
 use crate::lock;
+use crate::site_records::WithdrawalReports;
 use crate::witness::WitnessTracker;
 
 /// How long a site may be silent and still count as reachable. Links send a heartbeat every second,
@@ -122,6 +123,7 @@ impl SiteConnections {
         site: SiteName,
         link: Link,
         witnesses: &WitnessTracker,
+        withdrawals: &WithdrawalReports,
         hear_charter: impl Fn(CharterChain),
     ) {
         let Link { sender, mut receiver, .. } = link;
@@ -158,6 +160,8 @@ impl SiteConnections {
                 FromSite::Instance(_) => {}
                 FromSite::OverBudget => lock(&connection.counters.overruns).at_gateway += 1,
                 FromSite::Charter(charter) => hear_charter(*charter),
+                FromSite::Withdrawals(part) => drop(withdrawals.lacking.send_replace(Some(part))),
+                FromSite::Stopped(scans) => drop(withdrawals.stopped.send_replace(Some(scans))),
                 FromSite::DiskError => {
                     *lock(&connection.counters.last_disk_error) = Some(Instant::now())
                 }

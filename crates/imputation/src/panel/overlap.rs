@@ -24,6 +24,10 @@ const MIN_SAME_PERSON_CONCORDANCE: f64 = 0.95;
 /// other chromosomes. Recorded markers had at least 10%.
 const MIN_RENAMED_MARKER_PERCENT: usize = 2;
 
+/// The number of shared markers from which two chromosomes may be one under two names. Different
+/// chromosomes share fewer than one by chance, on average.
+const MIN_MARKERS_OF_RENAMED_CHROMOSOME: usize = 8;
+
 /// The release log's record of one model's panel: its sample names, and their genotypes at some
 /// markers.
 #[derive(Serialize, Deserialize)]
@@ -49,11 +53,12 @@ impl PanelFingerprint {
     }
 }
 
-/// The people that a new panel shares with an earlier model, on one chromosome.
+/// The people that a new panel shares, or may share, with an earlier model, on one chromosome.
 pub(super) struct Overlap {
     pub model: Digest,
     pub chromosome: String,
-    pub people: usize,
+    /// How many they are, or `None` if the panels share too few markers to tell.
+    pub people: Option<usize>,
 }
 
 /// Computes a panel's fingerprint as its variants are read, and compares it with earlier ones.
@@ -125,7 +130,7 @@ impl<'a> FingerprintBuilder<'a> {
     }
 
     /// Finds the first earlier release that shares both people and a region of the genome with this
-    /// panel.
+    /// panel, or for which that cannot be ruled out.
     pub(super) fn overlap(&self) -> Option<Overlap> {
         let earlier = self.earlier.iter().flat_map(|fingerprint| {
             fingerprint.chromosomes.iter().map(move |old| (fingerprint, old))
@@ -136,20 +141,11 @@ impl<'a> FingerprintBuilder<'a> {
             let shared =
                 old.markers.iter().filter_map(|(key, old)| Some([old, revisited?.get(key)?]));
             let shared: Vec<[&Vec<u8>; 2]> = shared.collect();
-            let people = if shared.len() >= MARKERS_PER_BAND {
-                same_genotypes(&shared)
-            } else if *chromosome == chromosome_key(&old.name)
-                && old.positions[0] <= new.positions[1]
-                && new.positions[0] <= old.positions[1]
-            {
-                // Too few markers are shared, as after a change of genome build, so compare sample
-                // names.
-                let names: BTreeSet<&String> = fingerprint.people.iter().collect();
-                self.people.iter().filter(|name| names.contains(name)).count()
-            } else {
-                0
-            };
-            (people > 0).then(|| Overlap {
+            let people = (shared.len() >= MARKERS_PER_BAND).then(|| same_genotypes(&shared));
+            // Other sample names and other positions rule nothing out, since both can be changed.
+            let may_be_same = *chromosome == chromosome_key(&old.name)
+                || shared.len() >= MIN_MARKERS_OF_RENAMED_CHROMOSOME;
+            people.map_or(may_be_same, |people| people > 0).then(|| Overlap {
                 model: fingerprint.model,
                 chromosome: new.name.clone(),
                 people,

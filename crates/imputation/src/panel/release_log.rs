@@ -76,10 +76,19 @@ impl ReleaseLog {
         &self,
         Overlap { model, chromosome, people }: &Overlap,
     ) -> String {
+        let (finding, also) = match people {
+            Some(people) => (format!("overlaps that of model {model:.12} in {people} people"), ""),
+            None => (
+                format!(
+                    "shares too few variants with that of model {model:.12} to rule out an overlap"
+                ),
+                "you know that they have other people or other regions, or if ",
+            ),
+        };
         format!(
-            "refusing a second release: this panel overlaps that of model {model:.12} in {people} people on \
+            "refusing a second release: this panel {finding} on \
              chromosome {chromosome} (recorded in {}). The difference between two releases can show single \
-             people's haplotypes. Give out the earlier model instead; or, if nobody can come to hold both, pass \
+             people's haplotypes. Give out the earlier model instead; or, if {also}nobody can come to hold both, pass \
              --allow-second-release",
             self.folder.display()
         )

@@ -66,6 +66,17 @@ fn a_second_release_of_anyone_is_refused_unless_overridden() {
 }
 
 #[test]
+fn a_release_that_cannot_be_compared_with_an_earlier_one_needs_the_override() {
+    let (folder, everyone) = (TestFolder::new(), population(3, 80, 500, 30_000));
+    folder.build(&everyone, 5).unwrap();
+    let last = everyone.last().unwrap().position;
+    let mut lifted = people(&everyone, 0..79);
+    lifted.iter_mut().for_each(|record| record.position += last);
+    assert_refused(folder.build(&lifted, 5), "to rule out an overlap");
+    folder.build_text(&vcf_text(&lifted), 5, true).unwrap();
+}
+
+#[test]
 fn the_audit_catches_each_planted_fault() {
     let folder = TestFolder::new();
     folder.build(&population(4, 150, 100, 3000), 5).unwrap();

@@ -78,6 +78,21 @@ impl RememberedEntry {
     pub(super) fn new(edit: u32) -> Self {
         Self { edit, max_samples: None, other_ids: BTreeSet::new(), was_ended: false, doubt: None }
     }
+
+    /// Adds what another copy knows of the same entry, apart from its doubt.
+    pub(super) fn absorb(&mut self, other: &Self) {
+        self.edit = self.edit.max(other.edit);
+        self.max_samples = self.max_samples.max(other.max_samples);
+        self.other_ids.extend(other.other_ids.iter().cloned());
+        self.was_ended |= other.was_ended;
+    }
+
+    /// Returns whether absorbing `other` would change nothing.
+    pub(super) fn includes(&self, other: &Self) -> bool {
+        let mut both = self.clone();
+        both.absorb(other);
+        both == *self
+    }
 }
 
 impl RememberedWithdrawals {
@@ -91,10 +106,7 @@ impl RememberedWithdrawals {
         self.has_existed |= other.has_existed;
         for (text, theirs) in other.entries {
             let ours = self.entries.entry(text).or_insert(theirs.clone());
-            ours.edit = ours.edit.max(theirs.edit);
-            ours.max_samples = ours.max_samples.max(theirs.max_samples);
-            ours.other_ids.extend(theirs.other_ids);
-            ours.was_ended |= theirs.was_ended;
+            ours.absorb(&theirs);
             ours.doubt = ours.doubt.or(theirs.doubt);
         }
     }
@@ -143,6 +155,11 @@ impl Stored for WithdrawalDecisions {
 }
 
 impl WithdrawalDecisions {
+    /// Returns a number for a new edit of `record`, which no decision covers.
+    pub(super) fn next_edit(&self, record: &RememberedWithdrawals) -> u32 {
+        self.forgotten.values().fold(record.last_edit(), |a, &b| a.max(b)) + 1
+    }
+
     pub(super) fn has_forgotten(&self, text: &str, entry: &RememberedEntry) -> bool {
         self.forgotten.get(text) == Some(&entry.edit)
     }

@@ -15,7 +15,7 @@ use super::entries::{ListEntry, SampleIndex, entries};
 use super::withdrawal_record::{
     RememberedEntry, RememberedWithdrawals, WithdrawalDecisions, WithdrawalDoubt,
 };
-use super::{GenotypedSamples, is_there, remembered};
+use super::{GenotypedSamples, WithdrawalCopy, is_there, remembered};
 use crate::table::TableErrorKind;
 use crate::{TableError, text};
 
@@ -100,6 +100,29 @@ impl WithdrawalList {
         self.save(state)?;
         self.check_for_other_lists(state)?;
         Ok(state.record.as_ref().map_or(0, RememberedWithdrawals::last_edit))
+    }
+
+    /// Takes in the withdrawals of `copy` that the site has lost, and returns their number. The next
+    /// reading saves them.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the list or the record of earlier entries cannot be read.
+    pub fn restore(&self, copy: &WithdrawalCopy) -> Result<usize, TableError> {
+        let state = &mut *self.state.lock().unwrap_or_else(PoisonError::into_inner);
+        self.refresh_state(state)?;
+        let mut record = state.record.clone().unwrap_or_default();
+        let restored = copy.restore(&mut record, &state.decisions);
+        if state.record.as_ref() != Some(&record) {
+            (state.record, state.resolved, state.saved) = (Some(record), None, [None; 2]);
+        }
+        Ok(restored)
+    }
+
+    /// Returns what `copy` lacks of the withdrawals as they were last read, if it lacks anything.
+    pub fn lacking_in(&self, copy: &WithdrawalCopy) -> Option<WithdrawalCopy> {
+        let state = self.state.lock().unwrap_or_else(PoisonError::into_inner);
+        copy.lacking(state.record.as_ref()?, &state.decisions)
     }
 
     /// Returns a digest of the entries that the list has or has ever had, and that are obeyed.
@@ -240,7 +263,7 @@ impl WithdrawalList {
         }
         let entries = entries(&text::decode(bytes.clone()).map_err(unreadable)?);
         let entries = entries.ok_or_else(|| unreadable(std::io::Error::other("it is not text")))?;
-        let edit = decisions.forgotten.values().fold(record.last_edit(), |a, &b| a.max(b)) + 1;
+        let edit = decisions.next_edit(record);
         for ListEntry { text, is_ended, .. } in &entries {
             let entry = record.entries.entry(text.clone()).or_insert(RememberedEntry::new(edit));
             if decisions.has_forgotten(text, entry) {

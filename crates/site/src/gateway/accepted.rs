@@ -14,7 +14,7 @@ use cofit_core::format::Stored;
 use cofit_core::{Digest, durable};
 use cofit_protocol::analyst::ScanControl;
 use cofit_protocol::history::Approval;
-use cofit_protocol::{ControlRequest, DetachedSignature, Signed};
+use cofit_protocol::{ControlRequest, DetachedSignature, ScanId, Signed};
 
 use super::GatewayState;
 use super::audit::AuditedSender;
@@ -54,6 +54,29 @@ pub(super) fn accept_control(
     if let Err(error) = durable::write(&note, &request.body.to_stored()) {
         unwritten.insert(digest, request.body.clone());
         tracing::error!("cannot note in {} that scan {id} was {verb}: {error}", note.display());
+    }
+}
+
+/// Writes an approval to the audit log, once, whether or not this site takes part in its scan.
+///
+/// Its note lies under `state_dir` with the log, so a site that loses both writes the line again.
+pub(super) fn log_approval(sender: &AuditedSender, approval: &Signed<Approval>) {
+    let (site, Approval { scan, reason, .. }) = (&sender.site, &approval.body);
+    let name = Digest::of("cofit logged approval", &(approval.digest(), approval.signer));
+    let note = site.settings.state_dir.join("logged-approvals").join(name.to_string());
+    if note.exists() || reason.len() > Approval::MAX_REASON_BYTES {
+        return;
+    }
+    // If the key is new, the coordinator shows the approval again once this site has accepted it.
+    let Ok(signer) = approval.past_analyst(site.charter()) else { return };
+    let is_current = approval.current_analyst(site.charter()).is_ok();
+    let (id, key) = (ScanId::of(*scan), if is_current { "" } else { ", under a former key" });
+    let reason = reason.replace(char::is_control, " ");
+    let line = format!("the ledger has an approval of scan {id} by {signer}{key} ({reason})");
+    if sender.audit_durably(&line)
+        && let Err(error) = durable::write(&note, &[])
+    {
+        tracing::warn!("cannot note an approval in {}: {error}", note.display());
     }
 }
 

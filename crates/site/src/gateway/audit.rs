@@ -129,6 +129,12 @@ fn describe(message: &FromSite) -> String {
         FromSite::Charter(charter) => {
             return format!("sent that it has accepted charter {}", charter.fingerprint());
         }
+        FromSite::Withdrawals(part) => {
+            return format!("sent withdrawals that only it can decrypt, {} bytes", part.0.len());
+        }
+        FromSite::Stopped(stopped) => {
+            return format!("sent that withdrawals have stopped {} scans", stopped.scans.len());
+        }
         FromSite::DiskError => return "sent that it cannot write".into(),
         FromSite::OverBudget => return "sent that its last link needed too much memory".into(),
         FromSite::Reply(id, reply) => (id, reply),

@@ -6,19 +6,21 @@ use std::time::Duration;
 use cofit_core::defence::Defence;
 use cofit_core::{Digest, SiteWarning};
 use cofit_phenotypes::{
-    GenotypedSamples, PhenotypeFiles, PhenotypeTable, ResolvedModel, TableError, WithdrawalList,
-    Withdrawn,
+    GenotypedSamples, PhenotypeFiles, PhenotypeTable, ResolvedModel, TableError, WithdrawalCopy,
+    WithdrawalList, Withdrawn,
 };
 use cofit_protocol::ScanId;
+use cofit_protocol::site::StoppedScans;
 
 use super::decline::DeclineReason;
+use super::withdrawn_scans::Sweeper;
 use super::worker_pool::SiteManifest;
 use super::{Gateway, GatewayState};
 use crate::blocking::run_blocking;
 
 /// How often an idle gateway reads the withdrawal list, so that it remembers an entry even if no
 /// scan runs while the entry is there. Jobs read the list themselves.
-const WITHDRAWAL_POLL_PERIOD: Duration = Duration::from_secs(1);
+pub(super) const WITHDRAWAL_POLL_PERIOD: Duration = Duration::from_secs(1);
 
 /// The files that the site's staff edit while the gateway runs.
 pub(super) struct InputFiles {
@@ -88,6 +90,31 @@ impl GatewayState {
         Ok(WithdrawnSamples((0..flags.len()).filter(|&sample| flags[sample]).collect()))
     }
 
+    fn last_withdrawal(&self) -> Result<u32, DeclineReason> {
+        match self.pool.known_manifest() {
+            Some(manifest) => Ok(self.withdrawn(&manifest)?.last_edit),
+            None => self.input_files.withdrawals.refresh().map_err(unknown_withdrawals),
+        }
+    }
+
+    /// Takes in the ledger's `copy` of the withdrawals. Returns the result of [`last_withdrawal`], and
+    /// what the copy lacks. This blocks the thread.
+    pub(super) fn compare_withdrawals(
+        &self,
+        copy: &WithdrawalCopy,
+    ) -> (Result<u32, DeclineReason>, Option<WithdrawalCopy>) {
+        let list = &self.input_files.withdrawals;
+        match list.restore(copy) {
+            Err(error) => return (Err(unknown_withdrawals(error)), None),
+            Ok(0) => {}
+            Ok(restored) => tracing::warn!(
+                "the ledger had {restored} withdrawals that this site had lost, and they are obeyed \
+                 again; if its disk was restored, check that the withdrawal list is complete"
+            ),
+        }
+        (self.last_withdrawal(), list.lacking_in(copy))
+    }
+
     /// Reads the withdrawal list, and applies [`WithdrawnSamples::check_consent`].
     pub(super) fn check_consent(
         &self,
@@ -99,7 +126,7 @@ impl GatewayState {
 }
 
 /// The indices of the samples that have withdrawn.
-pub(super) struct WithdrawnSamples(Vec<usize>);
+pub(super) struct WithdrawnSamples(pub Vec<usize>);
 
 impl WithdrawnSamples {
     /// Stops a scan for good if one of its `analysed` samples has withdrawn. All of a scan's rows
@@ -107,11 +134,7 @@ impl WithdrawnSamples {
     pub(super) fn check_consent(&self, analysed: &[bool]) -> Result<(), DeclineReason> {
         let is_affected = self.0.iter().any(|&sample| analysed.get(sample) == Some(&true));
         if is_affected && Defence::Withdrawals.is_enabled() {
-            return Err(DeclineReason::Permanent(
-                "somebody has withdrawn since the scan was admitted. Its published rows remain; \
-                 submit it again, after `cofit history rebuild` if it is then held"
-                    .into(),
-            ));
+            return Err(DeclineReason::Permanent(StoppedScans::REASON.into()));
         }
         Ok(())
     }
@@ -160,11 +183,7 @@ fn unknown_withdrawals(error: TableError) -> DeclineReason {
 /// while the list is unreadable or in doubt.
 pub(super) async fn last_withdrawal(site: &Arc<GatewayState>) -> Result<u32, DeclineReason> {
     let site = site.clone();
-    let read = move || match site.pool.known_manifest() {
-        Some(manifest) => Ok(site.withdrawn(&manifest)?.last_edit),
-        None => site.input_files.withdrawals.refresh().map_err(unknown_withdrawals),
-    };
-    run_blocking(read).await
+    run_blocking(move || site.last_withdrawal()).await
 }
 
 /// Reads the phenotypes once the genotypes are known, so that the site knows whom they list before
@@ -178,15 +197,21 @@ pub(super) async fn read_at_start(site: Arc<GatewayState>) {
     }
 }
 
-/// Reads the withdrawal list again and again, for ever.
+/// Reads the withdrawal list again and again, for ever, and deletes the columns that it affects.
 pub(super) async fn watch_withdrawals(site: Arc<GatewayState>) {
-    let mut last_error = None;
+    let (mut last_error, mut sweeper) = (None, Sweeper::default());
     loop {
         let error = last_withdrawal(&site).await.err();
         if let Some(error) = error.as_ref().filter(|_| error != last_error) {
             tracing::warn!("scans will wait for this site, because {error}");
         }
         last_error = error;
+        let swept = site.clone();
+        let sweep = move || {
+            sweeper.sweep(&swept);
+            sweeper
+        };
+        sweeper = run_blocking(sweep).await;
         tokio::time::sleep(WITHDRAWAL_POLL_PERIOD).await;
     }
 }

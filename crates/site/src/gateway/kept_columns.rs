@@ -4,19 +4,21 @@
 //! A file is named after the scan and the digest by which its plan pins the columns. Whoever loads it
 //! checks that digest, and falls back on the phenotype file if it is damaged or gone.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
 use cofit_core::format::{self, Stored};
 use cofit_core::{Columns, Digest, durable};
+use cofit_protocol::ScanId;
 use serde::{Deserialize, Serialize};
 
 use super::GatewayState;
 use super::decline::DeclineReason;
+use super::withdrawn_scans::NOTE_PREFIX;
 
-/// How long columns are kept at most. This removes those of a scan that ended while the site was
-/// away, or that stopped and was never resumed.
+/// How long columns are kept at most. This removes those of a scan that stopped and was never resumed.
 const MAX_AGE: Duration = Duration::from_secs(30 * 24 * 3600);
 
 #[derive(Serialize, Deserialize)]
@@ -43,7 +45,16 @@ pub(super) fn files_of(site: &GatewayState, scan: Digest) -> impl Iterator<Item 
 }
 
 fn belongs_to(path: &Path, scan: Digest) -> bool {
-    path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(&format!("{scan:.32}-")))
+    name(path).starts_with(&format!("{scan:.32}-"))
+}
+
+pub(super) fn name(path: &Path) -> &str {
+    path.file_name().and_then(|name| name.to_str()).unwrap_or_default()
+}
+
+/// Returns the id of the scan for which the file at `path` is kept.
+pub(super) fn scan_of(path: &Path) -> Option<ScanId> {
+    Some(ScanId(name(path).trim_start_matches(NOTE_PREFIX).get(..ScanId::DIGITS)?.into()))
 }
 
 /// Returns the reason to decline when a file in [`folder`] cannot be written.
@@ -77,18 +88,28 @@ pub(super) fn load(site: &GatewayState, scan: Digest, pinned: Digest) -> Option<
 
 /// Iterates over the readable columns that were kept for any of the plans of `scan`.
 pub(super) fn of_any_plan(site: &GatewayState, scan: Digest) -> impl Iterator<Item = Columns> {
-    let paths = files_of(site, scan).filter(|path| path.extension().is_none());
-    paths.filter_map(|path| Some(KeptColumns::from_stored(&fs::read(path).ok()?).ok()?.0))
+    files_of(site, scan).filter_map(|path| read(&path))
 }
 
-/// Deletes what was kept for a scan that has ended, and all that is too old.
-pub(super) fn discard(site: &GatewayState, scan: Digest) {
-    for path in files(site) {
+/// Returns the columns in the file at `path`, if it has any.
+pub(super) fn read(path: &Path) -> Option<Columns> {
+    let has_columns = path.extension().is_none() && !name(path).starts_with(NOTE_PREFIX);
+    Some(KeptColumns::from_stored(&has_columns.then(|| fs::read(path).ok())??).ok()?.0)
+}
+
+/// Deletes what was kept for the scans that have `ended`, and all that is too old.
+pub(super) fn discard(site: &GatewayState, ended: &BTreeSet<ScanId>) {
+    delete(site, |path| {
         let age =
             path.metadata().and_then(|file| file.modified()).ok().and_then(|at| at.elapsed().ok());
-        if (belongs_to(&path, scan) || age > Some(MAX_AGE))
-            && let Err(error) = fs::remove_file(&path)
-        {
+        scan_of(path).is_some_and(|scan| ended.contains(&scan)) || age > Some(MAX_AGE)
+    });
+}
+
+/// Deletes the kept files that `is_unwanted` chooses.
+pub(super) fn delete(site: &GatewayState, is_unwanted: impl Fn(&PathBuf) -> bool) {
+    for path in files(site).filter(is_unwanted) {
+        if let Err(error) = fs::remove_file(&path) {
             tracing::debug!("cannot delete {}: {error}", path.display());
         }
     }

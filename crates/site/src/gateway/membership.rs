@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 
 use super::{GatewayState, session};
 use crate::backoff::Backoff;
+use crate::blocking::run_blocking;
 
 /// The charter and the key of a running gateway, which its caller may replace at any time.
 #[derive(Clone)]
@@ -98,7 +99,8 @@ pub(super) async fn serve_coordinators(
 ) -> Infallible {
     let membership = &site.settings.membership;
     loop {
-        let current = site.credentials.newest();
+        let (current, cleared) = (site.credentials.newest(), site.clone());
+        run_blocking(move || cleared.delete_unneeded_values()).await;
         let mut sessions = JoinSet::new();
         for coordinator in &current.charter.coordinators {
             sessions.spawn(keep_connected(site.clone(), coordinator.clone(), dialer.clone()));

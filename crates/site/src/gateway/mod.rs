@@ -10,6 +10,8 @@
 //! - `jobs`, which takes a freeze, admits or plans scans, or fits a batch, with the secure sums of `rounds`;
 //! - `inputs` and `kept_columns`, which read the phenotypes and withdrawals, and keep each running
 //!   scan's columns;
+//! - `ledger_withdrawals`, which keeps a copy of the withdrawals in the ledger, and `withdrawn_scans`,
+//!   which deletes the columns that a withdrawal affects;
 //! - `quality`, which keeps what the checks of the site's data need between jobs;
 //! - `worker_pool`, which has the site's workers read the genotypes;
 //! - `audit`, which logs every message before it is sent;
@@ -24,11 +26,13 @@ mod inputs;
 mod jobs;
 mod kept_columns;
 mod kept_tables;
+mod ledger_withdrawals;
 mod membership;
 mod models;
 mod quality;
 mod rounds;
 mod session;
+mod withdrawn_scans;
 mod witness;
 mod worker_pool;
 
@@ -213,6 +217,16 @@ impl GatewayState {
 
     fn history_secret(&self) -> [u8; 32] {
         self.settings.history_secret()
+    }
+
+    /// Deletes the participants' values that the strict policy stored, unless that is still the policy.
+    /// This blocks the thread.
+    fn delete_unneeded_values(&self) {
+        if self.charter().rules.policy != cofit_core::Policy::Strict
+            && let Err(error) = History::delete_values(&self.settings.history_dir.join("checks"))
+        {
+            tracing::error!("cannot delete the values that the strict policy stored: {error}");
+        }
     }
 
     /// Returns whether release 0.1.0 has left scans in the history's directory.

@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 use super::audit::AuditedSender;
 use super::decline::DeclineReason;
 use super::inputs::last_withdrawal;
+use super::ledger_withdrawals::LedgerWithdrawals;
 
 /// Estimates a job's memory from its upload. Between rounds it keeps the total, and about as much
 /// again that it has derived from it.
@@ -34,6 +35,7 @@ pub(super) struct RemoteSum {
     pub reservation: Option<Reservation>,
     /// The withdrawal list's last edit when the job began, if the job is one that honours them.
     pub withdrawals: Option<u32>,
+    pub ledger_withdrawals: Arc<LedgerWithdrawals>,
 }
 
 /// The slot through which a session gives a job the total that it is waiting for.
@@ -83,6 +85,11 @@ impl RemoteSum {
     pub(super) fn decline(&self, reason: DeclineReason) {
         tracing::warn!("declined a job: {reason}");
         self.sender.reply(self.id, Reply::Declined(reason));
+    }
+
+    /// Waits until the ledger has every withdrawal that this site has read, and returns the last edit.
+    pub(super) async fn agree_withdrawals(&self) -> Result<u32, DeclineReason> {
+        self.ledger_withdrawals.agree(&self.sender).await
     }
 
     /// Declines if the withdrawal list has become unreadable or has grown since the job began.

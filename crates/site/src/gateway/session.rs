@@ -10,7 +10,7 @@ use std::sync::Arc;
 use cofit_core::SiteSet;
 use cofit_masking::{Epoch, KeyExchange, KeyShare, Offer, PairedExchange};
 use cofit_protocol::site::{AnyId, EpochId, FromSite, Job, JobId, Reply, ToSite, epoch_context};
-use cofit_protocol::{Coordinator, Signed, WitnessedPosition};
+use cofit_protocol::{Coordinator, ScanId, Signed, WitnessedPosition};
 use cofit_transport::{AbortOnDrop, Dial, LinkError, MemoryBudget, Reservation, handshake, spawn};
 use tokio::sync::watch;
 
@@ -19,6 +19,7 @@ use super::audit::AuditedSender;
 use super::context_cache::ContextCache;
 use super::jobs::ResolvedJob;
 use super::kept_columns;
+use super::ledger_withdrawals::LedgerWithdrawals;
 use super::rounds::{PendingTotal, RemoteSum};
 use crate::BoxError;
 use crate::backoff::link_gauge;
@@ -66,8 +67,11 @@ pub(super) async fn serve(
     let (to_witness, positions) = watch::channel(None);
     let _witnessing = spawn(witness_positions(sender.clone(), positions));
     let _reporting = spawn(report_capacity(sender.clone()));
+    let ledger_withdrawals = Arc::<LedgerWithdrawals>::default();
+    let _following = spawn(ledger_withdrawals.clone().follow(sender.clone()));
     let mut session = CoordinatorSession {
         sender,
+        ledger_withdrawals,
         to_witness,
         contexts: ContextCache::default(),
         epochs: BTreeMap::new(),
@@ -127,6 +131,7 @@ async fn report_capacity(sender: AuditedSender) {
 /// Everything that one coordinator has asked the gateway to hold.
 struct CoordinatorSession {
     sender: AuditedSender,
+    ledger_withdrawals: Arc<LedgerWithdrawals>,
     to_witness: watch::Sender<Option<ShownPosition>>,
     contexts: ContextCache,
     epochs: BTreeMap<EpochId, EpochMembership>,
@@ -201,7 +206,12 @@ impl CoordinatorSession {
             ToSite::ReportPosition => return self.to_witness.send_modify(|_| {}),
             ToSite::ScanEnded(scan) => {
                 self.sender.site.quality.forget(scan);
-                return kept_columns::discard(&self.sender.site, scan);
+                return kept_columns::discard(&self.sender.site, &[ScanId::of(scan)].into());
+            }
+            ToSite::ScansEnded(scans) => return kept_columns::discard(&self.sender.site, &scans),
+            ToSite::Withdrawals(parts) => return self.ledger_withdrawals.show(parts),
+            ToSite::RecordedApproval(approval) => {
+                return super::accepted::log_approval(&self.sender, &approval);
             }
             ToSite::DuplicateGateway => {
                 return tracing::error!(
@@ -313,6 +323,7 @@ impl CoordinatorSession {
             pending_total: pending_total.clone(),
             reservation: None,
             withdrawals: None,
+            ledger_withdrawals: self.ledger_withdrawals.clone(),
         };
         let task = spawn(job.run(sites.clone(), sum));
         let _reservation = [reservation, self.sender.link.reserve(JOB_OVERHEAD_BYTES)];

@@ -9,7 +9,7 @@ use cofit_masking::{Masked, Offer, Signature};
 use cofit_protocol::history::{Basis, Candidate, HistoryJob, HistoryTask};
 use cofit_protocol::site::{
     AnyId, BatchPart, ContextId, EpochId, FromSite, IterationBudget, Job, JobContext, JobId, Reply,
-    SignedRecord, ToSite,
+    SealedWithdrawals, SignedRecord, ToSite,
 };
 use cofit_protocol::{Batch, Certified, Freeze, FreezeRequest, JobRecord, ScanRequest, Signed};
 use cofit_transport::{Link, handshake};
@@ -27,6 +27,8 @@ pub(crate) struct MaliciousCoordinator {
     pub uploads: Vec<Vec<Masked>>,
     arrivals: mpsc::Receiver<Link>,
     links: BTreeMap<String, Link>,
+    /// The withdrawals that each site has sent, which an honest coordinator would keep in its ledger.
+    withdrawals: BTreeMap<String, Vec<SealedWithdrawals>>,
     /// The freeze and the request of each scan's context.
     scans: BTreeMap<ContextId, (ContextId, Signed<ScanRequest>)>,
 }
@@ -119,6 +121,7 @@ impl MaliciousCoordinator {
             uploads: Vec::new(),
             arrivals,
             links: BTreeMap::new(),
+            withdrawals: BTreeMap::new(),
             scans: BTreeMap::new(),
         };
         attacker.accept_sites(SITES.len()).await;
@@ -177,6 +180,9 @@ impl MaliciousCoordinator {
             let mut link = self.arrivals.recv().await.unwrap();
             handshake(&mut link, Some(self.testbed.charter.root())).await.unwrap();
             let site = self.testbed.charter.site_with_key(&link.peer).unwrap();
+            link.sender.send(&ToSite::Withdrawals(
+                self.withdrawals.entry(site.to_string()).or_default().clone(),
+            ));
             self.links.insert(site.to_string(), link);
         }
     }
@@ -211,7 +217,7 @@ impl MaliciousCoordinator {
         id: impl Into<AnyId>,
     ) -> Result<Reply, String> {
         let id = id.into();
-        let receiver = &mut self.links.get_mut(site).unwrap().receiver;
+        let Link { sender, receiver, .. } = self.links.get_mut(site).unwrap();
         loop {
             let message = timeout(Duration::from_secs(60), receiver.recv()).await;
             match message
@@ -227,6 +233,11 @@ impl MaliciousCoordinator {
                     return Err(reasons.collect::<Vec<_>>().join("; "));
                 }
                 FromSite::Reply(to, reply) if to == id => return Ok(reply),
+                FromSite::Withdrawals(part) => {
+                    let parts = self.withdrawals.entry(site.into()).or_default();
+                    parts.push(part);
+                    sender.send(&ToSite::Withdrawals(parts.clone()));
+                }
                 _ => {}
             }
         }

@@ -100,6 +100,15 @@ impl History {
         Ok(history)
     }
 
+    /// Deletes the participants' values that the strict policy has stored in `directory`.
+    ///
+    /// # Errors
+    ///
+    /// Fails if a file cannot be deleted.
+    pub fn delete_values(directory: &Path) -> Result<(), HistoryError> {
+        ValueCache::new(directory.join("values")).clear()
+    }
+
     /// Returns the recipe of every scan in the history, which a [`ColumnSource`](super::ColumnSource)
     /// may be asked for again.
     pub fn recipes(&self) -> impl Iterator<Item = &[u8]> {

@@ -7,8 +7,8 @@ use cofit_core::Columns;
 use super::columns::SiteData;
 use super::plan::columns_digest;
 use super::{DeclineReason, GatewayState, VerifiedPlan};
-use crate::gateway::kept_columns;
 use crate::gateway::worker_pool::SiteManifest;
+use crate::gateway::{kept_columns, withdrawn_scans};
 
 /// The most earlier states of the withdrawal list on which a scan's columns are tried.
 pub(super) const MAX_EARLIER_WITHDRAWALS: usize = 8;
@@ -26,6 +26,7 @@ pub(super) async fn get(
     if let Some(columns) = kept_columns::load(site, plan.scan.digest, pinned).filter(is_pinned) {
         return Ok(columns);
     }
+    withdrawn_scans::check(site, manifest, plan.scan.digest)?;
     let (mut data, admitted) = (SiteData::read(site, manifest.clone())?, &plan.admitted);
     data.fetch_dosages(site, &admitted.recipe).await;
     let inputs = &data.inputs;

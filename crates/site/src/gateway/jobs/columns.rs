@@ -15,7 +15,7 @@ use cofit_transport::{Reservation, Sender};
 use super::{DeclineReason, GatewayState, VerifiedScan};
 use crate::gateway::inputs::Inputs;
 use crate::gateway::worker_pool::SiteManifest;
-use crate::gateway::{kept_columns, kept_tables};
+use crate::gateway::{kept_columns, kept_tables, withdrawn_scans};
 
 /// All that this site's columns are computed from, as it was at one moment.
 pub(super) struct SiteData {
@@ -43,7 +43,9 @@ impl SiteData {
         scan: &VerifiedScan,
     ) -> Result<Self, DeclineReason> {
         let present = || Ok(site.inputs(&manifest)?.table);
-        let Some(table) = kept_tables::load(site, scan.digest, present)? else {
+        let table = kept_tables::load(site, scan.digest, present);
+        withdrawn_scans::check(site, &manifest, scan.digest)?;
+        let Some(table) = table? else {
             return Self::read(site, manifest);
         };
         let withdrawn = site.withdrawn(&manifest)?;

@@ -36,7 +36,6 @@ use super::GatewayState;
 use super::audit::AuditedSender;
 use super::context_cache::{ContextCache, VerifiedFreeze, VerifiedPlan, VerifiedScan};
 use super::decline::DeclineReason;
-use super::inputs::last_withdrawal;
 use super::rounds::RemoteSum;
 use crate::blocking::block_in_place_future;
 use crate::gateway::worker_pool::SiteManifest;
@@ -168,7 +167,7 @@ impl ResolvedJob {
     async fn run_to_end(&self, sites: SiteSet, mut sum: RemoteSum) {
         let site = sum.sender.site.clone();
         if self.honours_withdrawals() {
-            match last_withdrawal(&site).await {
+            match sum.agree_withdrawals().await {
                 Ok(edit) => sum.withdrawals = Some(edit),
                 Err(reason) => return sum.decline(reason),
             }
@@ -177,12 +176,12 @@ impl ResolvedJob {
             Self::Quality(plan) => {
                 let record = block_in_place_future(quality::check(&site, plan, sites, &mut sum));
                 let record = record.await;
-                finish(&sum, record);
+                finish(&sum, record).await;
             }
             Self::Traits(request) => {
                 let list = traits::list(&site, request, sites, &mut sum);
                 let record = block_in_place_future(list).await;
-                finish(&sum, record);
+                finish(&sum, record).await;
             }
             Self::Freeze(request) => {
                 let handle = sum.handle();
@@ -194,14 +193,14 @@ impl ResolvedJob {
                     &mut sum,
                 ))
                 .await;
-                finish(&sum, record);
+                finish(&sum, record).await;
             }
             Self::History(job, scans) => {
                 let handle = &sum.handle();
                 let sender = &handle.sender;
                 let run = HistoryRun { site: &site, sender, handle, sites: &sites, job };
                 let record = block_in_place_future(run.run(scans, &mut sum)).await;
-                finish(&sum, record);
+                finish(&sum, record).await;
             }
             Self::Plan(scan, admission, earlier_plans) => {
                 let record = block_in_place_future(plan::make(
@@ -216,12 +215,12 @@ impl ResolvedJob {
                 if let Ok(Plan { verdict, .. }) = &record {
                     sum.sender.audit(&format!("verdict on {}: {verdict}", scan.request.id()));
                 }
-                finish(&sum, record);
+                finish(&sum, record).await;
             }
             Self::Batch(job) => {
                 let fit = async {
                     let records = job.fit(&site, &sites, &mut sum).await;
-                    finish_group(&sum, records);
+                    finish_group(&sum, records).await;
                 };
                 if job.is_large() { block_in_place_future(fit).await } else { fit.await }
             }
@@ -249,18 +248,39 @@ impl fmt::Display for ResolvedJob {
 }
 
 /// Sends the last reply of a job that has one record.
-fn finish<R: JobRecord>(sum: &RemoteSum, record: Result<R, DeclineReason>) {
+async fn finish<R: JobRecord>(sum: &RemoteSum, record: Result<R, DeclineReason>) {
     match record {
         Ok(record) => sign(sum, &[record]),
-        Err(reason) => sum.decline(reason),
+        Err(reason) => match record_before_stopping(sum, &reason).await {
+            Ok(()) => sum.decline(reason),
+            Err(waiting) => sum.decline(waiting),
+        },
+    }
+}
+
+/// Has the ledger record any withdrawal that `reason` may come from, before it ends a scan.
+async fn record_before_stopping(
+    sum: &RemoteSum,
+    reason: &DeclineReason,
+) -> Result<(), DeclineReason> {
+    match reason {
+        DeclineReason::Permanent(_) if sum.withdrawals.is_some() => {
+            sum.agree_withdrawals().await.map(drop)
+        }
+        _ => Ok(()),
     }
 }
 
 /// Sends the last reply of a job that has one record for each member of a scan group.
-fn finish_group<R: JobRecord>(sum: &RemoteSum, records: Result<Vec<R>, Declines>) {
+async fn finish_group<R: JobRecord>(sum: &RemoteSum, records: Result<Vec<R>, Declines>) {
     match records {
         Ok(records) => sign(sum, &records),
         Err(declines) => {
+            for (_, reason) in &declines {
+                if let Err(waiting) = record_before_stopping(sum, reason).await {
+                    return sum.decline(waiting);
+                }
+            }
             declines.iter().for_each(|(_, reason)| tracing::warn!("declined a job: {reason}"));
             sum.sender.reply(sum.id, Reply::DeclinedMembers(declines));
         }
@@ -280,7 +300,7 @@ fn sign<R: JobRecord>(sum: &RemoteSum, records: &[R]) {
 
 /// Returns the fingerprint by which a freeze pins this site's genotypes. It is keyed, so that
 /// nobody else can test a guess at the genotypes against it.
-fn genotype_fingerprint(site: &GatewayState, manifest: &SiteManifest) -> Digest {
+pub(super) fn genotype_fingerprint(site: &GatewayState, manifest: &SiteManifest) -> Digest {
     site.identity().keyed_digest("cofit genotypes", &manifest.digest.0)
 }
 

@@ -1,0 +1,198 @@
+//! Keeps what each site stores in step with the ledger, also after the site was away or was restored.
+//!
+//! A site is shown its own encrypted withdrawals, the scans whose columns it can delete, and the
+//! approvals that belong in its audit log.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use cofit_core::SiteName;
+use cofit_ledger::LedgerError;
+use cofit_protocol::analyst::ScanState;
+use cofit_protocol::site::{SealedWithdrawals, StoppedScans, ToSite};
+use cofit_protocol::{Freeze, ScanId};
+use cofit_transport::Sender;
+use tokio::sync::watch;
+use tokio::time::sleep;
+
+use crate::Coordinator;
+use crate::ledger_view::{LedgerEvent, LedgerStatus, RegisteredScan};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// The most bytes of one site's withdrawals, which allow 30,000 edits of its list.
+const MAX_WITHDRAWAL_BYTES: usize = 64 << 20;
+/// A site is shown no further approval while this much is waiting to be sent to it.
+const MAX_BACKLOG_BYTES: usize = 64 << 10;
+
+/// The latest that a site has sent on one link about its withdrawals.
+#[derive(Default)]
+pub(crate) struct WithdrawalReports {
+    /// The part that the ledger's copy lacks. Each one includes those before it.
+    pub lacking: watch::Sender<Option<SealedWithdrawals>>,
+    pub stopped: watch::Sender<Option<StoppedScans>>,
+}
+
+impl Coordinator {
+    /// Serves one link to `site`. It never returns.
+    pub(crate) async fn keep_in_step(
+        &self,
+        site: &SiteName,
+        link: Sender,
+        reports: &WithdrawalReports,
+    ) {
+        // A view that is behind, or of a ledger that was rolled back, could lack a withdrawal.
+        let mut status = self.view.status.subscribe();
+        loop {
+            drop(status.wait_for(|status| *status == LedgerStatus::Verified).await);
+            if self.view.tolerate_full_disk(self.view.catch_up().await).await.is_ok() {
+                break;
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+        tokio::select! {
+            biased;
+            () = self.show_withdrawals_and_ends(site, &link) => {}
+            () = self.show_approvals(&link) => {}
+            () = self.record_withdrawals(site, reports) => {}
+            () = self.note_stopped_scans(site, reports) => {}
+        }
+    }
+
+    async fn show_withdrawals_and_ends(&self, site: &SiteName, link: &Sender) {
+        let (mut changes, mut status) =
+            (self.view.registry.subscribe(), self.view.status.subscribe());
+        let (mut shown_parts, mut shown_ends) = (None, BTreeSet::new());
+        loop {
+            {
+                let registry = changes.borrow_and_update();
+                let parts = registry.withdrawals.get(site).map_or(&[][..], Vec::as_slice);
+                let is_verified = *status.borrow_and_update() == LedgerStatus::Verified;
+                if is_verified && shown_parts.as_deref() != Some(parts) {
+                    link.send(&ToSite::Withdrawals(shown_parts.insert(parts.to_vec()).clone()));
+                }
+                let mut ends = BTreeSet::new();
+                for scan in registry.scans.values() {
+                    // A scan that is resumed can end again.
+                    let end = (scan.id.clone(), scan.controls.next_number());
+                    if scan.needs_no_columns()
+                        && scan.request.body.sites.contains(site)
+                        && shown_ends.insert(end)
+                    {
+                        ends.insert(scan.id.clone());
+                    }
+                }
+                if !ends.is_empty() {
+                    link.send(&ToSite::ScansEnded(ends));
+                }
+            }
+            tokio::select! {
+                biased;
+                _ = changes.changed() => {}
+                _ = status.changed() => {}
+            }
+        }
+    }
+
+    async fn show_approvals(&self, link: &Sender) {
+        let (mut registry, mut shown) = (self.view.registry.subscribe(), BTreeMap::new());
+        loop {
+            let mut unshown = Vec::new();
+            for scan in registry.borrow_and_update().scans.values() {
+                let all = &scan.admission.signed_approvals;
+                if !all.is_empty() {
+                    let before = shown.insert(scan.id.clone(), all.len()).unwrap_or(0);
+                    unshown.extend(all.iter().skip(before).cloned());
+                }
+            }
+            for approval in unshown {
+                while link.backlog_bytes() > MAX_BACKLOG_BYTES {
+                    sleep(RETRY_PAUSE).await;
+                }
+                link.send(&ToSite::RecordedApproval(Box::new(approval)));
+            }
+            registry.changed().await.expect("the coordinator keeps its registry");
+        }
+    }
+
+    async fn record_withdrawals(&self, site: &SiteName, reports: &WithdrawalReports) {
+        let mut lacking = reports.lacking.subscribe();
+        loop {
+            let part = lacking.borrow_and_update().clone();
+            if let Some(part) = part
+                && let Err(error) = self.record_part(site, part).await
+            {
+                tracing::debug!(%site, "cannot record its withdrawals yet: {error}");
+                sleep(RETRY_PAUSE).await;
+                continue;
+            }
+            lacking.changed().await.expect("the reports outlive this borrow");
+        }
+    }
+
+    async fn record_part(
+        &self,
+        site: &SiteName,
+        part: SealedWithdrawals,
+    ) -> Result<(), LedgerError> {
+        self.view.catch_up().await?;
+        {
+            let registry = self.view.registry.borrow();
+            let parts = registry.withdrawals.get(site).map_or(&[][..], Vec::as_slice);
+            if parts.contains(&part) {
+                return Ok(());
+            }
+            // A tiny part counts as a kilobyte, for the room that its entry takes.
+            let bytes = parts.iter().chain([&part]).map(|part| part.0.len().max(1024));
+            if bytes.sum::<usize>() > MAX_WITHDRAWAL_BYTES {
+                tracing::error!(%site, "has sent more withdrawals than the ledger keeps for a site");
+                return Ok(());
+            }
+        }
+        let event = LedgerEvent::Withdrawals(site.clone(), part);
+        self.view.append(None, vec![event.entry(None)]).await?;
+        self.view.catch_up().await
+    }
+
+    async fn note_stopped_scans(&self, site: &SiteName, reports: &WithdrawalReports) {
+        let mut stopped = reports.stopped.subscribe();
+        loop {
+            if let Some(now) = stopped.borrow_and_update().clone() {
+                self.stopped_scans.send_modify(|all| drop(all.insert(site.clone(), now)));
+            }
+            stopped.changed().await.expect("the reports outlive this borrow");
+        }
+    }
+
+    /// Waits until a site of one of the scan's plans says that a withdrawal has stopped it.
+    pub(crate) async fn stopping_site(&self, id: &ScanId, freeze: &Freeze) -> SiteName {
+        let (mut stopped, mut registry) =
+            (self.stopped_scans.subscribe(), self.view.registry.subscribe());
+        loop {
+            let stops = |(site, report): &(&SiteName, &StoppedScans)| {
+                let frozen = freeze.sites.index_of(site).and_then(|at| freeze.genotypes.get(at));
+                let is_planned =
+                    |scan: RegisteredScan| scan.site_sets.iter().any(|sites| sites.contains(site));
+                report.scans.contains(id)
+                    && frozen == Some(&report.genotypes)
+                    && self.view.scan(id).is_some_and(is_planned)
+            };
+            if let Some((site, _)) = stopped.borrow_and_update().iter().find(stops) {
+                return site.clone();
+            }
+            tokio::select! {
+                biased;
+                _ = stopped.changed() => {}
+                _ = registry.changed() => {}
+            }
+        }
+    }
+}
+
+impl RegisteredScan {
+    /// Returns whether the sites should delete the scan's columns. A cancelled scan that is resumed
+    /// computes them again.
+    fn needs_no_columns(&self) -> bool {
+        use ScanState::{Cancelled, Complete, Failed, Refused};
+        self.is_closed_by_loss || matches!(self.state(), Complete | Failed | Refused | Cancelled)
+    }
+}

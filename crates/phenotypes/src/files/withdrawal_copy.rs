@@ -1,0 +1,88 @@
+//! The copy of a site's withdrawals that is kept away from the site, so that they outlive its disks.
+//!
+//! The copy only grows. It is the union of any number of parts, in any order.
+
+use std::collections::BTreeMap;
+
+use cofit_core::format::Stored;
+use serde::{Deserialize, Serialize};
+
+use super::withdrawal_record::{RememberedWithdrawals, WithdrawalDecisions};
+
+/// Some of a site's withdrawals. It names participants, so it must be encrypted before it leaves.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct WithdrawalCopy {
+    record: RememberedWithdrawals,
+    /// The entries that the operator has called mistakes, each with the last edit that this covers.
+    forgotten: BTreeMap<String, u32>,
+}
+
+impl Stored for WithdrawalCopy {
+    const NAME: &'static str = "a copy of a site's withdrawals";
+    const FORMAT: u8 = 1;
+}
+
+impl WithdrawalCopy {
+    /// Adds another part of the copy.
+    pub fn merge(&mut self, other: Self) {
+        self.record.merge(other.record);
+        for (text, edit) in other.forgotten {
+            let ours = self.forgotten.entry(text).or_default();
+            *ours = edit.max(*ours);
+        }
+    }
+
+    /// Adds what the site's `record` lacks, and returns how many entries it did not obey before.
+    ///
+    /// It never makes the site forget an entry. Only the operator does that.
+    pub(super) fn restore(
+        &self,
+        record: &mut RememberedWithdrawals,
+        decisions: &WithdrawalDecisions,
+    ) -> usize {
+        // An entry that returns counts as a new edit, so that running jobs notice it.
+        let next = decisions.next_edit(record);
+        let mut restored = 0;
+        for (text, theirs) in &self.record.entries {
+            let forgotten = self.forgotten.get(text).copied().filter(|&edit| edit >= theirs.edit);
+            let ours = record.entries.get_mut(text);
+            let is_obeyed = ours.as_ref().is_some_and(|ours| !decisions.has_forgotten(text, ours));
+            match (ours, forgotten) {
+                // It has been listed again, or the site has lost the operator's decision.
+                (Some(ours), Some(edit)) if is_obeyed => ours.edit = ours.edit.max(edit + 1),
+                (_, Some(_)) => {}
+                (Some(ours), None) if is_obeyed => ours.absorb(theirs),
+                (Some(ours), None) if ours.edit >= theirs.edit => {}
+                (_, None) => {
+                    let mut entry = theirs.clone();
+                    entry.edit = entry.edit.max(next);
+                    record.entries.insert(text.clone(), entry);
+                    (record.has_existed, restored) = (true, restored + 1);
+                }
+            }
+        }
+        restored
+    }
+
+    /// Returns a part with all that this copy lacks of `record`, or `None` if it lacks nothing.
+    pub(super) fn lacking(
+        &self,
+        record: &RememberedWithdrawals,
+        decisions: &WithdrawalDecisions,
+    ) -> Option<Self> {
+        let mut part = Self::default();
+        for (text, ours) in &record.entries {
+            let theirs = self.record.entries.get(text);
+            if decisions.has_forgotten(text, ours) {
+                if theirs.is_some_and(|theirs| theirs.edit <= ours.edit)
+                    && self.forgotten.get(text).is_none_or(|&edit| edit < ours.edit)
+                {
+                    part.forgotten.insert(text.clone(), ours.edit);
+                }
+            } else if !theirs.is_some_and(|theirs| theirs.includes(ours)) {
+                part.record.entries.insert(text.clone(), ours.clone());
+            }
+        }
+        (part != Self::default()).then_some(part)
+    }
+}

@@ -1,0 +1,183 @@
+//! Keeps an encrypted copy of the site's withdrawals in the ledger, and catches up with it.
+//!
+//! One snapshot of a disk can hold the list and both of the site's records of it. So a job begins only
+//! once the site has taken in the ledger's copy, and that copy has every withdrawal that the job obeys.
+//! The coordinator learns when a site's withdrawals change, and not whose they are.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use chacha20poly1305::aead::AeadInOut;
+use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
+use cofit_core::Digest;
+use cofit_core::format::Stored;
+use cofit_phenotypes::WithdrawalCopy;
+use cofit_protocol::site::{FromSite, SealedWithdrawals};
+use tokio::sync::{Mutex, watch};
+
+use super::GatewayState;
+use super::audit::AuditedSender;
+use super::decline::DeclineReason;
+use super::inputs::WITHDRAWAL_POLL_PERIOD;
+use super::withdrawn_scans;
+use crate::blocking::run_blocking;
+
+/// How long a job waits for the ledger before it says why. A commit takes milliseconds, and electing a
+/// primary about 25 seconds, after which the job is asked for again.
+const MAX_WAIT: Duration = Duration::from_secs(20);
+/// A part is padded to a power of two of at least this many bytes, which hides the lengths of the ids,
+/// and their number up to several dozen.
+const MIN_PADDED_BYTES: usize = 2048;
+const NONCE_BYTES: usize = 24;
+const TAG_BYTES: usize = 16;
+
+/// The copy of the site's withdrawals in one coordinator's ledger.
+#[derive(Default)]
+pub(super) struct LedgerWithdrawals {
+    /// The copy's parts, once the coordinator has shown them.
+    shown: watch::Sender<Option<Arc<Vec<SealedWithdrawals>>>>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The parts that were last decrypted, and their union.
+    opened: Option<(Arc<Vec<SealedWithdrawals>>, Arc<WithdrawalCopy>)>,
+    /// The part that has been sent since then.
+    sent: Option<SealedWithdrawals>,
+}
+
+impl LedgerWithdrawals {
+    /// Takes the parts that the coordinator says are in its ledger.
+    pub(super) fn show(&self, parts: Vec<SealedWithdrawals>) {
+        self.shown.send_replace(Some(parts.into()));
+    }
+
+    /// Waits until the site and the ledger have the same withdrawals, and returns the number of the
+    /// list's last edit. It declines while the list is unreadable or in doubt, or the ledger is away.
+    pub(super) async fn agree(&self, sender: &AuditedSender) -> Result<u32, DeclineReason> {
+        let mut shown = self.shown.subscribe();
+        loop {
+            let parts = shown.borrow_and_update().clone();
+            if parts.is_some()
+                && let Some(last_edit) = self.compare(sender).await?
+            {
+                return Ok(last_edit);
+            }
+            if tokio::time::timeout(MAX_WAIT, shown.changed()).await.is_err() {
+                return Err(
+                    "it is waiting for the coordinator to compare its withdrawals with the \
+                            ledger's copy; check the ledger with `cofit doctor`"
+                        .into(),
+                );
+            }
+        }
+    }
+
+    /// Takes in the ledger's copy, and sends what that lacks. Returns the last edit if it lacks nothing.
+    async fn compare(&self, sender: &AuditedSender) -> Result<Option<u32>, DeclineReason> {
+        let (site, mut state) = (sender.site.clone(), self.state.lock().await);
+        let (parts, key) = (self.shown.borrow().clone().unwrap_or_default(), key(&site));
+        if state.opened.take_if(|(opened, _)| !Arc::ptr_eq(opened, &parts)).is_some() {
+            state.sent = None;
+        }
+        let open = || (parts.clone(), open_all(&key, &parts).into());
+        let copy = state.opened.get_or_insert_with(open).1.clone();
+        drop(state);
+        let (last_edit, lacking) = run_blocking(move || site.compare_withdrawals(&copy)).await;
+        let Some(part) = lacking.map(|part| seal(&key, &part)) else { return last_edit.map(Some) };
+        if self.state.lock().await.sent.replace(part.clone()).as_ref() != Some(&part) {
+            sender.send(&FromSite::Withdrawals(part));
+        }
+        last_edit.map(|_| None)
+    }
+
+    /// Keeps the ledger's copy up to date while no job runs, and reports the scans that a withdrawal
+    /// has stopped. It never returns.
+    pub(super) async fn follow(self: Arc<Self>, sender: AuditedSender) {
+        let mut reported = None;
+        loop {
+            // Other tasks log why the list cannot be used.
+            if self.agree(&sender).await.is_ok_and(|last_edit| last_edit > 0) {
+                let site = sender.site.clone();
+                let stopped = run_blocking(move || withdrawn_scans::stopped(&site)).await;
+                if let Some(stopped) = stopped.filter(|now| reported.as_ref() != Some(now)) {
+                    sender.send(&FromSite::Stopped(reported.insert(stopped).clone()));
+                }
+            }
+            tokio::time::sleep(WITHDRAWAL_POLL_PERIOD).await;
+        }
+    }
+}
+
+/// Returns the key of the site's copy, which a rotation of the site's key does not change.
+fn key(site: &GatewayState) -> Digest {
+    Digest::of("cofit withdrawals key", &site.history_secret())
+}
+
+/// Encrypts a part with XChaCha20-Poly1305. The nonce is a keyed hash of the message, so that it never
+/// repeats for another message after a disk is restored.
+fn seal(key: &Digest, part: &WithdrawalCopy) -> SealedWithdrawals {
+    let mut text = postcard::to_stdvec(&part.to_stored()).expect("bytes serialise");
+    text.resize(text.len().next_power_of_two().max(MIN_PADDED_BYTES), 0);
+    let nonce = Digest::of("cofit withdrawals nonce", &(key, &text));
+    let nonce: [u8; NONCE_BYTES] = std::array::from_fn(|index| nonce.0[index]);
+    let tag = XChaCha20Poly1305::new(&key.0.into())
+        .encrypt_inout_detached(&nonce.into(), &[], (&mut text[..]).into())
+        .expect("a part is far below the cipher's limit of 256 GB");
+    SealedWithdrawals([&nonce[..], &text, &tag].concat().into())
+}
+
+fn open(key: &Digest, sealed: &SealedWithdrawals) -> Option<WithdrawalCopy> {
+    let (&nonce, rest) = sealed.0.split_first_chunk::<NONCE_BYTES>()?;
+    let (text, &tag) = rest.split_last_chunk::<TAG_BYTES>()?;
+    let mut text = text.to_vec();
+    XChaCha20Poly1305::new(&key.0.into())
+        .decrypt_inout_detached(&nonce.into(), &[], (&mut text[..]).into(), &tag.into())
+        .ok()?;
+    WithdrawalCopy::from_stored(&postcard::from_bytes::<Vec<u8>>(&text).ok()?).ok()
+}
+
+/// Returns the union of the parts that can be decrypted. The others are from a key that the site has
+/// lost, and nothing can bring them back.
+fn open_all(key: &Digest, parts: &[SealedWithdrawals]) -> WithdrawalCopy {
+    let (mut copy, mut opened) = (WithdrawalCopy::default(), 0);
+    for part in parts.iter().filter_map(|part| open(key, part)) {
+        copy.merge(part);
+        opened += 1;
+    }
+    if opened < parts.len() {
+        tracing::warn!(
+            "the ledger has withdrawals that this site recorded under a key that it has lost; \
+             check that its withdrawal list is complete"
+        );
+    }
+    copy
+}
+
+#[cfg(test)]
+mod tests {
+    use cofit_phenotypes::WithdrawalList;
+
+    use super::*;
+
+    fn part_with(entries: &str) -> WithdrawalCopy {
+        let folder = tempfile::tempdir().unwrap();
+        let path = |name| folder.path().join(name);
+        std::fs::write(path("withdrawn.txt"), entries).unwrap();
+        let list = WithdrawalList::new(None, &path("phenotypes.tsv"), &path("a"), &path("b"));
+        list.refresh().unwrap();
+        list.lacking_in(&WithdrawalCopy::default()).unwrap()
+    }
+
+    #[test]
+    fn a_sealed_part_shows_neither_who_nor_how_many_withdrew() {
+        let (key, one) = (Digest([1; 32]), part_with("person-1\n"));
+        let many = part_with(&String::from_iter((0..40).map(|n| format!("person-{n}\n"))));
+        let sealed = seal(&key, &one);
+        assert_eq!(sealed.0.len(), seal(&key, &many).0.len());
+        assert!(!sealed.0.windows(6).any(|bytes| bytes == b"person"));
+        assert!(open(&key, &sealed) == Some(one));
+        assert!(open(&Digest([2; 32]), &sealed).is_none());
+    }
+}

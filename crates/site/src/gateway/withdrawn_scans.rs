@@ -1,0 +1,119 @@
+//! Deletes what is kept for a scan as soon as somebody whom it analyses withdraws, even if the scan
+//! has no job then.
+//!
+//! A note of which samples those were takes the place of the scan's files. With it, the scan's next job
+//! ends the scan although its columns are gone.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use cofit_core::format::Stored;
+use cofit_core::{Digest, durable};
+use cofit_protocol::ScanId;
+use cofit_protocol::site::StoppedScans;
+use serde::{Deserialize, Serialize};
+
+use super::decline::DeclineReason;
+use super::jobs::genotype_fingerprint;
+use super::worker_pool::SiteManifest;
+use super::{GatewayState, kept_columns};
+
+/// What the name of a note has before the scan's id.
+pub(super) const NOTE_PREFIX: &str = "stopped-";
+
+/// The indices of the samples that a scan analyses and that have withdrawn.
+#[derive(Serialize, Deserialize)]
+struct StopNote(Vec<usize>);
+
+impl Stored for StopNote {
+    const NAME: &'static str = "the note of a scan that a withdrawal stopped";
+    const FORMAT: u8 = 1;
+}
+
+fn note_path(site: &GatewayState, scan: &ScanId) -> PathBuf {
+    kept_columns::folder(site).join(format!("{NOTE_PREFIX}{scan}"))
+}
+
+/// Returns a flag for each of the manifest's samples, which says whether the note at `path` has it.
+fn read_note(path: &Path, manifest: &SiteManifest) -> Option<Vec<bool>> {
+    let StopNote(samples) = StopNote::from_stored(&fs::read(path).ok()?).ok()?;
+    let samples = BTreeSet::from_iter(samples);
+    Some((0..manifest.samples.len()).map(|sample| samples.contains(&sample)).collect())
+}
+
+/// Stops `scan` for good if its columns were deleted for a withdrawal that still stands.
+pub(super) fn check(
+    site: &GatewayState,
+    manifest: &SiteManifest,
+    scan: Digest,
+) -> Result<(), DeclineReason> {
+    let note = read_note(&note_path(site, &ScanId::of(scan)), manifest);
+    note.map_or(Ok(()), |analysed| site.check_consent(manifest, &analysed))
+}
+
+/// Returns the scans that [`check`] would stop, or `None` while the site cannot tell.
+pub(super) fn stopped(site: &GatewayState) -> Option<StoppedScans> {
+    let manifest = site.pool.known_manifest()?;
+    let withdrawn = site.withdrawn_samples(&manifest).ok()?;
+    let is_stopped = |path: &PathBuf| {
+        kept_columns::name(path).starts_with(NOTE_PREFIX)
+            && read_note(path, &manifest).is_some_and(|it| withdrawn.check_consent(&it).is_err())
+    };
+    let scans = kept_columns::files(site)
+        .filter(is_stopped)
+        .filter_map(|path| kept_columns::scan_of(&path));
+    Some(StoppedScans { genotypes: genotype_fingerprint(site, &manifest), scans: scans.collect() })
+}
+
+/// Remembers which files have been compared with the present withdrawals, so that each is read once.
+#[derive(Default)]
+pub(super) struct Sweeper {
+    /// The manifest's digest, and the samples that have withdrawn.
+    withdrawn: (Digest, Vec<usize>),
+    compared: BTreeSet<PathBuf>,
+}
+
+impl Sweeper {
+    /// Replaces the files of each scan that analyses somebody who has withdrawn by a note. This blocks
+    /// the thread.
+    pub(super) fn sweep(&mut self, site: &GatewayState) {
+        let Some(manifest) = site.pool.known_manifest() else { return };
+        let Ok(withdrawn) = site.withdrawn_samples(&manifest) else { return };
+        let now = (manifest.digest, withdrawn.0);
+        if self.withdrawn != now {
+            *self = Self { withdrawn: now, compared: BTreeSet::new() };
+        }
+        if self.withdrawn.1.is_empty() {
+            return;
+        }
+        let before = std::mem::take(&mut self.compared);
+        for path in kept_columns::files(site) {
+            let columns = (!before.contains(&path)).then(|| kept_columns::read(&path)).flatten();
+            if let Some((columns, scan)) = columns.zip(kept_columns::scan_of(&path)) {
+                // Columns of other genotypes cannot be compared, so they may have the person.
+                let is_comparable = columns.analysed.len() == manifest.samples.len();
+                let mut samples = self.withdrawn.1.clone();
+                samples.retain(|&sample| is_comparable && columns.analysed[sample]);
+                if !is_comparable || !samples.is_empty() {
+                    stop(site, &scan, samples);
+                    continue;
+                }
+            }
+            self.compared.insert(path);
+        }
+    }
+}
+
+fn stop(site: &GatewayState, scan: &ScanId, samples: Vec<usize>) {
+    let note = note_path(site, scan);
+    if !samples.is_empty()
+        && let Err(error) = durable::write(&note, &StopNote(samples).to_stored())
+    {
+        tracing::warn!("cannot write {}: {error}", note.display());
+    }
+    tracing::info!(%scan, "deleting the scan's columns, because somebody has withdrawn");
+    kept_columns::delete(site, |path| {
+        *path != note && kept_columns::scan_of(path).as_ref() == Some(scan)
+    });
+}

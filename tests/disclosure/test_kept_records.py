@@ -1,0 +1,157 @@
+"""What a site keeps on its disk follows withdrawals, ended scans, approvals and the policy."""
+
+import shutil
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+from e2e.cluster import NO_ADMISSION, SMALL_GROUPS, Cluster, cofit, paused, synth, until
+from e2e.cohorts import read_phenotypes, write_phenotypes
+from e2e.settings import settings_of
+from operating.test_charter import is_accepted, new_analyst
+
+from .cohort import (
+    audit_log,
+    edit,
+    is_held,
+    passes,
+    restart,
+    wait_for_sites,
+    withdraw,
+    write_cohorts,
+)
+
+# What these tests wait for takes a second or two. The limit only ends a failing test.
+LIMIT_S = 120
+
+
+@pytest.fixture(scope="module")
+def long_scans(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("kept")
+    data = synth(folder / "data", sites=3, people=1500, variants=30_000)
+    with Cluster(data, folder / "state", NO_ADMISSION, workers=1) as cluster:
+        yield cluster
+
+
+@contextmanager
+def part_done(cluster, *words):
+    """Submits a scan, and keeps a worker paused once some of its rows are published."""
+    wait_for_sites(cluster)
+    with paused(cluster.node(name="site01-worker-1")["pid"]):
+        scan = cluster.submit("--pheno", "disease", *words)
+        cluster.hold_midway(scan, "site01-worker-1")
+        assert kept_files(cluster, scan, "site02") and kept_files(cluster, scan, "site03")
+        yield scan
+
+
+def folder(cluster, site, setting):
+    return Path(settings_of(cluster.config(f"{site}-gateway"))[setting])
+
+
+def kept_files(cluster, scan, site):
+    return list((folder(cluster, site, "state_dir") / "columns").glob(f"{scan}*"))
+
+
+def wait_for_deletion(cluster, scan, site):
+    until(lambda: not kept_files(cluster, scan, site), "the columns to be deleted", LIMIT_S)
+
+
+def test_a_site_that_was_away_at_a_cancel_deletes_the_scans_columns(long_scans):
+    with part_done(long_scans) as scan:
+        restart(long_scans, ["site02"], lambda: long_scans.run("scan", "cancel", scan))
+    wait_for_deletion(long_scans, scan, "site02")
+
+
+def test_the_sites_delete_the_columns_of_a_revoked_analysts_scan(long_scans):
+    charter = long_scans.state / "charter.toml"
+    ben = new_analyst(long_scans, "ben", charter)
+    until(lambda: is_accepted(ben), "the new analyst to be accepted")
+    with part_done(long_scans, "--profile", ben) as scan:
+        key = cofit("key", "show", settings_of(ben)["key"]).stdout.strip()
+        cofit("charter", "revoke", charter, key)
+        assert long_scans.outcome(scan)["state"] == "cancelled"
+    wait_for_deletion(long_scans, scan, "site02")
+
+
+def test_a_withdrawal_ends_a_scan_that_waits_for_another_site(long_scans):
+    cluster, site = long_scans, long_scans.data / "sites/site03"
+    with part_done(cluster) as scan:
+        cluster.kill("site02-gateway")
+    until(lambda: "site02" in (cluster.scan_status(scan)["reason"] or ""), "the scan to wait")
+    table = read_phenotypes(site)
+    leaving = table.dropna().index[0]
+    (site / "withdrawn.txt").write_text(f"{table.IID[leaving]}\n")
+    write_phenotypes(site, table.drop(leaving))
+    wait_for_deletion(cluster, scan, "site03")
+    status = cluster.outcome(scan)
+    cluster.start("site02-gateway")
+    assert status["state"] == "failed" and "has withdrawn" in status["reason"], status
+    wait_for_deletion(cluster, scan, "site02")
+
+
+@pytest.fixture
+def data(tmp_path):
+    return write_cohorts(tmp_path / "data", 300, ["y", "z"])
+
+
+def test_a_site_on_an_old_copy_of_its_whole_disk_obeys_later_withdrawals(data, tmp_path):
+    (data / "sites/a/withdrawn.txt").write_text("")
+    with Cluster(data, tmp_path / "state", SMALL_GROUPS) as cluster:
+        disk = [folder(cluster, "a", name) for name in ("state_dir", "history_dir")]
+        copies = {path: tmp_path / f"old{n}" for n, path in enumerate([*disk, data / "sites/a"])}
+
+        def restore():
+            for path, copy in copies.items():
+                shutil.rmtree(path)
+                shutil.copytree(copy, path)
+
+        everyone = passes(cluster, "y")["people"]
+        restart(cluster, "a", lambda: [shutil.copytree(*pair) for pair in copies.items()])
+
+        # The first withdrawal has only held a scan, and a rebuild has accepted the second.
+        withdraw(cluster, "a123")
+        held = is_held(cluster, "pair check", "y")
+        restart(cluster, "a", restore)
+        is_held(cluster, "pair check", "y")
+        withdraw(cluster, "a124")
+        wait_for_sites(cluster)
+        cluster.rebuild()
+        assert cluster.outcome(held)["people"] == everyone - 2
+        restart(cluster, "a", restore)
+        assert passes(cluster, "y")["people"] == everyone - 2
+        assert "withdrawals that this site had lost" in cluster.log("a-gateway")
+
+        others = [cluster.state / "ledger", folder(cluster, "b", "history_dir")]
+        files = [path for other in others for path in other.rglob("*") if path.is_file()]
+        assert not any(b"\x04a123" in path.read_bytes() for path in files)
+
+
+def test_the_values_that_strict_stored_are_deleted_under_the_policy_none(data, tmp_path):
+    with Cluster(data, tmp_path / "state", SMALL_GROUPS, policy="strict") as cluster:
+        values = folder(cluster, "a", "history_dir") / "checks/values"
+        passes(cluster, "y")
+        assert any(path.is_file() for path in values.rglob("*"))
+        charter, edited = cluster.state / "charter.toml", tmp_path / "edited.toml"
+        edited.write_text(charter.read_text().replace('policy = "strict"', 'policy = "none"', 1))
+        cofit("charter", "amend", charter, "--from", edited)
+        until(lambda: not values.exists(), "the values to be deleted", LIMIT_S)
+
+
+def test_an_approval_reaches_the_audit_log_of_every_site_once(data, tmp_path):
+    def add_outliers(table):
+        table.loc[0, "y"] = 999
+
+    def count(site):
+        return audit_log(cluster, site).count(f"the ledger has an approval of scan {scan}")
+
+    with Cluster(data, tmp_path / "state", SMALL_GROUPS) as cluster:
+        own, (away, connected, _) = sorted(cluster.status()["groups"])
+        edit(cluster, own[:1], add_outliers)
+        scan = is_held(cluster, "outlier", "y", "--sites", ",".join(own))
+        cluster.kill(f"{away}-gateway")
+        cluster.approve(scan, "minute 12")
+        until(lambda: "minute 12" in audit_log(cluster, connected), "the line", LIMIT_S)
+        cluster.start(f"{away}-gateway")
+        until(lambda: "minute 12" in audit_log(cluster, away), "the late line", LIMIT_S)
+        wait_for_sites(cluster)
+        assert count(away) == count(connected) == 1
