@@ -83,7 +83,6 @@ It neither stops the ledger nor is overwritten, and its site counts as not heard
 - A coordinator that is left on a former copy of the ledger, and has not yet heard a site that knows better, still shows
   its position to emptied sites.
 - A site that is removed from the charter takes its position with it.
-- The note is a lease, so a coordinator does not see it while the ledger's clock is set back to before it was written.
 - A position among several damaged entries cannot be checked. Its site counts as not heard, and an analyst's is let go.
 
 Each of these has a row in [the known issues](../docs/known-issues.md#a-ledger-that-was-rolled-back).

@@ -1,18 +1,17 @@
 # A coordinator's wrong clock fails scans for good
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of scans under load and faults.
 
-**How it showed.** It happens if the clock is ahead by more than `--expires-in`, even beside a sound
-coordinator. The same `--request-key` then gives the failed scan.
+**How it showed.** It happens if the clock is ahead by more than `--expires-in`, even beside a sound coordinator. The same
+`--request-key` then gives the failed scan.
 
-**Cause.** The coordinator judges the request's deadline by its own clock, and records a final failure. This
-comes from reading the code.
+**Cause.** The coordinator judges the request's deadline by its own clock, and records a final failure.
 
-**Fix.** None yet. Proposed: leave that judgement to the sites.
+**Fix.** A scan fails as expired only if a site says so and the coordinator's clock agrees.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** An expired request is shown to the sites once, which delays the scans that share its admission by one retry.
 
-**Test.** `tests/known_issues/test_site_faults.py::test_a_coordinators_wrong_clock_does_not_fail_a_scan`, which
-is expected to fail.
+**Test.** `tests/faults/test_true_causes.py::test_a_coordinators_wrong_clock_does_not_fail_a_scan`.
+`test_an_expired_request_fails_alone` covers a request that has really expired.

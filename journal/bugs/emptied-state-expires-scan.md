@@ -1,18 +1,15 @@
 # Emptying `state_dir` expires a held scan
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of faults and upkeep.
 
 **How it showed.** A scan that was held past its deadline ends `incomplete`.
 
-**Cause.** Only `state_dir` records that the site took the request up in time. This comes from reading the
-code.
+**Cause.** Only `state_dir` records that the site took the request up in time.
 
-**Fix.** None yet. Proposed: record that in the history.
+**Fix.** The note that a request came in time is kept in `history_dir`.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** Notes that earlier releases left in `state_dir` still count, until it is emptied.
 
-**Test.**
-`tests/known_issues/test_stuck_scans.py::test_a_held_scan_does_not_expire_at_a_site_that_empties_its_state`,
-which is expected to fail.
+**Test.** `tests/faults/test_true_causes.py::test_a_site_that_empties_its_state_remembers_that_a_request_came_in_time`.

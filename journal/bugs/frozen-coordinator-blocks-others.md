@@ -8,7 +8,9 @@
 
 **Cause.** The helper holds SQLite's write lock. This comes from reading the code.
 
-**Fix.** None yet. Proposed: end a helper that holds the lock for too long.
+**Fix.** None is known for the embedded ledger. SQLite's write lock belongs to the frozen process, and taking it away would let
+that process finish its commit over another's. Killing the process is safe, but a coordinator cannot signal one in another
+container, and should not kill what an operator has frozen. PostgreSQL ends such a transaction after 5 s.
 
 **Cost.** None so far, since nothing has changed.
 

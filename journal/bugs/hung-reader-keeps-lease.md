@@ -1,18 +1,15 @@
 # A coordinator whose ledger reads hang keeps its scans for two minutes
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of scans under load and faults.
 
-**How it showed.** With the reading helper of the embedded ledger paused, a scan took 129 s beside a sound
-coordinator.
+**How it showed.** With the reading helper of the embedded ledger paused, a scan took 129 s beside a sound coordinator.
 
-**Cause.** The lease is renewed through the writing helper, whether or not the coordinator can read. This comes
-from reading the code.
+**Cause.** The lease is renewed through the writing helper, whether or not the coordinator can read.
 
-**Fix.** None yet. Proposed: renew only after a successful read, and end a helper whose call has timed out.
+**Fix.** A coordinator reads the ledger before each renewal, so its lease runs out while reads hang.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** One more read for each renewal.
 
-**Test.** `tests/known_issues/test_site_faults.py::test_a_coordinator_whose_reads_hang_gives_up_its_scan`, which
-is expected to fail.
+**Test.** `tests/faults/test_true_causes.py::test_a_coordinator_whose_reads_hang_gives_up_its_scan`.

@@ -8,7 +8,10 @@
 
 **Cause.** Sites that have never seen the ledger count as witnesses. This comes from reading the code.
 
-**Fix.** None yet. Proposed: count a site only once it has joined.
+**Fix.** None that keeps every rollback noticed. We worked through counting a site only once the ledger shows that it has joined.
+But that record can be among the lost entries, and the new sites, being half of all, can then be a lost row's only witnesses. It
+would be safe if every row also needed a witness among the earlier sites, for good, which would stop results in other outages
+instead. The status names the sites, and starting them or removing them again ends the wait.
 
 **Cost.** None so far, since nothing has changed.
 

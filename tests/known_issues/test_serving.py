@@ -62,16 +62,6 @@ def test_results_are_served_before_newly_added_sites_have_started(start, tmp_pat
     require_served(cluster, scan)
 
 
-@known_issue("a coordinator's first read of the ledger needs a write", strict=False)
-def test_a_coordinator_that_restarts_on_a_full_disk_serves_results(start_rig):
-    rig = start_rig(variants=200, small_disks=["ledger"])
-    scan = finish(rig.cluster, *HEIGHT)
-    rig.cluster.down()
-    with rig.full("ledger"):
-        start_nodes(rig.cluster, *rig.nodes)
-        require_served(rig.cluster, scan)
-
-
 @known_issue("an analyst's own charter must have their new key")
 def test_an_analyst_who_rotates_can_keep_their_charter(start, tmp_path):
     cluster = start()

@@ -15,74 +15,9 @@ from faults.test_lost_time import reads_hang
 
 from .marker import inconclusive, known_issue, require
 from .study import Study
-from .support import (
-    COORDINATOR,
-    DISEASE,
-    HEIGHT,
-    answers_soon,
-    finish,
-    ledger_helpers,
-    restart_with_clock,
-    soon,
-    state,
-)
+from .support import DISEASE, HEIGHT, answers_soon, finish, ledger_helpers, soon
 
 GATEWAY, SECOND_COORDINATOR = "site02-gateway", "coordinator-2"
-
-
-def reason(cluster, scan):
-    """Why the scan waits or has ended. It is empty while no coordinator answers."""
-    done = cluster.run("scan", "status", scan, "--json", check=False)
-    return "" if done.returncode else json.loads(done.stdout)["reason"] or ""
-
-
-def wait_until_running(cluster, coordinator, scan):
-    until(lambda: f"running scan={scan}" in cluster.log(coordinator), "the scan to run")
-
-
-@known_issue("a coordinator judges a request's deadline by its own clock", strict=False)
-def test_a_coordinators_wrong_clock_does_not_fail_a_scan(start):
-    cluster = start()
-    restart_with_clock(cluster, COORDINATOR, "+60d")
-    submitted = cluster.run("scan", "submit", *HEIGHT, check=False)
-    if submitted.returncode:
-        return
-    scan = submitted.stdout.split()[0]
-    require(not soon(lambda: state(cluster, scan) == "failed"), reason(cluster, scan))
-
-
-@known_issue("a site reports an expired request as a failed check", strict=False)
-def test_a_scan_waits_for_a_site_whose_clock_is_wrong(start):
-    cluster = start()
-    restart_with_clock(cluster, GATEWAY, "+60d")
-    scan = cluster.submit(*HEIGHT)
-    require(not soon(lambda: state(cluster, scan) == "incomplete", 20), reason(cluster, scan))
-
-
-@known_issue("a disk error that is a link's first message is not noted", strict=False)
-def test_a_sites_full_disk_is_still_named_when_the_scan_gives_up(start_rig):
-    rig = start_rig(variants=200, small_disks=[GATEWAY])
-    finish(rig.cluster, *HEIGHT)
-    with rig.full(GATEWAY):
-        status = rig.cluster.outcome(rig.cluster.submit(*DISEASE, "--site-timeout", "12s"))
-    require("disk" in (status["reason"] or ""), status["reason"])
-
-
-@known_issue("only an append clears a coordinator's last error of the ledger", strict=False)
-def test_a_status_does_not_name_a_fault_of_the_ledger_that_has_passed(start_rig):
-    rig = start_rig(variants=200, small_disks=["ledger"], coordinators=2)
-    cluster = rig.cluster
-    with rig.dead(COORDINATOR):
-        until(lambda: answers_soon(cluster, "scan", "list"), "the second coordinator to answer")
-        cluster.kill(GATEWAY)
-        scan = cluster.submit(*HEIGHT)
-        wait_until_running(cluster, SECOND_COORDINATOR, scan)
-    until(lambda: "site02" in reason(cluster, scan), "the status to name the site")
-    with rig.full("ledger"):
-        if not soon(lambda: "full" in reason(cluster, scan)):
-            inconclusive("the first coordinator did not meet the full disk")
-        time.sleep(6)  # The coordinator that only stands by must try for the lease meanwhile.
-    require(soon(lambda: "site02" in reason(cluster, scan)), reason(cluster, scan))
 
 
 @known_issue("a scan that waits for a slot has no driver, and so no clock", strict=False)
@@ -99,28 +34,6 @@ def test_the_scans_beyond_the_running_slots_wait_only_one_timeout(start, tmp_pat
     cluster.run("scan", "submit", "--pheno", *traits, "--site-timeout", "10s")
     until(ended, "the first timeout", interval_s=0.2)
     require(soon(lambda: ended() == len(traits), 5), "some scans wait for a second timeout")
-
-
-@known_issue("a coordinator renews its leases although it cannot read the ledger", strict=False)
-def test_a_coordinator_whose_reads_hang_gives_up_its_scan(start, undo):
-    def written(pid):
-        if not (counts := Path(f"/proc/{pid}/io")).exists():
-            inconclusive("this system does not tell which helper writes")
-        return int(counts.read_text().split("write_bytes: ")[1].split()[0])
-
-    cluster = start(coordinators=2)
-    cluster.kill(SECOND_COORDINATOR)
-    finish(cluster, *HEIGHT)
-    cluster.kill(GATEWAY)
-    scan = cluster.submit(*DISEASE)
-    wait_until_running(cluster, COORDINATOR, scan)
-    reader = [min(ledger_helpers(cluster, COORDINATOR), key=written)]
-    undo.callback(signal_all, reader, signal.SIGCONT)
-    signal_all(reader, signal.SIGSTOP)
-    cluster.start(SECOND_COORDINATOR)
-    cluster.start(GATEWAY)
-    has_moved = soon(lambda: f"running scan={scan}" in cluster.log(SECOND_COORDINATOR), 20)
-    require(has_moved, "the sound coordinator does not get the scan")
 
 
 @known_issue("between another site's restarts, a hang looks like a slow round", strict=False)

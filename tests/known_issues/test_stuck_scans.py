@@ -1,17 +1,14 @@
 """With every node up, a scan completes: after upkeep, and whatever other analysts submit."""
 
 import shutil
-import time
 from pathlib import Path
 
 import numpy as np
-from disclosure.cohort import correct
 from e2e.cluster import SMALL_GROUPS, synth, until
 from e2e.settings import amend, settings_of
-from faults.rig import empty
 from operating.support import restart
 
-from .marker import inconclusive, known_issue, require
+from .marker import known_issue, require
 from .study import Study, write_records
 from .support import (
     COORDINATOR,
@@ -95,25 +92,6 @@ def test_a_gateway_may_restart_before_every_site_has_accepted_its_new_key(start,
     amend(cluster.config(WORKER), gateway_key=public)
     restart(cluster, GATEWAY, WORKER)
     require_completes(cluster, cluster.submit(*DISEASE))
-
-
-@known_issue("a site remembers only in state_dir that it took a request up in time")
-def test_a_held_scan_does_not_expire_at_a_site_that_empties_its_state(start, tmp_path):
-    cluster = start(Study(tmp_path).write(), SMALL_GROUPS)
-    finish(cluster, "--pheno", "y")
-    correct(cluster, "b", "y")
-    expired_by = time.time() + 6
-    scan = cluster.submit("--pheno", "y", "--expires-in", "5s")
-    if cluster.outcome(scan)["state"] != "held":
-        inconclusive("the request expired before the sites saw it")
-    until(lambda: time.time() > expired_by, "the request's deadline")
-    kill(cluster, "c-gateway", "c-worker-1")
-    empty(disk(cluster, "c-gateway"))
-    start_nodes(cluster, "c-gateway", "c-worker-1")
-    until(
-        lambda: not cluster.as_approver("history", "rebuild", check=False).returncode, "a rebuild"
-    )
-    require_completes(cluster, scan)
 
 
 @known_issue("a look-up needs one of the 32 slots of its analyst's long scans", strict=False)

@@ -18,7 +18,9 @@ impl Coordinator {
     /// Takes or renews the lease `name`, or returns `None` if another coordinator holds it.
     pub(crate) async fn take_lease(&self, name: &str) -> Result<Option<Lease>, LedgerError> {
         let lease = self.view.ledger.lease(name, &self.name, LEASE_DURATION).await;
-        lease.or_else(|error| self.view.record_write_error(Err(error)))
+        lease
+            .inspect(|_| self.view.forget_old_write_error())
+            .or_else(|error| self.view.record_write_error(Err(error)))
     }
 
     /// Invalidates the lease `name` whoever holds it, so that nothing more is written under it.
@@ -48,6 +50,8 @@ impl Coordinator {
         let lost = async {
             loop {
                 sleep(RENEWAL_INTERVAL).await;
+                // While reads hang, so does the work, and the lease must pass to another coordinator.
+                self.view.ledger.head().await.ok();
                 if self.take_lease(&lease.name).await.is_ok_and(|held| held.as_ref() != Some(lease))
                 {
                     return;

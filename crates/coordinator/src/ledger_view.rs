@@ -10,7 +10,7 @@ use std::time::Duration;
 use cofit_core::format::Stored;
 use cofit_core::{LedgerPosition, SiteName, SiteSet};
 use cofit_ledger::maintenance::SeenPosition;
-use cofit_ledger::{Entry, Lease, Ledger, LedgerError};
+use cofit_ledger::{Confirmed, Entry, Lease, Ledger, LedgerError};
 use cofit_masking::PublicKey;
 use cofit_protocol::analyst::{FreezeSummary, ScanControl, ScanState};
 use cofit_protocol::site::SealedWithdrawals;
@@ -21,6 +21,7 @@ use cofit_protocol::{
 use cofit_transport::Live;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::admission::{AdmissionEvent, HistoryIndex, ScanAdmission};
 use crate::charter::RecordedCharter;
@@ -34,6 +35,8 @@ use crate::scan::SiteWait;
 /// The longest wait for the sites to witness a write. It is short because most of them may be
 /// unreachable.
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a failed write is reported although later ones succeed. Writes are retried more often.
+const WRITE_ERROR_MEMORY: Duration = Duration::from_secs(3);
 
 /// A change to the [`ScanRegistry`]. The ledger stores variants by index, so add new ones only at
 /// the end.
@@ -167,8 +170,8 @@ pub(crate) struct LedgerView {
     pub skipped_event: Mutex<Option<u64>>,
     /// Held while reading new events, so that each is applied once.
     reading: tokio::sync::Mutex<()>,
-    /// Why the last write failed. Analysts see it in the status of a scan that makes no progress.
-    write_error: Mutex<Option<String>>,
+    /// Why the last write failed, and when. Analysts see it in the status of a scan that makes no progress.
+    write_error: Mutex<Option<(String, Instant)>>,
 }
 
 impl LedgerView {
@@ -196,7 +199,12 @@ impl LedgerView {
 
     pub(crate) fn write_error(&self) -> Option<String> {
         let damaged = lock(&self.damaged_event).map(|sequence| damaged_event(sequence).to_string());
-        damaged.or(lock(&self.write_error).clone())
+        damaged.or(lock(&self.write_error).as_ref().map(|(error, _)| error.clone()))
+    }
+
+    /// Forgets the last error after a small write has succeeded, unless larger ones still fail.
+    pub(crate) fn forget_old_write_error(&self) {
+        lock(&self.write_error).take_if(|(_, at)| at.elapsed() > WRITE_ERROR_MEMORY);
     }
 
     /// Appends entries, unless the ledger is not verified.
@@ -232,7 +240,7 @@ impl LedgerView {
     ) -> Result<T, LedgerError> {
         *lock(&self.write_error) = match &written {
             Ok(_) | Err(LedgerError::Fenced | LedgerError::AlreadyPublished) => None,
-            Err(error) => Some(error.to_string()),
+            Err(error) => Some((error.to_string(), Instant::now())),
         };
         written
     }
@@ -273,7 +281,17 @@ impl LedgerView {
 
     async fn read_new_events(&self, witnessed: u64) -> Result<(), LedgerError> {
         let known = *self.head.borrow();
-        let confirmed = self.ledger.confirm(witnessed).await?;
+        let confirmed = match self.ledger.confirm(witnessed).await {
+            // A coordinator that starts on a full disk still serves the rows up to the watermark. The
+            // embedded ledger has no other primary that a write would have to rule out.
+            Err(LedgerError::DiskFull(_))
+                if known.sequence == 0 && !self.ledger.can_be_replaced() =>
+            {
+                let witnessed = self.ledger.witnessed().await?;
+                Confirmed { head: self.ledger.head().await?, witnessed }
+            }
+            confirmed => confirmed?,
+        };
         if confirmed.head != known {
             self.require_position(seen(self.witnessed_form(known), None), "this coordinator")
                 .await?;

@@ -13,6 +13,10 @@ use serde_bytes::ByteBuf;
 
 use crate::{Charter, CharterChain, Member};
 
+/// Why a site does not take up a request after its deadline.
+pub const REQUEST_EXPIRED: &str =
+    "the request expired before the sites took it up; check the clocks, and make it again";
+
 /// The most signatures of one record that are each tried with every site's key. It is chosen well
 /// above the size of any consortium of release 0.1.0, and only bounds what a peer can cause.
 const MAX_EARLIER_SITES: usize = 256;
@@ -114,9 +118,7 @@ impl<T: Signable> Signed<T> {
     pub fn check_expiry(&self) -> Result<(), &'static str> {
         let now = || SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
         match self.expires {
-            Some(expires) if now() > expires => Err(
-                "the request expired before the sites took it up; check the clocks, and make it again",
-            ),
+            Some(expires) if now() > expires => Err(REQUEST_EXPIRED),
             _ => Ok(()),
         }
     }

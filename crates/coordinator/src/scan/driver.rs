@@ -12,18 +12,23 @@ use cofit_core::{Digest, SiteSet};
 use cofit_ledger::{Lease, LedgerError};
 use cofit_protocol::analyst::ScanState;
 use cofit_protocol::site::{JobContext, StoppedScans, ToSite};
-use cofit_protocol::{CharterChain, Member, OnSiteLoss, ScanId, ScanRequest, Verdict};
+use cofit_protocol::{
+    CharterChain, Member, OnSiteLoss, REQUEST_EXPIRED, ScanId, ScanRequest, Verdict,
+};
 
 use super::failure_detector::{FailureDetector, TICK};
 use super::freeze_cache::CachedFreeze;
 use super::observation::Advances;
 use super::throughput::ProgressStats;
 use super::waits::WaitRecorder;
+use super::waits::{SiteWait, WaitCause};
 use crate::Coordinator;
 use crate::ledger_view::{LedgerEvent, RegisteredScan, TerminalStatus};
 use crate::sites::{JobFailure, SharedJobContext, UploadedBytes};
 
 const LEDGER_RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// How often a scan without a plan looks whether its request has expired.
+const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Runs one scan under its lease.
 pub(super) struct ScanDriver {
@@ -170,15 +175,28 @@ impl ScanDriver {
         site.map_or(Ok(()), |site| Err(JobFailure::Declined(site.clone(), reason.into())))
     }
 
-    /// Runs the scan until it ends, or until an amendment of the charter rules it out. A request
-    /// that expired while it was queued is not shown to the sites.
+    /// Returns once the scan can never begin because its request has expired. That takes a site's
+    /// word and this coordinator's clock, since either clock alone may be wrong.
+    async fn wait_for_expiry(&self) {
+        let says_expired = |wait: &SiteWait| matches!(&wait.cause, WaitCause::Declined { reason, .. } if reason == REQUEST_EXPIRED);
+        loop {
+            let scan = self.coordinator.view.scan(&self.scan.id);
+            let Some(scan) = scan.filter(|scan| scan.site_sets.is_empty()) else {
+                return std::future::pending().await;
+            };
+            if scan.waits.iter().any(says_expired) && scan.request.check_expiry().is_err() {
+                return;
+            }
+            tokio::time::sleep(EXPIRY_CHECK_INTERVAL).await;
+        }
+    }
+
+    /// Runs the scan until it ends, until an amendment of the charter rules it out, or until its
+    /// request turns out to have expired.
     async fn run_while_allowed(self: Arc<Self>) -> Result<TerminalStatus, LedgerError> {
         let RegisteredScan { site_sets, admission, request, .. } = &self.scan;
         let is_new =
             site_sets.is_empty() && admission.admitted.is_empty() && admission.hold.is_none();
-        if let (true, Err(expired)) = (is_new, request.check_expiry()) {
-            return Ok(ended(ScanState::Failed, expired.into()));
-        }
         let obstacle = |charter: &CharterChain| {
             if request.analyst(charter).is_err() && request.past_analyst(charter).is_ok() {
                 let reason =
@@ -199,6 +217,7 @@ impl ScanDriver {
                 self.wait_for_commit().await;
                 status
             }
+            () = self.wait_for_expiry(), if is_new => Ok(ended(ScanState::Failed, REQUEST_EXPIRED.into())),
             status = self.clone().run() => status,
         }
     }

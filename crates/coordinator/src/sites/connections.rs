@@ -127,7 +127,15 @@ impl SiteConnections {
         hear_charter: impl Fn(CharterChain),
     ) {
         let Link { sender, mut receiver, .. } = link;
-        let Ok(FromSite::Instance(instance)) = receiver.recv().await else { return };
+        let instance = match receiver.recv().await {
+            Ok(FromSite::Instance(instance)) => instance,
+            // A site that cannot write its audit log gets no further than this.
+            Ok(FromSite::DiskError) => {
+                let counters = lock(&self.counters).entry(site).or_default().clone();
+                return *lock(&counters.last_disk_error) = Some(Instant::now());
+            }
+            _ => return,
+        };
         if !self.accept_instance(&site, instance, &sender) {
             return;
         }

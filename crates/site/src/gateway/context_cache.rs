@@ -97,9 +97,10 @@ pub(super) struct VerifiedPlan {
 
 /// Checks that a request has not expired, or that this site saw it before it did.
 fn take_up(site: &GatewayState, request: &Signed<ScanRequest>) -> Result<(), &'static str> {
-    let folder = site.settings.state_dir.join("requests");
-    let note = folder.join(request.digest().to_string());
-    if !note.exists() {
+    let (folder, name) = (site.settings.history_dir.join("requests"), request.digest().to_string());
+    let note = folder.join(&name);
+    // Earlier releases kept the note in `state_dir`, which may be emptied.
+    if !note.exists() && !site.settings.state_dir.join("requests").join(name).exists() {
         request.check_expiry()?;
         // Losing the note can only make the site refuse the request once it has expired.
         std::fs::create_dir_all(&folder).and_then(|()| std::fs::write(&note, [])).ok();

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use cofit_core::SiteSet;
 use cofit_masking::{Epoch, KeyExchange, KeyShare, Offer, PairedExchange};
 use cofit_protocol::site::{AnyId, EpochId, FromSite, Job, JobId, Reply, ToSite, epoch_context};
-use cofit_protocol::{Coordinator, ScanId, Signed, WitnessedPosition};
+use cofit_protocol::{Coordinator, REQUEST_EXPIRED, ScanId, Signed, WitnessedPosition};
 use cofit_transport::{AbortOnDrop, Dial, LinkError, MemoryBudget, Reservation, handshake, spawn};
 use tokio::sync::watch;
 
@@ -227,7 +227,13 @@ impl CoordinatorSession {
         };
         if let Err(error) = handled {
             tracing::warn!(coordinator = %self.sender.coordinator, "rejected a message: {error}");
-            self.sender.reply(id, self.sender.site.settings.membership.rejection(error));
+            // This site's clock may be wrong, which its operator can fix while the scan waits.
+            let reply = if error == REQUEST_EXPIRED {
+                Reply::Declined(error.into())
+            } else {
+                self.sender.site.settings.membership.rejection(error)
+            };
+            self.sender.reply(id, reply);
         }
     }
 

@@ -1,0 +1,150 @@
+"""A wrong clock, a full disk or a hung read costs only time, and the status names what is wrong."""
+
+import json
+import os
+import shutil
+import signal
+import time
+from pathlib import Path
+
+import pytest
+from e2e.cluster import NO_ADMISSION, Cluster, cofit, processes_under, synth, until
+
+from .rig import signal_all
+
+FIRST, SECOND, GATEWAY = "coordinator-1", "coordinator-2", "site02-gateway"
+HEIGHT, DISEASE = ("--pheno", "height"), ("--pheno", "disease")
+
+
+@pytest.fixture(scope="module")
+def data(tmp_path_factory):
+    return synth(tmp_path_factory.mktemp("causes") / "data", sites=3, people=1500, variants=200)
+
+
+@pytest.fixture
+def cluster(data, tmp_path):
+    with Cluster(data, tmp_path / "state") as cluster:
+        yield cluster
+
+
+def reason(cluster, scan):
+    """Why the scan waits or has ended. It is empty while no coordinator answers."""
+    done = cluster.run("scan", "status", scan, "--json", check=False)
+    return "" if done.returncode else json.loads(done.stdout)["reason"] or ""
+
+
+def restart_with_clock(cluster, name, offset):
+    """Restarts a node with a wall clock that is off, as by "+60d"."""
+    (library,) = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+    faked = {"LD_PRELOAD": str(library), "FAKETIME": offset}
+    spared = {"FAKETIME_DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"}
+    cluster.kill(name)
+    cofit("local", "start", "--state", cluster.state, name, env=os.environ | faked | spared)
+
+
+def wait_until_running(cluster, coordinator, scan):
+    until(lambda: f"running scan={scan}" in cluster.log(coordinator), "the scan to run")
+
+
+def test_a_coordinators_wrong_clock_does_not_fail_a_scan(cluster):
+    restart_with_clock(cluster, FIRST, "+60d")
+    cluster.wait(cluster.submit(*HEIGHT))
+
+
+def test_a_scan_waits_for_a_site_whose_clock_is_wrong(cluster):
+    restart_with_clock(cluster, GATEWAY, "+60d")
+    scan = cluster.submit(*HEIGHT)
+    until(lambda: "site02 declined" in reason(cluster, scan), "the status to name the site")
+    assert "clocks" in reason(cluster, scan)
+    cluster.kill(GATEWAY)
+    cluster.start(GATEWAY)
+    cluster.wait(scan)
+
+
+def test_an_expired_request_fails_alone(cluster):
+    cluster.kill(GATEWAY)
+    late, timely = cluster.submit(*HEIGHT, "--expires-in", "1s"), cluster.submit(*DISEASE)
+    time.sleep(2.1)
+    cluster.start(GATEWAY)
+    status = cluster.outcome(late)
+    assert status["state"] == "failed" and "expired" in status["reason"]
+    cluster.wait(timely)
+
+
+def test_a_site_that_empties_its_state_remembers_that_a_request_came_in_time(data, tmp_path):
+    data = shutil.copytree(data, tmp_path / "data")
+    with Cluster(data, tmp_path / "state") as cluster:
+        cluster.wait(cluster.submit(*HEIGHT))
+        (data / "sites/site01/withdrawn.txt").write_text("s1p3\n")
+        scan = cluster.submit(*HEIGHT, "--expires-in", "10m")
+        assert cluster.outcome(scan)["state"] == "held"
+        cluster.kill("site02-worker-1")
+        cluster.kill(GATEWAY)
+        shutil.rmtree(cluster.node(name=GATEWAY)["state_dir"])
+        cluster.start(GATEWAY)
+        # By this clock the scan's request has expired, and a rebuild's has not.
+        restart_with_clock(cluster, GATEWAY, "+20m")
+        cluster.start("site02-worker-1")
+        rebuild = lambda: cluster.as_approver("history", "rebuild", check=False).returncode == 0
+        until(rebuild, "a rebuild")
+        until(lambda: cluster.scan_status(scan)["state"] != "held", "the scan to be checked again")
+        cluster.wait(scan)
+
+
+def test_a_sites_full_disk_is_still_named_when_the_scan_gives_up(new_rig):
+    rig = new_rig(small_disks=[GATEWAY], old_disks=False)
+    with rig.full(GATEWAY):
+        status = rig.cluster.outcome(rig.cluster.submit(*DISEASE, "--site-timeout", "12s"))
+    assert "disk" in status["reason"]
+
+
+def test_a_coordinator_that_restarts_on_a_full_disk_serves_results(new_rig, tmp_path):
+    rig = new_rig(small_disks=["ledger"], old_disks=False)
+    rig.cluster.wait(scan := rig.cluster.submit(*HEIGHT))
+    rows = rig.cluster.results(scan).read_bytes()
+    rig.cluster.down()
+    with rig.full("ledger"):
+        for name in rig.nodes:
+            rig.cluster.start(name)
+        assert rig.cluster.results(scan, tmp_path / "again.tsv").read_bytes() == rows
+
+
+def test_a_status_does_not_name_a_fault_of_the_ledger_that_has_passed(new_rig):
+    rig = new_rig(small_disks=["ledger"], old_disks=False, coordinators=2)
+    cluster = rig.cluster
+    with rig.dead(FIRST):
+        until(lambda: not cluster.run("scan", "list", check=False).returncode, "the other's answer")
+        cluster.kill(GATEWAY)
+        scan = cluster.submit(*HEIGHT)
+        wait_until_running(cluster, SECOND, scan)
+    until(lambda: "site02" in reason(cluster, scan), "the status to name the site")
+    with rig.full("ledger"):
+        until(lambda: "full" in reason(cluster, scan), "the status to name the full disk")
+    until(lambda: "site02" in reason(cluster, scan), "the status to name the site again")
+
+
+def test_a_coordinator_whose_reads_hang_gives_up_its_scan(data, tmp_path):
+    def is_child(pid):
+        return f"\nPPid:\t{parent}\n" in Path(f"/proc/{pid}/status").read_text()
+
+    def written(pid):
+        if not (counts := Path(f"/proc/{pid}/io")).exists():
+            pytest.skip("this system does not tell which helper writes")
+        return int(counts.read_text().split("write_bytes: ")[1].split()[0])
+
+    with Cluster(data, tmp_path / "state", NO_ADMISSION, coordinators=2) as cluster:
+        cluster.kill(SECOND)
+        cluster.wait(cluster.submit(*HEIGHT))
+        cluster.kill(GATEWAY)
+        wait_until_running(cluster, FIRST, scan := cluster.submit(*DISEASE))
+        parent = cluster.node(name=FIRST)["pid"]
+        reader = [min(filter(is_child, processes_under(cluster.state / "ledger")), key=written)]
+        signal_all(reader, signal.SIGSTOP)
+        try:
+            cluster.start(SECOND)
+            cluster.start(GATEWAY)
+            # The lease lasts 10 s. A helper that hangs is replaced only after two minutes.
+            moved = lambda: f"running scan={scan}" in cluster.log(SECOND)
+            until(moved, "the other coordinator to take the scan", timeout=100)
+        finally:
+            signal_all(reader, signal.SIGCONT)
