@@ -169,6 +169,13 @@ impl Cluster {
         fs::write(self.settings(site).phenotypes, cohort::phenotypes(site) + line).unwrap();
     }
 
+    /// Does the same, without the original line of the person `id`.
+    pub(crate) fn replace_in_phenotypes(&self, site: &str, id: &str, line: &str) {
+        let (original, start) = (cohort::phenotypes(site), format!("{id}\t"));
+        let others = original.split_inclusive('\n').filter(|own| !own.starts_with(&start));
+        fs::write(self.settings(site).phenotypes, others.collect::<String>() + line).unwrap();
+    }
+
     pub(crate) fn run(&self, words: &str) {
         self.dir.run(words);
     }

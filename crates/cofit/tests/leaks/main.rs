@@ -69,8 +69,9 @@ fn make_mistakes(cluster: &mut Cluster) {
 
     // A short line may be a file that is still being copied, so it is waited for.
     let short = (format!("{person}\t{age}\n"), "incomplete");
-    for (line, state) in [short, (format!("x\t{age} years, {person}\t1\t1\t1\n"), "failed")] {
-        cluster.add_to_phenotypes("d", &line);
+    for (line, state) in [short, (format!("{person}\t{age} years, {person}\t1\t1\t1\n"), "failed")]
+    {
+        cluster.replace_in_phenotypes("d", &person, &line);
         let scan = cluster.submit(&format!("--pheno disease {MODEL} --site-timeout 8s"));
         assert_eq!(cluster.final_state(&scan), state, "{line}");
         let reason = cluster.reason(&scan);
