@@ -67,4 +67,3 @@ nav:
   - Numerical methods:
       - Profile-likelihood rounds: profile-rounds.md
       - The shared pass: shared-pass.md
-      - The byte kernel: byte-kernel.md

@@ -1,13 +1,16 @@
 # A review of the shared pass's bounds
 
+This describes release 0.2.0. The first visit has since been [removed, because it leaked](bugs/shared-pass-shows-more.md). Commit `91c75f3` has its
+code, and its derivation in `docs/shared-pass.md` and `docs/byte-kernel.md`.
+
 The shared pass publishes a row once a bound on its error is small enough, so a hole in a bound is a wrong answer.
 This review was made by someone who wrote none of that code. It had two parts: deriving each line again on paper, and
 comparing hostile scan groups with the pooled fit.
 
 ## On paper
 
-The review covers [the first visit](../docs/shared-pass.md), the packed words, the rounding bound of a
-[profile round](../docs/profile-rounds.md) and the sparse kernel. For [the byte kernel](../docs/byte-kernel.md) it covers
+The review covers [the first visit](first-visit.md), the packed words, the rounding bound of a
+[profile round](../docs/profile-rounds.md) and the sparse kernel. For [the byte kernel](byte-kernel.md) it covers
 only the document: that kernel's reported variances were tested, and its code was not read.
 
 | what was derived again | finding |

@@ -1,7 +1,10 @@
 # The first visit as a product of bytes
 
+This describes release 0.2.0. The first visit has since been [removed, because it leaked](bugs/shared-pass-shows-more.md). Commit `91c75f3` has its
+code, and its derivation in `docs/shared-pass.md` and `docs/byte-kernel.md`.
+
 **The problem.** Each scan made its own float32 pass over every dense record, so 30 scans cost nearly 30 times one. With one residualised genotype for all of them,
-the sums are one matrix product. [The design](../docs/byte-kernel.md) rounds both factors to bytes.
+the sums are one matrix product. The design rounds both factors to bytes.
 
 All timings are from `examples/shared_pass.rs`, on one thread of an AMD EPYC with AVX-512 VNNI whose load was 90 to 170 on 32 cores. Each is the fastest run in two seconds,
 and such figures still moved by up to a half between runs. They cover the tally and the series of dense records, and no second visit.

@@ -1,8 +1,11 @@
 # The first visit
 
+This describes release 0.2.0. The first visit has since been [removed, because it leaked](bugs/shared-pass-shows-more.md). Commit `91c75f3` has its
+code, and its derivation in `docs/shared-pass.md` and `docs/byte-kernel.md`.
+
 **The problem.** Thirty scans together cost nearly what they cost apart, and sent 217 bytes for each row and site. [sittings](sittings.md) had
 concluded that scans cannot share arithmetic, because each residualises the genotype on its own design. A prototype showed that they can share one
-residualised genotype, at the price of a slightly wider bound. [The derivation](../docs/shared-pass.md) is in the documents. This entry has the choices.
+residualised genotype, at the price of a slightly wider bound. This entry has the choices.
 
 ## Where the common covariates come from
 

@@ -1,5 +1,8 @@
 # The second visit, and sparse variants
 
+This describes release 0.2.0. The first visit has since been [removed, because it leaked](bugs/shared-pass-shows-more.md). Commit `91c75f3` has its
+code, and its derivation in `docs/shared-pass.md` and `docs/byte-kernel.md`.
+
 ## The problem
 
 [The first visit](first-visit.md) ends a row only if β is small. On 1,024 variants of the Borealis cohort (620,000 people), it
@@ -54,8 +57,7 @@ trait has in one chunk.
 
 ## Sparse variants in the first visit
 
-For a sparse record, the scans are in the lanes and the non-carriers come from moments
-([how](../docs/shared-pass.md#sparse-variants)). These are nanoseconds for a dosage and a scan, with 30 scans and 100,000 people, for both tasks together:
+For a sparse record, the scans are in the lanes and the non-carriers come from moments. These are nanoseconds for a dosage and a scan, with 30 scans and 100,000 people, for both tasks together:
 
 | allele frequency | sparse kernel | dense kernel |
 |---|---|---|

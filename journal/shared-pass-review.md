@@ -1,5 +1,8 @@
 # A review of the shared pass
 
+This describes release 0.2.0. The first visit has since been [removed, because it leaked](bugs/shared-pass-shows-more.md). Commit `91c75f3` has its
+code, and its derivation in `docs/shared-pass.md` and `docs/byte-kernel.md`.
+
 Scan groups gave the coordinator a new choice, namely which scans and variants share a job. Packed words gave up the rule that
 the tag notices every overflow, because it does not see a carry inside a word. A reviewer who had not written the code read
 `regression/src/group`, the profile rounds' layout and the gateway's batch job, as a lying coordinator and as a curious site.

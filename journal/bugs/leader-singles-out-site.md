@@ -22,11 +22,12 @@ by looking at all members.
 scan's totals under two leaders then differ at the same sites as the leaders' own totals do. Each member's
 replacement for missing calls depends only on its own calls. The unreleased fix let the other scans share along
 a direction from totals alone, but in one test that finished none of their rows, so they do not share here.
-[Coarser leaks](shared-pass-shows-more.md) remain.
+Coarser leaks remained, so scans now [share no arithmetic at all](shared-pass-shows-more.md), which replaces this fix.
 
 **Cost.** A trait that some site lacks shares a first visit only with traits of the same sites, and otherwise
 takes the stages for one scan. That was not timed. Traits that all sites have are as fast as before, and such a
 trait no longer makes them do without their site covariates. No format changes.
 
-**Test.** The three tests in `crates/kernels/tests/pooled/leaders.rs`. Without the fix, the scan's direction
+**Test.** `every_site_uploads_the_same_words_for_a_scan_in_a_group_as_alone` in `crates/kernels/tests/pooled/groups.rs`. It replaced three
+tests of the leader's direction, which commit `91c75f3` has. Without the fix, the scan's direction
 changes by 0.11, 0.004 and 0.002 at one site, and by nothing at its others.

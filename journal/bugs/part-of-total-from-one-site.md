@@ -11,7 +11,8 @@ of its sum. If only one site has missing calls, `N_CALLED` gives their number.
 **Cause.** Counts and sums are exact, and the carrier filter looks at neither.
 
 **Fix.** None yet. Withholding such variants would remove every variant of a consortium in which one site
-imputes, and coarser columns would still leave the totals that the sites see.
+imputes, and coarser columns would still leave the totals that the sites see. Ending the
+[shared arithmetic](shared-pass-shows-more.md) did not help, because a lone scan's totals show the same.
 
 **Cost.** None so far, since nothing has changed.
 

@@ -1,19 +1,31 @@
 # The shared pass shows a site more than the pooled sum
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A review of the documents against the promises.
 
-**How it showed.** One batch in two scan groups, as after a retry, gives totals whose difference one site may
-dominate. A site at a cap sends a known constant. This was found by reading. Three cases in which the difference
-was one site's alone [are fixed](leader-singles-out-site.md). It can still be so where two leaders' own totals
-differ at one site alone, as for a variant that only one of the sites at which they differ carries.
+**How it showed.** A curious gateway in `testing/attacks` showed four leaks, with six real sites. After scans were regrouped, as by
+a retry, 432 of the 437 words that it saw were new. When a scan that withheld its variant was exchanged for another, words of the other scans'
+totals changed by exactly one site's own difference. With a rank as a covariate, the totals showed that two scans' people differed at
+one site. And a site with a large sum sent the cap of its size, so that the total gave the other sites' sum.
 
-**Cause.** A scan's totals depend on the other scans of its group, and on caps. This comes from reading the
-code.
+**Cause.** In the first visit, a scan's residualised genotype came from its group's leader and common covariates, and the
+kernel's units came from the people of all members. The first visit's sizes and shares were capped, and so were the sizes
+in the profile rounds of every binary trait, also of one that ran alone.
 
-**Fix.** None yet. Proposed: make each scan's totals independent of its group, at a cost in speed.
+**Fix.** [Scans share no arithmetic](../../docs/shared-pass.md), so a scan's totals are those that it has alone. The first visit and its
+kernels are deleted, and commit `91c75f3` has them. [Earlier fixes](leader-singles-out-site.md) restricted who could share, and each left another
+case. To be independent of the group, each scan would need its own residualised genotype and its own units, and sharing those was the whole gain.
 
-**Cost.** None so far, since nothing has changed.
+Profile rounds send no sizes. The sites count how many of them exceed a fixed limit, and upload only if none does. A random number in place of the
+cap would only have hidden most of the others' sum, and a count of the sites at each cap would have been a new disclosure.
 
-**Test.** None. Only a gateway sees these totals, so a test needs a gateway that is changed to record them.
+**Cost.** Many scans together now take about the CPU that they take one by one. That was not timed: 0.2.0 ran a synthetic week in 0.6 of
+0.1.0's CPU, and a realistic one in 0.89. A lone scan of a common binary trait uploads 357 bytes a variant instead of 252, planning included (60,000
+people at 14 sites, 1,500 variants). Scans together, which sent about half as much as lone ones, now send the same. The messages change, and no stored format does.
+
+**Test.** The first four tests in `testing/attacks/tests/protocol/scan_groups.rs`, which fail without the fix, and
+`every_site_uploads_the_same_words_for_a_scan_in_a_group_as_alone` in `crates/kernels/tests/pooled/groups.rs`.
+
+Two smaller leaks of these kinds remain, outside the shared pass: [the carrier filter's cap](carrier-total-shows-one-site.md) and
+[a retry on another processor](retry-on-other-processor.md).

@@ -123,7 +123,7 @@ def _leave_people_out(traits, people, rng):
 
 
 def _near_the_series_limit(y, rng):
-    """Returns rare hard calls whose log odds ratio is about where the first visit's bound gives way.
+    """Returns rare hard calls whose log odds ratio is about where a series at the null fit gives way.
     Hölder's inequality is nearly an equality for such calls."""
     share, log_odds = 10 ** rng.uniform(-2.7, -1.2), rng.choice([-1, 1]) * rng.uniform(0.02, 0.08)
     dosages = np.zeros(len(y))

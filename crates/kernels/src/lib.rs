@@ -5,7 +5,6 @@
 //! [`Task`] with [`run`] or [`run_fused`]. There are two implementations. The module `reference`
 //! computes each sum directly from its definition. The module `tiled` computes the same sums with
 //! vector instructions and cache blocking, and is used unless `COFIT_SIMD=reference` is set.
-//! Tasks that several scans share are answered by a [`PreparedGroup`].
 //!
 //! # Example
 //!
@@ -32,10 +31,8 @@
 //! ```
 
 mod carriers;
-mod group;
 mod reference;
 mod simd;
-mod sparse;
 mod tiled;
 
 use cofit_core::Family;
@@ -44,9 +41,6 @@ use cofit_regression::{Design, Partials, SampleGroup, Task, Work};
 
 use self::carriers::CarrierLimits;
 pub use self::carriers::limit_carriers;
-pub use self::group::PreparedGroup;
-pub use self::reference::shared::ReferenceGroup;
-pub use self::sparse::SparseGroup;
 use self::tiled::{RowMajorDesign, SampleBlock};
 
 /// The implementation of the kernels that a [`PreparedDesign`] uses.
@@ -124,16 +118,6 @@ impl PreparedDesign {
         Self { family, samples, columns, halves_males, layout, carrier_limits, site_covariates }
     }
 
-    /// Returns the design that this was prepared from, or `None` if it was malformed. A worker
-    /// therefore need not keep both. Only numbers below 1e-38 change, to zero.
-    pub fn to_design(&self) -> Option<Design> {
-        match &self.layout {
-            DesignLayout::Malformed => None,
-            DesignLayout::Reference(design) => Some(design.clone()),
-            DesignLayout::Tiled(rows, _) => Some(rows.to_design()),
-        }
-    }
-
     fn level(&self) -> Option<SimdLevel> {
         if let DesignLayout::Tiled(_, level) = self.layout { Some(level) } else { None }
     }
@@ -148,7 +132,6 @@ impl PreparedDesign {
 #[derive(Default)]
 pub struct Scratch {
     blocks: Vec<SampleBlock>,
-    planes: tiled::shared::PlaneBuffers,
 }
 
 /// The reason why a task could not be answered.

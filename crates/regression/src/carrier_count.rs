@@ -53,7 +53,7 @@ impl CarrierLimit {
     }
 
     /// Prepares the regression on covariates that have one row for each sample in the store.
-    pub(crate) fn over(included: Vec<bool>, rows: Arc<[f64]>, covariates: usize) -> Self {
+    fn over(included: Vec<bool>, rows: Arc<[f64]>, covariates: usize) -> Self {
         let doublings = included.len().div_ceil(FIRST_PREFIX_SAMPLES).next_power_of_two().ilog2();
         let prefixes = (0..=doublings).map(|_| OnceLock::new()).collect();
         Self { included, rows, covariates, prefixes }
@@ -111,11 +111,6 @@ impl CarrierLimit {
     /// value.
     pub fn count_for(residual_squares: f64) -> u32 {
         (MAX_CARRIERS_PER_UNIT_RSS * residual_squares + ROUNDING_ALLOWANCE) as u32
-    }
-
-    /// Estimates the memory that this limit takes, counting only its share of common rows.
-    pub fn memory_bytes(&self) -> usize {
-        self.included.len() + size_of_val(&*self.rows) / Arc::strong_count(&self.rows)
     }
 
     fn row(&self, sample: usize) -> &[f64] {

@@ -1,9 +1,8 @@
 //! One site's design matrix, outcome and null fit, in the form that is sent to its workers.
 
-use cofit_core::{Digest, Family};
+use cofit_core::Family;
 use serde::{Deserialize, Serialize};
 
-use crate::linalg::{add_scaled, total};
 use crate::logistic::LogisticTerms;
 
 /// Everything about a scan that a worker needs besides the genotypes.
@@ -37,39 +36,6 @@ pub struct Design {
     pub site_covariate_count: usize,
     /// The males, if this design is for a region where they are hemizygous.
     pub males: Option<MaleSamples>,
-    /// The intercept, the numeric site covariates and the shared covariates, in that order.
-    pub covariates: Vec<NamedCovariate>,
-    /// The site's secret from which every dither derives. It is the same for every attempt at a
-    /// batch.
-    pub dither_key: Digest,
-    /// Whether rounding the columns of the cross information to one byte may fail many bounds, as it
-    /// does for a rare trait or a trait in large units. It follows from pooled totals.
-    pub needs_fine_cross: bool,
-}
-
-/// One covariate of a [`Design`], by which scans find the covariates that they have in common.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct NamedCovariate {
-    /// The covariate as the request wrote it. The intercept's name is empty.
-    pub(crate) name: String,
-    /// Whether each site has its own coefficient for it.
-    pub(crate) is_own: bool,
-    pub(crate) centre: f64,
-    pub(crate) spread: f64,
-    /// The combination of the design's columns that equals (covariate - centre) / spread. For a
-    /// shared covariate, the entries of the shared columns have the same bits at every site.
-    pub(crate) coefficients: Vec<f64>,
-}
-
-/// The analysed samples' terms of the likelihood at the null fit.
-pub struct NullTerms {
-    /// The residuals.
-    pub residuals: Vec<f64>,
-    /// The weights w, and their first and second derivatives w' and w'' in the linear predictor. For
-    /// a quantitative trait they are 1, 0 and 0.
-    pub weights: [Vec<f64>; 3],
-    /// The factor that whitens the design's first column. The other columns are already whitened.
-    pub first_column_scale: f64,
 }
 
 /// The samples whose dosages are halved on the X chromosome, after mean imputation.
@@ -96,52 +62,6 @@ impl Design {
         self.columns.first().is_some_and(is_constant)
             && self.site_covariate_count < self.columns.len()
             && vectors.all(|vector| vector.len() == samples)
-            && !self.covariates.is_empty()
-            && self.covariates.iter().all(|one| one.coefficients.len() == self.columns.len())
-    }
-
-    /// Returns the number of columns, also after their values have been dropped.
-    pub fn column_count(&self) -> usize {
-        self.covariates.first().map_or(0, |intercept| intercept.coefficients.len())
-    }
-
-    /// Returns how many of the first columns belong to this site alone.
-    pub fn own_column_count(&self) -> usize {
-        usize::from(self.site_intercepts) + self.site_covariate_count
-    }
-
-    /// Returns this design's covariate with the name and the kind of `other`.
-    pub(crate) fn namesake(&self, other: &NamedCovariate) -> Option<&NamedCovariate> {
-        self.covariates.iter().find(|one| one.name == other.name && one.is_own == other.is_own)
-    }
-
-    /// Returns the combination of this design's columns that equals another design's covariate, on
-    /// that design's scale. It is zero if this design has no such covariate.
-    pub(crate) fn coefficients_of(&self, other: &NamedCovariate) -> Vec<f64> {
-        let mut terms = vec![0.0; self.column_count()];
-        if let Some(mine) = self.namesake(other) {
-            add_scaled(&mut terms, mine.spread / other.spread, &mine.coefficients);
-            let shift = (mine.centre - other.centre) / other.spread;
-            add_scaled(&mut terms, shift, &self.covariates[0].coefficients);
-        }
-        terms
-    }
-
-    /// Returns the terms of the likelihood at the null fit.
-    pub fn null_terms(&self) -> NullTerms {
-        let terms = |(&predictor, &outcome): (&f64, &f64)| match self.family {
-            Family::Linear => (outcome, 1.0, 0.0, 0.0),
-            Family::Logistic => {
-                let LogisticTerms { residual, weight, .. } = LogisticTerms::at(predictor, outcome);
-                let slope = weight * (1.0 - 2.0 * (outcome - residual));
-                (residual, weight, slope, weight * (1.0 - 6.0 * weight))
-            }
-        };
-        let (residuals, weights, slopes, curvatures): (_, Vec<f64>, _, _) =
-            self.predictor.iter().zip(&self.outcome).map(terms).collect();
-        let first_column_scale =
-            if self.site_intercepts { self.constant_leverage(total(&weights)).sqrt() } else { 1.0 };
-        NullTerms { residuals, weights: [weights, slopes, curvatures], first_column_scale }
     }
 
     /// Returns the columns of the site's own covariates, without the intercept.

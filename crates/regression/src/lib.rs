@@ -49,11 +49,8 @@ mod task;
 pub use batch::{BatchError, IterationBudget, PrivacyGroups, fit_batch};
 pub use carrier_count::CarrierLimit;
 pub use conditioning::{dosage_if_no_carriers, mean_if_enough_carriers};
-pub use design::{Design, DesignShape, MaleSamples, NamedCovariate, NullTerms};
-pub use group::{
-    CovariateUnion, DirectionColumns, GroupError, GroupMember, GroupShape, GroupWorkers,
-    SeriesRequest, SharedPartials, SharedTask, SharedWork, Tally, fit_group, series,
-};
+pub use design::{Design, DesignShape, MaleSamples};
+pub use group::{GroupError, GroupMember, GroupWorkers, fit_group};
 pub use null::{
     NullFitError, NullModel, Separation, SiteModel, fit_null, fit_null_if_shared,
     leave_out_separated,

@@ -2,7 +2,6 @@
 //! samples. The tests use these kernels as a check on the tiled ones.
 
 mod profile;
-pub(crate) mod shared;
 mod sums;
 
 use cofit_genotypes::{Chunk, Dosages, StoreError};

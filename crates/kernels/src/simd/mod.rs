@@ -1,10 +1,8 @@
 //! Abstracts over SIMD vectors, so that each kernel is written once for every instruction set.
 //!
 //! All of the crate's unsafe code is under this module. Its safety rests on one rule: the x86
-//! vector types are private here, and only [`dispatch`] and [`bytes::dispatch_bytes`] name them, after
-//! they have checked the CPU.
+//! vector types are private here, and only [`dispatch`] names them, after it has checked the CPU.
 
-pub(crate) mod bytes;
 mod portable;
 #[cfg(target_arch = "x86_64")]
 mod x86;

@@ -137,16 +137,6 @@ impl<'a> SharedDecoder<'a> {
         self.variants[slot.0].major_homozygote
     }
 
-    /// Returns whether some sample has no dosage for the variant.
-    pub(crate) fn has_missing(&self, slot: VariantSlot) -> bool {
-        self.variants[slot.0].has_missing
-    }
-
-    /// Returns the variant's code for one allele copy, or `None` if its dosages are not quantised.
-    pub(crate) fn denominator(&self, slot: VariantSlot) -> Option<u16> {
-        self.variants[slot.0].denominator
-    }
-
     /// Returns the variant's carriers, if it is stored as a list and has at most one in
     /// `samples_per_carrier` samples.
     pub(crate) fn rare(

@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 use cofit_core::Family;
 use cofit_regression::linalg::{add_scaled, dot, total};
 use cofit_regression::logistic::LogisticTerms;
-use cofit_regression::{Design, MaleSamples, ProfilePoint};
+use cofit_regression::{Design, ProfilePoint};
 
 use super::non_carriers::NonCarrierExpansion;
 use super::rows::SplitRows;
@@ -59,8 +59,6 @@ pub(crate) struct RowMajorDesign {
     longest_poorly_fitted: f64,
     /// The non-carrier expansion, which is computed when a rare variant first needs it.
     pub(super) non_carriers: OnceLock<NonCarrierExpansion>,
-    /// The design without the values that the rows hold.
-    outline: Design,
 }
 
 impl RowMajorDesign {
@@ -105,15 +103,6 @@ impl RowMajorDesign {
             null_loss: total(&losses),
             longest_poorly_fitted,
             non_carriers: OnceLock::new(),
-            outline: Design {
-                analysed: design.analysed.clone(),
-                outcome: Vec::new(),
-                predictor: Vec::new(),
-                columns: Vec::new(),
-                males: None,
-                covariates: design.covariates.clone(),
-                ..*design
-            },
         }
     }
 
@@ -127,24 +116,6 @@ impl RowMajorDesign {
         add_scaled(&mut change, -point.beta, &point.genotype.projection_coefficients);
         let from_covariates = dot(&change[1..], &change[1..]).sqrt() * self.longest_poorly_fitted;
         from_covariates + 2.0 * point.beta.abs() > MAX_F32_PREDICTOR_CHANGE
-    }
-
-    /// Undoes [`Self::new`].
-    pub(crate) fn to_design(&self) -> Design {
-        let count = self.analysed as usize;
-        let mut vectors = Vec::from_iter((0..self.rows.width()).map(|_| Vec::with_capacity(count)));
-        for sample in (0..self.samples()).filter(|&sample| self.outline.analysed[sample]) {
-            vectors.iter_mut().zip(self.rows.get(sample)).for_each(|(to, value)| to.push(value));
-        }
-        let males =
-            self.males.and_then(|share| Some(MaleSamples { indicator: vectors.pop()?, share }));
-        let mut outcome = vectors.remove(RESIDUAL);
-        let mut predictor = std::mem::replace(&mut vectors[0], vec![self.constant; count]);
-        match self.family {
-            Family::Logistic => outcome.iter_mut().for_each(|y| *y = f64::from(*y > 0.0)),
-            Family::Linear => predictor.fill(0.0),
-        }
-        Design { outcome, predictor, columns: vectors, males, ..self.outline.clone() }
     }
 
     /// Returns the number of samples in the store, analysed or not.

@@ -28,7 +28,6 @@ mod null_derivatives;
 mod null_stats;
 mod products;
 mod rows;
-pub(crate) mod shared;
 mod tile;
 mod tile_loop;
 

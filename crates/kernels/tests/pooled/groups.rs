@@ -1,15 +1,14 @@
-//! Checks the stages that a scan group shares, against the pooled fit of each member.
+//! Checks each member of a scan group against its pooled fit, and against the same scan alone.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::collections::BTreeSet;
 
 use cofit_core::sum::{LocalSum, local_sums};
-use cofit_core::{Digest, DisclosureThresholds, Outcome, Row, SecureSum, SiteName};
+use cofit_core::{Digest, DisclosureThresholds, Outcome, Row, SecureSum};
 use cofit_genotypes::Store;
-use cofit_kernels::{Engine, PreparedDesign, PreparedGroup, Scratch};
+use cofit_kernels::{PreparedDesign, Scratch};
 use cofit_regression::{
-    BatchError, Design, GroupError, GroupMember, GroupWorkers, IterationBudget, Partials,
-    SharedPartials, SharedTask, SharedWork, SiteModel, Task, fit_group, fit_null_if_shared,
+    BatchError, GroupError, GroupMember, GroupWorkers, IterationBudget, Partials, SiteModel, Task,
+    fit_group, fit_null_if_shared,
 };
 use fastrand::Rng;
 use futures::executor::block_on;
@@ -20,63 +19,33 @@ use crate::oracle::Oracle;
 use crate::sites::{columns_of, store_of};
 use crate::{ORDINARY, error, rng};
 
-/// The accuracy that the shared stages aim at.
+/// The accuracy that a group must reach.
 const TOLERANCE: f64 = 3e-7;
 const MIN_CARRIERS: u32 = 30;
 const LARGE: CohortShape =
     CohortShape { sizes: &[14_000, 8_000, 5_000, 2_500, 500], covariates: 4, ..ORDINARY };
 
-/// Changes a shared task's reply at one site.
-type Tamper = fn(&mut SharedPartials);
+/// Changes a worker's reply at one site.
+type Tamper = fn(&mut Partials);
 /// Says whether the member with that index asks for a variant.
-pub(crate) type IsAsked = fn(usize, u32) -> bool;
+type IsAsked = fn(usize, u32) -> bool;
 
 struct GroupWorker {
     store: Store,
-    designs: Vec<Design>,
     prepared: Vec<PreparedDesign>,
     tamper: Tamper,
-    /// The members and variants that needed a task of their own.
-    revisited: BTreeSet<(usize, u32)>,
-    /// The members and variants whose series was asked for. Each has all that defines its residualised
-    /// genotype: the coefficients, and then the dosage that replaces a missing one.
-    in_series: BTreeMap<(usize, u32), Vec<f64>>,
-    /// The coefficients of every residualised genotype that was asked for.
-    directions: Vec<f64>,
 }
 
 impl GroupWorkers for GroupWorker {
     async fn run(&mut self, tasks: Vec<(usize, Task)>) -> Vec<Partials> {
         let answer = |(member, task): &(usize, Task)| {
-            self.revisited.extend(task.variants().iter().map(|&variant| (*member, variant)));
             let chunk = self.store.read(task.chunk(), task.variants()).unwrap();
             let work = [(&self.prepared[*member], task)];
             cofit_kernels::run(&chunk, &work, &mut Scratch::default()).unwrap()
         };
-        tasks.iter().flat_map(answer).collect()
-    }
-
-    async fn run_shared(&mut self, tasks: Vec<(Arc<[usize]>, SharedTask)>) -> Vec<SharedPartials> {
-        let answer = |(members, task): &(Arc<[usize]>, SharedTask)| {
-            if let SharedWork::Series(request) = &task.work {
-                let all = task.variants.iter().flat_map(|&v| members.iter().map(move |&m| (m, v)));
-                let columns = request.coefficients.len() / task.variants.len();
-                for (at, (pair, &mean)) in all.zip(&request.means).enumerate() {
-                    let coefficients = &request.coefficients[at / members.len() * columns..];
-                    if !mean.is_nan() {
-                        self.in_series.insert(pair, [&coefficients[..columns], &[mean]].concat());
-                    }
-                }
-                self.directions.extend(&request.coefficients);
-            }
-            let designs: Vec<&Design> = members.iter().map(|&m| &self.designs[m]).collect();
-            let chunk = self.store.read(task.chunk, &task.variants).unwrap();
-            let group = PreparedGroup::new(Engine::from_env(), &designs).unwrap();
-            let mut reply = group.answer(&chunk, task, &mut Scratch::default()).unwrap();
-            (self.tamper)(&mut reply);
-            reply
-        };
-        tasks.iter().map(answer).collect()
+        let mut replies = Vec::from_iter(tasks.iter().flat_map(answer));
+        replies.iter_mut().for_each(self.tamper);
+        replies
     }
 }
 
@@ -102,17 +71,9 @@ impl SecureSum for RecordedSum {
     }
 }
 
-pub(crate) struct SiteResult {
+struct SiteResult {
     rows: Result<Vec<Vec<Row>>, GroupError>,
     uploaded: Vec<i64>,
-    worker: GroupWorker,
-}
-
-impl SiteResult {
-    /// Returns the numbers that define a member's residualised genotype at this site.
-    pub(crate) fn direction(&self, member: usize, variant: u32) -> &[f64] {
-        &self.worker.in_series[&(member, variant)]
-    }
 }
 
 fn thresholds() -> DisclosureThresholds {
@@ -138,25 +99,18 @@ async fn fit_at(
         let columns = columns_of(cohort, &samples);
         let null = fit_null_if_shared(&columns, &thresholds(), &mut sum).await.unwrap();
         let key = Digest::of("a test's key", &(key, sum.site_index()));
-        let analysed = cohort.site.iter().zip(&cohort.analysed).filter(|(_, is)| **is);
-        let sites = analysed.map(|(site, _)| site).collect::<BTreeSet<_>>().into_iter();
-        let sites = sites.map(|site| SiteName::from(&*format!("site{site}"))).collect();
-        let model = SiteModel::new(&null, &columns).with_dither_key(key);
-        models.push(model.with_contributing_sites(sites));
+        models.push(SiteModel::new(&null, &columns).with_dither_key(key));
     }
-    let designs: Vec<Design> = models.iter().map(|model| model.design().clone()).collect();
+    let prepared = models.iter().map(|model| PreparedDesign::new(model.design().clone())).collect();
     models.iter_mut().for_each(SiteModel::drop_design_values);
     let (_folder, store) = store_of(&members[0], &samples);
-    let prepared = designs.iter().cloned().map(PreparedDesign::new).collect();
-    let (revisited, in_series, directions) = Default::default();
-    let mut worker =
-        GroupWorker { store, designs, prepared, tamper, revisited, in_series, directions };
+    let mut worker = GroupWorker { store, prepared, tamper };
     let asked =
         |member| variants_of(members, member).into_iter().filter(move |&v| is_asked(member, v));
     let variants = (0..members.len()).map(|member| asked(member).collect()).collect();
     let mut sum = RecordedSum(sum, Vec::new());
     let rows = fit_in_two_passes(&models, variants, &mut sum, &mut worker).await;
-    SiteResult { rows, uploaded: sum.1, worker }
+    SiteResult { rows, uploaded: sum.1 }
 }
 
 async fn fit_in_two_passes(
@@ -186,7 +140,7 @@ fn fit(members: &[PooledCohort], key: u8, tamper: Tamper) -> SiteResult {
 }
 
 /// Fits only some of the variants, and returns every site's result.
-pub(crate) fn fit_some(
+fn fit_some(
     members: &[PooledCohort],
     is_asked: IsAsked,
     key: u8,
@@ -202,38 +156,20 @@ pub(crate) fn fit_some(
     results
 }
 
-/// Returns the worst error of any row, and the share of each member's fitted rows that the first
-/// visit finished.
-fn compare(members: &[PooledCohort], result: &SiteResult) -> (f64, Vec<f64>) {
+/// Returns the worst error of any row.
+fn compare(members: &[PooledCohort], result: &SiteResult) -> f64 {
     let of_member = |(member, rows): (usize, &Vec<Row>)| {
         assert!(rows.iter().map(|row| row.variant).eq(variants_of(members, member)));
         let oracle = Oracle::new(&members[member]);
         let expected = |row: &Row| oracle.fit(row.variant as usize, MIN_CARRIERS as usize);
         let errors = rows.par_iter().map(|row| error(row, &oracle, expected(row)));
-        let worst = errors.reduce(|| 0.0, f64::max);
-        let fitted = rows.iter().filter(|row| row.outcome != Outcome::Withheld);
-        let fitted: BTreeSet<(usize, u32)> = fitted.map(|row| (member, row.variant)).collect();
-        let in_series = result.worker.in_series.keys().filter(|pair| pair.0 == member);
-        assert!(
-            in_series.into_iter().all(|pair| fitted.contains(pair)),
-            "a withheld row was summed"
-        );
-        let share =
-            fitted.difference(&result.worker.revisited).count() as f64 / fitted.len() as f64;
-        println!("member {member}: {share:.2} of {} finished, worst {worst:.1e}", fitted.len());
-        (worst, share)
+        errors.reduce(|| 0.0, f64::max)
     };
-    let all = result.rows.as_ref().unwrap().par_iter().enumerate().map(of_member);
-    let (errors, shares): (Vec<f64>, Vec<f64>) = all.unzip();
-    let rows: usize = result.rows.iter().flatten().map(Vec::len).sum();
-    println!("{} bytes a row", 8 * result.uploaded.len() / rows);
-    (errors.into_iter().fold(0.0, f64::max), shares)
+    result.rows.as_ref().unwrap().par_iter().enumerate().map(of_member).reduce(|| 0.0, f64::max)
 }
 
-pub(crate) fn check(members: &[PooledCohort]) -> Vec<f64> {
-    let (worst, shares) = compare(members, &fit(members, 0, |_| ()));
-    assert!(worst < TOLERANCE);
-    shares
+fn check(members: &[PooledCohort]) {
+    assert!(compare(members, &fit(members, 0, |_| ())) < TOLERANCE);
 }
 
 /// Draws common variants whose frequencies follow the sites and the covariates. Some are imputed, off
@@ -271,11 +207,7 @@ fn with_trait(cohort: &PooledCohort, kind: Result<f64, f64>, rng: &mut Rng) -> P
 
 /// Returns scans of a balanced, a common and a rare trait, and of traits in small and large units.
 /// The second lacks a covariate.
-pub(crate) fn week(
-    site_intercepts: bool,
-    site_covariates: usize,
-    variants: usize,
-) -> Vec<PooledCohort> {
+fn week(site_intercepts: bool, site_covariates: usize, variants: usize) -> Vec<PooledCohort> {
     let rng = &mut rng();
     let mut cohort = PooledCohort::new(CohortShape { site_intercepts, ..LARGE }, rng);
     let column = |_| cohort.site.iter().map(|_| normal(rng)).collect();
@@ -288,10 +220,9 @@ pub(crate) fn week(
 }
 
 #[test]
-fn the_first_visit_finishes_many_rows_of_common_and_quantitative_traits() {
+fn a_group_gives_each_members_pooled_fit() {
     for (site_intercepts, site_covariates) in [(true, 0), (false, 0), (true, 3)] {
-        let shares = check(&week(site_intercepts, site_covariates, 32));
-        assert!(shares[0] > 0.3 && shares[1] > 0.2 && shares[3] > 0.8 && shares[4] > 0.7);
+        check(&week(site_intercepts, site_covariates, 32));
     }
 }
 
@@ -305,23 +236,23 @@ fn members_that_disagree_on_a_covariate_or_have_other_people() {
         members[3].covariates[0][i] += if site == 1 { ancestry.powi(3) } else { 0.0 };
         members[4].site_covariates[0][i] = ancestry.exp();
     }
-    assert!(check(&members)[3] > 0.7);
+    check(&members);
 }
 
-/// Otherwise the leader's totals in the two groups would differ by sums over that one site.
+/// Otherwise a site could subtract one scan's totals in two groups.
 #[test]
-fn every_site_leaves_out_its_site_covariates_if_members_disagree_on_one_at_one_site() {
+fn every_site_uploads_the_same_words_for_a_scan_in_a_group_as_alone() {
     let mut members = week(true, 2, 8);
-    // The direction's columns are the intercept, the two site covariates and three shared ones.
-    let uses_them = |members: &[PooledCohort]| {
-        let directions = fit(members, 0, |_| ()).worker.directions;
-        directions.chunks_exact(6).any(|coefficients| coefficients[1..3] != [0.0; 2])
-    };
-    assert!(uses_them(&members));
-    let PooledCohort { site_covariates, site, .. } = &mut members[4];
-    let at_another_site = site_covariates[1].iter_mut().zip(site).filter(|(_, site)| **site == 1);
-    at_another_site.for_each(|(value, _)| *value = value.exp());
-    assert!(!uses_them(&members));
+    let site = members[0].site.clone();
+    members[0].analysed.iter_mut().zip(&site).for_each(|(is, &site)| *is &= site < 3);
+    members[1].analysed.iter_mut().zip(&site).for_each(|(is, &site)| *is &= site > 1);
+    let alone: [IsAsked; 5] =
+        [|m, _| m == 0, |m, _| m == 1, |m, _| m == 2, |m, _| m == 3, |m, _| m == 4];
+    let alone = alone.map(|is_asked| fit_some(&members, is_asked, 0, |_| ()));
+    for (site, together) in fit_some(&members, |_, _| true, 0, |_| ()).iter().enumerate() {
+        let words = alone.iter().flat_map(|run| &run[site].uploaded);
+        assert!(BTreeSet::from_iter(words) == BTreeSet::from_iter(&together.uploaded));
+    }
 }
 
 #[test]
@@ -338,10 +269,6 @@ fn a_member_withholds_a_variant_that_too_few_voters_for_its_covariate_carry() {
     let result = fit(&members, 0, |_| ());
     let withheld = |rows: &Vec<Row>| rows.iter().any(|row| row.outcome == Outcome::Withheld);
     assert!(result.rows.unwrap().iter().map(withheld).eq([false, false, false, true, false]));
-    assert!(
-        result.worker.in_series.contains_key(&(3, 0))
-            && !result.worker.in_series.contains_key(&(3, 1))
-    );
 }
 
 #[test]
@@ -368,16 +295,12 @@ fn a_row_has_the_same_bits_whatever_else_is_in_its_batch() {
 #[test]
 fn faulty_sums_stop_the_batch_or_are_noticed_by_the_comparison() {
     let members = &week(true, 0, 4);
-    let not_finite: Tamper = |reply| {
-        if let SharedPartials::Series(sums) = reply {
-            sums.fill(f64::NAN);
+    fn scale_scores(reply: &mut Partials, factor: f64) {
+        if let Partials::NullStats(all) = reply {
+            all.iter_mut().for_each(|one| one.centred.with_outcome *= factor);
         }
-    };
-    assert_eq!(fit(members, 0, not_finite).rows.unwrap_err().cause, BatchError::SumOutOfRange);
-    let slightly_off: Tamper = |reply| {
-        if let SharedPartials::Series(sums) = reply {
-            sums.iter_mut().for_each(|sum| *sum *= 1.0001);
-        }
-    };
-    assert!(compare(members, &fit(members, 0, slightly_off)).0 > TOLERANCE);
+    }
+    let not_finite = fit(members, 0, |reply| scale_scores(reply, f64::NAN));
+    assert_eq!(not_finite.rows.unwrap_err().cause, BatchError::SumOutOfRange);
+    assert!(compare(members, &fit(members, 0, |reply| scale_scores(reply, 1.0001))) > TOLERANCE);
 }

@@ -5,11 +5,9 @@ mod cohort;
 mod firth;
 mod fused;
 mod groups;
-mod leaders;
 mod oracle;
 mod site_covariates;
 mod sites;
-mod sparse;
 mod uploads;
 
 use std::sync::atomic::{AtomicUsize, Ordering};

@@ -65,9 +65,8 @@ fn a_mistyped_covariate_takes_no_site_out_of_a_total() {
     let sites = local_sums(cohort.sites).into_iter().map(|sum| uploads_of(&cohort, sum));
     let uploads = block_on(join_all(sites));
     assert!(!uploads.iter().flatten().any(|upload| upload.windows(4).any(|words| words == [0; 4])));
-    // Sizes fill one word, whose lowest two bits count the sites that are out of range.
-    let is_out_of_range =
-        |upload: &Vec<i64>| matches!(upload[..], [word] if word > 1 << 24 && word & 3 == 1);
+    // Only in a count of the sites that are out of range does a site upload the single word 1.
+    let is_out_of_range = |upload: &Vec<i64>| upload[..] == [1];
     assert!(
         uploads[0].iter().any(is_out_of_range),
         "the first site should report sums out of range"

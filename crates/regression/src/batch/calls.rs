@@ -1,9 +1,8 @@
-//! The first stage for a scan that is in no subgroup: the minimum-carrier filter, and the pooled
-//! mean dosages that replace missing ones. A *call* is a dosage that is not missing.
+//! The first stage: the minimum-carrier filter, and the pooled mean dosages that replace missing
+//! ones. A *call* is a dosage that is not missing.
 
 use cofit_core::{CallStats, DisclosureThresholds, Outcome, Row, SecureSum, VariantIndex};
 
-use super::Called;
 use super::context::{BatchContext, BatchError};
 use crate::fixed_point::{FixedPointLayout, WordCount};
 use crate::{DosageCounts, GenotypeCoding, Partials, SampleGroup, Work, Workers};
@@ -70,24 +69,6 @@ pub(crate) async fn filter_by_carriers(
         }
     }
     Ok(passed)
-}
-
-/// Pools the mean dosage again, to all of float64's digits, for each variant that lacks some dosages.
-///
-/// The first visit's means are rounded, and only its own bound counts that. Where no dosage is
-/// missing the mean merely centres the column, which changes no estimate.
-pub(crate) async fn pool_exact_means(
-    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
-    called: &mut [Called],
-) -> Result<(), BatchError> {
-    let samples = context.model.null.sample_count();
-    let columns = called.iter_mut().map(|one| &mut one.column);
-    let filled = Vec::from_iter(columns.filter(|column| column.calls.samples < samples));
-    let variants = Vec::from_iter(filled.iter().map(|column| column.variant));
-    let counts = count_up_to(context, 0, &variants, SampleGroup::All).await?;
-    let exact = pool(context, variants.into_iter().zip(counts).collect()).await?;
-    filled.into_iter().zip(exact).for_each(|(column, exact)| *column = exact);
-    Ok(())
 }
 
 /// Pools each variant's number of calls and its mean dosage.

@@ -118,24 +118,33 @@ impl<S: SecureSum, W: Workers> BatchContext<'_, S, W> {
         layouts: &[impl Borrow<FixedPointLayout> + Sync],
         mine: Vec<Option<Vec<f64>>>,
     ) -> Result<Vec<Option<Vec<f64>>>, BatchError> {
+        let in_range = self.in_range_everywhere(mine.iter().map(Option::is_some).collect()).await?;
+        let (mut kept_layouts, mut kept) = (Vec::new(), Vec::new());
+        for (index, numbers) in mine.into_iter().enumerate().filter(|&(i, _)| in_range[i]) {
+            kept_layouts.push(layouts[index].borrow());
+            kept.push(numbers.ok_or(BatchError::SumOutOfRange)?);
+        }
+        let mut totals = self.add(&kept_layouts, kept).await?.into_iter();
+        Ok(in_range.into_iter().map(|is| if is { totals.next() } else { None }).collect())
+    }
+
+    /// Takes whether each variant's numbers are in range at this site, and returns whether they are
+    /// so at all sites. Its round counts the sites at which they are not.
+    pub(super) async fn in_range_everywhere(
+        &mut self,
+        here: Vec<bool>,
+    ) -> Result<Vec<bool>, BatchError> {
         let shift = |index: usize| RANGE_COUNTER_BITS * (index % RANGE_COUNTERS_PER_WORD);
-        let mut counters = vec![0; mine.len().div_ceil(RANGE_COUNTERS_PER_WORD)];
-        for (index, numbers) in mine.iter().enumerate() {
-            counters[index / RANGE_COUNTERS_PER_WORD] |=
-                i64::from(numbers.is_none()) << shift(index);
+        let mut counters = vec![0; here.len().div_ceil(RANGE_COUNTERS_PER_WORD)];
+        for (index, is_in_range) in here.iter().enumerate() {
+            counters[index / RANGE_COUNTERS_PER_WORD] |= i64::from(!is_in_range) << shift(index);
         }
         let counters = self.add_words(counters).await?;
         let is_in_range = |index: usize| {
             let word = counters[index / RANGE_COUNTERS_PER_WORD];
             (word >> shift(index)) & ((1 << RANGE_COUNTER_BITS) - 1) == 0
         };
-        let (mut kept_layouts, mut kept) = (Vec::new(), Vec::new());
-        for (index, numbers) in mine.into_iter().enumerate().filter(|&(i, _)| is_in_range(i)) {
-            kept_layouts.push(layouts[index].borrow());
-            kept.push(numbers.ok_or(BatchError::SumOutOfRange)?);
-        }
-        let mut totals = self.add(&kept_layouts, kept).await?.into_iter();
-        Ok((0..layouts.len()).map(|i| if is_in_range(i) { totals.next() } else { None }).collect())
+        Ok((0..here.len()).map(is_in_range).collect())
     }
 
     /// Adds `mine` across the sites. It takes no round if `mine` is empty.

@@ -22,14 +22,12 @@ mod voters;
 
 use cofit_core::{DisclosureThresholds, Family, Firth, Outcome, Row, SecureSum, VariantIndex};
 
-pub(crate) use self::calls::{GenotypeColumn, pool_exact_means};
+use self::calls::GenotypeColumn;
 pub(crate) use self::context::BatchContext;
 pub use self::context::BatchError;
 use self::newton::NewtonFit;
 use self::null_stats::BatchNullStats;
-pub(crate) use self::options::wants_firth;
 use self::profile::Unfinished;
-pub(crate) use self::profile::{NullProjection, SeriesStart, is_clear_of_covariates};
 use self::rounding::Candidate;
 pub use self::voters::PrivacyGroups;
 use crate::{DosageCounts, SampleGroup, SiteModel, Workers};
@@ -87,34 +85,25 @@ pub async fn fit_batch(
     if null.info && null.male_share.is_none() {
         options::add_info(&mut context, &mut called).await?;
     }
-    let called = called.into_iter().map(|column| Called { column, start: None }).collect();
     fit_called(&mut context, called, null_stats.as_ref(), budget, &mut rows).await?;
     rows.sort_by_key(|row| row.variant);
     Ok(rows)
 }
 
-/// A variant whose calls have been pooled.
-pub(crate) struct Called {
-    pub column: GenotypeColumn,
-    /// The start of its profile rounds, if the first visit has found one.
-    pub start: Option<SeriesStart>,
-}
-
 /// Runs the stages after the first on variants in ascending order, and adds their rows in any order.
-pub(crate) async fn fit_called(
+async fn fit_called(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
-    called: Vec<Called>,
+    called: Vec<GenotypeColumn>,
     null_stats: Option<&BatchNullStats<'_>>,
     budget: IterationBudget,
     rows: &mut Vec<Row>,
 ) -> Result<(), BatchError> {
     let null = &context.model.null;
-    let columns = || Vec::from_iter(called.iter().map(|one| one.column.clone()));
     match (null.family, null.firth) {
-        (Family::Linear, _) => fit_linear(context, columns(), null_stats, rows).await,
+        (Family::Linear, _) => fit_linear(context, called, null_stats, rows).await,
         (_, Firth::Fallback) => fit_logistic(context, called, null_stats, budget, rows).await,
         (_, firth) => {
-            let mut columns = columns();
+            let mut columns = called.clone();
             if firth != Firth::All {
                 fit_logistic(context, called, null_stats, budget, rows).await?;
                 options::choose_for_firth(firth, &mut columns, rows);
@@ -147,17 +136,14 @@ async fn fit_linear(
 /// Fits the variants by maximum likelihood, and by Firth's method where that has no usable maximum.
 async fn fit_logistic(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
-    called: Vec<Called>,
+    called: Vec<GenotypeColumn>,
     null_stats: Option<&BatchNullStats<'_>>,
     budget: IterationBudget,
     rows: &mut Vec<Row>,
 ) -> Result<(), BatchError> {
     let Unfinished { maybe_collinear, mut newton_fits } = match context.model.null.shortcuts {
         true => profile::run(context, called, null_stats, budget, rows).await?,
-        false => Unfinished {
-            maybe_collinear: called.into_iter().map(|one| one.column).collect(),
-            newton_fits: Vec::new(),
-        },
+        false => Unfinished { maybe_collinear: called, newton_fits: Vec::new() },
     };
     let (model, dimension) = (context.model, context.model.shape().columns + 1);
     let projected = projection::project(context, maybe_collinear, None, rows).await?;

@@ -76,7 +76,7 @@ pub(super) fn choose_for_firth(
 }
 
 /// Returns whether the analysis wants Firth's fit in place of this estimate.
-pub(crate) fn wants_firth(firth: Firth, fit: &Estimate) -> bool {
+fn wants_firth(firth: Firth, fit: &Estimate) -> bool {
     let Firth::Below(p) = firth else { return false };
     fit.method == Method::MaximumLikelihood && normal_log10p(fit.beta / fit.se) > -libm::log10(p)
 }

@@ -9,7 +9,6 @@ mod combinations;
 mod data;
 mod error;
 mod leverage;
-mod named_covariates;
 mod newton;
 mod null_columns;
 mod own_columns;
@@ -18,7 +17,6 @@ mod segments;
 mod separation;
 mod sharing;
 mod site_model;
-mod site_norms;
 
 use cofit_core::{Analysis, Columns, Family, Firth, SecureSum, Test};
 use serde::{Deserialize, Serialize};
@@ -33,7 +31,6 @@ pub use self::separation::{Separation, leave_out_separated};
 pub(crate) use self::sharing::MIN_VOTERS;
 pub use self::sharing::fit_null_if_shared;
 pub use self::site_model::SiteModel;
-pub(crate) use self::site_norms::{Norms, SiteNorms};
 use crate::linalg::{PackedTriangle, add_scaled, dot};
 
 /// The largest value of (y - p)² / loss for a binary outcome. Derived.
@@ -145,15 +142,6 @@ impl NullModel {
         match self.family {
             Family::Logistic => 1.0,
             Family::Linear => self.outcome_scale.spread * self.loss.sqrt(),
-        }
-    }
-
-    /// Returns the standard error, on the design's scale, of a variant that has this information and
-    /// no effect.
-    pub(crate) fn standard_error(&self, information: f64) -> f64 {
-        match self.family {
-            Family::Logistic => 1.0 / information.sqrt(),
-            Family::Linear => 1.0 / (information * f64::from(self.residual_freedom())).sqrt(),
         }
     }
 

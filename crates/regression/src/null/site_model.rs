@@ -1,24 +1,17 @@
 //! Applies the pooled null model to one site's samples, which gives that site's design.
 
-use cofit_core::{Columns, Digest, Family, SiteSet};
+use cofit_core::{Columns, Digest, Family};
 
 use super::leverage::{longest, squared_lengths};
 use super::null_columns::NullColumns;
 use super::sharing::votes_for_partly_shared;
-use super::{AnalysedData, NullModel, SiteNorms, named_covariates};
+use super::{AnalysedData, NullModel};
 use crate::PrivacyGroups;
 use crate::design::{Design, DesignShape, MaleSamples};
 use crate::elimination::Elimination;
 use crate::linalg::{PackedTriangle, dot, total};
 use crate::logistic::LogisticTerms;
 use crate::task::CrossProducts;
-
-/// A binary trait with less pooled weight than this sets [`Design::needs_fine_cross`]. Tuned for speed.
-const MIN_WEIGHT_FOR_ONE_BYTE: f64 = 10_000.0;
-/// So does a quantitative trait whose residuals have a larger standard deviation than this.
-const MAX_SPREAD_FOR_ONE_BYTE: f64 = 3.0;
-/// So does a quantitative trait with fewer pooled samples than this, where the noise averages out less.
-const MIN_SAMPLES_FOR_ONE_BYTE: f64 = 100_000.0;
 
 /// The pooled [`NullModel`] together with the [`Design`] that it gives at this site.
 pub struct SiteModel {
@@ -37,10 +30,9 @@ pub struct SiteModel {
     pub(crate) ones_products: CrossProducts,
     /// This site's part of the score at the null fit. All sites' parts add up to zero.
     pub(crate) null_score: Vec<f64>,
-    /// What the bound of the first visit needs to know about this site's rows of the design.
-    pub(crate) norms: SiteNorms,
-    /// The sites at which the scan analyses somebody, if they are known.
-    pub(crate) contributing: Option<SiteSet>,
+    /// The site's secret from which every dither derives. It is the same for every attempt at a
+    /// batch.
+    pub(crate) dither_key: Digest,
 }
 
 impl SiteModel {
@@ -65,7 +57,7 @@ impl SiteModel {
         let males =
             males.map(|(male, share)| MaleSamples { indicator: columns.of_analysed(male), share });
         let (family, site_intercepts) = (null.family, null.site_intercepts);
-        let mut design = Design {
+        let design = Design {
             family,
             site_intercepts,
             analysed,
@@ -74,23 +66,12 @@ impl SiteModel {
             columns: all,
             site_covariate_count: own.saturating_sub(1),
             males,
-            covariates: Vec::new(),
-            dither_key: Digest::default(),
-            needs_fine_cross: match family {
-                Family::Logistic => null.weight() < MIN_WEIGHT_FOR_ONE_BYTE,
-                Family::Linear => {
-                    null.trait_unit() > MAX_SPREAD_FOR_ONE_BYTE * null.weight().sqrt()
-                        || null.weight() < MIN_SAMPLES_FOR_ONE_BYTE
-                }
-            },
         };
-        design.covariates = named_covariates::list(null, columns, &design);
         let (shape, (ones_products, null_score)) = (design.shape(), null_products(&design));
         let (unweighted, votes) =
             (Elimination::new(gram, own), votes_for_partly_shared(null, columns));
-        let (null, norms) = (null.clone(), SiteNorms::new(&design));
         Self {
-            null,
+            null: null.clone(),
             design,
             shape,
             unweighted,
@@ -99,21 +80,14 @@ impl SiteModel {
             groups: None,
             ones_products,
             null_score,
-            norms,
-            contributing: None,
+            dither_key: Digest::default(),
         }
     }
 
-    /// Sets [`Design::dither_key`], which a gateway must do before it fits a batch.
+    /// Sets the secret with which the site rounds its uploads. A gateway must do that before it fits
+    /// a batch.
     pub fn with_dither_key(mut self, key: Digest) -> Self {
-        self.design.dither_key = key;
-        self
-    }
-
-    /// Names the sites at which the scan analyses somebody. Without them, a scan with site intercepts
-    /// shares no sums with others.
-    pub fn with_contributing_sites(mut self, sites: SiteSet) -> Self {
-        self.contributing = Some(sites);
+        self.dither_key = key;
         self
     }
 

@@ -293,23 +293,14 @@ fn run_fused(mut group: Vec<(Arc<Chunk>, QueuedFit)>, scratch: &mut Scratch) {
     }
 }
 
-/// Returns the outputs of all the requests' tasks, in order. The single tasks are fused.
+/// Returns the outputs of all the requests' tasks, in order.
 fn answer_all(
     group: &[(Arc<Chunk>, QueuedFit)],
     scratch: &mut Scratch,
 ) -> Result<Vec<TaskOutput>, KernelError> {
-    let tasks = || group.iter().flat_map(|(chunk, fit)| fit.tasks.iter().map(move |t| (chunk, t)));
-    let singles = Vec::from_iter(tasks().filter_map(|(chunk, task)| match task {
-        ResolvedTask::Single(design, task) => Some((chunk, design.prepared(), task)),
-        ResolvedTask::Shared(..) => None,
-    }));
-    let jobs = singles.iter().map(|(chunk, design, task)| ChunkTask { chunk, design, task });
-    let mut fused = cofit_kernels::run_fused(&Vec::from_iter(jobs), scratch)?.into_iter();
-    let answer = |(chunk, task): (&Arc<Chunk>, &ResolvedTask)| match task {
-        ResolvedTask::Single(..) => Ok(TaskOutput::Partials(fused.next().expect("one for each"))),
-        ResolvedTask::Shared(group, task) => {
-            group.prepared()?.answer(chunk, task, scratch).map(TaskOutput::Shared)
-        }
-    };
-    tasks().map(answer).collect()
+    let tasks = group.iter().flat_map(|(chunk, fit)| fit.tasks.iter().map(move |t| (chunk, t)));
+    let tasks = Vec::from_iter(tasks.map(|(chunk, one)| (chunk, one.design.prepared(), &one.task)));
+    let jobs = tasks.iter().map(|(chunk, design, task)| ChunkTask { chunk, design, task });
+    let fused = cofit_kernels::run_fused(&Vec::from_iter(jobs), scratch)?;
+    Ok(fused.into_iter().map(TaskOutput::Partials).collect())
 }

@@ -8,7 +8,7 @@
 use cofit_core::{ChromosomeLayout, Digest, VariantIndex};
 use cofit_genotypes::{EncodedChunk, Inventory, VariantSummary};
 use cofit_qc::Survey;
-use cofit_regression::{Design, Partials, SharedPartials, SharedTask, Task};
+use cofit_regression::{Design, Partials, Task};
 use serde::{Deserialize, Serialize};
 
 /// Identifies a design that the gateway has sent to its workers.
@@ -72,38 +72,23 @@ pub enum Urgency {
     Bulk,
 }
 
-/// A task with the designs that it needs, each of which is represented by a `D`.
+/// One scan's task, with its design, which is represented by a `D`.
 #[derive(Clone, Serialize, Deserialize)]
-pub enum FitTask<D = DesignId> {
-    /// One scan's task.
-    Single(D, Task),
-    /// A task for several scans, of which the first is the leader.
-    Shared(Vec<D>, SharedTask),
+pub struct FitTask<D = DesignId> {
+    /// The design of the scan.
+    pub design: D,
+    /// The variants, and the sums to compute for them.
+    pub task: Task,
 }
 
 impl<D> FitTask<D> {
-    pub(crate) fn designs(&self) -> &[D] {
-        match self {
-            Self::Single(design, _) => std::slice::from_ref(design),
-            Self::Shared(designs, _) => designs,
-        }
-    }
-
     pub(crate) fn variants(&self) -> &[VariantIndex] {
-        match self {
-            Self::Single(_, task) => task.variants(),
-            Self::Shared(_, task) => &task.variants,
-        }
+        self.task.variants()
     }
 
-    /// Returns a copy with another representation of each design.
+    /// Returns a copy with another representation of the design.
     pub(crate) fn map<E>(&self, convert: impl Fn(&D) -> E) -> FitTask<E> {
-        match self {
-            Self::Single(design, task) => FitTask::Single(convert(design), task.clone()),
-            Self::Shared(designs, task) => {
-                FitTask::Shared(designs.iter().map(convert).collect(), task.clone())
-            }
-        }
+        FitTask { design: convert(&self.design), task: self.task.clone() }
     }
 }
 
@@ -153,7 +138,7 @@ pub struct WorkerResponse {
 /// The result of one task or query.
 #[derive(Serialize, Deserialize)]
 pub enum TaskOutput {
-    /// The partial sums of a [`FitTask::Single`].
+    /// The partial sums of a [`FitTask`].
     Partials(Partials),
     /// The answer to [`ChunkQuery::Summary`], with one entry for each variant.
     Summary(Vec<VariantSummary>),
@@ -161,8 +146,6 @@ pub enum TaskOutput {
     Dosages(Vec<f64>),
     /// The answer to [`ChunkQuery::Survey`].
     Survey(Survey),
-    /// The partial sums of a [`FitTask::Shared`].
-    Shared(SharedPartials),
     /// The answer to [`ChunkQuery::Copy`].
     Copy(Box<EncodedChunk>),
 }

@@ -20,6 +20,7 @@ mod mixtures;
 mod oracles;
 mod padding;
 mod readers;
+mod scan_groups;
 mod scope;
 mod totals;
 mod witnesses;

@@ -111,7 +111,7 @@ async fn sums(
 }
 
 /// Returns whether a variant is so far from collinear that sums in float32 can fit it.
-pub(crate) fn is_clear_of_covariates(information: f64, raw_squares: f64, length: f64) -> bool {
+fn is_clear_of_covariates(information: f64, raw_squares: f64, length: f64) -> bool {
     MAX_CANCELLATION_RATIO * information > raw_squares
         && information > MIN_RELATIVE_INFORMATION * length * length
 }

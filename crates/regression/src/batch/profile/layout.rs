@@ -1,30 +1,29 @@
 //! Chooses the width of each number in a profile round.
 //!
-//! The numbers have no range that is known beforehand. So the sites first add up their *sizes*, which
-//! are coarse upper bounds. Those totals prove the ranges, and say how many digits the step needs.
+//! The numbers have no range that is known beforehand. So the sites first count how many of them exceed
+//! a fixed limit, and upload only if none does. They send nothing about their numbers' sizes: a size
+//! would need a cap, and a site that sent the cap would leave a sum over the other sites alone.
+//!
 //! The choices here only affect speed, because the error bound accounts for every rounding.
 
 use std::array::from_fn;
 
+use super::packing::Field;
 use super::pooled::ExpansionPoint;
 use super::site_sums::{REMAINDER_BOUND, SCALARS};
-use crate::group::packing::{CappedField, Field, Totals, Upload};
-use crate::{BatchError, SiteModel};
+use crate::SiteModel;
 
 /// The bound on each number of one site. If any site has a larger one, no site uploads the variant's
 /// numbers, and it falls back to Newton-Raphson. Tuned.
 const MAX_SCALED_SUM: f64 = 32.0;
-/// The cap and the resolution of the size of the scalars, and of each vector. Tuned for the fewest
-/// bytes. A total at its cap leaves the range that [`MAX_SCALED_SUM`] gives.
-const SIZES: [(f64, u64); 4] = [(16.0, 16), (0.02, 128), (0.25, 128), (2.0, 32)];
 /// The error in β or SE that the rounding of one vector or scalar is meant to cause at most. Tuned.
 const TARGET_ERROR: f64 = 6e-8;
 /// The longest step that can end a fit whose point was guessed, and the longest that usually follows
 /// a point that was solved for. Tuned.
 const LONGEST_FINAL_STEPS: [f64; 2] = [0.03, 0.002];
-/// The longest covariate score and cross information with which a fit usually ends. The sites' parts
-/// are longer, but cancel. Tuned.
-const LONGEST_FINAL_VECTORS: [f64; 2] = [1e-4, 3e-3];
+/// The longest covariate score, cross information and slope with which a fit usually ends. The sites'
+/// parts are longer, but cancel. Tuned.
+const LONGEST_FINAL_VECTORS: [f64; 3] = [1e-4, 3e-3, 1.0];
 /// The factor by which the covariates' step multiplies SE in the truncation error of SE. The rounding
 /// lengthens that step, so it must be small for this reason too. Tuned.
 const TRUNCATION_PER_STEP: f64 = 0.15;
@@ -50,7 +49,6 @@ pub(super) struct Planner<'a> {
     /// The factor by which this round's units are smaller than the first round's. It grows quickly,
     /// because few fits are left and rounding should not keep them for another round.
     refinement: f64,
-    sizes: [CappedField; 4],
     /// The bounds on the rounding error of a total, and on the length of a vector's, in units.
     scalar_noise: f64,
     vector_noise: f64,
@@ -71,7 +69,6 @@ impl<'a> Planner<'a> {
             model,
             site_count,
             refinement: libm::exp2((round * round) as f64),
-            sizes: SIZES.map(|(_, resolution)| CappedField::new(resolution, site_count)),
             scalar_noise: (deviation * DEVIATIONS).min(site_count as f64),
             vector_noise: (deviation * (length + DEVIATIONS - 1.0)).min(site_count as f64 * length),
         }
@@ -85,49 +82,19 @@ impl<'a> Planner<'a> {
         [gain, effect, 1.0, 1.0, 1.0, 1.0, 2.0, spread, change, 1e-5, 1e-3, slope]
     }
 
-    /// Uploads the sizes of this site's `numbers`, and whether they are out of range.
-    pub(super) fn push_sizes(
-        &self,
-        forecast: Forecast,
-        numbers: &[f64],
-        upload: &mut Upload,
-    ) -> Result<(), BatchError> {
-        let is_in_range = numbers.iter().all(|number| number.abs() < MAX_SCALED_SUM);
-        upload.push(Field::count(self.site_count as u64), f64::from(!is_in_range))?;
-        let (scalars, vectors) = numbers.split_at(SCALARS);
-        let ratios = scalars.iter().zip(self.magnitudes(forecast)).map(|(x, usual)| x / usual);
-        upload.push_capped(self.sizes[0], largest(ratios) / SIZES[0].0);
-        let length = vectors.len() / 3;
-        for which in self.sent_vectors(forecast) {
-            let size = largest(vectors[which * length..][..length].iter().copied());
-            upload.push_capped(self.sizes[1 + which], size / SIZES[1 + which].0);
-        }
-        Ok(())
-    }
-
-    /// Reads the totals of the sizes, and returns the layout, or `None` if a site is out of range.
-    pub(super) fn take_layout(&self, forecast: Forecast, totals: &mut Totals) -> Option<Layout> {
-        let is_in_range = totals.take(Field::count(self.site_count as u64)) == 0.0;
-        let widest = MAX_SCALED_SUM * self.site_count as f64;
-        let factor = totals.take_capped(self.sizes[0]) * SIZES[0].0;
-        let mut ranges = [0.0; 3];
-        for which in self.sent_vectors(forecast) {
-            let size = totals.take_capped(self.sizes[1 + which]) * SIZES[1 + which].0;
-            ranges[which] = size.min(widest);
-        }
-        let magnitudes = self.magnitudes(forecast);
-        let field = |range: f64, error: f64, noise: f64| {
+    /// Returns the fields of a variant whose numbers are in range at every site.
+    pub(super) fn layout(&self, forecast: Forecast) -> Layout {
+        let range = MAX_SCALED_SUM * self.site_count as f64;
+        let field = |error: f64, noise: f64| {
             let unit = error / (noise * self.refinement);
-            (range > 0.0 && error > 0.0).then(|| Field::real(range, unit, self.site_count))
+            (error > 0.0).then(|| Field::real(range, unit, self.site_count))
         };
-        let (in_scalars, in_vectors) = self.errors(forecast, &magnitudes, ranges);
-        let scalar = |i: usize| {
-            field((factor * magnitudes[i]).min(widest), in_scalars[i], self.scalar_error(i))
-        };
-        is_in_range.then(|| Layout {
-            scalars: from_fn(scalar),
-            vectors: from_fn(|i| field(ranges[i], in_vectors[i], self.vector_noise)),
-        })
+        let (in_scalars, in_vectors) = self.errors(forecast, &self.magnitudes(forecast));
+        let is_sent = |which: usize| self.sent_vectors(forecast).contains(&which);
+        Layout {
+            scalars: from_fn(|i| field(in_scalars[i], self.scalar_error(i))),
+            vectors: from_fn(|i| field(in_vectors[i], self.vector_noise).filter(|_| is_sent(i))),
+        }
     }
 
     /// Returns the rounding error that each scalar and each vector may have. It is zero for a scalar
@@ -136,7 +103,6 @@ impl<'a> Planner<'a> {
         &self,
         Forecast { expansion_point, scale, beta, se, is_solved }: Forecast,
         magnitudes: &[f64; SCALARS],
-        [g, b, s]: [f64; 3],
     ) -> ([f64; SCALARS], [f64; 3]) {
         let is_at_null = expansion_point == ExpansionPoint::Null;
         let t = if is_at_null {
@@ -165,9 +131,9 @@ impl<'a> Planner<'a> {
             at_point * own * 1e-7,
             own * magnitudes[SCALARS - 1] / 64.0,
         ];
+        let [g, b, s] = LONGEST_FINAL_VECTORS;
         // At the null fit, the columns that were left out give a cross information of up to this.
-        let b = if is_at_null { 0.005 } else { b.min(LONGEST_FINAL_VECTORS[1]) };
-        let (g, s) = (g.min(LONGEST_FINAL_VECTORS[0]), s.min(1.0));
+        let (g, b) = if is_at_null { (0.0, 0.005) } else { (g, b) };
         let (step, cross) = (g + t * b + powers[2] * s, b + t * s);
         let (by_step, by_cross) = (cross + 0.5 * se * s, step + se * cross);
         let by_slope = t * by_cross + powers[2] * by_step + 0.5 * se * step;
@@ -204,7 +170,7 @@ impl Layout {
     }
 }
 
-/// Returns the largest absolute value, with a margin for the rounding of the arithmetic on sizes.
-fn largest(numbers: impl Iterator<Item = f64>) -> f64 {
-    numbers.fold(0.0, |most, number| number.abs().max(most)) * (1.0 + 1e-9)
+/// Returns whether all of one site's numbers for a variant are within the limit. NaN is not.
+pub(super) fn is_in_range(numbers: &[f64]) -> bool {
+    numbers.iter().all(|number| number.abs() < MAX_SCALED_SUM)
 }

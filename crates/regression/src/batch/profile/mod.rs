@@ -13,6 +13,7 @@ mod bound;
 mod first_round;
 mod fit;
 mod layout;
+mod packing;
 mod pooled;
 mod site_sums;
 
@@ -20,18 +21,16 @@ use std::iter::{repeat, zip};
 
 use cofit_core::{Digest, Outcome, Row, SecureSum};
 
-pub(crate) use self::first_round::is_clear_of_covariates;
-pub(crate) use self::fit::{NullProjection, SeriesStart};
 use self::fit::{ProfileFit, StepResult};
-use self::layout::Planner;
+use self::layout::{Planner, is_in_range};
+use self::packing::{Dither, Upload};
 use self::pooled::{ExpansionPoint, PooledDerivatives};
 use self::site_sums::SCALARS;
+use super::IterationBudget;
 use super::calls::GenotypeColumn;
 use super::context::{BatchContext, BatchError, tasks};
 use super::newton::NewtonFit;
 use super::null_stats::BatchNullStats;
-use super::{Called, IterationBudget};
-use crate::group::packing::{Dither, Upload};
 use crate::{Derivatives, Partials, Work, Workers};
 
 /// A variant that has not converged after this many rounds of derivatives falls back to
@@ -50,19 +49,12 @@ pub(crate) struct Unfinished {
 /// Runs the profile rounds, and adds a row for each variant that converges.
 pub(crate) async fn run(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
-    called: Vec<Called>,
+    columns: Vec<GenotypeColumn>,
     null_stats: Option<&BatchNullStats<'_>>,
     budget: IterationBudget,
     rows: &mut Vec<Row>,
 ) -> Result<Unfinished, BatchError> {
     let model = context.model;
-    let (mut columns, mut resumed) = (Vec::new(), Vec::new());
-    for Called { column, start } in called {
-        match start {
-            Some(start) => resumed.push(ProfileFit::resume(model, column, start)),
-            None => columns.push(column),
-        }
-    }
     let (fits, maybe_collinear) = first_round::run(context, columns, null_stats).await?;
     let (in_range, mut fallbacks): (Vec<_>, Vec<_>) =
         fits.into_iter().partition(ProfileFit::is_in_range);
@@ -70,9 +62,6 @@ pub(crate) async fn run(
         in_range.into_iter().partition(|fit| fit.suits_null_expansion(&model.null));
     common.iter_mut().for_each(|fit| fit.trim(model));
     active.iter_mut().for_each(|fit| fit.warm_start(model));
-    fallbacks.extend(resumed.extract_if(.., |fit| !fit.is_in_range()));
-    active.append(&mut resumed);
-    active.sort_by_key(|fit| fit.column.variant);
     active = round(context, 0, common, active, rows, &mut fallbacks).await?;
     for index in 1..MAX_PROFILE_ROUNDS {
         active = round(context, index, Vec::new(), active, rows, &mut fallbacks).await?;
@@ -106,23 +95,24 @@ async fn round(
         .chain(zip(repeat(ExpansionPoint::Current), at_point));
     let fits: Vec<_> = fits.map(|(point, fit)| (fit.forecast(point), fit)).collect();
     let planner = Planner::new(model, context.sum.site_count(), index);
-    let seed = Digest::of("cofit profile round", &(model.design().dither_key, index as u64));
+    let seed = Digest::of("cofit profile round", &(model.dither_key, index as u64));
     let mut dither = Dither::new(seed);
 
-    let (mut mine, mut sizes) = (vec![0.0; fits.len() * count], Upload::new(&mut dither));
+    let mut mine = vec![0.0; fits.len() * count];
     for (((forecast, _), derivatives), numbers) in
         zip(&fits, &all_derivatives).zip(mine.chunks_mut(count))
     {
         site_sums::write(model, derivatives, forecast.scale, numbers);
-        planner.push_sizes(*forecast, numbers, &mut sizes)?;
     }
-    let mut sizes = sizes.add(context.sum).await?;
-    let layouts: Vec<_> = fits.iter().map(|one| planner.take_layout(one.0, &mut sizes)).collect();
+    let in_range =
+        context.in_range_everywhere(mine.chunks(count).map(is_in_range).collect()).await?;
+    let layouts = zip(&fits, in_range).map(|(one, is)| is.then(|| planner.layout(one.0)));
+    let layouts = Vec::from_iter(layouts);
 
     let mut upload = Upload::new(&mut dither);
     for (((_, fit), layout), numbers) in zip(&fits, &layouts).zip(mine.chunks(count)) {
         let Some(layout) = layout else { continue };
-        upload.seek_dither(0, fit.column.variant, count);
+        upload.seek_dither(fit.column.variant, count);
         for (field, &number) in layout.fields(length).zip(numbers) {
             field.map_or(Ok(()), |field| upload.push(field, number))?;
         }

@@ -4,11 +4,11 @@
 use std::array::from_fn;
 
 use super::layout::{Layout, Planner};
+use super::packing::Field;
 use super::site_sums::{
     CHANGE_BOUND, GAIN, INFORMATION, OWN_SQUARES, REMAINDER_BOUND, SCALARS, SCORE, SLOPE_BOUND,
 };
 use crate::NullModel;
-use crate::group::packing::Field;
 use crate::linalg::dot;
 
 /// The point at which the derivatives are taken.

@@ -300,7 +300,6 @@ async fn build_model(
     let dither_key = Digest::of("cofit dither key", &(site.history_secret(), null_model));
     let model = SiteModel::new(null_model, &columns)
         .with_dither_key(dither_key)
-        .with_privacy_groups(counted_groups(site, plan))
-        .with_contributing_sites(plan.admitted.contributing.clone());
+        .with_privacy_groups(counted_groups(site, plan));
     Ok(reserve(site.pool.register_model((plan.digest, segment), manifest, model)))
 }

@@ -22,7 +22,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use cofit_core::{CHUNK_VARIANTS, ChromosomeLayout, Digest, VariantIndex};
 use cofit_genotypes::VariantSummary;
 use cofit_qc::{Survey, surveyed_chunks};
-use cofit_regression::{GroupWorkers, Partials, SharedPartials, SharedTask, SiteModel, Task};
+use cofit_regression::{GroupWorkers, Partials, SiteModel, Task};
 use cofit_transport::{Frame, Link};
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
 
@@ -307,41 +307,21 @@ impl BatchSession {
     }
 }
 
-impl GroupSession<'_> {
-    /// Runs each task on the chunk with that number. A task names its designs by their members.
-    async fn fit(&mut self, tasks: Vec<(u32, FitTask<usize>)>) -> Vec<TaskOutput> {
+impl GroupWorkers for GroupSession<'_> {
+    async fn run(&mut self, tasks: Vec<(usize, Task)>) -> Vec<Partials> {
         let Self(session, models) = self;
-        let tasks = tasks.into_iter().map(|(chunk, task)| {
-            let key = Digest::of("cofit task", &task.map(|&member| models[member].key));
+        let tasks = tasks.into_iter().map(|(member, task)| {
+            let design = models[member].clone();
+            let key = Digest::of("cofit task", &(design.key, &task));
             session.cache_keys.push(key);
-            let task = task.map(|&member| models[member].clone());
-            let chunk = task.designs()[0].manifest.chunk(chunk);
+            let (chunk, task) = (design.manifest.chunk(task.chunk()), FitTask { design, task });
             (chunk, TaskKind::Fit { task, urgency: session.urgency, key })
         });
         let tasks = tasks.collect();
-        session.pool.submit(session.priority, tasks).await
-    }
-}
-
-impl GroupWorkers for GroupSession<'_> {
-    async fn run(&mut self, tasks: Vec<(usize, Task)>) -> Vec<Partials> {
-        let single = |(member, task): (_, Task)| (task.chunk(), FitTask::Single(member, task));
         let partials = |output| match output {
             TaskOutput::Partials(partials) => partials,
             _ => unreachable!("the scheduler checks every output against its task"),
         };
-        self.fit(tasks.into_iter().map(single).collect()).await.into_iter().map(partials).collect()
-    }
-
-    async fn run_shared(&mut self, tasks: Vec<(Arc<[usize]>, SharedTask)>) -> Vec<SharedPartials> {
-        let shared = |(members, task): (Arc<[usize]>, SharedTask)| {
-            (task.chunk, FitTask::Shared(members.to_vec(), task))
-        };
-        let partials = |output| match output {
-            TaskOutput::Shared(partials) => partials,
-            _ => unreachable!("the scheduler checks every output against its task"),
-        };
-        let outputs = self.fit(tasks.into_iter().map(shared).collect()).await;
-        outputs.into_iter().map(partials).collect()
+        session.pool.submit(session.priority, tasks).await.into_iter().map(partials).collect()
     }
 }

@@ -31,12 +31,8 @@ impl PartialSumCache {
 
     /// Caches the partial sums of `task`.
     pub(super) fn insert(&mut self, task: Digest, partials: &TaskOutput) {
-        let buffer = Vec::with_capacity(match partials {
-            TaskOutput::Partials(partials) => partials.size_bytes(),
-            // The rest is for the lengths, and for a flag for each column.
-            TaskOutput::Shared(partials) => partials.size_bytes() + 256,
-            _ => return,
-        });
+        let TaskOutput::Partials(sums) = partials else { return };
+        let buffer = Vec::with_capacity(sums.size_bytes());
         let partials = postcard::to_io(partials, buffer).expect("our own types serialise");
         self.remove(&task);
         self.insertions += 1;

@@ -20,13 +20,12 @@ use super::manifest::SiteManifest;
 use super::model_registry::ModelRegistry;
 use super::partial_sum_cache::PartialSumCache;
 use super::queue::{Lane, TaskGroup, TaskId, TaskQueue};
-use super::speed::WorkKind;
 use super::task::{PendingTask, TaskKind};
 use super::worker_state::{InFlightRequest, WorkerState, compare_speeds};
 use crate::StoreImporter;
 use crate::blocking::run_blocking;
 use crate::worker::messages::{
-    self, FitTask, PinnedChunk, RequestId, TaskOutput, ToWorker, WorkerHello, WorkerResponse,
+    self, PinnedChunk, RequestId, TaskOutput, ToWorker, WorkerHello, WorkerResponse,
 };
 use crate::worker_link::WorkerId;
 
@@ -260,17 +259,16 @@ impl Scheduler {
         }
 
         let fits = || group.tasks.iter().filter_map(|id| self.pending[id].kind.fit());
-        if !fits().flat_map(FitTask::designs).all(|model| state.provide(model)) {
+        if !fits().all(|task| state.provide(&task.design)) {
             self.queue.push(group, now + DESIGN_PAUSE);
             return false;
         }
         self.last_id += 1;
         let request_id = RequestId(self.last_id);
         let tasks = Vec::from_iter(fits().map(|task| task.map(|model| model.id)));
-        let rows = tasks.iter().map(|task| task.variants().len() * task.designs().len()).sum();
-        let work = tasks.first().map(|task| (WorkKind::of(task), rows));
         let variants = tasks.iter().map(|task| task.variants().len()).sum();
-        let scans = tasks.iter().map(|task| task.designs().len()).sum::<usize>().max(1);
+        let work = tasks.first().map(|one| (std::mem::discriminant(one.task.work()), variants));
+        let scans = tasks.len().max(1);
         let slots = if tasks.is_empty() { 1.0 } else { messages::share_of_slot(variants) };
         state.sender.send::<ToWorker>(&match &self.pending[&group.tasks[0]].kind {
             TaskKind::Describe(query) => ToWorker::Describe(request_id, group.chunk, query.clone()),

@@ -6,10 +6,8 @@ use std::collections::BTreeMap;
 use std::mem::Discriminant;
 use std::time::Duration;
 
-use cofit_regression::{SharedWork, Work};
+use cofit_regression::Work;
 use tokio::time::Instant;
-
-use crate::worker::messages::FitTask;
 
 /// A worker is called slow below this share of the others' speed. Like machines differ by less.
 pub(super) const MIN_NORMAL_SPEED: f64 = 0.6;
@@ -19,20 +17,7 @@ const MIN_BUSY_SECONDS: f64 = 2.0;
 const MEMORY: Duration = Duration::from_secs(60);
 
 /// A kind of task. Costs are compared only within a kind.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum WorkKind {
-    Single(Discriminant<Work>),
-    Shared(Discriminant<SharedWork>),
-}
-
-impl WorkKind {
-    pub(super) fn of<D>(task: &FitTask<D>) -> Self {
-        match task {
-            FitTask::Single(_, task) => Self::Single(std::mem::discriminant(task.work())),
-            FitTask::Shared(_, task) => Self::Shared(std::mem::discriminant(&task.work)),
-        }
-    }
-}
+pub(super) type WorkKind = Discriminant<Work>;
 
 /// The time that one worker has lately spent on each kind of task, and the rows that it computed.
 #[derive(Default)]
@@ -98,20 +83,18 @@ pub(super) fn relative_speeds<K: Copy + Ord>(meters: &[(K, &SpeedMeter)]) -> BTr
 
 #[cfg(test)]
 mod tests {
+    use std::mem::discriminant;
+
     use super::*;
 
-    fn kind(work: SharedWork) -> WorkKind {
-        WorkKind::Shared(std::mem::discriminant(&work))
-    }
-
-    /// Returns a meter that has twice taken these times for 100 rows of tallies and these rows of series.
-    fn meter(tally_seconds: f64, series_seconds: f64, series_rows: usize) -> SpeedMeter {
+    /// Returns a meter that has twice taken these times for 100 rows of one kind and these rows of another.
+    fn meter(first_seconds: f64, second_seconds: f64, second_rows: usize) -> SpeedMeter {
         let mut meter = SpeedMeter::default();
         for _ in 0..2 {
-            meter.unassigned_seconds = tally_seconds;
-            meter.record(kind(SharedWork::Tally { enough: 1 }), 100, 1);
-            meter.unassigned_seconds = series_seconds;
-            meter.record(kind(SharedWork::Series(Default::default())), series_rows, 1);
+            meter.unassigned_seconds = first_seconds;
+            meter.record(discriminant(&Work::NullStats { enough: 1 }), 100, 1);
+            meter.unassigned_seconds = second_seconds;
+            meter.record(discriminant(&Work::DerivativesAt(Vec::new())), second_rows, 1);
         }
         meter
     }
@@ -122,7 +105,7 @@ mod tests {
             let mut meter = SpeedMeter { unassigned_seconds: 10.0, ..SpeedMeter::default() };
             for _ in 0..tasks {
                 meter.unassigned_seconds += 1.0;
-                meter.record(kind(SharedWork::Tally { enough: 1 }), 100, 1);
+                meter.record(discriminant(&Work::NullStats { enough: 1 }), 100, 1);
             }
             meter
         });

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use cofit_core::Digest;
-use cofit_regression::GroupShape;
 use tokio::sync::oneshot;
 
 use super::queue::Lane;
@@ -50,12 +49,8 @@ impl TaskKind {
                 dosages.iter().all(|dosage| dosage.is_nan() || (0.0..=2.0).contains(dosage))
                     && manifest.is_some_and(|manifest| manifest.samples.len() == dosages.len())
             }
-            (Self::Fit { task: FitTask::Single(one, task), .. }, TaskOutput::Partials(sums)) => {
-                sums.answers(task, one.model.shape())
-            }
-            (Self::Fit { task: FitTask::Shared(all, task), .. }, TaskOutput::Shared(sums)) => {
-                let designs = Vec::from_iter(all.iter().map(|one| one.model.design()));
-                sums.answers(task, &GroupShape::of(&designs))
+            (Self::Fit { task: FitTask { design, task }, .. }, TaskOutput::Partials(sums)) => {
+                sums.answers(task, design.model.shape())
             }
             _ => false,
         }

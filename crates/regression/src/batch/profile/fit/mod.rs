@@ -10,7 +10,7 @@ mod start;
 
 use cofit_core::{Estimate, Method, Test};
 
-pub(crate) use self::start::{NullProjection, SeriesStart};
+pub(super) use self::start::NullProjection;
 use super::bound::{self, UniformBounds};
 use super::layout::Forecast;
 use super::pooled::{ExpansionPoint, PooledDerivatives};

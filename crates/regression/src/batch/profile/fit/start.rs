@@ -3,7 +3,7 @@
 
 use super::{ProfileFit, exponential_step};
 use crate::batch::calls::GenotypeColumn;
-use crate::linalg::{add_scaled, dot};
+use crate::linalg::add_scaled;
 use crate::{GenotypeCoding, NullModel, SiteModel};
 
 /// From this mean dosage of the minor allele, a variant counts as common, and the expansion at the
@@ -19,12 +19,6 @@ const MAX_TRIMMED_INFORMATION_SHARE: f64 = 3e-5;
 /// change by more than this. Tuned for speed.
 const MAX_LOG_INFORMATION_CHANGE: f64 = 2.0;
 
-/// [`ProfileFit::fold`] may leave a cross information of this length, relative to the root of the
-/// information, and no more than makes its square times |β| SE exceed the second value. Tuned for
-/// speed: beyond them, the error bound often fails.
-const MAX_FOLDED_CROSS_INFORMATION: f64 = 4e-3;
-const MAX_FOLDED_ERROR: f64 = 4e-8;
-
 /// One variant's regression on the design with the null fit's weights, from the first round.
 pub(crate) struct NullProjection {
     /// The coefficients of the design's columns at this site.
@@ -39,17 +33,6 @@ pub(crate) struct NullProjection {
     pub third_moment: f64,
     /// The raw sum of squares divided by the information.
     pub cancellation: f64,
-}
-
-/// What the first visit has found out about one variant, from which its profile rounds start.
-pub(crate) struct SeriesStart {
-    pub projection: NullProjection,
-    /// The estimate of β, if the series gave a good one.
-    pub beta: Option<f64>,
-    /// The slope in β of the projection's coefficients.
-    pub slope: Vec<f64>,
-    /// An upper bound on the absolute value of that combination of the columns, for any sample.
-    pub max_slope: f64,
 }
 
 impl ProfileFit {
@@ -85,45 +68,6 @@ impl ProfileFit {
             max_projection: start
                 .largest
                 .min(start.projection_length * null.leverage.longest_row()),
-        }
-    }
-
-    /// Starts a fit at the estimate of the first visit.
-    pub(crate) fn resume(model: &SiteModel, column: GenotypeColumn, start: SeriesStart) -> Self {
-        let NullProjection { score, information, third_moment, .. } = start.projection;
-        let mut fit = Self::new(&model.null, column, start.projection);
-        (fit.growth, fit.is_solved) = (third_moment / information, true);
-        fit.beta = start.beta.unwrap_or_else(|| exponential_step(score / information, fit.growth));
-        fit.max_predictor_change = fit.beta.abs() * fit.max_genotype;
-        if fit.is_in_range() {
-            fit.move_along(&start.slope, start.max_slope);
-            fit.fold(model);
-        }
-        fit
-    }
-
-    /// Moves the covariates' change into the residualised genotype, if it is small. The point stays
-    /// the same, and the workers form one combination of the columns instead of two.
-    ///
-    /// The residualisation then lies between that for the null fit and that for the point, so
-    /// `max_genotype` still holds. Each site decides for its own columns.
-    fn fold(&mut self, model: &SiteModel) {
-        let Self { beta, se, scale, covariate_change: change, residualised, .. } = self;
-        if change.is_empty() || self.column.minor_mean() < MIN_COMMON_MEAN_DOSAGE {
-            return;
-        }
-        let relative =
-            (MAX_FOLDED_ERROR / (beta.abs() * *se)).sqrt().min(MAX_FOLDED_CROSS_INFORMATION);
-        let room = *scale * (relative * *beta) * (relative * *beta);
-        let first_shared = model.own_columns().max(1);
-        let parts = [(first_shared..change.len(), 1.0), (1..first_shared, model.weight_share())];
-        for (columns, share) in parts {
-            if dot(&change[columns.clone()], &change[columns.clone()]) < share * room {
-                for j in columns {
-                    residualised.projection_coefficients[j] -=
-                        std::mem::take(&mut change[j]) / *beta;
-                }
-            }
         }
     }
 
@@ -175,11 +119,6 @@ impl ProfileFit {
             self.residualised.projection_coefficients.iter().map(|a| self.growth * a).collect();
         cross_information_slope[0] += constant / model.shape().constant;
         let largest = self.growth.abs() * self.max_projection + constant.abs();
-        self.move_along(&cross_information_slope, largest);
-    }
-
-    /// Does that for a given slope, whose combination of the columns is nowhere beyond `largest`.
-    fn move_along(&mut self, cross_information_slope: &[f64], largest: f64) {
         let (beta, change) = (self.beta, self.growth * self.beta);
         if change.abs() > MAX_LOG_INFORMATION_CHANGE {
             return;
@@ -194,7 +133,7 @@ impl ProfileFit {
         add_scaled(
             &mut self.residualised.projection_coefficients,
             cross_information_after,
-            cross_information_slope,
+            &cross_information_slope,
         );
         self.covariate_change = cross_information_slope
             .iter()
