@@ -1,12 +1,13 @@
 //! Requests that are signed with a key which its analyst has replaced.
 
+use cofit_core::Digest;
 use cofit_masking::Identity;
-use cofit_protocol::analyst::{Request, RequestError, Response};
+use cofit_protocol::analyst::{Request, RequestError, Response, ScanControl};
 use cofit_protocol::history::{
     Approval, Basis, HistoryOutcome, HistoryTask, HistoryUpdate, RebuildRequest, Ruling,
 };
 use cofit_protocol::site::ToSite;
-use cofit_protocol::{LedgerGeneration, LossAcceptance, Signed};
+use cofit_protocol::{ControlRequest, LedgerGeneration, LossAcceptance, ScanId, Signed};
 
 use crate::access::connect;
 use crate::attacker::{MaliciousCoordinator, signed};
@@ -25,6 +26,17 @@ fn rotate(testbed: &mut Testbed) -> Identity {
 
 fn rebuild_request(key: &Identity) -> Signed<RebuildRequest> {
     Signed::new(RebuildRequest { nonce: [1; 16], expires: u64::MAX, without: Vec::new() }, key)
+}
+
+/// Returns the cancel of a made-up scan, which a site notes under the name that it would give to its
+/// note of `approval`.
+fn cancel_in_place_of(approval: &Signed<Approval>, key: &Identity) -> ToSite {
+    let name = Digest::of("cofit accepted", &(approval.digest(), approval.signer));
+    let fields = (name, key.public(), key.sign(&name), None::<u64>);
+    let owner = postcard::from_bytes(&postcard::to_stdvec(&fields).unwrap()).unwrap();
+    let scan = ScanId(format!("{name:.*}", ScanId::DIGITS));
+    let cancel = ControlRequest { scan, number: 0, control: ScanControl::Cancel };
+    ToSite::Controlled(Box::new((owner, Signed::new(cancel, key))))
 }
 
 #[test]
@@ -87,6 +99,9 @@ fn sites_honour_an_approval_under_a_former_key_only_if_one_of_them_saw_it_in_tim
             let epoch = attacker.epoch(&SITES).await.unwrap();
             let freeze = attacker.send_freeze(frozen);
             let scan = attacker.send_scan(freeze, request.clone());
+            if !was_shown {
+                attacker.send_to(&SITES, &cancel_in_place_of(&approval, &old));
+            }
             let update = attacker.admit(epoch, scan, Basis::Approval(approval, hold)).await;
             let HistoryOutcome::Decided(decisions) =
                 update.unwrap().decode::<HistoryUpdate>().outcome
