@@ -12,14 +12,14 @@ a low share of the list is no fault.
   both, for a file, a batch and a model alike.
 - **Matches by chance.** A source has under a tenth of what it could share with the list. Besides, either its alleles lack the list's REF at
   as many shared positions as they match, which never happens on one build, or it has under ten matches and under 2%. The matched records are then
-  other variants, and are left out.
+  other variants, and are left out. A batch whose files together are plainly on the list's build is stopped only by clashes.
 - **A gap.** The longest run of variants that the source lacks is over a tenth of the chromosome's, and randomly placed variants would leave
   it less than once in 10^9. Y, the mitochondrion and the pseudoautosomal regions are not judged. A batch is the people who are in the same files,
   and is compared with its own site's variants.
 - **An indel shows by itself that it is not left-aligned,** because its alleles then end with the same base. So only the site at fault is
   named, also when the list is a union that has both forms.
 - **Stop only where the remedy is plain:** for a batch on another build, for many shifted indels, and for an uncompressed file that ends before
-  its chromosome does. A compressed file has an end mark, so its gap may be meant, and gets a notice.
+  the last tenth of its chromosome. A compressed file has an end mark, so its gap may be meant, and gets a notice.
 - **A checkpoint omits the chunks that had something to count.** A resumed import reads those again, so no count has to be stored.
 
 ## Options not taken
@@ -30,9 +30,9 @@ a low share of the list is no fault.
 
 ## What is not covered
 
-- A compressed file that lacks under a tenth of a chromosome, an uncompressed one that lacks under 2% or 20 variants, and a batch so sparse that
+- [A compressed file that lacks under a tenth of a chromosome](bugs/short-gap-unnoticed.md), an uncompressed one that lacks under 2% or 20 variants, and a batch so sparse that
   its gap could be chance.
-- Unphased calls whose order was shuffled, an unphased batch on an array that spans under 5 Mb, and an unphased X.
+- [Unphased calls whose order was shuffled](bugs/false-phase-unnoticed.md), an unphased batch on an array that spans under 5 Mb, and an unphased X.
 - A file that an earlier release imputed, once it has been converted to BGEN or BED, which keep no header.
 
 The thresholds are judgements. They were tried on synthetic batches with 1.5% to 70% of the list, and on the real genotypes and haplotypes of the

@@ -11,8 +11,8 @@ new scan nor one that was under way said so.
 
 **Fix.** The importer's revision is now 3, so every site that has its files imports them again. Any older store
 gives a notice, at a scan's plan and again with the checks at its end. Two revisions' stores of the same files are
-combined only if their chunks agree. Such a store's rows are still published, also on X where it has a warning
-about halved males, because its site cannot import again.
+combined only if their chunks agree. Such a store's rows are still published, because its site cannot import
+again, but [not on an X with halved males](earlier-store-keeps-halved-males.md).
 
 **Cost.** One import or imputation at each site. A store that comes out the same keeps its freeze and its scans.
 

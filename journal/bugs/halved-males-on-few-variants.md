@@ -6,6 +6,8 @@
 
 **How it showed.** Males written as `0/1` were kept in most files with 30 variants of X, in over half of those
 with 100 neighbouring ones, and in all with rare variants alone. A VCF or BCF then has at most a warning.
+They can also be missed if they are under about a fifth of the people, in a file that has [the major allele
+first](halved-males-major-first.md), or [only `DS` on a few dozen variants](females-taken-for-halved-males.md).
 
 **Cause.** There, many females are never homozygous either, and the import does not know anyone's sex.
 

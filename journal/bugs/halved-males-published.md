@@ -18,7 +18,7 @@ males lost X. With half of the people halved, all 432 windows of 300 or more arr
 rare variants alone. [Shorter windows](halved-males-on-few-variants.md) are often missed.
 
 **Cost.** A site with such a file adds nothing on X, also for its other files' people. So does one whose file
-has only `DS` and no sign of males, until it adds `GT` or `HDS`. The survey's time was not measured.
+has only `DS` and too few variants to rule out halved males, until it adds `GT` or `HDS`. The survey's time was not measured.
 
 **Test.** `tests/e2e/test_counted_alleles.py`, `tests/e2e/test_misleading_files.py` and
 `crates/genotypes/tests/genotypes/ploidy.rs`.

@@ -9,7 +9,7 @@
 **Cause.** A shorter list of files counts as a change, and not as an absence.
 
 **Fix.** The store lists its files in `imported-files`. If a pattern matches only some of them, and those are unchanged, the
-others count as missing and the store is kept. A new or changed file is taken for a new delivery, and is imported. `local up`,
+others count as missing and the store is kept. A new file, or one of another size, is taken for a new delivery, and is imported. `local up`,
 which had the same fault, fails and names the file.
 
 **Cost.** To drop a file on purpose, the operator changes the settings or deletes `imported-files`. A store has that list only

@@ -8,8 +8,8 @@
 
 **Cause.** Only a site with at most 60% of a chromosome was warned, and nothing looked for a long gap.
 
-**Fix.** An uncompressed VCF or BCF, which has no end mark, stops the import if it ends before the listed variants of its
-chromosome do. Any other long gap may be meant, and gives a notice that the site adds nothing there. [The
+**Fix.** An uncompressed VCF or BCF, which has no end mark, stops the import if it ends before the last tenth of its
+chromosome's listed variants. Any other long gap may be meant, and gives a notice that the site adds nothing there. [The
 design](../coverage-checks.md) has the limits.
 
 **Cost.** An uncompressed file that really ends early must be compressed, or the rest excluded. The time was not measured.

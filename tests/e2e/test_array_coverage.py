@@ -7,6 +7,7 @@ from dataclasses import replace
 import numpy as np
 import pandas as pd
 import pytest
+from cyvcf2 import VCF
 
 from . import faulty_arrays as arrays
 from .cluster import NO_ADMISSION, Cluster, Failed, cofit, flags
@@ -100,6 +101,45 @@ def test_typed_calls_at_a_marker_without_alt_are_kept(imputation):
     dosages = imputation.dosages(edited(both, without_alt, lambda _, r: r.key in chosen))
     assert (dosages == imputation.dosages(both)).all()
     assert (np.ptp(dosages, axis=1) == 0).sum() >= len(chosen) - 2
+
+
+def test_no_call_without_alt_is_replaced_in_silence(imputation):
+    """Every tenth SNP has only REF, however common ALT is in the panel."""
+
+    def is_chosen(index, record):
+        return index % 10 == 0 and len(record.ref + record.alt) == 2
+
+    both = edited(imputation.clean, lambda r: replace(r, haplotypes=0 * r.haplotypes), is_chosen)
+    array = edited(both, lambda record: replace(record, alt="."), is_chosen)
+    dosages = imputation.dosages(array)
+    keys = [(v.CHROM, v.POS, v.REF, *v.ALT) for v in VCF(imputation.folder / "out.vcf.gz")]
+    largest = dict(zip(keys, dosages.max(axis=1)))
+    chosen = [r for k, r in enumerate(imputation.clean) if is_chosen(k, r) and r.key in largest]
+    replaced = [record for record in chosen if largest[record.key] > 0]
+    assert (dosages == imputation.dosages(both)).all()
+    # Only a probe that has plainly failed is imputed, and the warning counts each one.
+    assert len(replaced) < len(chosen) and all(r.haplotypes.mean() > 0.1 for r in replaced)
+    (warning,) = imputation.warnings(array)
+    assert "frequencies far from the panel's" in warning
+    assert int(re.search(r"(\d+) markers", warning)[1]) >= len(replaced)
+
+
+def test_one_halved_male_costs_only_his_own_calls_on_x(imputation):
+    def on_x(edit):
+        return edited(imputation.clean, edit, lambda _, record: record.chromosome == "X")
+
+    heterozygous = [r.haplotypes.reshape(-1, 2).max(axis=1) for r in imputation.clean]
+    person = np.arange(PEOPLE) == np.sum(heterozygous, axis=0).argmax()
+
+    def halved(record):
+        pairs = record.haplotypes.reshape(-1, 2).copy()
+        pairs[person] = [0, pairs[person].max()]
+        return replace(record, haplotypes=pairs.ravel())
+
+    (warning,) = imputation.warnings(on_x(halved))
+    assert "treated as missing" in warning
+    expected = imputation.dosages(on_x(lambda record: record.without(person)))
+    assert np.array_equal(imputation.dosages(on_x(halved)), expected)
 
 
 def test_x_is_not_imputed_if_males_are_halved(imputation):

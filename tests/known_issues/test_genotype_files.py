@@ -4,7 +4,7 @@ import numpy as np
 from e2e.cohorts import export
 from oracle import Variant
 
-from .marker import known_issue
+from .marker import known_issue, require
 from .study import MODEL, Study, call, snps, write_records
 from .support import estimates
 
@@ -37,6 +37,45 @@ def test_palindromic_snps_on_the_other_strand_are_not_used(start, tmp_path):
     other_strand = {v: list(map(call, 2 - study.dosages[v][study.at("a")])) for v in flipped}
     write_with(study, study.calls() | other_strand)
     study.accept_without(flipped)
+    study.start_and_check(start)
+
+
+@known_issue("split indels do not show that they were one record")
+def test_a_third_allele_of_a_split_indel_is_not_counted(start, tmp_path):
+    listed = Variant("1", 2_000_000, "AT", "A")
+    study = Study(tmp_path, [*snps(30), listed])
+    own = {v.swapped(): 2 - dosages[study.at("a")] for v, dosages in study.dosages.items()}
+    # The site's record A>AT,ATT was split, and every second person has ATT in the place of AT.
+    third = own[listed.swapped()] * (np.arange(300) % 2)
+    own[listed.swapped()] -= third
+    own[listed.swapped()._replace(alt="ATT")] = third
+    write_with(study, {variant: list(map(call, dosages)) for variant, dosages in own.items()})
+    study.accept_without([listed])
+    study.start_and_check(start)
+
+
+# Files that are cut
+
+
+@known_issue("a short gap may be meant")
+def test_a_compressed_file_that_lacks_its_last_variants_gives_a_notice(start, tmp_path):
+    study = Study(tmp_path, snps(500))
+    write_with(study, dict(list(study.calls().items())[:460]))
+    cluster = start(study.data)
+    cluster.wait(scan := cluster.submit(*MODEL.arguments()))
+    notices = cluster.scan_status(scan)["notices"]
+    require(any(notice.startswith("site a") for notice in notices), "no notice names the site")
+
+
+@known_issue("some programs never end a file's last line")
+def test_a_first_phenotype_file_that_is_cut_in_its_last_value_is_not_used(start, tmp_path):
+    study = Study(tmp_path)
+    study.table["y"] = 170 + study.table.y.round(1)
+    study.write()
+    (path,) = study.file("").glob("phenotypes.*")
+    whole, last_value = path.read_text().rstrip().rsplit("\t", 1)
+    assert float(last_value) > 100
+    path.write_text(f"{whole}\t{last_value[:2]}")
     study.start_and_check(start)
 
 

@@ -127,8 +127,9 @@ class TestSecondRelease:
             notices = " ".join(cluster.scan_status(scans["in_flight"])["notices"])
         finally:
             cluster.close()
-        # The checks that give the notice are not made if the sites are too slow.
-        assert "site a: an earlier release imported" in notices or "submit the scan" in notices
+        if "could not be compared for errors; submit" in notices:
+            pytest.skip("inconclusive: the checks that give the notice ran out of time")
+        assert "site a: an earlier release imported" in notices
 
     def test_its_logistic_plans_give_no_more_rows(self, cluster, scans):
         scan = scans["stopped"]["binary"]

@@ -44,6 +44,16 @@ impl Overlap {
             && (self.has_many_clashes() || is_nearly_none)
     }
 
+    /// Returns whether these counts, summed over chromosomes, show that a source is on the list's build.
+    pub(crate) fn shows_build(&self) -> bool {
+        self.matched >= MIN_TELLING_MATCHES && self.matched > 2 * self.clashes
+    }
+
+    /// Returns whether the alleles agree at every shared position, and at several.
+    pub(crate) fn never_clashes(&self) -> bool {
+        self.clashes == 0 && self.matched >= MIN_TELLING_CLASHES
+    }
+
     /// Returns whether the alleles differ at least as often as they agree, where positions do.
     pub(crate) fn has_many_clashes(&self) -> bool {
         self.clashes >= self.matched.max(MIN_TELLING_CLASHES)

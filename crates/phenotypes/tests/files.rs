@@ -65,6 +65,7 @@ fn an_open_end_is_a_cut_only_where_the_earlier_file_suggests_it() {
         (ended, "IID,y\na,1\nb,2.", "seems to be cut"),
         (ended, "IID,y\na,1\nb,", "seems to be cut"),
         (ended, "IID,y\na,1\nb,1234", "seems to be cut"),
+        (ended, "IID,y\na,1\nb,172", "seems to be cut"),
         (ended, "IID,y\nb,2.5\na,1", "seems to be cut"),
         (open, "IID,y\na,7\nb,2", "seems to be cut"),
         (ended, "IID,y\na,7\nb,2.5", "[7.0, 2.5]"),

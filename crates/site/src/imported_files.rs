@@ -23,26 +23,44 @@ pub(crate) fn write(store: &Path, files: &[PathBuf]) -> io::Result<()> {
     durable::write(&path(store), lines.collect::<io::Result<String>>()?.as_bytes())
 }
 
+/// Returns one spelling for a path, without links or `..` in those of its folders that exist.
+fn resolved(path: &Path) -> PathBuf {
+    let path = absolute(path).unwrap_or_else(|_| path.into());
+    let through =
+        |folder: &Path| Some(folder.canonicalize().ok()?.join(path.strip_prefix(folder).ok()?));
+    path.ancestors().skip(1).find_map(through).unwrap_or_else(|| path.clone())
+}
+
 /// Returns the files of the last import, if `found` differs from them only by lacking some that
-/// `patterns` would match. A new or changed file is taken for a new delivery of the genotypes.
+/// `patterns` would match. A new file, or one of another size, is taken for a new delivery of the
+/// genotypes. Another date is not, since a copy of the same bytes has one.
 pub(crate) fn with_absent(
     store: &Path,
     patterns: &[PathBuf],
     found: &[PathBuf],
 ) -> Option<Vec<PathBuf>> {
     let record = std::fs::read_to_string(path(store)).ok()?;
-    let present = found.iter().map(|file| line(file).ok()).collect::<Option<Vec<_>>>()?;
-    let file_of = |line: &str| PathBuf::from(line.splitn(3, '\t').last().unwrap_or_default());
-    let is_absent_match = |file: &PathBuf| {
-        let mut patterns = patterns.iter().filter_map(|pattern| absolute(pattern).ok());
-        !file.exists() && patterns.any(|pattern| matches_pattern(&pattern, file))
+    let earlier = record.lines().map(|line| {
+        let mut fields = line.splitn(3, '\t');
+        Some((fields.next()?.parse::<u64>().ok()?, PathBuf::from(fields.nth(1)?)))
+    });
+    let earlier = earlier.collect::<Option<Vec<_>>>()?;
+    let present = found.iter().map(|file| Some((file.metadata().ok()?.len(), resolved(file))));
+    let present = present.collect::<Option<Vec<_>>>()?;
+    let is_absent_match = |file: &Path| {
+        let matches = |pattern: &PathBuf| {
+            absolute(pattern).is_ok_and(|pattern| matches_pattern(&pattern, file))
+                || matches_pattern(&resolved(pattern), &resolved(file))
+        };
+        !file.exists() && patterns.iter().any(matches)
     };
-    let others = record.lines().filter(|line| !present.iter().any(|own| own == line));
-    let others = Vec::from_iter(others.map(file_of));
+    let others = earlier.iter().filter(|(size, file)| !present.contains(&(*size, resolved(file))));
+    let others = Vec::from_iter(others.map(|(_, file)| file));
     let is_part = !others.is_empty()
-        && others.iter().all(is_absent_match)
-        && others.len() + present.len() == record.lines().count();
-    (is_part && Store::open(store).is_ok()).then(|| record.lines().map(file_of).collect())
+        && others.iter().all(|file| is_absent_match(file))
+        && others.len() + present.len() == earlier.len();
+    (is_part && Store::open(store).is_ok())
+        .then(|| earlier.into_iter().map(|file| file.1).collect())
 }
 
 #[cfg(test)]
@@ -72,6 +90,13 @@ mod tests {
 
         std::fs::rename(at("chr1.vcf"), at("away")).unwrap();
         assert!(!imports("chr*.vcf"));
+        // Neither another spelling of the folder nor another date of a file changes that.
+        std::os::unix::fs::symlink(folder.path(), at("link")).unwrap();
+        let touched = std::fs::File::options().write(true).open(at("chr2.vcf")).unwrap();
+        touched.set_modified(std::time::UNIX_EPOCH).unwrap();
+        for pattern in ["store/../chr*.vcf", "link/chr*.vcf", "chr*.vcf"] {
+            assert!(!imports(pattern), "{pattern}");
+        }
         let error = importer("chr*.vcf").import_on_request().err().unwrap().to_string();
         assert!(error.contains("chr1.vcf") && error.contains("imported-files"), "{error}");
         // Settings that leave the file out, and a new delivery, are obeyed.

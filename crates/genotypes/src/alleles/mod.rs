@@ -207,11 +207,6 @@ impl AlleleMatch {
         self.forward[1]
     }
 
-    /// Returns whether the record's ALT may turn out to be its counterpart's REF, on either strand.
-    pub(crate) fn may_be_swapped(&self) -> bool {
-        self.forward[1].or(self.complemented[1]).is_some()
-    }
-
     /// Chooses the record's counterpart, given the orientation of its file.
     ///
     /// # Errors

@@ -21,7 +21,8 @@ use crate::{
 /// The share of a chromosome's variants, in percent, that one gap may have without a warning. A
 /// sequenced site can list several percent in a centromere or a short arm that others lack.
 pub const MAX_GAP_PERCENT: u32 = 10;
-/// The same for a gap that begins where a file without an end mark ends.
+/// The same for a gap that begins where a file without an end mark ends. One that is also over
+/// [`MAX_GAP_PERCENT`] stops the import.
 const MAX_LOST_END_PERCENT: u32 = 2;
 /// The number of a chromosome's largest batches that are searched for gaps, which bounds the time.
 const MAX_JUDGED_BATCHES: usize = 64;
@@ -38,22 +39,28 @@ pub(super) fn leave_out_chance_matches(
     matches: &mut [FileMatches],
     warnings: &mut ImportWarnings,
 ) -> Result<(), InputError> {
+    let is_on_build = on_the_lists_build(list, samples, matches);
     for (key, range) in list.chromosomes_by_key() {
         let overlaps: Vec<_> = matches.iter().map(|m| overlap(list, m, &key, &range)).collect();
-        let is_sound = |&file: &u32| {
-            let overlap = overlaps[file as usize];
-            overlap.matched > 0 && !overlap.is_by_chance()
+        let is_by_chance = |file: usize| {
+            overlaps[file].is_by_chance() && !(is_on_build[file] && overlaps[file].never_clashes())
         };
+        let is_sound =
+            |&file: &u32| overlaps[file as usize].matched > 0 && !is_by_chance(file as usize);
         let sound: Vec<_> = (0..files.len() as u32).filter(is_sound).collect();
         let supplied = samples.held_by(sound.iter().copied());
-        for (file, overlap) in overlaps.iter().enumerate().filter(|(_, o)| o.is_by_chance()) {
+        for (file, overlap) in overlaps.iter().enumerate().filter(|&(file, _)| is_by_chance(file)) {
             let own = samples.held_by([file as u32].into_iter());
             let people = own.iter().filter(|&&is_own| is_own).count();
             let stranded = own.iter().zip(&supplied).filter(|&(&own, &has)| own && !has).count();
             let is_only_source = 2 * stranded > people;
             let Overlap { matched, records, .. } = overlap;
             let counts = format!("{matched} of its {records} variants on {key} are on the list");
-            if is_only_source && !sound.is_empty() && is_judged(&key) {
+            let may_be_sparse = is_on_build[file] && !overlap.has_many_clashes();
+            if may_be_sparse && overlap.matched == 0 {
+                // Nothing needs to be left out, and the checks for gaps say what its people lack.
+                continue;
+            } else if is_only_source && !sound.is_empty() && is_judged(&key) && !may_be_sparse {
                 let problem = format!(
                     "seems to be on another genome build than the site's other files: only \
                      {counts}, so {stranded} people would have no dosages there. Lift it over to \
@@ -74,6 +81,25 @@ pub(super) fn leave_out_chance_matches(
         }
     }
     Ok(())
+}
+
+/// Returns, for each file, whether the files of its people together are plainly on the list's build.
+fn on_the_lists_build(
+    list: &VariantList,
+    samples: &SampleUnion,
+    matches: &[FileMatches],
+) -> Vec<bool> {
+    let people_of = |file: usize| samples.held_by([file as u32].into_iter());
+    let (chromosomes, mut totals) = (list.chromosomes_by_key(), BTreeMap::<_, Overlap>::new());
+    for (file, found) in matches.iter().enumerate() {
+        let total = totals.entry(people_of(file)).or_default();
+        for (key, range) in chromosomes.iter().filter(|(key, _)| is_judged(key)) {
+            let own = overlap(list, found, key, range);
+            total.matched += own.matched;
+            total.clashes += own.clashes;
+        }
+    }
+    (0..matches.len()).map(|file| totals[&people_of(file)].shows_build()).collect()
 }
 
 fn overlap(
@@ -114,7 +140,7 @@ pub fn judged_for_gaps(list: &VariantList, key: &ChromosomeKey, all: &Range<u32>
 ///
 /// # Errors
 ///
-/// Fails if the stretch is all that follows the last record of a file that has no end mark.
+/// Fails if a long stretch is all that follows the last record of a file that has no end mark.
 pub(super) fn check_gaps(
     Import { list, exclusions, .. }: &Import,
     files: &[GenotypeFile],
@@ -139,7 +165,7 @@ pub(super) fn check_gaps(
             let gap = unlikely_gap(expected.len() as u32, ranks, percent)?;
             Some([gap.start, gap.end - 1].map(|rank| expected[rank as usize]))
         };
-        let check_end = |expected: &[u32], own: &[SourceRecord]| {
+        let check_end = |expected: &[u32], own: &[SourceRecord], warnings: &mut ImportWarnings| {
             let gap = find_gap(expected, &mut own.iter().map(|s| s.variant), MAX_LOST_END_PERCENT);
             let (Some(gap), Some(last)) = (gap, own.last()) else { return Ok(()) };
             let (file, end) = (&files[last.file as usize], &matches[last.file as usize].last);
@@ -147,6 +173,16 @@ pub(super) fn check_gaps(
                 *chromosome == key && *position < list.position(gap[0] + (gap[1] - gap[0]) / 10)
             });
             if file.has_end_mark || !ends_there || gap[0] < last.variant {
+                return Ok(());
+            }
+            let lacking = expected.iter().filter(|v| (gap[0]..=gap[1]).contains(v)).count();
+            if 100 * lacking <= MAX_GAP_PERCENT as usize * expected.len() {
+                let verdict = "one of its uncompressed files ends before the listed variants of a \
+                               chromosome do, so it adds nothing there; the site should copy the \
+                               file again, or compress it with `bgzip` if it is whole, and import \
+                               again";
+                let detail = format!("{} lacks {}", file.paths[0].display(), span(gap));
+                warnings.add(SiteWarning::new("early end", verdict, detail), [&key]);
                 return Ok(());
             }
             let problem = format!(
@@ -158,7 +194,7 @@ pub(super) fn check_gaps(
             Err(InputError::new(&file.paths[0], problem))
         };
 
-        check_end(&wanted, sources)?;
+        check_end(&wanted, sources, warnings)?;
         if let Some(gap) = find_gap(&wanted, &mut held.iter().copied(), MAX_GAP_PERCENT)
             && !warnings.lacks_much_of(&all)
         {
@@ -172,7 +208,7 @@ pub(super) fn check_gaps(
         let (mut lacking, mut example) = (0, None);
         for (batch, people) in batches(samples, within(all_sources, &all)) {
             let own: Vec<_> = sources.iter().filter(|s| batch.contains(&s.file)).copied().collect();
-            check_end(&held, &own)?;
+            check_end(&held, &own, warnings)?;
             let gap = match (&own[..], &held[..]) {
                 ([], &[first, .., last]) => Some([first, last]),
                 _ => find_gap(&held, &mut own.iter().map(|s| s.variant), MAX_GAP_PERCENT),

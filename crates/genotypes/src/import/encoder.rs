@@ -8,8 +8,9 @@ use cofit_core::CHUNK_VARIANTS;
 use super::matching::SourceRecord;
 use super::report::{OmittedRecords, Reason};
 use super::site_files::SiteFiles;
+use super::third_alleles::ThirdAllele;
 use super::warnings::within;
-use crate::formats::{DosageReader, Locator, OddRecord};
+use crate::formats::{DosageReader, OddRecord};
 use crate::store::EncodedChunk;
 use crate::{Dosages, InputError, VariantList};
 
@@ -127,10 +128,10 @@ impl RecordReader<'_> {
         let dosages = quantised.as_mut().unwrap_or(raw);
         if record.swapped {
             dosages.swap_alleles();
-            let third_alleles = self.site.third_alleles[file].of(record.at);
-            if !third_alleles.is_empty() {
-                *dosages = without_alleles(dosages, third_alleles, reader.as_mut())?;
-            }
+        }
+        let third_alleles = self.site.third_alleles[file].of(record);
+        if !third_alleles.is_empty() {
+            *dosages = without_alleles(dosages, third_alleles, reader.as_mut())?;
         }
         self.site.samples.arrange(file, dosages);
         Ok(Ok(dosages))
@@ -166,22 +167,37 @@ impl RecordReader<'_> {
 }
 
 /// Subtracts the copies of other alleles from `dosages`, where the file gives them.
+///
+/// `bcftools norm --atomize` gives each record a `*` that also covers the other records' alleles.
+/// Only what every `*` has is therefore a further allele.
 fn without_alleles(
     dosages: &Dosages,
-    alleles: &[Locator],
+    alleles: &[ThirdAllele],
     reader: &mut dyn DosageReader,
 ) -> Result<Dosages, InputError> {
     let (mut rest, mut other, mut copies) = (Vec::new(), Dosages::default(), Vec::new());
     dosages.to_f64(&mut rest);
-    for &at in alleles {
-        if reader.read(at, &mut other)? != Some(OddRecord::NoGenotypes) {
-            other.to_f64(&mut copies);
-            for (rest, copies) in rest.iter_mut().zip(&copies).filter(|pair| *pair.1 > 0.0) {
-                // Rounded dosages can add up to a little more than 2. A missing one stays missing.
-                *rest = (*rest - copies).clamp(0.0, 2.0);
-            }
+    let mut overlapping = vec![f64::NAN; rest.len()];
+    let mut subtract = |copies: &[f64]| {
+        for (rest, copies) in rest.iter_mut().zip(copies).filter(|pair| *pair.1 > 0.0) {
+            // Rounded dosages can add up to a little more than 2. A missing one stays missing.
+            *rest = (*rest - copies).clamp(0.0, 2.0);
+        }
+    };
+    for allele in alleles {
+        if reader.read(allele.at, &mut other)? == Some(OddRecord::NoGenotypes) {
+            continue;
+        } else if allele.is_first {
+            other.swap_alleles();
+        }
+        other.to_f64(&mut copies);
+        if allele.is_overlap {
+            overlapping.iter_mut().zip(&copies).for_each(|(least, &own)| *least = least.min(own));
+        } else {
+            subtract(&copies);
         }
     }
+    subtract(&overlapping);
     Ok(Dosages::quantise(&rest).unwrap_or(Dosages::Float(rest)))
 }
 

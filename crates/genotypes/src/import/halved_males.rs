@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 
 use super::matching::SourceRecord;
 use crate::formats::OddRecord;
-use crate::{Dosages, GenotypeFile, InputError};
+use crate::{Dosages, GenotypeFile, GenotypeFormat, InputError};
 
 /// Males are halved if over a share of the people reach a surprise, for any of these pairs. Each share
 /// is several times what chance gives. `journal/bugs/halved-males-published.md` has the trials.
@@ -36,6 +36,12 @@ const MAX_COMPARED_PEOPLE: usize = 2000;
 const MAX_HALVED_DOSAGE: f64 = 1.25;
 /// The distance from a whole number within which a dosage counts as a call.
 const MAX_CALL_DISTANCE: f64 = 0.1;
+/// Halved males all have one REF, so if they are a share m of the people, an allele with a frequency
+/// under m / 2 is ALT. Each of these limits gets a survey. The higher needs fewer variants.
+const MAX_FREQUENCIES_OF_ALT: [f64; 2] = [0.2, 0.1];
+/// A file may have the major allele first if at most the first share of its variants have a second
+/// allele above the second frequency.
+const MAX_MAJOR_SECOND: (f64, f64) = (0.01, 0.6);
 
 /// Returns whether a sample of a file's records on X shows halved males.
 pub(super) fn are_males_halved(
@@ -45,9 +51,24 @@ pub(super) fn are_males_halved(
     // The genome's REF may be the first allele of the file or of the list, so both are tried.
     let orders = 1 + usize::from(records.iter().any(|record| record.swapped));
     let mut surveys = Vec::from_iter((0..orders).map(|_| Survey::new(file.sample_ids().len())));
+    // Where both have the major allele first, only the rarer alleles are known to be ALT.
+    let mut of_rarer = MAX_FREQUENCIES_OF_ALT.map(|_| Survey::new(file.sample_ids().len()));
+    let mut major_second = 0.0;
     let (mut reader, mut dosages, mut values) = (file.reader(), Dosages::default(), Vec::new());
     for record in records {
         if reader.read(record.at, &mut dosages)? != Some(OddRecord::NoGenotypes) {
+            dosages.to_f64(&mut values);
+            let called = values.iter().filter(|value| !value.is_nan());
+            let frequency = called.clone().sum::<f64>() / (2 * called.count().max(1)) as f64;
+            major_second += f64::from(frequency > MAX_MAJOR_SECOND.1);
+            if frequency > 0.5 {
+                values.iter_mut().for_each(|value| *value = 2.0 - *value);
+            }
+            for (survey, limit) in of_rarer.iter_mut().zip(MAX_FREQUENCIES_OF_ALT) {
+                if frequency.min(1.0 - frequency) <= limit {
+                    survey.add(&values);
+                }
+            }
             for survey in &mut surveys {
                 dosages.to_f64(&mut values);
                 survey.add(&values);
@@ -56,6 +77,11 @@ pub(super) fn are_males_halved(
                 }
             }
         }
+    }
+    if file.format == GenotypeFormat::Bed
+        || major_second <= MAX_MAJOR_SECOND.0 * records.len() as f64
+    {
+        surveys.extend(of_rarer);
     }
     Ok(surveys.iter().any(Survey::shows_halved_males))
 }
@@ -67,8 +93,9 @@ struct Survey {
     was_heterozygous: Vec<bool>,
     /// The standardised dosages of some people at the independent variants so far.
     independent: VecDeque<Vec<f32>>,
-    /// The chance that a female is homozygous at none of the independent variants.
-    chance_of_no_homozygote: f64,
+    /// The chance that a female is homozygous at none of the independent variants at which each
+    /// person has a dosage. Merged arrays give some people far fewer than others.
+    chances_of_no_homozygote: Vec<f64>,
 }
 
 impl Survey {
@@ -78,7 +105,7 @@ impl Survey {
             surprises,
             was_heterozygous: vec![false; people],
             independent,
-            chance_of_no_homozygote: 1.0,
+            chances_of_no_homozygote: vec![1.0; people],
         }
     }
 
@@ -107,7 +134,10 @@ impl Survey {
         if calls < MIN_PEOPLE || !is_sound || !self.keep_if_independent(values, mean) {
             return;
         }
-        self.chance_of_no_homozygote *= 1.0 - frequency * frequency;
+        let chances = self.chances_of_no_homozygote.iter_mut().zip(values);
+        for (chance, _) in chances.filter(|(_, value)| !value.is_nan()) {
+            *chance *= 1.0 - frequency * frequency;
+        }
         let more = -(1.0 - frequency / (2.0 - frequency)).ln();
         for (&value, surprise) in values.iter().zip(&mut self.surprises) {
             if let Some(surprise) = surprise.as_mut().filter(|_| is_near(value, 1.0)) {
@@ -144,7 +174,7 @@ impl Survey {
         };
         // People without any call of 1, such as those who have no dosages, show nothing.
         let never_homozygous = reaching(f64::MIN_POSITIVE) as f64;
-        let expected = self.chance_of_no_homozygote * people;
+        let expected: f64 = self.chances_of_no_homozygote.iter().filter(|&&c| c < 1.0).sum();
         let excess = f64::max(MIN_EXCESS.0 * people, MIN_EXCESS.1 * expected.sqrt());
         let sound_males = (self.surprises.iter().zip(&self.was_heterozygous))
             .filter(|(surprise, was_heterozygous)| surprise.is_none() && !**was_heterozygous);

@@ -124,7 +124,7 @@ fn match_file(
         }
         let found = AlleleMatch::find(variant, matcher.at(chromosome, variant.trimmed().position));
         matches.votes.add(&found);
-        third_alleles.add(variant, at, found.may_be_swapped());
+        third_alleles.add(variant, at, !found.is_empty());
         match found.any() {
             Some(example) => candidates.push((found, at, example)),
             None if variant.has_coded_allele() => {

@@ -62,10 +62,6 @@ impl SiteFiles {
                 warnings.add_ploidy(file, &ChromosomeKey::X, doubt);
                 halved = halved.or(doubt.costs_x().then(|| file.paths[0].clone()));
             }
-            // Earlier releases imputed X although they had found that the males were halved.
-            if file.origin.warnings.iter().any(|found| found.warning.check == "array ploidy") {
-                halved.get_or_insert_with(|| file.paths[0].clone());
-            }
             report.note_left_out(&matches.left_out);
             sources.extend_from_slice(&matches.sources);
         }
@@ -84,8 +80,14 @@ impl SiteFiles {
             warnings: Vec::new(),
         };
         site.check_samples(list, &mut warnings)?;
+        // Earlier releases imputed X although they had found that the array's males were halved.
+        let is_from_halved_array = |file: &GenotypeFile| {
+            file.origin.warnings.iter().any(|found| found.warning.check == "array ploidy")
+        };
+        site.leave_out_x(list, &matcher, is_from_halved_array);
         if let Some(path) = halved {
-            site.leave_out_x(list, &matcher);
+            // Not every halved male can be recognised, so the site's other files are in doubt too.
+            site.leave_out_x(list, &matcher, |_| true);
             if let Some(warning) = warnings.warnings.iter().find(|found| found.check == "ploidy")
                 && site.sources.is_empty()
             {
@@ -131,11 +133,19 @@ impl SiteFiles {
         Ok(())
     }
 
-    /// Leaves out X for all the site's people, since not every halved male can be recognised.
-    fn leave_out_x(&mut self, list: &VariantList, matcher: &ListMatcher) {
+    /// Leaves out X of each file that `is_doubtful`.
+    fn leave_out_x(
+        &mut self,
+        list: &VariantList,
+        matcher: &ListMatcher,
+        is_doubtful: impl Fn(&GenotypeFile) -> bool,
+    ) {
         let (on_x, mut left_out) =
             (matcher.chromosome(&ChromosomeKey::X), OmittedRecords::default());
-        for source in self.sources.extract_if(.., |source| on_x.contains(&source.variant)) {
+        let is_lost = |source: &mut SourceRecord| {
+            on_x.contains(&source.variant) && is_doubtful(&self.files[source.file as usize])
+        };
+        for source in self.sources.extract_if(.., is_lost) {
             left_out.add(Reason::HalvedMales, list.get(source.variant));
         }
         self.report.note_left_out(&left_out);
@@ -199,8 +209,8 @@ fn infer_ploidy(
             )
         };
         let surveyed: Vec<_> = sample(MAX_PLOIDY_RECORDS).iter().map(|source| source.at).collect();
-        let third = records.iter().flat_map(|source| matches.third_alleles.of(source.at));
-        let affected = records.iter().map(|source| &source.at).chain(third);
+        let third = records.iter().flat_map(|source| matches.third_alleles.of(source));
+        let affected = records.iter().map(|source| source.at).chain(third.map(|third| third.at));
         let mut affected: Vec<_> = affected.map(|at| at.number).collect();
         affected.sort_unstable();
         let doubt = file.infer_ploidy(&surveyed, affected, is_x)?;

@@ -1,7 +1,8 @@
-//! Finds the alleles that must be subtracted when a record's REF is the allele to count.
+//! Finds the alleles that must be subtracted when the genome's REF is the allele to count.
 //!
 //! Where the list has `A>G` and a file `G>A,T`, the copies of G are two less those of A and of T.
-//! The same holds if the file has that record split into neighbouring lines `G>A` and `G>T`.
+//! The same holds if the file has that record split into neighbouring lines `G>A` and `G>T`. A BED or
+//! a BGEN can have either line the other way round, so REF is the base that the lines share.
 
 use std::collections::BTreeMap;
 
@@ -9,22 +10,39 @@ use super::matching::SourceRecord;
 use crate::Variant;
 use crate::formats::Locator;
 
-/// For each of a file's swapped alleles that has any, the other alleles that replace its REF.
+/// The allele that stands for whatever another record puts in the place of a base.
+const OVERLAP: u8 = b'*';
+
+/// An allele that replaces the counted one, and that the counted one's record takes for it.
+#[derive(Clone, Copy)]
+pub(super) struct ThirdAllele {
+    pub at: Locator,
+    /// Whether it is its record's first allele, whose copies are two less the dosage.
+    pub is_first: bool,
+    /// Whether it is `*`.
+    pub is_overlap: bool,
+}
+
+/// The third alleles of each record, ALT allele and value of [`SourceRecord::swapped`] that has any.
 #[derive(Clone, Default)]
-pub(super) struct ThirdAlleles(BTreeMap<(u32, u16), Vec<Locator>>);
+pub(super) struct ThirdAlleles(BTreeMap<(u32, u16, bool), Vec<ThirdAllele>>);
 
 impl ThirdAlleles {
-    pub(super) fn of(&self, at: Locator) -> &[Locator] {
-        self.0.get(&(at.number, at.allele)).map_or(&[], Vec::as_slice)
+    pub(super) fn of(&self, source: &SourceRecord) -> &[ThirdAllele] {
+        self.0.get(&key(source)).map_or(&[], Vec::as_slice)
     }
+}
+
+fn key(source: &SourceRecord) -> (u32, u16, bool) {
+    (source.at.number, source.at.allele, source.swapped)
 }
 
 /// One ALT allele at the current position of the file.
 struct SeenAllele {
     at: Locator,
-    /// The position, REF and ALT after trimming, if it replaces one base. ALT may be `*`.
-    base: Option<(u32, u8, u8)>,
-    may_be_swapped: bool,
+    /// The position, REF and ALT after trimming, if it replaces one base. Either may be `*`.
+    base: Option<(u32, [u8; 2])>,
+    is_listed: bool,
 }
 
 /// Collects [`ThirdAlleles`] while a file's variants are listed.
@@ -36,50 +54,68 @@ pub(super) struct ThirdAlleleFinder {
 }
 
 impl ThirdAlleleFinder {
-    pub(super) fn add(&mut self, variant: Variant, at: Locator, may_be_swapped: bool) {
+    pub(super) fn add(&mut self, variant: Variant, at: Locator, is_listed: bool) {
         if variant.position != self.position {
             self.end_position();
             self.position = variant.position;
         }
         let variant = variant.trimmed();
+        let alleles = [variant.reference, variant.alternate];
         let first = |allele: &str| allele.bytes().next().unwrap_or(0).to_ascii_uppercase();
-        let base = (variant.is_snp() || variant.alternate == "*")
-            .then(|| (variant.position, first(variant.reference), first(variant.alternate)));
-        self.here.push(SeenAllele { at, base, may_be_swapped });
+        let base = (variant.is_snp() || alleles.contains(&"*"))
+            .then(|| (variant.position, alleles.map(first)));
+        self.here.push(SeenAllele { at, base, is_listed });
     }
 
     /// Ends a run of records with one position. It must be called when the chromosome changes.
     pub(super) fn end_position(&mut self) {
-        for own in self.here.iter().filter(|own| own.may_be_swapped && self.here.len() > 1) {
-            let (mut others, mut counted) = (Vec::new(), Vec::from_iter(own.base));
-            for other in &self.here {
-                let is_third = match (own.base, other.base) {
-                    // A repeated record of one allele is subtracted once.
-                    (Some(ours), Some(theirs)) => {
-                        (ours.0, ours.1) == (theirs.0, theirs.1) && !counted.contains(&theirs)
-                    }
-                    (Some(_), None) => false,
-                    (None, _) => {
-                        other.at.number == own.at.number && other.at.allele != own.at.allele
-                    }
-                };
-                if is_third {
-                    counted.extend(other.base);
-                    others.push(other.at);
+        for own in self.here.iter().filter(|own| own.is_listed && self.here.len() > 1) {
+            for swapped in [false, true] {
+                let others = self.third_alleles(own, swapped);
+                if !others.is_empty() {
+                    self.found.0.insert((own.at.number, own.at.allele, swapped), others);
                 }
-            }
-            if !others.is_empty() {
-                self.found.0.insert((own.at.number, own.at.allele), others);
             }
         }
         self.here.clear();
     }
 
-    /// Returns the third alleles of those `sources` that are swapped.
+    /// Returns what to subtract from `own`'s first allele if it is `swapped`, or else from its second.
+    fn third_alleles(&self, own: &SeenAllele, swapped: bool) -> Vec<ThirdAllele> {
+        let Some((position, [first, second])) = own.base else {
+            let others = self.here.iter().map(|other| other.at);
+            return others
+                .filter(|at| swapped && at.number == own.at.number && at.allele != own.at.allele)
+                .map(|at| ThirdAllele { at, is_first: false, is_overlap: false })
+                .collect();
+        };
+        let (counted, opposite) = if swapped { (first, second) } else { (second, first) };
+        let neighbours = self.here.iter().filter_map(|other| {
+            other.base.filter(|base| base.0 == position).map(|base| (other.at, base.1))
+        });
+        // If other records share each of its bases, only the order of the alleles shows REF.
+        let needs_order = neighbours
+            .clone()
+            .any(|(_, pair)| pair.contains(&opposite) && !pair.contains(&counted));
+        let (mut thirds, mut seen) = (Vec::new(), vec![opposite]);
+        for (at, pair) in neighbours.filter(|(_, pair)| pair.contains(&counted)) {
+            let is_first = pair[0] != counted;
+            let third = pair[usize::from(!is_first)];
+            let is_in_order = swapped && !is_first;
+            let is_third = is_in_order || (!needs_order && (!is_first || at.alternates == 1));
+            // A repeated record of one base is subtracted once.
+            if is_third && counted != OVERLAP && !seen.contains(&third) {
+                seen.extend((third != OVERLAP).then_some(third));
+                thirds.push(ThirdAllele { at, is_first, is_overlap: third == OVERLAP });
+            }
+        }
+        thirds
+    }
+
+    /// Returns the third alleles of `sources`.
     pub(super) fn finish(mut self, sources: &[SourceRecord]) -> ThirdAlleles {
         self.end_position();
-        let swapped = sources.iter().filter(|source| source.swapped);
-        let keys = swapped.map(|source| (source.at.number, source.at.allele));
+        let keys = sources.iter().map(key);
         ThirdAlleles(keys.filter_map(|key| self.found.0.remove_entry(&key)).collect())
     }
 }

@@ -94,6 +94,34 @@ fn a_third_allele_is_not_counted_with_ref() {
 }
 
 #[test]
+fn split_records_give_one_count_in_either_order_of_their_alleles() {
+    let (folder, list) = (Folder::new(), list_with_snps(&["1 1 v A G", "1 1 v G T"]));
+    // The people are G/T, A/T and A/G.
+    for of_a in ["1 1 G A GT 0/0 0/1 0/1", "1 1 A G GT 1/1 0/1 0/1"] {
+        for of_t in ["1 1 G T GT 0/1 0/1 0/0", "1 1 T G GT 0/1 0/1 1/1"] {
+            folder.write("in.vcf", vcf_with_snps(&[of_a, of_t], |_| "A C"));
+            let found = folder.imported("in.vcf", &list);
+            assert_same(&found[..2], &rows(&["1 0 1", "1 1 0"]), &format!("{of_a}, {of_t}"));
+        }
+    }
+}
+
+#[test]
+fn an_allele_that_another_record_has_as_a_star_is_subtracted_once() {
+    let (folder, list) = (Folder::new(), list_with_snps(&["1 1 v A G", "1 1 v T G"]));
+    let lines = |records: &[&str]| small_vcf("a b c d e", records);
+    let joined = lines(&["1 1 G A,T,* GT 0/2 1/2 0/1 0/3 0/0"]);
+    let atomized = lines(&["1 1 G A,* GT 0/2 1/2 0/1 0/2 0/0", "1 1 G T,* GT 0/1 2/1 0/2 0/2 0/0"]);
+    for vcf in [joined, atomized] {
+        folder.write("in.vcf", &vcf);
+        folder.run("bcftools norm -m- -o split.vcf in.vcf");
+        for name in ["in.vcf", "split.vcf"] {
+            assert_same(&folder.imported(name, &list)[..2], &rows(&["1 0 1 1 2"; 2]), &vcf);
+        }
+    }
+}
+
+#[test]
 fn a_snp_that_is_listed_in_both_orders_is_one_variant() {
     let lines = "1 5 a A G\n1 5 b G A\n1 5 c A AT\n1 5 d AT A\n1 6 e TC TG\n1 7 f G C\n1 7 g G T\n";
     let folder = Folder::new();

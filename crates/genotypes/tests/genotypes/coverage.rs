@@ -132,6 +132,27 @@ fn batches_from_different_arrays_raise_no_alarm() {
 }
 
 #[test]
+fn a_batch_that_shares_little_of_one_chromosome_is_not_on_another_build() {
+    let (first, second, on_x) = (snps("1", 0..100), snps("2", 0..200), snps("X", 5000..5200));
+    let site = Site::new(&[first.clone(), second.clone(), on_x.clone()].concat());
+    let whole = site.file("one.vcf", "a b", &[first.clone(), second, on_x.clone()].concat());
+    let unlisted = Vec::from_iter((0..297).map(|k| format!("2 {} C T", 670 * k + 137)));
+    let with = |shared: &[u32], x: &[String]| {
+        let own = [&first[..], &snps("2", shared.iter().copied()), &unlisted, x].concat();
+        (site.import(&[whole.clone(), site.file("two.vcf", "c", &own)]).unwrap(), site.called()[2])
+    };
+    assert_eq!(with(&[0, 70, 140], &on_x), (vec![], 303));
+    // One match could be chance.
+    let (checks, called) = with(&[70], &on_x);
+    assert!(checks.contains(&"file's build".into()) && called == 300, "{checks:?} {called}");
+    let (checks, called) = with(&[0, 70, 140], &snps("X", 100..130));
+    assert!(
+        !checks.concat().contains("build") && !checks.is_empty() && called == 103,
+        "{checks:?}"
+    );
+}
+
+#[test]
 fn a_batch_that_lacks_part_of_a_chromosome_is_reported() {
     let (par, rest) = (snps("X", 0..3), snps("X", 5000..5200));
     let site = Site::new(&[snps("1", 0..300), par.clone(), rest.clone()].concat());
@@ -162,6 +183,12 @@ fn a_file_that_is_cut_between_records_is_not_taken_for_whole() {
     assert_eq!(site.import(&[site.file("in.vcf.gz", "a", &start)]).unwrap(), ["gap"]);
     let holed = site.file("in.vcf", "a", &snps("1", (0..100).chain(200..500)));
     assert_eq!(site.import(&[holed]).unwrap(), ["gap"]);
+    // A whole file can well end a little before a list that is the union of the sites' variants.
+    assert_eq!(
+        site.import(&[site.file("in.vcf", "a", &snps("1", 0..470))]).unwrap(),
+        ["early end"]
+    );
+    assert_eq!(site.called(), [470]);
 }
 
 #[test]
@@ -248,4 +275,8 @@ fn a_file_that_an_earlier_release_imputed_gets_a_warning() {
     assert_eq!(with(""), (vec!["earlier imputation".into()], vec![2]));
     // That release imputed X although it knew that the males were halved.
     assert_eq!(with("##cofit_warning=array ploidy | X | halved | 9 people\n").1, [1]);
+    // That says nothing of the site's other files.
+    let other = site.file("other.vcf", "b", &[snps("1", 0..1), snps("X", 5000..5001)].concat());
+    site.import(&[site.folder.path("in.vcf"), other]).unwrap();
+    assert_eq!(site.called(), [1, 2]);
 }

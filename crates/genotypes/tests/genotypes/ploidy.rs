@@ -86,6 +86,67 @@ fn females_alone_are_not_taken_for_halved_males() {
 }
 
 #[test]
+fn halved_males_cost_x_where_the_major_allele_is_first() {
+    let folder = Folder::new();
+    let people = Vec::from_iter((0..PEOPLE).map(|person| format!("p{person}")));
+    for scale in [1, 2] {
+        let (mut random, mut records) =
+            (Random(3), vec![format!("1 1 A C GT{}", " 0/1".repeat(PEOPLE))]);
+        for variant in 0..600 {
+            let frequency = if variant % 5 == 4 { 650 } else { 100 } + random.below(250);
+            let mut copies = Vec::from_iter((0..PEOPLE).map(|person| {
+                let [a, b] = [(); 2].map(|()| usize::from(random.chance(frequency)));
+                if person % 2 == 0 { scale * a } else { a + b }
+            }));
+            if copies.iter().sum::<usize>() > PEOPLE {
+                copies.iter_mut().for_each(|count| *count = 2 - *count);
+            }
+            let calls = Vec::from_iter(copies.iter().map(|&count| ["0/0", "0/1", "1/1"][count]));
+            records.push(format!("X {} A C GT {}", 5_000_000 + variant, calls.join(" ")));
+        }
+        let records = Vec::from_iter(records.iter().map(String::as_str));
+        folder.write("in.vcf", small_vcf(&people.join(" "), &records));
+        folder.plink2("--vcf in.vcf --make-bed --out in");
+        for name in ["in.vcf", "in.bed"] {
+            assert_eq!(keeps_x(&folder, name), scale == 2, "{name}");
+        }
+    }
+}
+
+#[test]
+fn females_from_merged_arrays_or_without_calls_keep_x() {
+    let (folder, cells) = (Folder::new(), std::cell::Cell::new(0));
+    UNLINKED.write(&folder, "GT", |person, [a, b]| {
+        let variant = cells.replace(cells.get() + 1) / PEOPLE;
+        if person < 80 && !variant.is_multiple_of(30) { "./.".into() } else { format!("{a}/{b}") }
+    });
+    folder.plink2("--vcf in.vcf --make-bed --out in");
+    assert!(keeps_x(&folder, "in.bed"));
+    // Every person is female, or else every second or every fourth is a halved male.
+    for step in [usize::MAX, 2, 4] {
+        let dosage = |person: usize, [a, b]: [u8; 2]| {
+            if person % step == 1 && step < PEOPLE { a } else { a + b }
+        };
+        let population = Population { variants: 20, ..UNLINKED };
+        population.write(&folder, "DS", |person, alleles| dosage(person, alleles).to_string());
+        assert_eq!(keeps_x(&folder, "in.vcf"), step == usize::MAX, "{step}");
+    }
+}
+
+#[test]
+fn haploid_probabilities_that_contradict_their_calls_are_refused() {
+    let (folder, list) = (Folder::new(), list_of(&["X 5000000 v A C"]));
+    let write = |cells| {
+        [folder.write("in.vcf", small_vcf("a b c", &[&format!("X 5000000 A C GT:GP {cells}")]))]
+    };
+    let files = write("1:0.9375,0.0625 .:0.25,0.75 0/1:0,1,0");
+    let error = import(&files, &list, &folder.path("store")).run().unwrap_err();
+    assert_says(error, &["in.vcf", "contradicts their GT", "export a VCF"]);
+    write("1:0.0625,0.9375 .:0.75,0.25 0/1:0,1,0");
+    assert_same(&folder.imported("in.vcf", &list), &rows(&["1.875 0.5 1"]), "in order");
+}
+
+#[test]
 fn few_or_rare_variants_without_calls_show_whether_males_are_halved() {
     let folder = Folder::new();
     for (variants, frequency, scale) in [(20, 10, 1), (20, 10, 2), (1, 300, 1), (1, 300, 2)] {

@@ -18,7 +18,8 @@ const CONFIRMATION_FILE: &str = "confirmed";
 /// The most doubts that one message gives, so that it stays readable in a scan's status.
 const MAX_DOUBTS: usize = 5;
 
-/// What a site's files were like when they were last used. It holds ids, but no participant's value.
+/// What a site's files were like when they were last used. Of the participants it holds only ids, and
+/// the length and a short checksum of each file's end.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Seen {
     files: Vec<SeenFile>,
@@ -43,6 +44,8 @@ enum SeenFile {
 struct FileEnd {
     column: String,
     length: usize,
+    /// Two bytes of a digest of the whole line. They show whether the line has changed.
+    checksum: [u8; 2],
     /// Whether no line break followed it.
     is_open: bool,
 }
@@ -150,10 +153,10 @@ impl SeenFile {
         let ids =
             file.ids().into_iter().flat_map(|(family, id)| [family, "\t", id, "\n"]).collect();
         let column = file.names.last().cloned().unwrap_or_default();
-        Self::Lines(
-            ids,
-            FileEnd { column, length: last_cell(file).len(), is_open: file.has_open_end },
-        )
+        let cells = |line| Vec::from_iter((0..file.names.len()).map(|at| file.cell(line, at)));
+        let [one, two, ..] = Digest::of("cofit last line", &file.lines.last().map(cells)).0;
+        let (length, is_open) = (last_cell(file).len(), file.has_open_end);
+        Self::Lines(ids, FileEnd { column, length, checksum: [one, two], is_open })
     }
 
     /// Returns whether each of `samples` had a line, or nothing if that is not known. `now` has their
@@ -177,7 +180,7 @@ impl SeenFile {
     /// Returns whether `file`, which is seen as `self`, seems to stop within its last value.
     ///
     /// Some programs never end a file's last line. So an open end counts only if the same cell was
-    /// longer `before`, or if the cell is new and the file used to end its last line.
+    /// longer `before`, or if the line has changed and the file used to end it.
     fn seems_cut(&self, before: &Self, file: &TableFile) -> bool {
         let (Self::Lines(ids, end), Self::Lines(earlier_ids, earlier)) = (self, before) else {
             return false;
@@ -185,7 +188,7 @@ impl SeenFile {
         let is_same_cell = end.column == earlier.column
             && ids.lines().next_back() == earlier_ids.lines().next_back();
         let is_shorter = is_same_cell && end.length < earlier.length;
-        let is_new = !is_same_cell || end.length > earlier.length;
+        let is_new = !is_same_cell || end.checksum != earlier.checksum;
         end.is_open && last_cell(file) != "NA" && (is_shorter || (is_new && !earlier.is_open))
     }
 }

@@ -191,13 +191,21 @@ fn match_samples(
     let (columns, mut places): (Vec<PersonId>, Vec<_>) = names.map(split).unzip();
 
     let listed = ids::families(&columns);
-    let is_same = |(place, family): (&Option<usize>, &Option<_>)| {
-        Some(own[(*place)?].as_ref()? == family.as_ref()?)
-    };
-    let are_same: Vec<_> = places.iter().zip(&listed).map(is_same).collect();
+    let families_of =
+        |column: usize| Some([own[places[column]?].as_deref()?, listed[column].as_deref()?]);
+    let families: Vec<_> = (0..columns.len()).map(families_of).collect();
+    let named: Vec<_> = families.iter().flatten().copied().collect();
     let mut denied = Vec::new();
-    if ids::do_families_decide(are_same.iter().flatten().copied(), ids::repeated_count(&columns)) {
-        let others = places.iter_mut().zip(are_same).filter(|(_, is_same)| *is_same == Some(false));
+    if ids::do_families_decide(
+        named.iter().map(|[one, other]| one == other),
+        ids::repeated_count(&columns),
+    ) {
+        let is_unique = ids::repeated_count(&columns) == 0;
+        let batches = ids::Batches::find(if is_unique { &named } else { &[] });
+        let others = places
+            .iter_mut()
+            .zip(families)
+            .filter(|(_, two)| two.is_some_and(|two| batches.differ(two)));
         denied.extend(others.filter_map(|(place, _)| place.take()));
     }
     let mut taken = vec![false; samples.len()];

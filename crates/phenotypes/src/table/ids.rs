@@ -7,6 +7,8 @@ use std::collections::{HashMap, HashSet};
 const ROUNDED_DIGITS: usize = 6;
 /// The most digits of a whole number that R writes exactly.
 const MAX_EXACT_DIGITS: usize = 15;
+/// The number of another file's families that an FID must span to be a batch. Marriage can make two.
+const MIN_FAMILIES_OF_BATCH: usize = 3;
 
 /// A person's FID, which is empty if there is none, and IID.
 pub(crate) type PersonId<'a> = (&'a str, &'a str);
@@ -83,4 +85,27 @@ pub(crate) fn repeated_count(ids: &[PersonId]) -> usize {
 pub(crate) fn do_families_decide(are_same: impl Iterator<Item = bool>, repeated: usize) -> bool {
     let lead: isize = are_same.map(|is_same| if is_same { 1 } else { -1 }).sum();
     lead + repeated as isize >= 0
+}
+
+/// The FIDs that one of two files gives to a plate or a batch, although its other FIDs name families.
+pub(crate) struct Batches<'a>([HashSet<&'a str>; 2]);
+
+impl<'a> Batches<'a> {
+    /// Finds them among the two `families` of each IID that occurs once in each file. Such an FID is
+    /// never the other file's, and its people are in several of that file's families.
+    pub(crate) fn find(families: &[[&'a str; 2]]) -> Self {
+        Self([0, 1].map(|file| {
+            let mut others = HashMap::<_, HashSet<_>>::new();
+            for pair in families {
+                others.entry(pair[file]).or_default().insert(pair[1 - file]);
+            }
+            others.retain(|own, all| all.len() >= MIN_FAMILIES_OF_BATCH && !all.contains(own));
+            others.into_keys().collect()
+        }))
+    }
+
+    /// Returns whether two FIDs, one from each file, name two families.
+    pub(crate) fn differ(&self, [one, other]: [&str; 2]) -> bool {
+        one != other && !self.0[0].contains(one) && !self.0[1].contains(other)
+    }
 }

@@ -53,16 +53,20 @@ impl Matches {
         };
 
         let (own, listed) = (ids::families(&people), ids::families(lines));
-        let is_same =
-            |sample: usize, line: usize| Some(own[sample].as_ref()? == listed[line].as_ref()?);
+        let families_of =
+            |sample: usize, line: usize| Some([own[sample].as_deref()?, listed[line].as_deref()?]);
+        let mut by_iid = Vec::new();
         let do_families_decide = own.iter().any(Option::is_some) && {
-            let by_iid =
+            let pairs =
                 matches.candidates(|sample| Some(people[sample].1), |line| Some(lines[line].1));
-            let are_same = by_iid.into_iter().filter_map(|(sample, line)| is_same(sample, line));
+            by_iid.extend(pairs.into_iter().filter_map(|(sample, line)| families_of(sample, line)));
             let repeated = ids::repeated_count(&people).max(ids::repeated_count(lines));
-            ids::do_families_decide(are_same, repeated)
+            ids::do_families_decide(by_iid.iter().map(|[one, other]| one == other), repeated)
         };
-        let differ = |sample, line| do_families_decide && is_same(sample, line) == Some(false);
+        let batches = ids::Batches::find(&by_iid);
+        let differ = |sample, line| {
+            do_families_decide && families_of(sample, line).is_some_and(|two| batches.differ(two))
+        };
 
         matches.apply_rules(
             |at| as_written(people[at]),
@@ -242,6 +246,20 @@ mod tests {
         // Family 3 is a family, although one of its members has that number too.
         let ids = [("3", "1"), ("2", "3")];
         assert_eq!(lines(&ids, &["1", "3"], &["3", "3"]), [Some(0), None]);
+    }
+
+    #[test]
+    fn a_batch_with_one_fid_keeps_its_lines_beside_one_with_families() {
+        let samples = ["a", "b", "c", "d", "e", "f", "g", "h", "i"];
+        let named = ["1", "1", "2", "2", "3", "4", "5", "6", "7"];
+        let mixed = ["1", "1", "2", "2", "3", "batch", "batch", "batch", "8"];
+        let expected = Vec::from_iter((0..8).map(Some).chain([None]));
+        for (listed, own) in [(named, mixed), (mixed, named)] {
+            assert_eq!(
+                lines(&Vec::from_iter(listed.into_iter().zip(samples)), &samples, &own),
+                expected
+            );
+        }
     }
 
     #[test]

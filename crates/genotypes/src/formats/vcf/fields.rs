@@ -5,6 +5,8 @@ use crate::formats::Locator;
 
 /// The amount by which a sample's GP values may miss a sum of 1, since writers round them.
 const MAX_GP_ROUNDING: f64 = 0.1;
+/// The probability of other alleles above which a call is contradicted. No writer calls such a one.
+const MIN_CONTRADICTION: f64 = 0.75;
 
 /// A summary of one sample's GT field with respect to one ALT allele.
 #[derive(Default)]
@@ -163,6 +165,14 @@ impl SampleFields {
             Some(expected) if !self.is_settled() => Some(expected.ploidy),
             _ => (self.gt.is_called() || self.gt.ploidy > 2).then_some(self.gt.ploidy),
         }
+    }
+
+    /// Returns whether GP or HDS all but rules out a haploid call, if the sample has both and no DS.
+    pub(super) fn contradicts_haploid_call(&self) -> Option<bool> {
+        let expected =
+            self.expected.filter(|expected| expected.ploidy == 1 && self.ds.is_none())?;
+        (self.gt.ploidy == 1 && self.gt.is_called())
+            .then(|| (expected.copies - f64::from(self.gt.copies)).abs() > MIN_CONTRADICTION)
     }
 
     /// Fails if GP has one value for each allele, but the sample is diploid. Three values are then

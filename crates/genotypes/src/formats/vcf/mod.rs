@@ -120,6 +120,11 @@ impl VariantSource for Vcf {
             survey.end_record();
         }
         drop(reader);
+        if survey.has_reversed_probabilities() {
+            let problem = "the GP of its haploid samples contradicts their GT, as in a BCF from plink2 \
+                           with `vcf-dosage=GP`, which reverses the two values; export a VCF instead";
+            return Err(InputError::new(&self.input.path, problem));
+        }
         let (is_haploid, doubt) = survey.finish(is_x);
         self.ploidies.push(ChromosomePloidy { is_haploid, records: affected });
         Ok(doubt)

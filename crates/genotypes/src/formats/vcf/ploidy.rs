@@ -16,6 +16,9 @@ const MAX_SHARE_OF_EXPECTED: f64 = 0.8;
 /// They also do if the inbreeding coefficient is above this. Doubled males raise it to about their
 /// share of the people, and a mixture of distant ancestries with halved males to about 0.1.
 const MIN_INBREEDING_OF_DOUBLED: f64 = 0.2;
+/// A file of females alone can be told from one with halved males if at most this share of them are
+/// expected to have no homozygous DS. A fifth of halved males then add over [`MAX_ODD_PERCENT`].
+const MAX_TELLING_SHARE: f64 = 0.3;
 /// The number of calls of one kind from which a person counts as often having them. Not tuned.
 const MIN_TELLING_CALLS: u32 = 10;
 
@@ -41,6 +44,8 @@ pub(super) struct PloidySurvey {
     has_double_dot: bool,
     /// The calls `1/1` that have a DS, and those of them whose DS is at most 1.
     homozygous_calls: [usize; 2],
+    /// The haploid calls that have a GP or HDS, and those of them that it contradicts.
+    haploid_calls: [usize; 2],
     /// The number of DS values above 1.5, the number expected of diploid samples, and that of
     /// haploid ones who are doubled.
     homozygous_ds: [f64; 3],
@@ -58,6 +63,7 @@ impl PloidySurvey {
             people,
             has_double_dot: false,
             homozygous_calls: [0; 2],
+            haploid_calls: [0; 2],
             homozygous_ds: [0.0; 3],
             record_ds: (0.0, 0.0),
             chance_of_no_homozygote: 1.0,
@@ -85,6 +91,10 @@ impl PloidySurvey {
         } else if gt.ploidy == 2 && fields.ds.is_none() && fields.expected.is_none() {
             person.half_calls += gt.copies;
         }
+        if let Some(is_contradicted) = fields.contradicts_haploid_call() {
+            self.haploid_calls[0] += 1;
+            self.haploid_calls[1] += usize::from(is_contradicted);
+        }
         if let Some(ds) = fields.ds {
             person.has_ds_without_ploidy |= fields.ploidy().is_none();
             person.has_ds_above_1 |= ds > 1.0;
@@ -96,6 +106,11 @@ impl PloidySurvey {
                 self.homozygous_calls[1] += usize::from(ds <= 1.0);
             }
         }
+    }
+
+    /// Returns whether most haploid samples' probabilities are in the opposite order to their calls.
+    pub(super) fn has_reversed_probabilities(&self) -> bool {
+        2 * self.haploid_calls[1] > self.haploid_calls[0]
     }
 
     fn are_many(&self, has_sign: impl Fn(&PersonEvidence) -> bool) -> bool {
@@ -139,6 +154,9 @@ impl PloidySurvey {
         let needed = MIN_INBREEDING_OF_DOUBLED * (if_doubled - if_diploid);
         let has_doubled_males = never_homozygous < MAX_SHARE_OF_EXPECTED * expected
             || found - if_diploid > needed.max(3.0 * (if_diploid + 1.0).sqrt());
+        let people = self.people.len() as f64;
+        let has_only_females = expected <= MAX_TELLING_SHARE * people
+            && 100.0 * (never_homozygous - expected) <= MAX_ODD_PERCENT as f64 * people;
         let [homozygous, low] = self.homozygous_calls;
         let doubt = if low >= 3 && 100 * low > MAX_ODD_PERCENT * homozygous {
             Some(PloidyDoubt::CallsDisagree)
@@ -147,7 +165,8 @@ impl PloidySurvey {
         } else if self.has_heterozygous_males() {
             Some(PloidyDoubt::FewHomozygotes)
         } else {
-            (self.are_many(looks_halved) && !has_doubled_males).then_some(PloidyDoubt::NoCalls)
+            (self.are_many(looks_halved) && !has_doubled_males && !has_only_females)
+                .then_some(PloidyDoubt::NoCalls)
         };
         (self.people.iter().map(is_haploid).collect(), doubt)
     }

@@ -2,7 +2,7 @@
 
 use cofit_genotypes::{ChromosomeKey, HAPLOID_X, chromosome_key};
 
-use super::super::markers::Fault;
+use super::super::markers::{CallFile, ChromosomeMarkers, Fault};
 use super::{ArrayChecks, FlaggedMarkers};
 use crate::Error;
 use crate::hmm::LANES;
@@ -13,12 +13,16 @@ const CONCLUSIVE_HETEROZYGOTES: u32 = 200;
 const SUGGESTIVE_HETEROZYGOTES: u32 = 10;
 /// The share of people, in percent, who may show that sign by chance on a short stretch.
 const MAX_SUGGESTIVE_PERCENT: usize = 10;
+/// The fewest people, and the share in percent, from which the whole site loses X, as in an import.
+const MANY_PEOPLE: (usize, usize) = (5, 1);
 
 impl ArrayChecks<'_> {
     /// Leaves X out if many people are often heterozygous there, and never homozygous for ALT.
-    pub(super) fn check_males_on_x(&mut self) -> Result<(), Error> {
+    ///
+    /// If only a few people are, it returns them.
+    pub(super) fn check_males_on_x(&mut self) -> Result<Vec<usize>, Error> {
         let on_x = self.chromosomes.iter().find(|c| chromosome_key(&c.name) == ChromosomeKey::X);
-        let Some(x) = on_x else { return Ok(()) };
+        let Some(x) = on_x else { return Ok(Vec::new()) };
         let mut markers: Vec<_> = x.markers.iter().filter(|m| m.variant.is_some()).collect();
         if markers.iter().any(|marker| HAPLOID_X.contains(&marker.position)) {
             markers.retain(|marker| HAPLOID_X.contains(&marker.position));
@@ -34,27 +38,61 @@ impl ArrayChecks<'_> {
                 }
             }
         }
-        let (mut conclusive, mut suggestive) = (0, 0);
-        for [_, first, second, _] in counts.into_iter().filter(|counts| counts[3] == 0) {
-            conclusive += usize::from(first + second >= CONCLUSIVE_HETEROZYGOTES);
-            suggestive +=
-                usize::from(first + second >= SUGGESTIVE_HETEROZYGOTES && first.min(second) == 0);
+        let (mut is_conclusive, mut suggestive, mut suspects) = (false, 0, Vec::new());
+        for (person, [_, first, second, both]) in counts.into_iter().enumerate() {
+            if both == 0 && first + second >= SUGGESTIVE_HETEROZYGOTES {
+                is_conclusive |= first + second >= CONCLUSIVE_HETEROZYGOTES;
+                suggestive += usize::from(first.min(second) == 0);
+                suspects.push(person);
+            }
         }
-        if conclusive > 0
-            || (suggestive >= 3 && 100 * suggestive > MAX_SUGGESTIVE_PERCENT * self.calls.people)
+        let is_suggested =
+            suggestive >= 3 && 100 * suggestive > MAX_SUGGESTIVE_PERCENT * self.calls.people;
+        if !is_conclusive && !is_suggested {
+            return Ok(Vec::new());
+        }
+        let mut found = FlaggedMarkers::default();
+        found.add(&x.name, markers[0].position);
+        found.count = if is_conclusive { suspects.len() } else { suggestive };
+        if is_suggested
+            || (found.count >= MANY_PEOPLE.0
+                && 100 * found.count > MANY_PEOPLE.1 * self.calls.people)
         {
             let verdict = "its males' dosages on chromosome X seem to be halved, because its array \
                            gives them a second copy that always has REF, as in `0|1`, so X was \
                            not imputed; the site should write males as haploid or homozygous, and \
                            impute again";
-            let mut found = FlaggedMarkers::default();
-            found.add(&x.name, markers[0].position);
-            let found = FlaggedMarkers { count: suggestive.max(conclusive), ..found };
             self.warn("array ploidy", verdict, "people have such calls", found);
             let on_x =
                 self.chromosomes.iter_mut().filter(|c| chromosome_key(&c.name) == ChromosomeKey::X);
             on_x.flat_map(|x| &mut x.markers).for_each(|m| _ = m.leave_out(Fault::HalvedMales));
+            return Ok(Vec::new());
         }
-        Ok(())
+        let verdict = "a few of its people seem to be males whose second copy of chromosome X always \
+                       has REF, as in `0|1`, so their calls there were treated as missing; the site \
+                       should write males as haploid or homozygous, and impute again";
+        self.warn("array calls on X", verdict, "people have such calls", found);
+        Ok(suspects)
     }
+}
+
+/// Makes every call of these `people` on X missing.
+pub(super) fn remove_calls_on_x(
+    chromosomes: &mut [ChromosomeMarkers],
+    calls: &mut CallFile,
+    people: &[usize],
+) -> Result<(), Error> {
+    let on_x = chromosomes.iter_mut().filter(|c| chromosome_key(&c.name) == ChromosomeKey::X);
+    for marker in
+        on_x.flat_map(|x| &mut x.markers).filter(|m| !people.is_empty() && m.variant.is_some())
+    {
+        let groups = calls.read(marker.row, false)?.into_iter();
+        let mut row: Vec<_> = groups.map(|group| [group.reference, group.alternate]).collect();
+        for person in people {
+            row[2 * person / LANES] =
+                row[2 * person / LANES].map(|set| set & !(3 << (2 * person % LANES)));
+        }
+        marker.row = calls.push_groups(&row)?;
+    }
+    Ok(())
 }

@@ -66,16 +66,18 @@ impl<'a> ArrayChecks<'a> {
         calls: &'a mut CallFile,
     ) -> Result<Vec<ArrayWarning>, Error> {
         duplicates::merge_probes(chromosomes, calls)?;
-        let mut checks = Self { chromosomes, calls, warnings: Vec::new() };
+        let mut checks = ArrayChecks { chromosomes, calls, warnings: Vec::new() };
         checks.check_duplicates();
         checks.check_coverage();
-        checks.check_males_on_x()?;
+        let halved_people = checks.check_males_on_x()?;
         // Exchanged alleles come first, because they would also look like strand flips.
         checks.check_major_and_minor();
         checks.check_frequencies();
         checks.check_strand();
         checks.check_call_rates()?;
-        Ok(checks.warnings)
+        let warnings = checks.warnings;
+        male_x::remove_calls_on_x(chromosomes, calls, &halved_people)?;
+        Ok(warnings)
     }
 
     fn markers(&self) -> impl Iterator<Item = &Marker> + Clone {

@@ -6,8 +6,36 @@ use cofit_core::{SecureSum, SiteWarning, VariantIndex};
 use cofit_genotypes::other_model_warning;
 use cofit_protocol::Freeze;
 
-use super::{GatewayState, VerifiedScan};
+use super::{DeclineReason, GatewayState, VerifiedScan};
 use crate::gateway::worker_pool::SiteManifest;
+
+fn concerns(warning: &SiteWarning, scan: &VerifiedScan) -> bool {
+    let conditioning = &scan.request.analysis.conditioning;
+    let is_used = |range: &Range<VariantIndex>| {
+        scan.request.variants.overlaps(range)
+            || conditioning.iter().any(|named| range.contains(&named.variant))
+    };
+    warning.variants.is_empty() || warning.variants.iter().any(is_used)
+}
+
+/// Declines a scan that uses X, if an earlier release kept X in a store although it had found the
+/// males to be halved. Such a store lasts only while its files are gone.
+pub(super) fn check_males_are_whole(
+    scan: &VerifiedScan,
+    manifest: &SiteManifest,
+) -> Result<(), DeclineReason> {
+    let is_of_halved_males = |warning: &&SiteWarning| {
+        warning.check.ends_with("ploidy") && warning.verdict.contains("halved")
+    };
+    let mut found = manifest.warnings.iter().filter(is_of_halved_males);
+    if manifest.earlier_import().is_some() && found.any(|warning| concerns(warning, scan)) {
+        return Err("an earlier release imported its chromosome X with males who seem to be \
+                    halved; put its files back and run `cofit import`, or submit the scan \
+                    without X or without this site"
+            .into());
+    }
+    Ok(())
+}
 
 /// Returns every site's verdicts that concern `scan`, in site order. Each site gives those that
 /// its store keeps, and the `others` that it found while planning the scan.
@@ -18,16 +46,11 @@ pub(super) async fn gather(
     others: Vec<SiteWarning>,
     sum: &mut impl SecureSum,
 ) -> Vec<String> {
-    let conditioning = &scan.request.analysis.conditioning;
-    let is_used = |range: &Range<VariantIndex>| {
-        scan.request.variants.overlaps(range)
-            || conditioning.iter().any(|named| range.contains(&named.variant))
-    };
     let Freeze { model, models_in_use, .. } = &scan.freeze.record;
     let other_model = other_model_warning(&manifest.panel_models, model.as_deref(), models_in_use);
     let mut warnings = Vec::new();
     for warning in manifest.warnings.iter().cloned().chain(other_model).chain(others) {
-        if warning.variants.is_empty() || warning.variants.iter().any(is_used) {
+        if concerns(&warning, scan) {
             warning.add_to(&mut warnings);
         }
     }

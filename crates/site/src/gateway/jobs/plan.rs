@@ -43,6 +43,7 @@ pub(super) async fn make(
     let admitted = has_checks.then(|| admitted_scan(site, scan, admission, &sites)).transpose()?;
     let earlier = EarlierPlans::verify(site, scan, earlier)?;
     let manifest = frozen_genotypes(site, &scan.freeze).await?;
+    super::notices::check_males_are_whole(scan, &manifest)?;
     let (mut data, pinned) = earlier.read_data(site, manifest, scan, &sites).await?;
     let verdict = match admitted {
         // The scan was admitted on these sites before it began on others.
