@@ -17,4 +17,5 @@ most 30% of females would have no homozygous value, and the people who have none
 pass](halved-males-on-few-variants.md). On fewer or rarer variants, females still lose X, with a notice, until `GT` or
 `HDS` is added.
 
-**Test.** `females_from_merged_arrays_or_without_calls_keep_x` in `crates/genotypes/tests/genotypes/ploidy.rs`.
+**Test.** `females_from_merged_arrays_keep_x` and `females_without_calls_keep_x` in
+`crates/genotypes/tests/genotypes/ploidy.rs`.

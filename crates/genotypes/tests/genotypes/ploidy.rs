@@ -114,22 +114,28 @@ fn halved_males_cost_x_where_the_major_allele_is_first() {
 }
 
 #[test]
-fn females_from_merged_arrays_or_without_calls_keep_x() {
+fn females_from_merged_arrays_keep_x() {
     let (folder, cells) = (Folder::new(), std::cell::Cell::new(0));
     UNLINKED.write(&folder, "GT", |person, [a, b]| {
         let variant = cells.replace(cells.get() + 1) / PEOPLE;
-        if person < 80 && !variant.is_multiple_of(30) { "./.".into() } else { format!("{a}/{b}") }
+        if person < 100 && !variant.is_multiple_of(50) { "./.".into() } else { format!("{a}/{b}") }
     });
     folder.plink2("--vcf in.vcf --make-bed --out in");
     assert!(keeps_x(&folder, "in.bed"));
+}
+
+#[test]
+fn females_without_calls_keep_x() {
+    let folder = Folder::new();
     // Every person is female, or else every second or every fourth is a halved male.
-    for step in [usize::MAX, 2, 4] {
+    for (variants, step) in [(16, usize::MAX), (20, usize::MAX), (24, usize::MAX), (20, 2), (20, 4)]
+    {
         let dosage = |person: usize, [a, b]: [u8; 2]| {
             if person % step == 1 && step < PEOPLE { a } else { a + b }
         };
-        let population = Population { variants: 20, ..UNLINKED };
+        let population = Population { variants, ..UNLINKED };
         population.write(&folder, "DS", |person, alleles| dosage(person, alleles).to_string());
-        assert_eq!(keeps_x(&folder, "in.vcf"), step == usize::MAX, "{step}");
+        assert_eq!(keeps_x(&folder, "in.vcf"), step == usize::MAX, "{variants} {step}");
     }
 }
 
