@@ -1,16 +1,15 @@
 # The web page freezes when a scan's first viewer is revoked
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of faults and upkeep.
 
 **How it showed.** Everybody else's view of that scan stops.
 
-**Cause.** The shared copy is updated in the first viewer's name. This comes from reading the code.
+**Cause.** The shared copy of the scan was updated in its first viewer's name.
 
-**Fix.** None yet. Proposed: use the latest viewer's.
+**Fix.** It is updated in the name of the latest viewer whom the coordinator has answered.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** None.
 
-**Test.** `tests/known_issues/test_serving.py::test_the_web_page_goes_on_when_its_first_viewer_is_revoked`,
-which is expected to fail.
+**Test.** `tests/operating/test_upkeep.py::test_the_web_page_goes_on_when_its_first_viewer_is_revoked`.

@@ -1,17 +1,19 @@
 # A newly registered covariate fails scans
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of faults and upkeep.
 
 **How it showed.** While one site has not accepted the amendment, scans with that covariate fail for good.
 
-**Cause.** Each site uses its own list, and a mismatch is final. This comes from reading the code.
+**Cause.** Each site marks the columns by the list in the edition that it has accepted, and sites that disagree
+on the columns fail a scan for good.
 
-**Fix.** None yet. Proposed: wait for the site.
+**Fix.** An admission first compares which of its scans' covariates the sites have registered. A site that is
+behind declines, so those scans wait and name it, and other scans go on. A rebuild that carries scans over does
+the same.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** An admission has one more round.
 
 **Test.**
-`tests/known_issues/test_stuck_scans.py::test_a_scan_waits_for_a_site_that_has_yet_to_accept_a_registered_covariate`,
-which is expected to fail.
+`tests/operating/test_upkeep.py::test_only_the_scans_with_a_newly_registered_covariate_wait_for_a_site`.

@@ -1,16 +1,17 @@
 # An analyst who rotates their key is locked out
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of faults and upkeep.
 
 **How it showed.** No command works with the charter that they have.
 
-**Cause.** The client looks for its key in its own copy. This comes from reading the code.
+**Cause.** The client looked for its key in its own copy of the charter before it connected, and so never learnt
+of the later edition.
 
-**Fix.** None yet. Proposed: follow the coordinator's later editions.
+**Fix.** The client leaves that decision to the coordinators, and follows the editions that the sites have
+accepted. `cofit doctor` does likewise.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** A key that is no analyst's is reported only once a coordinator answers.
 
-**Test.** `tests/known_issues/test_serving.py::test_an_analyst_who_rotates_can_keep_their_charter`, which is
-expected to fail.
+**Test.** `tests/operating/test_upkeep.py::test_an_analyst_who_rotates_can_keep_their_charter`.

@@ -5,14 +5,14 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
-from e2e.cluster import cofit, flags, until
+from e2e.cluster import cofit, flags
 from e2e.faulty_arrays import edited
-from e2e.settings import amend, settings_of
+from e2e.settings import settings_of
 from e2e.test_array_sites import synth_arrays
 from e2e.test_faulty_arrays import Imputation
 
 from .marker import known_issue, require
-from .support import HEIGHT, amend_charter, disk
+from .support import amend_charter, disk
 
 PANEL = "panel/haplotypes.vcf.gz"
 
@@ -49,23 +49,6 @@ def pin_new_model(cluster):
     build(cluster.data, model, *options, "--allow-second-release")
     digest = json.loads(cofit("panel", "audit", model, "--json").stdout)["model"]
     amend_charter(cluster, "reimpute", "--site", "site01,site02,site03", "--model", digest)
-
-
-@known_issue("a gateway reads the pinned model only at its start", strict=False)
-def test_a_freeze_after_a_new_model_does_not_pin_the_old_genotypes(start, tmp_path):
-    cluster = start(arrays(tmp_path))
-    pin_new_model(cluster)
-    amend(cluster.config("custodian"), min_pool=6)
-    cluster.start("custodian")
-    freeze = ("freeze", "--variants", cluster.state / "variants.tsv")
-
-    def try_scan():
-        if cluster.run(*freeze, check=False).returncode == 0:
-            submitted = cluster.run("scan", "submit", *HEIGHT, check=False)
-            return submitted.returncode == 0 and cluster.outcome(submitted.stdout.split()[0])
-
-    status = until(try_scan, "a scan on a new freeze", interval_s=0.5)
-    require("another panel model" not in str(status["notices"]), status["notices"])
 
 
 @known_issue("doctor does not compare the custodian's model with the charter", strict=False)

@@ -166,7 +166,20 @@ impl Analyst {
         {
             return Ok(link);
         }
+        let key = self.identity.public();
+        let file = self
+            .key_file
+            .as_ref()
+            .map(|path| format!(" in {}", path.display()))
+            .unwrap_or_default();
         let mut link = dialled.map_err(|error| match error.kind() {
+            ErrorKind::PermissionDenied if self.charter.analyst_with_key(&key).is_none() => {
+                Error::Rejected(format!(
+                    "your key{file} ({key}) is no analyst's key in the charter; have it added with \
+                     `cofit charter add` ({})",
+                    describe(&error)
+                ))
+            }
             ErrorKind::PermissionDenied => Error::Rejected(describe(&error)),
             _ => Error::Unavailable(format!("{}; is it running?", describe(&error))),
         })?;

@@ -75,6 +75,8 @@ pub struct Analyst {
     /// The file in which to keep the ledger's position whenever rows are read, so that a ledger
     /// which later lacks them is not served. By default none is kept.
     pub position_file: Option<PathBuf>,
+    /// The file of the analyst's key, for the message that the key was turned away.
+    pub key_file: Option<PathBuf>,
     identity: Identity,
     dialer: Arc<dyn Dial>,
     link: Option<Link>,
@@ -161,6 +163,7 @@ impl Analyst {
             dialer,
             save_charter: None,
             position_file: None,
+            key_file: None,
             link: None,
             is_position_checked: false,
             preferred: 0,

@@ -338,22 +338,25 @@ impl AnalystProfile {
         read_charter(&profile.path(&profile.settings.charter))
     }
 
-    /// Builds a client from the profile. It fails if the charter lists no analyst with that key.
+    /// Builds a client from the profile. Its key may be newer than its charter, so only a coordinator
+    /// can tell whether an unlisted key is an analyst's.
     pub(crate) fn analyst(&self) -> Result<Analyst> {
         let profile = self.read()?;
         let charter = profile.charter(&profile.settings.charter)?;
         let identity = profile.identity(&profile.settings.key)?;
-        ensure!(
-            charter.analyst_with_key(&identity.public()).is_some(),
-            "the key in {} ({}) is no analyst's key in the charter; have it added with `cofit charter add`",
-            profile.path(&profile.settings.key).display(),
-            identity.public()
-        );
+        if let Some((role, name)) = charter.user_of(&identity.public()) {
+            ensure!(
+                role == "analyst",
+                "the key in {} is that of {role} {name} in the charter, and no analyst's; fix the `key` setting",
+                profile.path(&profile.settings.key).display()
+            );
+        }
         let path = profile.path(&profile.settings.charter);
         let latest = crate::charter::file::latest(&path);
         let charter = latest.map_or(charter.clone(), |seen| charter.following_sites(&seen).into());
         let mut analyst =
             Analyst::new(charter, identity.clone(), Arc::new(TlsDialer::new(identity)));
+        analyst.key_file = Some(profile.path(&profile.settings.key));
         analyst.position_file = Some(crate::charter::file::position_path(&path));
         // A charter in a folder that cannot be written is brought up to date by each command anew.
         analyst.save_charter =

@@ -156,7 +156,7 @@ async fn start_imputing(
         "the settings have both [genotypes] and [imputation]; keep one"
     );
     let scheduler = ImputationScheduler::new(
-        &gateway.membership.charter.get(),
+        gateway.membership.charter.clone(),
         Arc::new(TlsDialer::new(gateway.membership.identity.clone())),
     );
     let scheduler = Arc::new(

@@ -31,6 +31,8 @@ pub(crate) struct NodeFiles {
     pub identity: Live<Identity>,
     /// The key in the key file, which a gateway shows to its workers at once.
     pub installed_identity: Live<Identity>,
+    /// The last key of a gateway that a coordinator has turned away.
+    refused_key: Live<Option<PublicKey>>,
     /// The charter file's text when it was last read, and what it held.
     on_disk: (String, CharterChain),
     proposals: Option<Proposals>,
@@ -62,7 +64,7 @@ impl NodeFiles {
     /// Reads a coordinator's files.
     pub(crate) fn of_coordinator(config: &Loaded<CoordinatorConfig>) -> Result<Self> {
         let files = Self::read(config, &config.settings.charter, &config.settings.key)?;
-        Ok(Self { is_coordinator: true, ..files })
+        Ok(Self { is_coordinator: true, ..files }.resuming_rotation())
     }
 
     /// Follows a gateway's files, and handles the amendments that are proposed to it.
@@ -77,6 +79,19 @@ impl NodeFiles {
         let accept_approved = *accept_approved_amendments;
         let proposals = Some(Proposals { newest, path, saved, accept_approved });
         Self { proposals, ..Self::new(config.path(charter), config.path(key), membership) }
+            .resuming_rotation()
+    }
+
+    /// Starts with the former key if the node would still be using it, had it not restarted.
+    fn resuming_rotation(self) -> Self {
+        let installed = self.installed_identity.get();
+        if let Some(former) = installed.former()
+            && self.charter.get().user_of(&former.public()).is_some()
+            && self.check_switch(former.public(), installed.public()).is_err()
+        {
+            self.identity.set(former);
+        }
+        self
     }
 
     fn new(charter_path: PathBuf, key_path: PathBuf, membership: &Membership) -> Self {
@@ -86,6 +101,7 @@ impl NodeFiles {
             charter: membership.charter.clone(),
             identity: membership.identity.clone(),
             installed_identity: Identity::clone(&membership.identity.get()).into(),
+            refused_key: membership.refused_key.clone(),
             on_disk: (String::new(), CharterChain::clone(&membership.charter.get())),
             proposals: None,
             is_coordinator: false,
@@ -212,7 +228,7 @@ impl NodeFiles {
 
     fn follow_key(&self) -> Result<()> {
         let (installed, in_use) = (Identity::load(&self.key_path)?, self.identity.get());
-        let (new, old, charter) = (installed.public(), in_use.public(), self.charter.get());
+        let (new, old) = (installed.public(), in_use.public());
         if new == old {
             return Ok(());
         }
@@ -224,6 +240,15 @@ impl NodeFiles {
         if self.installed_identity.get().public() != new {
             self.installed_identity.set(installed.clone());
         }
+        self.check_switch(old, new)?;
+        tracing::info!(key = %new, "switched to the new key");
+        self.identity.set(installed);
+        Ok(())
+    }
+
+    /// Checks that the time has come to replace the `old` key by the `new` one.
+    fn check_switch(&self, old: PublicKey, new: PublicKey) -> Result<()> {
+        let charter = self.charter.get();
         let holder = charter.holder_of(&new);
         let previous = charter.editions().iter().find_map(|e| e.charter.holder_of(&old));
         ensure!(
@@ -236,12 +261,12 @@ impl NodeFiles {
         let behind_there = shown.as_ref().unwrap_or(&charter).sites_behind(lists_key);
         let behind: SiteSet =
             charter.sites_behind(lists_key).intersection(&behind_there).cloned().collect();
+        // A gateway on an old disk does not know that it has switched before, but coordinators do.
+        let is_retired = charter.user_of(&old).is_none() || *self.refused_key.get() == Some(old);
         ensure!(
-            behind.is_empty() || charter.user_of(&old).is_none(),
+            behind.is_empty() || is_retired,
             "the old key stays in use until these sites have accepted the new one: {behind}"
         );
-        tracing::info!(key = %new, "switched to the new key");
-        self.identity.set(installed);
         Ok(())
     }
 }

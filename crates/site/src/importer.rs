@@ -193,13 +193,16 @@ impl StoreImporter {
         files.chain([self.variant_list.clone()]).chain(self.exclude.clone())
     }
 
-    /// Imports or imputes the store, and again if the inputs changed meanwhile. The caller holds
-    /// `import_lock`.
+    /// Imports or imputes the store, and again if the inputs or the pinned model changed meanwhile.
+    /// The caller holds `import_lock`.
     fn import_now(&self) -> Result<Option<ImportReport>, ImporterError> {
         let mut attempts = 1..MAX_IMPORT_ATTEMPTS;
         loop {
-            let inodes = store_source::inodes(self.inputs());
-            let outcome = self.import_once(inodes);
+            let (inodes, model) = (store_source::inodes(self.inputs()), self.panel_model());
+            let outcome = self.import_once(inodes, model.as_deref());
+            if model != self.panel_model() {
+                continue;
+            }
             if inodes == store_source::inodes(self.inputs()) {
                 let (report, source) = outcome?;
                 imported_files::write(&self.store, &self.files).map_err(failed)?;
@@ -216,16 +219,17 @@ impl StoreImporter {
     fn import_once(
         &self,
         inodes: Digest,
+        model: Option<&str>,
     ) -> Result<(Option<ImportReport>, StoreSource), ImporterError> {
         tracing::info!(store = %self.store.display(), "importing genotypes");
-        let (fingerprint, list) = (self.input_fingerprint().unwrap_or_default(), self.list()?);
-        let (report, contents) = match &self.imputing {
-            Some(scheduler) => {
+        let (fingerprint, list) = (self.input_fingerprint(model).unwrap_or_default(), self.list()?);
+        let (report, contents) = match self.imputing.as_ref().zip(model) {
+            Some((scheduler, model)) => {
                 let contents = self.contents()?;
                 let source = Digest::of("cofit stamp", &(fingerprint, contents));
                 let exclusions = self.exclusions()?;
                 scheduler
-                    .fill(&self.files[0], &list, &exclusions, &self.store, source)
+                    .fill(&self.files[0], &list, &exclusions, &self.store, source, model)
                     .map_err(failed)?;
                 (None, contents)
             }
@@ -254,7 +258,9 @@ impl StoreImporter {
     /// The files are read only if their sizes and dates are as before, but not their inodes.
     pub fn is_current(&self) -> bool {
         let Ok(store) = Store::open(&self.store) else { return false };
-        let Some(fingerprint) = self.input_fingerprint() else { return self.imputing.is_none() };
+        let Some(fingerprint) = self.input_fingerprint(self.panel_model().as_deref()) else {
+            return self.imputing.is_none();
+        };
         let Some(source) = StoreSource::read(&self.store, store.inventory()) else {
             return store_source::has_earlier_fingerprint(&self.store, fingerprint);
         };
@@ -296,7 +302,7 @@ impl StoreImporter {
     }
 
     /// Returns the digest of the panel model from which this importer imputes, if it does.
-    pub(crate) fn panel_model(&self) -> Option<&str> {
+    pub(crate) fn panel_model(&self) -> Option<String> {
         self.imputing.as_ref().map(|scheduler| scheduler.model())
     }
 
@@ -354,13 +360,12 @@ impl StoreImporter {
 
     /// Returns a digest of the inputs' sizes and modification times, the shard and the panel model,
     /// or `None` if an input is missing.
-    fn input_fingerprint(&self) -> Option<Digest> {
+    fn input_fingerprint(&self, model: Option<&str>) -> Option<Digest> {
         let describe = |path: PathBuf| {
             let metadata = path.metadata().ok()?;
             Some((metadata.len(), metadata.modified().ok()?))
         };
         let inputs: Option<Vec<_>> = self.inputs().map(describe).collect();
-        let model = self.panel_model();
         let digest =
             Digest::of("cofit inputs", &(inputs?, self.shard.index, self.shard.count, model));
         // Without this setting the digest is that of release 0.1.0, whose stores so stay current.

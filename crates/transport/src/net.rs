@@ -39,17 +39,28 @@ impl dyn Dial + '_ {
     ///
     /// # Errors
     ///
-    /// Fails as [`Dial::dial`] does.
+    /// Fails as [`Dial::dial`] does. If the node holds one of `keys` and turns this end away, the
+    /// error says that.
     pub async fn dial_any(&self, address: &str, keys: &[PublicKey]) -> io::Result<Link> {
         let mut last_error = io::ErrorKind::PermissionDenied.into();
         for key in keys {
             match self.dial(address, *key).await {
-                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => last_error = error,
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                    if !is_refusal_of_own_key(&last_error) {
+                        last_error = error;
+                    }
+                }
                 result => return result,
             }
         }
         Err(last_error)
     }
+}
+
+/// Returns whether a dial failed because the other end does not accept this end's key.
+pub fn is_refusal_of_own_key(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::PermissionDenied
+        && error.get_ref().is_some_and(|cause| !cause.is::<UnexpectedKey>())
 }
 
 /// The error of a dial that found another key at the address than the one that was expected.

@@ -93,14 +93,14 @@ async fn sign_in(State(state): State<Arc<AppState>>, headers: HeaderMap) -> ApiR
 }
 
 async fn download_token(State(state): State<Arc<AppState>>, client: LocalClient) -> String {
-    state.access.issue_token(client.analyst, TokenPurpose::Download)
+    state.access.issue_token(client.analyst(), TokenPurpose::Download)
 }
 
 async fn consortium(mut client: LocalClient) -> ApiResult {
     let (overview, scans) = (client.overview().await?, client.list().await?);
     Ok(Json(json!({
         "name": client.charter.name,
-        "analyst": client.charter.analyst_with_key(&client.analyst).map(|analyst| &analyst.name),
+        "analyst": client.charter.analyst_with_key(&client.analyst()).map(|analyst| &analyst.name),
         "sites": overview.sites,
         "scans": scans,
     })))

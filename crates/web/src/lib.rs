@@ -69,7 +69,7 @@ impl AppState {
         LocalClient {
             coordinator: self.coordinator.clone(),
             charter: self.coordinator.charter(),
-            analyst,
+            analyst: Arc::new(analyst.into()),
         }
     }
 }

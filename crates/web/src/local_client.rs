@@ -1,6 +1,6 @@
 //! Sends analysts' requests directly to the coordinator in this process.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use cofit_client::{CoordinatorApi, Error};
 use cofit_coordinator::Coordinator;
@@ -13,7 +13,8 @@ use cofit_protocol::{CharterChain, ScanId};
 pub(crate) struct LocalClient {
     pub coordinator: Arc<Coordinator>,
     pub charter: Arc<CharterChain>,
-    pub analyst: PublicKey,
+    /// The analyst. Clones share it, so that a scan's replica can be handed to its latest viewer.
+    pub analyst: Arc<Mutex<PublicKey>>,
 }
 
 impl CoordinatorApi for LocalClient {
@@ -27,7 +28,7 @@ impl CoordinatorApi for LocalClient {
     }
 
     async fn ask(&mut self, request: Request) -> Result<Reply, Error> {
-        let (coordinator, analyst) = (self.coordinator.clone(), self.analyst);
+        let (coordinator, analyst) = (self.coordinator.clone(), self.analyst());
         // Spawn a task, so that a browser that disconnects cannot cancel a ledger call midway.
         match tokio::spawn(async move { coordinator.answer(&analyst, request).await }).await {
             Ok(Ok(reply)) => Ok(reply),
@@ -39,6 +40,10 @@ impl CoordinatorApi for LocalClient {
 }
 
 impl LocalClient {
+    pub(crate) fn analyst(&self) -> PublicKey {
+        *crate::lock(&self.analyst)
+    }
+
     pub(crate) async fn overview(&mut self) -> Result<Overview, Error> {
         let Reply::Overview(overview) = self.ask(Request::Overview).await? else { unreachable!() };
         Ok(overview)

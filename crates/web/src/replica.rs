@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use cofit_client::{Error, ScanReader, snapshot};
+use cofit_masking::PublicKey;
 use cofit_protocol::ScanId;
 use cofit_report::Results;
 use cofit_report::summary::{GENOME_WIDE_LOG10P, Locus, StatusCounts, inflation, loci};
@@ -29,10 +30,14 @@ pub(crate) struct ScanReplica {
     /// and its description hold only while these stay the same.
     pub basis: (Vec<String>, Vec<String>),
     pub last_access: Mutex<Instant>,
+    /// The latest viewer, in whose name the replica is updated. An earlier one may have been revoked.
+    viewer: Arc<Mutex<PublicKey>>,
     /// Why the replica is not up to date, if it is not.
     pub stale_reason: Mutex<Option<String>>,
     /// Whether that reason is one that waiting does not remove, such as damage to the ledger.
     pub is_stuck: AtomicBool,
+    /// Whether that reason is the coordinator's rejection of a request.
+    is_refused: AtomicBool,
     /// The rows, which are set once memory is reserved and the variant list is loaded.
     pub contents: OnceLock<Arc<RwLock<ReplicaContents>>>,
 }
@@ -67,15 +72,29 @@ struct ReplicaUpdater {
 }
 
 impl ScanReplica {
-    pub(crate) fn new(id: ScanId, basis: (Vec<String>, Vec<String>)) -> Self {
+    pub(crate) fn new(id: ScanId, basis: (Vec<String>, Vec<String>), viewer: PublicKey) -> Self {
         let last_access = Mutex::new(Instant::now());
         Self {
             id,
             basis,
             last_access,
+            viewer: Arc::new(viewer.into()),
             stale_reason: Mutex::default(),
             is_stuck: AtomicBool::new(false),
+            is_refused: AtomicBool::new(false),
             contents: OnceLock::new(),
+        }
+    }
+
+    /// Notes a request from an analyst whom the coordinator has just answered.
+    pub(crate) fn note_access(&self, client: &LocalClient) {
+        *lock(&self.last_access) = Instant::now();
+        let earlier = std::mem::replace(&mut *lock(&self.viewer), client.analyst());
+        // The coordinator's refusal of that viewer says nothing about the scan.
+        if client.charter.analyst_with_key(&earlier).is_none()
+            && self.is_refused.load(Ordering::Relaxed)
+        {
+            self.set_failure(None);
         }
     }
 
@@ -83,10 +102,12 @@ impl ScanReplica {
         *lock(&self.stale_reason) = failure.map(Error::to_string);
         let is_stuck = failure.is_some_and(|error| !matches!(error, Error::Unavailable(_)));
         self.is_stuck.store(is_stuck, Ordering::Relaxed);
+        self.is_refused.store(matches!(failure, Some(Error::Rejected(_))), Ordering::Relaxed);
     }
 
     /// Loads the scan, and then polls for changes. It never returns: drop the future to stop it.
     pub(crate) async fn keep_updated(&self, budget: &CacheBudget, client: LocalClient) {
+        let client = LocalClient { analyst: self.viewer.clone(), ..client };
         let mut updater = loop {
             match self.open(budget, client.clone()).await {
                 Ok(updater) => break updater,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use cofit_client::Error;
 use cofit_protocol::ScanId;
 use tokio::runtime::Handle;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::cache_budget::CacheBudget;
 use crate::local_client::LocalClient;
@@ -42,13 +42,13 @@ impl ScanCache {
         let basis = (client.coordinator.recorded_losses(), status.approvals);
         replicas.retain(|held, replica| *held != id || replica.basis == basis);
         if let Some(replica) = replicas.get(&id) {
-            *lock(&replica.last_access) = Instant::now();
+            replica.note_access(&client);
             return Ok(replica.clone());
         }
         if replicas.len() == MAX_REPLICAS {
             return Err(Error::Unavailable("too many scans are open; try again shortly".into()));
         }
-        let replica = Arc::new(ScanReplica::new(id.clone(), basis));
+        let replica = Arc::new(ScanReplica::new(id.clone(), basis, client.analyst()));
         replicas.insert(id, replica.clone());
         let kept = self.clone().update_until_idle(replica.clone(), client);
         tokio::task::spawn_blocking(|| Handle::current().block_on(kept));

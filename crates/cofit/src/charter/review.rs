@@ -43,6 +43,8 @@ pub(crate) struct Review {
     needs_consent_of: SiteSet,
     /// The sites that leave, if readers cannot follow the change without their endorsements.
     needs_acceptance_of_leaving: SiteSet,
+    /// Whether the charter pins another panel model than before.
+    has_new_model: bool,
     is_dry_run: bool,
 }
 
@@ -77,6 +79,7 @@ impl Review {
             needs_freeze: changes_data || needs_freeze(old, new),
             needs_approver: changes_data && has_checks,
             needs_consent_of: if has_checks { changed } else { SiteSet::default() },
+            has_new_model: old.model().zip(new.model()).is_some_and(|(old, new)| old != new),
             is_dry_run,
         }
     }
@@ -86,11 +89,16 @@ impl Review {
         let mut lines = self.changes.clone();
         if !lines.is_empty() {
             lines.push(String::new());
-            lines.push(
+            let restart = if self.has_new_model {
+                "Restart the custodian with the new model. Sites with arrays then impute again by \
+                 themselves, and decline a freeze until they have."
+            } else {
+                "No node needs a restart."
+            };
+            lines.push(format!(
                 "Once a coordinator's charter file has this edition, each site accepts it with \
-                 `cofit charter accept`. No node needs a restart."
-                    .into(),
-            );
+                 `cofit charter accept`. {restart}"
+            ));
         }
         if !self.needs_acceptance_of_leaving.is_empty() {
             lines.push(format!(

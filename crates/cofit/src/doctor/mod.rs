@@ -97,8 +97,14 @@ fn membership(
 ) -> Option<CharterMember> {
     let identity = files::key(key, findings);
     let remedy = "get the consortium's charter, and name it in the `charter` setting";
+    let seen = crate::charter::file::latest(charter).filter(|_| role == "analyst");
     let charter = findings.require("charter", crate::config::read_charter(charter), remedy)?;
-    let (key, fingerprint) = (identity.as_ref()?.public(), charter.fingerprint());
+    let charter = seen.map_or(charter.clone(), |seen| charter.following_sites(&seen));
+    let (mut key, fingerprint) = (identity.as_ref()?.public(), charter.fingerprint());
+    // An analyst's charter may be older than their key, which the coordinators are then asked about.
+    if role == "analyst" && charter.user_of(&key).is_none() {
+        key = identity.as_ref()?.predecessor().map_or(key, |(former, _)| former);
+    }
     let Some((_, name)) = charter.user_of(&key).filter(|&(held_as, _)| held_as == role) else {
         findings.fail(
             "charter",

@@ -99,7 +99,9 @@ impl<'a> Comparer<'a> {
             Target::Column(index) => single(self.job.columns[index].summary.digests),
             Target::Entry(index) => {
                 let known = &self.job.view.entries[index];
-                self.bits(|| known.versions(), known.original)
+                let [differs, counts, objects] = self.bits(|| known.versions(), known.original);
+                let is_consented = || known.consent_digests().any(|d| self.consented.contains(&d));
+                [differs, counts, objects && !is_consented()]
             }
         }
     }
@@ -111,7 +113,7 @@ impl<'a> Comparer<'a> {
     ) -> [bool; 3] {
         let Digests { used, baseline } = self.digests;
         let differs = versions().all(|version| version != used);
-        // A site that has no digest of the earlier column objects and does not count.
+        // A site that has no digest of the earlier column does not count, and objects until it consents.
         let differs_anyway = versions().next().is_some()
             && versions().chain(original.map(|d| d.baseline)).all(|version| version != baseline);
         let is_consented = versions().any(|version| self.consented.contains(&version));

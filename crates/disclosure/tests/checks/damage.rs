@@ -7,7 +7,7 @@ use cofit_core::Policy::{Standard, Strict};
 use cofit_disclosure::checks::HistoryError;
 
 use crate::cohort::Model;
-use crate::network::{Site, Stopped};
+use crate::network::{Network, Site, Stopped};
 use crate::{sites, six_sites};
 
 /// Returns every file under a directory, in order.
@@ -73,6 +73,52 @@ fn a_record_that_is_damaged_everywhere_is_not_taken_for_an_empty_history() {
     ));
     network.sites[5].history.insert(network.ledger[0].clone()).unwrap();
     assert_eq!(network.check(&Model::of("y")), "pair y: scan1");
+}
+
+#[test]
+fn a_damaged_record_is_set_aside_only_if_nothing_shows_that_it_was_signed() {
+    let records = |site: &Site| {
+        let files = files_under(&site.directory.join("records")).into_iter();
+        Vec::from_iter(files.filter(|path| path.extension() == Some("record".as_ref())))
+    };
+    let mut network = six_sites(Standard);
+    let submission = network.submission(&Model::of("y"));
+    network.crashes = true;
+    assert!(matches!(network.admit(&[submission]), Err(Stopped::Crashed)));
+    for site in &mut network.sites {
+        records(site).iter().for_each(|path| flip_a_bit(path));
+        site.restart();
+    }
+    assert_eq!(network.check(&Model::of("y")), "admitted");
+
+    // This record is known to be in a ledger, which has lost it like the other sites.
+    network.sites[0].history.insert(network.ledger[0].clone()).unwrap();
+    records(&network.sites[0]).iter().for_each(|path| flip_a_bit(path));
+    network.sites[0].restart();
+    network.sites[1..].iter_mut().for_each(Site::lose_disk);
+    let submission = network.submission(&Model::of("y"));
+    assert!(matches!(
+        network.admit(&[submission]),
+        Err(Stopped::Declined(HistoryError::Damaged(_)))
+    ));
+}
+
+#[test]
+fn a_consent_lasts_although_the_other_column_was_lost_with_a_key() {
+    let mut network = Network::new(Standard, &[1500, 1200, 900], 1);
+    for name in ["gone", "y", "z"] {
+        network.add(name, |r, _, _| r.chance(0.3).into());
+    }
+    assert_eq!(network.check(&Model::of("gone")), "admitted");
+    network.sites[2].files.columns.remove("gone");
+    network.sites[2].secret = [99; 32];
+    network.sites[2].restart();
+    network.rebuild(&[]);
+    assert_eq!(network.approve(&Model::of("y")), "admitted");
+    network.rebuild(&[]);
+    assert_eq!(network.check(&Model::of("y")), "admitted");
+    // Any other column might still equal the lost one at that site.
+    assert!(network.check(&Model::of("z")).starts_with("pair z"));
 }
 
 #[test]

@@ -14,6 +14,7 @@
 //!   which deletes the columns that a withdrawal affects;
 //! - `quality`, which keeps what the checks of the site's data need between jobs;
 //! - `worker_pool`, which has the site's workers read the genotypes;
+//! - `store_upkeep`, which imports the genotypes again if their store is lost or out of date;
 //! - `audit`, which logs every message before it is sent;
 //! - `witness`, which remembers the ledger's position, so that a rollback is detected.
 
@@ -32,6 +33,7 @@ mod models;
 mod quality;
 mod rounds;
 mod session;
+mod store_upkeep;
 mod withdrawn_scans;
 mod witness;
 mod worker_pool;
@@ -152,6 +154,7 @@ impl Gateway {
         let credentials = Credentials::of(&self.membership);
         let key = credentials.identity.public();
         let name = credentials.charter.site_using(&key).ok_or(GatewayError::NotInCharter(key))?;
+        let model = self.importer.as_ref().and_then(|importer| importer.panel_model());
         if let Some(importer) = self.importer.clone() {
             run_blocking(move || importer.import_if_stale()).await?;
         }
@@ -184,6 +187,7 @@ impl Gateway {
 
         let mut tasks = JoinSet::new();
         tasks.spawn(scheduler);
+        tasks.spawn(store_upkeep::keep_store(site.clone(), model));
         tasks.spawn(inputs::read_at_start(site.clone()));
         tasks.spawn(inputs::watch_withdrawals(site.clone()));
         match membership::serve_coordinators(site, dialer).await {}
@@ -227,6 +231,11 @@ impl GatewayState {
         {
             tracing::error!("cannot delete the values that the strict policy stored: {error}");
         }
+    }
+
+    /// Returns the digest of the panel model from which this gateway imputes, if it does.
+    fn panel_model(&self) -> Option<String> {
+        self.settings.importer.as_ref()?.panel_model()
     }
 
     /// Returns whether release 0.1.0 has left scans in the history's directory.

@@ -63,7 +63,10 @@ pub(super) fn stopped(site: &GatewayState) -> Option<StoppedScans> {
     let scans = kept_columns::files(site)
         .filter(is_stopped)
         .filter_map(|path| kept_columns::scan_of(&path));
-    Some(StoppedScans { genotypes: genotype_fingerprint(site, &manifest), scans: scans.collect() })
+    Some(StoppedScans {
+        genotypes: genotype_fingerprint(site.identity(), &manifest),
+        scans: scans.collect(),
+    })
 }
 
 /// Remembers which files have been compared with the present withdrawals, so that each is read once.

@@ -13,7 +13,7 @@ use cofit_genotypes::{
 use cofit_imputation::model::Model;
 use cofit_imputation::site::{ArrayGenotypes, Imputer};
 use cofit_protocol::{CharterChain, Custodian};
-use cofit_transport::{Dial, Link, handshake};
+use cofit_transport::{Dial, Link, Live, handshake};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -36,8 +36,10 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
 /// Has a site's workers impute chunks whenever its [`StoreImporter`](crate::StoreImporter) needs
 /// them.
 pub struct ImputationScheduler {
-    custodian: Custodian,
-    charter: Digest,
+    /// The charter that the site has accepted, which names the custodian and pins the model.
+    charter: Live<CharterChain>,
+    /// The custodian at the gateway's start, which is kept if an amendment names none.
+    first_custodian: Custodian,
     dialer: Arc<dyn Dial>,
     /// What is being imputed now. Workers wait while it is `None`.
     wanted: watch::Sender<Option<Arc<WantedChunks>>>,
@@ -64,20 +66,25 @@ struct ImputationFiles<'a> {
     list: &'a VariantList,
     exclusions: &'a Exclusions,
     store: &'a Path,
+    model: &'a str,
     samples: &'a [String],
 }
 
 impl ImputationScheduler {
     /// Creates a scheduler that fetches the model through `dialer`. Returns `None` if the charter
     /// names no custodian.
-    pub fn new(charter: &CharterChain, dialer: Arc<dyn Dial>) -> Option<Self> {
-        let (custodian, wanted) = (charter.custodian.clone()?, watch::Sender::new(None));
-        Some(Self { custodian, charter: charter.root(), dialer, wanted })
+    pub fn new(charter: Live<CharterChain>, dialer: Arc<dyn Dial>) -> Option<Self> {
+        let custodian = charter.get().custodian.clone()?;
+        Some(Self { charter, first_custodian: custodian, dialer, wanted: watch::Sender::new(None) })
     }
 
-    /// Returns the digest of the panel model that the charter pins.
-    pub(crate) fn model(&self) -> &str {
-        &self.custodian.model
+    /// Returns the digest of the panel model that the charter pins now.
+    pub(crate) fn model(&self) -> String {
+        self.custodian().model
+    }
+
+    fn custodian(&self) -> Custodian {
+        self.charter.get().custodian.as_ref().unwrap_or(&self.first_custodian).clone()
     }
 
     /// Serves the `links` that workers open for imputation, until that channel closes. Nothing is
@@ -123,9 +130,10 @@ impl ImputationScheduler {
         exclusions: &Exclusions,
         store: &Path,
         source: Digest,
+        pinned: &str,
     ) -> Result<(), BoxError> {
         std::fs::create_dir_all(store)?;
-        let digest = self.fetch_model(store);
+        let digest = self.fetch_model(store, pinned)?;
         let model = Model::open(&model_path(store))?;
         let checked = ArrayGenotypes::read(array, &model, store)?;
         let samples = checked.people().to_vec();
@@ -143,7 +151,8 @@ impl ImputationScheduler {
         warnings.into_iter().for_each(|warning| writer.warn(warning));
         let missing = writer.missing_chunks();
         tracing::info!(chunks = list.chunks(), missing = missing.len(), "imputing on the workers");
-        let site = ImputationFiles { array, list, exclusions, store, samples: &samples };
+        let site =
+            ImputationFiles { array, list, exclusions, store, model: pinned, samples: &samples };
         let mut next_save = Instant::now();
         self.collect(&site, missing, |chunks, remaining| {
             chunks.iter().try_for_each(|(chunk, encoded)| writer.put_encoded(*chunk, encoded))?;
@@ -180,7 +189,8 @@ impl ImputationScheduler {
             .filter_map(|c| repair.is_damaged(c).map(|is| is.then_some(c)).transpose());
         let damaged = damaged.collect::<Result<Vec<u32>, StoreError>>()?;
         let samples = HaplotypeFile::open(array)?.sample_ids().to_vec();
-        let site = ImputationFiles { array, list, exclusions, store, samples: &samples };
+        let model = &self.model();
+        let site = ImputationFiles { array, list, exclusions, store, model, samples: &samples };
         self.collect(&site, damaged, |chunks, _| {
             for (chunk, encoded) in chunks {
                 if !repair.restore(*chunk, encoded)? {
@@ -196,18 +206,21 @@ impl ImputationScheduler {
         Ok(repair.finish()?)
     }
 
-    /// Makes sure that the site has an undamaged copy of the model, and returns its digest. If it
-    /// has none, this blocks until the custodian has supplied one.
-    fn fetch_model(&self, store: &Path) -> Digest {
-        let (path, mut backoff) = (model_path(store), Backoff::new(&self.custodian.name));
+    /// Makes sure that the site has an undamaged copy of the `pinned` model, and returns its digest.
+    /// If it has none, this blocks until the custodian has supplied one, or the charter pins another.
+    fn fetch_model(&self, store: &Path, pinned: &str) -> Result<Digest, BoxError> {
+        let (path, mut backoff) = (model_path(store), Backoff::new(&self.custodian().name));
         loop {
-            if let Some(model) = cofit_custodian::open_verified(&path, self.model()) {
-                return model.manifest().digest();
+            let (custodian, root) = (self.custodian(), self.charter.get().root());
+            if custodian.model != pinned {
+                return Err("the charter now pins another panel model".into());
+            }
+            if let Some(model) = cofit_custodian::open_verified(&path, pinned) {
+                return Ok(model.manifest().digest());
             }
             Handle::current().block_on(async {
                 if let Err(error) =
-                    cofit_custodian::fetch(&*self.dialer, &self.custodian, self.charter, &path)
-                        .await
+                    cofit_custodian::fetch(&*self.dialer, &custodian, root, &path).await
                 {
                     backoff.wait(error.to_string()).await;
                 }
@@ -219,12 +232,12 @@ impl ImputationScheduler {
     /// number still to come.
     fn collect(
         &self,
-        &ImputationFiles { array, list, exclusions, store, samples }: &ImputationFiles,
+        &ImputationFiles { array, list, exclusions, store, model: pinned, samples }: &ImputationFiles,
         chunks: Vec<u32>,
         mut write: impl FnMut(&[(u32, EncodedChunk)], usize) -> Result<(), BoxError>,
     ) -> Result<(), BoxError> {
         let excluded = (0..list.len()).filter(|&v| exclusions.contains(list.get(v))).collect();
-        let model = self.fetch_model(store);
+        let model = self.fetch_model(store, pinned)?;
         let inputs = ImputationInputs::new(model, list.digest(), samples, array, excluded)?;
         let max_run_chunks =
             (MAX_RUN_DOSAGES / (samples.len() * CHUNK_VARIANTS as usize)).clamp(1, MAX_RUN_CHUNKS);
@@ -238,7 +251,7 @@ impl ImputationScheduler {
         let mut outcome = Ok(());
         while outcome.is_ok() && wanted.assigner().remaining() > 0 {
             let Some(RunOutcome::Chunks(mut chunks, accepted)) = inbox.blocking_recv() else {
-                self.fetch_model(store);
+                outcome = self.fetch_model(store, pinned).map(drop);
                 if super::array_digest(array).is_ok_and(|now| now != wanted.inputs.array) {
                     outcome =
                         Err(format!("{} changed while it was imputed", array.display()).into());

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use cofit_core::{Digest, SecureSum};
 
-use super::{History, HistoryError, HistoryRecord};
+use super::{History, HistoryError, HistoryRecord, LEDGER_MARKER_EXTENSION, io_error};
 use crate::checks::messages::gather;
 
 /// The most records that are sent at once, which bounds the memory of a site that lost them all.
@@ -14,12 +14,15 @@ const MAX_RECORDS_PER_GATHER: usize = 32;
 ///
 /// # Errors
 ///
-/// Fails if this site cannot store a record, or has a damaged one that no other site holds.
+/// Fails if this site cannot store a record, or has a damaged one that no other site holds and on
+/// which a scan may have run.
 pub async fn agree(history: &mut History, sum: &mut impl SecureSum) -> Result<(), HistoryError> {
     let ids: Vec<Digest> = history.stored_ids().collect();
     // A file that has vanished is fetched again like any other that this site lacks.
     history.records.retain(|id, _| ids.binary_search(id).is_ok());
-    let summaries = gather(Digest::of("cofit history ids", &ids), sum).await?;
+    let damaged = Vec::from_iter(history.damaged.iter().cloned());
+    let (summaries, damaged): (Vec<_>, Vec<_>) =
+        gather((Digest::of("cofit history ids", &ids), damaged), sum).await?.into_iter().unzip();
     if summaries.iter().any(|summary| *summary != summaries[0]) {
         let mut holders = BTreeMap::<Digest, Vec<usize>>::new();
         for (site_index, ids) in gather(ids, sum).await?.into_iter().enumerate() {
@@ -37,6 +40,21 @@ pub async fn agree(history: &mut History, sum: &mut impl SecureSum) -> Result<()
         }
     }
     // An operator who deletes a damaged file accepts its loss.
-    let mut damaged = history.damaged.iter().map(|name| history.path(name));
-    damaged.find(|path| path.exists()).map_or(Ok(()), |path| Err(HistoryError::Damaged(path)))
+    for name in history.damaged.iter().filter(|name| history.path(name).exists()) {
+        // Every site of a job stores its record before it signs, and a job has whole privacy groups.
+        // So a record of which neither the ledger nor any other site has a trace was never signed.
+        let path = history.path(name);
+        let holders = damaged.iter().filter(|names| names.contains(name)).count();
+        if holders > 1 || path.with_extension(LEDGER_MARKER_EXTENSION).exists() {
+            return Err(HistoryError::Damaged(path));
+        }
+        let aside = path.with_extension("damaged");
+        std::fs::rename(&path, &aside).map_err(io_error(&path))?;
+        tracing::warn!(
+            "{} is the record of a job that never finished, and is set aside",
+            aside.display()
+        );
+    }
+    history.damaged.clear();
+    Ok(())
 }

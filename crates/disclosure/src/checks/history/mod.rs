@@ -24,6 +24,9 @@ use super::column::Column;
 use super::digest::Digester;
 use super::distance::ValueCache;
 
+/// The extension of the empty file that says that a record is in the ledger.
+const LEDGER_MARKER_EXTENSION: &str = "in-ledger";
+
 /// Why this site cannot take part in a job. The other sites do not share the error.
 #[derive(Debug, thiserror::Error)]
 pub enum HistoryError {
@@ -243,7 +246,7 @@ impl History {
     }
 
     fn ledger_marker(&self, id: Digest) -> PathBuf {
-        self.directory.join(format!("{id}.in-ledger"))
+        self.directory.join(format!("{id}.{LEDGER_MARKER_EXTENSION}"))
     }
 
     fn path(&self, name: &str) -> PathBuf {

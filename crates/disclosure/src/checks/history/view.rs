@@ -54,6 +54,16 @@ impl<'a> Known<'a> {
         self.original.map(|digests| digests.used).into_iter().chain(self.rebuilt)
     }
 
+    /// Returns the digests by which a consent names this column. If the site has lost them all, one
+    /// that stands for the entry itself takes their place, and equals that of no column.
+    pub(crate) fn consent_digests(&self) -> impl Iterator<Item = ColumnDigest> {
+        let stand_in = self.versions().next().is_none().then(|| {
+            let digest = Digest::of("cofit history entry", &self.reference());
+            ColumnDigest(std::array::from_fn(|index| digest.0[index]))
+        });
+        self.versions().chain(stand_in)
+    }
+
     /// Returns the column's scan, or `None` for the column of everyone.
     pub(crate) fn scan(&self) -> Option<&'a ScanDefinition> {
         self.entry.scan.map(|index| &self.body.scans[index])
@@ -149,7 +159,9 @@ impl<'a> View<'a> {
         };
         let versions = |own_record, reference| match reference {
             EntryRef::Zero => vec![ColumnDigest::ZERO],
-            _ => entry(own_record, reference).into_iter().flat_map(Known::versions).collect(),
+            _ => {
+                entry(own_record, reference).into_iter().flat_map(Known::consent_digests).collect()
+            }
         };
         let consents = consents.into_iter().filter_map(|(id, pair)| {
             Some((entry(id, pair[0])?.entry.spec.role, pair.map(|entry| versions(id, entry))))

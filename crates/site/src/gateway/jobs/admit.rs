@@ -13,7 +13,7 @@ use super::columns::SiteData;
 use super::earlier_plans::EarlierPlans;
 use super::history::{HistoryJobResult, HistoryRun, Interruption, unusable};
 use super::recipe::{self, Rejection};
-use super::{DeclineReason, VerifiedScan, frozen_genotypes};
+use super::{DeclineReason, VerifiedScan, frozen_genotypes, registered};
 use crate::ConsentRequest;
 
 const NEEDS_CARRYING_OVER: &str = "the history of scans is from an earlier release of cofit, and \
@@ -55,6 +55,11 @@ pub(super) async fn decide(
         [alone] => alone.earlier_plans.read_data(site, manifest, alone.scan, &alone.sites).await?.0,
         _ => SiteData::read(site, manifest)?,
     };
+
+    let is_used = |name: &String| {
+        scans.iter().any(|scan| registered::is_covariate_of(&scan.request.analysis, name))
+    };
+    registered::check_agreement(site, is_used, sum).await?;
 
     let shared = &data;
     let prepared = in_lockstep(&applicants, sum, |applicant, mut sum| async move {

@@ -87,7 +87,7 @@ pub(super) async fn take(
 ) -> Result<Freeze, DeclineReason> {
     let manifest = requested_genotypes(site, &request, &sites).await?;
     check_identities(site, &request.body).await?;
-    let genotypes = gather(genotype_fingerprint(site, &manifest), sum).await;
+    let genotypes = gather(genotype_fingerprint(site.identity(), &manifest), sum).await;
     if site.charter().rules.policy.has_checks() && Defence::ChangedStores.is_enabled() {
         let consortium = site.consortium(&sites);
         let mut history = site.history.lock(&consortium, job, sum).await;
@@ -131,8 +131,8 @@ async fn models_in_use(
     sum: &mut impl SecureSum,
 ) -> Vec<String> {
     // A store that release 0.1.0 imputed here records no model, but is kept only for this one.
-    let imputing = site.settings.importer.as_ref().and_then(|importer| importer.panel_model());
-    let mine = manifest.panel_models.iter().map(String::as_str).chain(imputing);
+    let imputing = site.panel_model();
+    let mine = manifest.panel_models.iter().map(String::as_str).chain(imputing.as_deref());
     let mine: String = mine.flat_map(|model| [model, " "]).collect();
     let all = sum.all_gather(mine.into_bytes()).await.concat();
     let all = String::from_utf8_lossy(&all);
@@ -174,6 +174,13 @@ async fn requested_genotypes(
     let manifest = site.pool.manifest().await;
     if site.pool.has_disagreement() {
         return Err(WORKERS_DISAGREE.into());
+    }
+    if site.panel_model().is_some_and(|pinned| manifest.panel_models.iter().any(|m| *m != pinned)) {
+        return Err(
+            "it has not yet imputed its genotypes from the charter's new panel model; its \
+                    log shows the progress, so run `cofit freeze` again once that has ended"
+                .into(),
+        );
     }
     if manifest.list != request.body.list {
         return Err("its store was imported against another variant list; \

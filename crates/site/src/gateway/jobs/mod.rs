@@ -18,12 +18,14 @@ mod plan;
 mod quality;
 mod rebuild;
 mod recipe;
+mod registered;
 mod traits;
 
 use std::fmt;
 use std::sync::Arc;
 
 use cofit_core::{Digest, SecureSum, SiteSet};
+use cofit_masking::Identity;
 use cofit_protocol::history::{Basis, HistoryJob, HistoryTask, HistoryUpdate};
 use cofit_protocol::site::{Job, Reply, SignedRecord, record_sender};
 use cofit_protocol::{Certified, FreezeRequest, JobRecord, Plan, Signable, Signed, TraitsRequest};
@@ -300,27 +302,28 @@ fn sign<R: JobRecord>(sum: &RemoteSum, records: &[R]) {
 
 /// Returns the fingerprint by which a freeze pins this site's genotypes. It is keyed, so that
 /// nobody else can test a guess at the genotypes against it.
-pub(super) fn genotype_fingerprint(site: &GatewayState, manifest: &SiteManifest) -> Digest {
-    site.identity().keyed_digest("cofit genotypes", &manifest.digest.0)
+pub(super) fn genotype_fingerprint(identity: &Identity, manifest: &SiteManifest) -> Digest {
+    identity.keyed_digest("cofit genotypes", &manifest.digest.0)
 }
 
-/// Returns the site's manifest, or declines if its genotypes are no longer those of `freeze`.
+/// Returns the manifest of the genotypes that `freeze` pins, or declines if the workers lack them.
 async fn frozen_genotypes(
     site: &GatewayState,
     freeze: &VerifiedFreeze,
 ) -> Result<Arc<SiteManifest>, DeclineReason> {
-    let manifest = site.pool.manifest().await;
     let pinned = freeze
         .record
         .sites
         .index_of(&site.name)
         .and_then(|site_index| freeze.record.genotypes.get(site_index));
-    if pinned != Some(&genotype_fingerprint(site, &manifest)) {
-        return Err("its genotypes or its key are no longer those of the freeze; \
-                    put them back, or run `cofit freeze` and submit the scan again"
-            .into());
-    }
-    Ok(manifest)
+    let (pinned, identity) = (pinned.copied(), site.credentials.newest().identity.clone());
+    let is_frozen =
+        move |manifest: &SiteManifest| pinned == Some(genotype_fingerprint(&identity, manifest));
+    site.pool.frozen_manifest(is_frozen).await.ok_or_else(|| {
+        "its genotypes or its key are no longer those of the freeze; put them back or start a \
+         worker that has them, or if the change is meant, run `cofit freeze` and submit the scan again"
+            .into()
+    })
 }
 
 /// Returns every site's value, in site order. `T` must always serialise to the same length. A value

@@ -40,7 +40,9 @@ pub(super) async fn run(
         (site.settings.delegates_consent, || site.settings.data_digest().ok());
     let consented = (!delegates).then(present).flatten().filter(|&data| site.consents_to(data));
     let mut data = SiteData::read(site, site.pool.manifest().await)?;
-    sum.sum_i64(vec![0]).await;
+    // Only the scans that are carried over get new entries. The lock is taken after this round, once
+    // every site has read its files.
+    super::registered::check_agreement(site, |_| !earlier.is_empty(), sum).await?;
 
     let mut history = run.history(sum).await?;
     let carried_over =

@@ -29,6 +29,9 @@ pub(crate) struct SiteManifest {
     chunks: Vec<PinnedChunk>,
 }
 
+/// Says whether a manifest is the one that a job wants.
+pub(crate) type ManifestTest = Box<dyn Fn(&SiteManifest) -> bool + Send>;
+
 /// Describes the genotypes that one worker can read.
 pub(crate) struct WorkerInventory {
     /// The inventory of the worker's store, with its chunks sorted.
@@ -86,10 +89,16 @@ impl SiteManifest {
     /// `None` if no compatible set of them covers every chunk.
     ///
     /// Only stores that agree are combined. The later worker's version wins, because a new import
-    /// restarts its workers. A wrong choice costs only time, since a scan runs only on the genotypes
-    /// that its freeze pins, and no freeze is taken while workers disagree.
+    /// restarts its workers. A wrong choice does no harm, since a scan looks for the genotypes that
+    /// its freeze pins among all [`Self::versions`], and no freeze is taken while workers disagree.
     pub(crate) fn assemble(workers: &[&WorkerInventory]) -> Option<Self> {
-        workers.iter().rev().find_map(|reference| {
+        Self::versions(workers).next()
+    }
+
+    /// Iterates over every version of the genotypes that `workers` can read whole, from the latest
+    /// worker's on. A version comes once for each worker that has a part of it.
+    pub(crate) fn versions(workers: &[&WorkerInventory]) -> impl Iterator<Item = Self> {
+        workers.iter().rev().filter_map(|reference| {
             let Inventory { list, variants, sample_ids: samples, .. } = &reference.inventory;
             let mut chosen = vec![*reference];
             for &worker in workers.iter().rev() {
@@ -148,6 +157,12 @@ impl SiteManifest {
     /// Returns whether every chunk can be read by at least one of `workers`.
     pub(crate) fn is_readable_from(&self, workers: &[&WorkerInventory]) -> bool {
         self.chunks.iter().all(|chunk| workers.iter().any(|worker| chunk.is_in(&worker.inventory)))
+    }
+
+    /// Returns whether the stores of `workers` record exactly this manifest's panel models.
+    pub(crate) fn has_models_of(&self, workers: &[&WorkerInventory]) -> bool {
+        let models = workers.iter().flat_map(|worker| &worker.inventory.panel_models);
+        BTreeSet::from_iter(models).into_iter().eq(&self.panel_models)
     }
 
     /// Returns every chunk, in order.

@@ -16,7 +16,7 @@ mod task;
 mod worker_links;
 mod worker_state;
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use cofit_core::{CHUNK_VARIANTS, ChromosomeLayout, Digest, VariantIndex};
@@ -24,7 +24,7 @@ use cofit_genotypes::VariantSummary;
 use cofit_qc::{Survey, surveyed_chunks};
 use cofit_regression::{GroupWorkers, Partials, SiteModel, Task};
 use cofit_transport::{Frame, Link};
-use tokio::sync::{broadcast, mpsc, oneshot, watch};
+use tokio::sync::{Notify, broadcast, mpsc, oneshot, watch};
 
 pub(super) use manifest::SiteManifest;
 use model_registry::{ModelKey, ModelRegistry};
@@ -59,6 +59,18 @@ pub(super) struct WorkerPool {
     models: Arc<Mutex<ModelRegistry>>,
     /// The source of design ids and of priorities, so that earlier work has the lower value.
     serial: Arc<AtomicU64>,
+    joining: Arc<JoinSignals>,
+}
+
+/// What the tasks that accept workers share with the rest of the gateway.
+#[derive(Default)]
+struct JoinSignals {
+    /// Whether the last job that wanted a freeze's genotypes found none of them at the workers.
+    lacks_frozen: AtomicBool,
+    /// Is notified when a worker's link ends before the worker has described its store.
+    failed: Notify,
+    /// Changes when the gateway has replaced the store.
+    store_replaced: watch::Sender<()>,
 }
 
 /// A scan's model at this site, in a form that batch jobs and the scheduler can share.
@@ -121,6 +133,33 @@ impl WorkerPool {
         let mut manifest = self.manifest.clone();
         let known = manifest.wait_for(Option::is_some).await.ok().and_then(|c| c.clone());
         or_pending(known).await
+    }
+
+    /// Returns the manifest for which `is_frozen` holds. If that is not the latest, but the workers
+    /// can read all of it, it becomes the latest.
+    pub(super) async fn frozen_manifest(
+        &self,
+        is_frozen: impl Fn(&SiteManifest) -> bool + Send + 'static,
+    ) -> Option<Arc<SiteManifest>> {
+        let mut found = Some(self.manifest().await).filter(|latest| is_frozen(latest));
+        if found.is_none() {
+            let (reply, answer) = oneshot::channel();
+            drop(self.events.send(PoolEvent::Prefer(Box::new(is_frozen), reply)));
+            found = or_pending(answer.await.ok()).await;
+        }
+        self.joining.lacks_frozen.store(found.is_none(), Ordering::Relaxed);
+        found
+    }
+
+    /// Waits until a worker has connected and left without joining, as one does that cannot open the
+    /// store. Such a worker tries again every second.
+    pub(super) async fn failed_join(&self) {
+        self.joining.failed.notified().await;
+    }
+
+    /// Closes every worker's link, so that the workers open the store again.
+    pub(super) fn disconnect_workers(&self) {
+        self.joining.store_replaced.send_replace(());
     }
 
     /// Returns whether two connected workers hold different versions of the genotypes.

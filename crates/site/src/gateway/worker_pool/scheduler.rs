@@ -10,13 +10,13 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use cofit_transport::Sender;
-use tokio::sync::{broadcast, mpsc, watch};
+use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use super::WORKERS_DISAGREE;
 use super::loans::{Loans, MIN_LOAN_VARIANTS};
-use super::manifest::SiteManifest;
+use super::manifest::{ManifestTest, SiteManifest};
 use super::model_registry::ModelRegistry;
 use super::partial_sum_cache::PartialSumCache;
 use super::queue::{Lane, TaskGroup, TaskId, TaskQueue};
@@ -53,6 +53,8 @@ pub(super) enum PoolEvent {
     Responded(WorkerId, WorkerResponse),
     /// A worker's link has ended.
     Left(WorkerId),
+    /// A job wants the genotypes that pass this test, if the workers can read all of them.
+    Prefer(ManifestTest, oneshot::Sender<Option<Arc<SiteManifest>>>),
 }
 
 /// Owns the task queue and the state of every connected worker.
@@ -113,6 +115,7 @@ impl Scheduler {
             cache: self.cache.clone(),
             models: self.models.clone(),
             serial: Arc::default(),
+            joining: Arc::default(),
         }
     }
 
@@ -167,6 +170,14 @@ impl Scheduler {
                     .for_each(|request| self.queue.push(request.group, now));
                 self.refresh_manifest();
             }
+            PoolEvent::Prefer(is_wanted, reply) => {
+                let inventories = Vec::from_iter(self.workers.values().map(|state| &state.store));
+                let found = SiteManifest::versions(&inventories).find(&is_wanted).map(Arc::new);
+                if found.is_some() {
+                    self.manifest.send_replace(found.clone());
+                }
+                drop(reply.send(found));
+            }
         }
     }
 
@@ -187,7 +198,7 @@ impl Scheduler {
     /// Publishes the site's manifest and capacity after a worker has joined or left.
     ///
     /// The manifest is replaced only if the workers cannot read all of it and can read all of
-    /// another. The capacity is zero while they can read no complete one.
+    /// another, or if a job prefers another. The capacity is zero while they can read no complete one.
     fn refresh_manifest(&mut self) {
         let inventories: Vec<_> = self.workers.values().map(|state| &state.store).collect();
         let differs =
@@ -198,7 +209,12 @@ impl Scheduler {
         }
         let mut is_readable =
             self.manifest.borrow().as_ref().is_some_and(|m| m.is_readable_from(&inventories));
-        if !is_readable && let Some(manifest) = SiteManifest::assemble(&inventories) {
+        // A new panel model may give the same dosages.
+        let is_outdated = !has_disagreement
+            && self.manifest.borrow().as_ref().is_some_and(|m| !m.has_models_of(&inventories));
+        if (!is_readable || is_outdated)
+            && let Some(manifest) = SiteManifest::assemble(&inventories)
+        {
             self.manifest.send_replace(Some(Arc::new(manifest)));
             is_readable = true;
         }

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use cofit_genotypes::Inventory;
 use cofit_transport::{Link, handshake};
@@ -27,7 +28,13 @@ pub(super) async fn accept(
         while workers.try_join_next().is_some() {}
         let (pool, importer) = (pool.clone(), importer.clone());
         workers.spawn(async move {
-            let Err(error) = serve(worker, &mut link, &pool, importer).await;
+            // A worker opens its store after the handshake, so no replacement is missed.
+            let mut store_replaced = pool.joining.store_replaced.subscribe();
+            let error = tokio::select! {
+                biased;
+                _ = store_replaced.changed() => "the store has been imported again".into(),
+                Err(error) = serve(worker, &mut link, &pool, importer) => error,
+            };
             tracing::info!(worker = worker.0, "a worker left: {error}");
             drop(pool.events.send(PoolEvent::Left(worker)));
         });
@@ -44,7 +51,8 @@ async fn serve(
 ) -> Result<Infallible, BoxError> {
     handshake(link, None).await?;
     link.receiver.set_frame_limit(MAX_FRAME_BYTES);
-    let hello: WorkerHello = link.receiver.recv().await?;
+    let hello: WorkerHello =
+        link.receiver.recv().await.inspect_err(|_| pool.joining.failed.notify_one())?;
     let is_foreign = is_foreign(&hello.inventory, pool, importer).await;
     let slow_workers = pool.slow_workers.borrow().clone();
     link.sender.send::<ToWorker>(&ToWorker::StoreChecked { is_foreign, slow_workers });
@@ -64,6 +72,7 @@ async fn serve(
 ///
 /// The site's store is the gateway's own, if it keeps one. Otherwise it is the one that the other
 /// workers can read now, so a new import takes over once a worker of the old one has stopped.
+/// While those are not the frozen genotypes, any worker may join, since it may have them.
 async fn is_foreign(
     inventory: &Inventory,
     pool: &WorkerPool,
@@ -73,6 +82,9 @@ async fn is_foreign(
         && let Some(own) = run_blocking(move || importer.inventory()).await
     {
         return (own.list, &own.sample_ids) != (inventory.list, &inventory.sample_ids);
+    }
+    if pool.joining.lacks_frozen.load(Ordering::Relaxed) {
+        return false;
     }
     let in_use = pool.manifest.borrow().clone().filter(|_| *pool.capacity.borrow() > 0);
     in_use.is_some_and(|own| (own.list, &own.samples) != (inventory.list, &inventory.sample_ids))
