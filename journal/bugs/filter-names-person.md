@@ -1,18 +1,18 @@
 # A filter can name a person
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of privacy.
 
-**How it showed.** With a record number in the file, one dry run gives that person's diagnosis. Bisecting a
-filter does the same for the largest value of any column.
+**How it showed.** With a record number in the file, one dry run gave that person's diagnosis.
 
-**Cause.** The limit of 100 values applies to `--stratum` and not to `--keep-if`, and a hold is itself an
-answer. This comes from reading the code.
+**Cause.** The limit of 100 values applied to `--stratum` and not to `--keep-if`, and a hold is itself an answer.
 
-**Fix.** None yet. Proposed: apply the limit to filters of equality.
+**Fix.** The limit applies to `=` and `!=`. Two bounds name a person just as well, so a bound is refused on a column of
+over 100 whole numbers that hardly any two people of a site share. Both are settled on all of a site's people, whatever
+the label or bound. [Bisecting a measurement](verdict-answers-filter.md) remains.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** `!=` on a measurement must be written with a bound. A count that nearly nobody shares, such as age in days at
+a small site, needs a coarser column from the site.
 
-**Test.** `tests/known_issues/test_disclosure.py::test_a_filter_on_a_record_number_does_not_give_a_diagnosis`,
-which is expected to fail.
+**Test.** `tests/disclosure/test_one_person.py::test_a_filter_cannot_name_a_person`.

@@ -21,6 +21,7 @@ def write_cohorts(data, people, traits):
         table["sex"] = random.integers(0, 2, people)
         table["batch"], table["plate"] = random.integers(0, 4, (2, people))
         table["row"] = range(people)
+        table["place"] = table.row + 0.5  # A filter cannot use a column of record numbers.
         for name in traits:
             table[name] = random.normal(size=people).round(3)
         write_phenotypes(data / "sites" / site, table)

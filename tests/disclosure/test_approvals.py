@@ -79,7 +79,7 @@ def test_a_site_outside_a_scan_must_consent_if_the_scan_singles_it_out(cluster):
 
 
 def test_an_approval_is_in_the_provenance_and_in_every_sites_audit_log(cluster):
-    scan_id = is_held(cluster, "cofit scan approve", "y9", "--sites", "a,b,c", "--keep-if", "row<4")
+    scan_id = is_held(cluster, "cofit scan approve", "y9", "--sites", "a,b,c", "--keep-if", "place<4")
     with pytest.raises(Failed, match="not an approver"):
         cluster.run("scan", "approve", scan_id, "--reason", "it is mine")
     assert "can expose" in cluster.approve(scan_id, "minute 12").stderr
@@ -126,7 +126,7 @@ def test_a_rebuild_waits_for_no_absent_group(cluster):
 
 def test_held_scans_take_no_slots_and_can_be_cancelled(cluster):
     traits = ",".join(["y6"] * 45)
-    words = ("scan", "submit", "--pheno", traits, "--keep-if", "row<2", "--json")
+    words = ("scan", "submit", "--pheno", traits, "--keep-if", "place<2", "--json")
     ids = json.loads(cluster.run(*words).stdout)["ids"]
     passes(cluster, "y6")
     assert {cluster.outcome(scan_id)["state"] for scan_id in ids} == {"held"}
@@ -138,7 +138,7 @@ def test_held_scans_take_no_slots_and_can_be_cancelled(cluster):
 
 def test_nobody_approves_their_own_scan_under_the_strict_policy(cluster, tmp_path):
     def approve_own(cluster):
-        words = ("scan", "submit", "--pheno", "y7", "--keep-if", "row<4", "--json")
+        words = ("scan", "submit", "--pheno", "y7", "--keep-if", "place<4", "--json")
         scan_id = json.loads(cluster.as_approver(*words).stdout)["id"]
         assert cluster.outcome(scan_id)["state"] == "held"
         cluster.approve(scan_id)

@@ -99,7 +99,7 @@ def test_that_also_holds_if_three_sites_lacked_it_before_a_rebuild(cluster):
 @pytest.mark.parametrize("omitted, trait", [(110, "y10"), (2000, "y11")])
 def test_a_stratum_of_nearly_everyone_is_held(strict, omitted, trait):
     passes(strict, trait)
-    words = ("--keep-if", f"row>={-(-omitted // len(SITES))}")
+    words = ("--keep-if", f"place>={-(-omitted // len(SITES))}")
     runs_once_approved(strict, is_held(strict, "distance check", trait, *words))
 
 
@@ -127,7 +127,7 @@ def test_an_outlier_and_a_scan_of_few_people_run_once_approved(cluster):
 
     edit(cluster, "e", mistype)
     outlier = is_held(cluster, "outlier check: the trait y14", "y14")
-    nobody, few = (run(cluster, "y15", "--keep-if", f"row<{rows}") for rows in (0, 4))
+    nobody, few = (run(cluster, "y15", "--keep-if", f"place<{rows}") for rows in (0, 4))
     assert nobody["reason"].replace(nobody["id"], few["id"]) == few["reason"]
     assert nobody["state"] == few["state"] == "held" and nobody["notices"] == few["notices"]
     cluster.run("scan", "cancel", nobody["id"])

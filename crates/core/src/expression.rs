@@ -7,6 +7,8 @@
 const MAX_DEPTH: usize = 8;
 /// The largest absolute exponent. A high power is little more than the most extreme person's value.
 const MAX_EXPONENT: f64 = 6.0;
+/// The most that the absolute exponents of a product's factors may add up to.
+const MAX_DEGREE: f64 = 8.0;
 
 /// A value for each person, which a site computes from its phenotype columns.
 #[derive(Clone, Debug, PartialEq)]
@@ -84,6 +86,62 @@ impl<'a> Expression<'a> {
         }
     }
 
+    /// Checks that no exponent can set the value beyond which the expression is undefined, as in
+    /// `(height^6)^4.4`, which overflows above 187. Moving that point would find a person's value.
+    ///
+    /// This applies to new requests only, since earlier scans must still be computed.
+    ///
+    /// # Errors
+    ///
+    /// Returns the problem and its remedy.
+    pub fn check_powers(&self) -> Result<(), &'static str> {
+        match self {
+            Self::Log(inner) | Self::Power(inner, _) if inner.has_unranked_power() => {
+                Err("it has a power inside a logarithm or another power. Write x^4 for (x^2)^2, \
+                     and log(x) for log(x^2)")
+            }
+            _ if self.degree() > MAX_DEGREE => {
+                Err("its exponents add up to more than 8. Write a simpler expression")
+            }
+            Self::Column(_) => Ok(()),
+            Self::Rint(inner) | Self::Log(inner) | Self::Power(inner, _) => inner.check_powers(),
+            Self::Product(factors) => factors.iter().try_for_each(Self::check_powers),
+        }
+    }
+
+    fn has_unranked_power(&self) -> bool {
+        match self {
+            Self::Column(_) | Self::Rint(_) => false,
+            Self::Power(..) => true,
+            Self::Log(inner) => inner.has_unranked_power(),
+            Self::Product(factors) => factors.iter().any(Self::has_unranked_power),
+        }
+    }
+
+    fn degree(&self) -> f64 {
+        match self {
+            Self::Column(_) | Self::Rint(_) | Self::Log(_) => 1.0,
+            Self::Power(base, exponent) => base.degree() * exponent.abs(),
+            Self::Product(factors) => factors.iter().map(Self::degree).sum(),
+        }
+    }
+
+    /// Returns the expression with each fractional exponent moved to the middle between whole numbers.
+    /// It is undefined for the same people, unless their values are so large that a power overflows.
+    #[must_use]
+    pub fn with_coarse_exponents(&self) -> Self {
+        let coarse = |inner: &Self| Box::new(inner.with_coarse_exponents());
+        match self {
+            Self::Column(name) => Self::Column(name),
+            Self::Rint(inner) => Self::Rint(coarse(inner)),
+            Self::Log(inner) => Self::Log(coarse(inner)),
+            Self::Power(base, e) => Self::Power(coarse(base), e.floor().midpoint(e.ceil())),
+            Self::Product(all) => {
+                Self::Product(all.iter().map(Self::with_coarse_exponents).collect())
+            }
+        }
+    }
+
     /// Returns whether the expression uses `rint`, and so depends on who is analysed.
     pub fn has_rint(&self) -> bool {
         match self {
@@ -120,6 +178,20 @@ mod tests {
         ] {
             assert_eq!(format!("{:?}", Expression::parse(text).unwrap()), parsed);
         }
+    }
+
+    #[test]
+    fn no_exponent_can_set_where_an_expression_is_undefined() {
+        let is_allowed = |text| Expression::parse(text).unwrap().check_powers().is_ok();
+        for text in ["rint((h^6)^4.4)", "log(log(log(h^.2)))", "h^6*h^6*h^6*h^6*h^2.4", "(h^6*a)^2"]
+        {
+            assert!(!is_allowed(text), "{text}");
+        }
+        for text in ["age^2*sex", "log(age)^2", "rint(log(log(a)))", "(a*b)^-1", "rint(a^2)^2"] {
+            assert!(is_allowed(text), "{text}");
+        }
+        let coarse = Expression::parse("a^-.1*b^5.9*c^2").unwrap().with_coarse_exponents();
+        assert_eq!(coarse, Expression::parse("a^-.5*b^5.5*c^2").unwrap());
     }
 
     #[test]

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cofit_core::defence::Defence;
-use cofit_core::{Analysis, Condition, Expression};
+use cofit_core::{Analysis, Condition, Expression, Filter};
 use serde::{Deserialize, Serialize};
 
 use crate::coding::TraitCoding;
@@ -19,6 +19,9 @@ use crate::{PhenotypeTable, TableError, offsets};
 
 /// The share of a site's people with the trait who may lack one covariate without a notice.
 const MAX_INCOMPLETE_SHARE: f64 = 0.2;
+/// A column of whole numbers is taken for record numbers if it has more different values than this share
+/// of its people. The value is a policy choice, and is not derived.
+const MAX_DISTINCT_SHARE: f64 = 0.98;
 
 /// One site's report. It contains no count, and nothing about any one participant.
 #[derive(Serialize, Deserialize)]
@@ -62,6 +65,9 @@ impl ColumnReport {
         let mut notices = offsets::read(table, samples, analysis, has_values(&outcome))?.notices;
         for filter in &analysis.filters {
             meets(filter, table, samples)?;
+            if could_name_people(filter, table, samples)? && Defence::BroadStrata.is_enabled() {
+                return Err(table.error(TableErrorKind::Identifying(filter.column.clone())));
+            }
         }
         for selector in analysis.stratum.iter().chain(&analysis.males) {
             let distinct = label_counts(table, samples, &selector.column)?.len();
@@ -128,7 +134,7 @@ impl ColumnReport {
             notices.extend(notice_of_gaps(name, is_missing.collect(), &outcome));
         }
         for (text, expression) in analysis.expressions() {
-            if is_undefined_for_somebody(&expression, table, samples)? {
+            if is_undefined_for_somebody(&expression.with_coarse_exponents(), table, samples)? {
                 notices.push(format!(
                     "has values for which {text} is undefined, such as a logarithm at or below \
                      zero, and treats them as missing"
@@ -146,6 +152,29 @@ pub(crate) fn excluded_labels(analysis: &Analysis) -> impl Iterator<Item = (&Str
         Condition::NotEqual(label) => Some((&filter.column, label)),
         _ => None,
     })
+}
+
+/// Returns whether a filter could pick one person. Whether a scan with that filter is held would then
+/// show whether the person passes its other filters.
+///
+/// A label can do so in any column with many values. A bound can in one of record numbers, which are
+/// whole and which hardly any two people share.
+fn could_name_people(
+    filter: &Filter,
+    table: &PhenotypeTable,
+    samples: &[String],
+) -> Result<bool, TableError> {
+    if matches!(filter.condition, Condition::Equal(_) | Condition::NotEqual(_)) {
+        return Ok(label_counts(table, samples, &filter.column)?.len() > MAX_LEVELS);
+    }
+    let mut numbers = table.numbers(&[&filter.column], samples)?.remove(0);
+    numbers.retain(|number| !number.is_nan());
+    if numbers.iter().any(|number| number.fract() != 0.0) {
+        return Ok(false);
+    }
+    numbers.sort_unstable_by(f64::total_cmp);
+    let distinct = numbers.chunk_by(|a, b| a == b).count();
+    Ok(distinct > MAX_LEVELS && distinct as f64 > MAX_DISTINCT_SHARE * numbers.len() as f64)
 }
 
 /// Returns a notice if the site has the covariate `name`, but not for many who have the outcome.

@@ -79,6 +79,10 @@ pub async fn resolve_model(
 /// Checks the parts of `analysis` that do not depend on any site's data.
 fn check(analysis: &Analysis) -> Result<(), ModelError> {
     analysis.check_expressions().map_err(ModelError::Unsupported)?;
+    for (text, expression) in analysis.expressions() {
+        let rejection = |problem| ModelError::Unsupported(format!("cannot use {text}: {problem}"));
+        expression.check_powers().map_err(rejection)?;
+    }
     let columns = analysis.columns().count() + analysis.conditioning.len();
     let problem = if columns > MAX_COLUMNS || analysis.segments.len() > MAX_SEGMENTS {
         TOO_LARGE

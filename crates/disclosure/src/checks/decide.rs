@@ -9,7 +9,7 @@ use cofit_core::SiteSet;
 
 use super::approval::Check;
 use super::coverage;
-use super::distance::Distances;
+use super::distance::{self, Distances};
 use super::history::Standing;
 use super::job::{CheckJob, Scan, Target};
 use super::outlier::{Outliers, approved_versions};
@@ -161,7 +161,8 @@ impl Decider<'_> {
     /// Returns a column's votes, or `None` if it needs none, as a site covariate or by an approval.
     fn voters(&self, scan: &Scan, column: usize) -> Result<Option<Voters>, NoVoters> {
         let spec = &self.job.columns[column].spec;
-        let Some(distances) = self.evidence.distances.filter(|_| !spec.role.is_local()) else {
+        let applies = distance::applies_to(self.job.consortium.rules.policy, spec.role);
+        let Some(distances) = self.evidence.distances.filter(|_| applies) else {
             return Ok(Standing::exempt(spec).voters);
         };
         let inherited = self.repeats(column).filter_map(|target| self.voters_of(target));

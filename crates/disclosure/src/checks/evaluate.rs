@@ -1,7 +1,7 @@
 //! Reduces a site's columns to the few numbers that the checks need.
 //!
 //! A scan's values are dropped as soon as they are summarised, so memory does not grow with the
-//! number of scans in a job. Under the strict policy they go to the [`Values`] on disk first.
+//! number of scans in a job. Those that the distance check needs go to the [`Values`] on disk first.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
@@ -11,7 +11,7 @@ use rayon::prelude::*;
 
 use super::column::{Column, ColumnSource, ColumnSpec, Role, ScanDefinition};
 use super::digest::{ColumnDigest, Digester, Digests, Pseudonym, analysed_of};
-use super::distance::{Scale, Values};
+use super::distance::{self, Scale, Values};
 use super::history::{History, HistoryError, Known, View};
 use super::messages::gather;
 use super::outlier::Spread;
@@ -51,7 +51,7 @@ pub(crate) struct Evaluator<'a> {
     digester: Digester,
     /// Whether each person's withdrawal has been accepted, by a rebuild or the site's first record.
     accepted: Vec<bool>,
-    /// The values on disk, under the strict policy.
+    /// The values on disk, unless the policy has no checks.
     pub(crate) values: Option<Values<'a>>,
     /// The registered covariates that this job has summarised, since most scans share them.
     registered: Mutex<BTreeMap<ColumnSpec, Summary>>,
@@ -73,8 +73,8 @@ impl<'a> Evaluator<'a> {
             }
         }
         let values = match consortium.rules.policy {
-            Policy::Strict => Some(history.values.open(digester.people_digest(), accepted.len())?),
-            _ => history.values.clear().map(|()| None)?,
+            Policy::None => history.values.clear().map(|()| None)?,
+            _ => Some(history.values.open(digester.people_digest(), accepted.len())?),
         };
         Ok(Self { consortium, source, digester, accepted, values, registered: Mutex::default() })
     }
@@ -213,7 +213,7 @@ impl<'a> Evaluator<'a> {
     fn is_covered_by(&self, known: &Known) -> bool {
         let members: SiteSet =
             known.body.groups.iter().flat_map(|group| group.iter().cloned()).collect();
-        known.sites().contains(self.consortium.me) || *known.sites() == members
+        known.sites().contains(known.my_name) || *known.sites() == members
     }
 
     fn scan(&self, scan: &ScanDefinition) -> LocalScan {
@@ -270,9 +270,19 @@ impl<'a> Evaluator<'a> {
         Summary { digests, scale, varies: min < max, ..Summary::default() }
     }
 
+    /// Returns whether the values of the columns with `role` are kept for the distance check.
+    pub(crate) fn stores(&self, role: Role) -> bool {
+        distance::applies_to(self.consortium.rules.policy, role)
+    }
+
+    /// Returns whether the policy is strict.
+    pub(crate) fn is_strict(&self) -> bool {
+        self.consortium.rules.policy == Policy::Strict
+    }
+
     /// Keeps the values for the distance check, if that applies to them, and returns their scale.
     fn store(&self, digest: ColumnDigest, role: Role, values: &[f64], analysed: &[f64]) -> Scale {
-        let Some(cache) = self.values.as_ref().filter(|_| !role.is_local()) else {
+        let Some(cache) = self.values.as_ref().filter(|_| self.stores(role)) else {
             return Scale::default();
         };
         let spread = Spread::of(role, values, analysed);

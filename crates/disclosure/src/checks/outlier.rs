@@ -23,6 +23,12 @@ const MAX_DEVIATIONS: f64 = 12.0;
 /// How many of their site's standard deviations a person must have lain from its mean in a column
 /// whose outliers were approved, to count as one of those outliers in a later scan.
 const MIN_APPROVED_DEVIATIONS: f64 = MAX_DEVIATIONS / 2.0;
+/// Under the strict policy, the fewest people who may share the variance of a registered covariate that
+/// has two values, unless they lie within [`MAX_DEVIATIONS`]. The distance check sees such a covariate
+/// only over everyone, and it may be rare among a scan's people.
+const MIN_STRICT_PEOPLE: f64 = 50.0;
+/// The share of its mean by which a constant column's values may seem to vary, through rounding.
+const ROUNDING_SHARE: f64 = 1e-12;
 /// The fewest people that a level of a site covariate may have.
 const MIN_LEVEL_PEOPLE: usize = 5;
 /// The fewest people whose moments a site contributes. A smaller site still tests its people.
@@ -91,25 +97,27 @@ impl Spread {
         self.min.abs().max(self.max.abs()) <= MAX_MAGNITUDE
     }
 
-    /// Returns the rounded count, sum and sum of squares that this site contributes.
-    fn coarse_moments(&self) -> [f64; 3] {
+    /// Returns the rounded count, sum and sum of squares that this site contributes, and its sum of
+    /// squares about its own mean.
+    fn coarse_moments(&self) -> [f64; 4] {
         if self.people < MIN_MOMENT_PEOPLE || !self.is_in_range() {
-            return [0.0; 3];
+            return [0.0; 4];
         }
         let on_grid = |x: f64| GRID_RATIO.powf(x.log(GRID_RATIO).round());
         let (people, deviation) = (on_grid(self.people as f64), on_grid(self.deviation));
         let step = MEAN_STEP_DEVIATIONS * deviation;
         let mean = if step > 0.0 { (self.mean / step).round() * step } else { self.mean };
-        [people, people * mean, people * (mean * mean + deviation * deviation)]
+        let within = people * deviation * deviation;
+        [people, people * mean, people * mean * mean + within, within]
     }
 
     /// Returns whether somebody here is an outlier among `people` with this mean and variance.
-    fn has_outlier(&self, people: f64, mean: f64, variance: f64, is_strict: bool) -> bool {
-        let by_share = MAX_VARIANCE_SHARE * people;
-        let limit = if is_strict { by_share.min(MAX_DEVIATIONS.powi(2)) } else { by_share };
+    /// Nobody's squared distance from the mean may be over `limit` variances.
+    fn has_outlier(&self, people: f64, mean: f64, variance: f64, limit: f64) -> bool {
         let furthest = (self.max - mean).max(mean - self.min);
-        let is_within = self.is_in_range() && furthest.powi(2) <= limit * variance;
-        self.people > 0 && !is_within
+        let is_constant = self.min == self.max && furthest <= ROUNDING_SHARE * mean.abs();
+        let is_within = furthest.powi(2) <= limit.min(MAX_VARIANCE_SHARE * people) * variance;
+        self.people > 0 && !(self.is_in_range() && (is_constant || is_within))
     }
 
     /// Applies the check to a site covariate, which no other site shares.
@@ -117,7 +125,8 @@ impl Spread {
         match self.rarest_level {
             Some(people) => people < MIN_LEVEL_PEOPLE,
             None => {
-                self.has_outlier(self.people as f64, self.mean, self.deviation.powi(2), is_strict)
+                let limit = if is_strict { MAX_DEVIATIONS.powi(2) } else { f64::INFINITY };
+                self.has_outlier(self.people as f64, self.mean, self.deviation.powi(2), limit)
             }
         }
     }
@@ -140,20 +149,27 @@ pub(crate) async fn find_outliers(
     sum: &mut impl SecureSum,
 ) -> Outliers {
     let spread = |column: usize| &job.columns[column].summary.spread;
-    let pooled: Vec<usize> =
-        columns.iter().copied().filter(|&c| pairs.column(c).is_quantitative).collect();
+    let is_shared =
+        |&c: &usize| matches!(job.columns[c].spec.role, Role::Outcome | Role::Covariate);
+    let pooled: Vec<usize> = columns.iter().copied().filter(is_shared).collect();
     let moments: Vec<f64> =
         pooled.iter().flat_map(|&column| spread(column).coarse_moments()).collect();
     let moments = if moments.is_empty() { moments } else { sum.sum_f64(moments).await };
-    let moments: BTreeMap<usize, &[f64; 3]> =
+    let moments: BTreeMap<usize, &[f64; 4]> =
         pooled.into_iter().zip(moments.as_chunks().0).collect();
     let has_outlier = |&column: &usize| match moments.get(&column) {
-        Some(&&[people, total, squares]) => {
+        Some(&&[people, total, squares, within]) => {
             let mean = total / people;
             let variance = squares / people - mean * mean;
-            let fails = |is_strict| spread(column).has_outlier(people, mean, variance, is_strict);
+            let own = spread(column);
+            let fails = |limit| own.has_outlier(people, mean, variance, limit);
+            // Site intercepts remove the variance between sites, so it hides nobody.
+            let fails_within = own.has_outlier(people, own.mean, within / people, f64::INFINITY);
             let are_approved = |values| are_approved_outliers(job, column, mean, variance, values);
-            fails(false) || fails(job.is_strict()) && !values.is_some_and(are_approved)
+            fails(f64::INFINITY)
+                || fails_within
+                || fails(policy_limit(job, pairs, column, people))
+                    && !values.is_some_and(are_approved)
         }
         None => {
             job.columns[column].spec.role.is_local()
@@ -174,6 +190,17 @@ pub(crate) async fn find_outliers(
     }
     let found = columns.into_iter().zip(with_outlier).map(|(column, &sites)| (column, sites > 0));
     Outliers { found: found.collect(), approved_in }
+}
+
+/// Returns how many variances the policy allows a person's squared distance from the mean to be.
+fn policy_limit(job: &CheckJob, pairs: &Pairs, column: usize, people: f64) -> f64 {
+    match (job.is_strict(), pairs.column(column).is_quantitative) {
+        (true, true) => MAX_DEVIATIONS.powi(2),
+        (true, false) if job.columns[column].spec.registered => {
+            MAX_DEVIATIONS.powi(2).max(people / MIN_STRICT_PEOPLE)
+        }
+        _ => f64::INFINITY,
+    }
 }
 
 /// Returns the history's entries with a column's name and role whose outliers were approved, each
@@ -233,6 +260,6 @@ mod tests {
         let values: Vec<f64> = (0..1100).map(|i| 170.0 + 10.0 * f64::from(i * i).sin()).collect();
         let moments = |n| Spread::of(Role::Outcome, &values[..n], &vec![1.0; n]).coarse_moments();
         assert!((1000..1100).filter(|&n| moments(n) != moments(n + 1)).count() <= 10);
-        assert_eq!(moments(MIN_MOMENT_PEOPLE - 1), [0.0; 3]);
+        assert_eq!(moments(MIN_MOMENT_PEOPLE - 1), [0.0; 4]);
     }
 }

@@ -33,7 +33,7 @@ pub struct Rebuilt {
 /// Recomputes every column of the history from the sites' present files.
 ///
 /// A site that `consents` keeps both the original and the recomputed digests, and from then
-/// on counts either as unchanged. Under the strict policy it also replaces the stored values, which
+/// on counts either as unchanged. It also replaces the stored values, which
 /// erases those of people who have withdrawn. `consents` is asked once the files have been read, so
 /// that it can tell whether they are still those to which the operator consented.
 ///

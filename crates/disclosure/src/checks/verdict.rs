@@ -198,6 +198,9 @@ const REBUILD: &str = "If a site has corrected its files or somebody has withdra
 const SEPARATED: &str = "A scan of a binary trait also leaves out people whose status its covariates \
                          predict exactly, as in a batch without cases. A rebuild does not remove \
                          that difference: merge such levels, or drop the covariate.";
+const FEW_LEFT: &str = "This happens if a filter or a missing value leaves out only a few people, or if \
+                        strata cover all but a few, such as those of unknown sex. Leave out \
+                        nobody or more people, or ask the sites to fill in those values. ";
 const UNSHARE: &str = "If only a few sites have this covariate, drop it or give it as a site \
                        covariate (--site-covar, --site-cat-covar).";
 
@@ -270,12 +273,13 @@ impl fmt::Display for Hold {
             Cause::Distance { column, role, others } => write!(
                 f,
                 "{}{} is carried by too few people, or differs in too few from a combination of \
-                 columns already scanned, {}so the results could expose them. {} Otherwise {APPROVE}",
+                 columns already scanned, {}so the results could expose them. {}{} Otherwise {APPROVE}",
                 Check::Distance.heading(),
                 describe(column, *role),
                 String::from_iter(others.iter().map(|(column, role)| {
                     format!("and {} is like that too, ", describe(column, *role))
                 })),
+                if *role == Role::Analysed { FEW_LEFT } else { "" },
                 if *role == Role::Covariate { UNSHARE } else { REBUILD },
             ),
             Cause::Outlier { columns } => {

@@ -173,7 +173,7 @@ fn a_rebuild_erases_a_withdrawn_persons_values() {
 }
 
 #[test]
-fn a_change_of_policy_keeps_the_history_and_stores_values_only_under_strict() {
+fn a_change_of_policy_keeps_the_history_and_stores_traits_only_under_strict() {
     let mut network = six_sites(Standard);
     network.copy("y", "near");
     (0..6).for_each(|site| network.flip(site, "near", 0));
@@ -184,10 +184,16 @@ fn a_change_of_policy_keeps_the_history_and_stores_values_only_under_strict() {
         ["distance near", "admitted"]
     );
     let values = network.sites[0].directory.join("values");
-    assert!(values.exists());
+    let has_numbers = || {
+        let folders = std::fs::read_dir(&values).unwrap().map(|folder| folder.unwrap().path());
+        let mut files = folders.flat_map(|folder| std::fs::read_dir(folder).unwrap());
+        files.any(|file| file.unwrap().metadata().unwrap().len() > 8 * 3000)
+    };
+    assert_eq!(network.check(&Model::of("height")), "admitted");
+    assert!(has_numbers());
     network.rules.policy = Standard;
     assert_eq!(network.check(&Model::of("near")), "admitted");
-    assert!(!values.exists());
+    assert!(!has_numbers());
 }
 
 #[test]
@@ -196,10 +202,8 @@ fn a_record_that_only_one_site_stored_still_counts() {
     let submission = network.submission(&Model::of("y"));
     network.crashes = true;
     assert!(matches!(network.admit(&[submission]), Err(Stopped::Crashed)));
-    assert_eq!(
-        network.sites.iter().filter(|site| !files_under(&site.directory).is_empty()).count(),
-        1
-    );
+    let has_record = |site: &&Site| !files_under(&site.directory.join("records")).is_empty();
+    assert_eq!(network.sites.iter().filter(has_record).count(), 1);
     network.flip(0, "y", 0);
     assert_eq!(network.check(&Model::of("y")), "pair y: scan1");
 }

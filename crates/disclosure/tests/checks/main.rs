@@ -6,6 +6,7 @@ mod coverage;
 mod damage;
 mod holds;
 mod network;
+mod one_person;
 mod sequences;
 mod sharing;
 mod strict;

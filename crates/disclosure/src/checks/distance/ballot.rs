@@ -15,7 +15,7 @@ use crate::checks::history::HistoryError;
 use crate::checks::job::{CheckJob, Target};
 
 /// The most terms that a combination may have, and the largest size of a coefficient.
-const MAX_TERMS: usize = 64;
+pub(super) const MAX_TERMS: usize = 64;
 /// How far a least-squares coefficient may be from a whole number, and still be proposed as one.
 const COEFFICIENT_TOLERANCE: f64 = 1e-4;
 /// The relative rounding error up to which a person's value equals a combination's.

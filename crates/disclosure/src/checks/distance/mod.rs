@@ -4,15 +4,18 @@
 //! Each site regresses the column on its own history and votes. No total of products is opened. A
 //! column that is exactly a combination of earlier ones at every site, as women are everyone less
 //! men, reveals nothing new and passes too.
+//!
+//! The standard policy applies a narrower check to who is analysed, which is in [`people`].
 
 mod ballot;
 mod factor;
+mod people;
 mod span;
 mod values;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cofit_core::{SecureSum, SiteSet};
+use cofit_core::{Policy, SecureSum, SiteSet};
 
 use self::ballot::{Combination, Voter};
 pub(crate) use self::span::update_span;
@@ -34,6 +37,11 @@ const MIN_RESIDUAL_PEOPLE: f64 = 50.0;
 const MIN_RESIDUAL_SHARE: f64 = 0.0025;
 /// Each site rounds a column's weight down to a multiple of this before it is pooled.
 const WEIGHT_STEP_PEOPLE: f64 = 100.0;
+
+/// Returns whether the distance check applies to the columns with `role`.
+pub(crate) fn applies_to(policy: Policy, role: Role) -> bool {
+    if policy == Policy::Strict { !role.is_local() } else { role == Role::Analysed }
+}
 
 /// How much one person's difference in a column amounts to at this site.
 #[derive(Clone, Copy, Default)]
@@ -86,8 +94,12 @@ impl Distances {
         sum: &mut impl SecureSum,
     ) -> Result<Self, HistoryError> {
         let everyone = (0..job.columns.len()).filter(|&column| job.columns[column].scan.is_none());
-        let shared = columns.iter().copied().filter(|&c| !job.columns[c].spec.role.is_local());
-        let columns: Vec<usize> = everyone.chain(shared).collect();
+        let applies =
+            |&c: &usize| applies_to(job.consortium.rules.policy, job.columns[c].spec.role);
+        let columns: Vec<usize> = everyone.chain(columns.iter().copied().filter(applies)).collect();
+        if !job.is_strict() {
+            return people::sum(job, pairs, &columns, evaluator, values, sum).await;
+        }
         let (tested, indices) = choose_tested(job, pairs, &columns);
         if tested.is_empty() {
             return Ok(Self { results: Vec::new(), indices });

@@ -29,8 +29,8 @@ impl Span {
 /// Factorises the history followed by `new` columns, and deletes all other stored values.
 ///
 /// The stored factor is reused as far as its columns are the same. Lost values are recomputed. If
-/// the site's files no longer yield them, the result is `None`, and the site cannot vote until a
-/// rebuild.
+/// the site's files no longer yield them, the standard policy goes on without them. Under the strict
+/// policy the result is then `None`, and the site cannot vote until a rebuild.
 pub(crate) fn update_span(
     view: &View,
     new: &[ColumnDigest],
@@ -38,15 +38,23 @@ pub(crate) fn update_span(
     values: &Values,
 ) -> Result<Option<Span>, HistoryError> {
     let mut lost: Vec<&Known> =
-        view.entries.iter().filter(|k| !k.entry.spec.role.is_local()).collect();
-    let history: Vec<ColumnDigest> = lost.iter().filter_map(|known| known.current).collect();
+        view.entries.iter().filter(|k| evaluator.stores(k.entry.spec.role)).collect();
+    let mut history: Vec<ColumnDigest> = lost.iter().filter_map(|known| known.current).collect();
     let is_lost = |known: &&Known| known.current.is_some_and(|digest| !values.has(digest));
     lost = lost.into_par_iter().filter(is_lost).collect();
+    if !evaluator.is_strict() {
+        // No scan waits for these, so trying again in every job would only slow each one down.
+        lost.retain(|known| known.current.is_some_and(|digest| !values.is_given_up(digest)));
+    }
     for with_pending in [false, true] {
         evaluator.recompute(&lost, with_pending);
         lost.retain(is_lost);
     }
     values.check_writes()?;
+    if !evaluator.is_strict() {
+        lost.drain(..).filter_map(|known| known.current).for_each(|digest| values.give_up(digest));
+        history.retain(|&digest| values.has(digest));
+    }
 
     let (mut digests, mut positions) = (Vec::new(), BTreeMap::new());
     let [history_length, _] = [&history[..], new].map(|columns| {

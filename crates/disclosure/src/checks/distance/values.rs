@@ -53,6 +53,8 @@ pub(crate) struct ValueCache {
     root: PathBuf,
     /// The files that this process has written or read back whole.
     verified: Mutex<BTreeSet<PathBuf>>,
+    /// The lost files that this process has failed to recompute.
+    given_up: Mutex<BTreeSet<PathBuf>>,
 }
 
 /// The stored values over one list of people, during one job.
@@ -65,10 +67,10 @@ pub(crate) struct Values<'a> {
 
 impl ValueCache {
     pub(crate) fn new(root: PathBuf) -> Self {
-        Self { root, verified: Mutex::default() }
+        Self { root, verified: Mutex::default(), given_up: Mutex::default() }
     }
 
-    /// Deletes all values, which a consortium that has left the strict policy must not keep.
+    /// Deletes all values, which a consortium without checks must not keep.
     pub(crate) fn clear(&self) -> Result<(), HistoryError> {
         if self.root.exists() {
             fs::remove_dir_all(&self.root).map_err(io_error(&self.root))
@@ -98,6 +100,16 @@ impl Values<'_> {
         let path = self.path(digest);
         let is_verified = self.verified().contains(&path);
         is_verified && path.exists() || self.read(digest).is_ok()
+    }
+
+    /// Notes that a column's values are lost, and that the site's files no longer give them.
+    pub(crate) fn give_up(&self, digest: ColumnDigest) {
+        self.cache.given_up.lock().expect("no thread panicked").insert(self.path(digest));
+    }
+
+    /// Returns whether [`Self::give_up`] has been called for a column.
+    pub(crate) fn is_given_up(&self, digest: ColumnDigest) -> bool {
+        self.cache.given_up.lock().expect("no thread panicked").contains(&self.path(digest))
     }
 
     /// Stores a column, with `mean` for its missing values. [`Self::check_writes`] reports failures.

@@ -73,6 +73,8 @@ struct Opened {
     body: Body,
     /// This site's part, which is empty if it took no part, or `None` if it cannot be decrypted.
     part: Option<PrivatePart>,
+    /// The name that this site had when the record was made.
+    my_name: SiteName,
 }
 
 impl History {
@@ -236,13 +238,18 @@ impl History {
     }
 
     fn remember(&mut self, id: Digest, HistoryRecord { body, parts }: HistoryRecord) {
-        let sealed = body.sites.index_of(&self.me).map(|index| &parts[index]);
-        let part = match sealed.filter(|sealed| !sealed.is_empty()) {
-            Some(sealed) => PrivatePart::open(sealed, &self.secret, &self.me, &body),
-            None => Some(PrivatePart::default()),
-        };
+        // A charter may rename a site, so its part is the one that its key opens.
+        let mut sealed =
+            Vec::from_iter(body.sites.iter().zip(&parts).filter(|it| !it.1.is_empty()));
+        sealed.sort_by_key(|(site, _)| **site != self.me);
+        let opened = sealed.iter().find_map(|&(site, part)| {
+            Some((site.clone(), Some(PrivatePart::open(part, &self.secret, site, &body)?)))
+        });
+        let took_part = sealed.iter().any(|(site, _)| **site == self.me);
+        let (my_name, part) =
+            opened.unwrap_or_else(|| (self.me.clone(), (!took_part).then(PrivatePart::default)));
         self.damaged.remove(&id.to_string());
-        self.records.insert(id, Opened { body, part });
+        self.records.insert(id, Opened { body, part, my_name });
     }
 
     fn ledger_marker(&self, id: Digest) -> PathBuf {

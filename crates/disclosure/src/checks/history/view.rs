@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cofit_core::{Digest, SiteSet};
+use cofit_core::{Digest, SiteName, SiteSet};
 
 use super::{Body, EntryRef, History, HistoryEntry};
 use crate::checks::approval::TestedVariants;
@@ -31,6 +31,8 @@ pub(crate) struct Known<'a> {
     pub(crate) index: usize,
     pub(crate) body: &'a Body,
     pub(crate) entry: &'a HistoryEntry,
+    /// The name that this site had in the entry's record.
+    pub(crate) my_name: &'a SiteName,
     /// The digests at admission, or `None` if they are lost.
     pub(crate) original: Option<Digests>,
     /// The digest from the last accepted rebuild that could compute the column.
@@ -113,6 +115,7 @@ impl<'a> View<'a> {
                         index,
                         body,
                         entry,
+                        my_name: &opened.my_name,
                         original,
                         rebuilt,
                         current,

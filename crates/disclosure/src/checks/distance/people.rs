@@ -1,0 +1,225 @@
+//! The distance check of the standard policy, which applies only to who is analysed.
+//!
+//! Every row gives the allele count of its scan's people. So a new set of people must not differ in
+//! only a few from an earlier set, or from a combination such as everyone less men. Each site
+//! proposes the combination that least squares finds among its own people, and all sites then count
+//! the people in whom the new set differs from it. Unlike a vote, that holds a scan only if the
+//! subtraction really works, however small the consortium is.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use cofit_core::SecureSum;
+
+use super::ballot::{Combination, MAX_TERMS};
+use super::span::{Span, update_span};
+use super::values::{Values, Vector};
+use super::{Distance, Distances, choose_tested};
+use crate::MIN_SITES;
+use crate::checks::column::Role;
+use crate::checks::digest::ColumnDigest;
+use crate::checks::evaluate::Evaluator;
+use crate::checks::history::HistoryError;
+use crate::checks::job::{CheckJob, Target};
+use crate::checks::messages::gather;
+use crate::checks::pair::Pairs;
+use crate::checks::verdict::Voters;
+use crate::counts::Counts;
+
+/// The fewest people whom a difference of scans may isolate. The value is a policy choice.
+const MIN_DIFFERING_PEOPLE: usize = 10;
+
+/// This site's sets of people.
+struct Sets<'a> {
+    job: &'a CheckJob<'a>,
+    pairs: &'a Pairs,
+    /// The sets that may be subtracted from a new one, in the order of [`CheckJob::targets`].
+    terms: Vec<Target>,
+    span: Option<Span>,
+    /// One bit for each person, for each set that this site still has.
+    bits: BTreeMap<ColumnDigest, Vec<u8>>,
+}
+
+/// Applies the check to those of `columns` that say who is analysed, in at most three rounds.
+pub(super) async fn sum(
+    job: &CheckJob<'_>,
+    pairs: &Pairs,
+    columns: &[usize],
+    evaluator: &Evaluator<'_>,
+    values: &Values<'_>,
+    sum: &mut impl SecureSum,
+) -> Result<Distances, HistoryError> {
+    let new: Vec<_> = columns.iter().map(|&c| job.columns[c].summary.digests.used).collect();
+    let span = update_span(job.view, &new, evaluator, values)?;
+    let (tested, indices) = choose_tested(job, pairs, columns);
+    if tested.is_empty() {
+        return Ok(Distances { results: Vec::new(), indices });
+    }
+    let sets = Sets::new(job, pairs, columns, span, values);
+    let proposals = gather(Vec::from_iter(tested.iter().map(|&c| sets.propose(c))), sum).await?;
+    if proposals.iter().any(|of_site| of_site.len() != tested.len()) {
+        return Err(HistoryError::Peer);
+    }
+    let candidates = tested.iter().enumerate().map(|(index, &column)| {
+        sets.candidates(column, proposals.iter().flat_map(|of_site| &of_site[index]))
+    });
+    let candidates: Vec<BTreeSet<Combination>> = candidates.collect();
+    let mut counts = Counts::new(MIN_DIFFERING_PEOPLE * sum.site_count());
+    for (&column, candidates) in tested.iter().zip(&candidates) {
+        for people in candidates.iter().map(|terms| sets.differing_people(column, terms)) {
+            counts.push(people);
+            counts.push(people.min(1));
+        }
+    }
+    let totals = counts.sum(sum).await;
+    let mut totals = (0..).map(|index| [0, 1].map(|field| totals.get(2 * index + field)));
+    let results = tested.iter().zip(candidates);
+    let results =
+        results.map(|(&column, all)| sets.judge(column, all.into_iter().zip(&mut totals)));
+    Ok(Distances { results: results.collect(), indices })
+}
+
+impl<'a> Sets<'a> {
+    fn new(
+        job: &'a CheckJob<'a>,
+        pairs: &'a Pairs,
+        columns: &[usize],
+        span: Option<Span>,
+        values: &Values,
+    ) -> Self {
+        // The sites outside the job cannot say what is left of a set that has their people.
+        let absent = job.consortium.absent_sites();
+        let entries = job.view.entries.iter().enumerate().filter(|(_, known)| {
+            known.entry.spec.role == Role::Analysed && known.sites().is_disjoint(&absent)
+        });
+        let entries = entries.map(|(index, _)| Target::Entry(index));
+        let terms = entries.chain(columns.iter().copied().map(Target::Column)).collect();
+        let stored = span.iter().flat_map(|span| &span.digests);
+        let bits = stored.filter_map(|&digest| match values.read(digest).ok()? {
+            Vector::Bits(bits) => Some((digest, bits)),
+            Vector::Reals(_) => None,
+        });
+        Self { job, pairs, terms, bits: bits.collect(), span }
+    }
+
+    /// Returns the sets that come before a column, apart from its own repeats.
+    fn earlier(&self, column: usize) -> impl Iterator<Item = Target> {
+        let before = self.terms.iter().copied().filter(move |&term| term < Target::Column(column));
+        before.filter(move |&term| self.pairs.pair(column, term).differs > 0)
+    }
+
+    fn digest(&self, target: Target) -> Option<ColumnDigest> {
+        match target {
+            Target::Zero => Some(ColumnDigest::ZERO),
+            Target::Entry(index) => self.job.view.entries[index].current,
+            Target::Column(index) => Some(self.job.columns[index].summary.digests.used),
+        }
+    }
+
+    /// Returns the combinations of several earlier sets that are close to a column at this site.
+    ///
+    /// Several sets may be equal here and differ elsewhere, as when some sites lack a trait. One
+    /// proposal takes those that are at most sites, and another those that are most like the column.
+    fn propose(&self, column: usize) -> BTreeSet<Combination> {
+        let Some(span) = &self.span else { return BTreeSet::new() };
+        let position = span.positions[&self.job.columns[column].summary.digests.used];
+        if span.factor.residual_squares(position, position) > MIN_DIFFERING_PEOPLE as f64 {
+            return BTreeSet::new();
+        }
+        let rounded = span.factor.coefficients(position).map(|(at, c)| (at, c.round() as i8));
+        let rounded: Vec<_> = rounded.filter(|&(_, coefficient)| coefficient != 0).collect();
+        if !(2..=MAX_TERMS).contains(&rounded.len()) {
+            return BTreeSet::new();
+        }
+        let sites = |term| match term {
+            Target::Zero => 0,
+            Target::Entry(index) => self.job.view.entries[index].entry.nonzero.iter().sum(),
+            Target::Column(index) => self.pairs.column(index).nonzero.iter().sum::<usize>(),
+        };
+        let proposal = |by_likeness: bool| {
+            let term = |&(at, coefficient): &(usize, i8)| {
+                let equal =
+                    self.earlier(column).filter(|&t| self.digest(t) == Some(span.digests[at]));
+                let unlike = |term| by_likeness.then(|| self.pairs.pair(column, term).differs);
+                Some((equal.min_by_key(|&term| (unlike(term), Reverse(sites(term))))?, coefficient))
+            };
+            rounded.iter().map(term).collect::<Option<Combination>>()
+        };
+        let is_close =
+            |terms: &Combination| self.differing_people(column, terms) < MIN_DIFFERING_PEOPLE;
+        [false, true].into_iter().filter_map(proposal).filter(is_close).collect()
+    }
+
+    /// Returns what a column is compared with: nobody, each earlier set and the `proposals`.
+    ///
+    /// The pair check has judged the sets that differ at under three sites. If those sites have
+    /// consented, the column needs nothing more.
+    fn candidates<'p>(
+        &self,
+        column: usize,
+        proposals: impl Iterator<Item = &'p Combination>,
+    ) -> BTreeSet<Combination> {
+        let is_near = |term| self.pairs.pair(column, term).is_near();
+        let earlier: BTreeSet<Target> = self.earlier(column).collect();
+        if earlier.iter().any(|&term| self.is_admitted(term) && is_near(term)) {
+            return BTreeSet::new();
+        }
+        let singles = earlier.iter().filter(|&&term| !is_near(term)).map(|&term| vec![(term, 1)]);
+        let proposals = proposals.filter(|terms| terms.iter().all(|(t, _)| earlier.contains(t)));
+        singles.chain(proposals.cloned()).chain([Vec::new()]).collect()
+    }
+
+    /// Returns in how many of this site's people a column differs from a combination, up to
+    /// [`MIN_DIFFERING_PEOPLE`]. It returns that limit if a set is lost and the files no longer give it.
+    fn differing_people(&self, column: usize, terms: &Combination) -> usize {
+        let terms = terms.iter().copied().chain([(Target::Column(column), -1)]);
+        let bits = |(term, factor)| Some((self.bits.get(&self.digest(term)?)?, i32::from(factor)));
+        let Some(terms) = terms.map(bits).collect::<Option<Vec<_>>>() else {
+            return MIN_DIFFERING_PEOPLE;
+        };
+        let differs = |&person: &usize| {
+            let has = |bits: &[u8]| i32::from(bits[person / 8] >> (person % 8) & 1);
+            terms.iter().map(|(bits, factor)| factor * has(bits)).sum::<i32>() != 0
+        };
+        (0..8 * terms[0].0.len()).filter(differs).take(MIN_DIFFERING_PEOPLE).count()
+    }
+
+    /// Returns a column's result, given at how many people and sites it differs from each candidate.
+    fn judge(
+        &self,
+        column: usize,
+        candidates: impl Iterator<Item = (Combination, [usize; 2])>,
+    ) -> Distance {
+        let (mut combinations, mut is_far, mut may_pass_alone) = (Vec::new(), true, true);
+        for (terms, [people, sites]) in candidates {
+            let terms: Vec<Target> = terms.into_iter().map(|(term, _)| term).collect();
+            let isolates_sites = sites < MIN_SITES && self.is_on_one_site_set(column, &terms);
+            if people < MIN_DIFFERING_PEOPLE || terms.len() > 1 && isolates_sites {
+                is_far = false;
+                may_pass_alone &= !terms.iter().all(|&t| self.is_admitted(t));
+                combinations.extend((people == 0).then_some(terms));
+            }
+        }
+        may_pass_alone |= !combinations.is_empty();
+        Distance { voters: is_far.then(Voters::default), combinations, may_pass_alone }
+    }
+
+    /// Returns whether a set is in the history whatever becomes of the job's scans.
+    fn is_admitted(&self, term: Target) -> bool {
+        !matches!(term, Target::Column(index) if self.job.columns[index].scan.is_some())
+    }
+
+    /// Returns whether `terms` cover the same sites as a column. The rules for privacy groups apply to
+    /// the sites that are left by subtracting scans on different site sets.
+    fn is_on_one_site_set(&self, column: usize, terms: &[Target]) -> bool {
+        let sites = |term| match term {
+            Target::Entry(index) => self.job.view.entries[index].sites(),
+            Target::Column(index) => {
+                let scan = self.job.scan_of(index);
+                scan.map_or(self.job.consortium.sites, |scan| &scan.submission.scan.sites)
+            }
+            Target::Zero => self.job.consortium.sites,
+        };
+        terms.iter().all(|&term| sites(term) == sites(Target::Column(column)))
+    }
+}

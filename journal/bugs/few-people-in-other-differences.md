@@ -1,0 +1,22 @@
+# Under `standard`, some differences of scans still isolate a few people
+
+**Status.** Open.
+
+**Found by.** Attacking [the fix for strata](strata-leave-one-person.md) on paper.
+
+**How it showed.** Two versions of a trait or covariate that differ in one person at each of three sites both pass, and
+give those people's summed genotypes.
+
+**Cause.** The distance check of `standard` covers who is analysed, and no other column. It also misses a combination of
+several sets that has fractional coefficients, has a term with people outside the new scan's sites, or that no site can
+single out because it has fewer people than the history has sets. It skips a set whose bits a site has lost and whose
+files have changed since, until a rebuild.
+
+**Fix.** None under `standard`. Comparing the values of other columns is what `strict` does. Adjusting a rare trait for
+a covariate with a few missing values drops a few cases, so that holds [45% of ordinary scans at 30,000
+people](../disclosure.md#the-share-of-scans-held).
+
+**Cost.** None.
+
+**Test.** `two_versions_of_a_trait_may_not_differ_in_a_few_people` in `crates/disclosure/tests/checks/one_person.rs` is
+expected to fail.
