@@ -11,7 +11,7 @@ other values, such as one person at each site.
 values count as a repeat.
 
 **Fix.** Such a column now passes no votes on. A repeat is exempt only if every site finds the values that were
-approved, and no other variants. Approvals that 0.2.0 recorded are [not reached by this](earlier-distance-approvals.md).
+approved, and no other variants. Approvals that 0.2.0 recorded have [a fix of their own](earlier-distance-approvals.md).
 
 **Cost.** An admission takes one more round if it repeats such a column. A withdrawal ends the approval, and a
 combination with the column needs its own.

@@ -12,6 +12,7 @@ use super::decide::{CheckTotals, JobVerdicts, decide};
 use super::differences::add_voters;
 use super::distance::Distances;
 use super::evaluate::Evaluator;
+use super::former_sites;
 use super::history::{
     Body, EntryRef, Event, History, HistoryEntry, HistoryError, HistoryRecord, PrivatePart, View,
     agree,
@@ -71,7 +72,8 @@ pub async fn admit(
             .await;
 
     // Each check is run only on the scans that have passed those before it.
-    let pairs = Pairs::sum(&job, sum).await;
+    let outside = former_sites::outside_job(&job, sum).await?;
+    let pairs = Pairs::sum(&job, &outside, sum).await;
     let approved_distances = &approved_distances(&job, &pairs, sum).await;
     let mut evidence = CheckTotals {
         pairs: &pairs,

@@ -165,7 +165,10 @@ impl Decider<'_> {
         let Some(distances) = self.evidence.distances.filter(|_| applies) else {
             return Ok(Standing::exempt(spec).voters);
         };
-        let inherited = self.repeats(column).filter_map(|target| self.voters_of(target));
+        let must_retest =
+            |target| distance::must_retest(self.job, self.evidence.pairs, column, target);
+        let trusted = self.repeats(column).filter(|&target| !must_retest(target));
+        let inherited = trusted.filter_map(|target| self.voters_of(target));
         if let Some(voters) = inherited.min_by_key(|voters| voters.0.len()) {
             return Ok(Some(voters.clone()));
         }

@@ -9,6 +9,7 @@ mod differences;
 mod digest;
 mod distance;
 mod evaluate;
+mod former_sites;
 mod freeze;
 mod history;
 mod job;

@@ -13,10 +13,11 @@
 //!
 //! [`site_sets`] adds the rule for scans on different sites, and [`super::differences`] that for each variant.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use cofit_core::{SecureSum, SiteSet};
+use cofit_core::{Digest, SecureSum, SiteSet};
 
+use super::approval::Check;
 use super::digest::{ColumnDigest, Digests};
 use super::history::Known;
 use super::job::{CheckJob, Target};
@@ -33,6 +34,10 @@ pub(crate) struct Pairs {
     groups: usize,
     /// What the sites outside the job add for each entry of the history.
     outside: Vec<PairTotals>,
+    /// Whether the job has all of today's sites, so that any outside it have left.
+    has_all_sites: bool,
+    /// For each column, whether an approval stands for the consent of the sites that have left.
+    excuses_former_sites: Vec<bool>,
     /// For each column, the latest entry that has its definition.
     same_definition: Vec<Option<usize>>,
     pub(crate) site_sets: SiteSets,
@@ -122,8 +127,13 @@ impl<'a> Comparer<'a> {
 }
 
 impl Pairs {
-    /// Compares every column of the job with everything before it, in up to three rounds.
-    pub(crate) async fn sum(job: &CheckJob<'_>, sum: &mut impl SecureSum) -> Self {
+    /// Compares every column of the job with everything before it, in up to three rounds. `outside` has
+    /// each record's sites that are not in the job.
+    pub(crate) async fn sum(
+        job: &CheckJob<'_>,
+        outside: &BTreeMap<Digest, SiteSet>,
+        sum: &mut impl SecureSum,
+    ) -> Self {
         let Consortium { groups, me, .. } = *job.consortium;
         let entries = &job.view.entries;
         let dominates = dominates_its_group(job, sum).await;
@@ -158,11 +168,26 @@ impl Pairs {
             }
             starts.push(starts[index] + 2 + 3 * groups.len() + 3 * (1 + entries.len() + index));
         }
-        let absent = job.consortium.absent_sites();
-        let outside = entries.iter().map(|known| outside_totals(known, &absent)).collect();
-        let (totals, site_sets) = (mine.sum(sum).await, SiteSets::default());
-        let pairs =
-            Self { totals, starts, groups: groups.len(), outside, same_definition, site_sets };
+        let has_all_sites = !job.consortium.is_reduced();
+        let outside_of =
+            |known: &Known| outside_totals(known, &outside[&known.record], has_all_sites);
+        let mut pairs = Self {
+            totals: mine.sum(sum).await,
+            starts,
+            groups: groups.len(),
+            outside: entries.iter().map(outside_of).collect(),
+            has_all_sites,
+            excuses_former_sites: vec![false; job.columns.len()],
+            same_definition,
+            site_sets: SiteSets::default(),
+        };
+        for column in (0..job.columns.len()).filter(|_| has_all_sites) {
+            let is_repeat = entries.iter().enumerate().any(|(index, known)| {
+                known.scan().is_some() && pairs.pair(column, Target::Entry(index)).differs == 0
+            });
+            pairs.excuses_former_sites[column] = is_repeat
+                || job.scan_of(column).is_some_and(|scan| scan.is_exempt_from(Check::Pair, None));
+        }
         Self { site_sets: site_sets::compare(job, &pairs, sum).await, ..pairs }
     }
 
@@ -178,7 +203,7 @@ impl Pairs {
         PairTotals {
             differs: total(0) + outside.differs,
             counts: total(1) + outside.counts,
-            objects: total(2) + outside.objects,
+            objects: total(2) + if self.excuses_former_sites[column] { 0 } else { outside.objects },
             isolates: self.site_sets.isolating.contains(&(column, target)),
         }
     }
@@ -208,16 +233,19 @@ impl Pairs {
 
     /// Returns whether a site outside the job may differ from `target`.
     pub(crate) fn involves_absent_site(&self, target: Target) -> bool {
-        matches!(target, Target::Entry(index) if self.outside[index].objects > 0)
+        !self.has_all_sites
+            && matches!(target, Target::Entry(index) if self.outside[index].objects > 0)
     }
 }
 
-/// Returns what the `absent` sites add to a pair with an entry. A new column is zero there, so each
+/// Returns what the sites `outside` a job add to a pair with an entry. A new column is zero there, so each
 /// differs if the entry was not zero there.
 ///
 /// Only each group's number of such sites is known. If the groups have changed since, the fewest
-/// possible are counted and the most possible object. A site that has left adds nothing.
-fn outside_totals(known: &Known, absent: &SiteSet) -> PairTotals {
-    let [counts, objects] = sites_among(&known.body.groups, &known.entry.nonzero, absent);
+/// possible are counted and the most possible object. Sites that are known to have left do not count,
+/// since the census no longer says which variants they hold.
+fn outside_totals(known: &Known, outside: &SiteSet, have_left: bool) -> PairTotals {
+    let [fewest, objects] = sites_among(&known.body.groups, &known.entry.nonzero, outside);
+    let counts = if have_left { 0 } else { fewest };
     PairTotals { differs: objects, counts, objects, isolates: false }
 }

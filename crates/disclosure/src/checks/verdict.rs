@@ -195,6 +195,7 @@ pub(crate) const LAPSED: &str =
 const APPROVE: &str = "an approver can let the scan run as it is";
 const REBUILD: &str = "If a site has corrected its files or somebody has withdrawn, an approver can \
                        accept the change with `cofit history rebuild`.";
+const LEFT: &str = "If a site has left the consortium since, only an approval helps.";
 const SEPARATED: &str = "A scan of a binary trait also leaves out people whose status its covariates \
                          predict exactly, as in a batch without cases. A rebuild does not remove \
                          that difference: merge such levels, or drop the covariate.";
@@ -232,7 +233,7 @@ impl fmt::Display for Hold {
                 }?;
                 write!(f, ", so the results could expose a site or a person. ")?;
                 if matches!(earlier, Earlier::Everyone | Earlier::Scan { .. }) {
-                    write!(f, "{REBUILD} ")?;
+                    write!(f, "{REBUILD} {LEFT} ")?;
                     if *role == Role::Analysed {
                         write!(f, "{SEPARATED} ")?;
                     }

@@ -107,13 +107,15 @@ fn a_scan_on_one_group_needs_the_consent_of_two_absent_sites_that_it_singles_out
 }
 
 #[test]
-fn a_site_that_has_left_marks_nothing_and_one_that_joins_needs_a_rebuild() {
+fn a_site_that_has_left_needs_an_approval_and_one_that_joins_needs_a_rebuild() {
     let mut network = six_sites(Standard);
     for (members, needs_rebuild) in [("abcde", false), ("abcd", false), ("abcdf", true)] {
         (network.present, network.groups) = (sites(members), vec![sites(members)]);
         if needs_rebuild {
             assert!(network.check(&Model::of("y")).starts_with("pair"));
             assert_eq!(network.rebuild(&[]).accepted, sites("f"));
+        } else if members == "abcd" {
+            assert_eq!(network.approve(&Model::of("y")), "admitted");
         }
         assert_eq!(network.check(&Model::of("y")), "admitted");
     }

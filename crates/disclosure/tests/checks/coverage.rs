@@ -209,9 +209,8 @@ fn an_approval_of_the_distance_check_covers_no_values_that_a_rebuild_accepts_lat
     assert_eq!(network.check(&model), "distance rare");
 }
 
-/// A known issue. Release 0.2.0 recorded an approved column as `standard` records every column.
+/// Release 0.2.0 recorded an approved column as `standard` records every column.
 #[test]
-#[should_panic(expected = "the earlier record lets other values pass")]
 fn a_distance_that_an_earlier_release_approved_covers_no_later_values() {
     let mut network = six_sites(Standard);
     network.add("rare", |_, _, person| f64::from(person < 6));
@@ -220,5 +219,21 @@ fn a_distance_that_an_earlier_release_approved_covers_no_later_values() {
     network.rules = cofit_core::DisclosureThresholds::of(Strict);
     network.add("rare", |_, _, person| f64::from(person == 9));
     network.rebuild(&[]);
-    assert_eq!(network.check(&model), "distance rare", "the earlier record lets other values pass");
+    assert_eq!(network.check(&model), "distance rare");
+}
+
+#[test]
+fn a_column_without_recorded_votes_goes_on_in_its_own_scan_and_is_tested_in_any_other() {
+    let mut network = six_sites(Standard);
+    network.add("rare", |_, _, person| f64::from(person < 6));
+    let (model, height) = (Model::of("y").and("rare"), Model::of("height").and("age"));
+    let unfinished = [network.submission(&model)];
+    assert_eq!(summary(&network.decide(&unfinished)[0].verdict), "admitted");
+    let usual = [height.clone(), height.clone().of_sex(0), height.of_sex(1)];
+    assert_eq!(network.check_all(&usual), ["admitted"; 3]);
+    network.rules = cofit_core::DisclosureThresholds::of(Strict);
+    assert_eq!(summary(&network.decide(&unfinished)[0].verdict), "admitted");
+    assert_eq!(network.check_all(&usual), ["admitted"; 3]);
+    assert_eq!(network.approve(&model), "admitted");
+    assert_eq!(network.check(&model), "admitted");
 }

@@ -164,6 +164,25 @@ fn sites_keep_their_history_under_other_names() {
     }
 }
 
+#[test]
+fn a_repeat_without_a_site_that_has_left_needs_one_approval() {
+    for policy in [Standard, Strict] {
+        let mut network = six_sites(policy);
+        let model = Model::of("height").and("age");
+        assert_eq!(network.check(&model), "admitted");
+        rename(&mut network, ["x", "y", "z", "d", "e", "f"]);
+        assert_eq!(network.check(&model), "admitted");
+        network.sites.remove(0);
+        network.present = network.sites.iter().map(|site| site.name.clone()).collect();
+        network.groups = vec![network.present.clone()];
+        network.rebuild(&[]);
+        assert!(network.check(&model).starts_with("pair "));
+        assert_eq!(network.approve(&model), "admitted");
+        network.add("new", |r, _, _| if r.chance(0.3) { f64::NAN } else { r.normal() });
+        assert_eq!(network.check_all(&[model, Model::of("new").and("age")]), ["admitted"; 2]);
+    }
+}
+
 /// A known issue.
 #[test]
 #[should_panic(expected = "the two traits differ in three people")]

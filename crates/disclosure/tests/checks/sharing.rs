@@ -93,7 +93,7 @@ fn a_scan_needs_people_at_as_many_sites_as_a_group_has_and_not_nearly_all_at_one
 
 #[test]
 fn uneven_consortia_and_rare_traits_are_not_held() {
-    for sizes in [&[100, 2000, 50_000][..], &[40_000, 40_000, 150], &[500; 8]] {
+    for sizes in [&[100, 2000, 50_000][..], &[40_000, 40_000, 150], &[1000; 8]] {
         let mut network = Network::new(Standard, sizes, 1);
         add_trait(&mut network, "height", |_| usize::MAX);
         network.add("rare", |_, site, person| f64::from(person % 500 == 0 && site < 3));

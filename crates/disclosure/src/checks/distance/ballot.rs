@@ -5,14 +5,15 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::factor::Factor;
-use super::has_relative_threshold;
 use super::span::{Span, update_span};
 use super::values::{Values, Vector};
+use super::{has_relative_threshold, must_retest};
 use crate::checks::column::Role;
 use crate::checks::digest::ColumnDigest;
 use crate::checks::evaluate::Evaluator;
 use crate::checks::history::HistoryError;
 use crate::checks::job::{CheckJob, Target};
+use crate::checks::pair::Pairs;
 
 /// The most terms that a combination may have, and the largest size of a coefficient.
 pub(super) const MAX_TERMS: usize = 64;
@@ -36,6 +37,7 @@ pub(super) struct Ballot {
 /// This site's view of the columns of a job.
 pub(super) struct Voter<'a> {
     job: &'a CheckJob<'a>,
+    pairs: &'a Pairs,
     values: &'a Values<'a>,
     /// The factorised columns, or `None` if some of the history's values are lost.
     span: Option<Span>,
@@ -46,12 +48,19 @@ pub(super) struct Voter<'a> {
 impl<'a> Voter<'a> {
     pub(super) fn new(
         job: &'a CheckJob<'a>,
+        pairs: &'a Pairs,
         columns: &'a [usize],
         evaluator: &Evaluator,
         values: &'a Values<'a>,
     ) -> Result<Self, HistoryError> {
         let new: Vec<_> = columns.iter().map(|&c| job.columns[c].summary.digests.used).collect();
-        Ok(Self { job, values, span: update_span(job.view, &new, evaluator, values)?, columns })
+        Ok(Self {
+            job,
+            pairs,
+            values,
+            span: update_span(job.view, &new, evaluator, values)?,
+            columns,
+        })
     }
 
     /// Returns this site's ballot on each column, given with its threshold.
@@ -62,9 +71,11 @@ impl<'a> Voter<'a> {
         for (index, &(column, threshold)) in tests.iter().enumerate() {
             let (position, unit) = (span.positions[&self.digest(column)], self.unit(column));
             let mut earlier = self.columns.iter().take_while(|&&earlier| earlier < column);
-            if position < span.history_length
-                || earlier.any(|&c| self.digest(c) == self.digest(column))
-            {
+            let is_known = match position < span.history_length {
+                true => !self.is_retested(column),
+                false => earlier.any(|&c| self.digest(c) == self.digest(column)),
+            };
+            if is_known {
                 continue;
             }
             // The capped sum is at most the plain one, which the factor gives for nothing.
@@ -89,6 +100,17 @@ impl<'a> Voter<'a> {
                     || self.count_beyond(&registered, column)? >= threshold);
         }
         Ok(ballots)
+    }
+
+    /// Returns whether the first entry with a column's values here is one that must be tested again.
+    fn is_retested(&self, column: usize) -> bool {
+        let first = self.job.view.entries.iter().position(|known| {
+            !known.entry.spec.role.is_local() && known.current == Some(self.digest(column))
+        });
+        first.map(Target::Entry).is_some_and(|target| {
+            self.pairs.pair(column, target).differs == 0
+                && must_retest(self.job, self.pairs, column, target)
+        })
     }
 
     /// Returns whether the history alone leaves enough of a column that a vote is not ruled out.

@@ -43,6 +43,23 @@ pub(crate) fn applies_to(policy: Policy, role: Role) -> bool {
     if policy == Policy::Strict { !role.is_local() } else { role == Role::Analysed }
 }
 
+/// Returns whether a column that repeats `target` must be tested all the same, against the columns
+/// before that one.
+///
+/// An entry may have no votes because the standard policy or release 0.1.0 admitted it, or because
+/// release 0.2.0 recorded an approval without its values and variants. It is trusted only in its own
+/// scan, and for a difference that sites have consented to.
+pub(crate) fn must_retest(job: &CheckJob, pairs: &Pairs, column: usize, target: Target) -> bool {
+    let Target::Entry(index) = target else { return false };
+    let known = &job.view.entries[index];
+    let own = job.scan_of(column).map(|scan| &scan.submission.scan.id);
+    let mut history = job.targets(column).filter(|target| !matches!(target, Target::Column(_)));
+    job.is_strict()
+        && known.scan().is_some_and(|scan| Some(&scan.id) != own)
+        && known.voters().is_some_and(|voters| voters.0.is_empty())
+        && !history.any(|other| pairs.pair(column, other).is_near())
+}
+
 /// How much one person's difference in a column amounts to at this site.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Scale {
@@ -117,7 +134,7 @@ impl Distances {
             .map(|w| MIN_RESIDUAL_PEOPLE.max(MIN_RESIDUAL_SHARE * WEIGHT_STEP_PEOPLE * w as f64));
         let tests: Vec<(usize, f64)> = tested.iter().copied().zip(thresholds).collect();
 
-        let voter = Voter::new(job, &columns, evaluator, values)?;
+        let voter = Voter::new(job, pairs, &columns, evaluator, values)?;
         let ballots = gather(voter.ballots(&tests)?, sum).await?;
         if ballots.iter().any(|ballots| ballots.len() != tests.len()) {
             return Err(HistoryError::Peer);
@@ -172,10 +189,13 @@ fn choose_tested(
         let repeats = |target| pairs.pair(column, target).differs == 0;
         let always_lends_votes = |target| match target {
             Target::Zero => true,
-            Target::Entry(index) => job.view.entries[index].voters().is_some(),
+            Target::Entry(index) => {
+                job.view.entries[index].voters().is_some()
+                    && !must_retest(job, pairs, column, target)
+            }
             Target::Column(index) => job.columns[index].scan.is_none(),
         };
-        if !job.targets(column).any(|target| always_lends_votes(target) && repeats(target)) {
+        if !job.targets(column).any(|target| repeats(target) && always_lends_votes(target)) {
             let first = tested.iter().position(|&earlier| repeats(Target::Column(earlier)));
             indices.insert(column, first.unwrap_or(tested.len()));
             tested.extend(first.is_none().then_some(column));
