@@ -102,6 +102,22 @@ These are the shares of 4,000 variants withheld in a synthetic consortium of 14 
 In the last two, some sites analyse nobody and the others everybody, so subtracting a scan of everyone gives the absent sites' allele counts. The
 further variants are those that one or two of them carry. An admission of thirty scans takes 16 rounds instead of 10.
 
+## After the fixes for one person
+
+These are the shares of scans held once `standard` had its [distance check](bugs/strata-leave-one-person.md), and the outlier check
+[covered binary columns](bugs/two-valued-outlier.md). Neither withholds a variant.
+
+| workload | before | after | of which the new checks |
+|---|---|---|---|
+| `standard`, 620,000 people, 1,500 scans | 1.2% | 1.2% | none |
+| `standard`, 30,000 people, 600 scans | 2.0% | 2.3% | 2 scans |
+| the same, awkward | 8.8% | 13.3% | 27 scans |
+| `standard`, 5,000 people, 600 scans, none approved | 5.3% | 7.8% | 13 scans |
+| `strict`, 620,000 people, 300 scans, second seed | 10.3% | 10.3% | none |
+
+Every new hold was by the distance check. The awkward mix has many traits that only a handful of people lack. The figures for before are the earlier runs above.
+At 620,000 people, thirty scans took the largest site from 2 to 11 s on a saturated machine, in 16 to 19 rounds, and that did not grow over 1,500 scans.
+
 ## Time
 
 These are the largest site's computing times (206,000 people, 12 registered covariates), on two to five threads of a heavily shared machine. They leave out

@@ -210,10 +210,13 @@ def test_each_option_is_put_to_admission(guarded, plain_rows):
     ]:
         status, state = ending(guarded, model), "refused" if model.condition else "held"
         assert (status["state"], status["published"]) == (state, 0), (model, status)
-    # Only the strict policy holds a set of people that omits a few at several sites.
-    omit_few = [Model("even", stratum="few=no"), Model("even", males="mostly_male=M")]
-    for model in [Model("even", males="sex=1"), Model("disease", offsets="step1"), *omit_few]:
+    # Only the strict policy holds a set of people that omits 25 at several sites.
+    omits_few = Model("even", stratum="few=no")
+    for model in [Model("even", males="sex=1"), Model("disease", offsets="step1"), omits_few]:
         assert ending(guarded, model)["state"] == "complete"
+    # These males are that stratum and one more person at each site.
+    status = ending(guarded, Model("even", males="mostly_male=M"))
+    assert status["reason"].startswith("held by the distance check: who is analysed among males")
 
 
 def test_the_males_of_a_held_scan_bar_nothing(guarded):
