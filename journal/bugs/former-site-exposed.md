@@ -11,7 +11,7 @@ exports gave the former site's allele counts.
 it.
 
 **Fix.** A former site now differs from, and objects to, each earlier column that it may have had. It cannot consent any
-more, so an approval is enough, and a rebuild is not. Renamed sites tell the others their former names, so that they are
+more, so an approval is enough, and a rebuild is not. Three or more former sites that all had the column hide each other, as any three sites do in the pair check. Renamed sites tell the others their former names, so that they are
 not taken for sites that left.
 
 **Cost.** After a site has left, the first repeat of each earlier trait or covariate needs an approval, even if that

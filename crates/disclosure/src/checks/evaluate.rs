@@ -72,10 +72,16 @@ impl<'a> Evaluator<'a> {
                 accepted[*position] = accepted[*position] && withdrawals.contains(pseudonym);
             }
         }
-        let values = match consortium.rules.policy {
-            Policy::None => history.values.clear().map(|()| None)?,
-            _ => Some(history.values.open(digester.people_digest(), accepted.len())?),
-        };
+        let mut values = None;
+        for (policy, cache) in
+            [(Policy::Strict, &history.values), (Policy::Standard, &history.people)]
+        {
+            if policy == consortium.rules.policy {
+                values = Some(cache.open(digester.people_digest(), accepted.len())?);
+            } else {
+                cache.clear()?;
+            }
+        }
         Ok(Self { consortium, source, digester, accepted, values, registered: Mutex::default() })
     }
 

@@ -243,9 +243,12 @@ impl Pairs {
 ///
 /// Only each group's number of such sites is known. If the groups have changed since, the fewest
 /// possible are counted and the most possible object. Sites that are known to have left do not count,
-/// since the census no longer says which variants they hold.
+/// since the census no longer says which variants they hold. Three of them hide each other, and add nothing.
 fn outside_totals(known: &Known, outside: &SiteSet, have_left: bool) -> PairTotals {
     let [fewest, objects] = sites_among(&known.body.groups, &known.entry.nonzero, outside);
+    if have_left && fewest >= MIN_SITES {
+        return PairTotals::default();
+    }
     let counts = if have_left { 0 } else { fewest };
     PairTotals { differs: objects, counts, objects, isolates: false }
 }

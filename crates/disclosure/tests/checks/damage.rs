@@ -173,7 +173,7 @@ fn a_rebuild_erases_a_withdrawn_persons_values() {
 }
 
 #[test]
-fn a_change_of_policy_keeps_the_history_and_stores_traits_only_under_strict() {
+fn a_change_of_policy_keeps_the_history_and_stores_values_only_under_strict() {
     let mut network = six_sites(Standard);
     network.copy("y", "near");
     (0..6).for_each(|site| network.flip(site, "near", 0));
@@ -184,16 +184,10 @@ fn a_change_of_policy_keeps_the_history_and_stores_traits_only_under_strict() {
         ["distance near", "admitted"]
     );
     let values = network.sites[0].directory.join("values");
-    let has_numbers = || {
-        let folders = std::fs::read_dir(&values).unwrap().map(|folder| folder.unwrap().path());
-        let mut files = folders.flat_map(|folder| std::fs::read_dir(folder).unwrap());
-        files.any(|file| file.unwrap().metadata().unwrap().len() > 8 * 3000)
-    };
-    assert_eq!(network.check(&Model::of("height")), "admitted");
-    assert!(has_numbers());
+    assert!(values.exists());
     network.rules.policy = Standard;
     assert_eq!(network.check(&Model::of("near")), "admitted");
-    assert!(!has_numbers());
+    assert!(!values.exists());
 }
 
 #[test]

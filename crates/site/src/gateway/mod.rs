@@ -223,13 +223,12 @@ impl GatewayState {
         self.settings.history_secret()
     }
 
-    /// Deletes the participants' values that the strict policy stored, unless that is still the policy.
+    /// Deletes the participants' values that an earlier policy stored.
     /// This blocks the thread.
     fn delete_unneeded_values(&self) {
-        if self.charter().rules.policy != cofit_core::Policy::Strict
-            && let Err(error) = History::delete_values(&self.settings.history_dir.join("checks"))
-        {
-            tracing::error!("cannot delete the values that the strict policy stored: {error}");
+        let directory = self.settings.history_dir.join("checks");
+        if let Err(error) = History::delete_values(&directory, self.charter().rules.policy) {
+            tracing::error!("cannot delete the values that an earlier policy stored: {error}");
         }
     }
 

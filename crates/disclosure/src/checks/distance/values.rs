@@ -70,7 +70,7 @@ impl ValueCache {
         Self { root, verified: Mutex::default(), given_up: Mutex::default() }
     }
 
-    /// Deletes all values, which a consortium without checks must not keep.
+    /// Deletes all values, which a consortium that has changed its policy must not keep.
     pub(crate) fn clear(&self) -> Result<(), HistoryError> {
         if self.root.exists() {
             fs::remove_dir_all(&self.root).map_err(io_error(&self.root))

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use cofit_core::format::Stored;
-use cofit_core::{Digest, SiteName, durable};
+use cofit_core::{Digest, Policy, SiteName, durable};
 use serde_bytes::ByteBuf;
 
 pub use self::agree::agree;
@@ -57,6 +57,11 @@ pub(crate) fn io_error(path: &Path) -> impl FnOnce(io::Error) -> HistoryError {
     move |error| HistoryError::Io(path.into(), error)
 }
 
+/// Returns the caches of the strict and of the standard policy.
+fn caches(directory: &Path) -> [ValueCache; 2] {
+    ["values", "people"].map(|name| ValueCache::new(directory.join(name)))
+}
+
 /// One site's copy of the history.
 pub struct History {
     directory: PathBuf,
@@ -65,7 +70,10 @@ pub struct History {
     records: BTreeMap<Digest, Opened>,
     /// The names of the files that should hold records, but do not.
     damaged: BTreeSet<String>,
+    /// The values of the columns, under the strict policy.
     pub(crate) values: ValueCache,
+    /// Who was analysed in each scan, under the standard policy.
+    pub(crate) people: ValueCache,
 }
 
 /// What a site keeps in memory of a record. The other sites' parts stay on the disk.
@@ -87,12 +95,12 @@ impl History {
     ///
     /// Fails if the directory cannot be listed. Damaged records are replaced later, by [`agree()`].
     pub fn open(directory: &Path, secret: [u8; 32], me: SiteName) -> Result<Self, HistoryError> {
-        let values = ValueCache::new(directory.join("values"));
+        let [values, people] = caches(directory);
         let directory = directory.join("records");
         fs::create_dir_all(&directory).map_err(io_error(&directory))?;
         let files = fs::read_dir(&directory).map_err(io_error(&directory))?;
         let (records, damaged) = Default::default();
-        let mut history = Self { directory, secret, me, records, damaged, values };
+        let mut history = Self { directory, secret, me, records, damaged, values, people };
         for file in files {
             let name = file.map_err(io_error(&history.directory))?.file_name();
             let Some(name) = name.to_str().and_then(|name| name.strip_suffix(".record")) else {
@@ -105,13 +113,14 @@ impl History {
         Ok(history)
     }
 
-    /// Deletes the participants' values that the strict policy has stored in `directory`.
+    /// Deletes the participants' values that any policy but `policy` has stored in `directory`.
     ///
     /// # Errors
     ///
     /// Fails if a file cannot be deleted.
-    pub fn delete_values(directory: &Path) -> Result<(), HistoryError> {
-        ValueCache::new(directory.join("values")).clear()
+    pub fn delete_values(directory: &Path, policy: Policy) -> Result<(), HistoryError> {
+        let mut caches = [Policy::Strict, Policy::Standard].into_iter().zip(caches(directory));
+        caches.try_for_each(|(owner, cache)| if owner == policy { Ok(()) } else { cache.clear() })
     }
 
     /// Returns the recipe of every scan in the history, which a [`ColumnSource`](super::ColumnSource)
