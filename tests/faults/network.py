@@ -16,6 +16,7 @@ from pathlib import Path
 
 PIECE_BYTES = 1 << 16
 PIECES_IN_FLIGHT = 64
+MAX_NARROW_BYTES = 4000
 
 
 @dataclass
@@ -37,6 +38,8 @@ class Network:
         self.bytes_to_analysts = 0
         # Each is (site, coordinator, "up" or "down").
         self.cuts = []
+        # The same for the paths on which only small messages pass, and any other breaks the link.
+        self.narrow = []
         self._gateways, self._servers, self._writers = gateways, [], defaultdict(set)
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
@@ -106,7 +109,7 @@ class Network:
             await asyncio.sleep(due - time.monotonic())
             while path in self.cuts:
                 await asyncio.sleep(0.01)
-            if not piece:
+            if not piece or (path in self.narrow and len(piece) > MAX_NARROW_BYTES):
                 raise ConnectionResetError
             if not path[0] and path[2] == "down":
                 self.bytes_to_analysts += len(piece)

@@ -20,22 +20,6 @@ from .support import DISEASE, HEIGHT, answers_soon, finish, ledger_helpers, soon
 GATEWAY, SECOND_COORDINATOR = "site02-gateway", "coordinator-2"
 
 
-@known_issue("a scan that waits for a slot has no driver, and so no clock", strict=False)
-def test_the_scans_beyond_the_running_slots_wait_only_one_timeout(start, tmp_path):
-    study, traits = Study(tmp_path, sites=3), [f"y{k}" for k in range(34)]
-    study.table = study.table.assign(**{trait: study.normal() for trait in traits})
-    cluster = start(study.write())
-
-    def ended():
-        scans = json.loads(cluster.run("scan", "list", "--json").stdout)["scans"]
-        return sum(scan["state"] == "incomplete" for scan in scans)
-
-    cluster.kill("b-gateway")
-    cluster.run("scan", "submit", "--pheno", *traits, "--site-timeout", "10s")
-    until(ended, "the first timeout", interval_s=0.2)
-    require(soon(lambda: ended() == len(traits), 5), "some scans wait for a second timeout")
-
-
 @known_issue("between another site's restarts, a hang looks like a slow round", strict=False)
 def test_a_hung_site_is_lost_before_one_that_restarts(start_rig):
     rig = start_rig(variants=200)

@@ -18,8 +18,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// The delay before the next coordinator is tried in parallel, as in Happy Eyeballs (RFC 8305). A
 /// paused coordinator accepts a connection and then never answers.
 const CONNECTION_ATTEMPT_DELAY: Duration = Duration::from_millis(300);
-/// How long to wait for a status or an overview before trying another coordinator. One that is cut
-/// off from the ledger takes much longer to report that.
+/// How long to wait for the answer to a small request before trying another coordinator. One that is
+/// cut off from the ledger takes much longer to report that.
 const SMALL_REQUEST_TIMEOUT: Duration = Duration::from_secs(6);
 
 impl CoordinatorApi for Analyst {
@@ -41,9 +41,16 @@ impl CoordinatorApi for Analyst {
 
     async fn ask(&mut self, request: Request) -> Result<Reply, Error> {
         let began = Instant::now();
+        self.failovers = 0;
         loop {
-            match self.ask_once(&request).await {
-                Err(Error::Unavailable(_)) if began.elapsed() < self.retry_timeout => {
+            let before = self.failovers;
+            let answer = self.ask_once(&request).await;
+            // However long one coordinator took to fail, the others are still asked.
+            let has_untried = self.failovers > before && self.is_first_round();
+            match answer {
+                Err(Error::Unavailable(_))
+                    if has_untried || began.elapsed() < self.retry_timeout =>
+                {
                     sleep(RETRY_PAUSE).await
                 }
                 answer => return answer,
@@ -52,13 +59,62 @@ impl CoordinatorApi for Analyst {
     }
 }
 
+/// Returns whether a sound coordinator usually answers a request at once, and whether two may get it.
+fn is_small(request: &Request) -> bool {
+    match request {
+        Request::Overview
+        | Request::Status(_)
+        | Request::Remembered(_)
+        | Request::List
+        | Request::Snapshot(_)
+        | Request::Submit(_)
+        | Request::ControlNumber(_)
+        | Request::ScanControl(_)
+        | Request::WithKey(_)
+        | Request::Freezes
+        | Request::Charter
+        | Request::WebLogin => true,
+        Request::PutListPart(_)
+        | Request::Freeze(_)
+        | Request::Traits(_)
+        | Request::Rebuild(_)
+        | Request::Approve(..)
+        | Request::AcceptLoss(_)
+        | Request::Batches { .. }
+        | Request::Document(_)
+        | Request::Variants(..) => false,
+    }
+}
+
 impl Analyst {
+    /// Returns whether some coordinator has yet to fail the present request.
+    fn is_first_round(&self) -> bool {
+        self.failovers < self.charter.coordinators.len()
+    }
+
+    /// Returns whether to leave a coordinator that is slow to answer `request` for another.
+    ///
+    /// Once all have been slow, the request may just be a long one, such as a list of very many
+    /// scans. The client then waits for the coordinator's own time limit.
+    fn may_fail_over(&self, request: &Request) -> bool {
+        let is_never_long =
+            matches!(request, Request::Overview | Request::Status(_) | Request::Remembered(_));
+        self.charter.coordinators.len() > 1
+            && (is_never_long || (is_small(request) && self.is_first_round()))
+    }
+
     /// Sends a request, after the kept ledger position if the link is new.
     async fn ask_once(&mut self, request: &Request) -> Result<Reply, Error> {
         self.is_position_checked &= self.link.is_some();
         if !self.is_position_checked && !matches!(request, Request::Charter) {
             if let Some(position) = self.remembered_position() {
                 self.exchange(&Request::Remembered(position)).await?;
+            }
+            // A request that may take long is sent only to a coordinator that can read the ledger.
+            // A loss is accepted while none can.
+            let is_long = !is_small(request) && !matches!(request, Request::AcceptLoss(_));
+            if is_long && self.may_fail_over(&Request::Freezes) {
+                self.exchange(&Request::Freezes).await?;
             }
             self.is_position_checked = true;
         }
@@ -77,13 +133,10 @@ impl Analyst {
             None => self.connect().await?,
         };
         link.sender.send(request);
-        let is_small =
-            matches!(request, Request::Overview | Request::Status(_) | Request::Remembered(_));
-        let has_other = self.charter.coordinators.len() > 1;
         let answer = tokio::select! {
             biased;
             answer = link.receiver.recv::<Response>() => answer,
-            () = sleep(SMALL_REQUEST_TIMEOUT), if is_small && has_other => {
+            () = sleep(SMALL_REQUEST_TIMEOUT), if self.may_fail_over(request) => {
                 Ok(Err(RequestError::Unavailable("a coordinator is slow to answer".into())))
             }
         };
@@ -97,6 +150,7 @@ impl Analyst {
             Err(error) => error.to_string(),
         };
         self.preferred += 1;
+        self.failovers += 1;
         Err(Error::Unavailable(reason))
     }
 

@@ -84,6 +84,8 @@ pub struct Analyst {
     is_position_checked: bool,
     /// The coordinator to try first.
     preferred: usize,
+    /// How often a coordinator has failed to answer the present request.
+    failovers: usize,
 }
 
 /// The reason that a request failed. Every method that contacts a coordinator can return
@@ -167,6 +169,7 @@ impl Analyst {
             link: None,
             is_position_checked: false,
             preferred: 0,
+            failovers: 0,
             request_lifetime: None,
             retry_timeout: Duration::from_secs(60),
         }

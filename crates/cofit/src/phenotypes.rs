@@ -40,7 +40,9 @@ pub(crate) async fn traits(profile: &AnalystProfile, output: &Printer) -> Result
     let everyone = analyst.charter.site_set();
     let absent: Vec<_> = everyone.iter().filter(|site| !list.sites.contains(site)).collect();
     for site in &absent {
-        eprintln!("warning: site {site} is not counted, because it or its privacy group is away");
+        eprintln!(
+            "warning: site {site} is not counted, because it or a site of its privacy group is away or does not answer"
+        );
     }
     let row = |TraitSummary { name, kind, sites, people, cases }: &TraitSummary| {
         let names: Vec<_> = sites.iter().map(ToString::to_string).collect();

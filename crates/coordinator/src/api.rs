@@ -20,14 +20,12 @@ use cofit_protocol::{
 
 use crate::Coordinator;
 use crate::ledger_view::{LedgerEvent, LedgerStatus, RegisteredScan};
+use crate::request_limits::{SiteFault, SiteRequest};
 use crate::scan::{ProgressStats, SiteWait, WaitCause, duplicate_gateway_notice};
 use crate::sites::{CertifiedOutput, JobAttempts, UploadedBytes};
 
 /// The most bytes of batches in one reply, unless a single batch is larger.
 const MAX_PAGE_BYTES: usize = 8 << 20;
-/// How long a freeze may take. It reads only the stores' summaries, so this is reached only if a
-/// site hangs.
-const FREEZE_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Answers one request, provided that the sites have confirmed the ledger's position.
 pub(crate) async fn answer(
@@ -267,13 +265,12 @@ impl RequestHandler<'_> {
         self.coordinator.accept_freeze(&request).await?;
         let (event_key, uploaded) =
             (format!("frozen/{}", request.body.digest()), UploadedBytes::default());
+        let purpose = (SiteRequest::Freeze, request.digest());
         let mut attempts =
             JobAttempts::new(&sites, Job::Freeze(Box::new(request)), None, &uploaded);
-        let attempt =
-            tokio::time::timeout(FREEZE_TIMEOUT, self.coordinator.epochs.attempt(&mut attempts));
-        let attempt = self.coordinator.while_ready(&sites, attempt);
+        let attempt = self.coordinator.epochs.attempt(&mut attempts);
         let finished =
-            attempt.await?.map_err(|_| self.freeze_timed_out(&sites))?.map_err(rejected)?;
+            self.coordinator.while_answering(purpose, &sites, attempt).await?.map_err(rejected)?;
         let CertifiedOutput::<Freeze> { certified, record } = finished
             .ok_or_else(|| RequestError::Unavailable("a site was lost during the freeze".into()))?;
         let digest = certified.digest();
@@ -285,11 +282,11 @@ impl RequestHandler<'_> {
         .await
     }
 
-    /// Lists the traits of those privacy groups whose sites are all ready.
+    /// Lists the traits of those privacy groups whose sites are all ready, and answer in time.
     async fn traits(&self, request: Signed<TraitsRequest>) -> Response {
         let (charter, uploaded) = (self.coordinator.charter(), UploadedBytes::default());
         let not_ready = self.not_ready(&charter.site_set());
-        let sites = charter.whole_groups(&charter.site_set(), |site| not_ready.contains(site));
+        let mut sites = charter.whole_groups(&charter.site_set(), |site| not_ready.contains(site));
         let unavailable = || {
             let reason = "listing the traits needs every site of a privacy group";
             RequestError::Unavailable(format!("{reason}; not ready: {not_ready}"))
@@ -297,18 +294,26 @@ impl RequestHandler<'_> {
         if sites.is_empty() {
             return Err(unavailable());
         }
-        let mut attempts = JobAttempts::new(&sites, Job::Traits(request.into()), None, &uploaded);
-        let attempt = self.coordinator.epochs.attempt(&mut attempts);
-        let finished = self.coordinator.while_ready(&sites, attempt).await?.map_err(rejected)?;
-        Ok(Reply::Traits(finished.ok_or_else(unavailable)?.certified))
-    }
-
-    fn freeze_timed_out(&self, sites: &SiteSet) -> RequestError {
-        rejected(format!(
-            "the freeze did not finish in {} minutes; ask the operators of {sites} to run \
-             `cofit doctor`, and then run `cofit freeze` again",
-            FREEZE_TIMEOUT.as_secs() / 60
-        ))
+        let purpose = (SiteRequest::Traits, request.digest());
+        loop {
+            let job = Job::Traits(request.clone().into());
+            let mut attempts = JobAttempts::new(&sites, job, None, &uploaded);
+            let attempt = self.coordinator.epochs.attempt(&mut attempts);
+            match self.coordinator.while_answering(purpose, &sites, attempt).await {
+                Ok(finished) => {
+                    let list = finished.map_err(rejected)?.ok_or_else(unavailable)?;
+                    return Ok(Reply::Traits(list.certified));
+                }
+                Err(SiteFault::Silent(site, silence)) => {
+                    tracing::warn!(%site, "has not answered a request for its traits");
+                    sites = charter.whole_groups(&sites, |other| *other == site);
+                    if sites.is_empty() {
+                        return Err(SiteFault::Silent(site, silence).into());
+                    }
+                }
+                Err(lost) => return Err(lost.into()),
+            }
+        }
     }
 
     async fn submit(&self, signed: Box<Signed<ScanRequest>>) -> Response {

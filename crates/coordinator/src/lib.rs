@@ -43,7 +43,9 @@ mod health;
 mod lease;
 mod ledger_view;
 mod loss;
+mod queued_scans;
 mod request_key;
+mod request_limits;
 mod scan;
 mod site_records;
 mod sites;
@@ -98,6 +100,7 @@ pub struct Coordinator {
     schedulers: BatchSchedulers,
     admissions: AdmissionQueues,
     quality_permits: scan::QualityPermits,
+    request_permits: request_limits::RequestPermits,
     /// Why each member's last handshake failed. A gateway retries every second, so a reason is
     /// logged only when it changes.
     last_rejections: std::sync::Mutex<BTreeMap<PublicKey, String>>,
@@ -147,6 +150,7 @@ impl Coordinator {
             freezes: FreezeCache::default(),
             excerpts: Default::default(),
             quality_permits: Default::default(),
+            request_permits: Default::default(),
             schedulers: BatchSchedulers::default(),
             admissions: AdmissionQueues::default(),
             last_rejections: std::sync::Mutex::default(),
@@ -219,7 +223,7 @@ impl Coordinator {
     ///
     /// If the future is dropped, the request may or may not have taken effect.
     pub async fn answer(&self, analyst: &PublicKey, request: Request) -> Response {
-        api::answer(self, analyst, request).await
+        request_limits::answer(self, analyst, request).await
     }
 
     /// Serves one link until it closes. A member that pins no charter, as `cofit doctor` does, gets
@@ -278,9 +282,7 @@ impl Coordinator {
             }
             None => {
                 link.receiver.set_frame_limit(MAX_REQUEST_BYTES);
-                while let Ok(request) = link.receiver.recv().await {
-                    link.sender.send(&self.answer(&link.peer, request).await);
-                }
+                self.serve_analyst(link).await;
             }
         }
     }

@@ -1,8 +1,9 @@
 //! Decides which scans run now, and which of those this coordinator drives.
 //!
 //! Coordinators do not talk to each other. Each reads the leases in the ledger and computes the
-//! same assignment, in which the coordinators with the most connected sites share the scans. A scan
-//! goes to the coordinator that has others of its pass, because only there can they share jobs.
+//! same assignment, in which the coordinators with the most connected sites share the scans, or of
+//! those the ones with the most steady links. A scan goes to the coordinator that has others of its
+//! pass, because only there can they share jobs.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use cofit_transport::{AbortOnDrop, spawn};
 use tokio::time::{Instant, sleep};
 
 use crate::ledger_view::{LedgerStatus, RegisteredScan, ScanRegistry};
+use crate::queued_scans::QueuedScans;
 use crate::{Coordinator, lease, scan};
 
 /// The most scans that run at once. Each keeps a model in the memory of every gateway and worker.
@@ -22,13 +24,15 @@ const MAX_RUNNING_SCANS: usize = 40;
 /// The most running scans from one of the queues that [`scans_to_run`] forms. A week's thirty
 /// scans fit, so that they are planned together.
 const MAX_RUNNING_SCANS_PER_QUEUE: usize = 32;
+/// How many look-ups may run besides, so that they never wait for long scans to end.
+const MAX_EXTRA_LOOK_UPS: usize = 8;
 /// The most scans that have given up their slots because a site declines them, and are still
 /// retried.
 const MAX_DECLINED_SCANS: usize = 64;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a scan is left to its assigned coordinator before a busier one may take it.
 const MAX_UNCLAIMED_TIME: Duration = Duration::from_secs(2);
-/// How long a coordinator keeps its scans while another is connected to more sites.
+/// How long a coordinator keeps its scans while another is better connected.
 const MAX_LESS_CONNECTED_TIME: Duration = Duration::from_secs(8);
 
 /// Starts and stops scan drivers to match the ledger. It never returns.
@@ -39,6 +43,7 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
         coordinator,
         drivers: BTreeMap::new(),
         unclaimed: BTreeMap::new(),
+        queued: QueuedScans::default(),
         presence: None,
         less_connected_since: None,
     };
@@ -47,6 +52,7 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
         let is_damaged = crate::lock(&supervisor.coordinator.view.damaged_event).is_some();
         if *status.borrow_and_update() != LedgerStatus::Verified || is_damaged {
             supervisor.drivers.clear();
+            supervisor.queued = QueuedScans::default();
         } else if let Err(error) = supervisor.reconcile(&wanted).await {
             tracing::debug!("cannot take scans on: {error}");
         }
@@ -71,9 +77,22 @@ fn scans_to_run(registry: &ScanRegistry) -> Vec<ScanId> {
     open.sort_by_key(|scan| (Reverse(scan.priority), scan.submitted));
     let is_declined = |scan: &mut &RegisteredScan| scan.waits.iter().any(|w| w.cause.is_decline());
     let declined: Vec<_> = open.extract_if(.., is_declined).take(MAX_DECLINED_SCANS).collect();
+    let running = take_in_turn(&open, MAX_RUNNING_SCANS);
+    open.retain(|scan| {
+        let request = &scan.request.body;
+        let freeze = registry.freeze.as_ref().filter(|freeze| freeze.digest == request.freeze);
+        request.is_look_up(freeze.map_or(u32::MAX, |freeze| freeze.variants))
+            && running.iter().all(|other| other.id != scan.id)
+    });
+    let look_ups = take_in_turn(&open, MAX_EXTRA_LOOK_UPS);
+    running.into_iter().chain(look_ups).chain(declined).map(|scan| scan.id.clone()).collect()
+}
+
+/// Returns up to `slots` of the `open` scans: the first of each queue, then the second, and so on.
+fn take_in_turn<'a>(open: &[&'a RegisteredScan], slots: usize) -> Vec<&'a RegisteredScan> {
     let mut counts = BTreeMap::new();
     let mut ranked = Vec::new();
-    for scan in open {
+    for &scan in open {
         let request = &scan.request.body;
         let queue = (
             &scan.analyst,
@@ -87,8 +106,7 @@ fn scans_to_run(registry: &ScanRegistry) -> Vec<ScanId> {
         }
     }
     ranked.sort_by_key(|&(rank, _)| rank);
-    let running = ranked.into_iter().take(MAX_RUNNING_SCANS).map(|(_, scan)| scan);
-    running.chain(declined).map(|scan| scan.id.clone()).collect()
+    ranked.into_iter().take(slots).map(|(_, scan)| scan).collect()
 }
 
 /// Returns, for each of `scans`, a value that is equal for the scans which can share a pass.
@@ -106,10 +124,11 @@ struct Supervisor {
     drivers: BTreeMap<ScanId, (Lease, AbortOnDrop<()>)>,
     /// When each scan was first seen without a driver.
     unclaimed: BTreeMap<ScanId, Instant>,
+    queued: QueuedScans,
     /// A lease whose name tells other coordinators how many sites this one is connected to, and
     /// when it was last renewed.
     ///
-    /// The name has the form `reach/SITES/COORDINATOR`.
+    /// The name has the form `reach/SITES/STEADY_SITES/COORDINATOR`.
     presence: Option<(Lease, Instant)>,
     less_connected_since: Option<Instant>,
 }
@@ -144,6 +163,7 @@ impl Supervisor {
             .filter(|id| !self.drivers.contains_key(id) && !is_held_by_other(id))
             .collect();
         self.unclaimed.retain(|id, _| free.contains(&id));
+        self.charge_queued_scans(wanted, &free);
         let passes = pass_keys(&self.coordinator.view.registry.borrow(), wanted);
         let holder = |id: &ScanId| {
             let (_, by) = leases.iter().find(|(name, _)| *name == lease_name(id))?;
@@ -167,9 +187,23 @@ impl Supervisor {
         Ok(())
     }
 
+    /// Updates the lost time of the scans without a slot. Those that are `free` have just got one.
+    fn charge_queued_scans(&mut self, wanted: &[ScanId], free: &[&ScanId]) {
+        let registry = self.coordinator.view.registry.borrow();
+        let open = registry.scans.values().filter(|scan| scan.terminal_status.is_none());
+        let queued: BTreeMap<_, _> = open
+            .filter(|scan| !wanted.contains(&scan.id))
+            .map(|scan| (&scan.id, &scan.request.body.sites))
+            .collect();
+        self.queued.retain(|id| queued.contains_key(id) || free.contains(&id));
+        let running = wanted.iter().filter_map(|id| registry.scans.get(id));
+        self.queued.charge(queued, running.flat_map(|scan| &scan.waits));
+    }
+
     async fn drive(&mut self, id: &ScanId) -> Result<(), LedgerError> {
         if let Some(lease) = self.coordinator.take_lease(&lease_name(id)).await? {
-            let driver = spawn(scan::drive(self.coordinator.clone(), id.clone(), lease.clone()));
+            let (coordinator, waits) = (self.coordinator.clone(), self.queued.take(id));
+            let driver = spawn(scan::drive(coordinator, id.clone(), lease.clone(), waits));
             self.drivers.insert(id.clone(), (lease, driver));
         }
         Ok(())
@@ -177,8 +211,9 @@ impl Supervisor {
 
     /// Updates the presence lease, and returns the name and holder of every lease.
     async fn publish_presence(&mut self) -> Result<Vec<(String, String)>, LedgerError> {
-        let Coordinator { name, site_connections, view, .. } = &*self.coordinator;
-        let presence = format!("reach/{}/{name}", site_connections.connected_sites());
+        let Coordinator { name, view, .. } = &*self.coordinator;
+        let (connected, steady) = self.reach();
+        let presence = format!("reach/{connected}/{steady}/{name}");
         if let Some((outdated, _)) = self.presence.take_if(|(lease, _)| lease.name != presence) {
             view.ledger.release(&outdated).await?;
         }
@@ -193,21 +228,28 @@ impl Supervisor {
         view.ledger.leases().await
     }
 
-    /// Returns the live coordinators with the most connected sites, and how many scans each drives.
+    /// Returns how many sites are connected to this coordinator, and how many over a steady link.
+    fn reach(&self) -> (usize, usize) {
+        let connections = &self.coordinator.site_connections;
+        (connections.connected_sites(), connections.steady_sites())
+    }
+
+    /// Returns the live coordinators with the greatest reach, and how many scans each drives.
     fn best_connected(&self, leases: &[(String, String)]) -> BTreeMap<String, usize> {
-        let connected_sites =
-            |name: &str| name.strip_prefix("reach/")?.split('/').next()?.parse::<usize>().ok();
+        let reach = |name: &str| {
+            let mut counts = name.strip_prefix("reach/")?.split('/').map(str::parse::<usize>);
+            Some((counts.next()?.ok()?, counts.next()?.ok()?))
+        };
         let mut site_counts: BTreeMap<_, _> =
-            leases.iter().filter_map(|(name, by)| Some((by, connected_sites(name)?))).collect();
-        site_counts
-            .insert(&self.coordinator.name, self.coordinator.site_connections.connected_sites());
+            leases.iter().filter_map(|(name, by)| Some((by, reach(name)?))).collect();
+        site_counts.insert(&self.coordinator.name, self.reach());
         let most = site_counts.values().max().copied();
         let load = |holder| {
             leases.iter().filter(|(name, by)| by == holder && name.starts_with("scan/")).count()
         };
         site_counts
             .into_iter()
-            .filter(|&(_, connected_sites)| Some(connected_sites) == most)
+            .filter(|&(_, reach)| Some(reach) == most)
             .map(|(by, _)| (by.clone(), load(by)))
             .collect()
     }

@@ -95,9 +95,19 @@ impl Dial for TlsDialer {
                 stream.set_nodelay(true)?;
                 tls::connect(stream, &identity, peer).await
             });
-            link.await.map_err(|error| in_context(error, "cannot connect to", &address))
+            link.await.map_err(|error| dial_error(error, &address))
         })
     }
+}
+
+/// Describes a failed dial. The system reports a firewall's "prohibited" as a denied permission, which
+/// callers would take for a rejected key.
+fn dial_error(mut error: io::Error, address: &str) -> io::Error {
+    if error.kind() == io::ErrorKind::PermissionDenied && error.raw_os_error().is_some() {
+        let message = format!("a firewall or a route forbids it ({error})");
+        error = io::Error::new(io::ErrorKind::HostUnreachable, message);
+    }
+    in_context(error, "cannot connect to", address)
 }
 
 /// Listens on `address`, and yields a link for each peer that proves to hold an allowed key.
@@ -216,5 +226,21 @@ fn in_context(error: io::Error, what: &str, address: &str) -> io::Error {
             io::Error::new(error.kind(), UnexpectedKey { found, message })
         }
         None => io::Error::new(error.kind(), message),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_firewall_is_not_taken_for_a_rejected_key() {
+        // These are EPERM and EACCES.
+        for code in [1, 13] {
+            let error = dial_error(io::Error::from_raw_os_error(code), "hub:7000");
+            assert_eq!(error.kind(), io::ErrorKind::HostUnreachable, "{error}");
+        }
+        let rejection = io::Error::new(io::ErrorKind::PermissionDenied, "wrong key");
+        assert_eq!(dial_error(rejection, "hub:7000").kind(), io::ErrorKind::PermissionDenied);
     }
 }

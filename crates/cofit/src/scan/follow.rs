@@ -4,12 +4,42 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
-use cofit_client::Analyst;
+use cofit_client::{Analyst, Error};
 use cofit_protocol::ScanId;
 use cofit_protocol::analyst::{ScanState, ScanStatus};
 use indicatif::{ProgressBar, ProgressStyle};
 
+use super::full_id;
 use super::status::time_left;
+
+/// How long no coordinator may answer before the analyst is told.
+const MAX_UNREPORTED_OUTAGE: Duration = Duration::from_secs(5);
+
+/// Expands each prefix to a scan's id, and waits without a time limit for a coordinator to answer.
+pub(super) async fn wait_for_ids(
+    analyst: &mut Analyst,
+    prefixes: &[String],
+) -> Result<Vec<ScanId>> {
+    let retry_timeout = std::mem::replace(&mut analyst.retry_timeout, MAX_UNREPORTED_OUTAGE);
+    let ids = async {
+        let (mut ids, mut printed) = (Vec::new(), BTreeSet::new());
+        while let Some(prefix) = prefixes.get(ids.len()) {
+            match full_id(analyst, prefix).await {
+                Ok(id) => ids.push(id),
+                Err(error) if matches!(error.downcast_ref(), Some(Error::Unavailable(_))) => {
+                    if printed.insert(error.to_string()) {
+                        eprintln!("notice: still trying: {error}");
+                    }
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(ids)
+    };
+    let ids = ids.await;
+    analyst.retry_timeout = retry_timeout;
+    ids
+}
 
 /// Waits for a scan to end, and returns its final status. It prints each notice once, and shows a
 /// progress bar if standard error is a terminal.
@@ -22,11 +52,9 @@ pub(crate) async fn follow(analyst: &mut Analyst, id: &ScanId) -> Result<ScanSta
             bar.suspend(|| eprintln!("notice: {notice}"));
         }
     };
-    let retry_timeout = std::mem::replace(&mut analyst.retry_timeout, Duration::from_secs(5));
+    let retry_timeout = std::mem::replace(&mut analyst.retry_timeout, MAX_UNREPORTED_OUTAGE);
     let status = analyst.wait(id, |status| match status {
-        Err(error @ cofit_client::Error::Unavailable(_)) => {
-            print_once(format!("still trying: {error}"))
-        }
+        Err(error @ Error::Unavailable(_)) => print_once(format!("still trying: {error}")),
         Err(_) => {}
         Ok(status) => {
             let reason = status.reason.iter().filter(|_| !status.state.has_ended());

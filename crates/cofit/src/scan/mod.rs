@@ -124,8 +124,7 @@ async fn approve(analyst: &mut Analyst, scan: &str, reason: &str) -> Result<()> 
 /// Follows each scan in turn, and fails unless all are complete.
 async fn wait(analyst: &mut Analyst, scans: &[String], output: &Printer) -> Result<()> {
     let mut statuses = Vec::new();
-    for scan in scans {
-        let id = full_id(analyst, scan).await?;
+    for id in follow::wait_for_ids(analyst, scans).await? {
         statuses.push(follow(analyst, &id).await?);
     }
     status::print_outcomes(&statuses, output)

@@ -1,8 +1,6 @@
 //! Serves the requests that release held scans: approvals, rebuilds and sites' consents.
 
-use std::time::Duration;
-
-use cofit_core::SiteSet;
+use cofit_core::{Digest, SiteSet};
 use cofit_ledger::Entry;
 use cofit_protocol::analyst::{Reply, RequestError, Response, ScanState};
 use cofit_protocol::history::{
@@ -16,10 +14,9 @@ use super::job::entries;
 use crate::Coordinator;
 use crate::api::{rejected, request_error};
 use crate::ledger_view::{LedgerEvent, RegisteredScan};
+use crate::request_limits::SiteRequest;
 use crate::scan::RunError;
 use crate::sites::{CertifiedOutput, UploadedBytes};
-
-const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Coordinator {
     /// Records an approval, which moves every held scan back to the queue.
@@ -80,8 +77,9 @@ impl Coordinator {
             let reason = format!("this rebuild needs sites that are not ready: {away}");
             return Err(RequestError::Unavailable(reason));
         }
-        let output =
-            self.run_while_ready(&sites, HistoryTask::Rebuild { request, earlier }).await?;
+        let purpose = (SiteRequest::Rebuild, request.digest());
+        let task = HistoryTask::Rebuild { request, earlier };
+        let output = self.run_for_client(purpose, &sites, task).await?;
         let HistoryOutcome::Rebuilt(report) = &output.record.outcome else {
             return Err(rejected("the sites did not rebuild their histories"));
         };
@@ -99,7 +97,8 @@ impl Coordinator {
             return Ok(());
         }
         let task = HistoryTask::Freeze(request.clone());
-        let output = self.run_while_ready(&self.charter().site_set(), task).await?;
+        let purpose = (SiteRequest::Freeze, request.digest());
+        let output = self.run_for_client(purpose, &self.charter().site_set(), task).await?;
         match &output.record.outcome {
             HistoryOutcome::Freeze(Ok(())) => self.record(entries(&output, [])).await,
             HistoryOutcome::Freeze(Err(reason)) => Err(rejected(reason)),
@@ -133,37 +132,15 @@ impl Coordinator {
     }
 
     /// Runs a job on the history for a waiting client.
-    async fn run_while_ready(
+    async fn run_for_client(
         &self,
+        purpose: (SiteRequest, Digest),
         sites: &SiteSet,
         task: HistoryTask,
     ) -> Result<CertifiedOutput<HistoryUpdate>, RequestError> {
         let uploaded = UploadedBytes::default();
         let job = self.run_history_job(sites, task, None, &uploaded);
-        self.while_ready(sites, job).await?.map_err(request_failure)
-    }
-
-    /// Runs a job for a waiting client, and gives up as soon as one of its sites is lost. The job
-    /// itself would wait for that site, even if it has left the consortium.
-    pub(crate) async fn while_ready<T>(
-        &self,
-        sites: &SiteSet,
-        job: impl Future<Output = T>,
-    ) -> Result<T, RequestError> {
-        let lost = async {
-            loop {
-                tokio::time::sleep(READINESS_POLL_INTERVAL).await;
-                let mut healths = sites.iter().map(|site| self.site_connections.health(site));
-                if let Some(lost) = healths.find(|health| health.worker_threads == 0) {
-                    return RequestError::Unavailable(format!("site {} was lost", lost.name));
-                }
-            }
-        };
-        tokio::select! {
-            biased;
-            output = job => Ok(output),
-            error = lost => Err(error),
-        }
+        self.while_answering(purpose, sites, job).await?.map_err(request_failure)
     }
 
     async fn record(&self, entries: Vec<Entry>) -> Result<(), RequestError> {

@@ -56,12 +56,18 @@ pub(crate) enum RunError {
     Job(#[from] JobFailure),
 }
 
-/// Runs a scan until it ends or its lease is lost.
-pub(crate) async fn drive(coordinator: Arc<Coordinator>, id: ScanId, lease: Lease) {
+/// Runs a scan until it ends or its lease is lost. `queued_waits` are what its sites cost it while it
+/// had no slot.
+pub(crate) async fn drive(
+    coordinator: Arc<Coordinator>,
+    id: ScanId,
+    lease: Lease,
+    mut queued_waits: Vec<super::SiteWait>,
+) {
     let work = async {
         // A failed write may or may not have happened, so every retry starts from the ledger.
         loop {
-            match drive_from_ledger(&coordinator, &id, &lease).await {
+            match drive_from_ledger(&coordinator, &id, &lease, &mut queued_waits).await {
                 Ok(()) => return,
                 Err(LedgerError::Fenced) => {
                     return tracing::warn!(scan = %id, "another coordinator took over");
@@ -80,12 +86,14 @@ async fn drive_from_ledger(
     coordinator: &Arc<Coordinator>,
     id: &ScanId,
     lease: &Lease,
+    queued_waits: &mut Vec<super::SiteWait>,
 ) -> Result<(), LedgerError> {
     let view = &coordinator.view;
     view.confirm(0).await?;
-    let Some(scan) = view.scan(id).filter(|scan| scan.terminal_status.is_none()) else {
+    let Some(mut scan) = view.scan(id).filter(|scan| scan.terminal_status.is_none()) else {
         return Ok(());
     };
+    scan.waits.append(queued_waits);
     let digest = scan.request.digest();
     let terminal_status =
         match coordinator.freezes.get(coordinator, scan.request.body.freeze).await? {

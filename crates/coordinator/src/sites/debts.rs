@@ -12,7 +12,7 @@ use cofit_protocol::site::AnyId;
 pub(crate) enum Purpose {
     /// The key exchange of an epoch, which every scan on these sites needs.
     Keys(SiteSet),
-    /// A job for the scans with these digests. Other scans may wait behind it in `queue`.
+    /// A job for the scans or other requests with these digests. Scans may wait behind it in `queue`.
     Job { scans: Vec<Digest>, queue: Option<Queue> },
 }
 

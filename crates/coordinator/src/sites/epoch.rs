@@ -127,10 +127,22 @@ impl<'a> JobAttempts<'a> {
         let queue = match &job {
             Job::Batch { .. } => Some(Queue::Batches(sites.clone())),
             Job::History(job) => {
-                if let HistoryTask::Admit { candidates, .. } = &job.task {
-                    scans.extend(candidates.iter().map(|candidate| candidate.request.digest()));
+                match &job.task {
+                    HistoryTask::Admit { candidates, .. } => {
+                        scans.extend(candidates.iter().map(|candidate| candidate.request.digest()))
+                    }
+                    HistoryTask::Rebuild { request, .. } => scans.push(request.digest()),
+                    HistoryTask::Freeze(request) => scans.push(request.digest()),
                 }
                 Some(Queue::History)
+            }
+            Job::Freeze(request) => {
+                scans.push(request.digest());
+                None
+            }
+            Job::Traits(request) => {
+                scans.push(request.digest());
+                None
             }
             _ => None,
         };
@@ -174,7 +186,7 @@ impl EpochManager {
             },
         };
         match error {
-            ExchangeError::ConnectionClosed => Ok(None),
+            ExchangeError::ConnectionClosed | ExchangeError::GaveWay => Ok(None),
             ExchangeError::Declined(site, reason) => Err(JobFailure::declined(site, reason)),
             ExchangeError::DeclinedMembers(site, declines) => {
                 Err(JobFailure::of_members(site, declines, &attempts.job))

@@ -30,6 +30,8 @@ pub(crate) struct Exchange {
 pub(crate) enum ExchangeError {
     /// One of its connections closed.
     ConnectionClosed,
+    /// A site has let another job use its history first.
+    GaveWay,
     /// A site declined to take part.
     Declined(SiteName, DeclineReason),
     /// A site declined these members of a scan group, which it names by their index in the job.
@@ -97,6 +99,7 @@ impl Exchange {
                         sanitise(reason)
                     )));
                 }
+                Reply::GaveWay => return Err(ExchangeError::GaveWay),
                 Reply::AwaitsOthers(awaits_others) => {
                     self.set_owed(site_index, self.awaited[site_index] && !awaits_others);
                 }

@@ -1,5 +1,8 @@
 //! Lets one job at a time use the history of scans, without a deadlock between sites.
 
+use std::convert::Infallible;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use cofit_core::{SecureSum, SiteSet};
@@ -10,8 +13,13 @@ use tokio::sync::{Mutex, MutexGuard, broadcast, watch};
 
 use super::rounds::{JobHandle, PendingTotal};
 
-/// How long a job waits for the history before it asks the holder to give way.
+/// How long a job waits for the history before it asks the holder to give way. The holder does so
+/// only if it has itself waited that long for one total.
 const PATIENCE: Duration = Duration::from_secs(15);
+/// How often the waiting job asks again.
+const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
+/// The most times that the holder's wait is doubled, which makes it about an hour.
+const MAX_DOUBLINGS: u32 = 8;
 /// How often a waiting job looks at whether the holder is waiting for other sites.
 const HOLDER_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -20,14 +28,20 @@ pub(super) struct HistoryLock {
     history: Mutex<History>,
     /// Shows whether the job that last took the lock is waiting for a total.
     holder: watch::Sender<PendingTotal>,
+    pub turns: Turns,
+}
+
+/// Decides when a job gives way to another.
+pub(super) struct Turns {
     /// Carries the site set of each job that has run out of patience.
     impatient: broadcast::Sender<SiteSet>,
+    /// How many jobs have given way since one last finished.
+    given_way: AtomicU32,
 }
 
 impl HistoryLock {
     pub(super) fn new(history: History) -> Self {
-        let (holder, impatient) = (watch::Sender::default(), broadcast::Sender::new(16));
-        Self { history: Mutex::new(history), holder, impatient }
+        Self { history: Mutex::new(history), holder: watch::Sender::default(), turns: Turns::new() }
     }
 
     /// Takes the lock, together with the other sites of the job.
@@ -57,12 +71,6 @@ impl HistoryLock {
     /// Takes this site's lock. The coordinator is told while the holder waits for other sites, so
     /// that their delay is not blamed on this one.
     async fn lock_here(&self, sites: &SiteSet, job: &JobHandle) -> MutexGuard<'_, History> {
-        let complain = async {
-            loop {
-                tokio::time::sleep(PATIENCE).await;
-                self.impatient.send(sites.clone()).ok();
-            }
-        };
         let mut reported = false;
         let mut report = |awaits_others| {
             if std::mem::replace(&mut reported, awaits_others) != awaits_others {
@@ -79,18 +87,104 @@ impl HistoryLock {
         let guard = tokio::select! {
             biased;
             guard = self.history.lock() => guard,
-            never = complain => never,
+            never = self.turns.keep_asking(sites) => match never {},
             never = watch_holder => never,
         };
         report(false);
         self.holder.send_replace(job.pending_total.clone());
         guard
     }
+}
 
-    /// Returns once a job that leaves out some of `sites` has waited too long. A job on `sites` should
-    /// then give way, since it may be stuck on a site that the other does not need.
-    pub(super) async fn is_wanted_without(&self, sites: &SiteSet) {
+impl Turns {
+    fn new() -> Self {
+        Self { impatient: broadcast::Sender::new(16), given_way: AtomicU32::default() }
+    }
+
+    /// Asks other jobs to give way to one on `sites`, once that has waited too long.
+    async fn keep_asking(&self, sites: &SiteSet) -> Infallible {
+        tokio::time::sleep(PATIENCE).await;
+        loop {
+            self.impatient.send(sites.clone()).ok();
+            tokio::time::sleep(REQUEST_INTERVAL).await;
+        }
+    }
+
+    /// Runs the work of a job on `sites`, or returns `None` if it gives way.
+    ///
+    /// It gives way if it gets no total while a job waits that leaves out some of `sites`, since it
+    /// may be stuck on a site that the other does not need. The wait doubles until some job finishes,
+    /// so that two jobs with very slow rounds do not take turns at giving way for ever.
+    pub(super) async fn run<T>(
+        &self,
+        sites: &SiteSet,
+        total: &PendingTotal,
+        work: impl Future<Output = T>,
+    ) -> Option<T> {
+        let is_stuck = || {
+            let limit = PATIENCE * (1 << self.given_way.load(Relaxed).min(MAX_DOUBLINGS));
+            total.awaited_for() >= Some(limit)
+        };
         let mut impatient = self.impatient.subscribe();
-        while !impatient.recv().await.is_ok_and(|theirs| !sites.is_subset(&theirs)) {}
+        let is_in_the_way = async {
+            while !impatient
+                .recv()
+                .await
+                .is_ok_and(|theirs| !sites.is_subset(&theirs) && is_stuck())
+            {}
+        };
+        tokio::select! {
+            biased;
+            output = work => {
+                self.given_way.store(0, Relaxed);
+                Some(output)
+            }
+            () = is_in_the_way => {
+                self.given_way.fetch_add(1, Relaxed);
+                None
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cofit_core::SiteName;
+
+    use super::*;
+
+    /// Returns whether a job with ten rounds of this length finishes while one on other sites waits.
+    async fn finishes(turns: &Turns, round_seconds: u64) -> bool {
+        let sites = |names: [&str; 2]| names.into_iter().map(SiteName::from).collect::<SiteSet>();
+        let (own, other, total) = (sites(["a", "b"]), sites(["a", "c"]), PendingTotal::default());
+        let work = async {
+            for round in 0..10 {
+                let _total = total.expect(round);
+                tokio::time::sleep(Duration::from_secs(round_seconds)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            output = turns.run(&own, &total, work) => output.is_some(),
+            never = turns.keep_asking(&other) => match never {},
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_job_keeps_the_history_and_a_stuck_one_gives_way() {
+        let turns = Turns::new();
+        assert!(finishes(&turns, 10).await);
+        let began = tokio::time::Instant::now();
+        assert!(!finishes(&turns, 100_000).await);
+        assert!(began.elapsed() <= PATIENCE + REQUEST_INTERVAL);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn jobs_with_very_slow_rounds_do_not_give_way_for_ever() {
+        let (turns, mut outcomes) = (Turns::new(), Vec::new());
+        for _ in 0..4 {
+            outcomes.push(finishes(&turns, 40).await);
+        }
+        assert_eq!(outcomes, [false, false, true, false]);
     }
 }

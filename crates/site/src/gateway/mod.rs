@@ -128,6 +128,9 @@ struct GatewayState {
     quality: QualityState,
     /// Lets one model be built at a time, because building takes several times the model's memory.
     model_build_lock: Mutex<()>,
+    /// Lets one list of traits read the phenotypes at a time. A read that hangs keeps its thread even
+    /// after its job has ended.
+    traits_lock: Mutex<()>,
     /// Lets [`MAX_COMPUTING_PLANS`] plans compute at once.
     planning_permits: Semaphore,
     /// Lets one scan at a time keep a copy of the phenotypes.
@@ -179,6 +182,7 @@ impl Gateway {
             input_files: InputFiles::new(&self),
             quality: QualityState::default(),
             model_build_lock: Mutex::default(),
+            traits_lock: Mutex::default(),
             planning_permits: Semaphore::new(MAX_COMPUTING_PLANS),
             table_copy_lock: Default::default(),
             credentials,

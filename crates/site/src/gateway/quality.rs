@@ -22,7 +22,7 @@ type ObserverKey = (Digest, SiteSet);
 /// then supplies.
 #[derive(Default)]
 pub(super) struct QualityState {
-    /// The observers, with the oldest first.
+    /// The observers, with the one that has gone longest without a row first.
     observers: Mutex<VecDeque<(ObserverKey, ScanObserver)>>,
     /// Held while the findings are read, changed and written.
     findings_lock: tokio::sync::Mutex<()>,
@@ -51,14 +51,13 @@ impl QualityState {
         let mut observers = self.observers();
         let key = (scan.digest, sites.clone());
         let position = observers.iter().position(|(known, _)| *known == key);
-        let position = position.unwrap_or_else(|| {
-            if observers.len() == MAX_OBSERVED_SCANS {
-                observers.pop_front();
-            }
-            observers.push_back((key, ScanObserver::new(scan.layout())));
-            observers.len() - 1
-        });
-        rows.iter().for_each(|row| observers[position].1.observe(row));
+        let known = position.and_then(|position| observers.remove(position));
+        let (key, mut observer) = known.unwrap_or_else(|| (key, ScanObserver::new(scan.layout())));
+        rows.iter().for_each(|row| observer.observe(row));
+        if observers.len() == MAX_OBSERVED_SCANS {
+            observers.pop_front();
+        }
+        observers.push_back((key, observer));
     }
 
     /// Returns the digest of a scan's rows, if this gateway has seen all of them on `sites`.

@@ -4,12 +4,14 @@
 //! returns the total, which the job verifies and unmasks.
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use cofit_core::SecureSum;
 use cofit_masking::{Contribution, Masked, MaskingSession};
 use cofit_protocol::site::{JobId, Reply};
 use cofit_transport::Reservation;
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use super::audit::AuditedSender;
 use super::decline::DeclineReason;
@@ -44,13 +46,13 @@ pub(super) struct RemoteSum {
 #[derive(Clone, Default)]
 pub(super) struct PendingTotal(Arc<Mutex<Option<RoundReceiver>>>);
 
-/// The round that a job is waiting for, and the channel to that job.
-type RoundReceiver = (u32, oneshot::Sender<Masked>);
+/// The round that a job is waiting for, since when, and the channel to that job.
+type RoundReceiver = (u32, Instant, oneshot::Sender<Masked>);
 
 impl PendingTotal {
-    fn expect(&self, round: u32) -> oneshot::Receiver<Masked> {
+    pub(super) fn expect(&self, round: u32) -> oneshot::Receiver<Masked> {
         let (to_job, total) = oneshot::channel();
-        *self.0.lock().expect("no holder panicked") = Some((round, to_job));
+        *self.0.lock().expect("no holder panicked") = Some((round, Instant::now(), to_job));
         total
     }
 
@@ -59,10 +61,15 @@ impl PendingTotal {
         self.0.lock().expect("no holder panicked").is_some()
     }
 
+    /// Returns how long the job has been waiting for its present total, if it is waiting for one.
+    pub(super) fn awaited_for(&self) -> Option<Duration> {
+        self.0.lock().expect("no holder panicked").as_ref().map(|(_, since, _)| since.elapsed())
+    }
+
     /// Passes `total` to the job if it is waiting for `round`, and drops it otherwise.
     pub(super) fn deliver(&self, round: u32, total: Masked) {
         let mut slot = self.0.lock().expect("no holder panicked");
-        if let Some((_, to_job)) = slot.take_if(|(expected, _)| *expected == round) {
+        if let Some((.., to_job)) = slot.take_if(|(expected, ..)| *expected == round) {
             drop(to_job.send(total));
         }
     }

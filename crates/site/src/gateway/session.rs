@@ -32,6 +32,9 @@ const MAX_JOBS: usize = 8192;
 /// The most freezes and jobs on the history that run at once. Each holds a whole table in memory,
 /// and a coordinator can replay their signed requests.
 const MAX_LARGE_JOBS: usize = 16;
+/// The most lists of traits that are made at once. They have a limit of their own, so that those which
+/// wait for a hung site take nothing from scans.
+const MAX_TRAITS_JOBS: usize = 8;
 /// The most plans that are made at once, which allows one for each running scan.
 const MAX_PLAN_JOBS: usize = 128;
 /// The memory that is reserved for a job's own future, apart from its sums.
@@ -205,7 +208,10 @@ impl CoordinatorSession {
             }
             ToSite::ReportPosition => return self.to_witness.send_modify(|_| {}),
             ToSite::ScanEnded(scan) => {
-                self.sender.site.quality.forget(scan);
+                // A cancelled scan can be resumed, and its checks then need the earlier rows too.
+                if self.sender.site.check_not_cancelled(scan).is_ok() {
+                    self.sender.site.quality.forget(scan);
+                }
                 return kept_columns::discard(&self.sender.site, &[ScanId::of(scan)].into());
             }
             ToSite::ScansEnded(scans) => return kept_columns::discard(&self.sender.site, &scans),
@@ -309,6 +315,7 @@ impl CoordinatorSession {
         let limit = match job {
             Job::Batch { .. } => None,
             Job::Plan { .. } => Some(MAX_PLAN_JOBS),
+            Job::Traits(_) => Some(MAX_TRAITS_JOBS),
             _ => Some(MAX_LARGE_JOBS),
         };
         let alike = self.jobs.values().filter(|job| job.limit == limit && !job.task.is_finished());

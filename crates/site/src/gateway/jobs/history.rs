@@ -7,6 +7,7 @@ use std::sync::Arc;
 use cofit_core::{Digest, SecureSum, SiteSet};
 use cofit_disclosure::checks::{History, HistoryError, HistoryRecord};
 use cofit_protocol::history::{HistoryJob, HistoryOutcome, HistoryTask, HistoryUpdate};
+use cofit_protocol::site::Reply;
 use tokio::sync::MutexGuard;
 
 use super::{DeclineReason, GatewayState, VerifiedScan, admit, freeze, rebuild};
@@ -60,12 +61,13 @@ impl<'a> HistoryRun<'a> {
                 HistoryTask::Freeze(request) => freeze::accept(self, request, sum).await,
             }
         };
-        let outcome = tokio::select! {
-            biased;
-            outcome = work => outcome,
-            () = self.site.history.is_wanted_without(self.sites) => Err(
-                "another site is slow to check its history, so a scan without that site goes first".into()
-            ),
+        let JobHandle { id, pending_total, .. } = self.handle;
+        let Some(outcome) = self.site.history.turns.run(self.sites, pending_total, work).await
+        else {
+            // This is no decline, which the coordinator would count against this site.
+            tracing::warn!("another site is slow to check its history, so another job goes first");
+            self.sender.reply(*id, Reply::GaveWay);
+            return std::future::pending().await;
         };
         let (record, outcome) = match outcome {
             Ok(outcome) => outcome,

@@ -68,7 +68,9 @@ pub(super) async fn check(
                 "because the scan's rows are on more than one site set; submit the scan again to \
                  have that done"
             }
-            false => "because every gateway restarted during the scan",
+            false => {
+                "because every gateway restarted during the scan, or forgot it while it was stopped"
+            }
         };
         notices.push(format!("{} in full, {cause}", QualityVerdicts::NOT_MADE));
     }

@@ -24,7 +24,10 @@ pub(super) async fn list(
     request.current_analyst(site.charter()).map_err(|error| error.to_string())?;
     request.check_expiry()?;
     let manifest = site.pool.manifest().await;
-    let Inputs { table, withdrawn } = site.inputs(&manifest)?;
+    let Inputs { table, withdrawn } = {
+        let _one_at_a_time = site.traits_lock.lock().await;
+        site.inputs(&manifest)?
+    };
     let samples = withdrawn.without_values(&manifest.samples, HIDDEN_WITH_WITHDRAWN);
     table.check_ids().map_err(|error| error.to_string())?;
     let allowed = site.settings.allowed_columns.as_ref();

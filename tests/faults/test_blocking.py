@@ -1,0 +1,195 @@
+"""One job or one bad link holds up no other work, and a client reaches a sound coordinator."""
+
+import ctypes
+import json
+import os
+import re
+import signal
+import sqlite3
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager, suppress
+from datetime import datetime
+from pathlib import Path
+
+import pytest
+from e2e.cluster import (
+    COFIT,
+    HANG_TIMEOUT_S,
+    NO_ADMISSION,
+    Cluster,
+    pause,
+    paused,
+    processes_under,
+    synth,
+    until,
+)
+
+from .rig import signal_all
+from .stages import LOGISTIC, export, submit
+
+COORDINATOR, HEIGHT = "coordinator-1", ("--pheno", "height")
+
+
+@contextmanager
+def background(cluster, *words, **options):
+    """Runs a command of the analyst, and kills it when the block ends."""
+    with subprocess.Popen([COFIT, *words, "--profile", cluster.profile], **options) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("blocking")
+    data = synth(folder / "data", sites=3, people=1500, variants=200)
+    with Cluster(data, folder / "state", NO_ADMISSION) as cluster:
+        yield cluster
+
+
+def test_waiting_by_a_prefix_outlasts_an_outage(cluster, tmp_path):
+    scan, said = cluster.submit(*HEIGHT), tmp_path / "stderr"
+    cluster.kill(COORDINATOR)
+    with open(said, "w") as stderr, background(cluster, "scan", "wait", scan[:6], stderr=stderr) as wait:
+        # The notice follows an attempt that has used up its time, as one of any other command would.
+        until(lambda: "still trying" in said.read_text() or wait.poll(), "the first attempt to fail")
+        cluster.start(COORDINATOR)
+        assert wait.wait(HANG_TIMEOUT_S) == 0, said.read_text()
+
+
+def test_a_look_up_and_a_timeout_do_not_wait_for_a_slot(cluster):
+    def logged_at(event, scan):
+        found = re.search(rf"^(\S+) .*{event} scan={scan}", cluster.log(COORDINATOR), re.M)
+        return found and datetime.fromisoformat(found[1])
+
+    def running_time(scan):
+        return logged_at("ended", scan) - logged_at("running", scan)
+
+    cluster.kill("site02-gateway")
+    # These keep their slots for hours, and the next scan cannot start before one is cancelled.
+    long = [cluster.submit(*HEIGHT) for _ in range(32)]
+    queued = cluster.submit(*HEIGHT, "--site-timeout", "16s")
+    look_up = cluster.submit(*HEIGHT, "--chr", "22", "--site-timeout", "16s")
+    until(lambda: logged_at("running", look_up), "the look-up to start")
+    assert cluster.outcome(look_up)["state"] == "incomplete"
+    assert not logged_at("running", queued)
+    cluster.run("scan", "cancel", long[0])
+    assert "site site02 did not respond" in cluster.outcome(queued)["reason"]
+    # The queued scan has waited out its timeout already, and gives the site only a moment more.
+    assert running_time(queued) < running_time(look_up) * 0.9
+    cluster.start("site02-gateway")
+    cluster.run("scan", "resume", queued)
+    cluster.run("scan", "wait", queued, *long[1:])
+
+
+def test_every_command_leaves_a_coordinator_that_cannot_read_the_ledger(tmp_path):
+    def is_helper(pid):
+        with suppress(OSError):
+            return f"\nPPid:\t{coordinator}\n" in Path(f"/proc/{pid}/status").read_text()
+
+    def pause_between_commits():
+        """A helper that is paused within a commit would block both coordinators."""
+        for pid in helpers:
+            pause(pid)
+        if is_ledger_free(cluster):
+            return True
+        signal_all(helpers, signal.SIGCONT)
+
+    data = synth(tmp_path / "data", sites=3, people=1500, variants=200)
+    with Cluster(data, tmp_path / "state", NO_ADMISSION, coordinators=2) as cluster:
+        cluster.wait(scan := cluster.submit(*HEIGHT))
+        coordinator = cluster.node(name=COORDINATOR)["pid"]
+        helpers = list(filter(is_helper, processes_under(cluster.state / "ledger")))
+        assert helpers
+        until(pause_between_commits, "a pause between two commits")
+        commands = [
+            ("scan", "list"),
+            ("scan", "wait", scan[:6]),
+            ("scan", "cancel", scan),
+            ("scan", "submit", *HEIGHT),
+            ("traits",),
+        ]
+        with ThreadPoolExecutor(len(commands)) as pool:
+            listed, *_ = pool.map(lambda words: cluster.run(*words), commands)
+        assert scan in listed.stdout
+
+
+def is_ledger_free(cluster):
+    """Whether the embedded ledger's write lock can be had within a second."""
+    with closing(sqlite3.connect(cluster.state / "ledger/ledger.sqlite", timeout=1)) as ledger:
+        try:
+            ledger.execute("BEGIN IMMEDIATE")
+        except sqlite3.OperationalError:
+            return False
+        return True
+
+
+@contextmanager
+def file_system_hangs(file, mount):
+    """Puts a file on a FUSE file system that nobody serves, as when a file server has stopped."""
+    libc = ctypes.CDLL(None)
+    mount.mkdir()
+    try:
+        device = os.open("/dev/fuse", os.O_RDWR)
+    except OSError:
+        pytest.skip("a file system that hangs needs /dev/fuse")
+    options = f"fd={device},rootmode=40000,user_id={os.getuid()},group_id={os.getgid()}"
+    try:
+        if libc.mount(b"none", bytes(mount), b"fuse", 0, options.encode()):
+            pytest.skip("a file system that hangs needs the right to mount one")
+        file.unlink()
+        file.symlink_to(mount / file.name)
+        yield
+    finally:
+        os.close(device)
+        libc.umount2(bytes(mount), 2)  # This is MNT_DETACH.
+
+
+def test_a_hung_file_system_stops_neither_the_traits_nor_the_scans_of_other_sites(tmp_path):
+    def lists_begun():
+        days = Path(cluster.node(name="site01-gateway")["state_dir"], "audit").iterdir()
+        return sum(day.read_text().count("is the list of traits") for day in days)
+
+    data = synth(tmp_path / "data", sites=6, people=3000, variants=200)
+    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+        sound, other = sorted(cluster.status()["groups"])
+        assert "site01" in sound
+        with file_system_hangs(data / "sites" / other[0] / "phenotypes.tsv", tmp_path / "mount"):
+            for _ in range(16):
+                before = lists_begun()
+                with background(cluster, "traits"):
+                    until(lambda: lists_begun() > before, "the list to begin", interval_s=0.1)
+            cluster.wait(cluster.submit(*HEIGHT, "--sites", ",".join(sound)))
+            listed = json.loads(cluster.run("traits", "--json").stdout)
+        assert listed["absent_sites"] == other
+        assert "height" in [trait["name"] for trait in listed["traits"]]
+        assert "too many jobs" not in cluster.log("site01-gateway")
+
+
+def test_a_scan_leaves_a_coordinator_whose_link_to_one_site_keeps_breaking(new_rig):
+    rig = new_rig(coordinators=2)
+    with rig.fault("large messages break a link", ["site01"]):
+        with paused(rig.cluster.node(name="site02-worker-1")["pid"]):
+            scan = submit(rig, *LOGISTIC, "--on-site-loss", "reduce", "--site-timeout", "4m")
+            rig.network.narrow.append(("site01", rig.holder(scan), "up"))
+        assert rig.client.wait(scan)
+        assert export(rig, scan).site_sets == {",".join(sorted(rig.sites))}
+        rig.network.narrow.clear()
+    rig.check()
+
+
+def test_a_cancelled_and_resumed_scan_still_checks_the_sites(tmp_path):
+    error, worker = {"site-error": "site02:ambiguous-strand"}, "site01-worker-1"
+    data = synth(tmp_path / "data", sites=6, people=3000, variants=20_000, **error)
+    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+        with paused(cluster.node(name=worker)["pid"]):
+            scan = cluster.submit(*HEIGHT, "--covar", "age,sex", "--site-intercepts")
+            cluster.hold_midway(scan, worker)
+            cluster.run("scan", "cancel", scan)
+        cluster.run("scan", "resume", scan)
+        status = cluster.outcome(scan)
+    assert status["state"] == "complete"
+    assert any("site02" in notice for notice in status["notices"]), status["notices"]
+    assert not any("restarted" in notice for notice in status["notices"])
