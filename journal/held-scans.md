@@ -26,8 +26,8 @@ Two jobs on overlapping site sets can reach two sites in opposite orders.
 - Letting the newer job abort the older makes both retry, and they can abort each other for ever.
 - Chosen: the first site of each privacy group locks in the charter's order, one round for each group, and then the others lock.
 
-A job reads its files, and waits one round for all sites to have done so, before it takes the lock. If a site hangs later, the job gives way after 15 s to
-one that does not need all of its sites. Only the hung read has a test.
+A job reads its files, and waits one round for all sites to have done so, before it takes the lock. If a site hangs later, the job gives way to
+one that does not need all of its sites, after 15 s without a total ([why](bugs/slow-admissions-abort.md)).
 
 ## Reading a history back
 

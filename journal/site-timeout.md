@@ -108,4 +108,5 @@ It would let such a site rejoin by itself, but a scan would then need two site s
 
 **What remains.** If one site hangs while another restarts five times or more, always within a timeout, a hang cannot be told from a slow
 round. The site that restarts is then lost, and the reason names the silent one too. A scan that waits while another coordinator runs
-its admission sees only absences there, and not silences. A scan that waits for a slot has no driver, and so no clock.
+its admission sees only absences there, and not silences. A scan that waits for a slot has no driver, and
+[takes over the running scans' lost time](bugs/queued-scans-have-no-timeout.md).

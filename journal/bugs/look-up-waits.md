@@ -1,16 +1,15 @@
 # A look-up waits for its analyst's long scans
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of faults and upkeep.
 
 **How it showed.** It happens from 32 long scans on.
 
-**Cause.** Look-ups need one of the same 32 slots. This comes from reading the code.
+**Cause.** Look-ups needed one of the same 32 slots.
 
-**Fix.** None yet. Proposed: give them slots of their own.
+**Fix.** Eight look-ups may run besides the scans that have a slot.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** A gateway and its workers may hold eight more models. This was not measured.
 
-**Test.** `tests/known_issues/test_stuck_scans.py::test_a_look_up_does_not_wait_for_32_long_scans`, which is
-expected to fail.
+**Test.** `tests/faults/test_blocking.py::test_a_look_up_and_a_timeout_do_not_wait_for_a_slot`.

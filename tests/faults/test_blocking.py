@@ -52,9 +52,9 @@ def cluster(tmp_path_factory):
 def test_waiting_by_a_prefix_outlasts_an_outage(cluster, tmp_path):
     scan, said = cluster.submit(*HEIGHT), tmp_path / "stderr"
     cluster.kill(COORDINATOR)
-    with open(said, "w") as stderr, background(cluster, "scan", "wait", scan[:6], stderr=stderr) as wait:
-        # The notice follows an attempt that has used up its time, as one of any other command would.
-        until(lambda: "still trying" in said.read_text() or wait.poll(), "the first attempt to fail")
+    with open(said, "w") as log, background(cluster, "scan", "wait", scan[:6], stderr=log) as wait:
+        # The notice comes when the retries have run out, which ends any other command.
+        until(lambda: "still trying" in said.read_text() or wait.poll(), "the retries to run out")
         cluster.start(COORDINATOR)
         assert wait.wait(HANG_TIMEOUT_S) == 0, said.read_text()
 

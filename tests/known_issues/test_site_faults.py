@@ -3,7 +3,6 @@
 A slow machine can change which of two events comes first, so these tests are not strict.
 """
 
-import json
 import re
 import signal
 import time
@@ -14,7 +13,6 @@ from faults.rig import signal_all
 from faults.test_lost_time import reads_hang
 
 from .marker import inconclusive, known_issue, require
-from .study import Study
 from .support import DISEASE, HEIGHT, answers_soon, finish, ledger_helpers, soon
 
 GATEWAY, SECOND_COORDINATOR = "site02-gateway", "coordinator-2"
