@@ -17,6 +17,7 @@ from pathlib import Path
 PIECE_BYTES = 1 << 16
 PIECES_IN_FLIGHT = 64
 MAX_NARROW_BYTES = 4000
+NARROW_STALL_S = 3
 
 
 @dataclass
@@ -38,7 +39,7 @@ class Network:
         self.bytes_to_analysts = 0
         # Each is (site, coordinator, "up" or "down").
         self.cuts = []
-        # The same for the paths on which only small messages pass, and any other breaks the link.
+        # The same for the paths on which a large message stalls the link, and then breaks it.
         self.narrow = []
         self._gateways, self._servers, self._writers = gateways, [], defaultdict(set)
         self._loop = asyncio.new_event_loop()
@@ -109,7 +110,10 @@ class Network:
             await asyncio.sleep(due - time.monotonic())
             while path in self.cuts:
                 await asyncio.sleep(0.01)
-            if not piece or (path in self.narrow and len(piece) > MAX_NARROW_BYTES):
+            if path in self.narrow and len(piece) > MAX_NARROW_BYTES:
+                await asyncio.sleep(NARROW_STALL_S)
+                raise ConnectionResetError
+            if not piece:
                 raise ConnectionResetError
             if not path[0] and path[2] == "down":
                 self.bytes_to_analysts += len(piece)
