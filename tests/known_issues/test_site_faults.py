@@ -13,7 +13,7 @@ from faults.rig import signal_all
 from faults.test_lost_time import reads_hang
 
 from .marker import inconclusive, known_issue, require
-from .support import DISEASE, HEIGHT, answers_soon, finish, ledger_helpers, soon
+from .support import DISEASE, HEIGHT, answers_soon, finish, ledger_helpers
 
 GATEWAY, SECOND_COORDINATOR = "site02-gateway", "coordinator-2"
 

@@ -1,11 +1,11 @@
 """With every node up, a scan completes: after upkeep, and whatever other analysts submit."""
 
 import numpy as np
-from e2e.cluster import SMALL_GROUPS, synth, until
+from e2e.cluster import SMALL_GROUPS
 
 from .marker import known_issue, require
 from .study import Study
-from .support import DISEASE, HEIGHT, WORKER, finish, part_done, soon, state
+from .support import finish
 
 
 @known_issue("people who are separated at one site make two scans differ at that site")

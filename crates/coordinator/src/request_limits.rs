@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use cofit_core::defence::Defence;
 use cofit_core::{Digest, SiteName, SiteSet};
 use cofit_masking::PublicKey;
 use cofit_protocol::analyst::{Request, RequestError, Response};
@@ -137,7 +138,8 @@ impl Coordinator {
     ) -> Result<T, SiteFault> {
         let RequestPermits { lists, changes } = &self.request_permits;
         let permits = if matches!(kind, SiteRequest::Traits) { lists } else { changes };
-        let _permit = permits.acquire().await;
+        let _permit =
+            if Defence::RequestPermits.is_enabled() { permits.acquire().await.ok() } else { None };
         tokio::select! {
             biased;
             output = job => Ok(output),

@@ -53,6 +53,8 @@ pub enum Defence {
     MinSampleCount,
     /// Genotype stores match their checksums. The fuzzer disables this to reach the decoders.
     RecordChecksums,
+    /// A coordinator runs only a few jobs at once for analysts' requests.
+    RequestPermits,
 }
 
 /// An unmasked vector at a site, in fixed point. Attack tests compare what they recover with it.

@@ -125,6 +125,8 @@ async fn stalling_sites(testbed: &Testbed, upload: Option<Masked>) -> Vec<AbortO
 #[test]
 fn a_site_that_answers_every_job_with_a_huge_upload() {
     is_bounded(async |testbed| {
+        // The freezes stand for the many jobs of scans, so they must all run at once.
+        defence::remove([defence::Defence::RequestPermits]);
         let _coordinator = testbed.honest_coordinator();
         let words = postcard::to_stdvec(&(0u8, vec![0u8; 2 * MIB])).unwrap();
         let _sites = stalling_sites(&testbed, Some(postcard::from_bytes(&words).unwrap())).await;
