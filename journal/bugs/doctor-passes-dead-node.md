@@ -1,22 +1,26 @@
 # `doctor` passes a node that cannot work
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the operator's tools and the clients.
 
-**How it showed.** It passes a gateway whose port is taken or whose genotypes are not the frozen ones, and a
-ledger with no replica connected. It also passes a custodian that exits at its start, because its settings do
-not give the pinned model.
+**How it showed.** It passed a gateway whose port was taken, whose `metrics` was no address, whose genotypes were not the frozen ones, or
+that could not decrypt its history. It also passed a ledger with no replica connected, and a custodian that exited at its start because its
+settings did not give the pinned model.
 
-**Cause.** It takes any listener for the node, compares only the number of variants, and reads only the
-replicas' setting. It never compares the custodian's model with the charter. This comes from reading the code.
+**Cause.** It took any listener for the node, compared only the number of variants, never opened the history, and read only the replicas'
+setting. It never compared the custodian's model with the charter.
 
-**Fix.** None yet. Proposed: check each of them.
+**Fix.** It checks each of them.
 
-**Cost.** None so far, since nothing has changed.
+- A node announces its addresses as abstract Unix sockets, so it is recognised while it is paused or busy. Any other listener must show the
+  node's key, or its metrics, as a node of an earlier release or in a container does.
+- The coordinator's report has the fingerprint that the freeze pins, which is compared with the site's store. If the workers keep shards,
+  the gateway reports their fingerprint, so that check needs a site that is running.
+- The connected replicas are counted against `synchronous_standby_names`.
+- A custodian that lacks the pinned model gets a trial build, with a copy of its release log.
 
-**Test.** `tests/known_issues/test_operator_commands.py::test_doctor_fails_for_a_gateway_whose_port_is_taken`,
-`tests/known_issues/test_operator_commands.py::test_doctor_fails_for_a_gateway_whose_genotypes_are_not_the_frozen_ones`,
-`tests/known_issues/test_operator_commands.py::test_doctor_fails_for_a_ledger_that_cannot_commit`,
-`tests/known_issues/test_imputation.py::test_doctor_fails_for_a_custodian_that_cannot_build_the_pinned_model`,
-which are expected to fail.
+**Cost.** The health report has new fields, and a gateway without a store sends one more message on each link. The trial build takes as
+long as the custodian's own. Nothing was measured.
+
+**Test.** `tests/operating/test_doctor_of_dead_nodes.py`, and `tests/operating/test_doctor.py::test_a_consortium_that_imputes`.

@@ -3,9 +3,9 @@
 import shutil
 from pathlib import Path
 
-from e2e.cluster import cofit, until
+from e2e.cluster import until
 from operating.test_charter import charter, is_accepted, new_analyst
-from operating.test_charter_history import COORDINATOR, accept, replace, separate_charters
+from operating.test_charter_history import replace, separate_charters
 from upgrade.fixture import restore
 from upgrade.test_edited_charters import RELEASE, SCANS, edit_charter
 
@@ -34,19 +34,6 @@ def test_a_site_that_is_removed_on_an_old_copy_leaves(start, tmp_path):
     until(Path(f"{hub}.diverged").exists, "the branch to be set aside")
     until(lambda: charter("check", hub)["fingerprint"] != branch, "the file to be replaced")
     require("site04" not in sum(charter("check", hub)["groups"], []), "site04 is still a member")
-
-
-@known_issue("a coordinator's doctor knows only of a branch in its own file")
-def test_the_coordinators_doctor_notices_sites_on_another_branch(start, tmp_path):
-    cluster = start(workers=1)
-    hub = separate_charters(cluster)
-    old, ben = old_copy(cluster, hub, tmp_path)
-    charter("remove", old, "--analyst", "ben")
-    for site in ("site01", "site02"):
-        accept(cluster, site, old)
-    until(lambda: not is_accepted(ben), "the coordinator to repeat the removal")
-    report = cofit("doctor", cluster.config(COORDINATOR), check=False)
-    require("branch" in report.stdout.replace(str(tmp_path), ""), "doctor names no branch")
 
 
 @known_issue("release 0.1.0 kept no former charter")

@@ -173,6 +173,15 @@ def test_a_consortium_that_imputes(tmp_path):
         cluster.kill("custodian")
         assert says(doctor(gateway)["custodian"], "fail", "start the custodian")
 
+        config = cluster.config("custodian")
+        settings = settings_of(config)
+        (Path(settings["state_dir"]) / "model").unlink()
+        released = sorted(Path(settings["release_log"]).iterdir())
+        assert says(doctor(config).get("model", ""), "ok", "will build")
+        amend(config, min_pool=settings["min_pool"] + 1)
+        assert says(doctor(config)["model"], "fail", "min_pool")
+        assert sorted(Path(settings["release_log"]).iterdir()) == released
+
 
 def test_a_worker_with_another_sites_store(cluster, examine):
     foreign = settings_of(cluster.config("site02-worker-1"))["store"]

@@ -29,6 +29,7 @@ mod local;
 pub mod node;
 mod output;
 mod phenotypes;
+mod presence;
 mod qc;
 mod reload;
 pub mod scan;

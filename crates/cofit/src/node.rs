@@ -28,6 +28,7 @@ use crate::config::{
 use crate::cores;
 use crate::exporter::MetricsExporter;
 use crate::local::PidFile;
+use crate::presence;
 use crate::reload::{GatewayDialer, NodeFiles};
 
 /// The options of every long-running role.
@@ -65,6 +66,8 @@ pub(crate) fn runtime(threads: usize) -> Result<Runtime> {
 /// Runs a coordinator, and its web page if one is configured, until the process is killed.
 pub(crate) fn coordinator(args: &NodeArgs) -> Result<()> {
     let config = Loaded::<CoordinatorConfig>::read(&args.config)?;
+    let CoordinatorConfig { key, listen: address, metrics, .. } = &config.settings;
+    announce(args, &config, key, [Some(address), metrics.as_ref()]);
     let files = NodeFiles::of_coordinator(&config)?;
     let (charter, identity) = (files.charter.clone(), files.identity.clone());
     serve(args, args.threads(config.settings.threads, cores().clamp(2, 8)), async {
@@ -100,6 +103,9 @@ pub(crate) fn coordinator(args: &NodeArgs) -> Result<()> {
 pub(crate) fn gateway(args: &NodeArgs) -> Result<()> {
     crate::allocator::limit_retained_memory();
     let mut config = Loaded::<GatewayConfig>::read(&args.config)?;
+    let GatewayConfig { key, listen: address, metrics, imputation, .. } = &config.settings;
+    let for_imputing = imputation.as_ref().map(|imputation| &imputation.address);
+    announce(args, &config, key, [Some(address), metrics.as_ref(), for_imputing]);
     config.settings.threads = args.threads.or(config.settings.threads);
     let settings = &config.settings;
     let mut gateway = configured_gateway(&config)?;
@@ -173,6 +179,7 @@ async fn start_imputing(
 /// Runs one of a site's workers until the process is killed.
 pub(crate) fn worker(args: &NodeArgs) -> Result<()> {
     let mut config = Loaded::<WorkerConfig>::read(&args.config)?;
+    announce(args, &config, &config.settings.key, [config.settings.metrics.as_ref()]);
     config.settings.threads = args.threads.or(config.settings.threads);
     let settings = &config.settings;
     ensure!(
@@ -215,6 +222,7 @@ pub(crate) fn worker(args: &NodeArgs) -> Result<()> {
 pub(crate) fn custodian(args: &NodeArgs) -> Result<()> {
     let config = Loaded::<CustodianConfig>::read(&args.config)?;
     let settings = &config.settings;
+    announce(args, &config, &settings.key, [Some(&settings.listen)]);
     let files = NodeFiles::read(&config, &settings.charter, &settings.key)?;
     let path = config.path(&settings.charter);
     let shown = crate::charter::file::latest(&path);
@@ -240,6 +248,19 @@ pub(crate) fn custodian(args: &NodeArgs) -> Result<()> {
         let arrivals = listen(&settings.listen, custodian.identity.clone().into(), sites).await?;
         Ok(custodian.run(arrivals).await?)
     })
+}
+
+/// Lets `cofit doctor` see the node's settings and addresses. A node that cannot listen exits.
+fn announce<'a>(
+    args: &NodeArgs,
+    config: &Loaded<impl serde::Serialize>,
+    key: &Path,
+    addresses: impl IntoIterator<Item = Option<&'a String>>,
+) {
+    presence::announce_settings(&args.config, &config.settings);
+    for address in addresses.into_iter().flatten() {
+        presence::announce_address(&config.path(key), address);
+    }
 }
 
 /// Returns the memory budget for one peer. The default is half of what the process may use, or 8 GB

@@ -1,8 +1,9 @@
 //! Reports the coordinator's health to operators, for `cofit doctor` and for metrics.
 //!
-//! It reads only memory, so it still answers while the ledger is unavailable.
+//! It waits only briefly for the freeze, and otherwise reads memory, so it still answers while the
+//! ledger is unavailable.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use cofit_core::SiteName;
 use cofit_protocol::HealthReport;
@@ -12,6 +13,9 @@ use metrics::{counter, gauge};
 use crate::Coordinator;
 use crate::ledger_view::LedgerStatus;
 
+/// How long a report waits for the freeze. Whoever asked for it waits twice as long.
+const FREEZE_TIMEOUT: Duration = Duration::from_secs(5);
+
 const STATES: [ScanState; 8] = {
     use ScanState::*;
     [Queued, Running, Complete, Incomplete, Refused, Failed, Cancelled, Held]
@@ -19,11 +23,41 @@ const STATES: [ScanState; 8] = {
 
 impl Coordinator {
     /// Returns the report for `cofit doctor`. A site that asks is not told about other sites.
-    pub(crate) fn health_report(&self, asking_site: Option<&SiteName>) -> HealthReport {
-        let sites = self.charter().site_set();
+    pub(crate) async fn health_report(&self, asking_site: Option<&SiteName>) -> HealthReport {
+        let mut report = self.health_in_memory(asking_site);
+        let Some(summary) = report.freeze.filter(|_| report.ledger_error.is_none()) else {
+            return report;
+        };
+        let freeze = tokio::time::timeout(FREEZE_TIMEOUT, self.freezes.get(self, summary.digest));
+        report.freeze_error = match freeze.await {
+            Ok(Ok(Ok(freeze))) => {
+                let index = asking_site.and_then(|site| freeze.record.sites.index_of(site));
+                report.frozen_genotypes =
+                    index.and_then(|index| freeze.record.genotypes.get(index).copied());
+                freeze.check(&self.charter()).err().map(String::from)
+            }
+            Ok(Ok(Err(error))) => Some(error.to_string()),
+            Ok(Err(error)) => Some(error.to_string()),
+            Err(_) => Some("the ledger did not give it in time".into()),
+        };
+        report
+    }
+
+    fn health_in_memory(&self, asking_site: Option<&SiteName>) -> HealthReport {
+        let charter = self.charter();
+        let sites = charter.site_set();
         let shown = sites.iter().filter(|&site| asking_site.is_none_or(|asking| asking == site));
         let freeze = self.view.registry.borrow().freeze;
+        let has_diverged = |site: &&SiteName| {
+            crate::lock(&self.site_charters).get(*site).is_some_and(|it| it.diverges_from(&charter))
+        };
+        let ready_site = asking_site.filter(|site| self.site_connections.health(site).is_ready());
         HealthReport {
+            sites_on_another_branch: shown.clone().filter(has_diverged).cloned().collect(),
+            reported_genotypes: ready_site
+                .and_then(|site| Some(self.stopped_scans.borrow().get(site)?.genotypes)),
+            frozen_genotypes: None,
+            freeze_error: None,
             clock: SystemTime::now(),
             sites: shown.map(|site| self.site_connections.health(site)).collect(),
             freeze,
@@ -47,7 +81,7 @@ impl Coordinator {
     ///
     /// Call it when metrics are scraped, so that they add no cost to a job's rounds.
     pub fn set_gauges(&self) {
-        for site in self.health_report(None).sites {
+        for site in self.health_in_memory(None).sites {
             let labels = [("site", site.name.to_string())];
             gauge!("cofit_site_ready", &labels).set(u8::from(site.is_ready()));
             gauge!("cofit_site_worker_threads", &labels).set(site.worker_threads);

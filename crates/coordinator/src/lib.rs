@@ -241,7 +241,7 @@ impl Coordinator {
             Ok(()) => drop(lock(&self.last_rejections).remove(&link.peer)),
             Err(HandshakeError::Unpinned) if matches!(role, "custodian" | "former site") => return,
             Err(HandshakeError::Unpinned) => {
-                link.sender.send(&self.health_report(site.as_ref()));
+                link.sender.send(&self.health_report(site.as_ref()).await);
                 if site.is_some() && link.receiver.recv::<ConsentGiven>().await.is_ok() {
                     link.sender.send(&self.note_consent().await);
                 }

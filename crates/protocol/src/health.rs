@@ -2,6 +2,7 @@
 
 use std::time::SystemTime;
 
+use cofit_core::{Digest, SiteSet};
 use serde::{Deserialize, Serialize};
 
 use crate::analyst::{FreezeSummary, SiteHealth};
@@ -18,6 +19,14 @@ pub struct HealthReport {
     pub sites: Vec<SiteHealth>,
     /// The newest freeze, if there is one.
     pub freeze: Option<FreezeSummary>,
+    /// The reason why no new scan can run on that freeze, or why the coordinator cannot tell.
+    pub freeze_error: Option<String>,
+    /// The fingerprint by which that freeze pins the genotypes of the site that asks.
+    pub frozen_genotypes: Option<Digest>,
+    /// The fingerprint of the genotypes that the workers of that site read, while it is ready.
+    pub reported_genotypes: Option<Digest>,
+    /// Those of `sites` that have accepted another branch of the charter than the coordinator's.
+    pub sites_on_another_branch: SiteSet,
     /// The reason why the ledger cannot be served or written, if there is one.
     pub ledger_error: Option<String>,
     /// Whether that error means that the ledger is damaged or was rolled back.

@@ -1,4 +1,4 @@
-//! The doctor's checks of addresses, connections and clocks.
+//! The doctor's checks of connections and clocks.
 //!
 //! The other end never mistakes one of these connections for that of a gateway or a worker, so the
 //! checks do not displace a running node.
@@ -19,21 +19,6 @@ use super::{CharterMember, Findings};
 /// The clock difference above which the doctor warns. No result depends on a clock, but requests
 /// expire by it, and audit logs from different machines are compared by their timestamps.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(5);
-
-/// Checks that this machine can listen on the address in a setting.
-pub(crate) async fn address(setting: &'static str, address: &str, findings: &mut Findings) {
-    match tokio::net::TcpListener::bind(address).await {
-        Ok(_) => findings.ok(setting, format!("{address} is free, so the node is not running")),
-        Err(error) if error.kind() == ErrorKind::AddrInUse => {
-            findings.ok(setting, format!("{address} is in use, as it is while the node runs"))
-        }
-        Err(error) => findings.fail(
-            setting,
-            format!("cannot listen on {address}: {error}"),
-            format!("set `{setting}` to one of this machine's addresses, such as 0.0.0.0:PORT"),
-        ),
-    }
-}
 
 /// A node to connect to.
 struct DialTarget<'a> {
@@ -138,25 +123,29 @@ pub(crate) async fn custodian(
     }
 }
 
-/// Checks every coordinator. Returns the current freeze, as reported by the first coordinator whose
-/// ledger is usable.
+/// Checks every coordinator. Returns the report of the first whose ledger is usable.
 pub(crate) async fn coordinators(
     member: &CharterMember,
     findings: &mut Findings,
-) -> Option<FreezeSummary> {
-    let mut freezes = Vec::new();
+) -> Option<HealthReport> {
+    let mut usable = None;
     for coordinator in &member.charter.coordinators {
         let report = check_coordinator(member, coordinator, findings).await;
-        freezes.extend(report.filter(|c| c.ledger_error.is_none()).map(|c| c.freeze));
+        usable = usable.or(report.filter(|report| report.ledger_error.is_none()));
     }
-    let freeze = *freezes.first()?;
-    match freeze {
-        Some(FreezeSummary { digest, variants }) => {
+    let report = usable?;
+    match (report.freeze, &report.freeze_error) {
+        (Some(FreezeSummary { digest, variants }), None) => {
             findings.ok("freeze", format!("{digest:.12} holds {variants} variants"))
         }
-        None => findings.warn("freeze", "there is none yet", "an analyst runs `cofit freeze`"),
+        (Some(FreezeSummary { digest, .. }), Some(error)) => findings.warn(
+            "freeze",
+            format!("{digest:.12} cannot be used now: {error}"),
+            "if that lasts, an analyst runs `cofit freeze`",
+        ),
+        (None, _) => findings.warn("freeze", "there is none yet", "an analyst runs `cofit freeze`"),
     }
-    freeze
+    Some(report)
 }
 
 /// Fetches one coordinator's health report, and records what it says.
@@ -191,7 +180,32 @@ async fn check_coordinator(
         ),
     }
     report.sites.iter().for_each(|health| site(name, health, findings));
+    branches(name, &report, charter.user_of(&identity.public()), findings);
     Some(report)
+}
+
+/// Names the sites that have accepted another branch of the charter. A coordinator fails once they
+/// are half of the sites, since it then repeats the revocations of that branch.
+fn branches(
+    coordinator: &str,
+    HealthReport { sites, sites_on_another_branch: diverged, .. }: &HealthReport,
+    asker: Option<(&str, &str)>,
+    findings: &mut Findings,
+) {
+    // A site's own files show its branch.
+    let Some((role, _)) = asker.filter(|&(role, _)| role != "site" && !diverged.is_empty()) else {
+        return;
+    };
+    let finding = format!(
+        "these sites are on another branch than {coordinator}, so no amendment reaches them: {diverged}"
+    );
+    let remedy = "each one's operator runs `cofit charter accept --gateway FILE --switch-branch`; \
+                  until then, add nobody again whom that branch removed";
+    if role == "coordinator" && 2 * diverged.len() >= sites.len() {
+        findings.fail("charter", finding, remedy)
+    } else {
+        findings.warn("charter", finding, remedy)
+    }
 }
 
 /// Compares the coordinator's clock with ours. It was read between our two readings, so a slow

@@ -3,11 +3,14 @@
 //! The node may be running or not, and is not disturbed. Findings give counts of participants,
 //! never their ids, so that a report can be shared.
 
+mod addresses;
 mod earlier_import;
 mod earlier_imputation;
 mod files;
 mod findings;
 mod links;
+mod model;
+mod participation;
 mod phenotypes;
 mod site;
 
@@ -16,8 +19,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use cofit_masking::Identity;
 use cofit_protocol::CharterChain;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use self::addresses::Node;
 use self::findings::Findings;
 use crate::config::{
     AnalystConfig, AnalystProfile, CoordinatorConfig, CustodianConfig, GatewayConfig, Loaded,
@@ -72,13 +77,17 @@ async fn examine(path: &Path, findings: &mut Findings) -> Option<()> {
 const SEE_SETTINGS: &str = "docs/settings.md lists every setting";
 
 /// Parses the file as the settings of `role`.
-fn settings<T: DeserializeOwned>(
+fn settings<T: DeserializeOwned + Serialize>(
     path: &Path,
     role: &str,
     findings: &mut Findings,
 ) -> Option<Loaded<T>> {
-    let config = findings.require("settings", Loaded::read(path), SEE_SETTINGS)?;
+    let config = findings.require("settings", Loaded::<T>::read(path), SEE_SETTINGS)?;
     findings.ok("settings", format!("{} describes {role}", path.display()));
+    if crate::presence::runs_with_other_settings(path, &config.settings) {
+        let finding = "they were edited after the node started, and it still uses the earlier ones";
+        findings.warn("settings", finding, "restart the node");
+    }
     Some(config)
 }
 
@@ -142,9 +151,21 @@ async fn gateway(config: &Loaded<GatewayConfig>, findings: &mut Findings) -> Opt
         _ => {}
     }
     let variants = site::gateway(config, findings);
-    links::address("listen", listen, findings).await;
+    let node = Node { role: "gateway", key: config.path(key), member: member.as_ref() };
+    node.check("listen", listen, findings).await;
+    if let Some(address) = &config.settings.metrics {
+        node.check("metrics", address, findings).await;
+    }
+    if let Some(imputation) = &config.settings.imputation {
+        node.check("imputation.address", &imputation.address, findings).await;
+    }
     let member = member?;
-    let freeze = links::coordinators(&member, findings).await;
+    participation::history(config, &member, findings);
+    let report = links::coordinators(&member, findings).await;
+    if let Some(report) = &report {
+        participation::frozen_genotypes(config, &member, report, findings);
+    }
+    let freeze = report.and_then(|report| report.freeze);
     if let Some((freeze, variants)) = freeze.zip(variants).filter(|(f, v)| f.variants != *v) {
         findings.warn(
             "freeze",
@@ -178,7 +199,12 @@ async fn coordinator(config: &Loaded<CoordinatorConfig>, findings: &mut Findings
         );
     }
     files::ledger(&config.ledger_url(), findings).await;
-    links::address("listen", listen, findings).await;
+    let node = Node { role: "coordinator", key: config.path(key), member: member.as_ref() };
+    node.check("listen", listen, findings).await;
+    if let Some(address) = &config.settings.metrics {
+        node.check("metrics", address, findings).await;
+    }
+    findings.require("web", crate::web::listener(config), SEE_SETTINGS);
     links::coordinators(&member?, findings).await;
     Some(())
 }
@@ -186,11 +212,13 @@ async fn coordinator(config: &Loaded<CoordinatorConfig>, findings: &mut Findings
 async fn custodian(config: &Loaded<CustodianConfig>, findings: &mut Findings) -> Option<()> {
     let CustodianConfig { charter, key, listen, state_dir, release_log, panel, map, .. } =
         &config.settings;
-    membership("custodian", &config.path(charter), &config.path(key), findings);
+    let member = membership("custodian", &config.path(charter), &config.path(key), findings);
     for (setting, path) in [("panel", panel), ("map", map), ("release_log", release_log)] {
         files::readable(setting, &config.path(path), findings);
     }
     files::writable("state_dir", &config.path(state_dir), 0, findings);
-    links::address("listen", listen, findings).await;
+    let node = Node { role: "custodian", key: config.path(key), member: member.as_ref() };
+    node.check("listen", listen, findings).await;
+    model::check(config, &member?, findings);
     Some(())
 }

@@ -6,7 +6,7 @@ use std::path::Path;
 use cofit_genotypes::{GenotypeFile, HaplotypeFile, Inventory, Store, VariantList};
 use cofit_site::StoreImporter;
 
-use super::{Findings, files, links, phenotypes};
+use super::{Findings, Node, files, links, phenotypes};
 use crate::config::{GatewayConfig, GenotypesConfig, ImputationConfig, Loaded, WorkerConfig};
 
 /// An estimate of a store's size. Fractional dosages were measured at 0.35 bytes each, and hard
@@ -44,6 +44,14 @@ pub(crate) async fn worker(config: &Loaded<WorkerConfig>, findings: &mut Finding
     if let Some(threads) = settings.threads.filter(|threads| threads.get() > crate::cores()) {
         let finding = format!("{threads}, but this process may use {} cores", crate::cores());
         findings.warn("threads", finding, "lower `threads`, or leave it out");
+    }
+    if let Some(address) = &settings.metrics {
+        let node = Node { role: "worker", key: config.path(&settings.key), member: None };
+        node.check("metrics", address, findings).await;
+    }
+    if settings.imputation.as_ref().is_some_and(|imputation| imputation.exclude.is_some()) {
+        let finding = "a worker does not start with `exclude` in its [imputation] table";
+        findings.fail("imputation", finding, "move it to the gateway's");
     }
     links::gateway(&identity?, &settings.gateway, settings.gateway_key, &store, findings).await;
     Some(())

@@ -9,7 +9,7 @@ use tokio_postgres::types::Type;
 
 use super::connection::{HostConnection, SqlParameter};
 use super::queries::{RECORD_COLUMNS, SCHEMA_VERSION, column, count, position, record};
-use super::url;
+use super::{standbys, url};
 use crate::error::unless_damaged;
 use crate::maintenance::{ClaimSum, CopyReader, StoredEntry};
 use crate::record::to_sql_integer;
@@ -201,9 +201,13 @@ impl CopyReader for PostgresCopy {
                    current_setting('synchronous_standby_names') <> '',
                    EXISTS (SELECT FROM pg_stat_replication),
                    current_setting('cofit.guard', true) IS NOT NULL OR NOT EXISTS (
-                       SELECT FROM pg_stat_activity WHERE application_name LIKE 'Patroni%')";
+                       SELECT FROM pg_stat_activity WHERE application_name LIKE 'Patroni%'),
+                   current_setting('synchronous_standby_names'),
+                   ARRAY(SELECT application_name FROM pg_stat_replication
+                       WHERE application_name <> 'pg_basebackup')";
         let row = self.connection.row(sql, &[], 0).await?;
         let has_replicas = self.host_count > 1 || column(&row, 3)?;
+        let (awaited, connected): (String, Vec<String>) = (column(&row, 5)?, column(&row, 6)?);
         let settings = [
             (column(&row, 0)?, "`fsync` is off, so a power cut can lose commits; set it to on"),
             (
@@ -219,6 +223,11 @@ impl CopyReader for PostgresCopy {
                 column(&row, 4)?,
                 "Patroni runs this server without the ledger's guard, so a failover can lose \
                  commits; use the settings in docs/ledger.md",
+            ),
+            (
+                standbys::are_enough(&awaited, &connected) || !self.is_primary,
+                "too few of the replicas in `synchronous_standby_names` are connected, so nothing \
+                 can be written; start them",
             ),
             (self.is_primary, "no host is the primary, so nothing can be written; promote one"),
         ];

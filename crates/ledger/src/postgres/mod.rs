@@ -4,6 +4,7 @@ mod connection;
 mod corrections;
 mod maintenance;
 mod queries;
+mod standbys;
 mod tls;
 mod url;
 

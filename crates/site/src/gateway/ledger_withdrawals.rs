@@ -97,8 +97,11 @@ impl LedgerWithdrawals {
     pub(super) async fn follow(self: Arc<Self>, sender: AuditedSender) {
         let mut reported = None;
         loop {
+            // The report also has the genotypes' fingerprint. If the workers keep shards, that is
+            // the only way in which `cofit doctor` can learn it.
+            let has_shards = sender.site.settings.importer.is_none();
             // Other tasks log why the list cannot be used.
-            if self.agree(&sender).await.is_ok_and(|last_edit| last_edit > 0) {
+            if self.agree(&sender).await.is_ok_and(|last_edit| last_edit > 0 || has_shards) {
                 let site = sender.site.clone();
                 let stopped = run_blocking(move || withdrawn_scans::stopped(&site)).await;
                 if let Some(stopped) = stopped.filter(|now| reported.as_ref() != Some(now)) {

@@ -45,6 +45,7 @@ use std::sync::Arc;
 use cofit_core::{Digest, SiteName, SiteSet};
 use cofit_disclosure::Consortium;
 use cofit_disclosure::checks::{History, HistoryError};
+use cofit_genotypes::Inventory;
 use cofit_masking::Identity;
 use cofit_phenotypes::TableError;
 use cofit_protocol::site::GatewayInstance;
@@ -60,7 +61,7 @@ use self::membership::Credentials;
 pub use self::membership::Membership;
 use self::quality::QualityState;
 use self::witness::LedgerWitness;
-use self::worker_pool::WorkerPool;
+use self::worker_pool::{SiteManifest, WorkerInventory, WorkerPool};
 use crate::audit_log::AuditLog;
 use crate::blocking::run_blocking;
 use crate::{ConsentRequest, Consents, ImporterError, StoreImporter};
@@ -197,10 +198,8 @@ impl Gateway {
         match membership::serve_coordinators(site, dialer).await {}
     }
 
-    /// Returns the secret that keys the history's digests and encrypts this site's parts of it. A
-    /// rotated key keeps it.
     fn history_secret(&self) -> [u8; 32] {
-        self.membership.identity.get().keyed_digest("cofit history secret", &[]).0
+        history_secret(&self.membership.identity.get())
     }
 
     /// Returns a digest of the files that a rebuild would accept, which names an operator's consent
@@ -212,6 +211,18 @@ impl Gateway {
     pub fn data_digest(&self) -> Result<Digest, TableError> {
         InputFiles::new(self).digest()
     }
+}
+
+/// Returns the secret that keys the history's digests and encrypts a site's parts of it. A rotated key
+/// keeps it.
+pub fn history_secret(identity: &Identity) -> [u8; 32] {
+    identity.keyed_digest("cofit history secret", &[]).0
+}
+
+/// Returns the fingerprint by which a freeze would pin a store, or `None` if it is only a shard.
+pub fn store_fingerprint(identity: &Identity, store: &Inventory) -> Option<Digest> {
+    let manifest = SiteManifest::assemble(&[&WorkerInventory::new(store.clone(), None)])?;
+    Some(manifest.fingerprint(identity))
 }
 
 impl GatewayState {

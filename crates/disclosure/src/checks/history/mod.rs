@@ -113,6 +113,19 @@ impl History {
         Ok(history)
     }
 
+    /// Checks that this site can read all of its history.
+    ///
+    /// # Errors
+    ///
+    /// Fails if a record is damaged, or else if the site admits no scan until it accepts a rebuild.
+    pub fn check(&self) -> Result<(), HistoryError> {
+        match self.damaged.first() {
+            Some(name) => Err(HistoryError::Damaged(self.path(name))),
+            None if View::of(self).needs_rebuild => Err(HistoryError::WrongKey),
+            None => Ok(()),
+        }
+    }
+
     /// Deletes the participants' values that any policy but `policy` has stored in `directory`.
     ///
     /// # Errors

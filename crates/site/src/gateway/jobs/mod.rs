@@ -303,7 +303,7 @@ fn sign<R: JobRecord>(sum: &RemoteSum, records: &[R]) {
 /// Returns the fingerprint by which a freeze pins this site's genotypes. It is keyed, so that
 /// nobody else can test a guess at the genotypes against it.
 pub(super) fn genotype_fingerprint(identity: &Identity, manifest: &SiteManifest) -> Digest {
-    identity.keyed_digest("cofit genotypes", &manifest.digest.0)
+    manifest.fingerprint(identity)
 }
 
 /// Returns the manifest of the genotypes that `freeze` pins, or declines if the workers lack them.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use cofit_core::{CHUNK_VARIANTS, Digest, SiteWarning};
 use cofit_genotypes::{IMPORTER_VERSION, Inventory};
+use cofit_masking::Identity;
 
 use crate::worker::messages::PinnedChunk;
 
@@ -147,6 +148,11 @@ impl SiteManifest {
                 chunks,
             })
         })
+    }
+
+    /// Returns the digest, keyed with the site's long-term secret.
+    pub(crate) fn fingerprint(&self, identity: &Identity) -> Digest {
+        identity.keyed_digest("cofit genotypes", &self.digest.0)
     }
 
     /// Returns the warning that an earlier release imported a store, if one did.

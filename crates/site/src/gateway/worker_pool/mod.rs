@@ -26,7 +26,7 @@ use cofit_regression::{GroupWorkers, Partials, SiteModel, Task};
 use cofit_transport::{Frame, Link};
 use tokio::sync::{Notify, broadcast, mpsc, oneshot, watch};
 
-pub(super) use manifest::SiteManifest;
+pub(super) use manifest::{SiteManifest, WorkerInventory};
 use model_registry::{ModelKey, ModelRegistry};
 use partial_sum_cache::PartialSumCache;
 use scheduler::{PoolEvent, Scheduler};

@@ -1,0 +1,64 @@
+//! The doctor's checks for the states in which a running site declines every scan.
+
+use cofit_disclosure::checks::{History, HistoryError};
+use cofit_genotypes::Store;
+use cofit_protocol::HealthReport;
+use cofit_site::gateway::{history_secret, store_fingerprint};
+
+use super::{CharterMember, Findings};
+use crate::config::{GatewayConfig, Loaded};
+
+/// Checks that the newest freeze pins this site's genotypes.
+pub(super) fn frozen_genotypes(
+    config: &Loaded<GatewayConfig>,
+    site: &CharterMember,
+    report: &HealthReport,
+    findings: &mut Findings,
+) {
+    let Some(frozen) = report.frozen_genotypes else { return };
+    // A store that does not hold the site's files is replaced when the gateway starts.
+    let has_own_store = match config.store_importer() {
+        Ok(Some(importer)) => importer.is_current(),
+        _ => config.settings.imputation.is_some(),
+    };
+    let store = Store::open(&config.store()).ok().filter(|_| has_own_store);
+    let stored = store.and_then(|store| store_fingerprint(&site.identity, store.inventory()));
+    match stored.or(report.reported_genotypes) {
+        Some(present) if present != frozen => findings.fail(
+            "freeze",
+            "this site's genotypes or its key are not those of the freeze, so it declines every scan",
+            "have an analyst run `cofit freeze`, or put the earlier ones back",
+        ),
+        Some(_) => findings.ok("freeze", "it pins this site's present genotypes"),
+        None => {}
+    }
+}
+
+/// Checks that the site can read its history of scans.
+pub(super) fn history(
+    config: &Loaded<GatewayConfig>,
+    CharterMember { charter, identity }: &CharterMember,
+    findings: &mut Findings,
+) {
+    let directory = config.path(&config.settings.history_dir).join("checks");
+    // Opening a history would create this folder.
+    let exists = directory.join("records").exists();
+    let Some(name) = charter.site_using(&identity.public()).filter(|_| exists) else { return };
+    let history = History::open(&directory, history_secret(identity), name);
+    let Some(history) = findings.require("history", history, "fix `history_dir`") else { return };
+    match history.check() {
+        Ok(()) => findings.ok("history", "this site can read all of it"),
+        Err(HistoryError::Damaged(path)) => findings.warn(
+            "history",
+            format!("{} is damaged", path.display()),
+            "check the disk; the next scan fetches a copy from another site, or says that none has one",
+        ),
+        Err(error) if charter.rules.policy.has_checks() => findings.fail(
+            "history",
+            format!("this site declines every scan: {error}"),
+            "run `cofit history consent --config FILE changes`, and have an approver run \
+             `cofit history rebuild`",
+        ),
+        Err(_) => {}
+    }
+}
