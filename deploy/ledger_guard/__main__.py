@@ -13,6 +13,7 @@ Patroni also runs this program in place of `initdb`, `postgres` and `pg_ctl`.
 
 import sys
 
+import disk
 import election
 import programs
 import reports
@@ -33,7 +34,10 @@ def main(settings, *words):
         case ["run", *command]:
             programs.patroni(member, command)
         case ["watch"]:
+            disk.DiskWatcher(member).start()
             Watcher(member).run()
+        case ["stand-aside"]:
+            disk.stand_aside(member)
         case ["elect"]:
             election.elect(member)
         case ["promise", term]:

@@ -14,6 +14,8 @@ import yaml
 
 # Names one run of Patroni. A disk can only have been exchanged between two runs.
 RUN_VARIABLE = "COFIT_LEDGER_RUN"
+# Holds the id of Patroni's own process, and its data directory.
+PATRONI_VARIABLE = "COFIT_LEDGER_PATRONI"
 # Patroni's answers carry this header if the guard found the disk empty when it started Patroni.
 EMPTY_HEADER = "Cofit-Started-Empty"
 SERVICE = "cofit_ledger"
@@ -61,6 +63,7 @@ class Member:
     leads.RUN    In this run of Patroni, it became the primary, and has not been a replica since.
     reinit.RUN   In this run of Patroni, an operator has asked for its log to be replaced by a copy.
     follow.RUN   The libpq service file, without which its WAL receiver cannot connect.
+    pulse        Its time is that of the last write by which the watch tried the disk.
     """
 
     def __init__(self, path):
@@ -76,6 +79,7 @@ class Member:
             raise Refusal(f"{path} lacks the setting {key}; see docs/ledger.md") from None
         self.data = Path(self.data_setting).resolve()
         self.state = self.data.with_name(self.data.name + ".guard")
+        self.pulse = self.state / "pulse"
         self.wal = self.data / "pg_wal"
         self.others = [name for name in self.members if name != self.name]
         if len(self.others) != 2 or len({it["host"] for it in self.members.values()}) != 3:

@@ -8,7 +8,7 @@ import shlex
 import subprocess
 import time
 
-from member import EMPTY_HEADER, RUN_VARIABLE, SERVICE, Refusal, say
+from member import EMPTY_HEADER, PATRONI_VARIABLE, RUN_VARIABLE, SERVICE, Refusal, say
 from reports import forks, survey
 
 
@@ -23,6 +23,7 @@ def patroni(member, command):
     headers = {**headers, EMPTY_HEADER: "yes" if member.is_empty() else "no"}
     variables = {
         RUN_VARIABLE: secrets.token_hex(16),
+        PATRONI_VARIABLE: f"{os.getpid()} {member.data_setting}",
         "PATRONI_RESTAPI_HTTP_EXTRA_HEADERS": json.dumps(headers),
     }
     os.execvpe(command[0], command, {**os.environ, **variables})
@@ -53,6 +54,8 @@ def postgres(member, words):
         replace_process(member, "postgres", words)
     run = member.run_of_patroni()
     with member.lock():
+        if not member.pulse.exists():
+            member.mark("pulse")  # It grows old unless the watch runs.
         member.forget("follow", "won")
         member.forget("heard", "current", "leads", "reinit", but=run)
         still_leads = member.has(f"leads.{run}") and member.term() == member.timeline()

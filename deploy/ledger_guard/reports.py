@@ -8,6 +8,8 @@ from dataclasses import dataclass, field
 from member import EMPTY_HEADER, highest_term
 
 ANSWER_TIMEOUT_S = 8
+# The watch writes every two seconds.
+MAX_PULSE_AGE_S = 20
 
 # The receiver is looked for before the log's end is read, so that without one the end is final.
 REPORT = """
@@ -27,6 +29,8 @@ SELECT json_build_object(
     'history', pg_read_file('pg_wal/' || timeline || '.history', 0, 1 << 24, true),
     'replicas', ARRAY(SELECT application_name FROM pg_stat_replication
         WHERE state = 'streaming' AND sync_state = 'quorum'),
+    'pulse_age', extract(epoch FROM clock_timestamp()
+        - (pg_stat_file(current_setting('cofit.state') || '/pulse', true)).modification),
     'marks', ARRAY(SELECT pg_ls_dir(current_setting('cofit.state'))))
 FROM (SELECT NOT pg_is_in_recovery() AS is_primary OFFSET 0) AS role,
     (SELECT left(max(name COLLATE "C"), 8) AS timeline FROM pg_ls_dir('pg_wal') AS name
@@ -55,6 +59,7 @@ class Report:
     history: str | None = None
     replicas: list = field(default_factory=list)
     marks: list = field(default_factory=list)
+    pulse_age: float | None = None  # An earlier guard has no pulse.
 
     @property
     def is_empty(self):
@@ -77,6 +82,11 @@ class Report:
     def is_rival_of(self, other):
         """Whether both won the same term, which takes two members that went back to old disks."""
         return self.timeline == other.timeline and forks(self.history) != forks(other.history)
+
+    @property
+    def has_pulse(self):
+        """Whether its watch runs, and its disk takes writes."""
+        return (self.pulse_age or 0) <= MAX_PULSE_AGE_S
 
     @property
     def is_current(self):
@@ -167,6 +177,11 @@ def problems(reports):
             why = f"it does not answer ({last_errors.get(name)})"
         elif report.is_empty:
             why = "its disk is empty"
+        elif not report.has_pulse:
+            why = (
+                f"its guard has written nothing for {report.pulse_age:.0f} s, "
+                "so its disk takes no writes or `guard watch` does not run"
+            )
         elif not report.is_current:
             why = "it has not caught up since it was started"
         elif primary and name not in (primary.name, *primary.replicas):

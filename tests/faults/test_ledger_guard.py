@@ -10,7 +10,7 @@ from types import SimpleNamespace
 import pytest
 
 FOLDER = Path(__file__).parents[2] / "deploy/ledger_guard"
-MODULES = ("member", "reports", "copies")
+MODULES = ("member", "reports", "copies", "disk")
 IDLE = {"role": "uninitialized", "state": "stopped"}
 
 
@@ -101,3 +101,28 @@ def test_reinit_keeps_the_log_and_leaves_the_copy_to_the_guard(guard, new_member
 def test_a_member_that_patroni_would_never_propose_is_refused(guard, new_member, tags):
     with pytest.raises(guard.member.Refusal, match="nofailover"):
         new_member(tags=tags)
+
+
+@pytest.mark.parametrize(
+    "case",
+    ["hung", "slow", "commits", "replica", "absent", "restarted", "replaced", "all disks hang"],
+)
+def test_only_a_hung_primary_with_two_successors_stands_aside(guard, new_member, monkeypatch, case):
+    watcher = guard.disk.DiskWatcher(new_member())
+    others = {it: guard.reports.Report(it, "run", marks=["current.run"]) for it in "bc"}
+    role = {"role": "replica" if case == "replica" else "primary"}
+    monkeypatch.setattr(guard.disk, "ask_patroni", lambda *_: role)
+    monkeypatch.setattr(guard.disk, "survey", lambda *_: others)
+    others["c"].marks *= case != "restarted"
+    others["c"].is_primary = case == "replaced"
+    others["c"].pulse_age = 1000 if case == "all disks hang" else 1
+    if case == "absent":
+        others["c"] = None
+
+    verdicts = []
+    for pause in range(5 * guard.disk.HUNG_PAUSES):
+        is_due = pause % guard.disk.HUNG_PAUSES == 0
+        watcher.writes += case == "slow" and is_due
+        others["b"].end += case == "commits" and is_due
+        verdicts.append(watcher.has_hung())
+    assert not any(verdicts[: guard.disk.HUNG_PAUSES]) and any(verdicts) == (case == "hung")
