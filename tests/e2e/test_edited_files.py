@@ -13,7 +13,8 @@ from .cohorts import read_phenotypes, write_phenotypes
 
 GATEWAY, WORKER = "site01-gateway", "site01-worker-1"
 # How many of one analyst's similar scans run at once.
-SLOTS = 32
+# An analyst has 32 slots, and scans as small as these have 8 more.
+SLOTS = 40
 QUICK = ["--pheno", "height", "--region", "1:1-3000000"]
 LONG = ["--pheno", "disease", "--covar", "age,sex,PC1-PC9", "--full-newton"]
 
