@@ -173,7 +173,27 @@ class TestReading:
         done = cofit("ledger", "accept-loss", "--reason", "none", *approver, check=False)
         assert "needs no backup" in failure(done)
         ledger(study.ledger, "repair", study.ledger)
-        assert sound_entries(study.ledger) == study.entries
+        until(lambda: not study.export(study.newer, tmp_path / "a.tsv").returncode, "an export")
+        ledger(study.ledger, "check")
+
+    def test_a_repair_of_the_newest_hash_is_not_a_rollback(self, study, tmp_path):
+        with tables(study.ledger) as db:
+            db.execute("UPDATE entries SET hash = zeroblob(32) WHERE sequence = ?", [study.entries])
+        study.start()
+        assert "damaged" in failure(study.export(study.newer, tmp_path / "a.tsv"))
+        ledger(study.ledger, "repair", study.backup)
+        until(lambda: not study.export(study.newer, tmp_path / "a.tsv").returncode, "an export")
+        ledger(study.ledger, "check")
+
+    def test_a_scan_whose_last_entries_are_lost_without_a_trace_does_not_export(self, study, tmp_path):
+        with tables(study.ledger) as db:
+            query = f"SELECT max(sequence) FROM entries WHERE {batch_of(study.older)}"
+            (last,) = db.execute(query).fetchone()
+            blank = "kind = 'event', name = NULL, variants = '[]', body = x''"
+            db.execute(f"UPDATE entries SET {blank} WHERE sequence BETWEEN ? AND ? + 2", [last] * 2)
+            db.execute("DELETE FROM claims WHERE scan = ?", [study.older])
+        study.start()
+        assert "ledger check" in failure(study.export(study.older, tmp_path / "a.tsv"))
 
     def test_a_damaged_scan_does_not_hold_up_another(self, study, tmp_path):
         damage(study.ledger, batch_of(study.newer))

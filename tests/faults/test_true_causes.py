@@ -71,7 +71,8 @@ def test_an_expired_request_fails_alone(cluster):
     cluster.wait(timely)
 
 
-def test_a_site_that_empties_its_state_remembers_that_a_request_came_in_time(data, tmp_path):
+@pytest.mark.parametrize("folder", [f"state/{GATEWAY}", "archive/site02"])
+def test_a_site_that_loses_a_folder_remembers_that_a_request_came_in_time(data, tmp_path, folder):
     data = shutil.copytree(data, tmp_path / "data")
     with Cluster(data, tmp_path / "state") as cluster:
         cluster.wait(cluster.submit(*HEIGHT))
@@ -80,7 +81,7 @@ def test_a_site_that_empties_its_state_remembers_that_a_request_came_in_time(dat
         assert cluster.outcome(scan)["state"] == "held"
         cluster.kill("site02-worker-1")
         cluster.kill(GATEWAY)
-        shutil.rmtree(cluster.node(name=GATEWAY)["state_dir"])
+        shutil.rmtree(cluster.state / folder)
         cluster.start(GATEWAY)
         # By this clock the scan's request has expired, and a rebuild's has not.
         restart_with_clock(cluster, GATEWAY, "+20m")

@@ -96,14 +96,36 @@ impl LedgerView {
         ))))
     }
 
+    async fn damaged_record(&self, sequence: u64) -> Result<Option<LedgerRecord>, LedgerError> {
+        let after = sequence.saturating_sub(1);
+        let mut read = self.ledger.records(RecordFilter::Everything, after, sequence, 0).await?;
+        Ok(read.pop().filter(|record| !record.is_sound()))
+    }
+
+    /// Fails if one bit of the newest hash is flipped, since neither the sites nor a new entry may take
+    /// that hash up. After other damage to that entry, it notes that the hash may be wrong.
+    pub(crate) async fn inspect_first_head(&self, head: LedgerPosition) -> Result<(), LedgerError> {
+        let damaged = self.damaged_record(head.sequence).await?;
+        *lock(&self.doubtful_head) = damaged.as_ref().map(|_| head);
+        if damaged.is_some_and(|record| record.has_flipped_hash()) {
+            return Err(LedgerError::Corrupt(format!(
+                "the hash of entry {} is damaged; try `cofit ledger repair` first",
+                head.sequence
+            )));
+        }
+        Ok(())
+    }
+
+    /// Returns whether `head` was read from a damaged entry, and so is no evidence of a rollback.
+    pub(crate) fn is_doubtful_head(&self, head: LedgerPosition) -> bool {
+        *lock(&self.doubtful_head) == Some(head)
+    }
+
     /// Returns the number of the newest entry if it is damaged, and a repair needs no backup. An
     /// entry that followed its wrong hash would make the damage permanent.
     pub(crate) async fn repairable_head(&self) -> Result<Option<u64>, LedgerError> {
         let head = self.ledger.head().await?.sequence;
-        let read = self.ledger.records(RecordFilter::Everything, head.saturating_sub(1), head, 0);
-        let Some(record) = read.await?.pop().filter(|record| !record.is_sound()) else {
-            return Ok(None);
-        };
+        let Some(record) = self.damaged_record(head).await? else { return Ok(None) };
         let corrected = tokio::task::spawn_blocking(move || record.corrected()).await;
         Ok(corrected.ok().flatten().map(|_| head))
     }
@@ -123,15 +145,19 @@ impl LedgerView {
         Ok(())
     }
 
-    /// Makes an export of a stopped scan report missing rows, if its claims show a batch that
-    /// cannot be found. No count covers the loss of the newest batch.
+    /// Makes an export report missing rows if a batch may be lost, as when a stopped scan's claims
+    /// show one that cannot be found. No count covers the loss of the newest batch.
     pub(crate) async fn count_lost_batch(
         &self,
         status: &mut ScanStatus,
     ) -> Result<(), LedgerError> {
-        // A skipped event may have been the one that ended the scan.
-        let may_have_ended = status.state.has_ended() || lock(&self.skipped_event).is_some();
-        if may_have_ended && status.state != ScanState::Complete {
+        if status.state == ScanState::Complete {
+            return Ok(());
+        }
+        // A skipped entry may have been a batch, and a copy of the ledger has no claims for that.
+        if lock(&self.skipped_event).is_some() && status.published < status.variants {
+            status.published += 1;
+        } else if status.state.has_ended() {
             match self.ledger.published(&status.id.0).await {
                 Err(LedgerError::Corrupt(_)) => status.published += 1,
                 result => drop(result?),

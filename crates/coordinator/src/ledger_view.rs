@@ -168,6 +168,8 @@ pub(crate) struct LedgerView {
     pub damaged_event: Mutex<Option<u64>>,
     /// The first damaged event that had to be skipped. It could have said anything.
     pub skipped_event: Mutex<Option<u64>>,
+    /// The head as it was first read, if its entry was damaged. A repair may change that hash.
+    pub doubtful_head: Mutex<Option<LedgerPosition>>,
     /// Held while reading new events, so that each is applied once.
     reading: tokio::sync::Mutex<()>,
     /// Why the last write failed, and when. Analysts see it in the status of a scan that makes no progress.
@@ -184,6 +186,7 @@ impl LedgerView {
             confirmed_loss: Mutex::default(),
             damaged_event: Mutex::default(),
             skipped_event: Mutex::default(),
+            doubtful_head: Mutex::default(),
             registry: watch::Sender::default(),
             status: watch::Sender::default(),
             head: watch::Sender::default(),
@@ -293,8 +296,12 @@ impl LedgerView {
             confirmed => confirmed?,
         };
         if confirmed.head != known {
-            self.require_position(seen(self.witnessed_form(known), None), "this coordinator")
-                .await?;
+            if known.sequence == 0 {
+                self.inspect_first_head(confirmed.head).await?;
+            } else if !self.is_doubtful_head(known) {
+                self.require_position(seen(self.witnessed_form(known), None), "this coordinator")
+                    .await?;
+            }
             let events = self.read_events(known.sequence, confirmed.head.sequence).await?;
             if let Err(reason) = lock(&self.recorded_charter).read(&events, &self.charter) {
                 self.status.send_replace(LedgerStatus::Invalid(reason.clone()));
@@ -357,7 +364,7 @@ impl LedgerView {
         let _guard = self.reading.lock().await;
         let was_read = lock(&self.confirmed_loss).is_some();
         let head = *self.head.borrow();
-        if !was_read {
+        if !was_read && !self.is_doubtful_head(head) {
             self.require(seen(self.witnessed_form(head), None));
         }
         self.ledger.forget_position();

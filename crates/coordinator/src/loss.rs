@@ -6,8 +6,9 @@
 use std::time::Duration;
 
 use cofit_core::SiteSet;
+use cofit_ledger::LedgerError;
 use cofit_masking::PublicKey;
-use cofit_protocol::analyst::{Reply, Response, ScanState};
+use cofit_protocol::analyst::{Reply, RequestError, Response, ScanState};
 use cofit_protocol::{CharterChain, LossAcceptance, Signed};
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +51,14 @@ pub(crate) async fn accept(coordinator: &Coordinator, signed: Signed<LossAccepta
     if view.registry.borrow().generation == *generation {
         return Ok(Reply::Done);
     }
+    // Reads fail until the coordinator has looked at a rolled-back ledger afresh, so the client retries.
+    let unread = |error: LedgerError| RequestError::Unavailable(error.to_string());
+    if let Some(sequence) = view.repairable_head().await.map_err(unread)? {
+        return Err(rejected(format!(
+            "entry {sequence} is damaged, and not lost; have the coordinator's operator run `cofit \
+             ledger repair`, which needs no backup for this"
+        )));
+    }
     let confirmed = lock(&view.confirmed_loss).clone();
     let confirmed = confirmed.map(|seen| (seen.generation, seen.position.sequence));
     let is_unconfirmable = confirmed.is_none()
@@ -59,7 +68,7 @@ pub(crate) async fn accept(coordinator: &Coordinator, signed: Signed<LossAccepta
     let Some((lost_generation, lost_upto)) = confirmed.or(possible) else {
         return Err(match *view.status.borrow() {
             LedgerStatus::Verified => rejected("the ledger lacks nothing that the sites remember"),
-            _ => cofit_protocol::analyst::RequestError::Unavailable(format!(
+            _ => RequestError::Unavailable(format!(
                 "the coordinator has not found yet that the ledger was rolled back, and {}",
                 coordinator.witnesses.obstacle()
             )),
@@ -67,13 +76,6 @@ pub(crate) async fn accept(coordinator: &Coordinator, signed: Signed<LossAccepta
     };
     if generation.0 <= lost_generation.max(view.registry.borrow().generation.0) {
         return Err(rejected("your clock is behind the last accepted loss; set it, and try again"));
-    }
-
-    if let Some(sequence) = view.repairable_head().await.map_err(request_error)? {
-        return Err(rejected(format!(
-            "entry {sequence} is damaged, and not lost; have the coordinator's operator run `cofit \
-             ledger repair`, which needs no backup for this"
-        )));
     }
 
     let key = format!("loss/{}", generation.0);

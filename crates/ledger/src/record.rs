@@ -206,13 +206,17 @@ impl LedgerRecord {
         LedgerPosition { sequence, hash: self.previous }.followed_by(self.content.digest())
     }
 
+    /// Returns whether one flipped bit in the record's hash is all that is wrong with it.
+    pub fn has_flipped_hash(&self) -> bool {
+        let (computed, stored) = (self.computed_position().hash.0, self.position.hash.0);
+        computed.iter().zip(stored).map(|(a, b)| (a ^ b).count_ones()).sum::<u32>() == 1
+    }
+
     /// Returns the sound record, if this is one or is small and differs from one in a single bit.
     /// The hash proves the correction.
     pub fn corrected(&self) -> Option<Self> {
-        let computed = self.computed_position();
-        let differences = computed.hash.0.iter().zip(self.position.hash.0).map(|(a, b)| a ^ b);
-        if differences.map(u8::count_ones).sum::<u32>() <= 1 {
-            return Some(Self { position: computed, ..self.clone() });
+        if self.is_sound() || self.has_flipped_hash() {
+            return Some(Self { position: self.computed_position(), ..self.clone() });
         }
         let EntryColumns { kind, name, variants, note, body } = &self.content;
         let name = name.as_deref().unwrap_or_default().as_bytes();

@@ -18,6 +18,8 @@ use crate::{LedgerError, Result};
 
 pub(super) const DATABASE_FILE: &str = "ledger.sqlite";
 const SCHEMA_VERSION: i64 = 1;
+/// The page at 1 GiB, which SQLite keeps for its locks and never writes.
+const LOCK_BYTE_PAGE: u64 = (1 << 30) / PAGE_BYTES as u64 + 1;
 /// The pause between attempts to take SQLite's lock. It is short and constant, because with
 /// SQLite's own growing pauses a busy writer starves those that wait.
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(1);
@@ -187,7 +189,7 @@ fn require_all_pages(connection: &Connection, path: &Path) -> Result<()> {
     // The length is read again after the log, which a checkpoint may be moving into the file.
     let frames = wal::committed_frames(&path.with_file_name(format!("{DATABASE_FILE}-wal")))?;
     let logged: HashSet<_> = frames.iter().map(|(page, _)| u64::from(*page)).collect();
-    if (whole_pages()? + 1..=pages).all(|page| logged.contains(&page)) {
+    if (whole_pages()? + 1..=pages).all(|page| logged.contains(&page) || page == LOCK_BYTE_PAGE) {
         return Ok(());
     }
     Err(LedgerError::damaged(format!("{DATABASE_FILE} is cut short, or is still being copied")))

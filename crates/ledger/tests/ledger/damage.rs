@@ -373,3 +373,22 @@ async fn a_batch_whose_scan_is_in_doubt_is_copied_as_an_entry_that_stops_scans()
         assert!(is_doubtful || copy.published("a").await.is_err());
     }
 }
+
+/// SQLite never writes the page at 1 GiB, so it is in neither the file nor the log for a while.
+#[tokio::test]
+async fn a_ledger_that_has_just_passed_one_gibibyte_is_not_called_cut_short() {
+    let live = tempfile::tempdir().unwrap();
+    let ledger = SqliteLedger::open(live.path()).await.unwrap();
+    ledger.append(None, vec![event(None, "empties the log")]).await.unwrap();
+    // A sparse file, whose header says that it ends just before that page.
+    let copy = copy_with(live.path(), "ledger.sqlite", |file| {
+        file[28..32].copy_from_slice(&((1_u32 << 30) / 8192).to_be_bytes());
+    });
+    let file = fs::File::options().write(true).open(copy.path().join("ledger.sqlite")).unwrap();
+    file.set_len(1 << 30).unwrap();
+    let ledger = SqliteLedger::open(copy.path()).await.unwrap();
+    let head = ledger.append(None, vec![batch("a", [0], &"rows".repeat(20_000))]).await.unwrap();
+    drop(ledger);
+    assert_eq!(file.metadata().unwrap().len(), 1 << 30);
+    assert_eq!(SqliteLedger::open(copy.path()).await.unwrap().head().await, Ok(head));
+}

@@ -40,7 +40,7 @@ struct Unchained {
 /// Returns whether `line` is the beginning of one that opens the log.
 fn is_cut_opening(line: &str) -> bool {
     let line = line.trim_end_matches('\0');
-    let after_time = line.find('\t').map_or("", |tab| &line[tab..]);
+    let after_time = line.trim_start_matches(|c: char| c.is_ascii_digit() || "-T:.Z".contains(c));
     let is_start =
         |opening: String| opening.starts_with(after_time) || after_time.starts_with(&opening);
     [OPENED, OPENED_EARLIER].iter().any(|event| is_start(format!("\t-\t{event}")))

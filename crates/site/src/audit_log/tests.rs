@@ -62,10 +62,12 @@ fn append(path: &Path, text: &str) {
 
 #[test]
 fn lines_that_were_added_while_the_gateway_was_down_break_the_chain() {
-    let folder = tempfile::tempdir().unwrap();
-    append(&write_three(folder.path()), &"2000-01-01\tc\tinvented\n".repeat(2));
-    write_three(folder.path());
-    assert_eq!(checked(folder.path()).breaks.len(), 1);
+    for line in ["2000-01-01\tc\tinvented\n", "2000-01-01 c invented\n"] {
+        let folder = tempfile::tempdir().unwrap();
+        append(&write_three(folder.path()), &line.repeat(2));
+        write_three(folder.path());
+        assert_eq!(checked(folder.path()).breaks.len(), 1);
+    }
 }
 
 #[test]

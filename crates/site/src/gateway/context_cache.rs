@@ -97,13 +97,16 @@ pub(super) struct VerifiedPlan {
 
 /// Checks that a request has not expired, or that this site saw it before it did.
 fn take_up(site: &GatewayState, request: &Signed<ScanRequest>) -> Result<(), &'static str> {
-    let (folder, name) = (site.settings.history_dir.join("requests"), request.digest().to_string());
-    let note = folder.join(&name);
-    // Earlier releases kept the note in `state_dir`, which may be emptied.
-    if !note.exists() && !site.settings.state_dir.join("requests").join(name).exists() {
+    // Either folder may be lost, so both have the note.
+    let folders =
+        [&site.settings.history_dir, &site.settings.state_dir].map(|d| d.join("requests"));
+    let name = request.digest().to_string();
+    if !folders.iter().any(|folder| folder.join(&name).exists()) {
         request.check_expiry()?;
-        // Losing the note can only make the site refuse the request once it has expired.
-        std::fs::create_dir_all(&folder).and_then(|()| std::fs::write(&note, [])).ok();
+    }
+    for folder in folders.iter().filter(|folder| !folder.join(&name).exists()) {
+        // Losing the notes can only make the site decline the request once it has expired.
+        std::fs::create_dir_all(folder).and_then(|()| std::fs::write(folder.join(&name), [])).ok();
     }
     Ok(())
 }
