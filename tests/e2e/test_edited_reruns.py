@@ -63,3 +63,13 @@ def test_a_withdrawal_stops_a_rerun(cluster):
         (cluster.folder / "withdrawn.txt").write_text(withdrawn)
     status = cluster.scan_status(id_)
     assert status["state"] == "failed" and "submit it again" in status["reason"]
+
+
+def test_a_rerun_goes_on_although_only_the_lost_group_has_an_excluded_label(cluster):
+    for site in cluster.kept + cluster.lost:
+        table = read_phenotypes(folder := cluster.data / "sites" / site)
+        is_other = (table.index % 2 == 0) & (site in cluster.lost)
+        write_phenotypes(folder, table.assign(origin=["ab"[int(other)] for other in is_other]))
+    cluster.kill(f"{cluster.lost[0]}-gateway")
+    status = cluster.outcome(cluster.submit("--pheno", "height", "--keep-if", "origin!=b", *REDUCE))
+    assert status["published"] > 0, status["reason"]

@@ -37,6 +37,33 @@ pub async fn resolve_model(
     analysis: &Analysis,
     sum: &mut impl SecureSum,
 ) -> Result<ResolvedModel, ModelError> {
+    resolve(table, site, samples, analysis, true, sum).await
+}
+
+/// Does what [`resolve_model`] does, for a scan that has run before or has lost sites. Nobody here need
+/// have a label that its filters leave out, since the sites that are gone may have it.
+///
+/// # Errors
+///
+/// Otherwise it fails as [`resolve_model`] does.
+pub async fn resolve_model_again(
+    table: &PhenotypeTable,
+    site: &SiteName,
+    samples: &[String],
+    analysis: &Analysis,
+    sum: &mut impl SecureSum,
+) -> Result<ResolvedModel, ModelError> {
+    resolve(table, site, samples, analysis, false, sum).await
+}
+
+async fn resolve(
+    table: &PhenotypeTable,
+    site: &SiteName,
+    samples: &[String],
+    analysis: &Analysis,
+    is_new: bool,
+    sum: &mut impl SecureSum,
+) -> Result<ResolvedModel, ModelError> {
     check(analysis)?;
     let matches = table.matches(samples);
     let samples = &matches.samples[..];
@@ -67,7 +94,7 @@ pub async fn resolve_model(
         named.flatten().cloned().collect()
     };
     let levels: Vec<BTreeSet<String>> = (0..analysis.categorical.len()).map(levels_of).collect();
-    check_rare_labels(analysis, &levels, &private, sum).await?;
+    check_rare_labels(analysis, is_new, &levels, &private, sum).await?;
     if levels.iter().map(BTreeSet::len).sum::<usize>() > MAX_COLUMNS {
         return Err(ModelError::Unsupported(TOO_LARGE.into()));
     }
@@ -131,16 +158,17 @@ fn notices_of_lacking_columns(
 /// levels and labels, and a capped count of the males.
 async fn check_rare_labels(
     analysis: &Analysis,
+    is_new: bool,
     levels: &[BTreeSet<String>],
     private: &PrivateCounts,
     sum: &mut impl SecureSum,
 ) -> Result<(), ModelError> {
-    let excluded = Vec::from_iter(excluded_labels(analysis));
+    let excluded = Vec::from_iter(excluded_labels(analysis).filter(|_| is_new));
     if levels.is_empty() && analysis.males.is_none() && excluded.is_empty() {
         return Ok(());
     }
     let mut mine = vec![private.males as i64];
-    mine.extend(private.has_excluded.iter().copied().map(i64::from));
+    mine.extend(private.has_excluded.iter().take(excluded.len()).copied().map(i64::from));
     for (own, named) in private.levels.iter().zip(levels) {
         mine.extend([own.len() > MAX_LEVELS, !own.is_subset(named)].map(i64::from));
     }

@@ -60,7 +60,7 @@ pub(super) async fn definitions(
 
     let shared = &*data;
     let recipes = in_lockstep(&admitted, sum, |(_, analysis, _), mut sum| async move {
-        recipe::resolve(run.site, shared, analysis, &mut sum).await
+        recipe::resolve(run.site, shared, analysis, false, &mut sum).await
     });
     let (recipes, mut definitions) = (recipes.await, Vec::new());
     for ((id, _, sites), recipe) in admitted.into_iter().zip(recipes) {

@@ -36,11 +36,12 @@ pub(super) async fn for_scan(
     if let Some(refusal) = refusals.iter().find(|refusal| !refusal.is_empty()) {
         return Err(Rejection::Refused(String::from_utf8_lossy(refusal).into()));
     }
+    let is_new = family.is_none() && *sites == scan.request.sites;
     let Some(family) = family.filter(|_| analysis.family.is_none()) else {
-        return resolve(site, data, analysis, sum).await.map_err(Rejection::Failed);
+        return resolve(site, data, analysis, is_new, sum).await.map_err(Rejection::Failed);
     };
     let analysis = Analysis { family: Some(family), ..analysis.clone() };
-    resolve(site, data, &analysis, sum).await.map_err(|error| {
+    resolve(site, data, &analysis, is_new, sum).await.map_err(|error| {
         let family = format!("{family:?}").to_lowercase();
         Rejection::Failed(format!(
             "the scan began with a {family} model on other sites, and cannot go on with it on \
@@ -49,18 +50,24 @@ pub(super) async fn for_scan(
     })
 }
 
-/// Agrees with the other sites on the family and the levels of `analysis`.
+/// Agrees with the other sites on the family and the levels of `analysis`. A scan `is_new` if
+/// it has no plan yet, and has all of its sites.
 pub(super) async fn resolve(
     site: &GatewayState,
     data: &SiteData,
     analysis: &Analysis,
+    is_new: bool,
     sum: &mut impl SecureSum,
 ) -> Result<Recipe, String> {
     let samples = &data.inputs.withdrawn.without_values(&data.manifest.samples, 0);
-    let model =
-        cofit_phenotypes::resolve_model(&data.inputs.table, &site.name, samples, analysis, sum);
+    let (table, name) = (&data.inputs.table, &site.name);
+    let model = if is_new {
+        cofit_phenotypes::resolve_model(table, name, samples, analysis, sum).await
+    } else {
+        cofit_phenotypes::resolve_model_again(table, name, samples, analysis, sum).await
+    };
     let list = (!analysis.conditioning.is_empty()).then_some(data.manifest.list);
-    Ok(Recipe { model: model.await.map_err(|e| e.to_string())?, separations: Vec::new(), list })
+    Ok(Recipe { model: model.map_err(|e| e.to_string())?, separations: Vec::new(), list })
 }
 
 fn check_charter(site: &GatewayState, analysis: &Analysis) -> Result<(), String> {
