@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
-from e2e.cluster import NO_ADMISSION, Cluster, cofit, processes_under, synth, until
+from e2e.cluster import NO_ADMISSION, Cluster, cofit, paused, processes_under, synth, until
 
 from .rig import signal_all
 
@@ -34,12 +34,20 @@ def reason(cluster, scan):
 
 
 def restart_with_clock(cluster, name, offset):
-    """Restarts a node with a wall clock that is off, as by "+60d"."""
+    """Restarts a node with a wall clock that is off, as by "+60d". Returns a function that sets it."""
+
+    def set_clock(offset):
+        (cluster.state / "clock.new").write_text(f"{offset}\n")
+        (cluster.state / "clock.new").rename(cluster.state / "clock")
+
+    set_clock(offset)
     (library,) = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
-    faked = {"LD_PRELOAD": str(library), "FAKETIME": offset}
+    faked = {"LD_PRELOAD": str(library), "FAKETIME_TIMESTAMP_FILE": str(cluster.state / "clock")}
+    faked["FAKETIME_CACHE_DURATION"] = "1"
     spared = {"FAKETIME_DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"}
     cluster.kill(name)
     cofit("local", "start", "--state", cluster.state, name, env=os.environ | faked | spared)
+    return set_clock
 
 
 def wait_until_running(cluster, coordinator, scan):
@@ -51,14 +59,29 @@ def test_a_coordinators_wrong_clock_does_not_fail_a_scan(cluster):
     cluster.wait(cluster.submit(*HEIGHT))
 
 
-def test_a_scan_waits_for_a_site_whose_clock_is_wrong(cluster):
-    restart_with_clock(cluster, GATEWAY, "+60d")
-    scan = cluster.submit(*HEIGHT)
-    until(lambda: "site02 declined" in reason(cluster, scan), "the status to name the site")
-    assert "clocks" in reason(cluster, scan)
-    cluster.kill(GATEWAY)
-    cluster.start(GATEWAY)
-    cluster.wait(scan)
+@pytest.mark.parametrize("policy", ["standard", "none"])
+def test_a_scan_waits_for_a_site_whose_clock_is_wrong(data, tmp_path, policy):
+    with Cluster(data, tmp_path / "state", policy=policy) as cluster:
+        set_clock = restart_with_clock(cluster, GATEWAY, "+60d")
+        scan = cluster.submit(*HEIGHT)
+        until(lambda: "site02 declined" in reason(cluster, scan), "the status to name the site")
+        assert "clocks" in reason(cluster, scan)
+        set_clock("+0")
+        cluster.wait(scan)
+
+
+def test_a_start_with_a_wrong_clock_keeps_a_running_scans_columns(cluster):
+    cluster.wait(cluster.submit(*DISEASE))
+    columns = Path(cluster.node(name=GATEWAY)["state_dir"]) / "columns"
+    with paused(cluster.node(name="site01-worker-1")["pid"]):
+        scan = cluster.submit(*HEIGHT)
+        until(lambda: cluster.scan_status(scan)["people"], "the plan")
+        kept = {path: path.stat().st_mtime_ns for path in columns.glob(f"{scan}*")}
+        restart_with_clock(cluster, GATEWAY, "+60d")
+        audit = columns.with_name("audit")
+        later = lambda: max(audit.glob("*.log")).read_text()
+        until(lambda: len(list(audit.glob("*.log"))) > 1 and "is an epoch" in later(), "new work")
+        assert kept and kept == {path: path.stat().st_mtime_ns for path in kept}
 
 
 def test_an_expired_request_fails_alone(cluster):

@@ -62,7 +62,8 @@ pub use quality::QualityVerdicts;
 pub use records::{Admitted, Freeze, Plan, SeparatedFit, Verdict, keys};
 pub use request::{FreezeRequest, OnSiteLoss, ScanId, ScanLabels, ScanRequest, Selection};
 pub use signed::{
-    Certified, DetachedSignature, JobRecord, REQUEST_EXPIRED, Signable, Signed, VerificationError,
+    Certified, Deadline, DetachedSignature, JobRecord, REQUEST_EXPIRED, Signable, Signed,
+    VerificationError,
 };
 pub use traits::{TraitKind, TraitList, TraitSummary, TraitsRequest};
 pub use witness::{LedgerGeneration, LossAcceptance, WitnessedPosition};

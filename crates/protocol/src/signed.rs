@@ -17,6 +17,22 @@ use crate::{Charter, CharterChain, Member};
 pub const REQUEST_EXPIRED: &str =
     "the request expired before the sites took it up; check the clocks, and make it again";
 
+/// When a request expires, in seconds since 1970, if it does.
+#[derive(Clone, Copy)]
+pub struct Deadline(Option<u64>);
+
+impl Deadline {
+    /// Checks that the deadline has not passed by this machine's clock.
+    ///
+    /// # Errors
+    ///
+    /// Returns [`REQUEST_EXPIRED`] if it has.
+    pub fn check(self) -> Result<(), &'static str> {
+        let now = || SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        if self.0.is_some_and(|expires| now() > expires) { Err(REQUEST_EXPIRED) } else { Ok(()) }
+    }
+}
+
 /// The most signatures of one record that are each tried with every site's key. It is chosen well
 /// above the size of any consortium of release 0.1.0, and only bounds what a peer can cause.
 const MAX_EARLIER_SITES: usize = 256;
@@ -116,11 +132,12 @@ impl<T: Signable> Signed<T> {
     ///
     /// Returns a message that says what to do.
     pub fn check_expiry(&self) -> Result<(), &'static str> {
-        let now = || SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-        match self.expires {
-            Some(expires) if now() > expires => Err(REQUEST_EXPIRED),
-            _ => Ok(()),
-        }
+        self.deadline().check()
+    }
+
+    /// Returns when the request expires.
+    pub fn deadline(&self) -> Deadline {
+        Deadline(self.expires)
     }
 
     /// Returns the digest that the signature is made on.

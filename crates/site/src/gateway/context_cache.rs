@@ -9,7 +9,9 @@ use std::sync::{Arc, Weak};
 
 use cofit_core::{Digest, SiteSet};
 use cofit_protocol::site::{ContextId, JobContext};
-use cofit_protocol::{Admitted, Certified, Freeze, Plan, ScanRequest, Signable, Signed, Verdict};
+use cofit_protocol::{
+    Admitted, Certified, Deadline, Freeze, Plan, ScanRequest, Signable, Signed, Verdict,
+};
 use cofit_transport::{Reservation, Sender};
 
 use super::GatewayState;
@@ -70,9 +72,8 @@ pub(super) struct VerifiedFreeze {
 
 /// A scan request that one of the charter's analysts has signed, with the freeze that it pins.
 pub(super) struct VerifiedScan {
-    /// An error if the request expired before this site first saw it. A scan that has been admitted
-    /// or planned goes on regardless.
-    pub timeliness: Result<(), &'static str>,
+    /// A scan that has been admitted or planned goes on after this.
+    pub deadline: Deadline,
     pub digest: Digest,
     pub request: ScanRequest,
     /// Says who asks for what, for the audit log.
@@ -96,13 +97,17 @@ pub(super) struct VerifiedPlan {
 }
 
 /// Checks that a request has not expired, or that this site saw it before it did.
-fn take_up(site: &GatewayState, request: &Signed<ScanRequest>) -> Result<(), &'static str> {
+pub(super) fn take_up(
+    site: &GatewayState,
+    request: Digest,
+    deadline: Deadline,
+) -> Result<(), &'static str> {
     // Either folder may be lost, so both have the note.
     let folders =
         [&site.settings.history_dir, &site.settings.state_dir].map(|d| d.join("requests"));
-    let name = request.digest().to_string();
+    let name = request.to_string();
     if !folders.iter().any(|folder| folder.join(&name).exists()) {
-        request.check_expiry()?;
+        deadline.check()?;
     }
     for folder in folders.iter().filter(|folder| !folder.join(&name).exists()) {
         // Losing the notes can only make the site decline the request once it has expired.
@@ -182,7 +187,9 @@ impl ContextCache {
             return Err("the scan was submitted to an earlier release; submit it again".into());
         }
         charter.check_policy_is_chosen()?;
-        let timeliness = take_up(&sender.site, &signed);
+        let deadline = signed.deadline();
+        // Each job that depends on the deadline checks it again, since the clock may be set meanwhile.
+        take_up(&sender.site, signed.digest(), deadline).ok();
         let request = signed.body;
         let freeze = match self.get(freeze)? {
             VerifiedContext::Freeze(freeze) if freeze.digest == request.freeze => freeze,
@@ -199,7 +206,7 @@ impl ContextCache {
         let (digest, link) = (request.digest(), sender.link.clone());
         let _reservation = [reservation, link.reserve(description.len())];
         Ok(Arc::new(VerifiedScan {
-            timeliness,
+            deadline,
             description,
             digest,
             request,

@@ -97,12 +97,17 @@ pub(super) fn read(path: &Path) -> Option<Columns> {
     Some(KeptColumns::from_stored(&has_columns.then(|| fs::read(path).ok())??).ok()?.0)
 }
 
-/// Deletes what was kept for the scans that have `ended`, and all that is too old.
+/// Deletes what was kept for the scans that have `ended`.
 pub(super) fn discard(site: &GatewayState, ended: &BTreeSet<ScanId>) {
+    delete(site, |path| scan_of(path).is_some_and(|scan| ended.contains(&scan)));
+}
+
+/// Deletes all that is too old. It is not called at a start, when the clock may not be set yet.
+pub(super) fn discard_old(site: &GatewayState) {
     delete(site, |path| {
         let age =
             path.metadata().and_then(|file| file.modified()).ok().and_then(|at| at.elapsed().ok());
-        scan_of(path).is_some_and(|scan| ended.contains(&scan)) || age > Some(MAX_AGE)
+        age > Some(MAX_AGE)
     });
 }
 

@@ -212,6 +212,7 @@ impl CoordinatorSession {
                 if self.sender.site.check_not_cancelled(scan).is_ok() {
                     self.sender.site.quality.forget(scan);
                 }
+                kept_columns::discard_old(&self.sender.site);
                 return kept_columns::discard(&self.sender.site, &[ScanId::of(scan)].into());
             }
             ToSite::ScansEnded(scans) => return kept_columns::discard(&self.sender.site, &scans),

@@ -36,7 +36,7 @@ use self::batch::{BatchJob, Declines};
 use self::history::HistoryRun;
 use super::GatewayState;
 use super::audit::AuditedSender;
-use super::context_cache::{ContextCache, VerifiedFreeze, VerifiedPlan, VerifiedScan};
+use super::context_cache::{ContextCache, VerifiedFreeze, VerifiedPlan, VerifiedScan, take_up};
 use super::decline::DeclineReason;
 use super::rounds::RemoteSum;
 use crate::blocking::block_in_place_future;
@@ -83,7 +83,7 @@ impl ResolvedJob {
                         )?;
                         // The other bases are records that show the scan to have come in time.
                         if matches!(candidate.basis, Basis::Request) {
-                            scan.timeliness?;
+                            take_up(&sender.site, scan.digest, scan.deadline)?;
                         }
                         scans.push(scan);
                     }
@@ -94,7 +94,7 @@ impl ResolvedJob {
                 let scan = contexts.scan(scan)?;
                 // Without checks there is no admission, and the plan is the scan's first job.
                 if !sender.site.charter().rules.policy.has_checks() {
-                    scan.timeliness?;
+                    take_up(&sender.site, scan.digest, scan.deadline)?;
                 }
                 Self::Plan(scan, admission, earlier_plans)
             }
