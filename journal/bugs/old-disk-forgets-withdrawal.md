@@ -18,7 +18,7 @@ has read. So every withdrawal that a row, a hold or a rebuild obeyed is in the l
 ever adds to the site's record. It notes what the operator has had forgotten, so that a mistake does not return
 to a site that has lost it.
 
-Three cases are beyond any copy: a withdrawal that no coordinator heard of before the disk went back (which
+[Three cases](withdrawal-lost-with-disk.md) are beyond any copy: a withdrawal that no coordinator heard of before the disk went back (which
 includes a restore before the upgrade), a ledger that loses the part together with the site, and a site that has
 lost its key as well. The last is logged as a warning. The guide therefore says to check the list after a
 restore. A coordinator that withholds the copy can make a restored site forget, as it can with the history if no

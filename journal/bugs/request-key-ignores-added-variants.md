@@ -15,6 +15,6 @@ them.
 
 **Cost.** No format changes. The nonce has 64 random bits and not 128. After a new freeze, options that are only
 reworded are an error too. A scan that an earlier release submitted records no options, so its key is still compared on
-its own freeze alone.
+[its own freeze alone](earlier-request-key-accepts-wider-options.md).
 
 **Test.** `tests/e2e/test_request_keys.py::test_a_key_rejects_options_that_select_more_only_on_a_new_freeze`.

@@ -10,10 +10,10 @@ trait. Each got its own scan of it.
 **Cause.** The first is labelled `KEY` and the second `KEY/TRAIT`. Only the client looked for both, before submitting,
 and the ledger took them for two keys.
 
-**Fix.** The coordinator gives both forms one key in the ledger, which stores one event for each key
+**Fix.** The coordinator compares both forms, and the ledger puts such submissions in one order
 (`crates/coordinator/src/request_key.rs`).
 
-**Cost.** Two simultaneous commands that give one key for different single traits may now both be accepted, each with
-the scan that it asked for. One after the other, the second is still an error.
+**Cost.** The first version of this fix [accepted one key for two traits](request-key-accepted-for-two-traits.md). That
+page has the cost of the second.
 
 **Test.** `tests/e2e/test_request_keys.py::test_simultaneous_submissions_alone_and_in_a_list_give_one_scan`.

@@ -16,7 +16,7 @@ verify, and a new version of the Parquet library could reject old exports.
 
 **Cost.** A Parquet file is decoded twice, which was not measured. A copy with a declared sort order, or with another
 program's metadata such as Spark's, is now rejected. Estimates of distinct values and of sizes, and the statistics
-inside page headers, are not checked.
+inside page headers, [are not checked](parquet-page-statistics-unchecked.md).
 
 **Test.** `tests/e2e/test_verifying.py::test_a_parquet_file_that_readers_show_differently_is_rejected`,
 `test_a_false_claim_about_a_parquet_files_values_is_rejected` and

@@ -94,19 +94,45 @@ def data(tmp_path):
     return write_cohorts(tmp_path / "data", 300, ["y", "z"])
 
 
+def snapshot(cluster, site, tmp_path):
+    """Copies all of a site's disk, and returns the function that restores it."""
+    disk = [folder(cluster, site, name) for name in ("state_dir", "history_dir")]
+    disk.append(cluster.data / "sites" / site)
+    copies = {path: tmp_path / f"old{n}" for n, path in enumerate(disk)}
+    restart(cluster, [site], lambda: [shutil.copytree(*pair) for pair in copies.items()])
+
+    def restore():
+        for path, copy in copies.items():
+            shutil.rmtree(path)
+            shutil.copytree(copy, path)
+
+    return restore
+
+
+def test_a_restored_site_obeys_the_withdrawals_that_it_had_under_another_name(data, tmp_path):
+    (data / "sites/a/withdrawn.txt").write_text("")
+    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+        everyone, restore = passes(cluster, "y")["people"], snapshot(cluster, "a", tmp_path)
+        withdraw(cluster, "a123")
+        assert passes(cluster, "y")["people"] == everyone - 1
+
+        charter, edited = cluster.state / "charter.toml", tmp_path / "edited.toml"
+        edited.write_text(charter.read_text().replace('"a"', '"a-hospital"'))
+        cluster.kill("a-gateway")
+        restore()
+        cofit("charter", "amend", charter, "--from", edited)
+        cluster.start("a-gateway")
+        freeze = ("freeze", "--variants", cluster.state / "variants.tsv")
+        until(lambda: "a-hospital" in sum(cluster.status()["groups"], []), "the new name")
+        until(lambda: cluster.run(*freeze, check=False).returncode == 0, "a new freeze")
+        assert passes(cluster, "y")["people"] == everyone - 1
+        assert "a key that it has lost" not in cluster.log("b-gateway")
+
+
 def test_a_site_on_an_old_copy_of_its_whole_disk_obeys_later_withdrawals(data, tmp_path):
     (data / "sites/a/withdrawn.txt").write_text("")
     with Cluster(data, tmp_path / "state", SMALL_GROUPS) as cluster:
-        disk = [folder(cluster, "a", name) for name in ("state_dir", "history_dir")]
-        copies = {path: tmp_path / f"old{n}" for n, path in enumerate([*disk, data / "sites/a"])}
-
-        def restore():
-            for path, copy in copies.items():
-                shutil.rmtree(path)
-                shutil.copytree(copy, path)
-
-        everyone = passes(cluster, "y")["people"]
-        restart(cluster, "a", lambda: [shutil.copytree(*pair) for pair in copies.items()])
+        everyone, restore = passes(cluster, "y")["people"], snapshot(cluster, "a", tmp_path)
 
         # The first withdrawal has only held a scan, and a rebuild has accepted the second.
         withdraw(cluster, "a123")

@@ -178,6 +178,39 @@ def test_simultaneous_submissions_alone_and_in_a_list_give_one_scan(cluster, tmp
     assert alone == listed[:1] and count_scans(cluster) == before + 2
 
 
+@pytest.mark.parametrize("attempt", range(3))
+def test_one_key_is_not_accepted_for_two_traits_at_once(cluster, tmp_path, attempt):
+    """Both commands wait for their list of variants until both have found the key unused."""
+    lines = (cluster.state / "variants.tsv").read_text().splitlines()
+    ids = "\n".join(line.split("\t")[2] for line in lines[1:9])
+
+    def submit(trait, listed, **how):
+        words = ["--pheno", trait, "--request-key", f"two traits {attempt}", "--extract", listed]
+        return cluster.run("scan", "submit", *words, check=False, **how)
+
+    before, traits = count_scans(cluster), ["height", "bmi"]
+    pipes = [tmp_path / trait for trait in traits]
+    for pipe in pipes:
+        os.mkfifo(pipe)
+    with ThreadPoolExecutor(2) as pool:
+        answers = pool.map(submit, traits, pipes)
+        with open(pipes[0], "w") as first, open(pipes[1], "w") as second:
+            first.write(ids)
+            second.write(ids)
+        (trait, won), (_, lost) = sorted(zip(traits, answers), key=lambda one: one[1].returncode)
+    assert won.returncode == 0 and f"belongs to scan {won.stdout.strip()}" in lost.stderr
+    assert submit(trait, "/dev/stdin", input=ids).stdout == won.stdout
+    assert count_scans(cluster) == before + 1
+
+
+def test_simultaneous_keys_that_only_begin_alike_all_get_their_scans(cluster):
+    def submit(number):
+        return cluster.submit("--pheno", "height", "--request-key", f"alike/{number}")
+
+    with ThreadPoolExecutor(8) as pool:
+        assert len(set(pool.map(submit, range(8)))) == 8
+
+
 def test_a_submission_that_stops_halfway_names_its_scans_and_its_key(cluster):
     """The coordinator rejects the second trait, whose name makes its key too long."""
     key = "k" * 2041

@@ -5,6 +5,7 @@ import json
 import shutil
 import struct
 import subprocess
+import zlib
 from types import SimpleNamespace
 
 import pytest
@@ -90,7 +91,7 @@ def test_a_false_claim_about_a_parquet_files_values_is_rejected(study, tmp_path,
     if claim == "number of rows":
         true, false = thrift_count(len(positions)), thrift_count(len(positions) // 2)
     data = study.parquet.read_bytes()
-    footer = len(data) - 8 - struct.unpack("<I", data[-8:-4])[0]
+    footer = footer_of(data)
     if claim == "page index":
         at = data.rindex(true, 0, footer)
         data = data[:at] + false + data[at + 8 :]
@@ -99,6 +100,51 @@ def test_a_false_claim_about_a_parquet_files_values_is_rejected(study, tmp_path,
     (forged := tmp_path / "forged.parquet").write_bytes(data)
     done = verify(study, forged)
     assert done.returncode == 1 and f"false {claim}" in done.stderr
+
+
+def footer_of(data):
+    return len(data) - 8 - struct.unpack("<I", data[-8:-4])[0]
+
+
+@pytest.mark.parametrize("part", ["footer", "page header", "paths"])
+def test_a_parquet_file_that_parsers_read_differently_is_rejected(study, tmp_path, part):
+    """Our library goes by a field's number and its column's place. Others go by type and path."""
+    data, problem = bytearray(study.parquet.read_bytes()), "may take differently"
+    if part == "paths":
+        at = footer_of(data)
+        ref, alt = (data.index(b"\x19\x18\x03" + name, at) for name in (b"REF", b"ALT"))
+        data[ref + 3 : ref + 6], data[alt + 3 : alt + 6] = b"ALT", b"REF"
+        problem = "values of REF another name"
+    else:
+        # The first field is a number. As a string, it would swallow the fields that follow it.
+        at = footer_of(data) if part == "footer" else len(b"PAR1")
+        assert data[at] == 0x15
+        data[at] = 0x18
+    (forged := tmp_path / "forged.parquet").write_bytes(data)
+    done = verify(study, forged)
+    assert done.returncode == 1 and problem in done.stderr
+
+
+def bgzf_block(text, extra_size=0):
+    deflated = zlib.compress(text, wbits=-15)
+    header = b"\x1f\x8b\x08\x04\0\0\0\0\0\xff\x06\0BC\x02\0"
+    size = struct.pack("<H", len(deflated) + 25 + extra_size)
+    return header + size + deflated + struct.pack("<II", zlib.crc32(text), len(text))
+
+
+def test_a_bgzf_block_whose_size_hides_a_row_from_htslib_is_rejected(study, tmp_path):
+    blocks = [bgzf_block(line) for line in [*study.tsv.read_bytes().splitlines(True), b""]]
+    hidden, copy = blocks[5] + bgzf_block(b""), tmp_path / "copy.tsv.gz"
+
+    def verify_with(block):
+        copy.write_bytes(b"".join([*blocks[:5], block, hidden, *blocks[6:]]))
+        return verify(study, copy)
+
+    assert verify_with(bgzf_block(b"")).returncode == 0
+    assert "block has a false size" in verify_with(bgzf_block(b"", len(hidden))).stderr
+    assert verify_with(bgzf_block(b"", -1)).returncode == 1
+    copy.write_bytes(gzip.compress(study.tsv.read_bytes()))
+    assert verify(study, copy).returncode == 0
 
 
 def test_a_row_that_is_joined_to_a_very_long_line_is_noticed(study, tmp_path):

@@ -20,12 +20,15 @@ use cofit_protocol::{
 
 use crate::Coordinator;
 use crate::ledger_view::{LedgerEvent, LedgerStatus, RegisteredScan};
+use crate::request_key::event_key;
 use crate::request_limits::{SiteFault, SiteRequest};
 use crate::scan::{ProgressStats, SiteWait, WaitCause, duplicate_gateway_notice};
 use crate::sites::{CertifiedOutput, JobAttempts, UploadedBytes};
 
 /// The most bytes of batches in one reply, unless a single batch is larger.
 const MAX_PAGE_BYTES: usize = 8 << 20;
+/// How often a submission may lose its place in the ledger before the client has to ask again.
+const MAX_SUBMISSION_TRIES: usize = 100;
 
 /// Answers one request, provided that the sites have confirmed the ledger's position.
 pub(crate) async fn answer(
@@ -338,18 +341,39 @@ impl RequestHandler<'_> {
                 return Err(rejected("the scan selects no variants of the freeze"));
             }
         }
-        // The ledger stores one event for each key, so concurrent submissions also give one scan.
-        let event_key = view.registry.borrow().event_key(self.analyst, &request);
-        let event_key = event_key.unwrap_or_else(|| format!("scan/{id}"));
-        self.record_entries(vec![LedgerEvent::Submitted(signed).entry(Some(event_key))]).await?;
-        match self.same_key(&request)? {
-            Some(earlier) => Ok(Reply::Submitted(earlier)),
-            None if request.labels.request_key.is_none() => Ok(Reply::Submitted(id)),
-            None => Err(rejected(
-                "that request key was used with a revoked key, or just now for another model; \
-                 choose another",
-            )),
+        let id = self.record_submission(signed).await?;
+        let sequence = view.head.borrow().sequence;
+        view.wait_until_witnessed(sequence).await.map_err(request_error)?;
+        Ok(Reply::Submitted(id))
+    }
+
+    /// Records a request, unless an earlier one has its key. Returns the scan that answers it.
+    async fn record_submission(
+        &self,
+        signed: Box<Signed<ScanRequest>>,
+    ) -> Result<ScanId, RequestError> {
+        let (view, request, id) = (&self.coordinator.view, &signed.body, signed.id());
+        self.coordinator.record_charter().await.map_err(request_error)?;
+        // Only submissions at different coordinators then compete for a place.
+        let _turn = self.coordinator.submitting.lock().await;
+        let mut place = 0;
+        for _ in 0..MAX_SUBMISSION_TRIES {
+            // The place is chosen first, so that the comparison covers every scan before it.
+            place = place.max(view.registry.borrow().next_place(request));
+            if let Some(earlier) = self.same_key(request)? {
+                return Ok(earlier);
+            } else if view.scan(&id).is_some() {
+                return Ok(id);
+            }
+            let key = event_key(request, place).unwrap_or_else(|| format!("scan/{id}"));
+            let entry = LedgerEvent::Submitted(signed.clone()).entry(Some(key));
+            view.append(None, vec![entry]).await.map_err(request_error)?;
+            view.catch_up().await.map_err(request_error)?;
+            place += 1;
         }
+        Err(RequestError::Unavailable(
+            "too many scans with similar request keys are being submitted; submit again".into(),
+        ))
     }
 
     /// Returns the analyst's scan that has this request's key, if there is one. Fails if that scan

@@ -126,7 +126,7 @@ pub(crate) struct ScanRegistry {
     pub freezes: Vec<cofit_core::Digest>,
     pub scans: BTreeMap<ScanId, RegisteredScan>,
     pub history: HistoryIndex,
-    /// The parts of the copy of each site's withdrawals.
+    /// The parts of the copy of each site's withdrawals, by the name under which it sent them.
     pub withdrawals: BTreeMap<SiteName, Vec<SealedWithdrawals>>,
     pub generation: LedgerGeneration,
     /// A description of each accepted or possible loss, oldest first.

@@ -90,6 +90,8 @@ pub struct Coordinator {
     site_charters: std::sync::Mutex<BTreeMap<SiteName, CharterChain>>,
     /// The scans that each site last said a withdrawal has stopped.
     stopped_scans: watch::Sender<BTreeMap<SiteName, StoppedScans>>,
+    /// Held while a submission takes its place in the ledger.
+    submitting: tokio::sync::Mutex<()>,
     identity: Live<Identity>,
     view: LedgerView,
     witnesses: WitnessTracker,
@@ -147,6 +149,7 @@ impl Coordinator {
             charter,
             site_charters: std::sync::Mutex::default(),
             stopped_scans: watch::Sender::default(),
+            submitting: tokio::sync::Mutex::default(),
             freezes: FreezeCache::default(),
             excerpts: Default::default(),
             quality_permits: Default::default(),

@@ -1,23 +1,32 @@
 //! Decides which submissions with a request key are the same one.
 //!
-//! A trait that is submitted alone has the label `KEY`, and one of several has `KEY/TRAIT`. Both
-//! forms get one key in the ledger, which stores one event for each key. So simultaneous
-//! submissions give one scan, in either form and at any coordinator.
+//! A trait that is submitted alone has the label `KEY`, and one of several has `KEY/TRAIT`. So all
+//! submissions that can repeat or contradict each other have labels that agree up to the first slash.
+//! Those take numbered places in the ledger, which stores one event for each place. A submission is
+//! compared with all before its place, and tries the next if another takes that. So simultaneous
+//! submissions have the outcome of successive ones, also at different coordinators.
 
+use cofit_core::Digest;
 use cofit_protocol::ScanRequest;
 
 use crate::ledger_view::{RegisteredScan, ScanRegistry};
 
-/// A longer key is not extended with its trait, since it could not be a label in that form, and the
-/// ledger's index limits its keys.
-const MAX_KEY_BYTES: usize = 2048;
+/// Returns a request's key up to its first slash.
+fn stem(request: &ScanRequest) -> Option<&str> {
+    request.labels.request_key.as_ref()?.split('/').next()
+}
+
+/// Returns the ledger's key for a submission in this `place`, or `None` if it has no request key.
+pub(crate) fn event_key(request: &ScanRequest, place: usize) -> Option<String> {
+    let stem = Digest::of("cofit request key", &stem(request)?);
+    Some(format!("submission/{stem}/{place}"))
+}
 
 /// Returns a request's key in the form `KEY/TRAIT`.
 fn key_with_trait(request: &ScanRequest) -> Option<String> {
     let key = request.labels.request_key.as_ref()?;
     let suffix = format!("/{}", request.analysis.phenotype);
-    let is_kept = key.ends_with(&suffix) || key.len() + suffix.len() > MAX_KEY_BYTES;
-    Some(if is_kept { key.clone() } else { format!("{key}{suffix}") })
+    Some(if key.ends_with(&suffix) { key.clone() } else { format!("{key}{suffix}") })
 }
 
 impl ScanRegistry {
@@ -33,17 +42,11 @@ impl ScanRegistry {
         own.filter(|scan| shares(&scan.request.body)).collect()
     }
 
-    /// Returns the ledger's key for a submission, or `None` if it has no request key.
-    pub(crate) fn event_key(&self, analyst: &str, request: &ScanRequest) -> Option<String> {
-        let (label, long) = (request.labels.request_key.as_ref()?, key_with_trait(request)?);
-        // An analyst may use `study` and `study/height` as two keys, for two models of height.
-        let is_taken = self.sharing_key(analyst, request).iter().any(|scan| {
-            let other = &scan.request.body;
-            other.labels.request_key.as_ref() != Some(label) && !other.asks_the_same_as(request)
-        });
-        Some(match is_taken {
-            false => format!("request/{analyst}/{long}"),
-            true => format!("second-request/{analyst}/{label}"),
-        })
+    /// Returns the first place that this request may take.
+    ///
+    /// Every analyst's scans count, since coordinators can differ on whose scan one is after its
+    /// analyst's key is revoked.
+    pub(crate) fn next_place(&self, request: &ScanRequest) -> usize {
+        self.scans.values().filter(|scan| stem(&scan.request.body) == stem(request)).count()
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cofit_core::SiteName;
+use cofit_core::{Digest, SiteName};
 use cofit_ledger::LedgerError;
 use cofit_protocol::analyst::ScanState;
 use cofit_protocol::site::{SealedWithdrawals, StoppedScans, ToSite};
@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::Coordinator;
-use crate::ledger_view::{LedgerEvent, LedgerStatus, RegisteredScan};
+use crate::ledger_view::{LedgerEvent, LedgerStatus, RegisteredScan, ScanRegistry};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// The most bytes of one site's withdrawals, which allow 30,000 edits of its list.
@@ -27,6 +27,8 @@ const MAX_BACKLOG_BYTES: usize = 64 << 10;
 /// The latest that a site has sent on one link about its withdrawals.
 #[derive(Default)]
 pub(crate) struct WithdrawalReports {
+    /// The label of the site's parts.
+    pub label: watch::Sender<Option<Digest>>,
     /// The part that the ledger's copy lacks. Each one includes those before it.
     pub lacking: watch::Sender<Option<SealedWithdrawals>>,
     pub stopped: watch::Sender<Option<StoppedScans>>,
@@ -51,24 +53,38 @@ impl Coordinator {
         }
         tokio::select! {
             biased;
-            () = self.show_withdrawals_and_ends(site, &link) => {}
+            () = self.show_withdrawals_and_ends(site, &link, reports) => {}
             () = self.show_approvals(&link) => {}
             () = self.record_withdrawals(site, reports) => {}
             () = self.note_stopped_scans(site, reports) => {}
         }
     }
 
-    async fn show_withdrawals_and_ends(&self, site: &SiteName, link: &Sender) {
+    async fn show_withdrawals_and_ends(
+        &self,
+        site: &SiteName,
+        link: &Sender,
+        reports: &WithdrawalReports,
+    ) {
+        let label = *reports
+            .label
+            .subscribe()
+            .wait_for(Option::is_some)
+            .await
+            .expect("the reports outlive this borrow");
+        let label = label.expect("it has been waited for");
         let (mut changes, mut status) =
             (self.view.registry.subscribe(), self.view.status.subscribe());
-        let (mut shown_parts, mut shown_ends) = (None, BTreeSet::new());
+        let (mut shown_parts, mut shown_ends) = (None::<Vec<_>>, BTreeSet::new());
         loop {
             {
                 let registry = changes.borrow_and_update();
-                let parts = registry.withdrawals.get(site).map_or(&[][..], Vec::as_slice);
+                let parts = || registry.withdrawals_of(site, &label);
                 let is_verified = *status.borrow_and_update() == LedgerStatus::Verified;
-                if is_verified && shown_parts.as_deref() != Some(parts) {
-                    link.send(&ToSite::Withdrawals(shown_parts.insert(parts.to_vec()).clone()));
+                if is_verified && shown_parts.as_ref().is_none_or(|shown| parts().ne(shown)) {
+                    link.send(&ToSite::Withdrawals(
+                        shown_parts.insert(parts().cloned().collect()).clone(),
+                    ));
                 }
                 let mut ends = BTreeSet::new();
                 for scan in registry.scans.values() {
@@ -185,6 +201,20 @@ impl Coordinator {
                 _ = registry.changed() => {}
             }
         }
+    }
+}
+
+impl ScanRegistry {
+    /// Returns the parts that have a site's label, whatever its name was when it sent them. It also
+    /// returns the others under its name, from which the site learns that it has lost a key.
+    fn withdrawals_of(
+        &self,
+        site: &SiteName,
+        label: &Digest,
+    ) -> impl Iterator<Item = &SealedWithdrawals> {
+        self.withdrawals.iter().flat_map(move |(sender, parts)| {
+            parts.iter().filter(move |part| sender == site || part.has_label(label))
+        })
     }
 }
 

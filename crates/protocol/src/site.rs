@@ -177,11 +177,21 @@ pub enum FromSite {
     Withdrawals(SealedWithdrawals),
     /// Reports the scans that cannot continue, because somebody whom they analyse has withdrawn.
     Stopped(StoppedScans),
+    /// Asks for the ledger's copy of the site's withdrawals, by the label with which its parts begin.
+    /// The label comes from the site's long-term secret, so a new name or a rotated key keeps it.
+    WithdrawalsLabel(Digest),
 }
 
 /// A part of a site's record of withdrawals, which is padded, and which only that site can decrypt.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct SealedWithdrawals(pub ByteBuf);
+
+impl SealedWithdrawals {
+    /// Returns whether this part begins with `label`.
+    pub fn has_label(&self, label: &Digest) -> bool {
+        self.0.starts_with(&label.0)
+    }
+}
 
 /// The scans that a withdrawal at one site has stopped.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]

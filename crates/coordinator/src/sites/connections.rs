@@ -174,6 +174,9 @@ impl SiteConnections {
                 FromSite::OverBudget => lock(&connection.counters.overruns).at_gateway += 1,
                 FromSite::Charter(charter) => hear_charter(*charter),
                 FromSite::Withdrawals(part) => drop(withdrawals.lacking.send_replace(Some(part))),
+                FromSite::WithdrawalsLabel(label) => {
+                    withdrawals.label.send_replace(Some(label));
+                }
                 FromSite::Stopped(scans) => drop(withdrawals.stopped.send_replace(Some(scans))),
                 FromSite::DiskError => {
                     *lock(&connection.counters.last_disk_error) = Some(Instant::now())

@@ -9,13 +9,12 @@ use std::path::{Path, PathBuf};
 
 use cofit_core::VariantIndex;
 use cofit_genotypes::ChromosomeKey;
-use flate2::bufread::MultiGzDecoder;
 use serde::Serialize;
 
 use super::earlier::{EarlierLayout, EarlierSsfLayout};
 use super::layout::{Cell, InfoLayout, Layout, NativeLayout};
 use super::ssf::SsfLayout;
-use super::{parquet, text, unreadable};
+use super::{bgzf, parquet, text, unreadable};
 use crate::{Results, VariantStatus};
 
 /// Limits the memory that one line of an untrusted file can take.
@@ -94,7 +93,7 @@ fn open(path: &Path) -> Result<(Vec<String>, OpenExport), String> {
                 OpenExport::Table(file.into_inner()),
             ));
         }
-        [0x1f, 0x8b, ..] => Box::new(BufReader::with_capacity(1 << 20, MultiGzDecoder::new(file))),
+        [0x1f, 0x8b, ..] => bgzf::decompress(file).map_err(unreadable)?,
         _ => Box::new(file),
     };
     let mut lines = LineReader { reader, line: String::new() };

@@ -19,9 +19,9 @@ use parquet::file::reader::ChunkReader;
 use parquet::file::statistics::Statistics;
 use parquet::schema::types::ColumnDescriptor;
 
-use super::other_schemas;
 use super::pages::{column_reader, page_rows};
 use super::parquet::{ColumnBuffer, PROVENANCE_KEY};
+use super::{other_schemas, structures};
 
 /// A stored value, in the order that Parquet's statistics use.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -71,7 +71,7 @@ pub(super) fn check(
             }
         }
     }
-    Ok(())
+    structures::check(file, footer).map_err(super::unreadable)
 }
 
 /// Returns whether readers show a column's values as they are stored.

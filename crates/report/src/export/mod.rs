@@ -3,6 +3,7 @@
 //! A [`Layout`] turns a variant's status into cells, and a file format turns cells into bytes and
 //! back. [`compare()`] checks a file's cells against those that the layout produces.
 
+mod bgzf;
 mod compare;
 mod earlier;
 mod footer;
@@ -13,8 +14,10 @@ mod pages;
 mod parquet;
 mod sidecar;
 mod ssf;
+mod structures;
 mod tabix;
 mod text;
+mod thrift;
 
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};

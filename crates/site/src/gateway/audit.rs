@@ -132,6 +132,7 @@ fn describe(message: &FromSite) -> String {
         FromSite::Withdrawals(part) => {
             return format!("sent withdrawals that only it can decrypt, {} bytes", part.0.len());
         }
+        FromSite::WithdrawalsLabel(_) => return "sent the label of its withdrawals".into(),
         FromSite::Stopped(stopped) => {
             return format!("sent that withdrawals have stopped {} scans", stopped.scans.len());
         }

@@ -95,6 +95,7 @@ impl LedgerWithdrawals {
     /// Keeps the ledger's copy up to date while no job runs, and reports the scans that a withdrawal
     /// has stopped. It never returns.
     pub(super) async fn follow(self: Arc<Self>, sender: AuditedSender) {
+        sender.send(&FromSite::WithdrawalsLabel(label(&key(&sender.site))));
         let mut reported = None;
         loop {
             // The report also has the genotypes' fingerprint. If the workers keep shards, that is
@@ -118,6 +119,12 @@ fn key(site: &GatewayState) -> Digest {
     Digest::of("cofit withdrawals key", &site.history_secret())
 }
 
+/// Returns the label by which a coordinator finds the parts that `key` opens, under whatever name the
+/// site sent them.
+fn label(key: &Digest) -> Digest {
+    Digest::of("cofit withdrawals label", key)
+}
+
 /// Encrypts a part with XChaCha20-Poly1305. The nonce is a keyed hash of the message, so that it never
 /// repeats for another message after a disk is restored.
 fn seal(key: &Digest, part: &WithdrawalCopy) -> SealedWithdrawals {
@@ -128,11 +135,12 @@ fn seal(key: &Digest, part: &WithdrawalCopy) -> SealedWithdrawals {
     let tag = XChaCha20Poly1305::new(&key.0.into())
         .encrypt_inout_detached(&nonce.into(), &[], (&mut text[..]).into())
         .expect("a part is far below the cipher's limit of 256 GB");
-    SealedWithdrawals([&nonce[..], &text, &tag].concat().into())
+    SealedWithdrawals([&label(key).0[..], &nonce, &text, &tag].concat().into())
 }
 
 fn open(key: &Digest, sealed: &SealedWithdrawals) -> Option<WithdrawalCopy> {
-    let (&nonce, rest) = sealed.0.split_first_chunk::<NONCE_BYTES>()?;
+    let (&nonce, rest) =
+        sealed.0.strip_prefix(&label(key).0)?.split_first_chunk::<NONCE_BYTES>()?;
     let (text, &tag) = rest.split_last_chunk::<TAG_BYTES>()?;
     let mut text = text.to_vec();
     XChaCha20Poly1305::new(&key.0.into())
