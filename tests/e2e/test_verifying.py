@@ -102,6 +102,16 @@ def test_a_false_claim_about_a_parquet_files_values_is_rejected(study, tmp_path,
     assert done.returncode == 1 and f"false {claim}" in done.stderr
 
 
+def test_a_page_index_with_wider_bounds_verifies_as_polars_writes_it(study, tmp_path):
+    last = max(int(line.split("\t")[1]) for line in study.tsv.read_text().splitlines()[1:])
+    data = bytearray(study.parquet.read_bytes())
+    at = data.rindex(struct.pack("<q", last), 0, footer_of(data))
+    data[at : at + 8] = struct.pack("<q", last + 1)
+    (copy := tmp_path / "copy.parquet").write_bytes(data)
+    done = verify(study, copy)
+    assert done.returncode == 0, done.stderr
+
+
 def footer_of(data):
     return len(data) - 8 - struct.unpack("<I", data[-8:-4])[0]
 

@@ -124,6 +124,7 @@ struct Summary<'a> {
     /// The least and the greatest value.
     bounds: [Option<Value<'a>>; 2],
     /// Whether each bound is one of the values. A bound of text may be shortened, and then is not.
+    /// A page index promises only to enclose the values, and Polars gives its dictionary's bounds.
     is_exact: [bool; 2],
     nulls: Option<u64>,
     nans: Option<u64>,
@@ -136,8 +137,8 @@ impl Summary<'_> {
         let ordered = || present().filter(|value| !is_nan(value));
         let is_attained = |(bound, is_exact): (&Option<Value>, bool)| match bound {
             None => true,
-            Some(Value::Text(_)) if !is_exact => true,
             Some(bound) if is_nan(bound) => present().any(is_nan),
+            Some(_) if !is_exact => true,
             Some(bound) => ordered().any(|value| value == bound),
         };
         let is_inside = match &self.bounds {
@@ -157,7 +158,8 @@ fn statistics_hold(given: &Statistics, has_order: bool, values: &[Option<Value>]
         Statistics::Double(s) => [s.min_opt(), s.max_opt()].map(|b| b.copied().map(Value::Real)),
         _ => [given.min_bytes_opt(), given.max_bytes_opt()].map(|bound| bound.map(Value::Text)),
     };
-    let is_exact = [given.min_is_exact(), given.max_is_exact()];
+    let is_number = matches!(given, Statistics::Int64(_) | Statistics::Double(_));
+    let is_exact = [given.min_is_exact(), given.max_is_exact()].map(|exact| exact || is_number);
     let (nulls, nans) = (given.null_count_opt(), given.nan_count_opt());
     // Without a declared order, readers turn to an older pair of bounds, which the library hides.
     (has_order || given.is_min_max_deprecated())
