@@ -13,4 +13,5 @@ the others.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_request_keys.py::test_a_submission_that_stops_halfway_names_its_scans_and_its_key`.
+**Test.** `tests/e2e/test_request_keys.py::test_a_submission_that_stops_halfway_names_its_scans_and_its_key` and
+`test_a_submission_that_stops_halfway_is_repeated_with_the_key_that_it_made`.

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
@@ -218,6 +219,20 @@ def test_a_submission_that_stops_halfway_names_its_scans_and_its_key(cluster):
     done = cluster.run(*words, "height,disease", check=False)
     assert done.returncode == 1 and f"--request-key {key}" in done.stderr
     assert cluster.submit(*words[2:], "height") in done.stderr
+
+
+def test_a_submission_that_stops_halfway_is_repeated_with_the_key_that_it_made(cluster):
+    """The coordinator rejects the second trait, whose name has a character that no key may have."""
+    before, words = count_scans(cluster), ["scan", "submit", "--json", "--pheno"]
+    mistyped = [*words, "height,dis\x7fease,bmi"]
+    done = cluster.run(*mistyped, check=False)
+    assert done.returncode == 1 and count_scans(cluster) == before + 1
+    key = ["--request-key", re.search(r"--request-key (\w{32})", done.stderr)[1]]
+    assert cluster.run(*mistyped, *key, check=False).stderr == done.stderr
+
+    cluster.run("freeze", "--variants", cluster.state / "variants.tsv")
+    ids = json.loads(cluster.run(*words, "height,disease,bmi", *key).stdout)["ids"]
+    assert ids[0] in done.stderr and len(set(ids)) == 3 and count_scans(cluster) == before + 3
 
 
 def test_commands_with_the_first_charter_follow_a_sites_new_key(tmp_path):

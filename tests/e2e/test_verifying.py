@@ -28,6 +28,9 @@ small = {"row_group_size": 700, "data_page_size": 512, "write_batch_size": 64}
 parquet.write_table(table, "same-indexed", data_page_version="2.0", **indexes, **small)
 parquet.write_table(table, "same-bare", store_schema=False, write_statistics=False)
 pandas.read_parquet(sys.argv[1], dtype_backend="numpy_nullable").to_parquet("same-pandas")
+assert rows.N_CALLED.dtype == "float64"
+rows.to_parquet("same-floats")
+rows.assign(N_CALLED=rows.N_CALLED + 0.5).to_parquet("fraction")
 
 described = json.loads(pyarrow.Table.from_pandas(rows).schema.metadata[b"pandas"])
 for column in described["columns"]:
@@ -59,9 +62,9 @@ def verify(study, copy):
     return cofit("verify", copy, "--charter", study.cluster.state / "charter.toml", check=False)
 
 
-@pytest.mark.parametrize("name", ["same-arrow", "same-indexed", "same-bare", "same-pandas"])
+@pytest.mark.parametrize("name", ["arrow", "indexed", "bare", "pandas", "floats"])
 def test_a_parquet_file_that_was_only_rewritten_verifies(study, name):
-    done = verify(study, study.folder / name)
+    done = verify(study, study.folder / f"same-{name}")
     assert done.returncode == 0, done.stderr
 
 
@@ -72,6 +75,7 @@ def test_a_parquet_file_that_was_only_rewritten_verifies(study, name):
         ("decimal", "POS is declared"),
         ("duration", "other columns"),
         ("sorted", "sort order"),
+        ("fraction", "N_CALLED of"),
     ],
 )
 def test_a_parquet_file_that_readers_show_differently_is_rejected(study, name, problem):

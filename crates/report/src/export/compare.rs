@@ -269,6 +269,7 @@ fn cells_equal<L: Layout>(expected: &Cell, found: &Cell) -> bool {
         (Cell::Real(real), Cell::Text(text)) => {
             number(text).is_some_and(|found| equal(*real, found))
         }
+        (Cell::Count(count), Cell::Real(found)) => f64::from(*count) == *found,
         (Cell::Real(real), Cell::Real(found)) => equal(*real, *found),
         (Cell::TinyP(_), Cell::Text(text)) => *text == cell_text::<L>(expected),
         (Cell::TinyP(log10p), Cell::Real(found)) => libm::exp10(-log10p) == *found,

@@ -73,6 +73,12 @@ impl ColumnBuffer {
     /// Replaces the column with the reader's next rows, up to `max_rows` of them.
     pub(super) fn read(&mut self, reader: &mut ColumnReader, max_rows: usize) -> Result<()> {
         self.present.clear();
+        // pandas turns counts into doubles if any is missing.
+        if let (ColumnReader::DoubleColumnReader(_), ColumnValues::Counts(_)) =
+            (&reader, &self.values)
+        {
+            self.values = ColumnValues::Reals(Vec::new());
+        }
         let present = Some(&mut self.present);
         let (rows, ..) = match (reader, &mut self.values) {
             (ColumnReader::ByteArrayColumnReader(reader), ColumnValues::Texts(texts)) => {
