@@ -12,7 +12,8 @@
 approval and their own consent, which lasts as long as the same people are analysed.
 
 Under `standard`, a site that has the trait but no case counts, although its intercept leaves it out. Otherwise a trait with 1 case in 500 would often
-be held. The three or four sites that have cases are then [as exposed as a consortium of that size](few-sites-solve.md).
+be held. The three or four sites that have cases are then [as exposed as a consortium of that size](few-sites-solve.md), which is
+[an open bug](rare-trait-at-few-sites.md).
 
 **Cost.** A trait that only three or four sites have is held until they consent.
 

@@ -39,6 +39,35 @@ def test_a_row_does_not_show_the_fractional_part_of_one_sites_sum(start, tmp_pat
     require(shown < len(own) / 2, f"{shown} rows give the fractional part of site a's sum")
 
 
+@known_issue("no scan counts the carriers among the people by whom two scans differ")
+def test_a_stratum_does_not_show_the_other_carriers_at_one_site(start, tmp_path):
+    study = Study(tmp_path)
+    study.table["sex"] = study.table.index % 2 + 1
+    men = (study.table.sex == 1).to_numpy()
+    variant = next(iter(study.dosages))
+    study.dosages[variant][men & ~study.at("a")] = 0
+    cluster = start(study.write(), STANDARD)
+    everyone = allele_counts(cluster, *MODEL)
+    women = allele_counts(cluster, *MODEL, "--stratum", "sex=2")
+    name = variant_id(variant)
+    assert everyone.keys() - {name} and women.keys() - {name}
+    rest = everyone.get(name, np.nan) - women.get(name, np.nan)
+    is_shown = abs(rest - study.dosages[variant][men].sum()) < 0.01
+    require(not is_shown, "two rows differ by the alleles of site a's men")
+
+
+@known_issue("each variant's carrying sites are counted only for single columns")
+def test_a_variant_needs_three_carrying_sites_for_a_combination_of_covariates(start, tmp_path):
+    study = Study(tmp_path, sites=6)
+    derived = 2 * study.table.age + 1
+    study.table["derived"] = np.where(study.at("abc"), 110 + 17 * study.normal(), derived)
+    variant = next(iter(study.dosages))
+    study.dosages[variant][study.at("bc")] = 0
+    fitted = allele_counts(start(study.write(), STANDARD), *MODEL, "--covar", "age,derived")
+    assert fitted.keys() - {variant_id(variant)}
+    require(variant_id(variant) not in fitted, "the sum with derived - 2 age - 1 is site a's own")
+
+
 @known_issue("exact rows on all sites and on fewer differ by the absent group's sum")
 def test_a_scan_without_a_group_does_not_show_that_groups_allele_counts(start, tmp_path):
     study = Study(tmp_path, sites=6)

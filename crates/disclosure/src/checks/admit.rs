@@ -147,7 +147,12 @@ fn enter_columns(
         let totals = pairs.column(index);
         let known = totals.duplicate_of.map(|entry| &job.view.entries[entry]);
         let known = known.filter(|known| {
-            known.entry.standing == *standing && known.voters() == standing.voters.as_ref()
+            // Release 0.2.0 did not note a dominated group, so its entry can have higher counts.
+            let is_counted_alike =
+                known.body.groups == body.groups && known.entry.nonzero == totals.nonzero;
+            is_counted_alike
+                && known.entry.standing == *standing
+                && known.voters() == standing.voters.as_ref()
         });
         let here = body.entries.iter().position(|entry| {
             let scan = entry.scan.map(|scan| &body.scans[scan]);

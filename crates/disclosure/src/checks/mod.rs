@@ -8,6 +8,7 @@ mod decide;
 mod differences;
 mod digest;
 mod distance;
+mod empty_groups;
 mod evaluate;
 mod former_sites;
 mod freeze;

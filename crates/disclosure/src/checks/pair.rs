@@ -11,7 +11,8 @@
 //! A pair passes if it counts at three sites or no site objects. Consent therefore never makes a
 //! pair fail, and a lost consent never makes one pass.
 //!
-//! [`site_sets`] adds the rule for scans on different sites, and [`super::differences`] that for each variant.
+//! [`site_sets`] adds the rule for scans on different sites, [`empty_groups`] that for a group in which
+//! a scan analyses nobody, and [`super::differences`] that for each variant.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,8 +20,9 @@ use cofit_core::{Digest, SecureSum, SiteSet};
 
 use super::approval::Check;
 use super::digest::{ColumnDigest, Digests};
+use super::empty_groups;
 use super::history::Known;
-use super::job::{CheckJob, Target};
+use super::job::{CheckJob, NewColumn, Target};
 use super::share::dominates_its_group;
 use super::site_sets::{self, SiteSets, sites_among};
 use crate::counts::Counts;
@@ -127,16 +129,16 @@ impl<'a> Comparer<'a> {
 }
 
 impl Pairs {
-    /// Compares every column of the job with everything before it, in up to three rounds. `outside` has
+    /// Compares every column of the job with everything before it, in up to four rounds. `outside` has
     /// each record's sites that are not in the job.
     pub(crate) async fn sum(
         job: &CheckJob<'_>,
         outside: &BTreeMap<Digest, SiteSet>,
         sum: &mut impl SecureSum,
     ) -> Self {
-        let Consortium { groups, me, .. } = *job.consortium;
+        let groups = job.consortium.groups;
         let entries = &job.view.entries;
-        let dominates = dominates_its_group(job, sum).await;
+        let dominates = dominates_its_group(job.consortium, &job.columns, sum).await;
         let mut mine = Counts::new(sum.site_count());
         let (mut starts, mut same_definition) = (vec![0], Vec::new());
         for (index, column) in job.columns.iter().enumerate() {
@@ -152,11 +154,8 @@ impl Pairs {
             mine.push(
                 (column.summary.spread.is_quantitative() && !column.spec.role.is_local()).into(),
             );
-            for is_member in groups.iter().map(|group| group.contains(me)) {
-                mine.push((is_member && used != ColumnDigest::ZERO).into());
-                mine.push((is_member && column.summary.varies).into());
-                mine.push((is_member && dominates[index]).into());
-            }
+            group_flags(job.consortium, column, dominates[index])
+                .for_each(|flag| mine.push(flag.into()));
 
             let comparer = Comparer::new(job, index);
             let has_consent = job.scan_of(index).is_some_and(|scan| scan.has_consent());
@@ -188,7 +187,9 @@ impl Pairs {
             pairs.excuses_former_sites[column] = is_repeat
                 || job.scan_of(column).is_some_and(|scan| scan.is_exempt_from(Check::Pair, None));
         }
-        Self { site_sets: site_sets::compare(job, &pairs, sum).await, ..pairs }
+        let mut site_sets = site_sets::compare(job, &pairs, sum).await;
+        site_sets.isolating.extend(empty_groups::isolating(job, &pairs, sum).await);
+        Self { site_sets, ..pairs }
     }
 
     /// Returns the totals of a pair, including what the sites outside the job add.
@@ -222,11 +223,7 @@ impl Pairs {
             is_quantitative: total(1) > 0,
             nonzero: (0..self.groups)
                 .map(|group| [2, 3, 4].map(|field| total(field + 3 * group)))
-                .map(|counts| match counts {
-                    [nonzero, 0, 0] => nonzero,
-                    [_, varying, 0] => varying,
-                    _ => 1,
-                })
+                .map(sites_in_group)
                 .collect(),
         }
     }
@@ -235,6 +232,28 @@ impl Pairs {
     pub(crate) fn involves_absent_site(&self, target: Target) -> bool {
         !self.has_all_sites
             && matches!(target, Target::Entry(index) if self.outside[index].objects > 0)
+    }
+}
+
+/// Returns this site's three flags of a column for each privacy group: whether it is a member at which
+/// the column is not zero, at which it varies, and that dominates the group.
+pub(crate) fn group_flags(
+    consortium: &Consortium,
+    column: &NewColumn,
+    dominates: bool,
+) -> impl Iterator<Item = bool> {
+    let flags =
+        [column.summary.digests.used != ColumnDigest::ZERO, column.summary.varies, dominates];
+    let memberships = consortium.groups.iter().map(|group| group.contains(consortium.me));
+    memberships.flat_map(move |is_member| flags.map(|flag| is_member && flag))
+}
+
+/// Returns a group's number in [`ColumnTotals::nonzero`], from the totals of its [`group_flags`].
+pub(crate) fn sites_in_group(totals: [usize; 3]) -> usize {
+    match totals {
+        [nonzero, 0, 0] => nonzero,
+        [_, varying, 0] => varying,
+        _ => 1,
     }
 }
 

@@ -6,14 +6,16 @@ use cofit_core::{Digest, SecureSum, SiteSet};
 
 use super::column::{ColumnSource, ScanDefinition};
 use super::coverage::outlasts_withdrawals;
-use super::digest::ColumnDigest;
 use super::distance::update_span;
 use super::evaluate::Evaluator;
 use super::history::{
     Body, Event, History, HistoryEntry, HistoryError, HistoryRecord, Known, PrivatePart, Standing,
     View, agree,
 };
+use super::job::NewColumn;
 use super::messages::gather;
+use super::pair::{group_flags, sites_in_group};
+use super::share::dominates_its_group;
 use crate::Consortium;
 use crate::counts::count_sites;
 
@@ -125,31 +127,28 @@ async fn enter_scans(
     body: &mut Body,
     sum: &mut impl SecureSum,
 ) -> Result<PrivatePart, HistoryError> {
-    let mut part = PrivatePart::default();
+    let (mut part, mut columns) = (PrivatePart::default(), Vec::new());
     for (index, scan) in evaluator.scans(scans, sum).await?.into_iter().enumerate() {
         body.scans.push(scans[index].clone());
         for (position, spec) in scan.specs.into_iter().enumerate() {
-            part.digests
-                .push(scan.summaries.as_ref().and_then(|all| Some(all.get(position)?.digests)));
-            let standing = Standing::exempt(&spec);
-            body.entries.push(HistoryEntry {
+            let summary = scan.summaries.as_ref().and_then(|all| all.get(position).copied());
+            part.digests.push(summary.map(|summary| summary.digests));
+            columns.push(NewColumn {
                 scan: Some(index),
                 spec,
-                nonzero: Vec::new(),
-                standing,
+                summary: summary.unwrap_or_default(),
             });
         }
     }
-    let mut flags = Vec::new();
-    for digests in &part.digests {
-        let is_nonzero = digests.is_some_and(|digests| digests.used != ColumnDigest::ZERO);
-        flags.extend(
-            consortium.groups.iter().map(|group| is_nonzero && group.contains(consortium.me)),
-        );
-    }
-    let totals = count_sites(flags, sum).await;
-    for (entry, nonzero) in body.entries.iter_mut().zip(totals.chunks(consortium.groups.len())) {
-        entry.nonzero = nonzero.to_vec();
+    let dominates = dominates_its_group(consortium, &columns, sum).await;
+    let flags =
+        columns.iter().zip(dominates).flat_map(|(c, does)| group_flags(consortium, c, does));
+    let totals = count_sites(flags.collect(), sum).await;
+    let counts = Vec::from_iter(totals.as_chunks().0.iter().copied().map(sites_in_group));
+    for (column, nonzero) in columns.into_iter().zip(counts.chunks(consortium.groups.len())) {
+        let NewColumn { scan, spec, .. } = column;
+        let standing = Standing::exempt(&spec);
+        body.entries.push(HistoryEntry { scan, spec, nonzero: nonzero.to_vec(), standing });
     }
     Ok(part)
 }

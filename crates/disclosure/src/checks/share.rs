@@ -82,7 +82,8 @@ pub(crate) async fn find_exposures(
     sum: &mut impl SecureSum,
 ) -> Shares {
     let mut shares = Shares(columns.iter().map(|&column| (column, None)).collect());
-    let tested = Vec::from_iter(columns.into_iter().filter(|&column| is_weighed(job, column)));
+    let tested =
+        Vec::from_iter(columns.into_iter().filter(|&column| is_weighed(&job.columns[column])));
     if tested.is_empty() || !Defence::MinSampleCount.is_enabled() {
         return shares;
     }
@@ -144,17 +145,23 @@ impl Shares {
     }
 }
 
-/// Says for each column of the job whether this site outweighs the rest of its privacy group, so that a
+/// Says for each of `columns` whether this site outweighs the rest of its privacy group, so that a
 /// scan without the group would show nearly this site's own sum. It takes a round if there are several.
-pub(crate) async fn dominates_its_group(job: &CheckJob<'_>, sum: &mut impl SecureSum) -> Vec<bool> {
-    let Consortium { groups, me, .. } = *job.consortium;
-    let weighed = Vec::from_iter((0..job.columns.len()).filter(|&column| is_weighed(job, column)));
-    let mut dominates = vec![false; job.columns.len()];
+pub(crate) async fn dominates_its_group(
+    consortium: &Consortium<'_>,
+    columns: &[NewColumn],
+    sum: &mut impl SecureSum,
+) -> Vec<bool> {
+    let Consortium { groups, me, .. } = *consortium;
+    let weighed = Vec::from_iter((0..columns.len()).filter(|&column| is_weighed(&columns[column])));
+    let mut dominates = vec![false; columns.len()];
     if groups.len() < 2 || weighed.is_empty() {
         return dominates;
     }
     let in_each_group = |&column: &usize| {
-        groups.iter().map(move |group| if group.contains(me) { weight(job, column) } else { 0.0 })
+        groups
+            .iter()
+            .map(move |group| if group.contains(me) { weight(&columns[column]) } else { 0.0 })
     };
     let mine = Vec::from_iter(weighed.iter().flat_map(in_each_group));
     let totals = sum.sum_f64(mine.clone()).await;
@@ -164,15 +171,14 @@ pub(crate) async fn dominates_its_group(job: &CheckJob<'_>, sum: &mut impl Secur
     dominates
 }
 
-fn is_weighed(job: &CheckJob, column: usize) -> bool {
-    let NewColumn { scan, spec, .. } = &job.columns[column];
+fn is_weighed(NewColumn { scan, spec, .. }: &NewColumn) -> bool {
     scan.is_some() && matches!(spec.role, Role::Analysed | Role::Outcome)
 }
 
 /// Returns this site's rounded weight in a column.
-fn weight(job: &CheckJob, column: usize) -> f64 {
-    let spread = &job.columns[column].summary.spread;
-    let each = match job.columns[column].spec.role {
+fn weight(column: &NewColumn) -> f64 {
+    let spread = &column.summary.spread;
+    let each = match column.spec.role {
         _ if spread.people < MIN_ANALYSED_PEOPLE => 0.0,
         Role::Analysed => 1.0,
         _ => spread.deviation.powi(2),
@@ -197,7 +203,7 @@ async fn pool_weights(
     };
     let weights = columns.iter().flat_map(|&column| {
         let genotyped = in_scan(column).map_or(0, |_| source.people().len());
-        [weight(job, column), on_grid(genotyped as f64)]
+        [weight(&job.columns[column]), on_grid(genotyped as f64)]
     });
     let mine: Vec<f64> = weights.collect();
     let totals = sum.sum_f64(mine.clone()).await;

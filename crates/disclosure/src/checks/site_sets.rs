@@ -4,11 +4,16 @@
 //! first group less the second. The sets cut the consortium into *atoms*, whose sites belong to just
 //! the same sets, and every such combination is a sum over whole atoms. So the column must be at no
 //! site of an atom, or at three or more.
+//!
+//! A column counts as a version of the new one unless three sites say otherwise. That presumption is
+//! harmless while the atoms are whole privacy groups. The site sets of former groups cut off single
+//! sites, so a column from their time counts only if something shows that it is a version.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cofit_core::{SecureSum, SiteSet};
 
+use super::column::Role;
 use super::job::{CheckJob, Target};
 use super::pair::{Comparer, Pairs};
 use crate::MIN_SITES;
@@ -21,6 +26,13 @@ pub(crate) struct SiteSets {
     pub(crate) equal_where_shared: BTreeSet<(usize, Target)>,
     /// The pairs that complete a combination of just one or two sites.
     pub(crate) isolating: BTreeSet<(usize, Target)>,
+}
+
+/// A column on another site set that differs from the new one at fewer than three shared sites.
+struct Version {
+    target: Target,
+    /// Whether it is a version by more than the lack of sites at which to compare the two.
+    is_evident: bool,
 }
 
 /// Compares each new column with those on other site sets. It takes one round, if there are any.
@@ -49,9 +61,12 @@ pub(crate) async fn compare(
     found.equal_where_shared.extend(alike.iter().filter(|it| it.1 == 0).map(|it| it.0));
     for of_one_column in alike.chunk_by(|a, b| a.0.0 == b.0.0) {
         let column = of_one_column[0].0.0;
-        let targets: Vec<Target> = of_one_column.iter().map(|it| it.0.1).collect();
         if !is_repeat(job, pairs, column) {
-            let isolating = isolating(job, pairs, &everyone, column, &targets);
+            let versions = of_one_column.iter().map(|&((_, target), differing)| Version {
+                target,
+                is_evident: is_evident(job, &everyone, column, target, differing),
+            });
+            let isolating = isolating(job, pairs, &everyone, column, &Vec::from_iter(versions));
             found.isolating.extend(isolating.into_iter().map(|target| (column, target)));
         }
     }
@@ -59,24 +74,57 @@ pub(crate) async fn compare(
 }
 
 /// Returns whether an admitted scan has had the column, so that it allows no new combination.
-fn is_repeat(job: &CheckJob, pairs: &Pairs, column: usize) -> bool {
+pub(crate) fn is_repeat(job: &CheckJob, pairs: &Pairs, column: usize) -> bool {
     job.view.entries.iter().enumerate().any(|(index, known)| {
         known.scan().is_some() && pairs.pair(column, Target::Entry(index)).differs == 0
     })
 }
 
-/// Returns those of the `alike` columns that are at only one or two sites of an atom outside the new
+/// Returns whether `target` equals a column at all of three or more shared sites, or is its
+/// counterpart in a scan of the same trait and does not differ at all the shared sites.
+fn is_evident(
+    job: &CheckJob,
+    everyone: &SiteSet,
+    column: usize,
+    target: Target,
+    differing: usize,
+) -> bool {
+    let own = sites_of(job, everyone, Target::Column(column));
+    let shared = own.intersection(sites_of(job, everyone, target)).count();
+    // The column of everyone is entered with the first job on its sites, whether or not a scan has it.
+    let is_scanned = !matches!(target, Target::Entry(at) if job.view.entries[at].scan().is_none());
+    is_scanned && differing == 0 && shared >= MIN_SITES
+        || differing < shared.max(1) && is_counterpart(job, column, target)
+}
+
+/// Returns whether `target` is an entry with a column's name and role, in a scan of the same trait.
+fn is_counterpart(job: &CheckJob, column: usize, target: Target) -> bool {
+    let (Target::Entry(index), Some(scan)) = (target, job.scan_of(column)) else { return false };
+    let known = &job.view.entries[index];
+    let mut specs = job.columns[scan.columns.clone()].iter().map(|column| &column.spec);
+    let own_trait = specs.find(|spec| spec.role == Role::Outcome);
+    let mut of_its_scan = known.body.entries.iter().filter(|entry| entry.scan == known.entry.scan);
+    known.entry.spec == job.columns[column].spec
+        && of_its_scan.any(|entry| Some(&entry.spec) == own_trait)
+}
+
+/// Returns those of the `versions` that are at only one or two sites of an atom outside the new
 /// column's sites. It returns zero as well if the new column is so in an atom of its own.
 fn isolating(
     job: &CheckJob,
     pairs: &Pairs,
     everyone: &SiteSet,
     column: usize,
-    alike: &[Target],
+    versions: &[Version],
 ) -> Vec<Target> {
     let sites_of = |target| sites_of(job, everyone, target);
     let own = sites_of(Target::Column(column));
-    let sets: BTreeSet<&SiteSet> = alike.iter().map(|&t| sites_of(t)).chain([own]).collect();
+    let splits_a_group = |sites: &SiteSet| {
+        job.consortium.groups.iter().any(|g| !g.is_subset(sites) && !g.is_disjoint(sites))
+    };
+    let cutting =
+        versions.iter().filter(|it| it.is_evident || !splits_a_group(sites_of(it.target)));
+    let sets: BTreeSet<&SiteSet> = cutting.map(|it| sites_of(it.target)).chain([own]).collect();
     let mut atoms = BTreeMap::<Vec<bool>, Vec<_>>::new();
     for site in everyone.iter() {
         let membership = sets.iter().map(|set| set.contains(site)).collect();
@@ -85,27 +133,56 @@ fn isolating(
     let atoms = atoms.into_values().map(SiteSet::from_iter);
     let (inside, outside): (Vec<_>, Vec<_>) = atoms.partition(|atom| atom.is_subset(own));
     let isolates = |target: Target, atoms: &[SiteSet]| {
-        let (groups, counts) = match target {
-            Target::Zero => return false,
-            Target::Column(index) => (job.consortium.groups, pairs.column(index).nonzero),
-            Target::Entry(index) => {
-                let known = &job.view.entries[index];
-                (&known.body.groups[..], known.entry.nonzero.clone())
-            }
-        };
+        let (groups, counts) = counts_by_group(job, pairs, target);
         atoms.iter().any(|atom| {
-            let [fewest, most] = sites_among(groups, &counts, atom);
+            let atom = with_former_names(atom, groups, everyone);
+            let [fewest, most] = sites_among(groups, &counts, &atom);
             most > 0 && fewest < MIN_SITES
         })
     };
     // Columns without a site in common are alike only for want of anything to compare.
-    let overlapping = alike.iter().copied().filter(|&target| !sites_of(target).is_disjoint(own));
+    let overlapping = versions.iter().filter(|it| {
+        !sites_of(it.target).is_disjoint(own)
+            && (it.is_evident || groups_of(job, it.target) == job.consortium.groups)
+    });
+    let overlapping = overlapping.map(|it| it.target);
     // A single atom is the whole scan, which the other checks judge.
     let is_isolated = inside.len() > 1
         && overlapping.clone().next().is_some()
         && isolates(Target::Column(column), &inside);
     let isolating = overlapping.filter(|&target| isolates(target, &outside));
     isolating.chain(is_isolated.then_some(Target::Zero)).collect()
+}
+
+/// Adds to `atom` the former members of those `groups` whose remaining sites are all in it. A column
+/// from the time of those groups includes them, whether they have since left or changed their names.
+fn with_former_names(atom: &SiteSet, groups: &[SiteSet], everyone: &SiteSet) -> SiteSet {
+    let whole = groups.iter().filter(|group| {
+        !group.is_disjoint(atom) && group.intersection(everyone).all(|site| atom.contains(site))
+    });
+    atom.iter().chain(whole.flat_map(|group| group.iter())).cloned().collect()
+}
+
+/// Returns the privacy groups of a column's time.
+fn groups_of<'a>(job: &'a CheckJob, target: Target) -> &'a [SiteSet] {
+    match target {
+        Target::Entry(index) => &job.view.entries[index].body.groups,
+        Target::Zero | Target::Column(_) => job.consortium.groups,
+    }
+}
+
+/// Returns the privacy groups of a column's time, and its number of sites in each.
+pub(crate) fn counts_by_group<'a>(
+    job: &'a CheckJob,
+    pairs: &Pairs,
+    target: Target,
+) -> (&'a [SiteSet], Vec<usize>) {
+    let counts = match target {
+        Target::Zero => vec![0; job.consortium.groups.len()],
+        Target::Column(index) => pairs.column(index).nonzero,
+        Target::Entry(index) => job.view.entries[index].entry.nonzero.clone(),
+    };
+    (groups_of(job, target), counts)
 }
 
 /// Returns the fewest and the most of `sites` at which a column can be, given its number of sites in

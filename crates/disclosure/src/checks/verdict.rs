@@ -245,9 +245,10 @@ impl fmt::Display for Hold {
             }
             Cause::SiteSets { column, role } => write!(
                 f,
-                "{}{} has been scanned on other sets of sites, and only one or two sites of some \
-                 privacy group supply it, so subtracting the scans could expose those sites. Use \
-                 the same --sites as before, or {APPROVE}, and the sites that differ must then consent",
+                "{}{} has been scanned on other sets of sites, and subtracting the scans could \
+                 expose one or two sites, which supply nearly all of it in their privacy group or \
+                 have changed groups. Use the same --sites and filters as before, or {APPROVE}, and \
+                 the sites that differ must then consent",
                 Check::Pair.heading(),
                 describe(column, *role),
             ),

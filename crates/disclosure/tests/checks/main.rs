@@ -5,6 +5,7 @@ mod cohort;
 mod coverage;
 mod damage;
 mod holds;
+mod membership;
 mod network;
 mod one_person;
 mod sequences;

@@ -22,7 +22,7 @@ fn three_groups() -> Network {
 }
 
 impl Network {
-    fn check_on(&mut self, letters: &str, model: &Model) -> String {
+    pub(crate) fn check_on(&mut self, letters: &str, model: &Model) -> String {
         self.present = sites(letters);
         let verdict = self.check(model);
         // The coordinator gives the absent sites the ledger's records before their next job.
@@ -150,6 +150,46 @@ fn a_group_is_not_left_out_if_one_of_its_sites_has_nearly_all_its_people() {
     }
 }
 
+/// Returns three groups, of which one site has nearly all the last one's people with `ldl`.
+fn dominated_group() -> Network {
+    let mut network = three_groups();
+    add_trait(&mut network, "ldl", |site| if site < 7 { 300 } else { 6 });
+    network
+}
+
+#[test]
+fn a_filter_does_not_leave_out_a_group_that_one_site_dominates() {
+    let (all, north) = (Model::of("ldl"), Model::of("ldl").keep("region", 0.0..2.0));
+    for order in [[&all, &north], [&north, &all]] {
+        let mut network = dominated_group();
+        network.add("region", |_, site, _| (site / 3) as f64);
+        assert_eq!(network.check(order[0]), "admitted");
+        assert_eq!(network.check(order[1]), "site sets who is analysed");
+        assert_eq!(network.approve(order[1]), "admitted");
+        assert_eq!(order.map(|model| network.check(model)), ["admitted"; 2]);
+        // Three sites of another group hide the one.
+        assert_eq!(network.check(&Model::of("ldl").keep("region", 0.0..1.0)), "admitted");
+    }
+}
+
+#[test]
+fn a_rebuild_notes_the_dominated_group_of_a_scan_that_it_enters() {
+    let mut network = dominated_group();
+    let earlier = network.submission(&Model::of("ldl")).scan;
+    network.rebuild(&[earlier]);
+    assert!(network.check_on("abcdef", &Model::of("ldl")).starts_with("pair who is analysed"));
+}
+
+#[test]
+fn a_repeat_notes_a_dominated_group_that_the_first_scan_did_not() {
+    let mut network = dominated_group();
+    let groups = std::mem::replace(&mut network.groups, vec![network.present.clone()]);
+    assert_eq!(network.check(&Model::of("ldl")), "admitted");
+    network.groups = groups;
+    assert_eq!(network.check(&Model::of("ldl")), "admitted");
+    assert!(network.check_on("abcdef", &Model::of("ldl")).starts_with("pair who is analysed"));
+}
+
 #[test]
 fn a_variant_needs_three_holders_or_none_among_the_sites_at_which_two_scans_differ() {
     let mut network = Network::new(Standard, &[400; 8], 1);
@@ -171,4 +211,26 @@ fn a_variant_needs_three_holders_or_none_among_the_sites_at_which_two_scans_diff
         assert_eq!(allowed(Standard, "height"), [true; 4]);
         assert_eq!(allowed(Standard, "corrected"), [true, false, false, true]);
     }
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "only three sites are analysed")]
+fn a_rare_trait_with_cases_at_three_sites_needs_their_consent() {
+    let mut network = Network::new(Standard, &[1000; 8], 1);
+    network.add("rare", |_, site, person| f64::from(person % 100 == 0 && site < 3));
+    assert_ne!(network.check(&Model::of("rare")), "admitted", "only three sites are analysed");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the two scans differ by nearly one site")]
+fn a_dominated_group_is_noticed_without_a_repeat_of_the_earlier_scan() {
+    let mut network = dominated_group();
+    let groups = std::mem::replace(&mut network.groups, vec![network.present.clone()]);
+    assert_eq!(network.check(&Model::of("ldl")), "admitted");
+    network.groups = groups;
+    network.rebuild(&[]);
+    let verdict = network.check_on("abcdef", &Model::of("ldl"));
+    assert_ne!(verdict, "admitted", "the two scans differ by nearly one site");
 }
