@@ -115,7 +115,12 @@ fn approve_all(network: &mut Network, held: Vec<HeldScan>) -> usize {
     }
     let submissions = [approved, others].concat();
     let decisions = network.decide(&submissions);
-    // An approval lifts one check, so an approved scan may come back with another cause.
+    // An approval lifts one check, so an approved scan may come back, but only with another cause.
+    for (cause, decision) in causes.iter().zip(&decisions) {
+        let is_unchanged =
+            matches!(&decision.verdict, CheckVerdict::Held(hold) if hold.cause == *cause);
+        assert!(!is_unchanged, "an approval did not lift the hold for {cause:?}");
+    }
     causes.len() + approve_all(network, holds(submissions, decisions))
 }
 
