@@ -12,7 +12,7 @@
 over 100 whole numbers that hardly any two people of a site share. Both are settled on all of a site's people, whatever
 the label or bound. [Bisecting a measurement](verdict-answers-filter.md) remains.
 
-**Cost.** `!=` on a measurement must be written with a bound. A count that nearly nobody shares, such as age in days at
-a small site, needs a coarser column from the site.
+**Cost.** `!=` on a measurement must be written with a bound. A large count that nearly nobody shares needs a coarser
+column from the site. [Age in days](small-site-refuses-bound.md) does not.
 
 **Test.** `tests/disclosure/test_one_person.py::test_a_filter_cannot_name_a_person`.

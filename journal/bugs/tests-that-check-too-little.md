@@ -4,7 +4,7 @@
 
 **Found by.** A review of the tests.
 
-**How it showed.** The test of a hung read uses a named pipe, which the gateway now rejects at once. The fault tests' checker
+**How it showed.** The fault tests' checker
 excuses withheld rows after `--sites`. Seven mutants survive in witnessing and scheduling, and nothing that 0.2.0 added has been
 fuzzed. The 100,000 simulated schedules were not run again after their fixes, and one of them did not replay.
 
@@ -14,6 +14,7 @@ rows after a cancel can pass without reaching its race. The ledger's Rust tests 
 **Cause.** The program changed and the tests did not.
 
 **Fix.** None yet. Damage on PostgreSQL is now made to real pages, and the generator draws variants with huge estimates again.
+The test of a hung read during admission now uses a file system that hangs, in place of a named pipe.
 
 **Cost.** None so far.
 

@@ -13,7 +13,8 @@ two apart.
 
 **Fix.** None is known. Any exact check that admits repeats answers this question, and running the scan would give more
 away than the hold does. Bounds on a fixed grid would refuse usual ones such as `bmi<24.9`, and still answer for the
-last cell. [Filters on columns that name people](filter-names-person.md) are refused.
+last cell. [Filters on columns that name people](filter-names-person.md) are refused, except for bounds on a small site's
+[short, scattered record numbers](small-site-refuses-bound.md), which look like a measurement.
 
 **Cost.** None.
 

@@ -7,6 +7,7 @@ import shutil
 
 import pytest
 from e2e.cluster import SMALL_GROUPS, Cluster, until
+from faults.test_blocking import file_system_hangs
 
 from .cohort import (
     REGISTERED,
@@ -117,18 +118,19 @@ def test_a_damaged_history_holds_what_an_intact_one_would(cluster, trait, damage
     passes(cluster, "y0")
 
 
-def test_a_hung_read_at_one_site_does_not_block_scans_that_leave_it_out(cluster):
+def test_a_hung_read_at_one_site_does_not_block_scans_that_leave_it_out(cluster, tmp_path):
     path = cluster.data / "sites/f/phenotypes.tsv"
-    aside = path.rename(path.with_suffix(".aside"))
-    os.mkfifo(path)
-    try:
-        jobs = len(admission_jobs(cluster))
-        blocked = cluster.submit("--pheno", "y9")
-        until(lambda: len(admission_jobs(cluster)) > jobs, "the admission on all sites to start")
-        passes(cluster, "y10", "--sites", "a,b,c")
-        assert cluster.scan_status(blocked)["state"] == "queued"
-    finally:
-        restart(cluster, "f", lambda: aside.replace(path))
+    aside = shutil.copy2(path, path.with_suffix(".aside"))
+    with file_system_hangs(path, tmp_path / "mount"):
+        try:
+            jobs = len(admission_jobs(cluster))
+            blocked = cluster.submit("--pheno", "y9")
+            until(lambda: len(admission_jobs(cluster)) > jobs, "the admission of all sites to start")
+            passes(cluster, "y10", "--sites", "a,b,c")
+            status = cluster.scan_status(blocked)
+            assert status["state"] == "queued", status
+        finally:
+            restart(cluster, "f", lambda: os.replace(aside, path))
     cluster.wait(blocked)
 
 

@@ -11,7 +11,7 @@ import pandas as pd
 import pytest
 from oracle import Data, Model, compare_model, read_results
 
-from .cluster import NO_ADMISSION, SMALL_GROUPS, Cluster, synth
+from .cluster import NO_ADMISSION, SMALL_GROUPS, Cluster, synth, until
 from .cohorts import edit_phenotypes, read_phenotypes
 
 VARIANTS = 160
@@ -217,6 +217,10 @@ def test_each_option_is_put_to_admission(guarded, plain_rows):
     # These males are that stratum and one more person at each site.
     status = ending(guarded, Model("even", males="mostly_male=M"))
     assert status["reason"].startswith("held by the distance check: who is analysed among males")
+    guarded.approve(status["id"])
+    until(lambda: guarded.scan_status(status["id"])["state"] != "held", "the approval")
+    status = guarded.outcome(status["id"])
+    assert status["state"] == "complete" and status["published"] > 0, status
 
 
 def test_the_males_of_a_held_scan_bar_nothing(guarded):

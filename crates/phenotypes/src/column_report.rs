@@ -22,6 +22,11 @@ const MAX_INCOMPLETE_SHARE: f64 = 0.2;
 /// A column of whole numbers is taken for record numbers if it has more different values than this share
 /// of its people. The value is a policy choice, and is not derived.
 const MAX_DISTINCT_SHARE: f64 = 0.98;
+/// Whole numbers below this size may be a measurement, such as age in days or weight in grams.
+const MAX_MEASUREMENT: f64 = 50_000.0;
+/// Such numbers are taken for record numbers only if chance would give this many times their repeats,
+/// counting one more than there are. A measurement has that few at about one site in 1,000, at worst.
+const MIN_SHORTFALL_OF_REPEATS: f64 = 10.0;
 
 /// One site's report. It contains no count, and nothing about any one participant.
 #[derive(Serialize, Deserialize)]
@@ -169,12 +174,28 @@ fn could_name_people(
     }
     let mut numbers = table.numbers(&[&filter.column], samples)?.remove(0);
     numbers.retain(|number| !number.is_nan());
+    Ok(are_record_numbers(numbers))
+}
+
+/// Returns whether `numbers` seem to have been given out, one to each person.
+///
+/// At a small site a measurement hardly repeats either. Numbers of a measurement's size must
+/// therefore repeat far less than chance would have them, which shows in how closely they lie.
+fn are_record_numbers(mut numbers: Vec<f64>) -> bool {
     if numbers.iter().any(|number| number.fract() != 0.0) {
-        return Ok(false);
+        return false;
     }
     numbers.sort_unstable_by(f64::total_cmp);
     let distinct = numbers.chunk_by(|a, b| a == b).count();
-    Ok(distinct > MAX_LEVELS && distinct as f64 > MAX_DISTINCT_SHARE * numbers.len() as f64)
+    let (count, people) = (numbers.len(), numbers.len() as f64);
+    if distinct <= MAX_LEVELS || distinct as f64 <= MAX_DISTINCT_SHARE * people {
+        return false;
+    }
+    // The quartiles ignore stray codes. Evenly spread values have twice their range.
+    let (lower, upper) = (numbers[count / 4], numbers[3 * count / 4]);
+    let chance_repeats = people * people / (4.0 * (upper - lower));
+    lower.abs().max(upper.abs()) >= MAX_MEASUREMENT
+        || chance_repeats >= MIN_SHORTFALL_OF_REPEATS * (count - distinct + 1) as f64
 }
 
 /// Returns a notice if the site has the covariate `name`, but not for many who have the outcome.
@@ -230,4 +251,35 @@ fn lacking(table: &PhenotypeTable, analysis: &Analysis) -> Vec<(String, Vec<Stri
     };
     let absent: BTreeSet<&str> = analysis.columns().filter(|name| !table.has(name)).collect();
     absent.into_iter().map(|name| (name.to_owned(), near(name))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns `count` whole numbers from `start..start + span` that repeat as if by chance.
+    fn drawn(count: u32, start: u32, span: u32) -> Vec<f64> {
+        let draw = |person: u32| {
+            let [a, b, c, d, ..] = cofit_core::Digest::of("a test's draw", &(count, person)).0;
+            f64::from(start + u32::from_le_bytes([a, b, c, d]) % span)
+        };
+        (0..count).map(draw).collect()
+    }
+
+    #[test]
+    fn age_in_days_is_not_taken_for_record_numbers_at_a_site_of_any_size() {
+        for people in (50..2000).step_by(50) {
+            assert!(!are_record_numbers(drawn(people, 20 * 365, 60 * 365)), "{people} people");
+        }
+    }
+
+    #[test]
+    fn record_numbers_are_recognised_if_they_are_close_together_or_long() {
+        let every = |step: u32, count: u32| (0..count).map(move |index| f64::from(index * step));
+        assert!(are_record_numbers(every(1, 101).collect()));
+        assert!(are_record_numbers(every(5, 150).collect()));
+        assert!(are_record_numbers(every(30, 1500).collect()));
+        assert!(are_record_numbers(every(1, 150).chain([7.0, 49_999.0]).collect()));
+        assert!(are_record_numbers(drawn(150, 0, 1_000_000)));
+    }
 }

@@ -115,6 +115,7 @@ fn a_site_that_has_left_needs_an_approval_and_one_that_joins_needs_a_rebuild() {
             assert!(network.check(&Model::of("y")).starts_with("pair"));
             assert_eq!(network.rebuild(&[]).accepted, sites("f"));
         } else if members == "abcd" {
+            assert_eq!(network.check(&Model::of("y")), "pair who is analysed: scan1");
             assert_eq!(network.approve(&Model::of("y")), "admitted");
         }
         assert_eq!(network.check(&Model::of("y")), "admitted");

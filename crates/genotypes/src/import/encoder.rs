@@ -18,6 +18,9 @@ use crate::{Dosages, InputError, VariantList};
 /// in percent, of the people who carry the minor allele in either. Two probes for one SNP agree far
 /// better, and two different variants hardly at all. The value was not tuned.
 const MAX_DISCORDANT_PERCENT: usize = 25;
+/// A third allele is counted as having at least this many carriers, so that one wrong call among its
+/// few carriers does not cost a common SNP. The value was not tuned.
+const MIN_THIRD_CARRIERS: usize = 20;
 
 /// Encodes chunks from a site's files, on any number of threads.
 pub(super) struct ChunkEncoder<'a> {
@@ -131,7 +134,10 @@ impl RecordReader<'_> {
         }
         let third_alleles = self.site.third_alleles[file].of(record);
         if !third_alleles.is_empty() {
-            *dosages = without_alleles(dosages, third_alleles, reader.as_mut())?;
+            match without_alleles(dosages, record.swapped, third_alleles, reader.as_mut())? {
+                Some(rest) => *dosages = rest,
+                None => return Ok(Err(Reason::Conflicting)),
+            }
         }
         self.site.samples.arrange(file, dosages);
         Ok(Ok(dosages))
@@ -143,9 +149,13 @@ impl RecordReader<'_> {
         let mut merged = vec![f64::NAN; self.site.samples.ids.len()];
         let (mut values, mut empty_files) = (Vec::new(), Vec::new());
         for record in records {
-            let Ok(dosages) = self.read(record)? else {
-                empty_files.push(record.file);
-                continue;
+            let dosages = match self.read(record)? {
+                Ok(dosages) => dosages,
+                Err(Reason::NoGenotypes) => {
+                    empty_files.push(record.file);
+                    continue;
+                }
+                Err(reason) => return Ok(Err(reason)),
             };
             dosages.to_f64(&mut values);
             if records_contradict(&merged, &values) {
@@ -166,19 +176,21 @@ impl RecordReader<'_> {
     }
 }
 
-/// Subtracts the copies of other alleles from `dosages`, where the file gives them.
+/// Subtracts the copies of other alleles from `dosages`, where the file gives them. Returns `None` if
+/// the dosages show that the records are not parts of one.
 ///
 /// `bcftools norm --atomize` gives each record a `*` that also covers the other records' alleles.
 /// Only what every `*` has is therefore a further allele.
 fn without_alleles(
     dosages: &Dosages,
+    swapped: bool,
     alleles: &[ThirdAllele],
     reader: &mut dyn DosageReader,
-) -> Result<Dosages, InputError> {
+) -> Result<Option<Dosages>, InputError> {
     let (mut rest, mut other, mut copies) = (Vec::new(), Dosages::default(), Vec::new());
     dosages.to_f64(&mut rest);
     let mut overlapping = vec![f64::NAN; rest.len()];
-    let mut subtract = |copies: &[f64]| {
+    let subtract = |rest: &mut [f64], copies: &[f64]| {
         for (rest, copies) in rest.iter_mut().zip(copies).filter(|pair| *pair.1 > 0.0) {
             // Rounded dosages can add up to a little more than 2. A missing one stays missing.
             *rest = (*rest - copies).clamp(0.0, 2.0);
@@ -193,12 +205,30 @@ fn without_alleles(
         other.to_f64(&mut copies);
         if allele.is_overlap {
             overlapping.iter_mut().zip(&copies).for_each(|(least, &own)| *least = least.min(own));
+        } else if can_subtract(&rest, &copies, swapped && !allele.is_first) {
+            subtract(&mut rest, &copies);
         } else {
-            subtract(&copies);
+            return Ok(None);
         }
     }
-    subtract(&overlapping);
-    Ok(Dosages::quantise(&rest).unwrap_or(Dosages::Float(rest)))
+    subtract(&mut rest, &overlapping);
+    Ok(Some(Dosages::quantise(&rest).unwrap_or(Dosages::Float(rest))))
+}
+
+/// Returns whether `third` can be the copies of an allele that `counted` includes.
+///
+/// It cannot if many people would have more than two alleles, as with a second probe that is on the
+/// other strand. If nobody has the record's other allele, the counts cannot show that. Most of the
+/// copies are then subtracted only if both records have the shared base first.
+fn can_subtract(counted: &[f64], third: &[f64], is_in_order: bool) -> bool {
+    let pairs = counted.iter().zip(third).filter(|(a, b)| !a.is_nan() && !b.is_nan());
+    let count = |test: fn(f64, f64) -> bool| pairs.clone().filter(|&(&a, &b)| test(a, b)).count();
+    let other_carriers = count(|counted, _| counted < 1.5);
+    if other_carriers == 0 {
+        return is_in_order || count(|_, third| third > 1.5) <= count(|_, third| third < 0.5);
+    }
+    let carriers = other_carriers.min(count(|_, third| third > 0.5).max(MIN_THIRD_CARRIERS));
+    100 * count(|counted, third| third - counted > 0.5) <= MAX_DISCORDANT_PERCENT * carriers
 }
 
 /// Returns whether two records disagree too often about the people who have a dosage in both.

@@ -63,8 +63,8 @@ const LEFT_OUT_CHECKS: [(Reason, &str, u64, &str); 8] = [
         Reason::Conflicting,
         "duplicate records",
         1,
-        "variants were left out because several records have their position and alleles but \
-         different dosages for the same people; the site should remove the wrong duplicates, or \
+        "variants were left out because several records have their position but dosages that \
+         contradict each other; the site should remove the wrong duplicates or probes, or \
          check that its files mean the same people by the same ids, and import again",
     ),
     (

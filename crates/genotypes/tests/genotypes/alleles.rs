@@ -107,6 +107,29 @@ fn split_records_give_one_count_in_either_order_of_their_alleles() {
 }
 
 #[test]
+fn a_second_probe_on_the_other_strand_is_not_subtracted() {
+    let (folder, list) = (Folder::new(), list_with_snps(&["1 1 v G A"]));
+    // This is a probe for G>T, and nobody has the T.
+    let second = "1 1 C A GT 0/0 0/0 0/0";
+    for own in ["1 1 G A GT 0/0 0/1 1/1", "1 1 G A GT 1/1 1/1 1/1", "1 1 A G GT 0/0 0/0 0/1"] {
+        for records in [&[own, second][..], &[second, own, own]] {
+            folder.write("in.vcf", vcf_with_snps(records, |_| "A C"));
+            let (dosages, checks) = outcome(&folder, &["in.vcf"], &list);
+            assert_same(&dosages[..1], &rows(&[". . ."]), own);
+            assert!(!checks.is_empty(), "no warning for {records:?}");
+        }
+    }
+}
+
+#[test]
+fn one_wrong_call_of_a_rare_third_allele_does_not_cost_the_snp() {
+    let (folder, list) = (Folder::new(), list_of(&["1 1 v A G"]));
+    let records = ["1 1 G A GT 1/1 0/1 0/1 0/1 0/0", "1 1 G T GT 0/1 0/0 0/0 0/0 0/0"];
+    folder.write("in.vcf", small_vcf("a b c d e", &records));
+    assert_same(&folder.imported("in.vcf", &list), &rows(&["0 1 1 1 2"]), "one wrong call");
+}
+
+#[test]
 fn an_allele_that_another_record_has_as_a_star_is_subtracted_once() {
     let (folder, list) = (Folder::new(), list_with_snps(&["1 1 v A G", "1 1 v T G"]));
     let lines = |records: &[&str]| small_vcf("a b c d e", records);

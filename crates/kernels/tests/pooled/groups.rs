@@ -34,6 +34,8 @@ struct GroupWorker {
     store: Store,
     prepared: Vec<PreparedDesign>,
     tamper: Tamper,
+    /// The members and variants that were asked for again, after their carriers had been counted.
+    revisited: BTreeSet<(usize, u32)>,
 }
 
 impl GroupWorkers for GroupWorker {
@@ -44,6 +46,11 @@ impl GroupWorkers for GroupWorker {
             cofit_kernels::run(&chunk, &work, &mut Scratch::default()).unwrap()
         };
         let mut replies = Vec::from_iter(tasks.iter().flat_map(answer));
+        for ((member, task), reply) in tasks.iter().zip(&replies) {
+            if !matches!(reply, Partials::Counts(_) | Partials::NullStats(_)) {
+                self.revisited.extend(task.variants().iter().map(|&variant| (*member, variant)));
+            }
+        }
         replies.iter_mut().for_each(self.tamper);
         replies
     }
@@ -76,6 +83,12 @@ struct SiteResult {
     uploaded: Vec<i64>,
 }
 
+fn scale_scores(reply: &mut Partials, factor: f64) {
+    if let Partials::NullStats(all) = reply {
+        all.iter_mut().for_each(|one| one.centred.with_outcome *= factor);
+    }
+}
+
 fn thresholds() -> DisclosureThresholds {
     DisclosureThresholds { min_carriers: MIN_CARRIERS, ..Default::default() }
 }
@@ -104,12 +117,20 @@ async fn fit_at(
     let prepared = models.iter().map(|model| PreparedDesign::new(model.design().clone())).collect();
     models.iter_mut().for_each(SiteModel::drop_design_values);
     let (_folder, store) = store_of(&members[0], &samples);
-    let mut worker = GroupWorker { store, prepared, tamper };
+    let mut worker = GroupWorker { store, prepared, tamper, revisited: BTreeSet::new() };
     let asked =
         |member| variants_of(members, member).into_iter().filter(move |&v| is_asked(member, v));
     let variants = (0..members.len()).map(|member| asked(member).collect()).collect();
     let mut sum = RecordedSum(sum, Vec::new());
     let rows = fit_in_two_passes(&models, variants, &mut sum, &mut worker).await;
+    for (member, rows) in rows.iter().flatten().enumerate() {
+        for row in rows.iter().filter(|row| row.outcome == Outcome::Withheld) {
+            assert!(
+                !worker.revisited.contains(&(member, row.variant)),
+                "a withheld row was summed"
+            );
+        }
+    }
     SiteResult { rows, uploaded: sum.1 }
 }
 
@@ -269,6 +290,14 @@ fn a_member_withholds_a_variant_that_too_few_voters_for_its_covariate_carry() {
     let result = fit(&members, 0, |_| ());
     let withheld = |rows: &Vec<Row>| rows.iter().any(|row| row.outcome == Outcome::Withheld);
     assert!(result.rows.unwrap().iter().map(withheld).eq([false, false, false, true, false]));
+    // Workers compute a score along with the counts. It must reach an upload only if it is published.
+    let uploads_score = |is_asked: IsAsked| {
+        let tampers: [Tamper; 2] = [|_| (), |reply| scale_scores(reply, 1.01)];
+        let [plain, scaled] = tampers.map(|tamper| fit_some(&members, is_asked, 0, tamper));
+        plain.iter().zip(&scaled).any(|(plain, scaled)| plain.uploaded != scaled.uploaded)
+    };
+    assert!(uploads_score(|member, variant| (member, variant) == (3, 0)));
+    assert!(!uploads_score(|member, variant| (member, variant) == (3, 1)));
 }
 
 #[test]
@@ -295,11 +324,6 @@ fn a_row_has_the_same_bits_whatever_else_is_in_its_batch() {
 #[test]
 fn faulty_sums_stop_the_batch_or_are_noticed_by_the_comparison() {
     let members = &week(true, 0, 4);
-    fn scale_scores(reply: &mut Partials, factor: f64) {
-        if let Partials::NullStats(all) = reply {
-            all.iter_mut().for_each(|one| one.centred.with_outcome *= factor);
-        }
-    }
     let not_finite = fit(members, 0, |reply| scale_scores(reply, f64::NAN));
     assert_eq!(not_finite.rows.unwrap_err().cause, BatchError::SumOutOfRange);
     assert!(compare(members, &fit(members, 0, |reply| scale_scores(reply, 1.0001))) > TOLERANCE);

@@ -58,17 +58,20 @@ fn a_mistyped_covariate_takes_no_site_out_of_a_total() {
     let mut cohort = PooledCohort::new(CohortShape { sizes: &[600, 500, 400], ..ORDINARY }, rng);
     let is_control = |&i: &usize| cohort.analysed[i] && cohort.outcome[i] == 0.0;
     let control = (0..).find(is_control).unwrap();
-    cohort.covariates[0][control] = -9999.0;
     for _ in 0..40 {
         cohort.variants.push(cohort.site.iter().map(|_| f64::from(rng.u8(..3))).collect());
     }
-    let sites = local_sums(cohort.sites).into_iter().map(|sum| uploads_of(&cohort, sum));
-    let uploads = block_on(join_all(sites));
+    let run = |cohort: &PooledCohort| {
+        block_on(join_all(local_sums(cohort.sites).into_iter().map(|sum| uploads_of(cohort, sum))))
+    };
+    // In a count of the sites that are out of range, the first uploads 1 and the others 0.
+    let reports = |uploads: &[Vec<Vec<i64>>]| {
+        let words = |round: usize| uploads.iter().map(move |site| &site[round][..]);
+        (0..uploads[0].len()).filter(|&round| words(round).eq([[1], [0], [0]])).count()
+    };
+    assert_eq!(reports(&run(&cohort)), 0, "no other round should look like such a report");
+    cohort.covariates[0][control] = -9999.0;
+    let uploads = run(&cohort);
     assert!(!uploads.iter().flatten().any(|upload| upload.windows(4).any(|words| words == [0; 4])));
-    // Only in a count of the sites that are out of range does a site upload the single word 1.
-    let is_out_of_range = |upload: &Vec<i64>| upload[..] == [1];
-    assert!(
-        uploads[0].iter().any(is_out_of_range),
-        "the first site should report sums out of range"
-    );
+    assert!(reports(&uploads) > 0, "the first site should report sums out of range");
 }
