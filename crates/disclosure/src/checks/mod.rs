@@ -2,6 +2,7 @@
 
 mod admit;
 mod approval;
+mod changes;
 mod column;
 mod coverage;
 mod decide;

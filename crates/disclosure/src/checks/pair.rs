@@ -19,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cofit_core::{Digest, SecureSum, SiteSet};
 
 use super::approval::Check;
+use super::changes::Changes;
 use super::digest::{ColumnDigest, Digests};
 use super::empty_groups;
 use super::history::Known;
@@ -36,6 +37,8 @@ pub(crate) struct Pairs {
     groups: usize,
     /// What the sites outside the job add for each entry of the history.
     outside: Vec<PairTotals>,
+    /// For each entry, how many of the sites that object outside the job are still members.
+    absent_objectors: Vec<usize>,
     /// Whether the job has all of today's sites, so that any outside it have left.
     has_all_sites: bool,
     /// For each column, whether an approval stands for the consent of the sites that have left.
@@ -43,6 +46,7 @@ pub(crate) struct Pairs {
     /// For each column, the latest entry that has its definition.
     same_definition: Vec<Option<usize>>,
     pub(crate) site_sets: SiteSets,
+    pub(crate) changes: Changes,
 }
 
 /// At how many sites a pair differs, counts and is objected to.
@@ -170,22 +174,32 @@ impl Pairs {
         let has_all_sites = !job.consortium.is_reduced();
         let outside_of =
             |known: &Known| outside_totals(known, &outside[&known.record], has_all_sites);
+        let absent = job.consortium.absent_sites();
+        let absent_objectors = |known: &Known| {
+            let members = outside[&known.record].intersection(&absent).cloned().collect();
+            sites_among(&known.body.groups, &known.entry.nonzero, &members)[1]
+        };
+        let outside: Vec<_> = entries.iter().map(outside_of).collect();
         let mut pairs = Self {
             totals: mine.sum(sum).await,
+            changes: Changes::sum(job, &outside, sum).await,
             starts,
             groups: groups.len(),
-            outside: entries.iter().map(outside_of).collect(),
+            outside,
+            absent_objectors: entries.iter().map(absent_objectors).collect(),
             has_all_sites,
             excuses_former_sites: vec![false; job.columns.len()],
             same_definition,
             site_sets: SiteSets::default(),
         };
-        for column in (0..job.columns.len()).filter(|_| has_all_sites) {
+        for column in 0..job.columns.len() {
             let is_repeat = entries.iter().enumerate().any(|(index, known)| {
                 known.scan().is_some() && pairs.pair(column, Target::Entry(index)).differs == 0
             });
-            pairs.excuses_former_sites[column] = is_repeat
-                || job.scan_of(column).is_some_and(|scan| scan.is_exempt_from(Check::Pair, None));
+            // Only a job of all sites can tell a site that has left from one that was renamed.
+            let is_approved = has_all_sites
+                && job.scan_of(column).is_some_and(|scan| scan.is_exempt_from(Check::Pair, None));
+            pairs.excuses_former_sites[column] = is_repeat || is_approved;
         }
         let mut site_sets = site_sets::compare(job, &pairs, sum).await;
         site_sets.isolating.extend(empty_groups::isolating(job, &pairs, sum).await);
@@ -201,10 +215,16 @@ impl Pairs {
         };
         let start = self.starts[column] + 2 + 3 * self.groups + 3 * position;
         let total = |field| self.totals.get(start + field);
+        let objectors = match target {
+            Target::Entry(index) if self.excuses_former_sites[column] => {
+                self.absent_objectors[index]
+            }
+            _ => outside.objects,
+        };
         PairTotals {
             differs: total(0) + outside.differs,
             counts: total(1) + outside.counts,
-            objects: total(2) + if self.excuses_former_sites[column] { 0 } else { outside.objects },
+            objects: total(2) + objectors,
             isolates: self.site_sets.isolating.contains(&(column, target)),
         }
     }

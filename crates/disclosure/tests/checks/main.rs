@@ -1,6 +1,7 @@
 //! Tests the checks on consortia that run in one process.
 
 mod approvals;
+mod changes;
 mod cohort;
 mod coverage;
 mod damage;

@@ -194,6 +194,7 @@ impl<'a> Voter<'a> {
     fn earlier_digest(&self, column: usize, target: Target) -> Option<ColumnDigest> {
         match target {
             Target::Zero => None,
+            _ if !self.pairs.changes.may_combine(self.job, target) => None,
             Target::Entry(index) => {
                 self.job.view.entries.get(index).filter(|k| k.voters().is_some())?.current
             }

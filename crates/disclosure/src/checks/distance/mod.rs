@@ -48,16 +48,29 @@ pub(crate) fn applies_to(policy: Policy, role: Role) -> bool {
 ///
 /// An entry may have no votes because the standard policy or release 0.1.0 admitted it, or because
 /// release 0.2.0 recorded an approval without its values and variants. It is trusted only in its own
-/// scan, and for a difference that sites have consented to.
+/// scan, and for a difference that sites have consented to. Under either policy, the votes for a set of
+/// people do not extend to what a rebuild has made of it. The standard policy has tested no trait or
+/// covariate, so none of those vouches for a set of people that it equals.
 pub(crate) fn must_retest(job: &CheckJob, pairs: &Pairs, column: usize, target: Target) -> bool {
+    let spec = match target {
+        Target::Zero => return false,
+        Target::Entry(index) => &job.view.entries[index].entry.spec,
+        Target::Column(index) => &job.columns[index].spec,
+    };
+    if !job.is_strict() && spec.role != Role::Analysed {
+        return true;
+    }
     let Target::Entry(index) = target else { return false };
     let known = &job.view.entries[index];
     let own = job.scan_of(column).map(|scan| &scan.submission.scan.id);
     let mut history = job.targets(column).filter(|target| !matches!(target, Target::Column(_)));
-    job.is_strict()
+    let lacks_votes = job.is_strict()
         && known.scan().is_some_and(|scan| Some(&scan.id) != own)
-        && known.voters().is_some_and(|voters| voters.0.is_empty())
-        && !history.any(|other| pairs.pair(column, other).is_near())
+        && known.voters().is_some_and(|voters| voters.0.is_empty());
+    let has_other_people = job.columns[column].spec.role == Role::Analysed
+        && known.voters().is_some()
+        && pairs.changes.is_rebuilt(target);
+    (lacks_votes || has_other_people) && !history.any(|other| pairs.pair(column, other).is_near())
 }
 
 /// How much one person's difference in a column amounts to at this site.

@@ -8,8 +8,9 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::OnceLock;
 
-use cofit_core::SecureSum;
+use cofit_core::{SecureSum, SiteSet};
 
 use super::ballot::{Combination, MAX_TERMS};
 use super::span::{Span, update_span};
@@ -23,11 +24,15 @@ use crate::checks::history::HistoryError;
 use crate::checks::job::{CheckJob, Target};
 use crate::checks::messages::gather;
 use crate::checks::pair::Pairs;
+use crate::checks::site_sets::sites_of;
 use crate::checks::verdict::Voters;
 use crate::counts::Counts;
 
 /// The fewest people whom a difference of scans may isolate. The value is a policy choice.
 const MIN_DIFFERING_PEOPLE: usize = 10;
+
+/// Positions in the span, with whole-number coefficients.
+type Fit = Vec<(usize, i8)>;
 
 /// This site's sets of people.
 struct Sets<'a> {
@@ -38,6 +43,8 @@ struct Sets<'a> {
     span: Option<Span>,
     /// One bit for each person, for each set that this site still has.
     bits: BTreeMap<ColumnDigest, Vec<u8>>,
+    /// Each set of the history that is close to a combination of those before it, with that combination.
+    history_fits: OnceLock<Vec<(usize, Fit)>>,
 }
 
 /// Applies the check to those of `columns` that say who is analysed, in at most three rounds.
@@ -99,13 +106,32 @@ impl<'a> Sets<'a> {
             Vector::Bits(bits) => Some((digest, bits)),
             Vector::Reals(_) => None,
         });
-        Self { job, pairs, terms, bits: bits.collect(), span }
+        Self { job, pairs, terms, bits: bits.collect(), span, history_fits: OnceLock::new() }
+    }
+
+    /// Returns the first entry that a column repeats, if a rebuild has changed that set.
+    fn rebuilt_repeat(&self, column: usize) -> Option<Target> {
+        let first = self.terms.iter().copied().find(|&term| {
+            term < Target::Column(column) && self.pairs.pair(column, term).differs == 0
+        });
+        first.filter(|&term| self.pairs.changes.is_rebuilt(term))
     }
 
     /// Returns the sets that come before a column, apart from its own repeats.
+    ///
+    /// A set that a rebuild has changed is not held for a later one that was approved, or that has
+    /// changed too. That one is tested itself when it is next scanned.
     fn earlier(&self, column: usize) -> impl Iterator<Item = Target> {
+        let repeat = self.rebuilt_repeat(column);
+        let is_left_out = move |term| match term {
+            Target::Entry(index) if repeat.is_some_and(|repeat| repeat < term) => {
+                self.pairs.changes.is_rebuilt(term)
+                    || self.job.view.entries[index].voters().is_none()
+            }
+            _ => false,
+        };
         let before = self.terms.iter().copied().filter(move |&term| term < Target::Column(column));
-        before.filter(move |&term| self.pairs.pair(column, term).differs > 0)
+        before.filter(move |&term| self.pairs.pair(column, term).differs > 0 && !is_left_out(term))
     }
 
     fn digest(&self, target: Target) -> Option<ColumnDigest> {
@@ -120,34 +146,50 @@ impl<'a> Sets<'a> {
     ///
     /// Several sets may be equal here and differ elsewhere, as when some sites lack a trait. One
     /// proposal takes those that are at most sites, and another those that are most like the column.
+    /// Each is also made with a preference for the sets that no change of members has affected.
     fn propose(&self, column: usize) -> BTreeSet<Combination> {
         let Some(span) = &self.span else { return BTreeSet::new() };
         let position = span.positions[&self.job.columns[column].summary.digests.used];
-        if span.factor.residual_squares(position, position) > MIN_DIFFERING_PEOPLE as f64 {
-            return BTreeSet::new();
-        }
-        let rounded = span.factor.coefficients(position).map(|(at, c)| (at, c.round() as i8));
-        let rounded: Vec<_> = rounded.filter(|&(_, coefficient)| coefficient != 0).collect();
-        if !(2..=MAX_TERMS).contains(&rounded.len()) {
-            return BTreeSet::new();
+        let mut fits = Vec::from_iter(close_fit(span, position));
+        if self.rebuilt_repeat(column).is_some() {
+            fits.extend(self.fits_on_later_sets(span, position));
         }
         let sites = |term| match term {
             Target::Zero => 0,
             Target::Entry(index) => self.job.view.entries[index].entry.nonzero.iter().sum(),
             Target::Column(index) => self.pairs.column(index).nonzero.iter().sum::<usize>(),
         };
-        let proposal = |by_likeness: bool| {
+        let proposal = |(fit, [by_likeness, by_members]): (&Fit, [bool; 2])| {
             let term = |&(at, coefficient): &(usize, i8)| {
                 let equal =
                     self.earlier(column).filter(|&t| self.digest(t) == Some(span.digests[at]));
                 let unlike = |term| by_likeness.then(|| self.pairs.pair(column, term).differs);
-                Some((equal.min_by_key(|&term| (unlike(term), Reverse(sites(term))))?, coefficient))
+                let is_affected =
+                    |term| by_members && !self.pairs.changes.may_combine(self.job, term);
+                let rank = |&term: &Target| (is_affected(term), unlike(term), Reverse(sites(term)));
+                Some((equal.min_by_key(rank)?, coefficient))
             };
-            rounded.iter().map(term).collect::<Option<Combination>>()
+            fit.iter().map(term).collect::<Option<Combination>>()
         };
         let is_close =
             |terms: &Combination| self.differing_people(column, terms) < MIN_DIFFERING_PEOPLE;
-        [false, true].into_iter().filter_map(proposal).filter(is_close).collect()
+        let choices = [[false, false], [true, false], [false, true], [true, true]];
+        let all = fits.iter().flat_map(|fit| choices.map(|choice| (fit, choice)));
+        BTreeSet::from_iter(all.filter_map(proposal)).into_iter().filter(is_close).collect()
+    }
+
+    /// Solves the fits of the history's later sets for the set at `position`. If women are nearly
+    /// everyone less men, then men are nearly everyone less women.
+    fn fits_on_later_sets(&self, span: &Span, position: usize) -> impl Iterator<Item = Fit> {
+        let fits = self.history_fits.get_or_init(|| {
+            (0..span.history_length).filter_map(|at| Some((at, close_fit(span, at)?))).collect()
+        });
+        fits.iter().filter_map(move |(later, fit)| {
+            let &(_, sign) = fit.iter().find(|&&(at, c)| at == position && matches!(c, 1 | -1))?;
+            let others = fit.iter().filter(|&&(at, _)| at != position);
+            let others = others.map(|&(at, c)| (at, c.saturating_mul(-sign)));
+            Some(others.chain([(*later, sign)]).collect())
+        })
     }
 
     /// Returns what a column is compared with: nobody, each earlier set and the `proposals`.
@@ -197,7 +239,9 @@ impl<'a> Sets<'a> {
             if people < MIN_DIFFERING_PEOPLE || terms.len() > 1 && isolates_sites {
                 is_far = false;
                 may_pass_alone &= !terms.iter().all(|&t| self.is_admitted(t));
-                combinations.extend((people == 0).then_some(terms));
+                let may_combine = |&term: &Target| self.pairs.changes.may_combine(self.job, term);
+                combinations
+                    .extend((people == 0 && terms.iter().all(may_combine)).then_some(terms));
             }
         }
         may_pass_alone |= !combinations.is_empty();
@@ -212,14 +256,19 @@ impl<'a> Sets<'a> {
     /// Returns whether `terms` cover the same sites as a column. The rules for privacy groups apply to
     /// the sites that are left by subtracting scans on different site sets.
     fn is_on_one_site_set(&self, column: usize, terms: &[Target]) -> bool {
-        let sites = |term| match term {
-            Target::Entry(index) => self.job.view.entries[index].sites(),
-            Target::Column(index) => {
-                let scan = self.job.scan_of(index);
-                scan.map_or(self.job.consortium.sites, |scan| &scan.submission.scan.sites)
-            }
-            Target::Zero => self.job.consortium.sites,
-        };
+        let groups = self.job.consortium.groups.iter();
+        let everyone: SiteSet = groups.flat_map(|group| group.iter().cloned()).collect();
+        let sites = |term| sites_of(self.job, &everyone, term);
         terms.iter().all(|&term| sites(term) == sites(Target::Column(column)))
     }
+}
+
+/// Returns the combination of several sets before it that the set at `position` is close to, if any.
+fn close_fit(span: &Span, position: usize) -> Option<Fit> {
+    if span.factor.residual_squares(position, position) > MIN_DIFFERING_PEOPLE as f64 {
+        return None;
+    }
+    let rounded = span.factor.coefficients(position).map(|(at, c)| (at, c.round() as i8));
+    let rounded: Fit = rounded.filter(|&(_, coefficient)| coefficient != 0).collect();
+    (2..=MAX_TERMS).contains(&rounded.len()).then_some(rounded)
 }

@@ -1,0 +1,82 @@
+//! Finds what rebuilds and changes of membership have done to the sets of people in the history.
+//!
+//! The distance check lets a repeat or an exact combination pass, since it shows nothing new. That is
+//! true only while the earlier sets are those that were scanned, on the sites that had them.
+
+use cofit_core::SecureSum;
+
+use super::column::Role;
+use super::digest::ColumnDigest;
+use super::history::Known;
+use super::job::{CheckJob, Target};
+use super::pair::PairTotals;
+use crate::MIN_SITES;
+use crate::counts::count_sites;
+
+/// What has changed since each entry of the history was admitted. It is the same at every site.
+pub(crate) struct Changes {
+    /// For each entry, whether it says who is analysed, and a rebuild has changed that at some site.
+    is_rebuilt: Vec<bool>,
+    /// For each entry, whether it has the people of one or two sites that have left.
+    has_former_sites: Vec<bool>,
+    /// Whether today's everyone differs from an earlier everyone by one or two sites.
+    has_other_members: bool,
+}
+
+impl Changes {
+    /// Takes one round, given what the sites `outside` the job add to each entry.
+    pub(crate) async fn sum(
+        job: &CheckJob<'_>,
+        outside: &[PairTotals],
+        sum: &mut impl SecureSum,
+    ) -> Self {
+        let (entries, absent) = (&job.view.entries, job.consortium.absent_sites());
+        let is_rebuilt = |known: &Known| {
+            let original = known.original.map(|digests| digests.used);
+            known.entry.spec.role == Role::Analysed
+                && known.scan().is_some()
+                && known.versions().any(|version| Some(version) != original)
+        };
+        // A site that has joined is part of the earlier everyone once it has accepted a rebuild.
+        let lacks_me = |known: &Known| {
+            let members: usize = known.body.groups.iter().map(|group| group.len()).sum();
+            known.scan().is_none()
+                && known.sites().len() == members
+                && known.current == Some(ColumnDigest::ZERO)
+        };
+        let is_new = absent.is_empty() && entries.iter().any(lacks_me);
+        let totals =
+            count_sites(entries.iter().map(is_rebuilt).chain([is_new]).collect(), sum).await;
+        let is_few = |sites: usize| (1..MIN_SITES).contains(&sites);
+        let has_former_sites = entries
+            .iter()
+            .zip(outside)
+            .map(|(known, outside)| known.sites().is_disjoint(&absent) && is_few(outside.differs));
+        let has_former_sites: Vec<bool> = has_former_sites.collect();
+        Self {
+            is_rebuilt: totals[..entries.len()].iter().map(|&sites| sites > 0).collect(),
+            has_other_members: is_few(totals[entries.len()])
+                || entries.iter().zip(&has_former_sites).any(|(k, &has)| has && k.scan().is_none()),
+            has_former_sites,
+        }
+    }
+
+    /// Returns whether a rebuild has changed who is analysed in `target` since that set was admitted.
+    pub(crate) fn is_rebuilt(&self, target: Target) -> bool {
+        matches!(target, Target::Entry(index) if self.is_rebuilt[index])
+    }
+
+    /// Returns whether a combination with `term` that is exact at the job's sites shows nothing new.
+    ///
+    /// It does show something if it leaves a former site's people. The built-in column of everyone has
+    /// passed no pair check, so after a change of members only a scan of everyone can stand for it.
+    pub(crate) fn may_combine(&self, job: &CheckJob, term: Target) -> bool {
+        let is_built_in = match term {
+            Target::Zero => false,
+            Target::Entry(index) if self.has_former_sites[index] => return false,
+            Target::Entry(index) => job.view.entries[index].scan().is_none(),
+            Target::Column(index) => job.columns[index].scan.is_none(),
+        };
+        !(is_built_in && self.has_other_members)
+    }
+}

@@ -1,0 +1,23 @@
+# Some sets of people that have changed are not compared with all others
+
+**Status.** Open.
+
+**Found by.** Attacking [the fix for rebuilds](rebuild-skips-distance-check.md) on paper.
+
+**How it showed.** Under `strict`, everyone, men and women are scanned. All but one of the people of unknown sex are
+then entered as men. After a rebuild men pass, and with the earlier scans of everyone and of women they leave that
+person.
+
+**Cause.** `strict` regresses a changed set only on the columns before it. By reading, four cases remain under either
+policy. A scan of everyone is never tested, even if a rebuild has added one person who is in no stratum. A changed set
+that has not been scanned again still excuses its exact complement. Under `strict` a changed set passes if it equals a
+covariate. And strata of one privacy group, scanned alone, can leave a site that has joined that group.
+
+**Fix.** None yet. `standard` solves the fits of later sets for the changed one, which works because it counts people.
+The votes of `strict` would need a second factorisation without the changed column. Testing everyone could hold every
+scan of a complete trait after a routine withdrawal.
+
+**Cost.** None.
+
+**Test.** `a_changed_stratum_is_compared_with_later_ones_under_strict` in `crates/disclosure/tests/checks/changes.rs` is
+expected to fail.
