@@ -11,6 +11,6 @@
 **Fix.** A message waits until its line is on the disk. Messages that wait together share one sync, which runs off the runtime's
 threads.
 
-**Cost.** Each round waits for one sync at each site. See [performance](../../docs/performance.md).
+**Cost.** Each round waits for one sync at each site, which was not timed apart. See [performance](../../docs/performance.md).
 
 **Test.** `tests/faults/test_audit_log_faults.py::test_a_power_cut_loses_no_line_of_a_message_that_was_sent`.

@@ -20,8 +20,8 @@ case. To be independent of the group, each scan would need its own residualised 
 Profile rounds send no sizes. The sites count how many of them exceed a fixed limit, and upload only if none does. A random number in place of the
 cap would only have hidden most of the others' sum, and a count of the sites at each cap would have been a new disclosure.
 
-**Cost.** Many scans together now take about the CPU that they take one by one. That was not timed: 0.2.0 ran a synthetic week in 0.6 of
-0.1.0's CPU, and a realistic one in 0.89. A lone scan of a common binary trait uploads 357 bytes a variant instead of 252, planning included (60,000
+**Cost.** Many scans together now take about the CPU that they take one by one. With the other fixes, 30 scans take
+[2.1 times the CPU of 0.2.0](../../docs/performance.md#what-the-fixes-since-020-cost). A lone scan of a common binary trait uploads 357 bytes a variant instead of 252, planning included (60,000
 people at 14 sites, 1,500 variants). Scans together, which sent about half as much as lone ones, now send the same. The messages change, and no stored format does.
 
 **Test.** The first four tests in `testing/attacks/tests/protocol/scan_groups.rs`, which fail without the fix, and

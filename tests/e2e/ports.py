@@ -20,13 +20,14 @@ FOR_TESTS = _share(range(6_000, 12_000))
 FOR_LOCAL_UP = _share(range(12_000, 32_000))
 
 _given_out = set()
+# Ports are given out in order from here, since scattered ones would soon leave no run of several.
+_START = random.SystemRandom().randrange(len(FOR_TESTS))
 
 
 def free_port(count=1):
     """The first of `count` free ports in a row. None is given out twice."""
     firsts = list(FOR_TESTS[: len(FOR_TESTS) - count + 1])
-    random.SystemRandom().shuffle(firsts)
-    for first in firsts:
+    for first in firsts[_START:] + firsts[:_START]:
         ports = range(first, first + count)
         if _given_out.isdisjoint(ports):
             with suppress(OSError), ExitStack() as probes:

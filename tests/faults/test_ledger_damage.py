@@ -135,7 +135,7 @@ class TestReading:
         assert study.is_exported(study.older, tmp_path)
         assert study.cluster.scan_status(study.older)["state"] == "complete"
 
-    @pytest.mark.parametrize("name", ["request/%", "made %"])
+    @pytest.mark.parametrize("name", ["submission/%", "made %"])
     def test_a_flipped_bit_in_an_event_does_not_hide_its_scan(self, study, tmp_path, name):
         damage(study.ledger, f"kind = 'event' AND name LIKE '{name}'")
         study.start()
@@ -144,7 +144,7 @@ class TestReading:
         ledger(study.ledger, "repair", study.ledger)
 
     def test_a_lost_event_is_named_by_the_answers_that_it_may_change(self, study, tmp_path):
-        entry = damage(study.ledger, "kind = 'event' AND name LIKE 'request/%'", mask=255)
+        entry = damage(study.ledger, "kind = 'event' AND name LIKE 'submission/%'", mask=255)
         study.start()
         assert entry in failure(study.cluster.run("scan", "list", check=False))
         assert entry in failure(study.export(study.newer, tmp_path / "newer.tsv"))

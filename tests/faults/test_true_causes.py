@@ -2,9 +2,11 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -64,8 +66,8 @@ def test_a_scan_waits_for_a_site_whose_clock_is_wrong(data, tmp_path, policy):
     with Cluster(data, tmp_path / "state", policy=policy) as cluster:
         set_clock = restart_with_clock(cluster, GATEWAY, "+60d")
         scan = cluster.submit(*HEIGHT)
-        until(lambda: "site02 declined" in reason(cluster, scan), "the status to name the site")
-        assert "clocks" in reason(cluster, scan)
+        names_it = lambda: re.search("site02 declined.*clocks", reason(cluster, scan))
+        until(names_it, "the status to name the site and the clocks")
         set_clock("+0")
         cluster.wait(scan)
 
@@ -117,6 +119,7 @@ def test_a_site_that_loses_a_folder_remembers_that_a_request_came_in_time(data, 
 
 def test_a_sites_full_disk_is_still_named_when_the_scan_gives_up(new_rig):
     rig = new_rig(small_disks=[GATEWAY], old_disks=False)
+    rig.cluster.wait(rig.cluster.submit(*HEIGHT))
     with rig.full(GATEWAY):
         status = rig.cluster.outcome(rig.cluster.submit(*DISEASE, "--site-timeout", "12s"))
     assert "disk" in status["reason"]
@@ -149,11 +152,13 @@ def test_a_status_does_not_name_a_fault_of_the_ledger_that_has_passed(new_rig):
 
 def test_a_coordinator_whose_reads_hang_gives_up_its_scan(data, tmp_path):
     def is_child(pid):
-        return f"\nPPid:\t{parent}\n" in Path(f"/proc/{pid}/status").read_text()
+        with suppress(OSError):
+            return f"\nPPid:\t{parent}\n" in Path(f"/proc/{pid}/status").read_text()
 
     def written(pid):
-        if not (counts := Path(f"/proc/{pid}/io")).exists():
-            pytest.skip("this system does not tell which helper writes")
+        counts = Path(f"/proc/{pid}/io")
+        if not counts.exists():
+            return 0
         return int(counts.read_text().split("write_bytes: ")[1].split()[0])
 
     with Cluster(data, tmp_path / "state", NO_ADMISSION, coordinators=2) as cluster:
@@ -162,7 +167,10 @@ def test_a_coordinator_whose_reads_hang_gives_up_its_scan(data, tmp_path):
         cluster.kill(GATEWAY)
         wait_until_running(cluster, FIRST, scan := cluster.submit(*DISEASE))
         parent = cluster.node(name=FIRST)["pid"]
-        reader = [min(filter(is_child, processes_under(cluster.state / "ledger")), key=written)]
+        helpers = list(filter(is_child, processes_under(cluster.state / "ledger")))
+        if not any(map(written, helpers)):
+            pytest.skip("this system does not tell which helper writes")
+        reader = [min(helpers, key=written)]
         signal_all(reader, signal.SIGSTOP)
         try:
             cluster.start(SECOND)

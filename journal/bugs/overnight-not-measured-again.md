@@ -1,0 +1,17 @@
+# The week's scans may no longer return overnight on the same machines
+
+**Status.** Open.
+
+**Found by.** Timing the fixes, and an outside test of the fits.
+
+**How it showed.** At 140,000 people, 30 scans took 2.1 times the CPU of 0.2.0, and a lone scan with 0.2% cases 6 times. The
+promise of a night at 620,000 people has not been measured since.
+
+**Cause.** Scans [share no arithmetic](shared-pass-shows-more.md), and [Firth's fit follows its climb
+closely](firth-other-maximum.md) wherever a site has very few cases.
+
+**Fix.** None in this release, which puts privacy and right rows before speed.
+
+**Cost.** See [performance](../../docs/performance.md#what-the-fixes-since-020-cost).
+
+**Test.** None. `bench/week.py` measures it.
