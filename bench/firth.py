@@ -3,7 +3,7 @@
     ./test.sh --setup && cargo build --release
     .venv/bin/python bench/firth.py
 
-Exits 1 if any row is wrong or lacks an estimate.
+Exits 1 if any row is wrong, or lacks an estimate although its climbs agree.
 """
 
 import argparse
@@ -70,10 +70,11 @@ def main():
             for key, (report, taken) in found.items():
                 reports[key].add(report)
                 seconds[key] += taken
-    print(f"seed {options.seed}: rows, Firth's rows, wrong rows, seconds, and the worst error")
+    print(f"seed {options.seed}: rows, Firth's rows, rows without an estimate, wrong rows, seconds, and the worst error")
     for key, report in reports.items():
-        counts = report.kinds.total(), report.kinds["FIRTH"], len(report.problems), seconds[key]
-        print("{:7} {:6} {:5} {:6.1f}".format(*counts), f"{report.worst:.1e}", *key)
+        kinds, wrong = report.kinds, len(report.problems)
+        counts = kinds.total(), kinds["FIRTH"], kinds["NO_CONVERGENCE"], wrong, seconds[key]
+        print("{:7} {:6} {:5} {:5} {:6.1f}".format(*counts), f"{report.worst:.1e}", *key)
     return 1 if any(report.problems for report in reports.values()) else 0
 
 

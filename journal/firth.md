@@ -52,16 +52,15 @@ opening inner products of per-site steps; we did not think the tail worth that.
   variants built to have a huge effect. The test also caps their number, and 2 of 16 other seeds exceed that cap.
   Those figures predate `numerics-review.md`, which found two causes other than the stride, and removed them.
   It also says why the strides are now 0.5, or a tenth of BETA.
-  The next section replaces that tuning by a definition that does not depend on the stride.
+  The next sections replace that tuning.
 
 ## Following the climb
 
-Tuning the strides never ended the mismatches, because any finite step can cross the ridge between two maxima. The climb that the
-model means is the limit of ever shorter steps of Fisher scoring: the solution of dθ/dt = I⁻¹ U from the null fit, where U is the
+Tuning the strides never ended the mismatches, because any finite step can cross the ridge between two maxima. So cofit
+follows the limit of ever shorter steps of Fisher scoring: the solution of dθ/dt = I⁻¹ U from the null fit, where U is the
 penalised score. It does not depend on how the columns are scaled or mixed, and it has one end unless it runs into a saddle point.
 We did not define the estimate as the highest maximum, since no affordable search can show that a maximum is the highest.
-The limit can differ from where moderate steps end. On one row of the cohort that showed the bug, Fisher scoring in whole or half
-steps ends at a BETA of -0.577, as cofit used to, and in fifths or twentieths at -0.544, as cofit now does.
+The limit can differ from where moderate steps end, which [the last section](#steps-of-different-lengths) deals with.
 
 **The usual steps stay where the objective is clearly concave** (`newton/concavity.rs`). That needs small leverages at the null fit,
 covariates that keep their information, and a curvature of at least 0.6 of the information along every step. Rare variants of large
@@ -78,3 +77,22 @@ objective, and so count as one end.
 **No new total is opened.** The error in a site's own columns could have been pooled, but one site often has nearly all of it. The
 step's length is chosen from the totals that each round already had: the shared score, the own columns' decrement and the log
 determinant. The push needs no total, because each site knows its own part of the error.
+
+## Steps of different lengths
+
+At first we defined the estimate as that limit. An outside test objected that the model had only ever said "short steps", and that our own
+reference, brglm2 as `tests/oracle/firth.R` runs it, ends elsewhere on one row of the cohort that showed the bug. There the limit has a BETA of
+-0.544, and the reference a higher maximum at -0.577. Both are climbs in short steps, so that row has no single end.
+
+**Every fit that follows the equation now climbs again in the reference's steps** (`newton/fit/damped_climb.rs`): five each of 0.01, 0.05 and
+0.25 of a step of Fisher scoring, and then 0.7 of each. It stops as soon as it has the known end's objective and BETA. If it settles
+anywhere else, or rises above that end, the row is `NO_CONVERGENCE`. If it does not settle, it is repeated with 0.3 and 0.1, as the reference is. The same goes for steps
+that fall below their start: beside a code for missing values, even 0.01 of a step lost 63 in log-likelihood, and led to a lower maximum.
+If no attempt has an end, the first estimate stands. The penalised null model is checked likewise. The sites open the same kinds of totals as before.
+
+**We tried brglm2's default steps instead, and dropped them.** They are whole steps, halved while they grow. Our copy of them ended where brglm2
+does on all of the 20 rows of that cohort that we compared. But on 18 of those they end at another maximum than the damped reference, which on 19
+agrees with the limit. With the null model checked too, 29 of the cohort's 30 rows lost their estimates, against one now. Whole steps
+are not the short steps of the model, and where brglm2 halves them depends on the units of the columns.
+
+Two lengths of step are a sample, and a third could end at a third maximum. Fits that stay clearly concave are not climbed twice.

@@ -13,7 +13,8 @@ another's. Nothing limited the step of a site's own coefficients. The fit also l
 as soon as the shared coefficients' step was short, while the sites' own were still far from their end.
 
 **Fix.** A fit whose objective is not clearly concave now [follows the climb](../firth.md#following-the-climb) as a
-differential equation, and checks its end from both sides. A row has no estimate only if the climb has no single end.
+differential equation, and checks its end from both sides. It then [climbs again](../firth.md#steps-of-different-lengths) in the damped
+steps of the reference fit by brglm2. A row has no estimate only if these climbs have no single end.
 The sites open the same kinds of totals as before, at more points.
 
 **Cost.** Such a fit takes several hundred rounds instead of about a hundred, and reads every sample in each. With site
@@ -25,4 +26,4 @@ times the CPU and five times the bytes. Scans with site covariates were not meas
 **Test.** The first two tests in `tests/e2e/test_firth.py`, and `firth.rs` in the `pooled` tests of `cofit-kernels`. Those used to allow
 one Firth row in twenty at another maximum, and now allow none. The reference fit in `tests/oracle/fast.py` took steps of a
 fixed length, and now integrates the climb with scipy. `bench/firth.py` compares fresh cohorts with it. Of 8,640 of its rows, 4,738 were
-Firth's, and none was wrong or lacked an estimate.
+Firth's, and none was wrong or lacked an estimate. That was before [the second climb](firth-depends-on-step-length.md).

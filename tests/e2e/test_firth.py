@@ -21,7 +21,8 @@ def check(data, state, scan):
 
 
 def test_site_covariates_at_sites_with_a_few_cases(tmp_path):
-    """Steps of the usual length miss the first estimate, and the second's penalised null model."""
+    """Steps of the usual length miss the first estimate, and the second's penalised null model.
+    The third has none: arbitrarily short steps end at -0.544, and the reference's at -0.577."""
     sizes, random = [900, 300, 1500, 600, 700], np.random.default_rng(6)
     site, people = np.repeat(range(5), sizes), sum(sizes)
     disease = np.zeros(people)
@@ -32,19 +33,19 @@ def test_site_covariates_at_sites_with_a_few_cases(tmp_path):
     for k, name in enumerate(components, 1):
         table[name] = (random.normal(size=people) + 12 * (ancestry == k)).round(3)
     table["age"] = random.normal(55, 8, people).round(1)
-    dosages = random.binomial(2, 0.01, (30, people))[[0, 2]] * (1 - disease)
+    dosages = random.binomial(2, 0.01, (30, people))[[0, 2, 5]] * (1 - disease)
     scan = Scan("y", ["age"], site_intercepts=True, site_covar=components, min_carriers=0)
     report = check(write_sites(tmp_path / "data", site, table, dosages), tmp_path / "state", scan)
-    assert report.kinds == {"FIRTH": 2}
+    assert report.kinds == {"FIRTH": 2, "NO_CONVERGENCE": 1}
 
 
 @pytest.mark.parametrize(
     ("cohort", "variant", "model"), [(2, 47, "heavy tails"), (3, 55, "skewed")]
 )
 def test_a_covariate_with_a_heavy_tail(tmp_path, cohort, variant, model):
-    """Steps of the usual length end 0.08 and 0.03 away."""
+    """Arbitrarily short steps and the reference's end at different maxima, so neither is published."""
     data = write_cohort(tmp_path / "data", [1, cohort], [variant])
-    assert check(data, tmp_path / "state", SCANS[model]).kinds == {"FIRTH": 1}
+    assert check(data, tmp_path / "state", SCANS[model]).kinds == {"NO_CONVERGENCE": 1}
 
 
 @pytest.mark.skipif(np.finfo(EXTENDED).eps > 1e-18, reason="there is no extended precision")

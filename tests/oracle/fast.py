@@ -113,11 +113,42 @@ def _maximum_likelihood(x, y, start):
 
 
 def _firth(x, y, start, hold_last=False):
-    """The penalised likelihood can have several maxima. The one that is meant ends Fisher scoring in
-    arbitrarily short steps, so scipy integrates that differential equation until it all but stops.
+    """The penalised likelihood can have several maxima. The one that is meant ends Fisher scoring,
+    and there is none if arbitrarily short steps and those of `firth.R` end apart.
 
     With `hold_last`, the genotype's coefficient stays where it starts.
     """
+    end = _follow_climb(x, y, start, hold_last)
+    return None if end is None or _damped_steps_end_elsewhere(x, y, start, end, hold_last) else end
+
+
+def _damped_steps_end_elsewhere(x, y, start, end, hold_last):
+    """Steps that never settle have no end, and steps that fall below their start are no climb."""
+    lowest = _Point(x, y, start, penalised=True).value - 1e-6
+    for later in (0.7, 0.3, 0.1):
+        at = start
+        for share in [0.01] * 5 + [0.05] * 5 + [0.25] * 5 + [later] * int(300 / later):
+            try:
+                point = _Point(x, y, at, penalised=True)
+            except (LinAlgError, ValueError):
+                break
+            if not point.value >= lowest:
+                break
+            free_rows = _free_rows(point, hold_last)
+            whitened = free_rows @ point.gradient
+            length = np.linalg.norm(whitened)
+            apart = abs(at[-1] - end.coefficients[-1]) * end.root[-1, -1]
+            if abs(point.value - end.value) < 1e-6 and apart < 1e-2:
+                return False
+            if length < 1e-5 or point.value > end.value + 1e-4:
+                return True
+            # Exact symmetry could hold the climb on a saddle point, which is no maximum.
+            at = at + share * (whitened + 1e-4 * min(length, 1)) @ free_rows
+    return False
+
+
+def _follow_climb(x, y, start, hold_last):
+    """scipy integrates Fisher scoring as a differential equation, until it all but stops."""
     point = None
 
     def velocity(_, coefficients):

@@ -68,7 +68,7 @@ fn check_by(settings: KernelSettings, cohort: &PooledCohort, min_carriers: u32) 
 }
 
 /// Lets at most `max_absent` rows lack an estimate, if their SE is so large that float64's rounding
-/// can move BETA by over 1e-6.
+/// can move BETA by over 1e-6. Any other may lack one only if the oracle's climbs end apart.
 fn check_all_but(
     max_absent: usize,
     settings: KernelSettings,
@@ -90,6 +90,13 @@ fn check_all_but(
             return 0.0;
         }
         let penalised = matches!(expected, Expected::Fit { method: Method::Firth, .. });
+        if penalised
+            && matches!(row.outcome, Outcome::NoConvergence(_))
+            && oracle.has_two_ends(row.variant as usize)
+        {
+            println!("variant {} has two ends", row.variant);
+            return 0.0;
+        }
         if penalised && TOLERANCE < error(row, &oracle, expected) {
             expected = oracle.careful_firth(row.variant as usize);
             refitted.fetch_add(1, Ordering::Relaxed);

@@ -154,6 +154,21 @@ impl<'a> Oracle<'a> {
         Expected::Fit { beta, se, chisq, method: Method::Firth }
     }
 
+    /// Returns whether very short steps and the damped steps of `tests/oracle/firth.R` end at
+    /// different maxima, in Firth's fit or in its null model.
+    pub(crate) fn has_two_ends(&self, variant: usize) -> bool {
+        let columns = [&self.basis[..], &[self.genotype(variant).unwrap()]].concat();
+        let (outcome, null) = (&self.outcome, &self.null_predictor);
+        [Objective::Penalised, Objective::PenalisedNull].into_iter().any(|kind| {
+            let near = creep(&columns, outcome, null.clone(), kind).0;
+            let end = fisher_scoring(&columns, outcome, near, kind).unwrap().0;
+            let height = score(&columns, outcome, &end, kind).objective;
+            let damped =
+                |later| damped_height(&columns, outcome, null.clone(), kind, later, height);
+            [0.7, 0.3, 0.1].into_iter().find_map(damped).is_some_and(|h| (h - height).abs() > 1e-6)
+        })
+    }
+
     /// Returns the likelihood-ratio statistic of the fit that has this linear predictor.
     fn chisq(&self, columns: &[Vec<f64>], predictor: &[f64], firth: bool) -> f64 {
         let mut null = self.null_predictor.clone();
@@ -268,6 +283,31 @@ fn fisher_scoring(
             (predictor, here) = (trial, there);
         } else {
             stride *= 0.5;
+        }
+    }
+    None
+}
+
+/// Returns the objective at which Fisher scoring settles or passes `known_height`, if after its first
+/// steps it takes the share `later` of each. It has none if it falls below its start.
+fn damped_height(
+    columns: &[Vec<f64>],
+    outcome: &[f64],
+    mut predictor: Vec<f64>,
+    kind: Objective,
+    later: f64,
+    known_height: f64,
+) -> Option<f64> {
+    let lowest = score(columns, outcome, &predictor, kind).objective - 1e-6;
+    for count in 0..(300.0 / later) as usize {
+        let here = score(columns, outcome, &predictor, kind);
+        let is_climb = here.decrement.is_finite() && here.objective >= lowest;
+        if here.decrement < 1e-5 || here.objective > known_height + 1e-4 || !is_climb {
+            return is_climb.then_some(here.objective);
+        }
+        let share = [0.01, 0.05, 0.25].get(count / 5).unwrap_or(&later);
+        for (column, step) in columns.iter().zip(here.step) {
+            predictor.iter_mut().zip(column).for_each(|(eta, x)| *eta += share * step * x);
         }
     }
     None

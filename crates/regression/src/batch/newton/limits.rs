@@ -68,3 +68,20 @@ pub(super) const MAX_UNTRACED_SE: f64 = 100.0;
 /// A measured curvature counts as at least this share of the information. Derived: a flatter
 /// objective does not converge within [`MAX_FIRTH_ROUNDS`].
 pub(super) const MIN_CURVATURE_SHARE: f64 = 1e-3;
+/// The shares of a step of Fisher scoring with which the damped climb begins, as in the reference fit.
+pub(super) const FIRST_DAMPED_SHARES: [f64; 3] = [0.01, 0.05, 0.25];
+/// It takes this many steps with each of them.
+pub(super) const STEPS_PER_FIRST_SHARE: usize = 5;
+/// The share of its later steps, in successive attempts to make it settle.
+pub(super) const LATER_DAMPED_SHARES: [f64; 3] = [0.7, 0.3, 0.1];
+/// An attempt is given up after as many steps as make this many whole ones.
+pub(super) const MAX_DAMPED_TIME: f64 = 300.0;
+/// It has settled at a step this short, in standard errors. Derived: at any curvature above
+/// [`MIN_CURVATURE_SHARE`], its objective is then within 1e-7 of the maximum's.
+pub(super) const SETTLED_STEP_SE: f64 = 1e-5;
+/// It has reached the known end if it has that objective, and a β this near, in standard errors.
+/// Derived: this is [`SETTLED_STEP_SE`] over [`MIN_CURVATURE_SHARE`].
+pub(super) const SAME_END_DISTANCE_SE: f64 = 1e-2;
+/// It is on its way to another maximum, however slowly, once its objective exceeds the known end's by
+/// this much. Derived: that is a hundred times the tolerance of either.
+pub(super) const HIGHER_MAXIMUM_GAIN: f64 = 1e-4;

@@ -2,16 +2,19 @@
 //!
 //! It maximises the likelihood. If that has no usable maximum, it restarts and maximises the
 //! likelihood with Firth's penalty (Firth 1993; Heinze and Schemper 2002). That objective can have several
-//! maxima. Unless it stays clearly concave, the fit restarts on the exact path of [`trace`].
+//! maxima. Unless it stays clearly concave, the fit restarts on the exact path of [`trace`],
+//! whose end [`damped_climb`] must not contradict.
 //!
 //! Every decision here depends on pooled totals only, so all sites take the same one. The
 //! coefficients of a site's own columns differ between the sites, and never enter a decision.
 
+mod damped_climb;
 mod firth;
 mod trace;
 
 use cofit_core::Outcome;
 
+use self::damped_climb::DampedClimb;
 use self::trace::{Trace, Verdict};
 use super::approximation::{ApproximationPolicy, ApproximationStage};
 use super::concavity::{self, Concavity};
@@ -61,6 +64,8 @@ pub(crate) struct NewtonFit {
     concavity: Concavity,
     /// Set while Firth's fit is on the exact path.
     trace: Option<Box<Trace>>,
+    /// Set while the end of that path is checked by a climb in longer steps.
+    damped_climb: Option<Box<DampedClimb>>,
 }
 
 /// What the next round computes. Each step of Firth's fit takes two rounds.
@@ -100,6 +105,7 @@ impl NewtonFit {
             alternative: None,
             concavity: Concavity::new(1.0),
             trace: None,
+            damped_climb: None,
         }
     }
 
@@ -162,6 +168,10 @@ impl NewtonFit {
             return None;
         }
         let calls = self.column.calls;
+        if self.damped_climb.is_some() {
+            let verdict = self.take_damped_step(system);
+            return self.conclude(null, verdict);
+        }
         if self.follows_flow() {
             return (!self.follow_flow(null, system)).then_some(Outcome::NoConvergence(calls));
         }
@@ -205,11 +215,18 @@ impl NewtonFit {
         let Some(maximum) = maximum else {
             return is_exhausted.then_some(Outcome::NoConvergence(calls));
         };
-        match self.confirm(maximum) {
-            Verdict::Confirmed => {}
-            Verdict::Restarted => return None,
+        let verdict = self.confirm(maximum);
+        self.conclude(null, verdict)
+    }
+
+    /// Returns the outcome that follows from a verdict, unless more rounds are needed.
+    fn conclude(&mut self, null: &NullModel, verdict: Verdict) -> Option<Outcome> {
+        let calls = self.column.calls;
+        let maximum = match verdict {
+            Verdict::Confirmed(maximum) => maximum,
+            Verdict::Pending => return None,
             Verdict::NoSingleEnd => return Some(Outcome::NoConvergence(calls)),
-        }
+        };
         let estimate = match self.alternative {
             Some(alternative) => alternative.against(maximum.objective),
             None if maximum.needs_penalised_null(null) => {

@@ -4,7 +4,7 @@
 //! steps. If the climb slowed down on its way, it may have passed a saddle point on the wrong side.
 //! It is then followed again, pushed to the other side. Where the two ends differ, both climbs are
 //! repeated more accurately. If they still differ at the last tolerance, the climb has no single end,
-//! and the row has no estimate.
+//! and the row has no estimate. An end that passes is then checked by [`super::damped_climb`].
 
 use super::super::approximation::ApproximationStage;
 use super::super::concavity::Concavity;
@@ -43,7 +43,7 @@ struct Finish {
 impl NewtonFit {
     /// Returns whether the fit is on the exact path.
     pub(crate) fn is_traced(&self) -> bool {
-        self.trace.is_some()
+        self.trace.is_some() || self.damped_climb.is_some()
     }
 
     /// Returns whether the next round is a stage of the flow.
@@ -51,12 +51,17 @@ impl NewtonFit {
         self.trace.as_ref().is_some_and(|trace| trace.finish.is_none())
     }
 
-    /// Restarts the present climb from the null fit, on the exact path.
-    pub(super) fn start_trace(&mut self, level: usize, other_end: Option<Maximum>) {
+    /// Restarts the present climb from the null fit, without any approximation.
+    pub(super) fn restart_exactly(&mut self) {
         let alternative = self.alternative;
         self.policy.stage = ApproximationStage::Exact;
         self.restart_penalised();
         self.alternative = alternative;
+    }
+
+    /// Restarts the present climb from the null fit, on the exact path.
+    pub(super) fn start_trace(&mut self, level: usize, other_end: Option<Maximum>) {
+        self.restart_exactly();
         let side = if other_end.is_none() { 1.0 } else { -1.0 };
         let flow = Flow::new(FLOW_TOLERANCES[level], side);
         let (flow_rounds, finish_distance, finish) = (0, FINISH_DISTANCE_SE, None);
@@ -139,27 +144,28 @@ impl NewtonFit {
 
     /// Judges the end of a climb, and starts another climb if it is in doubt.
     pub(super) fn confirm(&mut self, end: Maximum) -> Verdict {
-        let Some(trace) = &self.trace else { return Verdict::Confirmed };
+        let Some(trace) = &self.trace else { return Verdict::Confirmed(end) };
         let (level, is_null) = (trace.level, self.alternative.is_some());
         match trace.other_end {
-            None if level == 0 && trace.flow.is_direct => return Verdict::Confirmed,
+            None if level == 0 && trace.flow.is_direct => return self.start_damped_climb(end, 0),
             None => self.start_trace(level, Some(end)),
             Some(other) if end.has_objective_of(other) && (is_null || end.has_fit_of(other)) => {
-                return Verdict::Confirmed;
+                return self.start_damped_climb(end, 0);
             }
             Some(_) if level + 1 < FLOW_TOLERANCES.len() => self.start_trace(level + 1, None),
             Some(_) => return Verdict::NoSingleEnd,
         }
-        Verdict::Restarted
+        Verdict::Pending
     }
 }
 
 /// What follows from the end of a climb.
 pub(super) enum Verdict {
     /// It is the maximum that the model defines.
-    Confirmed,
-    /// Another climb has been started.
-    Restarted,
-    /// The climb runs into a saddle point, or too near one to tell on which side it passes.
+    Confirmed(Maximum),
+    /// Another climb is under way.
+    Pending,
+    /// The climb runs into a saddle point, or too near one to tell on which side it passes, or
+    /// its end depends on the length of its steps.
     NoSingleEnd,
 }
