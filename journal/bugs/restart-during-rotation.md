@@ -1,21 +1,23 @@
 # A gateway that restarts during its key's rotation stops scans
 
-**Status.** Fixed.
+**Status.** Open.
 
 **Found by.** An outside test of faults and upkeep.
 
 **How it showed.** They wait until the last site accepts the new key.
 
-**Cause.** The earlier key was only in memory once the new file was in place. A coordinator had the same fault.
+**Cause.** The earlier key is only in memory once the new file is in place. A coordinator has the same fault.
 
-**Fix.** `cofit key rotate` keeps the replaced secret key in the new file. A gateway or coordinator starts with
-it if, by its charter, it would still be using it. A gateway on an old disk, which does not know that it has
-switched, switches again when a coordinator turns the old key away.
+**Fix.** None yet. One attempt was made and undone. `cofit key rotate` kept the replaced secret key in the new file,
+and a node started with it if its own files did not show that every site had accepted. But those files often lack the
+acceptances of a finished rotation. So [a coordinator went back to its retired
+key](coordinator-returns-to-retired-key.md), and [an array site never imputed
+again](rotated-array-site-never-imputes.md). Its way out [made a later rotation switch too
+early](early-refusal-spoils-rotation.md), and it [missed a second rotation](restart-after-second-rotation.md). A sound
+fix would start with the new key, and go back only while a coordinator shows that the rotation is unfinished.
 
-**Cost.** A rotated key's file has a fourth line, which earlier releases cannot read. It may be deleted once the
-node has switched. A key that an earlier release rotated lacks it, so install such a key only after every site
-has accepted. A coordinator whose charter file and ledger both go back to the middle of its rotation needs the
-newest charter, or that line deleted.
+**Cost.** None so far, since nothing has changed.
 
 **Test.**
-`tests/operating/test_upkeep.py::test_nodes_may_restart_before_every_site_has_accepted_their_new_keys`.
+`tests/known_issues/test_stuck_scans.py::test_a_gateway_may_restart_before_every_site_has_accepted_its_new_key`, which
+is expected to fail.

@@ -5,7 +5,8 @@
 **Found by.** A review of this release's fixes.
 
 **How it showed.** A custodian with no route to a coordinator serves it, and the key of a mistaken rotation works until the right one is in
-use.
+use. A gateway that has lost both `state_dir` and `history_dir` trusts a coordinator's retired key until it reaches the new one, unless
+the charter has revoked that key.
 
 **Cause.** The custodian hears of editions only from coordinators, and nothing shows that a mistaken key was never installed.
 

@@ -1,11 +1,36 @@
 """With every node up, a scan completes: after upkeep, and whatever other analysts submit."""
 
+from pathlib import Path
+
 import numpy as np
 from e2e.cluster import SMALL_GROUPS
+from e2e.settings import amend, settings_of
+from operating.support import restart
 
 from .marker import known_issue, require
 from .study import Study
-from .support import finish
+from .support import DISEASE, HEIGHT, WORKER, amend_charter, completes_soon, finish, own_charter
+
+GATEWAY = "site01-gateway"
+
+
+def require_completes(cluster, scan):
+    is_complete = completes_soon(cluster, scan)
+    require(is_complete, "the scan is {state}: {reason}".format(**cluster.scan_status(scan)))
+
+
+@known_issue("a rotating gateway has its earlier key only in memory")
+def test_a_gateway_may_restart_before_every_site_has_accepted_its_new_key(start, tmp_path):
+    cluster = start()
+    own_charter(cluster, "site03-gateway")
+    key, new = Path(settings_of(cluster.config(GATEWAY))["key"]), tmp_path / "next.key"
+    public = cluster.run("key", "rotate", key, new).stdout.strip()
+    amend_charter(cluster, "rotate", f"--site=site01,{public}")
+    new.replace(key)
+    finish(cluster, *HEIGHT)
+    amend(cluster.config(WORKER), gateway_key=public)
+    restart(cluster, GATEWAY, WORKER)
+    require_completes(cluster, cluster.submit(*DISEASE))
 
 
 @known_issue("people who are separated at one site make two scans differ at that site")

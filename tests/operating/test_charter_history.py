@@ -98,9 +98,6 @@ def test_readers_follow_keys_that_were_rotated_while_the_sites_were_stopped(tmp_
             new = next_key(cluster, site)
             charter("rotate", file, "--site", f"{site},{new}")
             install_key(cluster, site, new)
-            # Without its former key, the gateway cannot endorse the rotation with that.
-            key = key_of(cluster, site)
-            key.write_text(key.read_text().split("cofit-former-key")[0])
         cluster.up()
         cofit("verify", cluster.scan("--pheno", "height"), "--charter", first)
 

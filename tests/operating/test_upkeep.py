@@ -26,7 +26,7 @@ from known_issues.support import (
 from oracle import Data, Scan, compare
 
 from .support import doctor, restart
-from .test_charter import is_accepted, profile, rotate
+from .test_charter import is_accepted, profile
 
 GATEWAY = "site01-gateway"
 HEIGHT = ("--pheno", "height", "--covar", "age")
@@ -133,28 +133,6 @@ def test_only_the_scans_with_a_newly_registered_covariate_wait_for_a_site(start)
     finish(cluster, "--pheno", "disease")
     shutil.copy(cluster.state / "charter.toml", behind)
     assert_pooled(cluster, scan)
-
-
-def test_nodes_may_restart_before_every_site_has_accepted_their_new_keys(start, tmp_path):
-    cluster = start()
-    file = cluster.state / "charter.toml"
-    behind = own_charter(cluster, "site03-gateway")
-    _, new = rotate(cluster, GATEWAY, "site", "site01", file)
-    rotate(cluster, COORDINATOR, "coordinator", COORDINATOR, file)
-    amend(cluster.config(WORKER), gateway_key=new)
-    restart(cluster, GATEWAY, WORKER, COORDINATOR)
-    assert_pooled(cluster, cluster.submit(*HEIGHT))
-
-    # A gateway that has switched, and whose disk then goes back, is turned away with its old key.
-    earlier = shutil.copy(file, tmp_path / "earlier.toml")
-    shutil.copy(file, behind)
-    until(lambda: "switched to the new key" in cluster.log(GATEWAY), "the gateway to switch")
-    finish(cluster, *HEIGHT)
-    cluster.kill(GATEWAY)
-    (disk(cluster, GATEWAY) / "proposed-charter.toml").unlink(missing_ok=True)
-    amend(cluster.config(GATEWAY), charter=earlier)
-    cluster.start(GATEWAY)
-    finish(cluster, *HEIGHT)
 
 
 def test_an_analyst_who_rotates_can_keep_their_charter(start, tmp_path):

@@ -31,13 +31,11 @@ pub(crate) struct NodeFiles {
     pub identity: Live<Identity>,
     /// The key in the key file, which a gateway shows to its workers at once.
     pub installed_identity: Live<Identity>,
-    /// The last key of a gateway that a coordinator has turned away.
-    refused_key: Live<Option<PublicKey>>,
     /// The charter file's text when it was last read, and what it held.
     on_disk: (String, CharterChain),
     proposals: Option<Proposals>,
     is_coordinator: bool,
-    /// The charter that a coordinator last kept beside its file.
+    /// The charter that a coordinator last kept beside its file, or a gateway in its `history_dir`.
     remembered: Option<Arc<CharterChain>>,
 }
 
@@ -45,6 +43,8 @@ pub(crate) struct NodeFiles {
 struct Proposals {
     newest: Live<CharterChain>,
     path: PathBuf,
+    /// A copy of the accepted charter with its endorsements, which outlives an emptied `state_dir`.
+    endorsed_path: PathBuf,
     saved: Arc<CharterChain>,
     accept_approved: bool,
 }
@@ -64,34 +64,22 @@ impl NodeFiles {
     /// Reads a coordinator's files.
     pub(crate) fn of_coordinator(config: &Loaded<CoordinatorConfig>) -> Result<Self> {
         let files = Self::read(config, &config.settings.charter, &config.settings.key)?;
-        Ok(Self { is_coordinator: true, ..files }.resuming_rotation())
+        Ok(Self { is_coordinator: true, ..files })
     }
 
     /// Follows a gateway's files, and handles the amendments that are proposed to it.
     pub(crate) fn of_gateway(config: &Loaded<GatewayConfig>, membership: &Membership) -> Self {
         let GatewayConfig { charter, key, accept_approved_amendments, .. } = &config.settings;
         let path = proposal_path(config);
+        let endorsed_path = config.path(&config.settings.history_dir).join("endorsed-charter.toml");
         // The endorsements say which retiring keys are no longer in use.
-        if let Ok(proposed) = read_charter(&path) {
-            membership.charter.update(|accepted| accepted.with_endorsements_of(&proposed));
+        for kept in [&path, &endorsed_path].into_iter().flat_map(|path| read_charter(path)) {
+            membership.charter.update(|accepted| accepted.with_endorsements_of(&kept));
         }
         let (newest, saved) = (membership.proposed.clone(), membership.proposed.get());
         let accept_approved = *accept_approved_amendments;
-        let proposals = Some(Proposals { newest, path, saved, accept_approved });
+        let proposals = Some(Proposals { newest, path, endorsed_path, saved, accept_approved });
         Self { proposals, ..Self::new(config.path(charter), config.path(key), membership) }
-            .resuming_rotation()
-    }
-
-    /// Starts with the former key if the node would still be using it, had it not restarted.
-    fn resuming_rotation(self) -> Self {
-        let installed = self.installed_identity.get();
-        if let Some(former) = installed.former()
-            && self.charter.get().user_of(&former.public()).is_some()
-            && self.check_switch(former.public(), installed.public()).is_err()
-        {
-            self.identity.set(former);
-        }
-        self
     }
 
     fn new(charter_path: PathBuf, key_path: PathBuf, membership: &Membership) -> Self {
@@ -101,7 +89,6 @@ impl NodeFiles {
             charter: membership.charter.clone(),
             identity: membership.identity.clone(),
             installed_identity: Identity::clone(&membership.identity.get()).into(),
-            refused_key: membership.refused_key.clone(),
             on_disk: (String::new(), CharterChain::clone(&membership.charter.get())),
             proposals: None,
             is_coordinator: false,
@@ -124,6 +111,7 @@ impl NodeFiles {
                     [
                         files.follow_charter(),
                         files.remember_charter(),
+                        files.remember_endorsements(),
                         files.follow_proposal(),
                         files.follow_key(),
                     ]
@@ -201,6 +189,21 @@ impl NodeFiles {
         Ok(())
     }
 
+    /// Keeps the endorsements that a gateway has seen, so that it never trusts a retired key again.
+    fn remember_endorsements(&mut self) -> Result<()> {
+        let Some(Proposals { endorsed_path, .. }) = &self.proposals else { return Ok(()) };
+        let known = self.charter.get();
+        if known.editions().len() > 1 && self.remembered.as_ref() != Some(&known) {
+            let kept = read_charter(endorsed_path).ok();
+            let both = known.merged_with(kept.as_ref().unwrap_or(&known));
+            if kept.as_ref() != Some(&both) {
+                file::write(endorsed_path, &both)?;
+            }
+            self.remembered = Some(known);
+        }
+        Ok(())
+    }
+
     fn follow_proposal(&mut self) -> Result<()> {
         let Some(proposals) = &mut self.proposals else { return Ok(()) };
         let (proposed, accepted) = (proposals.newest.get(), self.charter.get());
@@ -228,7 +231,7 @@ impl NodeFiles {
 
     fn follow_key(&self) -> Result<()> {
         let (installed, in_use) = (Identity::load(&self.key_path)?, self.identity.get());
-        let (new, old) = (installed.public(), in_use.public());
+        let (new, old, charter) = (installed.public(), in_use.public(), self.charter.get());
         if new == old {
             return Ok(());
         }
@@ -240,15 +243,6 @@ impl NodeFiles {
         if self.installed_identity.get().public() != new {
             self.installed_identity.set(installed.clone());
         }
-        self.check_switch(old, new)?;
-        tracing::info!(key = %new, "switched to the new key");
-        self.identity.set(installed);
-        Ok(())
-    }
-
-    /// Checks that the time has come to replace the `old` key by the `new` one.
-    fn check_switch(&self, old: PublicKey, new: PublicKey) -> Result<()> {
-        let charter = self.charter.get();
         let holder = charter.holder_of(&new);
         let previous = charter.editions().iter().find_map(|e| e.charter.holder_of(&old));
         ensure!(
@@ -261,12 +255,12 @@ impl NodeFiles {
         let behind_there = shown.as_ref().unwrap_or(&charter).sites_behind(lists_key);
         let behind: SiteSet =
             charter.sites_behind(lists_key).intersection(&behind_there).cloned().collect();
-        // A gateway on an old disk does not know that it has switched before, but coordinators do.
-        let is_retired = charter.user_of(&old).is_none() || *self.refused_key.get() == Some(old);
         ensure!(
-            behind.is_empty() || is_retired,
+            behind.is_empty() || charter.user_of(&old).is_none(),
             "the old key stays in use until these sites have accepted the new one: {behind}"
         );
+        tracing::info!(key = %new, "switched to the new key");
+        self.identity.set(installed);
         Ok(())
     }
 }

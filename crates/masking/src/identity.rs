@@ -16,7 +16,6 @@ use crate::secret::Secret;
 const SECRET_PREFIX: &str = "cofit-secret-key:";
 const LONG_TERM_PREFIX: &str = "cofit-lasting-secret:";
 const PREDECESSOR_PREFIX: &str = "cofit-replaces:";
-const FORMER_PREFIX: &str = "cofit-former-key:";
 const PUBLIC_PREFIX: &str = "ed25519:";
 const MAX_KEY_FILE_BYTES: usize = 512;
 
@@ -64,8 +63,6 @@ pub struct Identity {
     /// The secret behind every keyed digest. It survives key rotation, and cannot sign anything.
     long_term_secret: Zeroizing<[u8; 32]>,
     predecessor: Option<(PublicKey, Signature)>,
-    /// The seed of the key that this one replaces, which a node uses until all sites know this one.
-    former_seed: Option<Zeroizing<[u8; 32]>>,
 }
 
 impl Identity {
@@ -81,8 +78,7 @@ impl Identity {
     /// Derives an identity from a 32-byte secret seed.
     pub fn from_seed(seed: [u8; 32]) -> Self {
         let long_term_secret = Zeroizing::new(blake3::derive_key("cofit lasting secret", &seed));
-        let signing = SigningKey::from_bytes(&seed);
-        Self { signing, long_term_secret, predecessor: None, former_seed: None }
+        Self { signing: SigningKey::from_bytes(&seed), long_term_secret, predecessor: None }
     }
 
     /// Returns an identity with a new signing key and the same long-term secret.
@@ -91,14 +87,7 @@ impl Identity {
     pub fn rotated(&self) -> Self {
         let next = Self { long_term_secret: self.long_term_secret.clone(), ..Self::generate() };
         let signature = self.sign(&next.public().succession_digest());
-        let former_seed = Some(Zeroizing::new(self.signing.to_bytes()));
-        Self { predecessor: Some((self.public(), signature)), former_seed, ..next }
-    }
-
-    /// Returns the identity from which this one was rotated, if its key was kept.
-    pub fn former(&self) -> Option<Self> {
-        let former = Self::from_seed(**self.former_seed.as_ref()?);
-        Some(Self { long_term_secret: self.long_term_secret.clone(), ..former })
+        Self { predecessor: Some((self.public(), signature)), ..next }
     }
 
     /// Returns the key from which this one was rotated, and that key's signature on this one's
@@ -130,7 +119,7 @@ impl Identity {
                 .map(|()| bytes)
                 .ok_or_else(|| KeyError::NotASecretKey { path: path.into() })
         };
-        let mut lines = text.trim_ascii().splitn(4, |&byte| byte == b'\n');
+        let mut lines = text.trim_ascii().splitn(3, |&byte| byte == b'\n');
         let seed = secret(lines.next().unwrap_or_default(), SECRET_PREFIX)?;
         let mut identity = Self::from_seed(*seed);
         if let Some(line) = lines.next() {
@@ -140,7 +129,6 @@ impl Identity {
             let damaged = || KeyError::NotASecretKey { path: path.into() };
             identity.predecessor = Some(parse_predecessor(line).ok_or_else(damaged)?);
         }
-        identity.former_seed = lines.next().map(|line| secret(line, FORMER_PREFIX)).transpose()?;
         Ok(identity)
     }
 
@@ -161,9 +149,6 @@ impl Identity {
             writeln!(file, "{SECRET_PREFIX}{}\n{LONG_TERM_PREFIX}{}", *digits, *long_term_secret)?;
             if let Some((key, signature)) = self.predecessor {
                 writeln!(file, "{PREDECESSOR_PREFIX}{key} {}", hex::encode(signature.0))?;
-            }
-            if let Some(seed) = &self.former_seed {
-                writeln!(file, "{FORMER_PREFIX}{}", *Zeroizing::new(hex::encode(seed.as_slice())))?;
             }
             file.as_file().sync_all()?;
             file.persist_noclobber(path)?;

@@ -60,16 +60,6 @@ fn a_rotated_key_signs_as_another_and_keeps_its_keyed_digests() {
 }
 
 #[test]
-fn a_rotated_key_keeps_only_the_key_that_it_replaces() {
-    let directory = tempfile::tempdir().unwrap();
-    let (old, path) = (Identity::generate().rotated(), directory.path().join("site.key"));
-    old.rotated().save(&path).unwrap();
-    let former = Identity::load(&path).unwrap().former().unwrap();
-    assert_eq!(former.public(), old.public());
-    assert!(former.is_rotation_of(&old) && former.former().is_none());
-}
-
-#[test]
 fn only_a_rotated_key_is_a_rotation() {
     let identity = Identity::generate();
     assert!(identity.rotated().is_rotation_of(&identity));

@@ -58,7 +58,7 @@ impl dyn Dial + '_ {
 }
 
 /// Returns whether a dial failed because the other end does not accept this end's key.
-pub fn is_refusal_of_own_key(error: &io::Error) -> bool {
+fn is_refusal_of_own_key(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::PermissionDenied
         && error.get_ref().is_some_and(|cause| !cause.is::<UnexpectedKey>())
 }

@@ -6,10 +6,10 @@
 use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 
-use cofit_masking::{Identity, PublicKey};
+use cofit_masking::Identity;
 use cofit_protocol::site::Reply;
 use cofit_protocol::{CharterChain, Coordinator};
-use cofit_transport::{Dial, Live, is_refusal_of_own_key};
+use cofit_transport::{Dial, Live};
 use tokio::task::JoinSet;
 
 use super::{GatewayState, session};
@@ -26,15 +26,13 @@ pub struct Membership {
     pub identity: Live<Identity>,
     /// The newest charter that a coordinator has shown. Its further editions are not trusted.
     pub proposed: Live<CharterChain>,
-    /// The last key of this site that a coordinator has turned away.
-    pub refused_key: Live<Option<PublicKey>>,
 }
 
 impl Membership {
     /// Starts from this charter and key, with nothing proposed.
     pub fn new(charter: &CharterChain, identity: Identity) -> Self {
         let (charter, proposed) = (charter.clone().into(), charter.clone().into());
-        Self { charter, identity: identity.into(), proposed, refused_key: None.into() }
+        Self { charter, identity: identity.into(), proposed }
     }
 
     /// Takes the endorsements from a coordinator's charter, and keeps the rest as a proposal. That
@@ -122,11 +120,7 @@ async fn keep_connected(site: Arc<GatewayState>, coordinator: Coordinator, diale
     let mut backoff = Backoff::new(&coordinator.name);
     let mut was_over_budget = false;
     loop {
-        let key = site.identity().public();
         let Err(error) = session::serve(&site, &coordinator, &*dialer, &mut was_over_budget).await;
-        if error.downcast_ref().is_some_and(is_refusal_of_own_key) {
-            site.settings.membership.refused_key.set(Some(key));
-        }
         backoff.wait(error.to_string()).await;
     }
 }
