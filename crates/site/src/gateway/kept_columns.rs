@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
-use cofit_core::format::{self, Stored};
+use cofit_core::format::{self, FormatError, Stored};
 use cofit_core::{Columns, Digest, durable};
 use cofit_protocol::ScanId;
 use serde::{Deserialize, Serialize};
@@ -22,11 +22,19 @@ use super::withdrawn_scans::NOTE_PREFIX;
 const MAX_AGE: Duration = Duration::from_secs(30 * 24 * 3600);
 
 #[derive(Serialize, Deserialize)]
-struct KeptColumns(Columns);
+pub(super) struct KeptColumns {
+    pub columns: Columns,
+    /// The id of the sample in each row. Format 1 has none.
+    pub samples: Option<Vec<String>>,
+}
 
 impl Stored for KeptColumns {
     const NAME: &'static str = "a scan's columns";
-    const FORMAT: u8 = 1;
+    const FORMAT: u8 = 2;
+
+    fn from_earlier(_format: u8, body: &[u8]) -> Result<Self, FormatError> {
+        Ok(Self { columns: format::decode(Self::NAME, body)?, samples: None })
+    }
 }
 
 /// Returns the folder of all that is kept for running scans.
@@ -66,14 +74,16 @@ fn path(site: &GatewayState, scan: Digest, pinned: Digest) -> PathBuf {
     folder(site).join(format!("{scan:.32}-{pinned:.32}"))
 }
 
-/// Saves the `columns` of `scan`, whose digest is `pinned`. This blocks the thread.
+/// Saves the `columns` of `scan`, whose digest is `pinned` and whose rows are those of `samples`. This
+/// blocks the thread.
 pub(super) fn keep(
     site: &GatewayState,
     scan: Digest,
     pinned: Digest,
     columns: &Columns,
+    samples: &[String],
 ) -> Result<(), DeclineReason> {
-    let bytes = format::encode(KeptColumns::FORMAT, columns);
+    let bytes = format::encode(KeptColumns::FORMAT, &(columns, Some(samples)));
     durable::write(&path(site, scan, pinned), &bytes).map_err(cannot_save)
 }
 
@@ -83,18 +93,18 @@ pub(super) fn load(site: &GatewayState, scan: Digest, pinned: Digest) -> Option<
     let kept = KeptColumns::from_stored(&fs::read(&path).ok()?);
     let log =
         |error: &_| tracing::warn!("will read the phenotypes again: {}: {error}", path.display());
-    kept.inspect_err(log).ok().map(|kept| kept.0)
+    kept.inspect_err(log).ok().map(|kept| kept.columns)
 }
 
 /// Iterates over the readable columns that were kept for any of the plans of `scan`.
 pub(super) fn of_any_plan(site: &GatewayState, scan: Digest) -> impl Iterator<Item = Columns> {
-    files_of(site, scan).filter_map(|path| read(&path))
+    files_of(site, scan).filter_map(|path| read(&path)).map(|kept| kept.columns)
 }
 
 /// Returns the columns in the file at `path`, if it has any.
-pub(super) fn read(path: &Path) -> Option<Columns> {
+pub(super) fn read(path: &Path) -> Option<KeptColumns> {
     let has_columns = path.extension().is_none() && !name(path).starts_with(NOTE_PREFIX);
-    Some(KeptColumns::from_stored(&has_columns.then(|| fs::read(path).ok())??).ok()?.0)
+    KeptColumns::from_stored(&has_columns.then(|| fs::read(path).ok())??).ok()
 }
 
 /// Deletes what was kept for the scans that have `ended`.

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::decline::DeclineReason;
 use super::jobs::genotype_fingerprint;
+use super::kept_columns::KeptColumns;
 use super::worker_pool::SiteManifest;
 use super::{GatewayState, kept_columns};
 
@@ -92,13 +93,10 @@ impl Sweeper {
         }
         let before = std::mem::take(&mut self.compared);
         for path in kept_columns::files(site) {
-            let columns = (!before.contains(&path)).then(|| kept_columns::read(&path)).flatten();
-            if let Some((columns, scan)) = columns.zip(kept_columns::scan_of(&path)) {
-                // Columns of other genotypes cannot be compared, so they may have the person.
-                let is_comparable = columns.analysed.len() == manifest.samples.len();
-                let mut samples = self.withdrawn.1.clone();
-                samples.retain(|&sample| is_comparable && columns.analysed[sample]);
-                if !is_comparable || !samples.is_empty() {
+            let kept = (!before.contains(&path)).then(|| kept_columns::read(&path)).flatten();
+            if let Some((kept, scan)) = kept.zip(kept_columns::scan_of(&path)) {
+                let samples = withdrawn_rows(&kept, &manifest.samples, &self.withdrawn.1);
+                if !samples.is_empty() {
                     stop(site, &scan, samples);
                     continue;
                 }
@@ -108,11 +106,23 @@ impl Sweeper {
     }
 }
 
+/// Returns the analysed rows of `kept` that belong to the `withdrawn` ones among the `present` samples.
+///
+/// Rows are matched by id, because the workers may now have other people than the scan's freeze.
+fn withdrawn_rows(kept: &KeptColumns, present: &[String], withdrawn: &[usize]) -> Vec<usize> {
+    let analysed = &kept.columns.analysed;
+    // A file without ids is left to the scan's next job, unless it fits the present samples.
+    let fitting = (present.len() == analysed.len()).then_some(present);
+    let samples = kept.samples.as_deref().or(fitting).unwrap_or_default();
+    let withdrawn = BTreeSet::from_iter(withdrawn.iter().map(|&sample| &present[sample]));
+    let rows = samples.iter().zip(analysed).enumerate();
+    let rows = rows.filter(|&(_, (id, &is_analysed))| is_analysed && withdrawn.contains(id));
+    rows.map(|(row, _)| row).collect()
+}
+
 fn stop(site: &GatewayState, scan: &ScanId, samples: Vec<usize>) {
     let note = note_path(site, scan);
-    if !samples.is_empty()
-        && let Err(error) = durable::write(&note, &StopNote(samples).to_stored())
-    {
+    if let Err(error) = durable::write(&note, &StopNote(samples).to_stored()) {
         tracing::warn!("cannot write {}: {error}", note.display());
     }
     tracing::info!(%scan, "deleting the scan's columns, because somebody has withdrawn");

@@ -18,7 +18,7 @@ use super::absent_sites::{counted_groups, lacks_a_group, rarely_carried};
 use super::recipe::{disallowed_column, is_eligible};
 use super::{DeclineReason, GatewayState, VerifiedPlan, admitted_columns, frozen_genotypes};
 use crate::blocking::block_in_place_future;
-use crate::gateway::context_cache::ContextCache;
+use crate::gateway::context_cache::{ContextCache, VerifiedFreeze};
 use crate::gateway::models::ReservedModel;
 use crate::gateway::worker_pool::SharedModel;
 
@@ -67,6 +67,11 @@ impl BatchJob {
     pub(super) fn subject(&self) -> Digest {
         let parts: Vec<_> = self.members.iter().map(|m| (m.plan.digest, &m.variants)).collect();
         Digest::of("cofit batch job", &(parts, self.budget))
+    }
+
+    /// Returns the freeze that all members share.
+    pub(super) fn freeze(&self) -> &VerifiedFreeze {
+        &self.members[0].plan.scan.freeze
     }
 
     /// Returns the indices of the members that read this chunk of the store.

@@ -73,7 +73,7 @@ impl SiteData {
         if scan.request.on_site_loss == OnSiteLoss::Reduce {
             kept_tables::keep(site, scan.digest, &self.inputs.table)?;
         }
-        kept_columns::keep(site, scan.digest, pinned, columns)
+        kept_columns::keep(site, scan.digest, pinned, columns, &self.manifest.samples)
     }
 
     /// Has the workers read the recipe's conditioning variants, which the columns need. It

@@ -126,8 +126,25 @@ impl ResolvedJob {
     /// The session drops this future whenever the coordinator ends the job or the link fails.
     pub(super) async fn run(self, sites: SiteSet, sum: RemoteSum) {
         let (sender, id) = (sum.sender.clone(), sum.id);
+        // The capacity is announced whenever a worker joins or leaves.
+        let mut workers = sender.site.pool.capacity();
+        workers.mark_unchanged();
+        // This comes first, because the withdrawals are compared with the genotypes that are in use.
+        if let Err(reason) = self.use_frozen_genotypes(&sender.site).await {
+            return sum.decline(reason);
+        }
+        let genotypes_replaced = async {
+            while workers.changed().await.is_ok() {
+                self.use_frozen_genotypes(&sender.site).await?;
+            }
+            Ok::<_, DeclineReason>(())
+        };
         tokio::select! {
             biased;
+            Err(reason) = genotypes_replaced => {
+                tracing::warn!("declined a job: {reason}");
+                sender.reply(id, Reply::Declined(reason));
+            }
             chunk = sender.site.pool.unreadable_chunk(|chunk| self.reads(chunk)) => {
                 let reason = DeclineReason::from(format!(
                     "chunk {chunk} of its genotype store is damaged or unreadable, and could not be \
@@ -142,6 +159,22 @@ impl ResolvedJob {
                 });
             }
             () = self.run_to_end(sites, sum) => {}
+        }
+    }
+
+    /// Puts the genotypes of the job's freeze in use, and declines if the workers have only others.
+    /// It does nothing for a job without a freeze, or before the site has had any genotypes.
+    async fn use_frozen_genotypes(&self, site: &GatewayState) -> Result<(), DeclineReason> {
+        let freeze = match self {
+            Self::Batch(job) => Some(job.freeze()),
+            Self::Plan(scan, ..) => Some(&*scan.freeze),
+            Self::Quality(plan) => Some(&*plan.scan.freeze),
+            Self::History(_, scans) => scans.first().map(|scan| &*scan.freeze),
+            Self::Freeze(_) | Self::Traits(_) => None,
+        };
+        match freeze.filter(|_| site.pool.known_manifest().is_some()) {
+            Some(freeze) => frozen_genotypes(site, freeze).await.map(drop),
+            None => Ok(()),
         }
     }
 
