@@ -5,213 +5,204 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 
 ## Open
 
-- [Two scans can differ by the one absent site that has a variant](absent-sites-hold-variant.md)
-- [One submission can fill every gateway](admission-fills-gateway.md)
 - [An analyst's position has no effect once its signer's key is revoked](analysts-position-of-revoked-key.md)
+- [A backup can fail for a while after a failover](backup-fails-after-failover.md)
+- [Some amendments of an old copy are not repeated](branch-changes-not-repeated.md)
+- [The carrier filter's total can show one site's number of carriers](carrier-total-shows-one-site.md)
+- [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
+- [Some sets of people that have changed are not compared with all others](changed-sets-not-all-compared.md)
+- [A crash in the first `initdb` leaves the replicated ledger without a primary](crash-while-founding-ledger.md)
+- [Damage at the end of the embedded ledger's log loses its last commits](damage-at-end-of-log.md)
+- [A damaged hash in the newest entries stops the whole ledger](damaged-newest-entry-stops-ledger.md)
+- [Some damage to a database's own structures stops more than it has hit](damaged-structures-stop-reads.md)
+- [The carriers by whom two scans differ can all be at one site](difference-carried-at-one-site.md)
+- [Dishonest or faulty parties are outside the protocol](dishonest-parties.md)
+- [A group that one site dominates can go unnoticed](dominated-group-unnoticed.md)
+- [The request key of an earlier release's scan accepts options that select more on a new freeze](earlier-request-key-accepts-wider-options.md)
+- [Exact results reveal counts, membership and withdrawals](exact-results-reveal.md)
+- [Shuffled phase, or an unphased X, is used for imputation](false-phase-unnoticed.md)
+- [Some faults leave no trace in a file](faults-without-trace.md)
+- [Under `standard`, some differences of scans still isolate a few people](few-people-in-other-differences.md)
+- [With three or four sites, one can solve for the others](few-sites-solve.md)
+- [A cut last value is used in the first file that a site reads](first-file-cut-in-last-value.md)
+- [R's brglm2 can end at another maximum than a Firth row](firth-differs-from-long-steps.md)
+- [A scan can fail as "cannot be fitted accurately" although a fit exists](fit-called-inaccurate.md)
+- [A scan on a former group is not recognised under another trait's name](former-group-under-another-name.md)
+- [Scans with a site that left under 0.1.0 do not export at first](former-sites-scans-need-old-charter.md)
+- [A frozen coordinator blocks the others of an embedded ledger](frozen-coordinator-blocks-others.md)
+- [The ledger and half of the sites can go back together](half-of-sites-rolled-back.md)
+- [Halved males are missed on a few variants](halved-males-on-few-variants.md)
+- [A site's hang during another coordinator's admission goes unseen](hang-in-other-admission.md)
+- [The history of scans can be lost](history-can-be-lost.md)
+- [A job never finishes while sites keep restarting](jobs-outlast-epochs.md)
+- [Sites that have yet to start block results](joining-sites-block-results.md)
+- [A member that began on an empty disk can look empty again for a moment](ledger-first-run-forgets-log.md)
+- [A ledger with one copy does not survive the loss of its disk](ledger-with-one-copy.md)
+- [A damaged event or an unfinished scan's damaged batch holds up scans](lost-event-stops-scans.md)
+- [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
+- [A site on an old disk may not recover its charter](old-disk-cannot-connect.md)
+- [The week's scans may no longer return overnight on the same machines](overnight-not-measured-again.md)
+- [A/T and C/G SNPs on the other strand are used](palindromic-snps-flipped.md)
+- [The panel's model leaks some haplotypes](panel-model-leaks.md)
+- [`verify` does not check the statistics in a Parquet page's header](parquet-page-statistics-unchecked.md)
+- [An exact total shows a part that only one site has](part-of-total-from-one-site.md)
+- [A coordinator that restarts while PostgreSQL's disk is full serves nothing](postgres-restart-on-full-disk.md)
+- [Under `standard`, a rare trait may be analysed at only three or four sites](rare-trait-at-few-sites.md)
+- [Readers cannot follow some changes of the charter](readers-need-new-charter.md)
+- [The first rebuild takes the present files for those of 0.1.0](rebuild-trusts-present-files.md)
+- [A reduced scan's `COLLINEAR` and `NO_CONVERGENCE` rows are final](reduced-rows-stay-final.md)
+- [A site that is removed takes its position with it](removed-site-takes-position.md)
+- [A scan without a group shows that group's sum](rerun-shows-group.md)
+- [A restart after a second unfinished rotation stops scans](restart-after-second-rotation.md)
+- [A gateway that restarts during its key's rotation stops scans](restart-during-rotation.md)
+- [After most nodes restart, one lost site blocks all results](restart-needs-every-site.md)
+- [A site that restarts often is lost instead of one that hangs](restarts-hide-hung-site.md)
+- [A replaced key can work for longer than it should](retired-keys-linger.md)
+- [A retry on another kind of processor shows one site's rounding errors](retry-on-other-processor.md)
+- [A row can be nearly one site's own where the other large sites lack the variant](row-dominated-where-sites-lack-variant.md)
+- [Some scans cannot finish, and some variants get no estimate](scans-without-estimate.md)
+- [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
+- [A compressed VCF that lacks under a tenth of a chromosome gives no notice](short-gap-unnoticed.md)
+- [A site that hangs in a freeze or a rebuild is named late](silent-site-in-freeze-named-late.md)
+- [Three sites that leave are not counted at each variant](sites-that-leave-together.md)
+- [A third allele of a split indel is counted](split-indel-third-allele.md)
+- [A coordinator on a former copy of the ledger shows its position to emptied sites](stale-coordinator-shows-old-position.md)
+- [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
+- [Some tests check less than they seem to](tests-that-check-too-little.md)
+- [A scan that is unfinished at the upgrade is not checked again](unfinished-scan-keeps-old-checks.md)
+- [A position among several damaged entries cannot be checked](unreadable-position.md)
+- [A variant's carrying sites are not counted for combinations of columns, or for offsets](variant-counts-miss-combinations.md)
+- [A scan in which 0.2.0 published a variant twice does not export](variant-published-twice-earlier.md)
+- [A verdict answers a question about the person at the edge of a filter](verdict-answers-filter.md)
+- [A restored site forgets a withdrawal of which the ledger has no usable copy](withdrawal-lost-with-disk.md)
+
+## Fixed
+
+- [A resumed scan pooled one group's old data with another group's new data](absent-site-joins-with-new-data.md)
+- [Two scans can differ by the one absent site that has a variant](absent-sites-hold-variant.md)
+- [Accepting a loss made a damaged hash permanent](accepted-loss-seals-damage.md)
+- [One submission can fill every gateway](admission-fills-gateway.md)
+- [Analysts did not keep later editions of the charter](analysts-forget-later-editions.md)
+- [Commands called true answers altered after a site's key rotation](answers-verified-with-old-charter.md)
+- [The approval of a look-up released the whole genome](approval-covers-other-variants.md)
+- [An approval lifted checks that its hold had not named](approval-lifts-unnamed-check.md)
+- [An approved scan was held again when its null fit left people out](approval-lost-by-separation.md)
 - [An approval can be missing from audit logs](approval-missing-from-audit.md)
+- [An approval outlived the data that it was given for](approval-outlives-data.md)
+- [An approver's reason could change what the approval lifted](approval-reason-changes-scope.md)
+- [An approval released scans of other people](approval-releases-other-people.md)
+- [Lists of approved variants filled the history](approved-variants-flood-history.md)
 - [Typed calls at a marker without ALT are replaced](array-no-alt-calls-lost.md)
+- [An array that was replaced during imputation gave a mixed store](array-replaced-while-imputing.md)
+- [A warning in one file's header costs the other files their X](array-warning-costs-other-files-x.md)
+- [An allele of an atomized record is subtracted twice](atomized-allele-subtracted-twice.md)
 - [`audit check` rejects a log that was archived before a restart](audit-chain-restarts.md)
 - [`audit check` accepts added lines](audit-check-accepts-added-lines.md)
 - [`audit check` rejects a true log after the clock was set back](audit-check-after-clock-step.md)
 - [`audit check` can reject a true log after a full disk](audit-check-after-full-disk.md)
 - [A power cut can lose the last second of the audit log](audit-log-lost-in-power-cut.md)
-- [A backup can fail for a while after a failover](backup-fails-after-failover.md)
-- [A batch of people can add nothing unnoticed](batch-coverage-unchecked.md)
-- [One triploid call or an empty record drops a batch's dosages](batch-records-dropped-uncounted.md)
-- [A BCF whose GP or HDS is text gives hard calls](bcf-text-probabilities-skipped.md)
-- [Some amendments of an old copy are not repeated](branch-changes-not-repeated.md)
-- [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
-- [Participants' values stay on a site's disk](columns-kept-after-scan.md)
-- [A coordinator's wrong clock fails scans for good](coordinator-clock-fails-scans.md)
-- [The coordinator's `doctor` passes while most sites are on another branch](coordinator-doctor-misses-branch.md)
-- [A crash in the first `initdb` leaves the replicated ledger without a primary](crash-while-founding-ledger.md)
-- [Damage at the end of the embedded ledger's log loses its last commits](damage-at-end-of-log.md)
-- [A site declines every scan if its only copy of a history record is damaged](damaged-history-record.md)
-- [A damaged hash in the newest entries stops the whole ledger](damaged-newest-entry-stops-ledger.md)
-- [Some damage to a database's own structures stops more than it has hit](damaged-structures-stop-reads.md)
-- [Dishonest or faulty parties are outside the protocol](dishonest-parties.md)
-- [`doctor` checks settings that the running node has not read](doctor-misses-edited-settings.md)
-- [`doctor` passes a node that cannot work](doctor-passes-dead-node.md)
-- [Of two probes that disagree, the first is used](duplicate-probes-first-wins.md)
-- [Approvals of the distance check that 0.2.0 recorded still outlive their data](earlier-distance-approvals.md)
-- [An emptied `recode.txt` is obeyed](emptied-recode-file.md)
-- [Emptying `state_dir` expires a held scan](emptied-state-expires-scan.md)
-- [Exact results reveal counts, membership and withdrawals](exact-results-reveal.md)
-- [`exclude.txt` is ignored at a site that imputes](exclude-ignored-when-imputing.md)
-- [A header in a `.fam` shifts everyone's genotypes](fam-header-shifts-people.md)
-- [Some faults leave no trace in a file](faults-without-trace.md)
-- [Females' uncertain dosages on MT are halved](females-halved-on-mt.md)
-- [With three or four sites, one can solve for the others](few-sites-solve.md)
-- [A file that is cut in its last value is used](file-cut-in-last-value.md)
-- [A filter can name a person](filter-names-person.md)
-- [A filter may omit a few people](filter-omits-few-people.md)
-- [Firth's fit can end at another maximum](firth-other-maximum.md)
-- [A scan can fail as "cannot be fitted accurately" although a fit exists](fit-called-inaccurate.md)
-- [A flat penalised likelihood magnifies the rounding in Firth's fit](flat-firth-magnifies-rounding.md)
-- [Scans with a site that left under 0.1.0 do not export at first](former-sites-scans-need-old-charter.md)
-- [A frozen coordinator blocks the others of an embedded ledger](frozen-coordinator-blocks-others.md)
-- [A site's full disk is named for only a few seconds](full-disk-called-unreachable.md)
-- [All sites less two groups can be one site](groups-leave-one-site.md)
-- [The ledger and half of the sites can go back together](half-of-sites-rolled-back.md)
-- [Halved males on X are published](halved-males-published.md)
-- [A site's hang during another coordinator's admission goes unseen](hang-in-other-admission.md)
-- [The history of scans can be lost](history-can-be-lost.md)
-- [A coordinator whose ledger reads hang keeps its scans for two minutes](hung-reader-keeps-lease.md)
-- [An id that R wrote as `1e+05` drops its person](id-in-scientific-notation.md)
-- [Warnings of an import get lost](import-warnings-lost.md)
-- [A site that imputes on another build adds nothing](imputing-on-another-build.md)
-- [A file of indels alone has mirrored indels exchanged](indel-file-mirrored.md)
-- [A site can lose all its indels](indels-lost-unnoticed.md)
-- [A job never finishes while sites keep restarting](jobs-outlast-epochs.md)
-- [Sites that have yet to start block results](joining-sites-block-results.md)
-- [A member that began on an empty disk can look empty again for a moment](ledger-first-run-forgets-log.md)
-- [A ledger with one copy does not survive the loss of its disk](ledger-with-one-copy.md)
-- [A SNP that a hand-written list has in both orders gives two rows](list-with-both-orders.md)
-- [A copy of a local cluster writes to the original](local-copy-writes-original.md)
-- [`local up --ledger URL` is ignored for an existing cluster](local-up-ignores-ledger.md)
-- [`local up` overwrites the only charter](local-up-overwrites-charter.md)
-- [A log names a person with a genotype](log-names-person.md)
-- [A look-up waits for its analyst's long scans](look-up-waits.md)
-- [A damaged event or an unfinished scan's damaged batch holds up scans](lost-event-stops-scans.md)
-- [With three sites, a lost key can hold every later scan](lost-key-holds-every-scan.md)
-- [Lost lines go unnoticed after a new import](lost-lines-after-import.md)
-- [-9 in a categorical covariate drops people with no warning](minus-nine-level-unreported.md)
-- [A trait that a covariate nearly decides can stop its scan](near-separation-blames-site.md)
-- [`-0.0` is another label than `0`](negative-zero-label.md)
-- [After a new model, a freeze pins the old genotypes](new-model-needs-restart.md)
-- [A record without ALT is lost where the list has two ALTs](no-alt-lost-at-two-alts.md)
-- [A record without ALT is read as a deletion](no-alt-read-as-deletion.md)
-- [Most commands do not fail over from a coordinator without a ledger](no-failover-for-list.md)
-- [The note of a rollback is ignored while the clock is set back](note-ignored-after-clock-set-back.md)
-- [A notice gives one person's value](notice-gives-value.md)
-- [Offsets come from REGENIE's old folder](offsets-from-old-folder.md)
-- [A site on an old disk may not recover its charter](old-disk-cannot-connect.md)
-- [One site may have nearly all the analysed people](one-site-has-the-people.md)
-- [A trait of 1 and 2 runs as a quantity](one-two-trait-as-quantity.md)
-- [A person gets another family's line](other-familys-phenotype.md)
-- [The web page freezes when a scan's first viewer is revoked](page-follows-first-viewer.md)
-- [A/T and C/G SNPs on the other strand are used](palindromic-snps-flipped.md)
-- [The panel's model leaks some haplotypes](panel-model-leaks.md)
-- [A `ledger.sqlite` that is part copied is not recognised](part-copied-ledger-opened.md)
-- [An exact total shows a part that only one site has](part-of-total-from-one-site.md)
-- [A store shrinks when one file of a pattern is away](pattern-shrinks-store.md)
-- [Three GP values on a record with two ALTs are read as haploid](probabilities-read-as-haploid.md)
-- [Scans beyond the running slots wait several timeouts](queued-scans-have-no-timeout.md)
-- [Readers cannot follow some changes of the charter](readers-need-new-charter.md)
-- [The first rebuild takes the present files for those of 0.1.0](rebuild-trusts-present-files.md)
-- [A line of `recode.txt` for an unknown column is ignored](recode-unknown-column.md)
-- [A reduced scan can show whether one site has a carrier](recount-shows-carrier.md)
-- [A reduced scan's `COLLINEAR` and `NO_CONVERGENCE` rows are final](reduced-rows-stay-final.md)
-- [A newly registered covariate fails scans](register-fails-scans.md)
-- [A site that is removed takes its position with it](removed-site-takes-position.md)
-- [Stored requests can fill a coordinator's memory](requests-fill-coordinator.md)
-- [A scan without a group shows that group's sum](rerun-shows-group.md)
-- [A gateway that restarts during its key's rotation stops scans](restart-during-rotation.md)
-- [After most nodes restart, one lost site blocks all results](restart-needs-every-site.md)
-- [A coordinator that restarts on a full disk serves nothing](restart-on-full-disk.md)
-- [A site that restarts often is lost instead of one that hangs](restarts-hide-hung-site.md)
-- [A cancelled and resumed scan skips the genome-wide checks](resume-skips-checks.md)
-- [A replaced key can work for longer than it should](retired-keys-linger.md)
-- [`--pheno 'rint(y)'` with `--offsets` fails](rint-with-offsets-fails.md)
-- [An analyst who rotates their key is locked out](rotated-analyst-locked-out.md)
-- [A reordered `.sample` passes](sample-file-reordered.md)
-- [A small `peer_memory_mb` or a saturated link restarts scans for ever](scans-restart-for-ever.md)
-- [Some scans cannot finish, and some variants get no estimate](scans-without-estimate.md)
-- [`covariates.csv` beside `covariates.tsv` is ignored](second-covariate-file-ignored.md)
-- [A second record in one file does not fill the first one's missing calls](second-record-calls-lost.md)
-- [A region of a panel can be released twice](second-release-of-region.md)
-- [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
-- [The shared pass shows a site more than the pooled sum](shared-pass-shows-more.md)
-- [A site's wrong clock ends every new scan within seconds](site-clock-ends-scans.md)
-- [Two slow admissions abort each other](slow-admissions-abort.md)
-- [A coordinator on a former copy of the ledger shows its position to emptied sites](stale-coordinator-shows-old-position.md)
-- [A coordinator that runs no scan goes on reporting a past fault of the ledger](stale-ledger-error.md)
-- [A worker with older files takes a site over](stale-worker-takes-over.md)
-- [A damaged store is never repaired once its workers restart](store-never-repaired.md)
-- [Everyone, less men, less women, is one person](strata-leave-one-person.md)
-- [Participants' values stay in `history_dir` after `strict` is amended to `none`](strict-values-outlive-policy.md)
-- [A submission of several traits can stop halfway](submit-stops-halfway.md)
-- [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
-- [Some tests check less than they seem to](tests-that-check-too-little.md)
-- [A third allele is counted as the effect allele](third-allele-counted.md)
-- [Three analysing sites suffice, whatever the groups' size](three-analysing-sites.md)
-- [A trait that varies at one site is published](trait-varies-at-one-site.md)
-- [`cofit traits` hangs on one site's hung file system](traits-hangs.md)
-- [Two sites may supply nearly all of a covariate](two-sites-share-covariate.md)
-- [The outlier check skips columns with two values](two-valued-outlier.md)
-- [Unphased calls that are written as phased are imputed](unphased-written-as-phased.md)
-- [A position among several damaged entries cannot be checked](unreadable-position.md)
-- [Panel variants with a shared first base are never imputed](untrimmed-panel-variants-lost.md)
-- [A scan in which 0.2.0 published a variant twice does not export](variant-published-twice-earlier.md)
-- [A VCF that is cut between records is imported](vcf-cut-between-records.md)
-- [`verify` accepts a Parquet file with a false footer](verify-ignores-parquet-footer.md)
-- [`verify` accepts a text export with a hidden row](verify-misses-long-line.md)
-- [A new analyst's early export never verifies with an older charter](verify-rejects-new-analyst.md)
-- [`verify` calls a true file without a sidecar altered](verify-rejects-true-file.md)
-- [`scan wait` gives up](wait-gives-up.md)
-- [A withdrawal does not end a scan that waits for another site](withdrawal-misses-waiting-scan.md)
-- [A withdrawn person's line can fail a scan](withdrawn-line-fails-scan.md)
-
-## Fixed
-
-- [A resumed scan pooled one group's old data with another group's new data](absent-site-joins-with-new-data.md)
-- [Analysts did not keep later editions of the charter](analysts-forget-later-editions.md)
-- [The approval of a look-up released the whole genome](approval-covers-other-variants.md)
-- [An approval lifted checks that its hold had not named](approval-lifts-unnamed-check.md)
-- [An approved scan was held again when its null fit left people out](approval-lost-by-separation.md)
-- [An approval outlived the data that it was given for](approval-outlives-data.md)
-- [An approver's reason could change what the approval lifted](approval-reason-changes-scope.md)
-- [An approval released scans of other people](approval-releases-other-people.md)
-- [Lists of approved variants filled the history](approved-variants-flood-history.md)
-- [An array that was replaced during imputation gave a mixed store](array-replaced-while-imputing.md)
 - [Backups drop the note of a rollback](backup-drops-rollback-note.md)
+- [A backup of a damaged ledger gave up the only good copy of some rows](backup-sets-aside-only-copy.md)
 - [A damaged list of variants stops every backup](backup-stops-at-damaged-list.md)
 - [A backup during a partition can take an entry that was never acknowledged](backup-takes-unacknowledged-entry.md)
 - [`ledger backup` to a URL writes a local folder](backup-to-url-writes-folder.md)
+- [A coordinator with a bad link to one site keeps its scans](bad-link-keeps-scan.md)
 - [One unreadable page costs a whole scan and the backup](bad-page-fails-many-entries.md)
+- [A batch of people can add nothing unnoticed](batch-coverage-unchecked.md)
+- [A batch whose FID is a plate loses its people](batch-fid-drops-people.md)
+- [One triploid call or an empty record drops a batch's dosages](batch-records-dropped-uncounted.md)
+- [A BCF whose GP or HDS is text gives hard calls](bcf-text-probabilities-skipped.md)
 - [Two links could overwrite a site's note of a cancel](cancel-note-overwritten.md)
 - [A confirmed cancel or resume was undone](cancel-or-resume-undone.md)
 - [A cancel under a new key never reached the sites](cancel-under-new-key-lost.md)
+- [A column's name was taken for an expression](column-named-like-expression.md)
+- [Participants' values stay on a site's disk](columns-kept-after-scan.md)
+- [A command hung if its caller had locked the charter's folder](command-hangs-in-locked-folder.md)
 - [`history consent` says that nothing waits, after a rebuild has asked for it](consent-says-nothing-waits.md)
+- [A coordinator's wrong clock fails scans for good](coordinator-clock-fails-scans.md)
+- [The coordinator's `doctor` passes while most sites are on another branch](coordinator-doctor-misses-branch.md)
+- [A coordinator went back to its retired key at every start](coordinator-returns-to-retired-key.md)
 - [The coordinator's operator could revive a cancelled scan](coordinator-revives-cancelled-scan.md)
+- [A site went on declining a scan after its clock was set right](corrected-clock-still-declines.md)
 - [Correcting a mistaken rotation cut the site off](corrected-rotation-cuts-site-off.md)
 - [The custodian served a retired or revoked key](custodian-serves-retired-key.md)
+- [A cut that leaves the last value its old length is missed](cut-value-of-the-old-length.md)
 - [A damaged scan fails `verify` and downloads of other scans](damage-blocks-other-scans.md)
 - [Damage where an analyst last read rows is taken for a rollback](damage-taken-for-rollback.md)
 - [A damaged claim publishes a variant twice](damaged-claim-publishes-twice.md)
 - [A damaged count empties an export](damaged-count-empties-export.md)
 - [A damaged event hides a finished scan](damaged-event-hides-scan.md)
+- [A site declines every scan if its only copy of a history record is damaged](damaged-history-record.md)
 - [A damaged write-ahead log drops later commits, and a backup passes](damaged-log-drops-commits.md)
 - [Recovering a damaged log drops the note of a rollback](damaged-log-drops-note.md)
 - [An approval of the distance check outlived its data](distance-approval-outlives-data.md)
 - [`doctor` passes PostgreSQL's settings when it cannot read them](doctor-ignores-unread-settings.md)
+- [`doctor` checks settings that the running node has not read](doctor-misses-edited-settings.md)
+- [`doctor` passes a node that cannot work](doctor-passes-dead-node.md)
 - [Some documents contradict each other](documents-contradict.md)
+- [A dry run of several traits admitted what the same command then held](dry-run-of-several-traits.md)
 - [Two lines for one person dropped that person](duplicate-person-with-other-fid.md)
+- [Of two probes that disagree, the first is used](duplicate-probes-first-wins.md)
+- [Approvals of the distance check that 0.2.0 recorded outlive their data](earlier-distance-approvals.md)
 - [A logistic scan that 0.2.0 planned went on from an unchecked null fit](earlier-logistic-plan-goes-on.md)
+- [An earlier store's X is published although its males are known to be halved](earlier-store-keeps-halved-males.md)
+- [A store of 0.2.0 whose files are gone was scanned without a notice](earlier-store-scanned-unnoticed.md)
+- [One refusal of a key made a later rotation switch too early](early-refusal-spoils-rotation.md)
+- [A gateway with an emptied `state_dir` trusted a coordinator's retired key](emptied-gateway-trusts-retired-key.md)
+- [An emptied `recode.txt` is obeyed](emptied-recode-file.md)
+- [Emptying `state_dir` expires a held scan](emptied-state-expires-scan.md)
 - [Copying `ledger.sqlite` back could delete its log](empty-ledger-file-deletes-log.md)
+- [`exclude.txt` is ignored at a site that imputes](exclude-ignored-when-imputing.md)
 - [An export's files were replaced one by one](export-files-replaced-one-by-one.md)
 - [The first fix for exports missed links, and could hang](export-guard-gaps.md)
 - [An export reads the whole ledger](export-reads-whole-ledger.md)
 - [An export with fewer rows replaced the last copy of the others](export-replaces-last-copy.md)
 - [An export through a symbolic link kept the old index and sidecar](export-through-link.md)
 - [The summary corrupted an export to standard output](export-to-standard-output.md)
+- [A header in a `.fam` shifts everyone's genotypes](fam-header-shifts-people.md)
+- [Females' uncertain dosages on MT are halved](females-halved-on-mt.md)
+- [A file of females loses X](females-taken-for-halved-males.md)
+- [A file that is cut in its last value is used](file-cut-in-last-value.md)
+- [A filter could leave out a group that one site dominates](filter-leaves-dominated-group.md)
+- [A filter can name a person](filter-names-person.md)
+- [A filter may omit a few people](filter-omits-few-people.md)
+- [A Firth row had an estimate although the reference fit climbs to another](firth-depends-on-step-length.md)
+- [Firth's fit could end at another maximum](firth-other-maximum.md)
+- [A flat penalised likelihood magnified the rounding in Firth's fit](flat-firth-magnifies-rounding.md)
 - [The first visit did not count float32's error in terms that cancel](float32-terms-that-cancel.md)
 - [Float32 rounded an outlier's weight to zero](float32-weight-of-an-outlier.md)
 - [A forgotten `skip_witnesses` ended the unfinished scans at a restart](forgotten-skip-ends-scans.md)
+- [A coordinator beside a replaced primary gave stale answers](former-primary-answers.md)
+- [After a site leaves, a repeated scan gives its own sums](former-site-exposed.md)
+- [After a site leaves, scans of its group are held for good](former-site-holds-group.md)
 - [A freeze with false parts made its scans unreadable](freeze-with-false-parts.md)
+- [A site's full disk is named for only a few seconds](full-disk-called-unreachable.md)
 - [Garbage in the log's first sector loses every commit in the log](garbage-in-first-sector-of-log.md)
+- [All sites less two groups can be one site](groups-leave-one-site.md)
+- [Halved males are missed where the major allele is first](halved-males-major-first.md)
+- [Halved males on X are published](halved-males-published.md)
 - [A hold on `rint(PC1)` advises `rint()`](hold-advises-ranks-again.md)
 - [The largest `--site-timeout` crashes the coordinator](huge-timeout-crashes-coordinator.md)
+- [A coordinator whose ledger reads hang keeps its scans for two minutes](hung-reader-keeps-lease.md)
+- [An id that R wrote as `1e+05` drops its person](id-in-scientific-notation.md)
+- [Warnings of an import get lost](import-warnings-lost.md)
+- [A site that imputes on another build adds nothing](imputing-on-another-build.md)
+- [A file of indels alone has mirrored indels exchanged](indel-file-mirrored.md)
+- [A site can lose all its indels](indels-lost-unnoticed.md)
+- [After a site joined, every trait was held on the other group](joining-site-holds-group-scans.md)
 - [A label that nobody has changed the model unnoticed](label-matches-nobody.md)
 - [Traits in large units lost estimates that float64 can give](large-units-lose-estimates.md)
 - [The last digit of the fill for missing dosages moved huge estimates](last-digit-of-the-fill.md)
 - [A scan group's leader can single out one site of another scan](leader-singles-out-site.md)
+- [After a site left or was renamed, every new trait was held](leaving-site-holds-every-scan.md)
+- [A sound embedded ledger that was stopped at 1 GiB did not start again](ledger-at-one-gibibyte-refused.md)
 - [No replica streamed from a host that also had an IPv6 address](ledger-dual-stack-hosts.md)
 - [The replicated ledger elected a replica that lacked commits](ledger-elects-lagging-replica.md)
 - [A former primary went on committing](ledger-former-primary-commits.md)
 - [The replicated ledger did not come back after a power cut](ledger-member-does-not-start.md)
 - [A member with the tag `nofailover` blocked every election](ledger-nofailover-blocks-election.md)
 - [Old disks outvoted the member that had every commit](ledger-old-disks-outvote.md)
+- [No member takes over from a primary whose disk hangs](ledger-primary-disk-hangs.md)
 - [A replica stayed out of the quorum for good](ledger-probation-never-ends.md)
 - [`patronictl reinit` deleted a member's log before there was a copy](ledger-reinit-deletes-log.md)
 - [A replica never streamed again](ledger-replica-never-streams.md)
@@ -220,73 +211,184 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [The variant list dropped a whole file's variants](list-drops-a-file.md)
 - [One site's file of XY renamed all of X](list-names-x-as-xy.md)
 - [A SNP in both orders became two rows](list-splits-swapped-snp.md)
+- [A SNP that a hand-written list has in both orders gives two rows](list-with-both-orders.md)
+- [`--traits` and `--extract` failed on a pipe](lists-from-a-pipe.md)
+- [A copy of a local cluster writes to the original](local-copy-writes-original.md)
+- [`local up --ledger URL` is ignored for an existing cluster](local-up-ignores-ledger.md)
 - [`local up` reported success on old genotypes](local-up-misses-new-genotypes.md)
+- [`local up` overwrites the only charter](local-up-overwrites-charter.md)
+- [A log names a person with a genotype](log-names-person.md)
+- [A look-up waits for its analyst's long scans](look-up-waits.md)
+- [With three sites, a lost key can hold every later scan](lost-key-holds-every-scan.md)
+- [Lost lines go unnoticed after a new import](lost-lines-after-import.md)
+- [-9 in a categorical covariate drops people with no warning](minus-nine-level-unreported.md)
 - [Stores that an earlier release got wrong stayed in use](misread-stores-stay-in-use.md)
 - [Readers could not follow after most sites left](most-sites-leave.md)
+- [A trait that a covariate nearly decides could stop its scan](near-separation-blames-site.md)
+- [`-0.0` is another label than `0`](negative-zero-label.md)
+- [After a new model, a freeze pins the old genotypes](new-model-needs-restart.md)
+- [A record without ALT is lost where the list has two ALTs](no-alt-lost-at-two-alts.md)
+- [A record without ALT is read as a deletion](no-alt-read-as-deletion.md)
+- [Most commands do not fail over from a coordinator without a ledger](no-failover-for-list.md)
+- [The note of a rollback is ignored while the clock is set back](note-ignored-after-clock-set-back.md)
+- [A notice gives one person's value](notice-gives-value.md)
+- [Offsets come from REGENIE's old folder](offsets-from-old-folder.md)
 - [An old consent let a rebuild accept other data](old-consent-accepts-new-data.md)
 - [A site on an old disk did not take up the editions that it had signed](old-disk-forgets-acceptance.md)
+- [A site on an old copy of its disk analyses somebody who has withdrawn](old-disk-forgets-withdrawal.md)
 - [An old lease token passes after a restore](old-lease-token-after-restore.md)
+- [One halved male costs an imputing site all of X](one-male-costs-array-x.md)
+- [One site may have nearly all the analysed people](one-site-has-the-people.md)
+- [A trait of 1 and 2 runs as a quantity](one-two-trait-as-quantity.md)
+- [A person gets another family's line](other-familys-phenotype.md)
 - [After an outage, a sound site was accused of mismatched people](outage-accuses-sound-site.md)
 - [An outage withheld variants for good](outage-withholds-variants.md)
+- [The web page freezes when a scan's first viewer is revoked](page-follows-first-viewer.md)
+- [A `ledger.sqlite` that is part copied is not recognised](part-copied-ledger-opened.md)
 - [A partial repair makes the mended scan worse](partial-repair-breaks-counts.md)
 - [The documented Patroni settings cannot fail over in the C locale](patroni-settings-cannot-fail-over.md)
+- [A store shrinks when one file of a pattern is away](pattern-shrinks-store.md)
+- [A store shrinks if its settings are named another way](pattern-under-other-spelling.md)
 - [The series can lead Firth's null model to another maximum](penalised-null-uses-series.md)
 - [A pid file begins with spaces](pid-file-begins-with-spaces.md)
 - [A damaged PostgreSQL page defeats export, check, backup and repair](postgres-damaged-page.md)
+- [Three GP values on a record with two ALTs are read as haploid](probabilities-read-as-haploid.md)
 - [`--chr PAR1` scanned all of X](pseudoautosomal-name-selects-all-of-x.md)
+- [Python showed a notice only for the first scan of a loop](python-warns-once.md)
+- [Scans beyond the running slots wait several timeouts](queued-scans-have-no-timeout.md)
 - [A coordinator removed an analyst who had been added again](readded-analyst-removed-again.md)
 - [A rebuild dropped scans of 0.1.0 from the history and reported success](rebuild-drops-earlier-scan.md)
+- [After a rebuild, strata that leave one person pass as repeats](rebuild-skips-distance-check.md)
+- [A line of `recode.txt` for an unknown column is ignored](recode-unknown-column.md)
+- [A reduced scan can show whether one site has a carrier](recount-shows-carrier.md)
 - [A scan that was reduced to under half of the sites never ended](reduced-scan-never-ends.md)
+- [A reduced scan's metadata gave a sample that no row has](reduced-scan-states-full-size.md)
 - [A reduced scan did not say that it was reduced, or why it refused rows](reduction-not-shown.md)
 - [The approval of a refused covariate released it as the trait](refused-covariate-released-as-trait.md)
+- [A newly registered covariate fails scans](register-fails-scans.md)
 - [Replacing a coordinator hides a rollback](removed-coordinator-hides-rollback.md)
 - [A removed coordinator went on taking scans](removed-coordinator-takes-scans.md)
+- [A restored site with a new name analysed somebody who had withdrawn](renamed-site-forgets-withdrawal.md)
 - [Renaming a site made its earlier results unreadable](renamed-site-hides-results.md)
+- [Renamed sites forget their history of scans](renamed-sites-forget-history.md)
+- [A repair damaged a sound entry for good](repair-breaks-repeated-key.md)
+- [A repair of the newest hash was taken for a rollback](repaired-hash-called-rollback.md)
+- [A repeat of an earlier release's scan did not note its dominated group](repeat-keeps-old-group-counts.md)
 - [A key that had been replaced still approved scans](replaced-key-approves.md)
+- [The report named another allele than the lead's](report-cuts-alleles.md)
+- [One request key was accepted for two traits at once](request-key-accepted-for-two-traits.md)
 - [A request key gave a scan of something else](request-key-gives-another-scan.md)
 - [The key `KEY/TRAIT` hid the scan of `KEY`](request-key-hidden.md)
+- [A request key accepted options that select more only on a new freeze](request-key-ignores-added-variants.md)
+- [Simultaneous submissions of one key, alone and in a list, ran a trait twice](request-key-race-runs-trait-twice.md)
+- [Stored requests can fill a coordinator's memory](requests-fill-coordinator.md)
 - [One scan held linear and logistic rows](rerun-changes-model.md)
 - [One scan held rows of two versions of a site's data](rerun-reads-edited-data.md)
+- [A coordinator that restarts on a full disk serves nothing](restart-on-full-disk.md)
 - [`ledger restore` over a damaged ledger leaves the damage](restore-leaves-damage.md)
+- [A restore over a lost PostgreSQL page left a scan unreadable](restore-leaves-stale-index.md)
 - [`ledger restore` stops at the first damaged entry](restore-stops-at-damage.md)
+- [A restored copy published a damaged batch's variants again](restored-batch-published-twice.md)
+- [A complete scan exported short from the restored copy of a damaged ledger](restored-damage-exports-part.md)
+- [A resume was ignored while a site's `history_dir` was full](resume-on-full-disk.md)
+- [A cancelled and resumed scan skips the genome-wide checks](resume-skips-checks.md)
 - [A resume under a new key was declined with a remedy that did not work](resume-under-new-key-declined.md)
 - [A returning site's proof of a loss is overwritten](returning-witness-overwritten.md)
+- [A BCF with males' probabilities reversed is used](reversed-haploid-probabilities.md)
 - [A revocation on an old copy of the charter was ignored](revocation-on-another-branch.md)
 - [Revoking a key revived the one before it](revocation-revives-retired-key.md)
 - [Revoking an approver stranded the scans that they had approved](revoked-approver-strands-scan.md)
 - [No row is served after a stolen coordinator key is revoked](revoked-position-remembered.md)
+- [`--pheno 'rint(y)'` with `--offsets` fails](rint-with-offsets-fails.md)
 - [A starting coordinator ignores the note of a rollback](rollback-note-ignored-at-start.md)
 - [The note of a rollback can outlive its acceptance](rollback-note-outlives-acceptance.md)
+- [An analyst who rotates their key is locked out](rotated-analyst-locked-out.md)
+- [An array site that had rotated its key never recovered from an emptied disk](rotated-array-site-never-imputes.md)
 - [A rotation on an old copy of the charter was ignored if the member had rotated since](rotation-on-old-copy-ignored.md)
 - [Readers could not follow keys that were rotated while gateways were stopped](rotation-while-stopped-strands-readers.md)
 - [Scans that ran together filled missing dosages with a rounded mean](rounded-mean-in-scan-groups.md)
 - [Rows were published after a confirmed cancel](rows-after-cancel.md)
+- [A reordered `.sample` passes](sample-file-reordered.md)
+- [A small `peer_memory_mb` or a saturated link restarts scans for ever](scans-restart-for-ever.md)
 - [The web page's search found the mirrored indel](search-finds-mirrored-indel.md)
+- [The page's search showed only the first variant of an ID or a position](search-hides-second-allele.md)
+- [`covariates.csv` beside `covariates.tsv` is ignored](second-covariate-file-ignored.md)
+- [A second probe on the other strand is subtracted as a third allele](second-probe-spoils-snp.md)
+- [A second record in one file does not fill the first one's missing calls](second-record-calls-lost.md)
+- [A region of a panel can be released twice](second-release-of-region.md)
 - [The null fit missed separation](separation-missed.md)
+- [The shared pass shows a site more than the pooled sum](shared-pass-shows-more.md)
 - [One of two simultaneous amendments was lost](simultaneous-amendments-lost.md)
+- [A site's wrong clock ends every new scan within seconds](site-clock-ends-scans.md)
 - [The site timeout never fired, or fired for a sound site](site-timeout-counts-other-work.md)
 - [`skip_witnesses` gives rows up with no record](skipped-witness-hides-rollback.md)
+- [Two slow admissions abort each other](slow-admissions-abort.md)
+- [One small site makes a bound on age in days fail](small-site-refuses-bound.md)
 - [Sound workers are called slow after a start](sound-workers-called-slow.md)
+- [A sparse batch is stopped as being on another build](sparse-batch-called-other-build.md)
+- [Sites count different alleles of a split SNP](split-snps-counted-two-ways.md)
 - [GWAS-SSF metadata misstated the model](ssf-metadata-omits-model.md)
 - [Acceptances on different days did not add up](staggered-acceptances.md)
 - [A coordinator on an invalid ledger lets emptied sites vouch for an old one](stale-coordinator-vouches.md)
+- [A coordinator that runs no scan goes on reporting a past fault of the ledger](stale-ledger-error.md)
 - [A spare shard with old genotypes was frozen in](stale-shard-frozen.md)
+- [A worker with older files makes the gateway delete a running scan's columns](stale-worker-deletes-columns.md)
+- [A worker with older files keeps a site if it lacks somebody who has withdrawn](stale-worker-doubts-withdrawal.md)
+- [A worker with older files takes a site over in the middle of a scan](stale-worker-takes-over-mid-scan.md)
+- [A worker with older files takes a site over](stale-worker-takes-over.md)
+- [A complete scan had no rows on the restored copy of a damaged ledger](stand-ins-count-as-no-rows.md)
 - [A start without `ledger.sqlite` deleted the ledger's log](start-deletes-ledger-log.md)
 - [A row's status could show one site's mean of the trait](status-shows-a-sites-mean.md)
+- [A damaged store is never repaired once its workers restart](store-never-repaired.md)
 - [A store was taken for that of other files](store-of-other-files.md)
 - [The first fix for stale stores had four gaps](store-source-gaps.md)
+- [Everyone, less men, less women, is one person](strata-leave-one-person.md)
+- [Strata give the sums of a site that has left or joined](strata-show-changed-members.md)
+- [A stratum that equals an earlier covariate skips the distance check](stratum-equals-covariate.md)
+- [Participants' values stay in `history_dir` after `strict` is amended to `none`](strict-values-outlive-policy.md)
+- [A submission of several traits stopped halfway and named no scan](submit-stops-halfway.md)
 - [Tests held a scan part done by timing](test-held-scan-by-time.md)
+- [A test failed for want of twelve free ports in a row](test-ports-run-out.md)
+- [A third allele is counted as the effect allele](third-allele-counted.md)
+- [Three analysing sites suffice, whatever the groups' size](three-analysing-sites.md)
+- [A `P` below 1e-308 misleads some readers of the text export](tiny-p-breaks-readers.md)
+- [A trait that varies at one site is published](trait-varies-at-one-site.md)
+- [`cofit traits` hangs on one site's hung file system](traits-hangs.md)
+- [Two tests of input files checked too little](two-input-tests-too-weak.md)
 - [A scan of two sites was lost once a third had joined under 0.1.0](two-site-scan-dropped-after-join.md)
 - [A charter of two sites lost its disclosure checks unasked](two-sites-lose-checks-unasked.md)
+- [Two sites may supply nearly all of a covariate](two-sites-share-covariate.md)
+- [The outlier check skips columns with two values](two-valued-outlier.md)
+- [A `!=` filter whose label nobody has left nobody out](unequal-filter-excludes-nobody.md)
+- [A `!=` filter stopped a reduced scan](unequal-filter-stops-rerun.md)
+- [Unphased calls that are written as phased are imputed](unphased-written-as-phased.md)
+- [Panel variants with a shared first base are never imputed](untrimmed-panel-variants-lost.md)
 - [A consortium whose members had changed under 0.1.0 could not scan after the upgrade](upgrade-after-members-changed.md)
 - [A charter of 0.1.0 with two sites did not load](upgrade-of-two-sites.md)
 - [Consents that 0.2.0 had used stayed valid after the upgrade](used-consent-outlives-upgrade.md)
+- [A VCF that is cut between records is imported](vcf-cut-between-records.md)
+- [`verify` accepted a bgzipped file that hid rows from htslib](verify-ignores-bgzf-size.md)
+- [`verify` accepted a Parquet file with a false footer](verify-ignores-parquet-footer.md)
+- [`verify` accepted a text export with a hidden row](verify-misses-long-line.md)
+- [`verify` accepted a Parquet file in which other readers found invented values](verify-parses-footer-differently.md)
+- [A new analyst's early export never verified with an older charter](verify-rejects-new-analyst.md)
+- [`verify` rejected pandas' plain copy of a Parquet export](verify-rejects-pandas-copy.md)
+- [`verify` rejected a true copy that Polars wrote in several pages](verify-rejects-polars-page-index.md)
+- [`verify` called a true file without a sidecar altered](verify-rejects-true-file.md)
+- [`scan wait` gives up](wait-gives-up.md)
 - [The web page serves rows after their loss was accepted](web-serves-lost-rows.md)
+- [A whole VCF is stopped as cut short](whole-vcf-called-cut.md)
 - [A lost copy of the withdrawals was not written again](withdrawal-copy-not-renewed.md)
 - [A half-copied withdrawal list withdrew another person for good](withdrawal-cut-short.md)
 - [Three ways remained to analyse somebody who had withdrawn](withdrawal-doubt-gaps.md)
+- [The guide's command could add a withdrawal to a comment](withdrawal-joins-comment.md)
 - [A line with two ids withdrew only the second](withdrawal-line-misread.md)
 - [`site init` left the documented withdrawal list unread](withdrawal-list-not-read.md)
+- [A withdrawal does not end a scan that waits for another site](withdrawal-misses-waiting-scan.md)
 - [A withdrawal that matched nobody only warned, or was forgotten](withdrawal-unmatched-only-warns.md)
+- [A withdrawn person's line can fail a scan](withdrawn-line-fails-scan.md)
 - [Withdrawn people's values were still counted, and decided scans](withdrawn-values-still-used.md)
 - [The example workflow took study 1.10 for 1.1](workflow-reads-study-as-number.md)
+- [The example workflow scanned another trait](workflow-scans-other-trait.md)
+- [A start with a wrong clock deleted the running scans' columns](wrong-clock-deletes-columns.md)
+- [A coordinator did not notice a zeroed page of a PostgreSQL ledger](zeroed-postgres-page-unnoticed.md)

@@ -5,11 +5,16 @@
 **Found by.** A review of the tests.
 
 **How it showed.** The fault tests' checker
-excuses withheld rows after `--sites`. Seven mutants survive in witnessing and scheduling, and nothing that 0.2.0 added has been
-fuzzed. The 100,000 simulated schedules were not run again after their fixes, and one of them did not replay.
+excuses withheld rows after `--sites`. Seven mutants survive in witnessing and scheduling, and each fuzzing target has had under a minute
+since 0.2.0. The 100,000 simulated schedules were not run again after their fixes, and one of them did not replay.
 
 The simulation's upgrades give up every scan of 0.1.0, so they cannot notice one that wrongly fails to enter the history. The test of
 rows after a cancel can pass without reaching its race. The ledger's Rust tests no longer run PostgreSQL without data checksums.
+
+Second readers found more. The numpy reference can stop on a saddle point of Firth's objective, and the oracle does not know every rule
+that withholds a variant. The attacks on scan groups alter only one kind of total. No attack falsifies a site's withdrawals or the
+signature in a cancel. The rollback note under a wrong clock is tested only on the embedded ledger, and a pattern with a missing file
+not on running gateways. The test of a rare trait's sharing needed six cases instead of three once every column had an outlier check.
 
 **Cause.** The program changed and the tests did not.
 

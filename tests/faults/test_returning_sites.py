@@ -148,10 +148,12 @@ class TestChangedFile:
 class TestArchive:
     """The whole machine's disk goes, and with it the history of scans kept beside the state."""
 
-    @pytest.fixture
-    def data(self, tmp_path):
+    @pytest.fixture(scope="class")
+    def data(self, tmp_path_factory):
         """A batch needs the history only for variants with missing calls, after a scan of a subset."""
-        return draw_cohorts(tmp_path / "data", seed=20270104, people=8000, format="mixed")
+        # The cases share it, so that the checker refits each distinct row only once.
+        folder = tmp_path_factory.mktemp("archive") / "data"
+        return draw_cohorts(folder, seed=20270104, people=8000, format="mixed")
 
     @pytest.mark.parametrize("disk", ["old", "empty"])
     @pytest.mark.parametrize("count", [1, 6])
