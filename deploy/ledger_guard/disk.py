@@ -67,11 +67,16 @@ class DiskWatcher:
 
     def has_hung(self):
         """Whether this primary has long written nothing, and the others could do without it."""
-        writes, progress = self.writes, None
-        if writes == self.seen:
-            progress = self.logs_of_successors()
-        self.pauses = self.pauses + 1 if progress and progress == self.progress else 0
-        self.seen, self.progress = writes, progress
+        writes = self.writes
+        if writes != self.seen:
+            self.seen, self.progress, self.pauses = writes, None, 0
+            return False
+        progress = self.logs_of_successors()
+        # A missed answer does not undo the earlier looks. The next one shows any record since then.
+        if not progress:
+            return False
+        self.pauses = self.pauses + 1 if progress == self.progress else 0
+        self.progress = progress
         return self.pauses >= HUNG_PAUSES and writes == self.writes
 
     def logs_of_successors(self):

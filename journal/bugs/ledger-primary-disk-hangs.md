@@ -12,6 +12,7 @@
 **Fix.** Each `guard watch` updates and syncs an empty file every two seconds, and `status` fails for a member whose file is 20 s old.
 If one such write on the primary hangs for a minute, while both replicas are current and neither receives a record, the guard pauses Patroni
 and stops PostgreSQL until the write ends. The lease runs out, and an ordinary election follows, whose rule is unchanged.
+A look that gets no answer does not count towards the minute, and does not restart it either, so a busy machine only delays this.
 
 A test commit would have been the wrong signal, since it also waits when the replicas are missing. Patroni is paused because one that was killed
 is started again at once, and may take its lease back.

@@ -64,24 +64,27 @@ def test_a_look_up_and_a_timeout_do_not_wait_for_a_slot(cluster):
         found = re.search(rf"^(\S+) .*{event} scan={scan}", cluster.log(COORDINATOR), re.M)
         return found and datetime.fromisoformat(found[1])
 
-    def running_time(scan):
-        return logged_at("ended", scan) - logged_at("running", scan)
-
     cluster.kill("site02-gateway")
     # These keep their slots for hours, and the next scan cannot start before one is cancelled.
     long = [cluster.submit(*HEIGHT) for _ in range(32)]
     queued = cluster.submit(*HEIGHT, "--site-timeout", "16s")
-    look_up = cluster.submit(*HEIGHT, "--chr", "22", "--site-timeout", "16s")
+    look_up = cluster.submit(*HEIGHT, "--chr", "22", "--site-timeout", "20s")
     until(lambda: logged_at("running", look_up), "the look-up to start")
     assert cluster.outcome(look_up)["state"] == "incomplete"
     assert not logged_at("running", queued)
     cluster.run("scan", "cancel", long[0])
-    assert "site site02 did not respond" in cluster.outcome(queued)["reason"]
-    # The queued scan has waited out its timeout already, and gives the site only a moment more.
-    assert running_time(queued) < running_time(look_up) * 0.9
+    until(lambda: logged_at("running", queued), "the queued scan to start")
+    # The queued scan has waited out its timeout already, and gives the site only a moment more. So it
+    # ends before one that has a shorter timeout. A slow machine only starts that one later.
+    fresh = cluster.submit(*HEIGHT, "--chr", "22", "--site-timeout", "13s")
+    for scan in (queued, fresh):
+        assert "site site02 did not respond" in cluster.outcome(scan)["reason"]
+    until(lambda: logged_at("ended", queued) and logged_at("ended", fresh), "the log to have both")
+    assert logged_at("ended", queued) < logged_at("ended", fresh)
     cluster.start("site02-gateway")
+    cluster.run("scan", "wait", *long[1:])
     cluster.run("scan", "resume", queued)
-    cluster.run("scan", "wait", queued, *long[1:])
+    cluster.run("scan", "wait", queued)
 
 
 def test_every_command_leaves_a_coordinator_that_cannot_read_the_ledger(tmp_path):

@@ -126,3 +126,12 @@ def test_only_a_hung_primary_with_two_successors_stands_aside(guard, new_member,
         others["b"].end += case == "commits" and is_due
         verdicts.append(watcher.has_hung())
     assert not any(verdicts[: guard.disk.HUNG_PAUSES]) and any(verdicts) == (case == "hung")
+
+
+def test_missed_answers_only_delay_standing_aside(guard, new_member, monkeypatch):
+    watcher, enough = guard.disk.DiskWatcher(new_member()), guard.disk.HUNG_PAUSES
+    answers = [[(1, 7), (1, 7)], None] * (enough + 1) + [[(1, 8), (1, 7)]]
+    monkeypatch.setattr(watcher, "logs_of_successors", iter(answers).__next__)
+    assert not watcher.has_hung()
+    verdicts = [watcher.has_hung() for _ in answers]
+    assert verdicts == [False] * 2 * enough + [True, False, False]
