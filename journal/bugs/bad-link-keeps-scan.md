@@ -15,7 +15,8 @@ such a link connects again at once.
 link is unsteady while it has closed twice in the last minute.
 
 **Cost.** The move takes two breaks and 8 s, or about half a minute, so a shorter `--site-timeout` still loses
-the site. The idle link then looks steady again, and a later scan may have to move too.
+the site. The idle link [counts as unsteady for an hour](scan-moves-for-ever.md), after which a later scan may have
+to move too.
 
 **Test.**
 `tests/faults/test_blocking.py::test_a_scan_leaves_a_coordinator_whose_link_to_one_site_keeps_breaking`.

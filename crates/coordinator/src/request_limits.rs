@@ -16,7 +16,7 @@ use crate::{Coordinator, api};
 
 /// The longest that an ordinary request may take. It is chosen to outlast a failover of the ledger.
 const MAX_REQUEST_TIME: Duration = Duration::from_secs(120);
-/// The same for a request whose work grows with the ledger or the variant list.
+/// The same for a request whose work grows with the ledger, the variant list or the phenotypes.
 const MAX_LARGE_REQUEST_TIME: Duration = Duration::from_secs(1800);
 /// How often a request looks at its client and its sites.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -51,7 +51,8 @@ pub(crate) enum SiteRequest {
 
 impl SiteRequest {
     /// Returns how long a site may owe a reply. A list reads the phenotypes, which a gateway has
-    /// usually read already, and a rebuild may compute the columns of every earlier scan.
+    /// usually read already, and it keeps replying while it counts them. A rebuild may compute the
+    /// columns of every earlier scan.
     fn max_silence(self) -> Duration {
         Duration::from_secs(match self {
             Self::Traits => 30,
@@ -91,9 +92,11 @@ pub(crate) async fn answer(
     let limit = match request {
         // These grow with the history of scans, so only a site's silence ends their jobs.
         Request::Freeze(_) | Request::Rebuild(_) => Duration::from_secs(24 * 3600),
-        Request::List | Request::Document(_) | Request::Variants(..) | Request::AcceptLoss(_) => {
-            MAX_LARGE_REQUEST_TIME
-        }
+        Request::List
+        | Request::Document(_)
+        | Request::Variants(..)
+        | Request::AcceptLoss(_)
+        | Request::Traits(_) => MAX_LARGE_REQUEST_TIME,
         _ => MAX_REQUEST_TIME,
     };
     timeout(limit, api::answer(coordinator, analyst, request)).await.unwrap_or_else(|_| {

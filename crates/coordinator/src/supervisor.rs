@@ -150,6 +150,9 @@ impl Supervisor {
         let must_yield = self
             .less_connected_since
             .is_some_and(|since| since.elapsed() > MAX_LESS_CONNECTED_TIME);
+        if must_yield && !self.drivers.is_empty() {
+            self.coordinator.site_connections.record_yield();
+        }
         let unwanted = self.drivers.extract_if(.., |id, _| must_yield || !wanted.contains(id));
         for lease in unwanted.map(|(_, (lease, _))| lease).collect::<Vec<_>>() {
             self.coordinator.view.ledger.release(&lease).await?;

@@ -42,10 +42,31 @@ pub enum TraitKind {
     Quantitative,
 }
 
+/// The kind and the exact counts of each of one site's columns. It must not leave the site.
+pub struct OwnTraits(BTreeMap<String, (TraitKind, [i64; 2])>);
+
+impl OwnTraits {
+    /// Counts all of `samples` in the columns that `is_allowed`. A wide file takes minutes.
+    pub fn of(
+        table: &PhenotypeTable,
+        samples: &[String],
+        is_allowed: impl Fn(&str) -> bool,
+    ) -> Self {
+        let mut own = BTreeMap::new();
+        table.for_each_column(samples, |name, numbers| {
+            let values = numbers.map(|(values, _)| values);
+            let summary =
+                is_allowed(name).then(|| summarise(table, samples, name, values)).flatten();
+            own.extend(
+                summary.filter(|(_, [people, _])| *people > 0).map(|one| (name.to_owned(), one)),
+            );
+        });
+        Self(own)
+    }
+}
+
 /// Lists the sites' columns in the order of their names. Every site calls this at once, and gets the
-/// same result. A site tells the others only of the columns that `is_allowed`.
-///
-/// The counts are over all of `samples`.
+/// same result.
 ///
 /// # Errors
 ///
@@ -55,20 +76,10 @@ pub enum TraitKind {
 ///
 /// Dropping the future leaves `sum` out of step with the other sites, so it must not be used again.
 pub async fn list_traits(
-    table: &PhenotypeTable,
+    OwnTraits(own): OwnTraits,
     site: &SiteName,
-    samples: &[String],
-    is_allowed: impl Fn(&str) -> bool,
     sum: &mut impl SecureSum,
 ) -> Result<Vec<TraitSummary>, ModelError> {
-    let mut own = BTreeMap::new();
-    table.for_each_column(samples, |name, numbers| {
-        let values = numbers.map(|(values, _)| values);
-        let summary = is_allowed(name).then(|| summarise(table, samples, name, values)).flatten();
-        own.extend(
-            summary.filter(|(_, [people, _])| *people > 0).map(|one| (name.to_owned(), one)),
-        );
-    });
     let kinds: Vec<_> = own.iter().map(|(name, (kind, _))| (name, kind)).collect();
     let mine = postcard::to_stdvec(&(site, kinds)).expect("our own types serialise");
     let mut all = BTreeMap::<String, (TraitKind, Vec<SiteName>)>::new();

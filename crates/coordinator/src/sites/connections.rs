@@ -15,6 +15,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
 use super::debts::{DebtId, Debts, Receipt};
+use super::steadiness::Steadiness;
 use crate::lock;
 use crate::site_records::WithdrawalReports;
 use crate::witness::WitnessTracker;
@@ -24,9 +25,6 @@ use crate::witness::WitnessTracker;
 const MAX_SILENCE: Duration = Duration::from_millis(2500);
 /// How long after its last attempt to connect a duplicate gateway is still reported.
 const DUPLICATE_REPORT_TIME: Duration = Duration::from_secs(5);
-/// A site's link counts as unsteady while it has closed twice within this time. A link that loses
-/// only its large packets lasts a little over ten seconds.
-const UNSTEADY_TIME: Duration = Duration::from_secs(60);
 /// How many of a site's gateway processes are remembered, in order to recognise a duplicate.
 const MAX_INSTANCES: usize = 16;
 
@@ -57,8 +55,7 @@ pub(crate) struct SiteCounters {
     /// Counts replies that took a job further than any earlier attempt had.
     pub useful_uploads: AtomicU64,
     disconnections: AtomicU64,
-    /// When its last two connections closed, with the earlier first.
-    last_closed: Mutex<[Option<Instant>; 2]>,
+    steadiness: Mutex<Steadiness>,
     bytes_up: AtomicU64,
     overruns: Mutex<Overruns>,
     last_disk_error: Mutex<Option<Instant>>,
@@ -242,9 +239,7 @@ impl SiteConnections {
         connection.sender.close();
         if connection.is_open.swap(false, Relaxed) {
             connection.counters.disconnections.fetch_add(1, Relaxed);
-            let mut last_closed = lock(&connection.counters.last_closed);
-            *last_closed = [last_closed[1], Some(Instant::now())];
-            drop(last_closed);
+            lock(&connection.counters.steadiness).record_break();
             self.connections.send_modify(|connections| {
                 connections.retain(|_, current| current.id != connection.id)
             });
@@ -310,10 +305,13 @@ impl SiteConnections {
     /// Returns how many sites are connected over a link that does not keep breaking.
     pub(crate) fn steady_sites(&self) -> usize {
         let connections: Vec<_> = self.connections.borrow().values().cloned().collect();
-        let is_steady = |connection: &&Arc<SiteConnection>| {
-            lock(&connection.counters.last_closed)[0].is_none_or(|at| at.elapsed() > UNSTEADY_TIME)
-        };
-        connections.iter().filter(is_steady).count()
+        connections.iter().filter(|link| lock(&link.counters.steadiness).is_steady()).count()
+    }
+
+    /// Notes that this coordinator gives up its scans, so that its bad links are about to fall idle.
+    pub(crate) fn record_yield(&self) {
+        let sites: Vec<_> = lock(&self.counters).values().cloned().collect();
+        sites.iter().for_each(|site| lock(&site.steadiness).record_yield());
     }
 
     /// Observes a site. `select` chooses the debts that concern the observer.

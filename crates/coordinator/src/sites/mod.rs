@@ -10,6 +10,7 @@ mod epoch;
 mod exchange;
 mod job_context;
 mod overruns;
+mod steadiness;
 
 pub(crate) use connections::{SiteActivity, SiteConnections};
 pub(crate) use debts::{Queue, Receipt};

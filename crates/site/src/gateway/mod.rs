@@ -132,6 +132,8 @@ struct GatewayState {
     /// Lets one list of traits read the phenotypes at a time. A read that hangs keeps its thread even
     /// after its job has ended.
     traits_lock: Mutex<()>,
+    /// Lets one list of traits count its columns at a time, which also outlasts an interrupted job.
+    trait_counting_lock: Arc<Mutex<()>>,
     /// Lets [`MAX_COMPUTING_PLANS`] plans compute at once.
     planning_permits: Semaphore,
     /// Lets one scan at a time keep a copy of the phenotypes.
@@ -184,6 +186,7 @@ impl Gateway {
             quality: QualityState::default(),
             model_build_lock: Mutex::default(),
             traits_lock: Mutex::default(),
+            trait_counting_lock: Arc::default(),
             planning_permits: Semaphore::new(MAX_COMPUTING_PLANS),
             table_copy_lock: Default::default(),
             credentials,
