@@ -4,6 +4,7 @@
 //! charged what the running scan has recorded, but no more than the time that it has been queued.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use cofit_core::{SiteName, SiteSet};
 use cofit_protocol::ScanId;
@@ -51,10 +52,36 @@ impl QueuedScans {
     }
 }
 
+/// Since when each site that is not ready has been so without a break.
+#[derive(Default)]
+pub(crate) struct Absences(BTreeMap<SiteName, Instant>);
+
+impl Absences {
+    /// Notes that exactly these sites are not ready now.
+    pub(crate) fn observe<'a>(&mut self, unready: impl IntoIterator<Item = &'a SiteName>) {
+        let since = |site| self.0.get(site).copied().unwrap_or_else(Instant::now);
+        self.0 = unready.into_iter().map(|site| (site.clone(), since(site))).collect();
+    }
+
+    /// Returns the part of a running scan's wait that also holds up the scans behind it.
+    ///
+    /// A scan that goes on without a site after `reduces_after` may keep recording that loss long
+    /// after the site has recovered. Only the site's present absence counts then.
+    pub(crate) fn lasting_part(
+        &self,
+        wait: &SiteWait,
+        reduces_after: Option<Duration>,
+    ) -> Option<SiteWait> {
+        if reduces_after.is_none_or(|timeout| wait.waited < timeout) {
+            return Some(wait.clone());
+        }
+        let absence = self.0.get(&wait.site)?.elapsed();
+        Some(SiteWait { waited: wait.waited.min(absence), ..wait.clone() })
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
     use crate::scan::WaitCause;
 
@@ -82,5 +109,26 @@ mod tests {
         assert_eq!(queued.take(&late), [wait("a", WaitCause::Unreachable, 10)]);
         queued.charge([(&last, &sites)], []);
         assert_eq!(queued.take(&last), []);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_old_loss_counts_only_for_as_long_as_the_site_is_now_away() {
+        let (mut absences, site) = (Absences::default(), SiteName::from("a"));
+        let (loss, timeout) = (wait("a", WaitCause::NoReply, 40), Some(Duration::from_secs(40)));
+        for _restart in 0..2 {
+            absences.observe([]);
+            assert_eq!(absences.lasting_part(&loss, timeout), None);
+            absences.observe([&site]);
+            tokio::time::advance(Duration::from_secs(6)).await;
+            absences.observe([&site]);
+            let part = absences.lasting_part(&loss, timeout);
+            assert_eq!(part, Some(wait("a", WaitCause::NoReply, 6)));
+        }
+        // These scans still wait for the site.
+        for reduces_after in [None, Some(Duration::from_secs(41))] {
+            assert_eq!(absences.lasting_part(&loss, reduces_after).as_ref(), Some(&loss));
+        }
+        tokio::time::advance(Duration::from_secs(100)).await;
+        assert_eq!(absences.lasting_part(&loss, timeout), Some(loss));
     }
 }

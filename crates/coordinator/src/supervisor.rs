@@ -16,7 +16,7 @@ use cofit_transport::{AbortOnDrop, spawn};
 use tokio::time::{Instant, sleep};
 
 use crate::ledger_view::{LedgerStatus, RegisteredScan, ScanRegistry};
-use crate::queued_scans::QueuedScans;
+use crate::queued_scans::{Absences, QueuedScans};
 use crate::{Coordinator, lease, scan};
 
 /// The most scans that run at once. Each keeps a model in the memory of every gateway and worker.
@@ -44,6 +44,7 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
         drivers: BTreeMap::new(),
         unclaimed: BTreeMap::new(),
         queued: QueuedScans::default(),
+        absences: Absences::default(),
         presence: None,
         less_connected_since: None,
     };
@@ -53,6 +54,7 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
         if *status.borrow_and_update() != LedgerStatus::Verified || is_damaged {
             supervisor.drivers.clear();
             supervisor.queued = QueuedScans::default();
+            supervisor.absences = Absences::default();
         } else if let Err(error) = supervisor.reconcile(&wanted).await {
             tracing::debug!("cannot take scans on: {error}");
         }
@@ -125,6 +127,7 @@ struct Supervisor {
     /// When each scan was first seen without a driver.
     unclaimed: BTreeMap<ScanId, Instant>,
     queued: QueuedScans,
+    absences: Absences,
     /// A lease whose name tells other coordinators how many sites this one is connected to, and
     /// when it was last renewed.
     ///
@@ -192,6 +195,9 @@ impl Supervisor {
 
     /// Updates the lost time of the scans without a slot. Those that are `free` have just got one.
     fn charge_queued_scans(&mut self, wanted: &[ScanId], free: &[&ScanId]) {
+        let (sites, connections) =
+            (self.coordinator.charter().site_set(), &self.coordinator.site_connections);
+        self.absences.observe(sites.iter().filter(|site| !connections.health(site).is_ready()));
         let registry = self.coordinator.view.registry.borrow();
         let open = registry.scans.values().filter(|scan| scan.terminal_status.is_none());
         let queued: BTreeMap<_, _> = open
@@ -200,7 +206,15 @@ impl Supervisor {
             .collect();
         self.queued.retain(|id| queued.contains_key(id) || free.contains(&id));
         let running = wanted.iter().filter_map(|id| registry.scans.get(id));
-        self.queued.charge(queued, running.flat_map(|scan| &scan.waits));
+        let mut waits = Vec::new();
+        for scan in running {
+            let request = &scan.request.body;
+            let reduces_after =
+                (request.on_site_loss == OnSiteLoss::Reduce).then_some(request.site_timeout);
+            let lasting_part = |wait| self.absences.lasting_part(wait, reduces_after);
+            waits.extend(scan.waits.iter().filter_map(lasting_part));
+        }
+        self.queued.charge(queued, &waits);
     }
 
     async fn drive(&mut self, id: &ScanId) -> Result<(), LedgerError> {
