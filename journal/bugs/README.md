@@ -17,6 +17,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [Some damage to a database's own structures stops more than it has hit](damaged-structures-stop-reads.md)
 - [The carriers by whom two scans differ can all be at one site](difference-carried-at-one-site.md)
 - [Dishonest or faulty parties are outside the protocol](dishonest-parties.md)
+- [A coordinator's `doctor` hangs while the ledger's primary has a hung disk](doctor-hangs-with-primary.md)
 - [A group that one site dominates can go unnoticed](dominated-group-unnoticed.md)
 - [The request key of an earlier release's scan accepts options that select more on a new freeze](earlier-request-key-accepts-wider-options.md)
 - [Exact results reveal counts, membership and withdrawals](exact-results-reveal.md)
@@ -193,6 +194,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A label that nobody has changed the model unnoticed](label-matches-nobody.md)
 - [Traits in large units lost estimates that float64 can give](large-units-lose-estimates.md)
 - [The last digit of the fill for missing dosages moved huge estimates](last-digit-of-the-fill.md)
+- [One late answer a minute keeps a primary whose disk hangs](late-answer-keeps-hung-primary.md)
 - [A scan group's leader can single out one site of another scan](leader-singles-out-site.md)
 - [After a site left or was renamed, every new trait was held](leaving-site-holds-every-scan.md)
 - [A sound embedded ledger that was stopped at 1 GiB did not start again](ledger-at-one-gibibyte-refused.md)
@@ -255,6 +257,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [Three GP values on a record with two ALTs are read as haploid](probabilities-read-as-haploid.md)
 - [`--chr PAR1` scanned all of X](pseudoautosomal-name-selects-all-of-x.md)
 - [Python showed a notice only for the first scan of a loop](python-warns-once.md)
+- [A queued scan inherits an old loss, and loses a sound site early](queued-scan-inherits-old-loss.md)
 - [Scans beyond the running slots wait several timeouts](queued-scans-have-no-timeout.md)
 - [A coordinator removed an analyst who had been added again](readded-analyst-removed-again.md)
 - [A rebuild dropped scans of 0.1.0 from the history and reported success](rebuild-drops-earlier-scan.md)
@@ -309,6 +312,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [Scans that ran together filled missing dosages with a rounded mean](rounded-mean-in-scan-groups.md)
 - [Rows were published after a confirmed cancel](rows-after-cancel.md)
 - [A reordered `.sample` passes](sample-file-reordered.md)
+- [A scan moves between two coordinators for ever](scan-moves-for-ever.md)
 - [A small `peer_memory_mb` or a saturated link restarts scans for ever](scans-restart-for-ever.md)
 - [The web page's search found the mirrored indel](search-finds-mirrored-indel.md)
 - [The page's search showed only the first variant of an ID or a position](search-hides-second-allele.md)
@@ -354,6 +358,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A `P` below 1e-308 misleads some readers of the text export](tiny-p-breaks-readers.md)
 - [A trait that varies at one site is published](trait-varies-at-one-site.md)
 - [`cofit traits` hangs on one site's hung file system](traits-hangs.md)
+- [`cofit traits` always fails for a site with a wide phenotype file](traits-of-wide-file.md)
 - [Two tests of input files checked too little](two-input-tests-too-weak.md)
 - [A scan of two sites was lost once a third had joined under 0.1.0](two-site-scan-dropped-after-join.md)
 - [A charter of two sites lost its disclosure checks unasked](two-sites-lose-checks-unasked.md)
