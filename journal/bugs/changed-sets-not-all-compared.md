@@ -6,7 +6,8 @@
 
 **How it showed.** Under `strict`, everyone, men and women are scanned. All but one of the people of unknown sex are
 then entered as men. After a rebuild men pass, and with the earlier scans of everyone and of women they leave that
-person.
+person. A later outside test did the same under `standard`: one earlier scan that was near the stratum, with an approval
+and another site's consent, switches the new test of that stratum off.
 
 **Cause.** `strict` regresses a changed set only on the columns before it. By reading, four cases remain under either
 policy. A scan of everyone is never tested, even if a rebuild has added one person who is in no stratum. A changed set
