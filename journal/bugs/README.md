@@ -11,6 +11,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [The carrier filter's total can show one site's number of carriers](carrier-total-shows-one-site.md)
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
 - [Some sets of people that have changed are not compared with all others](changed-sets-not-all-compared.md)
+- [After a rebuild, a consented scan of women can hold the repeat of men](consented-stratum-holds-other.md)
 - [A crash in the first `initdb` leaves the replicated ledger without a primary](crash-while-founding-ledger.md)
 - [Damage at the end of the embedded ledger's log loses its last commits](damage-at-end-of-log.md)
 - [A damaged hash in the newest entries stops the whole ledger](damaged-newest-entry-stops-ledger.md)
@@ -40,6 +41,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A member that began on an empty disk can look empty again for a moment](ledger-first-run-forgets-log.md)
 - [A ledger with one copy does not survive the loss of its disk](ledger-with-one-copy.md)
 - [A damaged event or an unfinished scan's damaged batch holds up scans](lost-event-stops-scans.md)
+- [A site loses a sound SNP whose third allele is the major one](major-third-allele-costs-snp.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
 - [A site on an old disk may not recover its charter](old-disk-cannot-connect.md)
 - [The week's scans may no longer return overnight on the same machines](overnight-not-measured-again.md)

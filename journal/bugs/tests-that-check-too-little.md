@@ -15,6 +15,8 @@ Second readers found more. The numpy reference can stop on a saddle point of Fir
 that withholds a variant. The attacks on scan groups alter only one kind of total. No attack falsifies a site's withdrawals or the
 signature in a cancel. The rollback note under a wrong clock is tested only on the embedded ledger, and a pattern with a missing file
 not on running gateways. The test of a rare trait's sharing needed six cases instead of three once every column had an outlier check.
+The tests of Firth's fit excuse any number of rows with two ends, their references use the program's own rule for that, and the cases
+with heavy tails check no estimate. One of 180 rows with heavy tails lost its estimate although two independent climbs agreed on it.
 
 **Cause.** The program changed and the tests did not.
 
