@@ -1,13 +1,15 @@
 """Steps that the tests of several subjects share."""
 
+import os
 import shutil
 import subprocess
 import time
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from e2e.cluster import cofit, processes_under
-from e2e.settings import amend
+from e2e.cluster import cofit, paused, processes_under, until
+from e2e.settings import amend, settings_of
+from operating.test_charter import is_accepted, new_analyst
 from oracle import read_results
 
 COORDINATOR, WORKER = "coordinator-1", "site01-worker-1"
@@ -73,6 +75,15 @@ def estimates(cluster, *words):
     return [row for row in published(cluster, scan) if row["STATUS"] == "OK"]
 
 
+@contextmanager
+def part_done(cluster, *words):
+    """Submits a scan, and keeps a worker paused once some of its rows are published."""
+    with paused(cluster.node(name=WORKER)["pid"]):
+        scan = cluster.submit(*words)
+        cluster.hold_midway(scan, WORKER)
+        yield scan
+
+
 def disk(cluster, name):
     return Path(cluster.node(name=name)["state_dir"])
 
@@ -85,6 +96,15 @@ def kill(cluster, *names):
 def start_nodes(cluster, *names):
     for name in names:
         cluster.start(name)
+
+
+def restart_with_clock(cluster, name, offset):
+    """Restarts a node with a wall clock that is off, as by "+60d"."""
+    (library,) = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+    faked = {"LD_PRELOAD": str(library), "FAKETIME": offset}
+    spared = {"FAKETIME_DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"}
+    cluster.kill(name)
+    cofit("local", "start", "--state", cluster.state, name, env=os.environ | faked | spared)
 
 
 def ledger(cluster, *words, at=None, check=False):
@@ -122,6 +142,10 @@ def new_key(path):
     return cofit("key", "new", path).stdout.strip()
 
 
+def public_key(config):
+    return cofit("key", "show", settings_of(config)["key"]).stdout.strip()
+
+
 def own_charter(cluster, name):
     """Restarts a node on a copy of the charter, so that it follows no amendment of the others'."""
     copy = Path(shutil.copy(cluster.state / "charter.toml", cluster.state / f"{name}-charter.toml"))
@@ -131,3 +155,10 @@ def own_charter(cluster, name):
         amend(cluster.config(name), accept_approved_amendments=False)
     cluster.start(name)
     return copy
+
+
+def add_analyst(cluster, name):
+    """Returns the new analyst's profile, once the coordinator accepts it."""
+    profile = new_analyst(cluster, name, cluster.state / "charter.toml")
+    until(lambda: is_accepted(profile), f"{name} to be accepted")
+    return profile
