@@ -1,18 +1,17 @@
-# `verify` does not check the statistics in a Parquet page's header
+# `verify` did not check the statistics in a Parquet page's header
 
-**Status.** Open.
+**Status.** Fixed.
 
-**Found by.** Reading, during the fix for [false footers](verify-ignores-parquet-footer.md).
+**Found by.** A review of the limits of the fixes to `verify`.
 
-**How it showed.** A copy of an export with a false greatest `POS` in a page's header verifies. A reader that skips
-pages by those statistics would miss rows in a filtered query. We have not shown that with any reader. The footer's
-estimates of distinct values and of sizes, and its lists of encodings, are not checked either.
+**How it showed.** A copy of an export with a false greatest `POS` in a page's header verified. A reader that skips
+pages by those statistics would miss rows in a filtered query.
 
-**Cause.** Only the statistics in the footer and in the page index are compared with the values.
+**Cause.** Only the statistics in the footer and in the page index were compared with the values.
 
-**Fix.** None yet. `crates/report/src/export/structures.rs` parses each page's statistics, which could be compared with
-that page's values as those of the page index are. Rejecting them outright would reject pyarrow's copies.
+**Fix.** Each data page's bounds, in their older and newer fields, and its counts of rows, nulls and NaNs must be true
+of that page's values. The footer's estimates of distinct values and of sizes stay unchecked, since they decide no row.
 
-**Cost.** None.
+**Cost.** `verify` reads the pages' headers once more.
 
-**Test.** `tests/known_issues/test_verifying.py::test_false_statistics_in_a_page_header_are_rejected`.
+**Test.** `tests/e2e/test_verifying.py::test_false_statistics_in_a_page_header_are_rejected`.

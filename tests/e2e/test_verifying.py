@@ -26,6 +26,7 @@ filters = {name: {"ndv": 999} for name in ("POS", "ID", "BETA")}
 indexes = {"write_page_index": True, "bloom_filter_options": filters}
 small = {"row_group_size": 700, "data_page_size": 512, "write_batch_size": 64}
 parquet.write_table(table, "same-indexed", data_page_version="2.0", **indexes, **small)
+parquet.write_table(table, "same-paged", data_page_version="2.0", **small)
 parquet.write_table(table, "same-bare", store_schema=False, write_statistics=False)
 pandas.read_parquet(sys.argv[1], dtype_backend="numpy_nullable").to_parquet("same-pandas")
 assert rows.N_CALLED.dtype == "float64"
@@ -62,7 +63,7 @@ def verify(study, copy):
     return cofit("verify", copy, "--charter", study.cluster.state / "charter.toml", check=False)
 
 
-@pytest.mark.parametrize("name", ["arrow", "indexed", "bare", "pandas", "floats"])
+@pytest.mark.parametrize("name", ["arrow", "indexed", "paged", "bare", "pandas", "floats"])
 def test_a_parquet_file_that_was_only_rewritten_verifies(study, name):
     done = verify(study, study.folder / f"same-{name}")
     assert done.returncode == 0, done.stderr
@@ -104,6 +105,18 @@ def test_a_false_claim_about_a_parquet_files_values_is_rejected(study, tmp_path,
     (forged := tmp_path / "forged.parquet").write_bytes(data)
     done = verify(study, forged)
     assert done.returncode == 1 and f"false {claim}" in done.stderr
+
+
+@pytest.mark.parametrize("name", ["arrow", "paged"])
+def test_false_statistics_in_a_page_header_are_rejected(study, tmp_path, name):
+    # The pages are compressed, and their headers give each bound after its length.
+    positions = [int(line.split("\t")[1]) for line in study.tsv.read_text().splitlines()[1:]]
+    true, false = (b"\x18\x08" + struct.pack("<q", end(positions)) for end in (max, min))
+    data = (study.folder / f"same-{name}").read_bytes()
+    assert data.index(true) < footer_of(data)
+    (forged := tmp_path / "forged.parquet").write_bytes(data.replace(true, false, 1))
+    done = verify(study, forged)
+    assert done.returncode == 1 and "pages with false statistics" in done.stderr
 
 
 def test_a_page_index_with_wider_bounds_verifies_as_polars_writes_it(study, tmp_path):

@@ -31,6 +31,17 @@ pub(super) enum Value<'a> {
     Real(f64),
 }
 
+impl<'a> Value<'a> {
+    /// Reads a value of a column's type from its plain encoding.
+    fn decode(kind: Type, bytes: &'a [u8]) -> Option<Self> {
+        match kind {
+            Type::INT64 => bytes.try_into().ok().map(i64::from_le_bytes).map(Self::Count),
+            Type::DOUBLE => bytes.try_into().ok().map(f64::from_le_bytes).map(Self::Real),
+            _ => Some(Self::Text(bytes)),
+        }
+    }
+}
+
 /// Checks a file's footer and indexes. `group_rows` has the number of rows that were read from each
 /// row group.
 pub(super) fn check(
@@ -110,6 +121,8 @@ fn false_claim(
         Some("a false location")
     } else if !chunk.statistics().is_none_or(|given| statistics_hold(given, has_order, &values)) {
         Some("false statistics")
+    } else if rows > 0 && !page_headers_hold(file, chunk, &values)? {
+        Some("pages with false statistics")
     } else if !page_index_holds(file, chunk, &values)? {
         Some("a false page index")
     } else if !bloom_filter_holds(file, chunk, &values)? {
@@ -164,6 +177,24 @@ fn statistics_hold(given: &Statistics, has_order: bool, values: &[Option<Value>]
     // Without a declared order, readers turn to an older pair of bounds, which the library hides.
     (has_order || given.is_min_max_deprecated())
         && Summary { bounds, is_exact, nulls, nans }.holds(values)
+}
+
+fn page_headers_hold(
+    file: &File,
+    chunk: &ColumnChunkMetaData,
+    mut values: &[Option<Value>],
+) -> Result<bool> {
+    let kind = chunk.column_type();
+    Ok(structures::all_pages(file, chunk, |page| {
+        let Some(values) = values.split_off(..page.rows) else { return false };
+        let mut claims = page.bounds.iter().zip([[false; 2], page.is_exact]).zip(page.nulls);
+        claims.all(|((stored, is_exact), nulls)| {
+            let stored = stored.each_ref().map(Option::as_deref);
+            let bounds = stored.map(|bytes| Value::decode(kind, bytes?));
+            bounds.map(|bound| bound.is_some()) == stored.map(|bytes| bytes.is_some())
+                && Summary { bounds, is_exact, nulls, nans: page.nans }.holds(values)
+        })
+    })?)
 }
 
 fn page_index_holds(

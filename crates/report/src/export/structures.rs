@@ -102,25 +102,38 @@ fn read_at(file: &mut BufReader<&File>, offset: u64, kind: Kind) -> io::Result<N
     kind.read(file)
 }
 
-fn check_pages_and_indexes(
+/// Calls `visit` with the offset and the claims of each data page.
+fn visit_data_pages(
     file: &mut BufReader<&File>,
     chunk: &ColumnChunkMetaData,
+    mut visit: impl FnMut(u64, PageClaims),
 ) -> io::Result<()> {
     let (start, length) = chunk.byte_range();
-    let (mut at, mut data_pages) = (start, Vec::new());
+    let mut at = start;
     while at < start + length {
         let header = read_at(file, at, PAGE_HEADER)?;
         // A page has the one inner header that its type calls for, and only the first is a dictionary.
-        match (header.number(1), [5, 7, 8].map(|inner| header.field(inner).is_some())) {
-            (Some(0), [true, false, false]) | (Some(3), [false, false, true]) => {
-                data_pages.push(Some(at.cast_signed()));
+        match (header.number(1), [5, 7, 8].map(|inner| header.field(inner))) {
+            (Some(0), [Some(inner), None, None]) => visit(at, PageClaims::new(inner, 5, None)?),
+            (Some(3), [None, None, Some(inner)]) => {
+                require(inner.number(3) == inner.number(1))?;
+                visit(at, PageClaims::new(inner, 8, Some(2))?);
             }
-            (Some(2), [false, true, false]) if at == start => {}
+            (Some(2), [None, Some(_), None]) if at == start => {}
             _ => return Err(ambiguous()),
         }
         let size = header.number(3).and_then(|size| u64::try_from(size).ok());
         at = file.stream_position()? + size.ok_or_else(ambiguous)?;
     }
+    Ok(())
+}
+
+fn check_pages_and_indexes(
+    file: &mut BufReader<&File>,
+    chunk: &ColumnChunkMetaData,
+) -> io::Result<()> {
+    let mut data_pages = Vec::new();
+    visit_data_pages(file, chunk, |at, _| data_pages.push(Some(at.cast_signed())))?;
     let mut read = |offset: Option<i64>, kind| {
         offset.map(|offset| read_at(file, offset.cast_unsigned(), kind)).transpose()
     };
@@ -129,4 +142,48 @@ fn check_pages_and_indexes(
     }
     read(chunk.column_index_offset(), COLUMN_INDEX)?;
     read(chunk.bloom_filter_offset(), BLOOM_FILTER_HEADER).map(drop)
+}
+
+/// What a data page's header says about the page's values.
+pub(super) struct PageClaims {
+    pub rows: usize,
+    /// The older and the newer pair of least and greatest values, as they are stored.
+    pub bounds: [[Option<Vec<u8>>; 2]; 2],
+    /// Whether each of the newer bounds is said to be one of the values.
+    pub is_exact: [bool; 2],
+    /// The number of nulls by the statistics, and by a header of version 2.
+    pub nulls: [Option<u64>; 2],
+    pub nans: Option<u64>,
+}
+
+impl PageClaims {
+    /// Reads an inner header. Its statistics have the field `statistics`, and its nulls `nulls`.
+    fn new(header: &Node, statistics: u8, nulls: Option<u8>) -> io::Result<Self> {
+        let none = Node::Struct(Vec::new());
+        let given = header.field(statistics).unwrap_or(&none);
+        let bytes = |field| match given.field(field) {
+            Some(Node::Bytes(bytes)) => Some(bytes.clone()),
+            _ => None,
+        };
+        let rows = header.number(1).and_then(|rows| usize::try_from(rows).ok());
+        let nulls = [given.number(3), nulls.and_then(|field| header.number(field))];
+        Ok(Self {
+            rows: rows.ok_or_else(ambiguous)?,
+            bounds: [[2, 1].map(bytes), [6, 5].map(bytes)],
+            is_exact: [8, 7].map(|field| given.number(field) == Some(1)),
+            nulls: nulls.map(|nulls| nulls.map(i64::cast_unsigned)),
+            nans: given.number(9).map(i64::cast_unsigned),
+        })
+    }
+}
+
+/// Returns whether `holds` accepts each data page of a column chunk, in their order.
+pub(super) fn all_pages(
+    file: &File,
+    chunk: &ColumnChunkMetaData,
+    mut holds: impl FnMut(PageClaims) -> bool,
+) -> io::Result<bool> {
+    let mut all_hold = true;
+    visit_data_pages(&mut BufReader::new(file), chunk, |_, claims| all_hold &= holds(claims))?;
+    Ok(all_hold)
 }
