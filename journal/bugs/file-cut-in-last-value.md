@@ -11,8 +11,7 @@
 **Fix.** Some programs never end the last line, so the site remembers how each file ended. A scan waits if the line is
 open and its last cell has become shorter, or if that cell is new and the file used to end its last line. A needed line
 of a `.loco` file must be ended, as REGENIE's are, or the scan fails. Gzipped files have a checksum, and are exempt. A
-cut file that the site sees first, or a new last value in a file whose last line was always open, looks exactly like a
-sound file, and [the documents say so](../../docs/preparing-data.md#editing-the-files).
+cut file that the site sees first has [its own check](first-file-cut-in-last-value.md).
 
 **Cost.** A site that changes both its last line and its way of ending it must end the line, or run `cofit phenotypes
 confirm` once.

@@ -1,19 +1,23 @@
-# A cut last value is used in the first file that a site reads
+# A cut last value was used in the first file that a site read
 
-**Status.** Open.
+**Status.** Fixed, where the cut leaves a trace.
 
 **Found by.** A review of the limits of the fixes to input files.
 
-**How it showed.** `172.5` is read as `17`, and every row of that trait is wrong. The same holds for a new last value in
-a file that never ends its last line.
+**How it showed.** `172.5` was read as `17`, and every row of that trait was wrong. The same held for a new last value
+in a file that never ends its last line.
 
-**Cause.** [The check](file-cut-in-last-value.md) compares a file with the one before it.
+**Cause.** [The check](file-cut-in-last-value.md) only compared a file with the one before it.
 
-**Fix.** None is known. The cut file is byte for byte a sound file from a program that does not end its last line, so
-refusing it would stop those sites.
+**Fix.** A new, open last line is now compared with its own column too. A scan waits if the last cell, apart from its
+sign and the values of its digits, is the beginning of 20 others and equals none. A cut that leaves a form which the
+column has elsewhere is byte for byte an ordinary file, and is among [the faults without a
+trace](faults-without-trace.md).
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** A sound file waits if it does not end its last line and its last cell is the only one of so short a form. If a
+column has k such cells among n, that is k orders of its lines in n. Ending the line, or `cofit phenotypes confirm`,
+ends the wait.
 
-**Test.**
-`tests/known_issues/test_genotype_files.py::test_a_first_phenotype_file_that_is_cut_in_its_last_value_is_not_used`,
-which is expected to fail.
+**Test.** `an_open_end_is_a_cut_in_a_first_file_if_no_other_cell_is_written_like_it` in
+`crates/phenotypes/tests/files.rs`, and
+`tests/e2e/test_doubtful_phenotypes.py::test_a_first_file_that_is_cut_in_its_last_value_is_waited_for`.

@@ -1,6 +1,7 @@
 """Each person is analysed with their own values as the site meant them, or the scan does not run."""
 
 import shutil
+from pathlib import Path
 
 import numpy as np
 import pandas as pd
@@ -9,6 +10,7 @@ from oracle import Data, Scan, compare, read_results
 
 from .cluster import NO_ADMISSION, Cluster, synth, until
 from .cohorts import edit_phenotypes, read_phenotypes, write_phenotypes
+from .settings import settings_of
 
 SITE, GATEWAY = "site01", "site01-gateway"
 MODEL, WITH_SMOKER = Scan("y", ["years"]), Scan("y", ["years", "smoker"])
@@ -184,6 +186,16 @@ def test_a_trait_of_ones_and_twos_is_not_a_quantity_for_one_sites_third_code(clu
     assert status["state"] == "failed" and not status["published"], status
     assert "site02, site03" in status["reason"] and f"other values at {SITE}" in status["reason"]
     require_true_rows(cluster, Scan("one_two", model="linear"))
+
+
+def test_a_first_file_that_is_cut_in_its_last_value_is_waited_for(cluster):
+    path, gateway = cluster.site / "phenotypes.tsv", settings_of(cluster.config(GATEWAY))
+    whole = path.read_text()
+    path.write_text(whole.removesuffix(".875\n"))
+    shutil.rmtree(Path(gateway["history_dir"], "inputs"), ignore_errors=True)
+    scan = waiting_scan(cluster, "seems to be cut")
+    path.write_text(whole.removesuffix("\n"))
+    assert not require_true_rows(cluster, scan=scan)
 
 
 def test_a_file_that_is_cut_in_its_last_value_is_waited_for(cluster):

@@ -67,18 +67,6 @@ def test_a_compressed_file_that_lacks_its_last_variants_gives_a_notice(start, tm
     require(any(notice.startswith("site a") for notice in notices), "no notice names the site")
 
 
-@known_issue("some programs never end a file's last line")
-def test_a_first_phenotype_file_that_is_cut_in_its_last_value_is_not_used(start, tmp_path):
-    study = Study(tmp_path)
-    study.table["y"] = 170 + study.table.y.round(1)
-    study.write()
-    (path,) = study.file("").glob("phenotypes.*")
-    whole, last_value = path.read_text().rstrip().rsplit("\t", 1)
-    assert float(last_value) > 100
-    path.write_text(f"{whole}\t{last_value[:2]}")
-    study.start_and_check(start)
-
-
 # Which dosage a record gives
 
 

@@ -85,6 +85,39 @@ fn an_open_end_is_a_cut_only_where_the_earlier_file_suggests_it() {
 }
 
 #[test]
+fn an_open_end_is_a_cut_in_a_first_file_if_no_other_cell_is_written_like_it() {
+    let file = |others: [&str; 2], last: &str| {
+        let lines = String::from_iter((0..40).map(|at| format!("p{at},{}\n", others[at % 2])));
+        format!("IID,y\na,NA\n{lines}b,{last}")
+    };
+    for (others, last, expected) in [
+        (["168.0", "181.5"], "17", "seems to be cut"),
+        (["168.0", "181.5"], "172.", "seems to be cut"),
+        (["168.0", "181.5"], "", "seems to be cut"),
+        (["168", "181.5"], "1", "seems to be cut"),
+        (["0.25", "1.75"], "-0.2", "seems to be cut"),
+        (["female", "male"], "fem", "seems to be cut"),
+        (["168.0", "181.5"], "17\n", "[NaN, 17.0]"),
+        (["168.0", "181.5"], "172.5", "[NaN, 172.5]"),
+        (["168.0", "181.5"], "98.5", "[NaN, 98.5]"),
+        (["168", "181.5"], "172", "[NaN, 172.0]"),
+        (["0.25", "1.75"], "-0.25", "[NaN, -0.25]"),
+        (["0", "1"], "1", "[NaN, 1.0]"),
+    ] {
+        let (first, later) = (Site::new(""), Site::new(""));
+        later.expect(TABLE, "IID,y\nb,2\na,1", "[1.0, 2.0]");
+        for site in [first, later] {
+            site.expect(TABLE, file(others, last), expected);
+            site.files.confirm().unwrap();
+            assert!(!site.y().contains("cut"));
+            let edited = file(others, last).replace("a,NA", "new,NA\na,NA");
+            fs::write(site.folder.path().join(TABLE), edited).unwrap();
+            assert!(!site.y().contains("cut"));
+        }
+    }
+}
+
+#[test]
 fn lost_lines_are_noticed_whatever_a_new_import_does_to_the_samples() {
     for samples in [["a", "c"], ["c_c", "a_a"], ["a", "f\tb"]] {
         let mut site = Site::new("FID IID y\nf a 1\nf b 2\nf c 3\n");

@@ -17,6 +17,8 @@ const SEEN_FILE: &str = "listed";
 const CONFIRMATION_FILE: &str = "confirmed";
 /// The most doubts that one message gives, so that it stays readable in a scan's status.
 const MAX_DOUBTS: usize = 5;
+/// The fewest cells that show how a column is written.
+const MIN_LONGER_CELLS: usize = 20;
 
 /// What a site's files were like when they were last used. Of the participants it holds only ids, and
 /// the length and a short checksum of each file's end.
@@ -93,10 +95,12 @@ impl Seen {
             doubts.push("the covariate file beside it has gone. Put it back".into());
         }
         let matches = table.matches(samples);
-        for (index, (before, now)) in self.files.iter().zip(&now.files).enumerate() {
+        for (index, now) in now.files.iter().enumerate() {
+            let before = self.files.get(index);
             let (role, matches) = (ROLES[index], &matches.by_file[index]);
             let needed = || (0..samples.len()).filter(|&at| withdrawn.get(at) != Some(&true));
-            let listed = before.listed(samples, table.families(), matches);
+            let listed =
+                before.map_or(Vec::new(), |b| b.listed(samples, table.families(), matches));
             let file = &table.files()[index];
             let last = file.lines.len().checked_sub(1);
             if needed().any(|at| listed.get(at) == Some(&true) && matches.lines[at].is_none()) {
@@ -180,17 +184,38 @@ impl SeenFile {
     /// Returns whether `file`, which is seen as `self`, seems to stop within its last value.
     ///
     /// Some programs never end a file's last line. So an open end counts only if the same cell was
-    /// longer `before`, or if the line has changed and the file used to end it.
-    fn seems_cut(&self, before: &Self, file: &TableFile) -> bool {
-        let (Self::Lines(ids, end), Self::Lines(earlier_ids, earlier)) = (self, before) else {
+    /// longer `before`, or if the line is new and either the file used to end it or the cell looks cut.
+    fn seems_cut(&self, before: Option<&Self>, file: &TableFile) -> bool {
+        let Self::Lines(ids, end) = self else { return false };
+        if !end.is_open || last_cell(file) == "NA" {
             return false;
+        }
+        let Some(Self::Lines(earlier_ids, earlier)) = before else {
+            return last_cell_looks_cut(file);
         };
         let is_same_cell = end.column == earlier.column
             && ids.lines().next_back() == earlier_ids.lines().next_back();
         let is_shorter = is_same_cell && end.length < earlier.length;
         let is_new = !is_same_cell || end.checksum != earlier.checksum;
-        end.is_open && last_cell(file) != "NA" && (is_shorter || (is_new && !earlier.is_open))
+        is_shorter || (is_new && (!earlier.is_open || last_cell_looks_cut(file)))
     }
+}
+
+/// Returns whether the last cell is written like the beginning of many in its column, and like no
+/// whole one. Cells are written alike if they differ only in a sign and in the values of digits.
+fn last_cell_looks_cut(file: &TableFile) -> bool {
+    let form =
+        |cell: &str| cell.trim_start_matches(['-', '+']).replace(|c: char| c.is_ascii_digit(), "0");
+    let Some((_, others)) = file.lines.split_last() else { return false };
+    let (last, mut longer) = (form(last_cell(file)), 0);
+    for line in others {
+        let other = form(file.cell(line, file.names.len() - 1));
+        if other == last {
+            return false;
+        }
+        longer += usize::from(other.starts_with(&last));
+    }
+    longer >= MIN_LONGER_CELLS
 }
 
 fn last_cell(file: &TableFile) -> &str {
