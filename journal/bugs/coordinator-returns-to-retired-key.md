@@ -11,10 +11,10 @@ connected.
 **Cause.** It chose its key by its charter file, which does not hold the sites' endorsements, so every site seemed not
 to have accepted.
 
-**Fix.** The attempt to fix [a restart during a rotation](restart-during-rotation.md) was undone. A node starts with
-the key in its file, which holds no former secret key.
+**Fix.** The first attempt to fix [a restart during a rotation](restart-during-rotation.md) was undone. A key's file
+holds no former secret key.
 
-**Cost.** That bug is open again. No release had this one.
+**Cost.** None, since that bug has been fixed in another way. No release had this one.
 
 **Test.**
 `tests/operating/test_finished_rotations.py::test_a_restarted_or_restored_coordinator_never_uses_its_retired_key`.

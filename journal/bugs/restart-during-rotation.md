@@ -1,23 +1,23 @@
-# A gateway that restarts during its key's rotation stops scans
+# A gateway that restarted during its key's rotation stopped scans
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of faults and upkeep.
 
-**How it showed.** They wait until the last site accepts the new key.
+**How it showed.** They waited until the last site accepted the new key.
 
-**Cause.** The earlier key is only in memory once the new file is in place. A coordinator has the same fault.
+**Cause.** The earlier key was only in memory once the new file was in place. A coordinator had the same fault.
 
-**Fix.** None yet. One attempt was made and undone. `cofit key rotate` kept the replaced secret key in the new file,
-and a node started with it if its own files did not show that every site had accepted. But those files often lack the
-acceptances of a finished rotation. So [a coordinator went back to its retired
-key](coordinator-returns-to-retired-key.md), and [an array site never imputed
-again](rotated-array-site-never-imputes.md). Its way out [made a later rotation switch too
-early](early-refusal-spoils-rotation.md), and it [missed a second rotation](restart-after-second-rotation.md). A sound
-fix would start with the new key, and go back only while a coordinator shows that the rotation is unfinished.
+**Fix.** A running node that finds a new key which it may not use yet writes the old one to a file, encrypted under the
+new one, and starts with it. It deletes the file before it switches. Other nodes accept the old key until the new one
+has signed an edition, so the file exists only while its key is good. If it has come back with an old disk, or its key
+was revoked meanwhile, the first refusal makes a gateway switch. A coordinator learns of both from its charter and its
+ledger. A first attempt kept the old key in the new key's file for good, and was undone: [a coordinator went back to its
+retired key](coordinator-returns-to-retired-key.md), [an array site never imputed
+again](rotated-array-site-never-imputes.md), and [a later rotation switched too
+early](early-refusal-spoils-rotation.md). Their tests still pass.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** A restart no longer forces a switch. Revoking the old key does, and so does deleting the file, which the log
+names. A coordinator whose folder and ledger both go back to the middle of a rotation needs that file deleted.
 
-**Test.**
-`tests/known_issues/test_stuck_scans.py::test_a_gateway_may_restart_before_every_site_has_accepted_its_new_key`, which
-is expected to fail.
+**Test.** `tests/operating/test_unfinished_rotations.py`.

@@ -10,10 +10,10 @@
 retired key, which the custodian refused. Only a coordinator's refusal made it switch, and it imputes before it dials
 a coordinator.
 
-**Fix.** The attempt to fix [a restart during a rotation](restart-during-rotation.md) was undone. A node starts with
-the key in its file, which holds no former secret key.
+**Fix.** The first attempt to fix [a restart during a rotation](restart-during-rotation.md) was undone. A key's file
+holds no former secret key.
 
-**Cost.** That bug is open again. No release had this one.
+**Cost.** None, since that bug has been fixed in another way. No release had this one.
 
 **Test.**
 `tests/operating/test_finished_rotations.py::test_an_array_site_that_has_rotated_imputes_again_after_it_loses_its_state`.

@@ -19,17 +19,19 @@ def require_completes(cluster, scan):
     require(is_complete, "the scan is {state}: {reason}".format(**cluster.scan_status(scan)))
 
 
-@known_issue("a rotating gateway has its earlier key only in memory")
-def test_a_gateway_may_restart_before_every_site_has_accepted_its_new_key(start, tmp_path):
+@known_issue("a key that is replaced while its gateway is stopped is gone")
+def test_a_stopped_gateway_may_get_a_key_that_a_site_has_yet_to_accept(start, tmp_path):
     cluster = start()
     own_charter(cluster, "site03-gateway")
     key, new = Path(settings_of(cluster.config(GATEWAY))["key"]), tmp_path / "next.key"
     public = cluster.run("key", "rotate", key, new).stdout.strip()
     amend_charter(cluster, "rotate", f"--site=site01,{public}")
-    new.replace(key)
     finish(cluster, *HEIGHT)
+    cluster.kill(GATEWAY)
+    new.replace(key)
     amend(cluster.config(WORKER), gateway_key=public)
-    restart(cluster, GATEWAY, WORKER)
+    cluster.start(GATEWAY)
+    restart(cluster, WORKER)
     require_completes(cluster, cluster.submit(*DISEASE))
 
 

@@ -27,6 +27,7 @@ mod history;
 mod ledger;
 mod local;
 pub mod node;
+mod outgoing_key;
 mod output;
 mod phenotypes;
 mod presence;

@@ -17,7 +17,7 @@ use cofit_site::StoreImporter;
 use cofit_site::gateway::{Gateway, Membership};
 use cofit_site::imputation::{ImputationScheduler, ImputingWorker};
 use cofit_site::worker::Worker;
-use cofit_transport::{Link, Live, TlsDialer};
+use cofit_transport::{Dial, Link, Live, TlsDialer};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 
@@ -110,16 +110,17 @@ pub(crate) fn gateway(args: &NodeArgs) -> Result<()> {
     let settings = &config.settings;
     let mut gateway = configured_gateway(&config)?;
     let files = NodeFiles::of_gateway(&config, &gateway.membership);
-    let (identity, for_workers) = (files.identity.clone(), files.installed_identity.clone());
+    let (dialer, for_workers) = (files.dialer(), files.installed_identity.clone());
     serve(args, args.threads(settings.threads, cores().clamp(2, 4)), async {
         MetricsExporter::bind(settings.metrics.as_deref(), "gateway").await?.serve(|| ());
         let workers = listen(&settings.listen, for_workers.clone(), is_worker(settings)).await?;
         drop(files.follow());
         if let Some(imputation) = &settings.imputation {
-            gateway.importer =
-                Some(start_imputing(&config, imputation, &gateway, for_workers).await?);
+            gateway.importer = Some(
+                start_imputing(&config, imputation, &gateway, dialer.clone(), for_workers).await?,
+            );
         }
-        let Err(error) = gateway.run(Arc::new(TlsDialer::new(identity)), workers).await;
+        let Err(error) = gateway.run(dialer, workers).await;
         Err(error.into())
     })
 }
@@ -155,16 +156,14 @@ async fn start_imputing(
     config: &Loaded<GatewayConfig>,
     imputation: &ImputationConfig,
     gateway: &Gateway,
+    dialer: Arc<dyn Dial>,
     for_workers: Live<Identity>,
 ) -> Result<Arc<StoreImporter>> {
     ensure!(
         gateway.importer.is_none(),
         "the settings have both [genotypes] and [imputation]; keep one"
     );
-    let scheduler = ImputationScheduler::new(
-        gateway.membership.charter.clone(),
-        Arc::new(TlsDialer::new(gateway.membership.identity.clone())),
-    );
+    let scheduler = ImputationScheduler::new(gateway.membership.charter.clone(), dialer);
     let scheduler = Arc::new(
         scheduler.context("the settings have [imputation], but the charter has no [custodian]")?,
     );

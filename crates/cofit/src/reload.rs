@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use cofit_core::SiteSet;
+use cofit_core::{SiteSet, durable};
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::{Charter, CharterChain};
 use cofit_site::gateway::Membership;
@@ -19,6 +19,7 @@ use futures::future::BoxFuture;
 
 use crate::charter::file;
 use crate::config::{CoordinatorConfig, GatewayConfig, Loaded, WorkerConfig, read_charter};
+use crate::outgoing_key::OutgoingKey;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -31,6 +32,8 @@ pub(crate) struct NodeFiles {
     pub identity: Live<Identity>,
     /// The key in the key file, which a gateway shows to its workers at once.
     pub installed_identity: Live<Identity>,
+    /// The copy of the key in use, while the key file has another. A custodian needs none.
+    outgoing: Option<OutgoingKey>,
     /// The charter file's text when it was last read, and what it held.
     on_disk: (String, CharterChain),
     proposals: Option<Proposals>,
@@ -64,14 +67,16 @@ impl NodeFiles {
     /// Reads a coordinator's files.
     pub(crate) fn of_coordinator(config: &Loaded<CoordinatorConfig>) -> Result<Self> {
         let files = Self::read(config, &config.settings.charter, &config.settings.key)?;
-        Ok(Self { is_coordinator: true, ..files })
+        let folder = durable::folder_of(&files.charter_path).to_owned();
+        Ok(Self { is_coordinator: true, ..files }.resuming_rotation(&folder))
     }
 
     /// Follows a gateway's files, and handles the amendments that are proposed to it.
     pub(crate) fn of_gateway(config: &Loaded<GatewayConfig>, membership: &Membership) -> Self {
         let GatewayConfig { charter, key, accept_approved_amendments, .. } = &config.settings;
         let path = proposal_path(config);
-        let endorsed_path = config.path(&config.settings.history_dir).join("endorsed-charter.toml");
+        let history_dir = config.path(&config.settings.history_dir);
+        let endorsed_path = history_dir.join("endorsed-charter.toml");
         // The endorsements say which retiring keys are no longer in use.
         for kept in [&path, &endorsed_path].into_iter().flat_map(|path| read_charter(path)) {
             membership.charter.update(|accepted| accepted.with_endorsements_of(&kept));
@@ -80,6 +85,20 @@ impl NodeFiles {
         let accept_approved = *accept_approved_amendments;
         let proposals = Some(Proposals { newest, path, endorsed_path, saved, accept_approved });
         Self { proposals, ..Self::new(config.path(charter), config.path(key), membership) }
+            .resuming_rotation(&history_dir)
+    }
+
+    fn resuming_rotation(self, folder: &Path) -> Self {
+        let outgoing = OutgoingKey::resume(folder, &self.identity, &self.charter.get());
+        Self { outgoing: Some(outgoing), ..self }
+    }
+
+    /// Returns a dialer that presents the key in use.
+    pub(crate) fn dialer(&self) -> Arc<dyn Dial> {
+        match &self.outgoing {
+            Some(outgoing) => outgoing.dialer(self.identity.clone()),
+            None => Arc::new(TlsDialer::new(self.identity.clone())),
+        }
     }
 
     fn new(charter_path: PathBuf, key_path: PathBuf, membership: &Membership) -> Self {
@@ -90,6 +109,7 @@ impl NodeFiles {
             identity: membership.identity.clone(),
             installed_identity: Identity::clone(&membership.identity.get()).into(),
             on_disk: (String::new(), CharterChain::clone(&membership.charter.get())),
+            outgoing: None,
             proposals: None,
             is_coordinator: false,
             remembered: None,
@@ -229,11 +249,11 @@ impl NodeFiles {
         file::update(&self.charter_path, |now| Ok(now.merged_with(&approved)))
     }
 
-    fn follow_key(&self) -> Result<()> {
+    fn follow_key(&mut self) -> Result<()> {
         let (installed, in_use) = (Identity::load(&self.key_path)?, self.identity.get());
-        let (new, old, charter) = (installed.public(), in_use.public(), self.charter.get());
+        let (new, old) = (installed.public(), in_use.public());
         if new == old {
-            return Ok(());
+            return self.outgoing.as_mut().map_or(Ok(()), OutgoingKey::delete);
         }
         ensure!(
             self.proposals.is_none() || installed.is_rotation_of(&in_use),
@@ -243,6 +263,20 @@ impl NodeFiles {
         if self.installed_identity.get().public() != new {
             self.installed_identity.set(installed.clone());
         }
+        let is_stale = self.outgoing.as_ref().is_some_and(|outgoing| outgoing.is_stale(old));
+        if !is_stale && let Err(why_not) = self.check_switch(old, new) {
+            self.outgoing.as_mut().map_or(Ok(()), |outgoing| outgoing.keep(&in_use, &installed))?;
+            return Err(why_not);
+        }
+        let deleted = self.outgoing.as_mut().map_or(Ok(()), OutgoingKey::delete);
+        tracing::info!(key = %new, "switched to the new key");
+        self.identity.set(installed);
+        deleted
+    }
+
+    /// Fails while the `old` key must stay in use.
+    fn check_switch(&self, old: PublicKey, new: PublicKey) -> Result<()> {
+        let charter = self.charter.get();
         let holder = charter.holder_of(&new);
         let previous = charter.editions().iter().find_map(|e| e.charter.holder_of(&old));
         ensure!(
@@ -259,8 +293,6 @@ impl NodeFiles {
             behind.is_empty() || charter.user_of(&old).is_none(),
             "the old key stays in use until these sites have accepted the new one: {behind}"
         );
-        tracing::info!(key = %new, "switched to the new key");
-        self.identity.set(installed);
         Ok(())
     }
 }

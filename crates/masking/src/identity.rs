@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::{fmt, str};
 
+use chacha20poly1305::{AeadInOut, KeyInit, XChaCha20Poly1305};
 use cofit_core::{Digest, durable};
 use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -99,6 +100,44 @@ impl Identity {
     /// Returns whether both identities have the same long-term secret.
     pub fn is_rotation_of(&self, other: &Self) -> bool {
         self.long_term_secret == other.long_term_secret
+    }
+
+    /// Encrypts `other` so that only this identity's signing key can recover it.
+    pub fn seal(&self, other: &Self) -> Vec<u8> {
+        let mut text = Vec::with_capacity(MAX_KEY_FILE_BYTES);
+        text.extend(other.signing.as_bytes());
+        text.extend(*other.long_term_secret);
+        if let Some((key, signature)) = other.predecessor {
+            text.extend(key.0.into_iter().chain(signature.0));
+        }
+        let nonce: [u8; 24] = *Secret::random().expose().first_chunk().expect("a secret is longer");
+        let tag = self
+            .sealing_cipher()
+            .encrypt_inout_detached(&nonce.into(), &[], text.as_mut_slice().into())
+            .expect("a key is short");
+        [&nonce[..], &tag, &text].concat()
+    }
+
+    /// Recovers what [`Identity::seal`] made, unless that is damaged or for another key.
+    pub fn unseal(&self, sealed: &[u8]) -> Option<Self> {
+        let (&nonce, rest) = sealed.split_first_chunk::<24>()?;
+        let (&tag, text) = rest.split_first_chunk::<16>()?;
+        let mut text = Zeroizing::new(text.to_vec());
+        self.sealing_cipher()
+            .decrypt_inout_detached(&nonce.into(), &[], text.as_mut_slice().into(), &tag.into())
+            .ok()?;
+        let (seed, rest) = text.split_first_chunk()?;
+        let (&long_term_secret, rest) = rest.split_first_chunk()?;
+        let predecessor = rest
+            .split_first_chunk()
+            .and_then(|(&key, rest)| Some((PublicKey(key), Signature(rest.try_into().ok()?))));
+        let signing = SigningKey::from_bytes(seed);
+        Some(Self { signing, long_term_secret: Zeroizing::new(long_term_secret), predecessor })
+    }
+
+    fn sealing_cipher(&self) -> XChaCha20Poly1305 {
+        let key = Secret::new(blake3::derive_key("cofit outgoing key", self.signing.as_bytes()));
+        XChaCha20Poly1305::new(key.expose().into())
     }
 
     /// Reads a key file that [`Identity::save`] wrote.

@@ -65,3 +65,19 @@ fn only_a_rotated_key_is_a_rotation() {
     assert!(identity.rotated().is_rotation_of(&identity));
     assert!(!Identity::generate().is_rotation_of(&identity));
 }
+
+#[test]
+fn a_sealed_key_opens_only_whole_and_for_the_key_that_sealed_it() {
+    let first = Identity::generate();
+    let second = first.rotated();
+    let third = second.rotated();
+    for outgoing in [&first, &second] {
+        let mut sealed = third.seal(outgoing);
+        let opened = third.unseal(&sealed).unwrap();
+        assert!(opened.public() == outgoing.public() && opened.is_rotation_of(outgoing));
+        assert_eq!(opened.predecessor(), outgoing.predecessor());
+        assert!(first.unseal(&sealed).is_none() && third.unseal(&sealed[..30]).is_none());
+        sealed[80] ^= 1;
+        assert!(third.unseal(&sealed).is_none());
+    }
+}

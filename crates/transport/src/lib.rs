@@ -42,4 +42,4 @@ pub use link::{Link, MemoryBudget, Receiver, Reservation, Sender};
 pub use live::Live;
 pub use net::{Dial, Listener, TlsDialer, UnexpectedKey, listen};
 pub use task::{AbortOnDrop, spawn};
-pub use tls::KeyFilter;
+pub use tls::{KeyFilter, is_refusal_of};

@@ -107,10 +107,19 @@ fn server_config(pin: Arc<KeyPin>, own: Arc<CertifiedKey>) -> io::Result<Arc<Ser
 fn explain(error: io::Error, identity: &Identity) -> io::Error {
     match error.get_ref().and_then(|inner| inner.downcast_ref()) {
         Some(Error::AlertReceived(AlertDescription::AccessDenied)) => {
-            wrong_key(format!("it does not accept our key {}", identity.public()))
+            wrong_key(refusal(identity.public()))
         }
         _ => error,
     }
+}
+
+fn refusal(key: PublicKey) -> String {
+    format!("it does not accept our key {key}")
+}
+
+/// Returns whether a dial failed because the peer, whose own key was right, turned `key` away.
+pub fn is_refusal_of(error: &io::Error, key: PublicKey) -> bool {
+    error.kind() == io::ErrorKind::PermissionDenied && error.to_string().contains(&refusal(key))
 }
 
 fn wrong_key(what: String) -> io::Error {

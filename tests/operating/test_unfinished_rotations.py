@@ -1,0 +1,98 @@
+"""A node that restarts during a rotation goes on with its old key, for as long as that is good."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+from e2e.cluster import until
+from e2e.settings import amend, settings_of
+from known_issues.support import HEIGHT, finish, public_key
+
+from .support import restart
+from .test_charter import charter, rotate
+from .test_charter_history import (
+    COORDINATOR,
+    accept,
+    consortium,
+    file_of,
+    install_key,
+    next_key,
+    replace,
+    separate_charters,
+)
+
+GATEWAY, WORKER, LATE = "site01-gateway", "site01-worker-1", "site03"
+SWITCH = "switched to the new key"
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with consortium(tmp_path) as cluster:
+        amend(cluster.config(f"{LATE}-gateway"), accept_approved_amendments=False)
+        cluster.hub = separate_charters(cluster)
+        yield cluster
+
+
+def copies(cluster, node):
+    folder = settings_of(cluster.config(node)).get("history_dir", cluster.hub.parent)
+    return [path for path in Path(folder).glob("key-before-*") if not path.suffix]
+
+
+def begin_rotation(cluster, node):
+    """Installs a new key that all sites but one accept, and waits until the node has seen it."""
+    earlier = copies(cluster, node)
+    if node == COORDINATOR:
+        rotate(cluster, COORDINATOR, "coordinator", COORDINATOR, cluster.hub)
+    else:
+        new = next_key(cluster, "site01")
+        charter("rotate", cluster.hub, "--site", f"site01,{new}")
+        install_key(cluster, "site01", new)
+    for site in ("site01", "site02"):
+        accept(cluster, site, cluster.hub)
+    until(lambda: len(now := copies(cluster, node)) == 1 and now != earlier, "the old key's copy")
+
+
+@pytest.mark.parametrize("node, rotations", [(GATEWAY, 1), (GATEWAY, 2), (COORDINATOR, 1)])
+def test_a_node_may_restart_before_every_site_has_accepted_its_new_key(cluster, node, rotations):
+    for _ in range(rotations):
+        begin_rotation(cluster, node)
+    restart(cluster, node, WORKER)
+    finish(cluster, *HEIGHT)
+    assert SWITCH not in cluster.log(node)
+
+    accept(cluster, LATE, cluster.hub)
+    replace(Path(settings_of(cluster.profile)["charter"]), cluster.hub)
+    until(lambda: SWITCH in cluster.log(node), "the new key")
+    assert not copies(cluster, node)
+    finish(cluster, *HEIGHT)
+
+
+def test_a_gateway_on_a_disk_from_the_middle_of_a_finished_rotation_takes_its_new_key(
+    cluster, tmp_path
+):
+    begin_rotation(cluster, GATEWAY)
+    (copy,) = copies(cluster, GATEWAY)
+    proposal = Path(settings_of(cluster.config(GATEWAY))["state_dir"], "proposed-charter.toml")
+    saved = {it: shutil.copy(it, tmp_path) for it in (copy, file_of(cluster, GATEWAY))}
+    accept(cluster, LATE, cluster.hub)
+    until(lambda: SWITCH in cluster.log(GATEWAY), "the new key")
+    finish(cluster, *HEIGHT)
+
+    cluster.kill(GATEWAY)
+    for path in (proposal, copy.with_name("endorsed-charter.toml")):
+        path.unlink(missing_ok=True)
+    for path, source in saved.items():
+        shutil.copy(source, path)
+    cluster.start(GATEWAY)
+    finish(cluster, *HEIGHT)
+    assert cluster.log(GATEWAY).count(SWITCH) == 2 and not copies(cluster, GATEWAY)
+
+
+def test_a_gateway_whose_old_key_is_revoked_while_it_is_stopped_takes_its_new_key(cluster):
+    old = public_key(cluster.config(GATEWAY))
+    begin_rotation(cluster, GATEWAY)
+    cluster.kill(GATEWAY)
+    charter("revoke", cluster.hub, old)
+    cluster.start(GATEWAY)
+    until(lambda: SWITCH in cluster.log(GATEWAY), "the new key")
+    assert not copies(cluster, GATEWAY)
