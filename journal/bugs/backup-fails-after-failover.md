@@ -12,4 +12,5 @@
 
 **Cost.** None so far.
 
-**Test.** None.
+**Test.** `a_backup_succeeds_just_after_a_failover` in `crates/ledger/tests/ledger/damage.rs`,
+which is expected to fail.

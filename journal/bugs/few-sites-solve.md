@@ -12,4 +12,5 @@
 
 **Cost.** None so far, since nothing has changed.
 
-**Test.** None. It has no test. The attack is that of the page on three analysing sites.
+**Test.** `tests/known_issues/test_disclosure.py::test_one_of_three_sites_cannot_solve_for_the_others_allele_counts`,
+which is expected to fail.

@@ -13,4 +13,5 @@ scans are then not compared with the lost ones.
 
 **Cost.** None so far, since nothing has changed.
 
-**Test.** None. It has no test.
+**Test.** `tests/known_issues/test_rollbacks.py::test_the_history_outlives_every_sites_disk_and_a_rollback`,
+which is expected to fail.

@@ -15,4 +15,5 @@ a variant twice.
 
 **Cost.** None so far.
 
-**Test.** None.
+**Test.** `tests/known_issues/test_ledger_damage.py::test_scans_run_after_another_scans_event_is_lost`,
+which is expected to fail.

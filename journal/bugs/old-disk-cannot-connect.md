@@ -13,4 +13,5 @@ few other sites have signed.
 
 **Cost.** None so far, since nothing has changed.
 
-**Test.** None.
+**Test.** `tests/known_issues/test_charter_branches.py::test_a_site_on_an_old_disk_follows_the_coordinators_new_key`,
+which is expected to fail.

@@ -13,4 +13,5 @@ a branch that was then abandoned.
 
 **Cost.** None so far, since nothing has changed.
 
-**Test.** None.
+**Test.** `tests/known_issues/test_charter_branches.py::test_a_reader_follows_sites_that_replace_lost_keys_together`,
+which is expected to fail.

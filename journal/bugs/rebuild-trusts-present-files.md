@@ -12,4 +12,5 @@
 
 **Cost.** None so far, since nothing has changed.
 
-**Test.** None.
+**Test.** `tests/known_issues/test_charter_branches.py::test_the_first_rebuild_notices_a_value_that_was_edited_since_the_first_release`,
+which is expected to fail.

@@ -12,4 +12,5 @@
 
 **Cost.** None so far, since nothing has changed.
 
-**Test.** None. This is a refusal by design, so no test expects otherwise.
+**Test.** `tests/known_issues/test_stuck_scans.py::test_a_variant_that_is_collinear_on_fewer_sites_is_fitted_once_all_are_back`,
+which is expected to fail.

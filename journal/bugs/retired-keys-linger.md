@@ -14,4 +14,5 @@ the charter has revoked that key.
 
 **Cost.** None so far, since nothing has changed.
 
-**Test.** None.
+**Test.** `tests/known_issues/test_charter_branches.py::test_the_key_of_a_corrected_rotation_opens_no_connection`,
+which is expected to fail.

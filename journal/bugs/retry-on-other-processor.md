@@ -4,7 +4,7 @@
 
 **Found by.** A search for anything else that makes two runs of a batch differ, after [scans stopped sharing arithmetic](shared-pass-shows-more.md).
 
-**How it showed.** This was found by reading. If a batch runs twice, and at one site a worker with another instruction set computes it the second
+**How it showed.** If a batch runs twice, and at one site a worker with another instruction set computes it the second
 time, the first totals that differ do so by that site's floating-point errors alone. Those are about 1e-7 of its sums in float32. They depend on
 its data, and we know no way to recover a sum from them.
 
@@ -15,4 +15,5 @@ its data, and we know no way to recover a sum from them.
 
 **Cost.** None so far, since nothing has changed.
 
-**Test.** None. Whether the bits differ depends on the processor that runs the test.
+**Test.** `tests/known_issues/test_disclosure.py::test_a_repeat_on_another_processor_does_not_show_one_sites_rounding`,
+which is expected to fail.

@@ -13,4 +13,5 @@
 
 **Cost.** None so far, since nothing has changed.
 
-**Test.** None. These are refusals by design, so no test expects otherwise.
+**Test.** `tests/known_issues/test_stuck_scans.py::test_a_scan_outlasts_a_withdrawal`,
+which is expected to fail.

@@ -13,4 +13,5 @@ comes from reading the code.
 
 **Cost.** None so far.
 
-**Test.** None. It takes ten minutes.
+**Test.** `tests/known_issues/test_site_faults.py::test_a_freeze_names_a_site_that_hangs`,
+which is expected to fail.

@@ -4,8 +4,7 @@
 
 **Found by.** A review of the tests.
 
-**How it showed.** The fault tests' checker
-excuses withheld rows after `--sites`. Seven mutants survive in witnessing and scheduling, and each fuzzing target has had under a minute
+**How it showed.** Seven mutants survive in witnessing and scheduling, and each fuzzing target has had under a minute
 since 0.2.0. The 100,000 simulated schedules were not run again after their fixes, and one of them did not replay.
 
 The simulation's upgrades give up every scan of 0.1.0, so they cannot notice one that wrongly fails to enter the history. The test of
@@ -21,7 +20,8 @@ with heavy tails check no estimate. One of 180 rows with heavy tails lost its es
 **Cause.** The program changed and the tests did not.
 
 **Fix.** None yet. Damage on PostgreSQL is now made to real pages, and the generator draws variants with huge estimates again.
-The test of a hung read during admission now uses a file system that hangs, in place of a named pipe.
+The test of a hung read during admission now uses a file system that hangs, in place of a named pipe. After `--sites`, the
+fault tests' checker excuses only the withheld rows that the carrier filter documents: those that one or two uninvited sites hold.
 
 **Cost.** None so far.
 

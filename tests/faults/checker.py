@@ -92,13 +92,13 @@ def rows_match_the_pooled_fit(history, data):
 
 
 def _shut_out(history, data, row):
-    """Once `--sites` has left a group out, a variant that one of that group's sites lacks may be
-    withheld (docs/disclosure.md), and the oracle knows no history. A fault excuses nothing."""
+    """Once `--sites` has left a group out, a variant that just one or two of that group's sites hold
+    may be withheld (docs/disclosure.md), and the oracle knows no history. Nothing else is excused."""
     if row["STATUS"] != "WITHHELD" or any(row[name] != "NA" for name in FITTED_COLUMNS):
         return False
     variant = Variant.of(row["CHROM"], row["POS"], row["REF"], row["ALT"])
     places = (data.sites[site].places for site in history.uninvited)
-    return any(variant not in held and variant.swapped() not in held for held in places)
+    return sum(variant in held or variant.swapped() in held for held in places) in (1, 2)
 
 
 # Promise 3, as far as it shows outside: no difference of results isolates a site, and nothing that

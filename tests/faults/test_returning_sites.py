@@ -149,7 +149,8 @@ class TestArchive:
     """The whole machine's disk goes, and with it the history of scans kept beside the state."""
 
     @pytest.fixture(scope="class")
-    def data(self, tmp_path_factory):
+    @classmethod
+    def data(cls, tmp_path_factory):
         """A batch needs the history only for variants with missing calls, after a scan of a subset."""
         # The cases share it, so that the checker refits each distinct row only once.
         folder = tmp_path_factory.mktemp("archive") / "data"

@@ -1,7 +1,9 @@
 """No result or verdict is one person's or one site's own. Holding a scan is a right answer."""
 
+import os
+
 import numpy as np
-from e2e.cluster import SMALL_GROUPS
+from e2e.cluster import SMALL_GROUPS, cofit
 
 from .marker import known_issue, require
 from .study import FIELDS, Study, snps, variant_id, write_records
@@ -100,3 +102,36 @@ def test_a_withdrawal_does_not_show_the_persons_genotypes(start, tmp_path):
     study.file("withdrawn.txt").write_text("a17\n")
     cluster.rebuild()
     require_hidden(study, [17], before, allele_counts(cluster, *MODEL))
+
+
+@known_issue("a row is as many equations as there are other sites, and no fix is known")
+def test_one_of_three_sites_cannot_solve_for_the_others_allele_counts(start, tmp_path):
+    study = Study(tmp_path, sites=3, people=[300, 337, 374])
+    rows = estimates(start(study.write(), SMALL_GROUPS), *MODEL, "--info")
+    assert rows
+    # Every site learns this sum of squares from the null fit.
+    squares = ((study.table.y - study.table.y.groupby(study.home).transform("mean")) ** 2).sum()
+    dosages, solved = {variant_id(v): d for v, d in study.dosages.items()}, 0
+    for row in rows:
+        n, p, true = int(row["N"]), float(row["ALT_FREQ"]), dosages[row["ID"]]
+        within = squares / (float(row["BETA"]) ** 2 + float(row["SE"]) ** 2 * (n - 4))
+        total, own = round(2 * n * p), true[study.at("a")].sum()
+        between = float(row["INFO"]) * n * 2 * p * (1 - p) + total**2 / n - within - own**2 / 300
+        # The other counts satisfy b + c = total - own, and b^2 / 337 + c^2 / 374 = between.
+        b = np.arange(total - own + 1)
+        guess = np.abs(b**2 / 337 + (total - own - b) ** 2 / 374 - between).argmin()
+        solved += guess == true[study.at("b")].sum()
+    require(solved < len(rows) / 2, f"{solved} rows give site a the allele count of site b")
+
+
+@known_issue("the kernels add in an order that depends on their vectors' width", strict=False)
+def test_a_repeat_on_another_processor_does_not_show_one_sites_rounding(start, tmp_path):
+    study = Study(tmp_path)
+    study.table["y"] = (study.table.y > 0) * 1
+    cluster = start(study.write(), STANDARD, workers=1)
+    first = estimates(cluster, *MODEL, "--covar", "age")
+    assert first and estimates(cluster, *MODEL, "--covar", "age") == first
+    cluster.kill("a-worker-1")
+    portable = os.environ | {"COFIT_SIMD": "portable"}
+    cofit("local", "start", "--state", cluster.state, "a-worker-1", env=portable)
+    require(estimates(cluster, *MODEL, "--covar", "age") == first, "the totals differ")

@@ -4,10 +4,10 @@ import shutil
 import sqlite3
 from contextlib import closing
 
-from faults.test_ledger_damage import PAGE, flip, flip_hash, stop_coordinator, tables
+from faults.test_ledger_damage import PAGE, damage, flip, flip_hash, stop_coordinator, tables
 
 from .marker import known_issue, require
-from .support import COORDINATOR, DISEASE, HEIGHT, backup, finish, ledger, try_export
+from .support import COORDINATOR, DISEASE, HEIGHT, answers_soon, backup, finish, ledger, try_export
 
 
 @known_issue("the sites remember the newest entry, and no later one proves its hash")
@@ -51,3 +51,14 @@ def test_a_repair_mends_a_zeroed_page_of_leases(start):
         file.write(bytes(PAGE))
     done = ledger(cluster, "repair", sound, at=damaged)
     require(done.returncode == 0, done.stderr)
+
+
+@known_issue("nothing says what a lost event changed, and no fix is known without a copy")
+def test_scans_run_after_another_scans_event_is_lost(start):
+    cluster = start()
+    finish(cluster, *HEIGHT)
+    finish(cluster, *DISEASE)
+    stop_coordinator(cluster)
+    damage(cluster.state / "ledger", "kind = 'event' AND name LIKE 'submission/%'", mask=255)
+    cluster.start(COORDINATOR)
+    require(answers_soon(cluster, "scan", "submit", *HEIGHT), "no scan is taken")

@@ -392,3 +392,20 @@ async fn a_ledger_that_has_just_passed_one_gibibyte_is_not_called_cut_short() {
     assert_eq!(file.metadata().unwrap().len(), 1 << 30);
     assert_eq!(SqliteLedger::open(copy.path()).await.unwrap().head().await, Ok(head));
 }
+
+/// A known issue.
+#[tokio::test]
+#[should_panic(expected = "the backup fails until a newer entry is witnessed")]
+async fn a_backup_succeeds_just_after_a_failover() {
+    let [former, present, spare] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    for (directory, bodies) in [(&former, &["first", "unacknowledged"][..]), (&present, &["first"])]
+    {
+        let ledger = SqliteLedger::open(directory.path()).await.unwrap();
+        let entries = bodies.iter().zip(0..).map(|(body, n)| batch("a", [n], body));
+        ledger.append(None, entries.collect()).await.unwrap();
+        ledger.confirm(1).await.unwrap();
+        let source = LedgerCopy::open_directory(directory.path()).unwrap();
+        let outcome = backup(&source, spare.path()).await;
+        assert!(outcome.is_ok(), "the backup fails until a newer entry is witnessed");
+    }
+}
