@@ -1,17 +1,17 @@
-# A site that hangs in a freeze or a rebuild is named late
+# A site that hung in a freeze or a rebuild was named late
 
-**Status.** Open.
+**Status.** Fixed.
 
-**Found by.** [The fix for a hung list of traits](traits-hangs.md).
+**Found by.** A review of the limits on requests.
 
-**How it showed.** The command waits 10 minutes for a freeze, and an hour for a rebuild, before it names the silent site. This
-comes from reading the code.
+**How it showed.** The command waited 10 minutes for a freeze, and an hour for a rebuild, before it named the silent
+site.
 
-**Cause.** A sound site can compute for that long, and the command shows no progress.
+**Cause.** A sound site can compute for that long, and the command showed no progress.
 
-**Fix.** None yet. The command could print whom it waits for.
+**Fix.** Both commands now watch the sites over a second connection, and name each that has owed a reply for ten seconds
+without advancing any job. They give up no sooner than before.
 
-**Cost.** None so far.
+**Cost.** A small request every two seconds. A site that is only slow is named too, and the message says that it may be.
 
-**Test.** `tests/known_issues/test_site_faults.py::test_a_freeze_names_a_site_that_hangs`,
-which is expected to fail.
+**Test.** `tests/faults/test_true_causes.py::test_a_rebuild_names_a_site_that_hangs`. A freeze uses the same code.

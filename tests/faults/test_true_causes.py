@@ -5,14 +5,16 @@ import os
 import re
 import shutil
 import signal
+import subprocess
 import time
 from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from e2e.cluster import NO_ADMISSION, Cluster, cofit, paused, processes_under, synth, until
+from e2e.cluster import COFIT, NO_ADMISSION, Cluster, cofit, paused, processes_under, synth, until
 
 from .rig import signal_all
+from .test_blocking import file_system_hangs
 
 FIRST, SECOND, GATEWAY = "coordinator-1", "coordinator-2", "site02-gateway"
 HEIGHT, DISEASE = ("--pheno", "height"), ("--pheno", "disease")
@@ -180,3 +182,19 @@ def test_a_coordinator_whose_reads_hang_gives_up_its_scan(data, tmp_path):
             until(moved, "the other coordinator to take the scan", timeout=100)
         finally:
             signal_all(reader, signal.SIGCONT)
+
+
+def test_a_rebuild_names_a_site_that_hangs(cluster, tmp_path):
+    cluster.wait(cluster.submit(*HEIGHT))
+    path, said = cluster.data / "sites/site02/phenotypes.tsv", tmp_path / "said"
+    aside = shutil.copy2(path, tmp_path / "aside")
+    command = [COFIT, "history", "rebuild", "--profile", cluster.state / "approver.toml"]
+    with file_system_hangs(path, tmp_path / "mount"), open(said, "w") as stderr:
+        rebuild = subprocess.Popen(command, stderr=stderr)
+        try:
+            until(lambda: "site02" in said.read_text(), "the site to be named", timeout=120)
+            assert "waiting for site site02" in said.read_text() and rebuild.poll() is None
+        finally:
+            rebuild.kill()
+            rebuild.wait()
+            os.replace(aside, path)

@@ -5,16 +5,15 @@ A slow machine can change which of two events comes first, so these tests are no
 
 import re
 import signal
-import subprocess
 import time
 from pathlib import Path
 
-from e2e.cluster import cofit, until
+from e2e.cluster import until
 from faults.rig import signal_all
 from faults.test_lost_time import reads_hang
 
 from .marker import inconclusive, known_issue, require
-from .support import DISEASE, HEIGHT, PATIENCE_S, answers_soon, finish, ledger_helpers
+from .support import DISEASE, HEIGHT, answers_soon, finish, ledger_helpers
 
 GATEWAY, SECOND_COORDINATOR = "site02-gateway", "coordinator-2"
 
@@ -51,18 +50,3 @@ def test_a_coordinator_that_is_frozen_in_a_commit_does_not_block_the_other(start
         inconclusive("no pause fell within a commit")
     signal_all(frozen, signal.SIGSTOP)
     require(answers_soon(cluster, "scan", "submit", *DISEASE, seconds=15), "no scan is taken")
-
-
-@known_issue("a freeze says nothing while it waits, since a sound site can compute for minutes")
-def test_a_freeze_names_a_site_that_hangs(start_rig):
-    rig = start_rig(variants=200)
-    variants = rig.folder / "fewer.tsv"
-    lines = (rig.cluster.state / "variants.tsv").read_text().splitlines(keepends=True)
-    variants.write_text("".join(lines[:-1]))
-    words = ("freeze", "--variants", variants, "--profile", rig.cluster.profile)
-    with reads_hang(rig, "site01"):
-        try:
-            said = cofit(*words, check=False, timeout=PATIENCE_S).stderr
-        except subprocess.TimeoutExpired as waiting:
-            said = (waiting.stderr or b"").decode()
-    require("site01" in said, "the site is not named")

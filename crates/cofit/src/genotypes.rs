@@ -11,6 +11,7 @@ use serde_json::json;
 
 use crate::config::{AnalystProfile, GatewayConfig, Loaded, WorkerConfig};
 use crate::output::Printer;
+use crate::waiting::naming_silent_sites;
 
 /// The subcommands of `cofit variants`.
 #[derive(Subcommand)]
@@ -117,7 +118,7 @@ pub(crate) async fn freeze(
     output: &Printer,
 ) -> Result<()> {
     let list = VariantList::read_tsv(&args.variants)?;
-    let freeze = profile.analyst()?.freeze(&list).await?;
+    let freeze = naming_silent_sites(profile.analyst()?, profile.analyst()?.freeze(&list)).await?;
     output.print(
         &format!("freeze {:.12} holds {} variants", freeze.digest, freeze.variants),
         &json!({ "freeze": freeze.digest.to_string(), "variants": freeze.variants }),

@@ -14,6 +14,7 @@ use serde_json::json;
 
 use crate::config::{AnalystProfile, GatewayConfig, Loaded};
 use crate::output::Printer;
+use crate::waiting::naming_silent_sites;
 
 /// The subcommands of `cofit history`.
 #[derive(Subcommand)]
@@ -46,7 +47,9 @@ pub(crate) async fn run(
 ) -> Result<()> {
     match command {
         HistoryCommand::Rebuild { without } => {
-            let report = profile.analyst()?.rebuild_history_without(without).await?;
+            let (observer, mut approver) = (profile.analyst()?, profile.analyst()?);
+            let report =
+                naming_silent_sites(observer, approver.rebuild_history_without(without)).await?;
             output.print(&describe(&report), &report)
         }
         HistoryCommand::Consent { config, subject } => {

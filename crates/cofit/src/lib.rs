@@ -36,6 +36,7 @@ mod reload;
 pub mod scan;
 mod site;
 mod verify;
+mod waiting;
 mod web;
 mod withdrawals;
 
