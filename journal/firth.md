@@ -96,3 +96,11 @@ agrees with the limit. With the null model checked too, 29 of the cohort's 30 ro
 are not the short steps of the model, and where brglm2 halves them depends on the units of the columns.
 
 Two lengths of step are a sample, and a third could end at a third maximum. Fits that stay clearly concave are not climbed twice.
+
+**Two climbs that agree do not show a single end.** In an outside test with heavy tails, 7 of 180 rows had no estimate. On one, two climbs
+with limited steps both ended at 11.7636, and so do the damped steps. But the differential equation, and Fisher scoring in fiftieths of a step, end at
+a higher maximum, at 11.7817. The other six rows also have two ends.
+
+**A damped climb that never settles delays its batch, and cannot stall it.** Its three attempts take at most 8,900 rounds, and those of the penalised null model as many.
+With a build in which no damped climb could settle, a scan of four variants took 24 s instead of 3 s on a busy machine, and completed. At round trips of 80 ms
+that many rounds would take over 20 minutes. The objective's curvature is at most twice the information, so steps of 0.7 cannot swing around a maximum near it.

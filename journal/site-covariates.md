@@ -48,6 +48,7 @@ behaved, and [often missed separation](bugs/separation-missed.md). The sites now
   step is tested for being a certificate of either kind. Plain steps swung from side to side in 39 of 600 cohorts, and primal-dual weights cured that.
 - A loss with a weight of 1 on the wrong side would be simpler, but its totals would show the cases' cross products.
 - A site runs the same search alone on its own columns, before the disclosure checks.
+- A search that rounding leaves undecided is [repeated in other ways](bugs/fit-called-inaccurate.md).
 
 A site must find the same people after losing its disk, and the plan may not list them. So the plan holds the direction's shared
 coefficients, and the site recomputes its own part. The sites check that recomputed direction, and not the search's.

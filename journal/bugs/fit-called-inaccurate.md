@@ -1,23 +1,23 @@
-# A scan can fail as "cannot be fitted accurately" although a fit exists
+# A scan could fail as "cannot be fitted accurately" although a fit exists
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** The generated cohorts of the fix for [separation](separation-missed.md).
 
-**How it showed.** It happened to 4 of 6,000 hostile cohorts, each with a code for missing values beside other
-covariates that separate people.
+**How it showed.** It happened to 7 of 400 cohorts that each had a code for missing values beside other covariates that separate people.
 
-**Cause.** Rounding leaves open both whether the maximum exists and whether those left out are separated.
+**Cause.** The code's rounding left the search for separation undecided, in four ways. A site's own columns are mixed with the code, and
+lose digits. The shared columns kept the errors of every earlier step. The coded people magnify a step's error, and so seemed to move against their
+status. And a direction with a trace of a shared code in it failed the sites' last check.
 
-In the test's cohort, one site's own search cannot end before the coded people have come to rest, about 1e9 out. From
-there on, the moves against people's outcomes stay at two to four times the search's estimate of its rounding, so no step counts
-as separating.
+**Fix.** The allowance for rounding is unchanged, since a larger one could take a code for separation. A search that has no answer is repeated instead.
+The second search computes its columns afresh at each step. It also measures how far out a person must be for a move back not to count, where the
+first assumes the worst. After that, each shared covariate is left out in turn, because whatever separates people without it also does so with it.
+A site does the same with its own covariates. The pooled search never leaves out a site covariate, since the difference of its totals could be one site's own.
 
-**Fix.** None yet. Iterative refinement of the own columns' step changed no outcome in 200 such cohorts, so the error
-is probably in the columns themselves. A larger allowance for rounding could take a code for separation, and so give wrong
-rows instead of a failed scan.
+**Cost.** A scan that would have failed takes about 200 more small rounds for each further search, and [reveals their totals](../../docs/protocol.md).
+Other scans take the same rounds as before. A scan still fails if no search has an answer.
 
-**Cost.** None so far, since nothing has changed.
-
-**Test.** `tests/known_issues/test_firth.py::test_a_code_for_missing_values_beside_other_separation_is_fitted`,
-which is expected to fail.
+**Test.** `test_a_code_beside_covariates_that_separate_people` in `tests/e2e/test_separation.py`. Its reference solves the linear programme in exact
+arithmetic, because scipy's solver failed or erred on about one such cohort in twelve.
+Of 2,400 fresh cohorts with a code, 2,399 kept exactly the people that it keeps. [One failed](only-case-has-a-code.md) for another reason.

@@ -1,9 +1,11 @@
 """Firth's fit ends where the documented climb does, also where there are other maxima."""
 
+from unittest import mock
+
 import numpy as np
 import pandas as pd
 import pytest
-from oracle import Data, Scan, compare, read_results
+from oracle import Data, Design, Scan, compare, expected_rows, fast, read_results
 from oracle.extended import EXTENDED
 from scipy.special import expit
 from threadpoolctl import threadpool_limits
@@ -40,12 +42,35 @@ def test_site_covariates_at_sites_with_a_few_cases(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("cohort", "variant", "model"), [(2, 47, "heavy tails"), (3, 55, "skewed")]
+    ("cohort", "variants", "model"),
+    [(2, [3, 7, 17, 27, 47], "heavy tails"), (3, [3, 7, 17, 27, 55], "skewed")],
 )
-def test_a_covariate_with_a_heavy_tail(tmp_path, cohort, variant, model):
-    """Arbitrarily short steps and the reference's end at different maxima, so neither is published."""
-    data = write_cohort(tmp_path / "data", [1, cohort], [variant])
-    assert check(data, tmp_path / "state", SCANS[model]).kinds == {"NO_CONVERGENCE": 1}
+def test_a_covariate_with_a_heavy_tail(tmp_path, cohort, variants, model):
+    """For the last variant, arbitrarily short steps and brglm2's end at different maxima, so
+    neither is published. brglm2 knows nothing of that rule, and confirms the other estimates."""
+    data, scan = write_cohort(tmp_path / "data", [1, cohort], variants), SCANS[model]
+    with Cluster(data, tmp_path / "state", RULES) as cluster:
+        rows = read_results(cluster.scan(*scan.arguments()))
+    assert [row["METHOD"] for row in rows] == ["FIRTH"] * 4 + ["NA"]
+    data = Data(data)
+    with threadpool_limits(1):
+        compare(data, scan, rows, jobs=1).require()
+        design, listed = Design(data, scan, data.sites), list(data.listed)
+        *fits, damped = (row.fit for row in expected_rows(data, design, listed, 0, "reference", 1))
+        with mock.patch.object(fast, "_damped_steps_end_elsewhere", return_value=False):
+            (short,) = expected_rows(data, design, listed[-1:], 0, "fast", 1)
+    for row, fit in zip(rows, fits):
+        assert (float(row["BETA"]), float(row["SE"])) == pytest.approx(fit[1:3], abs=1e-6, rel=0)
+    assert abs(short.fit.beta - damped.beta) > 1e-3
+
+
+def test_a_site_with_one_case_and_one_control_holds_no_fit_on_a_saddle_point(tmp_path):
+    """Symmetry leads the climb to a saddle point between two maxima with one BETA."""
+    site, y = np.r_[0, 0, 1 + np.arange(200) // 100], np.r_[1, 0, np.arange(200) % 2]
+    dosages = np.r_[0, 1, y[2:] * (np.arange(200) % 3 > 0)] / 2
+    data = write_sites(tmp_path / "data", site, pd.DataFrame({"y": y}), [dosages])
+    scan = Scan("y", site_intercepts=True, min_carriers=0)
+    assert check(data, tmp_path / "state", scan).kinds == {"FIRTH": 1}
 
 
 @pytest.mark.skipif(np.finfo(EXTENDED).eps > 1e-18, reason="there is no extended precision")
@@ -55,7 +80,8 @@ def test_an_estimate_is_right_or_absent_where_the_objective_is_flat(tmp_path):
     model = Model("few", site_intercepts=True, conditioned=True)
     with Cluster(cohort.write(tmp_path / "data"), tmp_path / "state", RULES) as cluster:
         rows = read_results(cluster.scan(*model.arguments()))
-    assert cohort.compare(rows, cohort.fits(model)).require().kinds["ML"] == 1
+    kinds = cohort.compare(rows, cohort.fits(model)).require().kinds
+    assert kinds["ML"] == 1 and not kinds["without a reference"]
 
 
 def test_a_trait_that_a_covariate_nearly_decides(tmp_path):

@@ -4,11 +4,13 @@ import numpy as np
 import pandas as pd
 import pytest
 from oracle import Data, Model, compare_model, read_results
+from oracle.separation import exactly_separated
 from threadpoolctl import threadpool_limits
 
 from . import separations
 from .cluster import NO_ADMISSION, SMALL_GROUPS, Cluster
 from .cohorts import write_phenotypes, write_vcf
+from .rounding_cohort import write_sites
 from .test_site_covariates import notices_with, outcome
 
 SITE = np.repeat(range(4), [2400, 1800, 1200, 600])
@@ -145,6 +147,35 @@ def test_a_drawn_model_gives_the_pooled_fit(data, cluster, number):
     names = {option: [f"{name}_{number}" for name in getattr(drawn, option)] for option in options}
     model = Model(f"trait_{number}", site_intercepts=drawn.site_intercepts, **names)
     assert check(data, cluster, model)["people"] == drawn.kept().sum()
+
+
+CODED = {
+    "a site's own search is undecided": (130, "difference code"),
+    "the shared columns keep earlier errors": (297, "difference code"),
+    "the coded people seem to move back": (187, "difference code"),
+    "a shared code spoils the direction": (411, "one_sex code difference"),
+    "the code makes their level collinear": (881, "level code difference"),
+}
+
+
+@pytest.mark.parametrize("name", CODED)
+def test_a_code_beside_covariates_that_separate_people(tmp_path, name):
+    """The rows must be those of a consortium that has only the people who are not separated."""
+    (seed, kinds), site = CODED[name], np.repeat(range(3), [900, 600, 300])
+    kinds = [getattr(separations, kind) for kind in kinds.split()]
+    drawn = separations.draw(np.random.default_rng(seed), site, kinds)
+    kept = ~exactly_separated(drawn.design(), drawn.trait)
+    table = pd.DataFrame({"y": drawn.trait, **drawn.covar, **drawn.site_covar})
+    dosages = np.random.default_rng(0).binomial(2, 0.3, (2, len(site)))
+    model = Model("y", list(drawn.covar), site_covar=list(drawn.site_covar), site_intercepts=True)
+    fits = []
+    for label, who in {"everybody": site >= 0, "the-others": kept}.items():
+        data = write_sites(tmp_path / label, site[who], table[who], dosages[:, who])
+        with Cluster(data, tmp_path / f"state-{label}", NO_ADMISSION) as cluster:
+            rows = read_results(cluster.scan(*model.arguments()))
+        fits.append([[float(row[column]) for column in ("N", "BETA", "SE")] for row in rows])
+    assert fits[0][0][0] == kept.sum() < len(site)
+    assert np.abs(np.subtract(*fits)).max() < 1e-6
 
 
 def test_a_hold_says_that_separation_can_be_its_cause(data, tmp_path):

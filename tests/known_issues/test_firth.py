@@ -12,12 +12,12 @@ from .marker import known_issue, require
 from .study import Study, snps
 
 
-@known_issue("rounding leaves both checks of the model without any variant open", strict=False)
-def test_a_code_for_missing_values_beside_other_separation_is_fitted(start, tmp_path):
+@known_issue("every weight at one site is zero in float64", strict=False)
+def test_a_site_whose_only_case_has_a_code_for_missing_values_is_fitted(start, tmp_path):
     study = Study(tmp_path, snps(2), sites=3, people=[900, 600, 300])
     site = np.unique(study.home, return_inverse=True)[1]
-    kinds = [separations.difference, separations.code]
-    drawn = separations.draw(np.random.default_rng(130), site, kinds)
+    kinds = [separations.dose, separations.code]
+    drawn = separations.draw(np.random.default_rng(5522), site, kinds)
     study.table = study.table.assign(y=drawn.trait, **drawn.covar, **drawn.site_covar)
     options = {"site_intercepts": drawn.site_intercepts, "site_covar": list(drawn.site_covar)}
     cluster = start(study.write())

@@ -118,8 +118,35 @@ def _firth(x, y, start, hold_last=False):
 
     With `hold_last`, the genotype's coefficient stays where it starts.
     """
-    end = _follow_climb(x, y, start, hold_last)
+    end = _climb_past_saddles(x, y, start, hold_last)
     return None if end is None or _damped_steps_end_elsewhere(x, y, start, end, hold_last) else end
+
+
+def _climb_past_saddles(x, y, start, hold_last):
+    """Exact symmetry can hold a climb on a saddle point. It then goes on to both sides, and has an
+    end only if they give the same estimate and objective."""
+    end = _follow_climb(x, y, start, hold_last)
+    if end is None or (push := _way_off_saddle(x, y, end, hold_last)) is None:
+        return end
+    one, other = (_climb_past_saddles(x, y, end.coefficients + p, hold_last) for p in (push, -push))
+    if one is None or other is None:
+        return None
+    apart = abs(one.coefficients[-1] - other.coefficients[-1]) * one.root[-1, -1]
+    return one if apart < 1e-7 and abs(one.value - other.value) < 1e-6 else None
+
+
+def _way_off_saddle(x, y, point, hold_last):
+    """A short move along which the objective curves upwards, if there is one."""
+    axes = _free_rows(point, hold_last)
+
+    def curvature(axis):
+        length = 1e-4 / np.abs(axis @ x).max()
+        there = _Point(x, y, point.coefficients + length * axis, penalised=True)
+        return axes @ (there.gradient - point.gradient) / length
+
+    values, vectors = np.linalg.eigh([curvature(axis) for axis in axes])
+    move = vectors[:, -1] @ axes
+    return 0.05 * move / np.abs(move @ x).max() if values[-1] > 1e-2 else None
 
 
 def _damped_steps_end_elsewhere(x, y, start, end, hold_last):

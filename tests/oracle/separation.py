@@ -1,5 +1,8 @@
 """Finds the people whose fitted probability in the null model tends to 0 or 1."""
 
+import math
+from fractions import Fraction
+
 import numpy as np
 from scipy import optimize, sparse, special
 
@@ -23,6 +26,46 @@ def separated(x, y):
     )
     assert found.success, found.message
     return found.x[columns:] > 0.5
+
+
+def exactly_separated(x, y):
+    """The same in exact arithmetic on the values' decimals, which a code such as 9999999 needs."""
+    margins = np.array([_as_integers(row) for row in x * (2 * y - 1)], object).T
+    found = np.zeros(len(y), bool)
+    while not found.all() and (moves := _separating_moves(margins[~found])).any():
+        found[~found] = moves > 0
+    return found
+
+
+def _as_integers(values):
+    exact = [Fraction(str(value)) for value in values]
+    unit = math.lcm(*(value.denominator for value in exact))
+    return [int(value * unit) for value in exact]
+
+
+def _separating_moves(margins):
+    """Each person's move along a separating combination, or zeros if there is none.
+
+    The first phase of the simplex method looks for multipliers of at least 1 that make the margins
+    cancel. If there are none, its prices are such a combination (Farkas's lemma).
+    """
+    target = -margins.sum(axis=0)
+    margins, count = margins * np.where(target < 0, -1, 1).astype(object), len(target)
+    # Each row has a basic variable's value and a row of the basis's inverse.
+    table = np.c_[np.abs(target), np.eye(count, dtype=int).astype(object)] * Fraction(1)
+    is_artificial = np.ones(count, bool)
+    while is_artificial.any():
+        prices = np.array(_as_integers(table[is_artificial, 1:].sum(axis=0)), object)
+        moves = -(margins @ prices)
+        if moves.min() >= 0:
+            return moves
+        column = table[:, 1:] @ margins[moves.argmin()]
+        # The lexicographic rule prevents cycling.
+        row = min(np.flatnonzero(column > 0), key=lambda k: tuple(table[k] / column[k]))
+        pivot = table[row] / column[row]
+        table = table - np.outer(column, pivot)
+        table[row], is_artificial[row] = pivot, False
+    return np.zeros(len(margins))
 
 
 def _has_moderate_maximum(x, y):

@@ -11,7 +11,7 @@ import pytest
 from e2e.cohorts import FORMATS, export, write_phenotypes, write_vcf
 from scipy import integrate, special
 
-from oracle import Data, Design, Scan, Variant, compare, expected_rows, tails
+from oracle import Data, Design, Scan, Variant, compare, expected_rows, fast, tails
 from oracle.comparison import COLUMNS
 from oracle.rows import passes_carrier_filter
 
@@ -74,7 +74,7 @@ def right_rows(data):
 )
 def test_numpy_agrees_with_statsmodels_and_brglm2(data, scan, methods):
     design, variants = Design(data, scan, data.sites), variants_of(data)
-    fast = expected_rows(data, design, variants, 0, "fast", jobs=2)
+    quick = expected_rows(data, design, variants, 0, "fast", jobs=2)
     reference = expected_rows(data, design, variants, 0, "reference", jobs=1)
     collinear = 1 + ("age" in scan.covar)
     assert Counter(row.status for row in reference) == {
@@ -82,9 +82,18 @@ def test_numpy_agrees_with_statsmodels_and_brglm2(data, scan, methods):
         "COLLINEAR": collinear,
     }
     assert {row.fit.method for row in reference if row.fit} == methods
-    for ours, theirs in zip(fast, reference):
+    for ours, theirs in zip(quick, reference):
         assert ours.status == theirs.status
         assert ours.fit == pytest.approx(theirs.fit, abs=1e-8)
+
+
+def test_numpy_goes_on_from_a_saddle_point():
+    """The first site has one case and one control, and its intercept's gradient is exactly zero."""
+    y, first = np.r_[1, 0, np.arange(200) % 2] * 1.0, np.r_[1, 1, np.zeros(200)]
+    x = np.vstack([first, 1 - first, np.r_[-1, 1, 2 * y[2:] * (np.arange(200) % 3 > 0)]])
+    end = fast._firth(x, y, np.zeros(3))
+    for move in 0.01 * np.r_[np.eye(3), -np.eye(3)]:
+        assert fast._Point(x, y, end.coefficients + move, penalised=True).value < end.value
 
 
 def test_who_and_what_is_left_out(data):

@@ -68,7 +68,8 @@ fn check_by(settings: KernelSettings, cohort: &PooledCohort, min_carriers: u32) 
 }
 
 /// Lets at most `max_absent` rows lack an estimate, if their SE is so large that float64's rounding
-/// can move BETA by over 1e-6. Any other may lack one only if the oracle's climbs end apart.
+/// can move BETA by over 1e-6. Any other may lack one only if the oracle's climbs end apart,
+/// and only a few may do so: the oracle judges that by the same rule as the program.
 fn check_all_but(
     max_absent: usize,
     settings: KernelSettings,
@@ -80,7 +81,7 @@ fn check_all_but(
     assert!(scan.rows.iter().map(|row| row.variant as usize).eq(0..cohort.variants.len()));
     // Where a variant all but decides the trait, Firth's objective has several maxima, and the
     // oracle's usual steps can be too long. Such a row must be the end of its careful climb.
-    let (refitted, absent) = (AtomicUsize::new(0), AtomicUsize::new(0));
+    let [refitted, absent, two_ended] = [0; 3].map(AtomicUsize::new);
     let row_error = |row: &Row| {
         let mut expected = oracle.fit(row.variant as usize, min_carriers as usize);
         if let (Outcome::NoConvergence(_), Expected::Fit { se, .. }) = (row.outcome, expected)
@@ -95,6 +96,7 @@ fn check_all_but(
             && oracle.has_two_ends(row.variant as usize)
         {
             println!("variant {} has two ends", row.variant);
+            two_ended.fetch_add(1, Ordering::Relaxed);
             return 0.0;
         }
         if penalised && TOLERANCE < error(row, &oracle, expected) {
@@ -114,7 +116,8 @@ fn check_all_but(
         scan.rows.len()
     );
     assert!(worst <= TOLERANCE);
-    let absent = absent.into_inner();
+    let (absent, two_ended) = (absent.into_inner(), two_ended.into_inner());
+    assert!(two_ended <= (firth / 8).min(6), "{two_ended} rows have two ends");
     println!("{absent} without an estimate");
     assert!(absent <= max_absent, "{absent} rows have no estimate");
     scan

@@ -146,6 +146,13 @@ impl Basis {
         }
     }
 
+    /// Returns an unmixed basis of all but the covariate with this index among those requested.
+    pub(super) fn without(&self, place: usize) -> Self {
+        let mut sources = self.sources.clone();
+        sources.retain(|source| source.place() != Some(place));
+        Self { mix: PackedTriangle::identity(sources.len()), sources }
+    }
+
     /// Returns the number of shared columns.
     pub(crate) fn column_count(&self) -> usize {
         self.sources.len()

@@ -10,7 +10,7 @@ use cofit_core::{Columns, SecureSum};
 use super::leverage::LeverageMoments;
 use super::newton::{self, MAX_SQUARED_LENGTH, Steps};
 use super::null_columns::NullColumns;
-use super::search::{Finding, search};
+use super::search::{Effort, Finding, search};
 use super::{AnalysedData, NullFitError, NullModel, add, separation};
 use crate::linalg::{PackedTriangle, dot, total};
 use crate::logistic::LogisticTerms;
@@ -32,16 +32,30 @@ pub(super) async fn fit_logistic(
         return Ok(share);
     }
     *null = unfitted;
-    match search(data, null.basis.clone(), null.outcome_scale.centre, sum).await {
-        Finding::Maximum => {
-            fit_and_check(null, data, Steps::Limited, sum).await.ok_or(NullFitError::Inaccurate)
+    let (all, rate) = (null.basis.clone(), null.outcome_scale.centre);
+    // Whatever separates people without one of the covariates also does so with it. That helps if the
+    // covariate has a code for missing values.
+    let fewer = Vec::from_iter(all.covariates().map(|place| (Effort::Careful, Some(place))));
+    for (effort, left_out) in [vec![(Effort::Usual, None), (Effort::Careful, None)], fewer].concat()
+    {
+        let basis = left_out.map_or_else(|| all.clone(), |place| all.without(place));
+        match search(data, basis, rate, effort, sum).await {
+            Finding::Maximum if left_out.is_none() => {
+                let share = fit_and_check(null, data, Steps::Limited, sum).await;
+                return share.ok_or(NullFitError::Inaccurate);
+            }
+            // Offsets change nobody's separation, and the fit without them has found a maximum.
+            Finding::Separated(_) if null.offset.is_some() => break,
+            Finding::Separated(direction) => {
+                match separation::explain(direction, columns, sum).await {
+                    NullFitError::Inaccurate => {}
+                    explained => return Err(explained),
+                }
+            }
+            Finding::Maximum | Finding::Undecided => {}
         }
-        // Offsets change nobody's separation, and the fit without them has found a maximum.
-        Finding::Separated(direction) if null.offset.is_none() => {
-            Err(separation::explain(direction, columns, sum).await)
-        }
-        Finding::Separated(_) | Finding::Undecided => Err(NullFitError::Inaccurate),
     }
+    Err(NullFitError::Inaccurate)
 }
 
 /// Fits `null`, and checks the design that each site computes from it. After [`Steps::Whole`], the

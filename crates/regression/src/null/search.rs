@@ -62,11 +62,21 @@ pub(super) struct Direction {
     pub moves: Vec<f64>,
 }
 
+/// How much a search does against the rounding that a code for missing values brings.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Effort {
+    Usual,
+    /// Each step computes the shared columns afresh, so that they do not keep the earlier steps'
+    /// errors, and measures how far out is far.
+    Careful,
+}
+
 /// Searches the span of the own columns and those of `basis`. `rate` is the pooled case rate.
 pub(super) async fn search(
     data: &AnalysedData<'_>,
     mut basis: Basis,
     rate: f64,
+    effort: Effort,
     sum: &mut impl SecureSum,
 ) -> Finding {
     let signs = signs(data);
@@ -104,7 +114,11 @@ pub(super) async fn search(
             return Finding::Maximum;
         }
 
-        let bounds = MoveBounds::pooled(&moves, &predictor, rounding, nearest, sum).await;
+        let far = match effort {
+            Effort::Usual => MAX_NEAR_PREDICTOR,
+            Effort::Careful => worst_misfit(&predictor, &signs, sum).await.min(MAX_NEAR_PREDICTOR),
+        };
+        let bounds = MoveBounds::pooled(&moves, &predictor, far, rounding, nearest, sum).await;
         if let Some(threshold) = bounds.separating_move() {
             let scaled = |values: &[f64]| values.iter().map(|value| value / threshold).collect();
             let (shared, moves) = (scaled(&shared), scaled(&moves));
@@ -122,8 +136,27 @@ pub(super) async fn search(
             break;
         };
         all_rounding += length * rounding;
+        if effort == Effort::Careful {
+            columns = basis.columns(data);
+        }
     }
     found.map_or(Finding::Undecided, Finding::Separated)
+}
+
+/// Returns a pooled bound, of at least 1, on how far the predictor puts anybody on the wrong side.
+///
+/// Somebody who is n times that far on the right side may be moved back by n times the tolerance. Adding
+/// a little of the predictor would undo that move, and cost the others no more than the tolerance.
+async fn worst_misfit(predictor: &[f64], signs: &[f64], sum: &mut impl SecureSum) -> f64 {
+    let mine = predictor.iter().zip(signs).map(|(at, sign)| -at * sign).fold(1.0, f64::max);
+    powers_of_two_above([mine], sum).await[0]
+}
+
+/// How far a direction moves each analysed sample towards their outcome.
+pub(super) struct Moves {
+    pub certain: Vec<f64>,
+    /// The samples whose move may be rounding error, with that move. It is zero in `certain`.
+    pub doubtful: Vec<(usize, f64)>,
 }
 
 /// Returns how far a separating direction moves each analysed sample towards their outcome, given
@@ -131,7 +164,7 @@ pub(super) async fn search(
 ///
 /// The site fits its own columns ever further along the direction, where the separated people lose
 /// their weights. What those columns then leave of the direction is zero for all other people.
-pub(super) fn moves_along(data: &AnalysedData, mut shared: Vec<f64>) -> Vec<f64> {
+pub(super) fn moves_along(data: &AnalysedData, mut shared: Vec<f64>) -> Moves {
     let signs = signs(data);
     let mut at_start = vec![starting_point(data, 0.5); signs.len()];
     if data.own.rank() > 0 && largest(&shared) > 0.0 {
@@ -153,12 +186,13 @@ pub(super) fn moves_along(data: &AnalysedData, mut shared: Vec<f64>) -> Vec<f64>
     // are near move them in proportion. Such a move does not count.
     let near = moves.iter().zip(&at_start).filter(|(_, at)| at.abs() < MAX_NEAR_PREDICTOR);
     let error = near.map(|(moved, _)| -moved).fold(0.0, f64::max);
-    for (moved, at) in moves.iter_mut().zip(&at_start) {
+    let mut doubtful = Vec::new();
+    for (sample, (moved, at)) in moves.iter_mut().zip(&at_start).enumerate() {
         if at.abs() >= MAX_NEAR_PREDICTOR && moved.abs() < 100.0 * error * at.abs() {
-            *moved = 0.0;
+            doubtful.push((sample, std::mem::take(moved)));
         }
     }
-    moves
+    Moves { certain: moves, doubtful }
 }
 
 /// Pooled bounds on how a step moves people, each within a factor of two.
@@ -179,12 +213,13 @@ impl MoveBounds {
     async fn pooled(
         moves: &[f64],
         predictor: &[f64],
+        far: f64,
         rounding: f64,
         nearest: f64,
         sum: &mut impl SecureSum,
     ) -> Self {
         // Somebody with an extreme value is far out, and the step's own errors move them the more.
-        let adverse = |(moved, at): (&f64, &f64)| -moved / (1.0 + at.abs() / MAX_NEAR_PREDICTOR);
+        let adverse = |(moved, at): (&f64, &f64)| -moved / (1.0 + at.abs() / far);
         let adverse = moves.iter().zip(predictor).map(adverse).fold(0.0, f64::max);
         let furthest = moves.iter().copied().fold(0.0, f64::max);
         let mine = [adverse, adverse - rounding, rounding, nearest.recip(), furthest];

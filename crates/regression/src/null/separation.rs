@@ -12,7 +12,7 @@ use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
 use super::basis::Basis;
-use super::search::{Direction, Finding, moves_along, search};
+use super::search::{Direction, Effort, Finding, Moves, moves_along, search};
 use super::sharing::{covariate_of, with_reference_levels};
 use super::{AnalysedData, NullFitError, add};
 use crate::logistic::LogisticTerms;
@@ -22,6 +22,9 @@ const MIN_SEPARATED_MOVE: f64 = 0.5;
 /// A direction that a site has recomputed is wrong if it moves somebody against their outcome by more
 /// than this.
 const MAX_ADVERSE_MOVE: f64 = 1e-2;
+/// Without one of the site covariates, a direction still separates if it moves nobody against their
+/// outcome by more than this. Tuned: a site's recomputed direction has errors of up to 1e-9.
+const MAX_ADVERSE_MOVE_WITH_FEWER: f64 = 1e-8;
 /// In a separation that release 0.2.0 found, a separated person's residual is also below this.
 const MAX_SEPARATED_RESIDUAL: f64 = 1e-6;
 
@@ -50,7 +53,23 @@ impl Separation {
     }
 
     /// Returns how far the direction moves each analysed sample towards their outcome.
+    ///
+    /// A code for missing values in a site covariate can leave the moves of those who have it in doubt.
+    /// They count if the direction also separates those people without that covariate. A later search
+    /// may not find them, since the code can make the column that separates them collinear.
     fn moves(&self, columns: &Columns) -> Vec<f64> {
+        let Moves { mut certain, mut doubtful } = self.moves_with_doubts(columns);
+        doubtful.retain(|&(_, moved)| moved > MIN_SEPARATED_MOVE);
+        for place in (0..columns.site_covariates.len()).filter(|_| !doubtful.is_empty()) {
+            let other = self.moves_with_doubts(&without_site_covariate(columns, place)).certain;
+            if other.iter().all(|&moved| moved >= -MAX_ADVERSE_MOVE_WITH_FEWER) {
+                doubtful.iter().for_each(|&(at, _)| certain[at] = certain[at].max(other[at]));
+            }
+        }
+        certain
+    }
+
+    fn moves_with_doubts(&self, columns: &Columns) -> Moves {
         let data = AnalysedData::of(columns, None);
         let combine = |coefficients: &[f64]| {
             let (intercept, slopes) = coefficients.split_first().unwrap_or((&0.0, &[]));
@@ -69,7 +88,8 @@ impl Separation {
         let moved = |((change, residual), y): ((&f64, f64), &f64)| {
             (2.0 * y - 1.0) * change * f64::from(residual.abs() < MAX_SEPARATED_RESIDUAL)
         };
-        change.iter().zip(residuals).zip(&data.outcome).map(moved).collect()
+        let certain = change.iter().zip(residuals).zip(&data.outcome).map(moved).collect();
+        Moves { certain, doubtful: Vec::new() }
     }
 
     /// Returns the notice that tells the analyst of an admitted scan who was left out.
@@ -151,13 +171,32 @@ pub fn leave_out_separated(columns: &mut Columns) {
 
 /// Returns each analysed sample's move along a separating combination of the own columns, or nothing
 /// if none is found. The null fit checks these columns again, so an undecided search goes no further.
+///
+/// A code for missing values can keep the search undecided, by the rounding that it brings. Whatever
+/// separates people without one of the covariates also does so with it, so each is left out in turn.
 fn moves_along_own_columns(columns: &Columns) -> Vec<f64> {
-    let (data, mut alone) = (AnalysedData::of(columns, None), local_sums(1).remove(0));
-    let finding = search(&data, Basis::empty(), 0.5, &mut alone).now_or_never();
-    match finding.expect("a sum over one site does not wait") {
-        Finding::Separated(direction) => direction.moves,
-        Finding::Maximum | Finding::Undecided => Vec::new(),
+    let moves = |finding| match finding {
+        Finding::Separated(Direction { moves, .. }) => Some(moves),
+        Finding::Maximum | Finding::Undecided => None,
+    };
+    let without = |place| moves(search_own_columns(&without_site_covariate(columns, place)));
+    match search_own_columns(columns) {
+        Finding::Undecided => (0..columns.site_covariates.len()).find_map(without),
+        finding => moves(finding),
     }
+    .unwrap_or_default()
+}
+
+fn without_site_covariate(columns: &Columns, place: usize) -> Columns {
+    let mut fewer = columns.clone();
+    fewer.site_covariates.remove(place);
+    fewer
+}
+
+fn search_own_columns(columns: &Columns) -> Finding {
+    let (data, mut alone) = (AnalysedData::of(columns, None), local_sums(1).remove(0));
+    let finding = search(&data, Basis::empty(), 0.5, Effort::Usual, &mut alone);
+    finding.now_or_never().expect("a sum over one site does not wait")
 }
 
 /// Says for each analysed sample whether it is in a level, of a categorical or two-valued site
