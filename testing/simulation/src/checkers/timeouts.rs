@@ -76,6 +76,14 @@ fn first_answers_while_hung(trace: &Trace, outage: &SiteOutage, scan: &ScanId) -
     first.into_values().collect()
 }
 
+/// Returns when `scan` first asked a hung site for a batch. Until then the scan was not waiting for
+/// it, since an admission and a plan read no genotypes.
+fn first_batch_while_hung(trace: &Trace, outage: &SiteOutage, scan: &ScanId) -> Option<Instant> {
+    let jobs = trace.jobs.values().filter(|job| outage.is_hung && job.sites.contains(&outage.site));
+    let batches = jobs.filter(|job| job.batch.iter().any(|(of, _)| of == scan));
+    batches.filter_map(|job| job.started).min().filter(|at| outage.period.contains(at))
+}
+
 /// Checks that no scan waited much longer than its timeout for a site that stayed at fault.
 pub(super) fn lost_sites_time_out(trace: &Trace) -> CheckResult {
     let Some(outage) = &trace.outage else { return Ok(()) };
@@ -90,6 +98,7 @@ pub(super) fn lost_sites_time_out(trace: &Trace) -> CheckResult {
         });
         let answers = first_answers_while_hung(trace, outage, id);
         let starts = [outage.period.start, scan.submitted].into_iter().chain(outage.last_restart);
+        let starts = starts.chain(first_batch_while_hung(trace, outage, id));
         let since =
             starts.chain(answers).chain(commits.map(|commit| commit.at)).max().expect("it has two");
         let deadline = since + request.site_timeout + MAX_TIME_TO_END;
