@@ -88,6 +88,7 @@ impl ColumnReport {
                 return Err(table.error(TableErrorKind::ManySiteLevels(name.clone())));
             }
         }
+        table.check_doubtful_labels(samples, analysis)?;
         let mut private = PrivateCounts::default();
         if let Some(males) = &analysis.males {
             let males = indicator(table, samples, males)?.into_iter().filter(|&is| is == 1.0);

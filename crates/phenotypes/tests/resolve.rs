@@ -143,3 +143,64 @@ fn offsets_cannot_name_a_path() {
     let analysis = Analysis { offsets: Some("../other".into()), ..analysis(&[]) };
     assert!(matches!(resolved(&["IID y;p 1"], &analysis), Err(ModelError::Unsupported(_))));
 }
+
+/// Returns how many of twelve people are analysed, if their column `c` cycles through `labels`.
+fn count_analysed(labels: &[&str], recode: &str, analysis: &Analysis) -> Result<usize, String> {
+    let samples: Vec<String> = (0..12).map(|i| format!("p{i}")).collect();
+    let line = |(id, label)| format!("{id}\t1\t{label}\n");
+    let lines: String = samples.iter().zip(labels.iter().cycle()).map(line).collect();
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("p.tsv");
+    std::fs::write(&path, format!("IID\ty\tc\n{lines}")).unwrap();
+    std::fs::write(folder.path().join("recode.txt"), format!("{recode}\n")).unwrap();
+    let table = cofit_phenotypes::PhenotypeFiles::parse(&path, &[]).unwrap();
+    let (site, mut sum) = ("s".into(), local_sums(1).remove(0));
+    let model = block_on(resolve_model(&table, &site, &samples, analysis, &mut sum));
+    let model = model.map_err(|error| error.to_string())?;
+    let analysed = columns(&table, &samples, &model, &[]).unwrap().analysed;
+    Ok(analysed.into_iter().filter(|&is| is).count())
+}
+
+fn with_filter(filter: &str) -> Analysis {
+    Analysis { filters: vec![filter.parse().unwrap()], ..analysis(&[]) }
+}
+
+#[test]
+fn plink2s_missing_category_must_be_declared_where_its_meaning_matters() {
+    let shared = Analysis { categorical: vec!["c".into()], ..analysis(&[]) };
+    let own = Analysis { site_categorical: vec!["c".into()], ..analysis(&[]) };
+    let own = Analysis { site_intercepts: true, family: Some(Family::Linear), ..own };
+    for analysis in [shared, own] {
+        let count = |recode| count_analysed(&["a", "NONE"], recode, &analysis);
+        assert!(count("").unwrap_err().contains("`c NONE=NA`"));
+        assert_eq!((count("c NONE=NA"), count("c NONE=NONE")), (Ok(6), Ok(12)));
+        assert_eq!(count_analysed(&["a", "none"], "", &analysis), Ok(12));
+        assert_eq!(count_analysed(&["a", "b"], "c b=NONE", &analysis), Ok(12));
+    }
+    let count = |filter, recode| count_analysed(&["a", "b", "NONE"], recode, &with_filter(filter));
+    assert!(count("c!=a", "").is_err());
+    assert_eq!((count("c!=a", "c NONE=NA"), count("c!=a", "c NONE=NONE")), (Ok(4), Ok(8)));
+    assert_eq!((count("c=a", ""), count("c!=NONE", "")), (Ok(4), Ok(8)));
+}
+
+#[test]
+fn an_unknown_sex_is_not_taken_for_female() {
+    let males = Some(cofit_core::ColumnValue { column: "c".into(), label: "1".into() });
+    let analysis = Analysis { males, ..analysis(&[]) };
+    let count = |labels: &[&str], recode| count_analysed(labels, recode, &analysis);
+    for labels in [&["1", "2", "1", "0"][..], &["1", "F", "1", "U"], &["2", "0"], &["1", "NONE"]] {
+        assert!(count(labels, "").unwrap_err().contains("recode.txt"), "{labels:?}");
+    }
+    assert_eq!(count(&["1", "2", "1", "0"], "c 0=NA"), Ok(9));
+    assert_eq!(count(&["1", "2", "1", "0"], "c 0=0"), Ok(12));
+    assert_eq!(count(&["1", "2", "1", "-9"], ""), Ok(9));
+    assert_eq!((count(&["1", "0"], ""), count(&["1", "2"], "")), (Ok(12), Ok(12)));
+}
+
+#[test]
+fn padding_inside_quotes_is_no_part_of_a_label() {
+    let labels = ["\"a  \"", "\"bcd\"", "\" NA\""];
+    assert_eq!(count_analysed(&labels, "", &with_filter("c!=bcd")), Ok(4));
+    assert_eq!(count_analysed(&labels, "", &with_filter("c=a")), Ok(4));
+    assert_eq!(count_analysed(&["\" 9\"", "\"10\""], "", &with_filter("c<10")), Ok(6));
+}

@@ -200,3 +200,16 @@ fn the_copy_brings_back_no_mistake_and_an_old_decision_forgets_no_later_withdraw
     site.list.forget("a").unwrap();
     assert!(site.agree(&mut copy).is_empty());
 }
+
+#[test]
+fn plinks_family_0_is_not_the_end_of_an_id() {
+    let left_out = |text| {
+        let site = Site::new();
+        fs::write(site.path("data/withdrawn.txt"), text).unwrap();
+        site.read(&["a_0", "a_1", "b_0", "c"], &[])
+    };
+    assert_eq!(left_out("0 c\n"), Some((vec![3], false)));
+    assert_eq!(left_out("0 a_0\n"), Some((vec![0], false)));
+    assert_eq!(left_out("b 0\n"), Some((vec![2], false)));
+    assert_eq!(left_out("0\n"), None);
+}

@@ -57,7 +57,9 @@ impl<'a> SampleIndex<'a> {
         let mut index = Self { cohort, by_id: HashMap::new(), by_alias: HashMap::new() };
         for (sample, id) in cohort.samples.iter().map(|id| split_id(id, None).1).enumerate() {
             index.by_id.entry(id).or_default().push(sample);
-            for alias in id.match_indices('_').map(|(at, _)| &id[at + 1..]).chain(as_number(id)) {
+            // A lone 0 is PLINK's FID for no family, and never the IID in `FID_IID`.
+            let ends = id.match_indices('_').map(|(at, _)| &id[at + 1..]).filter(|&end| end != "0");
+            for alias in ends.chain(as_number(id)) {
                 index.by_alias.entry(alias).or_default().push(sample);
             }
         }

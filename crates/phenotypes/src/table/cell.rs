@@ -4,10 +4,11 @@
 /// and are not real measurements.
 pub(crate) const MAX_ABS_VALUE: f64 = 1e60;
 
-/// Returns the cell without padding, or the quotes that R and spreadsheets add.
+/// Returns the cell without padding, or the quotes that R and spreadsheets add. R's `format` pads
+/// inside the quotes.
 pub(super) fn unquoted(cell: &[u8]) -> &[u8] {
     match cell.trim_ascii() {
-        [b'"', inner @ .., b'"'] => inner,
+        [b'"', inner @ .., b'"'] => inner.trim_ascii(),
         trimmed => trimmed,
     }
 }
@@ -19,6 +20,7 @@ fn is_missing(cell: &[u8]) -> bool {
 /// Returns the cell as a label, or `None` if it is missing. Numbers get one spelling, so that one
 /// site's 1.0 matches another's 1, and -0.0 matches 0.
 pub(crate) fn label_of(cell: &[u8]) -> Option<String> {
+    let cell = cell.trim_ascii();
     match number(cell) {
         Some(value) if value.is_nan() => None,
         Some(value) if value.abs() < 1e15 => Some((value + 0.0).to_string()),

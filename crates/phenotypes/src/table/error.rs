@@ -50,6 +50,18 @@ pub(crate) enum TableErrorKind {
         "column {0} has too many different values to pick people by. Add a column of broad classes"
     )]
     Identifying(String),
+    #[error(
+        "column {0} has the label NONE, which plink2 writes for a missing value. The site adds the \
+         line `{0} NONE=NA` to recode.txt, beside its phenotype file, or `{0} NONE=NONE` if it is a \
+         true label. Then submit the scan again"
+    )]
+    UndeclaredNone(String),
+    #[error(
+        "column {0} has several labels besides that of the males, and all would count as female. The \
+         site declares the one for an unknown sex with a line like `{0} 0=NA` in recode.txt, beside \
+         its phenotype file, or with `{0} 0=0` if those people are not male. Then submit the scan again"
+    )]
+    UndeclaredSex(String),
     #[error("has a column named {0}, which is also an expression. Give the column a plain name")]
     NamedLikeExpression(String),
     #[error("has other values for column {0} than the phenotype file. Keep it in one file")]

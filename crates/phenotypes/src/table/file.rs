@@ -149,7 +149,7 @@ impl TableFile {
 }
 
 fn unquoted(cell: &str) -> &str {
-    cofit_core::unquoted(cell.trim_ascii())
+    cofit_core::unquoted(cell.trim_ascii()).trim_ascii()
 }
 
 /// Returns the lines that are neither blank nor `##` comments.

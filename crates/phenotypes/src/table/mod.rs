@@ -3,6 +3,7 @@
 
 mod cell;
 mod copy;
+mod doubtful_labels;
 mod error;
 mod file;
 pub(crate) mod ids;
