@@ -109,6 +109,12 @@ pub enum Error {
          its hash; ask its operator to run `cofit ledger check`"
     )]
     MissingRows,
+    /// The coordinator cannot tell whether it has all the published rows.
+    #[error(
+        "a damaged entry of the ledger may have held rows of this scan; ask the coordinator's \
+         operator to run `cofit ledger check`"
+    )]
+    MayLackRows,
     /// The sites have not accepted this analyst's key, so others could not verify what it signs.
     #[error(
         "half of the sites have yet to accept the edition of the charter that lists your key, so \

@@ -327,17 +327,27 @@ impl ScanReader {
         Ok(batches)
     }
 
+    /// Adds the notices that the plans lack.
+    pub(crate) fn add_notices(&self, results: &mut Results) {
+        // The verdicts of quality control come after the plans, and only the status has them.
+        let later = self.status().notices.iter().filter(|notice| !results.notices.contains(notice));
+        results.notices.extend(later.cloned().collect::<Vec<_>>());
+    }
+
     /// Marks the missing variants of an incomplete scan as refused, and adds the notices that the
     /// plans lack. Call it after the last batch.
     ///
     /// # Errors
     ///
-    /// Returns [`Error::Untrusted`] if the scan is reported as complete but lacks rows.
+    /// Returns [`Error::Untrusted`] if the scan is reported as complete but lacks rows, and
+    /// [`Error::MayLackRows`] if damage to the ledger leaves that open.
     pub fn conclude(&self, results: &mut Results) -> Result<(), Error> {
         let request = &self.snapshot.request.body;
-        // The verdicts of quality control come after the plans, and only the status has them.
-        let later = self.status().notices.iter().filter(|notice| !results.notices.contains(notice));
-        results.notices.extend(later.cloned().collect::<Vec<_>>());
+        self.add_notices(results);
+        // A variant whose row may be lost must not be called refused.
+        if self.snapshot.may_lack_rows {
+            return Err(Error::MayLackRows);
+        }
         match self.status().state {
             ScanState::Incomplete if !request.dry_run => {
                 request.variants.iter().for_each(|variant| results.mark_refused(variant));

@@ -36,8 +36,8 @@ impl Analyst {
     ///
     /// The results of a small scan may be over a list of only its own variants.
     ///
-    /// If the ledger has a damaged batch, this returns all other rows. The last value is the number
-    /// of published rows that are missing.
+    /// If the ledger has a damaged batch, this returns all other rows. The last value is then the
+    /// number of published rows that are known to be missing, which is zero if some only may be.
     ///
     /// # Errors
     ///
@@ -45,19 +45,21 @@ impl Analyst {
     pub async fn results_with_evidence(
         &mut self,
         id: &ScanId,
-    ) -> Result<(Results, Evidence, u64), Error> {
+    ) -> Result<(Results, Evidence, Option<u64>), Error> {
         let snapshot = snapshot(self, id).await?;
         self.wait_until_key_is_accepted().await?;
         if let Some((results, evidence)) = self.look_up_results(&snapshot).await? {
-            return Ok((results, evidence, 0));
+            return Ok((results, evidence, None));
         }
         let mut batches = Vec::new();
         let keep = |batch: CheckedBatch| {
             batches.push(batch.certified);
             false
         };
+        let may_lack_rows = snapshot.may_lack_rows;
         let (results, reader) = read_available(self, snapshot, keep).await?;
         let missing = reader.status().published.saturating_sub(results.published());
+        let missing = (missing > 0 || may_lack_rows).then_some(missing);
         let evidence = Evidence::gather(self.charter(), &reader, &results, batches);
         Ok((results, evidence, missing))
     }
@@ -80,9 +82,13 @@ pub async fn read_results(
         had_enough
     };
     let snapshot = snapshot(source, id).await?;
+    let may_lack_rows = snapshot.may_lack_rows;
     let (results, reader) = read_available(source, snapshot, note_enough).await?;
     if reader.is_behind(&results) && !had_enough {
         return Err(Error::MissingRows);
+    }
+    if may_lack_rows && !had_enough {
+        return Err(Error::MayLackRows);
     }
     Ok((results, reader))
 }
@@ -97,7 +103,10 @@ async fn read_available(
     let (mut reader, mut results) = ScanReader::open(source, snapshot, &frozen).await?;
     while reader.is_behind(&results) {
         let batches = match reader.next_batches(source).await {
-            Err(Error::MissingRows) => return Ok((results, reader)),
+            Err(Error::MissingRows) => {
+                reader.add_notices(&mut results);
+                return Ok((results, reader));
+            }
             batches => batches?,
         };
         for batch in batches {
@@ -107,6 +116,8 @@ async fn read_available(
             }
         }
     }
-    reader.conclude(&mut results)?;
-    Ok((results, reader))
+    match reader.conclude(&mut results) {
+        Ok(()) | Err(Error::MayLackRows) => Ok((results, reader)),
+        Err(error) => Err(error),
+    }
 }

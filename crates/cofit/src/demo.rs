@@ -91,7 +91,7 @@ async fn scan(cluster: &LocalCluster, covariates: &[&str], out: &Path) -> Result
         bail!("the scan is {}: {}", status.state, status.reason.unwrap_or_default());
     }
     let (results, evidence, missing) = analyst.results_with_evidence(&id).await?;
-    ensure!(missing == 0, cofit_client::Error::MissingRows);
+    ensure!(missing.is_none(), cofit_client::Error::MissingRows);
     write_export(&results, Format::Tsv, out, |digest| analyst.sign_evidence(evidence, digest))?;
     Ok(results)
 }

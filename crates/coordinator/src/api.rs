@@ -429,15 +429,25 @@ impl RequestHandler<'_> {
         // to the watermark.
         let upto = *view.witnessed.borrow();
         let mut scan = self.scan(id).await?;
-        view.add_unannounced_plan(&mut scan).await.map_err(request_error)?;
+        let charter = self.coordinator.charter();
+        view.add_unannounced_plans(&mut scan, &charter).await.map_err(request_error)?;
         let (request, site_sets) = ((*scan.request).clone(), scan.site_sets.clone());
         let has_had_refusals = scan.has_had_refusals;
-        let mut status = self.status(scan, upto).await.map_err(request_error)?;
-        view.count_lost_batch(&mut status).await.map_err(request_error)?;
+        let status = self.status(scan, upto).await.map_err(request_error)?;
+        let may_lack_rows = view.may_lack_rows(&status).await.map_err(request_error)?;
         let accepted_losses = view.registry.borrow().accepted_losses.clone();
         let head = *view.head.borrow();
         let head = Signed::new(view.witnessed_form(head), &self.coordinator.identity.get());
-        Ok(Snapshot { head, accepted_losses, request, site_sets, status, upto, has_had_refusals })
+        Ok(Snapshot {
+            head,
+            accepted_losses,
+            request,
+            site_sets,
+            status,
+            upto,
+            has_had_refusals,
+            may_lack_rows,
+        })
     }
 
     async fn status(&self, scan: RegisteredScan, upto: u64) -> Result<ScanStatus, LedgerError> {

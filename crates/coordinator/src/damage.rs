@@ -1,9 +1,11 @@
 //! Keeps a coordinator's answers true while entries of its ledger are damaged.
 
+use std::collections::BTreeMap;
+
 use cofit_core::LedgerPosition;
-use cofit_ledger::{LedgerError, LedgerRecord, RecordFilter};
+use cofit_ledger::{Entry, LedgerError, LedgerRecord, RecordFilter};
 use cofit_protocol::analyst::{ScanState, ScanStatus};
-use cofit_protocol::keys;
+use cofit_protocol::{Certified, CharterChain, Plan, keys};
 
 use crate::evidence::Finding;
 use crate::ledger_view::{LedgerView, RegisteredScan};
@@ -28,9 +30,12 @@ impl LedgerView {
         lock(&self.damaged_event).get_or_insert(sequence);
         let corrected = tokio::task::spawn_blocking(move || record.corrected()).await;
         match corrected.ok().flatten().map(LedgerRecord::into_entry) {
-            Some(cofit_ledger::Entry::Event { body, .. }) => return Some(body),
+            Some(Entry::Event { body, .. }) => return Some(body),
             Some(_) => {}
-            None => drop(lock(&self.skipped_event).get_or_insert(sequence)),
+            None => {
+                lock(&self.skipped_event).get_or_insert(sequence);
+                lock(&self.skipped_events).insert(sequence);
+            }
         }
         None
     }
@@ -130,39 +135,62 @@ impl LedgerView {
         Ok(corrected.ok().flatten().map(|_| head))
     }
 
-    /// Adds the plan on all of a scan's sites, if the event that announced it may have been skipped.
-    pub(crate) async fn add_unannounced_plan(
+    /// Adds the plans of a scan whose announcing events may have been skipped.
+    pub(crate) async fn add_unannounced_plans(
         &self,
         scan: &mut RegisteredScan,
+        charter: &CharterChain,
     ) -> Result<(), LedgerError> {
-        let sites = &scan.request.body.sites;
-        if lock(&self.skipped_event).is_some()
-            && !scan.site_sets.contains(sites)
-            && self.ledger.document(&keys::plan(&scan.id, sites)).await?.is_some()
-        {
-            scan.site_sets.push(sites.clone());
+        let skipped = lock(&self.skipped_events).clone();
+        if skipped.is_empty() {
+            return Ok(());
         }
+        let mut candidates = scan.site_sets.clone();
+        candidates.push(scan.request.body.sites.clone());
+        // A plan is appended together with its event, and just before it.
+        for event in skipped.into_iter().filter(|&event| event > scan.submitted + 1) {
+            let before = self.ledger.records(RecordFilter::Everything, event - 2, event - 1, 0);
+            let before = match before.await {
+                Err(LedgerError::Corrupt(_)) => None,
+                records => records?.pop().filter(LedgerRecord::is_sound),
+            };
+            if let Some(Entry::Document { body, .. }) = before.map(LedgerRecord::into_entry)
+                && let Ok(plan) = Certified::<Plan>::from_bytes(&body)
+            {
+                candidates.extend(plan.verify_outline(charter).map(|plan| plan.sites));
+            }
+        }
+        // Of two plans that contradict each other the older counts, so they keep the ledger's order.
+        let mut plans = BTreeMap::new();
+        for sites in candidates {
+            let key = RecordFilter::Document(keys::plan(&scan.id, &sites));
+            match self.ledger.records(key, 0, u64::MAX, 0).await?.first() {
+                Some(record) => drop(plans.insert(record.position.sequence, sites)),
+                // The reader then reports the lost plan.
+                None if scan.site_sets.contains(&sites) => return Ok(()),
+                None => {}
+            }
+        }
+        scan.site_sets = plans.into_values().collect();
         Ok(())
     }
 
-    /// Makes an export report missing rows if a batch may be lost, as when a stopped scan's claims
-    /// show one that cannot be found. No count covers the loss of the newest batch.
-    pub(crate) async fn count_lost_batch(
-        &self,
-        status: &mut ScanStatus,
-    ) -> Result<(), LedgerError> {
+    /// Returns whether a batch may be lost that the scan's count does not cover, as when a stopped
+    /// scan's claims show one that cannot be found. No count covers the loss of the newest batch.
+    pub(crate) async fn may_lack_rows(&self, status: &ScanStatus) -> Result<bool, LedgerError> {
         if status.state == ScanState::Complete {
-            return Ok(());
+            return Ok(false);
         }
         // A skipped entry may have been a batch, and a copy of the ledger has no claims for that.
         if lock(&self.skipped_event).is_some() && status.published < status.variants {
-            status.published += 1;
-        } else if status.state.has_ended() {
-            match self.ledger.published(&status.id.0).await {
-                Err(LedgerError::Corrupt(_)) => status.published += 1,
-                result => drop(result?),
-            }
+            return Ok(true);
         }
-        Ok(())
+        if !status.state.has_ended() {
+            return Ok(false);
+        }
+        match self.ledger.published(&status.id.0).await {
+            Err(LedgerError::Corrupt(_)) => Ok(true),
+            result => result.map(|_| false),
+        }
     }
 }

@@ -3,7 +3,7 @@
 //! The view is built by replaying the ledger's events in order (event sourcing), so coordinators
 //! that have read to the same position agree.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -168,6 +168,8 @@ pub(crate) struct LedgerView {
     pub damaged_event: Mutex<Option<u64>>,
     /// The first damaged event that had to be skipped. It could have said anything.
     pub skipped_event: Mutex<Option<u64>>,
+    /// All the events that were skipped.
+    pub skipped_events: Mutex<BTreeSet<u64>>,
     /// The head as it was first read, if its entry was damaged. A repair may change that hash.
     pub doubtful_head: Mutex<Option<LedgerPosition>>,
     /// Held while reading new events, so that each is applied once.
@@ -186,6 +188,7 @@ impl LedgerView {
             confirmed_loss: Mutex::default(),
             damaged_event: Mutex::default(),
             skipped_event: Mutex::default(),
+            skipped_events: Mutex::default(),
             doubtful_head: Mutex::default(),
             registry: watch::Sender::default(),
             status: watch::Sender::default(),
@@ -374,6 +377,7 @@ impl LedgerView {
             *lock(&self.recorded_charter) = RecordedCharter::default();
             *lock(&self.damaged_event) = None;
             *lock(&self.skipped_event) = None;
+            lock(&self.skipped_events).clear();
             self.read_new_events(0).await?;
         }
         let required = lock(&self.required).clone();

@@ -278,6 +278,8 @@ pub struct Snapshot {
     pub upto: u64,
     /// Whether the scan has ever been incomplete. If not, no export of it has a `REFUSED` row.
     pub has_had_refusals: bool,
+    /// Whether a damaged entry may have held rows that `status` does not count.
+    pub may_lack_rows: bool,
     /// Describes each loss of ledger entries that the consortium has accepted.
     pub accepted_losses: Vec<String>,
     /// The ledger's newest entry, signed by the coordinator for the analyst to remember.

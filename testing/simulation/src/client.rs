@@ -232,7 +232,7 @@ async fn export(
 ) -> Result<Vec<(f64, f64)>, String> {
     let (results, evidence, missing) =
         analyst.results_with_evidence(id).await.map_err(|error| error.to_string())?;
-    if missing > 0 {
+    if let Some(missing) = missing {
         return Err(format!("{missing} rows are missing"));
     }
     let variants = 0..cluster.dataset.list.len().min(results.list.len());

@@ -104,7 +104,7 @@ pub(crate) async fn results(
         ExportFormat::Parquet => Format::Parquet,
         ExportFormat::Ssf => Format::Ssf,
     };
-    let out = safe_destination(&results, &asked, missing > 0);
+    let out = safe_destination(&results, &asked, missing.is_some());
     let rows =
         write_export(&results, kind, &out, |digest| analyst.sign_evidence(evidence, digest))?;
     let RowCounts { estimates, withheld, .. } = results.counts();
@@ -122,18 +122,24 @@ pub(crate) async fn results(
             eprintln!("notice: for the GWAS Catalog, pass --assembly and name the file .tsv.gz");
         }
     }
+    // The count is null if rows may be missing, but none is known to be.
+    let count = missing.map_or(Some(0), |known| (known > 0).then_some(known));
     let object = json!({ "out": out, "rows": rows, "published": published, "estimates": estimates,
-        "withheld": withheld, "refused": refused, "missing": missing });
+        "withheld": withheld, "refused": refused, "missing": count });
     output.print(&text, &object)?;
     let (out_name, asked_name) = (out.display(), asked.display());
     let kept =
         format!("{asked_name} was left as it is, since it may be the last copy of some rows");
-    ensure!(
-        missing == 0,
-        "{out_name} lacks {missing} published rows: {}{}",
-        cofit_client::Error::MissingRows,
-        if out == asked { String::new() } else { format!("; {kept}") }
-    );
+    if let Some(known) = missing {
+        let lack = match known {
+            0 => format!("may lack published rows: {}", cofit_client::Error::MayLackRows),
+            _ => format!("lacks {known} published rows: {}", cofit_client::Error::MissingRows),
+        };
+        bail!(
+            "{out_name} {lack}{}",
+            if out == asked { String::new() } else { format!("; {kept}") }
+        );
+    }
     ensure!(
         out == asked,
         "the ledger has fewer rows of scan {id} than the earlier export; {kept}, and the ledger's \
