@@ -33,7 +33,7 @@ PHENOTYPE_ERRORS = {
     "trait-unit": ["height"],
     "shuffled-ids": ["height", "disease"],
 }
-GENOTYPE_ERRORS = ["ambiguous-strand", "minor-as-alt", "missing-calls", "lost-heterozygotes"]
+GENOTYPE_ERRORS = ["minor-as-alt", "missing-calls", "lost-heterozygotes"]
 
 
 def named_sites(cluster, trait, model):

@@ -4,6 +4,8 @@
 "complete" with no notice. In prototype figures, a wrong sign turned 208 hits into 99. A check must compare the site with the others, let only a
 verdict out, and not mistake a distant ancestry for an error. [The guide](../docs/quality-control.md) says what the checks are.
 
+The strand is now also [checked at the freeze](bugs/palindromic-snps-flipped.md), by votes that open no frequency.
+
 ## What to compare with
 
 These were rejected by argument, and not built:

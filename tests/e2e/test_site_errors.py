@@ -179,7 +179,6 @@ def test_a_check_that_cannot_be_made_does_not_hold_the_scan_up(tmp_path):
 
 GENOTYPE_ERRORS = {
     "site01": ("strand", "other strand"),
-    "site02": ("ambiguous-strand", "one minus the other sites'"),
     "site03": ("minor-as-alt", "one minus the other sites'"),
     "site04": ("missing-calls", "missing calls"),
     "site05": ("lost-heterozygotes", "Hardy-Weinberg"),
@@ -197,9 +196,10 @@ def test_errors_in_the_genotypes_name_their_sites(tmp_path):
         assert own_report(cluster, "site05")[0] == ["Hardy-Weinberg"]
         assert_only(verdicts(cluster, "--pheno", "height", *MODEL), expected)
         assert_only(verdicts(cluster, "--pheno", "disease", "--chr", "3"), expected)
-        checks, page = own_report(cluster, "site02")
+        checks, page = own_report(cluster, "site03")
         assert checks == ["allele frequencies"] and page.count("<svg") > 20
-        assert "<td>A/T</td>" in page and "<td>A/G</td>" not in page
+        listed = re.findall(r"<td>\w+/\w+</td><td[^>]*>([\d.]+)</td><td[^>]*>([\d.]+)</td>", page)
+        assert listed and all(float(here) < 0.5 < float(others) for here, others in listed)
         assert own_report(cluster, "site06")[0] == []
 
 

@@ -184,7 +184,7 @@ def test_a_scan_leaves_a_coordinator_whose_link_to_one_site_keeps_breaking(new_r
 
 
 def test_a_cancelled_and_resumed_scan_still_checks_the_sites(tmp_path):
-    error, worker = {"site-error": "site02:ambiguous-strand"}, "site01-worker-1"
+    error, worker = {"site-error": "site02:minor-as-alt"}, "site01-worker-1"
     data = synth(tmp_path / "data", sites=6, people=3000, variants=20_000, **error)
     with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
         with paused(cluster.node(name=worker)["pid"]):

@@ -58,8 +58,8 @@ pub use overlap::{Overlap, alleles_clash, unlikely_gap};
 pub use record::{FloatDecoder, QuantisedDecoder};
 pub use simd_level::SimdLevel;
 pub use store::{
-    Chunk, EncodedChunk, IMPORTER_VERSION, Inventory, Shard, Store, StoreRepair, StoreWriter,
-    VariantSummary,
+    Chunk, EncodedChunk, IMPORTER_VERSION, Inventory, RoughFrequency, Shard, Store, StoreRepair,
+    StoreWriter, VariantSummary,
 };
 pub use variants::{
     ChromosomeKey, Excerpt, ExcerptSource, GenomePosition, HAPLOID_X, IdentityProof,

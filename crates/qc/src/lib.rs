@@ -7,6 +7,8 @@
 //! ends in at most one [`SiteWarning`](cofit_core::SiteWarning), and all that it rests on stays in
 //! the site's [`QualityFindings`].
 //!
+//! One check, [`compare_strands`], is made earlier, and stops a freeze.
+//!
 //! The thresholds are judgements. `journal/site-errors.md` has their false alarms and their power.
 //!
 //! # Example
@@ -26,6 +28,7 @@ mod findings;
 mod frequencies;
 mod scan_digest;
 mod sex;
+mod strand;
 mod survey;
 mod trait_scale;
 mod votes;
@@ -35,5 +38,6 @@ pub use findings::{QualityFindings, TraitFindings};
 pub use frequencies::{FrequencyPair, compare_frequencies, frequency_pairs};
 pub use scan_digest::{ScanDigest, ScanObserver};
 pub use sex::{SexColumn, compare_sex_codes, is_sex_column};
+pub use strand::{MIN_STRAND_CALLS, StrandVariant, StrandVerdict, compare_strands};
 pub use survey::{GenotypeCounts, Survey, XCalls, surveyed_chunks};
 pub use trait_scale::compare_trait_scales;

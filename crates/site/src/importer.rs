@@ -342,6 +342,19 @@ impl StoreImporter {
         VariantList::read_tsv(&self.variant_list).map_err(failed)
     }
 
+    /// Returns one bit for each variant, which is set for an A/T or C/G SNP, if the list's file is
+    /// readable and has this `digest`.
+    pub(crate) fn palindromes(&self, digest: Digest) -> Option<Vec<u8>> {
+        let list = self.list().ok().filter(|list| list.digest() == digest)?;
+        let mut bits = vec![0; list.len().div_ceil(8) as usize];
+        for (index, variant) in list.iter().enumerate() {
+            let is_palindromic =
+                variant.trimmed().kind() == cofit_genotypes::AlleleKind::PalindromicSnp;
+            bits[index / 8] |= u8::from(is_palindromic) << (index % 8);
+        }
+        Some(bits)
+    }
+
     fn exclusions(&self) -> Result<Exclusions, ImporterError> {
         Exclusions::read(self.exclude.as_deref(), self.exclude_palindromic).map_err(failed)
     }

@@ -6,6 +6,7 @@
 
 mod chunk;
 mod files;
+mod frequency;
 mod index;
 mod reader;
 mod repair;
@@ -14,6 +15,7 @@ mod writer;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use chunk::{Chunk, EncodedChunk, VariantSummary};
+pub use frequency::RoughFrequency;
 pub use index::{IMPORTER_VERSION, Inventory, Shard};
 pub use reader::Store;
 pub use repair::StoreRepair;

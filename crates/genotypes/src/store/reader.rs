@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex};
 use cofit_core::{Digest, VariantIndex};
 
 use super::chunk::{Chunk, EncodedChunk, SpareBuffers, TableEntry, VariantSummary, table_digest};
+use super::frequency::RoughFrequency;
 use super::index::{DataLayout, INDEX_FILE, Inventory, StoreIndex, data_path};
 use super::locked;
 use crate::StoreError;
@@ -68,6 +69,21 @@ impl Store {
             missing: e.missing,
         };
         Ok(open.entries.iter().map(summary).collect())
+    }
+
+    /// Returns the rough frequency of each variant of a chunk that has `min_calls` calls.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`summary`](Self::summary) does.
+    pub fn rough_frequencies(
+        &self,
+        chunk: u32,
+        min_calls: u32,
+    ) -> Result<Vec<Option<RoughFrequency>>, StoreError> {
+        let open = self.retry_after_reimport(|| self.open_chunk(chunk))?;
+        let samples = self.inventory.sample_ids.len() as u32;
+        Ok(open.entries.iter().map(|entry| RoughFrequency::of(entry, samples, min_calls)).collect())
     }
 
     /// Reads and verifies the records of the `wanted` variants of one chunk, given in any order.

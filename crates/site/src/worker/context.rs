@@ -124,6 +124,13 @@ impl WorkerContext {
             RequestKind::Describe(ChunkQuery::Summary { enough }) => {
                 self.summarise(chunk.number, enough).await
             }
+            RequestKind::Describe(ChunkQuery::Frequencies) => self.frequencies(chunk.number).await,
+            RequestKind::Describe(ChunkQuery::Palindromes(list)) => {
+                let importer = self.importer.clone();
+                Ok(vec![TaskOutput::Palindromes(
+                    run_blocking(move || importer?.palindromes(list)).await,
+                )])
+            }
             RequestKind::Describe(ChunkQuery::Survey(layout)) => {
                 self.survey(chunk.number, layout).await
             }
@@ -164,6 +171,12 @@ impl WorkerContext {
             Ok(vec![TaskOutput::Summary(summaries)])
         })
         .await
+    }
+
+    async fn frequencies(self: &Arc<Self>, chunk: u32) -> Result<Vec<TaskOutput>, BoxError> {
+        let context = self.clone();
+        let read = move || context.store.rough_frequencies(chunk, cofit_qc::MIN_STRAND_CALLS);
+        Ok(vec![TaskOutput::Frequencies(run_blocking(read).await?)])
     }
 
     async fn survey(

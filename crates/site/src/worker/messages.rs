@@ -111,6 +111,10 @@ pub enum ChunkQuery {
     Survey(ChromosomeLayout),
     /// Asks for the whole chunk, so that it can be lent to another worker.
     Copy,
+    /// Asks for the rough frequency of every variant in the chunk.
+    Frequencies,
+    /// Asks which variants of the whole list with this digest are A/T or C/G SNPs.
+    Palindromes(Digest),
 }
 
 /// A worker's first message, which says what it can do.
@@ -148,6 +152,11 @@ pub enum TaskOutput {
     Survey(Survey),
     /// The answer to [`ChunkQuery::Copy`].
     Copy(Box<EncodedChunk>),
+    /// The answer to [`ChunkQuery::Frequencies`], with `None` for a variant with too few calls.
+    Frequencies(Vec<Option<cofit_genotypes::RoughFrequency>>),
+    /// The answer to [`ChunkQuery::Palindromes`], with one bit for each variant, if the worker has
+    /// that list.
+    Palindromes(Option<Vec<u8>>),
 }
 
 /// Returns how many full-sized requests a worker may have in flight: for each thread one to compute

@@ -76,8 +76,8 @@ use crate::blocking::run_blocking;
 /// # Errors
 ///
 /// Declines if no analyst signed the request, if `sites` is not the whole consortium, if the store
-/// was imported against another variant list, or if the genotypes have changed since
-/// [`accept`].
+/// was imported against another variant list, if the genotypes have changed since
+/// [`accept`], or if the sites' A/T and C/G SNPs are on different strands.
 pub(super) async fn take(
     site: &GatewayState,
     request: Signed<FreezeRequest>,
@@ -119,6 +119,7 @@ pub(super) async fn take(
     let counts: Vec<_> = summaries.into_iter().map(counts).collect();
 
     let eligibility = take_census(&site.consortium(&sites), &counts, sum).await;
+    super::strand::check(site, &manifest, &sites, &eligibility, sum).await?;
     let (terms, model) = (site.charter().terms(), site.charter().model().map(String::from));
     let models_in_use = models_in_use(site, &manifest, sum).await;
     Ok(Freeze { request: request.body, terms, sites, genotypes, model, models_in_use, eligibility })

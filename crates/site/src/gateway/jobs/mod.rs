@@ -19,6 +19,7 @@ mod quality;
 mod rebuild;
 mod recipe;
 mod registered;
+mod strand;
 mod traits;
 
 use std::fmt;

@@ -244,6 +244,36 @@ impl WorkerPool {
         summaries
     }
 
+    /// Returns the rough frequency of every variant in `manifest` that has enough calls, in order.
+    pub(super) async fn rough_frequencies(
+        &self,
+        manifest: &SiteManifest,
+    ) -> Vec<Option<cofit_genotypes::RoughFrequency>> {
+        let (priority, mut frequencies) = (self.next_serial(), Vec::new());
+        for chunks in manifest.chunks().chunks(1024) {
+            let tasks =
+                chunks.iter().map(|&chunk| (chunk, TaskKind::Describe(ChunkQuery::Frequencies)));
+            for output in self.submit(priority, tasks.collect()).await {
+                if let TaskOutput::Frequencies(part) = output {
+                    frequencies.extend(part);
+                }
+            }
+        }
+        frequencies
+    }
+
+    /// Asks one worker which variants are A/T or C/G SNPs. It knows if it has the list's file.
+    pub(super) async fn palindromes(&self, manifest: &SiteManifest) -> Option<Vec<u8>> {
+        let task = (
+            *manifest.chunks().first()?,
+            TaskKind::Describe(ChunkQuery::Palindromes(manifest.list)),
+        );
+        match self.submit(self.next_serial(), vec![task]).await.pop() {
+            Some(TaskOutput::Palindromes(bits)) => bits,
+            _ => unreachable!("the scheduler checks every output against its task"),
+        }
+    }
+
     /// Returns the counts of the genotypes that quality control examines.
     pub(super) async fn survey(
         &self,

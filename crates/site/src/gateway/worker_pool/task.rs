@@ -43,6 +43,8 @@ impl TaskKind {
     pub(super) fn accepts(&self, output: &TaskOutput, manifest: Option<&SiteManifest>) -> bool {
         match (self, output) {
             (Self::Describe(ChunkQuery::Survey(_)), TaskOutput::Survey(_))
+            | (Self::Describe(ChunkQuery::Frequencies), TaskOutput::Frequencies(_))
+            | (Self::Describe(ChunkQuery::Palindromes(_)), TaskOutput::Palindromes(_))
             | (Self::Describe(ChunkQuery::Copy), TaskOutput::Copy(_))
             | (Self::Describe(ChunkQuery::Summary { .. }), TaskOutput::Summary(_)) => true,
             (Self::Describe(ChunkQuery::Dosages(_)), TaskOutput::Dosages(dosages)) => {

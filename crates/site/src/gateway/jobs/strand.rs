@@ -1,0 +1,82 @@
+//! The part of the freeze that compares the strands of the sites' A/T and C/G SNPs.
+
+use cofit_core::{SecureSum, SiteSet};
+use cofit_disclosure::VariantEligibility;
+use cofit_qc::{StrandVariant, StrandVerdict, compare_strands};
+
+use super::{DeclineReason, GatewayState, gather};
+use crate::blocking::run_blocking;
+use crate::gateway::worker_pool::SiteManifest;
+
+const REMEDY: &str = "should put its genotype files on the forward strand, or set \
+    `exclude_palindromic = true` under `[genotypes]`, and run `cofit import`; then run `cofit freeze` \
+    again";
+
+/// Declines if this site's A/T and C/G SNPs are on another strand than the others'. It asks only
+/// about the variants that the `census` found at enough sites.
+pub(super) async fn check(
+    site: &GatewayState,
+    manifest: &SiteManifest,
+    sites: &SiteSet,
+    census: &VariantEligibility,
+    sum: &mut impl SecureSum,
+) -> Result<(), DeclineReason> {
+    let palindromes = agree_on_palindromes(site, manifest, sum).await;
+    if palindromes.iter().all(|&byte| byte == 0) {
+        return Ok(());
+    }
+    let frequencies = site.pool.rough_frequencies(manifest).await;
+    if frequencies.len() != manifest.variants as usize {
+        return Err("its workers described too few or too many variants".into());
+    }
+    let describe = |variant| StrandVariant {
+        variant,
+        is_palindromic: palindromes
+            .get(variant as usize / 8)
+            .is_some_and(|byte| byte >> (variant % 8) & 1 == 1),
+        frequency: frequencies[variant as usize],
+    };
+    let variants = (0..manifest.variants).filter(|&variant| census.carried_widely(variant));
+    let secret = site.identity().keyed_digest("cofit strand votes", &manifest.digest.0);
+    match compare_strands(variants.map(describe), secret, sum).await {
+        StrandVerdict::Agreed => Ok(()),
+        // A freeze needs every signature, and the analyst is told which site declined.
+        StrandVerdict::Outvoted(indices) if !indices.contains(&sum.site_index()) => Ok(()),
+        StrandVerdict::Outvoted(indices) => {
+            let named = sites.iter().enumerate().filter(|(index, _)| indices.contains(index));
+            let named = Vec::from_iter(named.map(|(_, name)| format!("site {name}")));
+            Err(format!(
+                "the A/T and C/G SNPs of {} are on another strand than most sites', which would \
+                 reverse their effects: their frequencies mirror the others' far more often than \
+                 ancestry explains. Such a site {REMEDY}",
+                named.join(" and ")
+            )
+            .into())
+        }
+        StrandVerdict::Divided => Err(format!(
+            "the sites' A/T and C/G SNPs are on different strands, and neither strand has a \
+             majority. Each site that cannot confirm its strand against a reference panel {REMEDY}"
+        )
+        .into()),
+    }
+}
+
+/// Returns one bit for each variant of the list, which is set for an A/T or C/G SNP. A store knows only
+/// the list's digest, so the bits come from the first site that has the list's file.
+async fn agree_on_palindromes(
+    site: &GatewayState,
+    manifest: &SiteManifest,
+    sum: &mut impl SecureSum,
+) -> Vec<u8> {
+    let (importer, list) = (site.settings.importer.clone(), manifest.list);
+    let own = match run_blocking(move || importer?.palindromes(list)).await {
+        Some(own) => Some(own),
+        None => site.pool.palindromes(manifest).await,
+    };
+    let Some(sender) = gather(own.is_some(), sum).await.iter().position(|&has| has) else {
+        tracing::warn!("no site can read the variant list, so the strands were not compared");
+        return Vec::new();
+    };
+    let mine = own.filter(|_| sender == sum.site_index()).unwrap_or_default();
+    sum.all_gather(mine).await.swap_remove(sender)
+}
