@@ -360,3 +360,10 @@ def test_an_index_that_points_at_a_lost_page_is_rebuilt_or_noticed(study, comman
             by_name = "SELECT hash FROM cofit.entries ORDER BY kind, name OFFSET 0"
             count = server.sql(f"SET enable_seqscan = off; SELECT count(*) FROM ({by_name}) AS found")
             assert int(count) == study.entries
+
+
+def test_a_missing_document_is_called_damage(study, tmp_path):
+    with tables(study.ledger) as db:
+        assert db.execute("DELETE FROM entries WHERE name LIKE 'freeze/%'").rowcount
+    study.start()
+    assert "ledger repair" in failure(study.export(study.newer, tmp_path / "newer.tsv"))

@@ -96,3 +96,45 @@ def test_a_gateway_whose_old_key_is_revoked_while_it_is_stopped_takes_its_new_ke
     cluster.start(GATEWAY)
     until(lambda: SWITCH in cluster.log(GATEWAY), "the new key")
     assert not copies(cluster, GATEWAY)
+
+
+def rename(cluster, old, new):
+    edited = cluster.state.parent / "edited.toml"
+    edited.write_text(cluster.hub.read_text().replace(f'"{old}"', f'"{new}"'))
+    charter("amend", cluster.hub, "--from", edited)
+
+
+def test_a_renamed_site_needs_no_restart_and_can_rotate_its_key(cluster):
+    def accept_everywhere():
+        for site in ("site01", "site02", LATE):
+            accept(cluster, site, cluster.hub)
+
+    pid = cluster.node(name=GATEWAY)["pid"]
+    rename(cluster, "site01", "north")
+    accept_everywhere()
+    replace(Path(settings_of(cluster.profile)["charter"]), cluster.hub)
+    until(lambda: "starts again" in cluster.log(GATEWAY), "the gateway to notice its name")
+    cluster.run("freeze", "--variants", cluster.state / "variants.tsv")
+    finish(cluster, *HEIGHT)
+    assert cluster.node(name=GATEWAY)["pid"] == pid
+
+    new = next_key(cluster, "site01")
+    charter("rotate", cluster.hub, "--site", f"north,{new}")
+    install_key(cluster, "site01", new)
+    accept_everywhere()
+    until(lambda: SWITCH in cluster.log(GATEWAY), "the new key", timeout=60)
+    finish(cluster, *HEIGHT)
+
+
+@pytest.mark.parametrize("is_renamed_first", [True, False])
+def test_a_renamed_coordinator_finishes_a_rotation(cluster, is_renamed_first):
+    if is_renamed_first:
+        rename(cluster, COORDINATOR, "hub")
+    rotate(
+        cluster, COORDINATOR, "coordinator", "hub" if is_renamed_first else COORDINATOR, cluster.hub
+    )
+    if not is_renamed_first:
+        rename(cluster, COORDINATOR, "hub")
+    for site in ("site01", "site02", LATE):
+        accept(cluster, site, cluster.hub)
+    until(lambda: SWITCH in cluster.log(COORDINATOR), "the new key", timeout=60)

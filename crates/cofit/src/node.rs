@@ -5,14 +5,18 @@
 
 use std::io::IsTerminal;
 use std::num::{NonZeroU32, NonZeroUsize};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use cofit_coordinator::Coordinator;
 use cofit_core::PROTOCOL_VERSION;
 use cofit_custodian::CustodianNode;
 use cofit_masking::{Identity, PublicKey};
+use cofit_protocol::CharterChain;
 use cofit_site::StoreImporter;
 use cofit_site::gateway::{Gateway, Membership};
 use cofit_site::imputation::{ImputationScheduler, ImputingWorker};
@@ -120,9 +124,29 @@ pub(crate) fn gateway(args: &NodeArgs) -> Result<()> {
                 start_imputing(&config, imputation, &gateway, dialer.clone(), for_workers).await?,
             );
         }
-        let Err(error) = gateway.run(dialer, workers).await;
-        Err(error.into())
+        let renamed = until_renamed(gateway.membership.clone());
+        tokio::select! {
+            Err(error) = gateway.run(dialer, workers) => Err(error.into()),
+            () = renamed => Err(start_again()),
+        }
     })
+}
+
+/// Returns a moment after the site has accepted another name, when its charter file has that name.
+async fn until_renamed(Membership { charter, identity, .. }: Membership) {
+    let name_in = |charter: &CharterChain| charter.site_using(&identity.get().public());
+    let name = name_in(&charter.get());
+    charter.wait_for(|now| name_in(now).is_some_and(|now| Some(now) != name)).await;
+    tracing::info!("the charter has renamed this site, so the gateway starts again");
+    tokio::time::sleep(Duration::from_secs(1)).await;
+}
+
+/// Replaces this process by the same command, since all of a gateway's state has the site's name.
+/// It returns only if that fails.
+fn start_again() -> anyhow::Error {
+    let run = |program| Command::new(program).args(std::env::args_os().skip(1)).exec();
+    let error = std::env::current_exe().map_or_else(|error| error, run);
+    anyhow::Error::new(error).context("the site has been renamed; start its gateway again")
 }
 
 /// Builds a gateway from its settings, without starting it or setting up imputation.

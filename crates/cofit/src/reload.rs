@@ -277,10 +277,16 @@ impl NodeFiles {
     /// Fails while the `old` key must stay in use.
     fn check_switch(&self, old: PublicKey, new: PublicKey) -> Result<()> {
         let charter = self.charter.get();
+        // A member's name can change too, so the two keys are compared where they are closest.
+        let editions = || charter.editions().iter().map(|edition| &edition.charter);
+        let previous = editions().rev().find_map(|edition| edition.holder_of(&old));
+        let first_holder = editions().find_map(|edition| edition.holder_of(&new));
         let holder = charter.holder_of(&new);
-        let previous = charter.editions().iter().find_map(|e| e.charter.holder_of(&old));
+        let is_own = previous.is_none()
+            || [holder, first_holder].contains(&previous)
+            || charter.user_of(&old) == holder;
         ensure!(
-            holder.is_some() && previous.is_none_or(|previous| holder == Some(previous)),
+            holder.is_some() && is_own,
             "the old key stays in use until the charter lists the new one, {new}"
         );
         // A site that has accepted a later edition than this node has signed only that one.

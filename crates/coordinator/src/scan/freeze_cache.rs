@@ -93,6 +93,11 @@ impl Coordinator {
     /// since a lagging database member can lack it.
     pub(crate) async fn document(&self, key: &str) -> Result<Vec<u8>, LedgerError> {
         let document = self.view.ledger.document(key).await?;
-        document.ok_or_else(|| LedgerError::Unavailable(format!("it has no document {key}")))
+        document.ok_or_else(|| {
+            LedgerError::Unavailable(format!(
+                "it has no document {key}. If that lasts, the ledger is damaged: have its operator \
+                 run `cofit ledger check` and `cofit ledger repair`"
+            ))
+        })
     }
 }
