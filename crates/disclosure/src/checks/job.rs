@@ -170,7 +170,10 @@ impl<'a> CheckJob<'a> {
     }
 
     /// Returns everything that comes before a column: zero, the history and the job's earlier columns.
-    pub(crate) fn targets(&self, column: usize) -> impl DoubleEndedIterator<Item = Target> + use<> {
+    pub(crate) fn targets(
+        &self,
+        column: usize,
+    ) -> impl DoubleEndedIterator<Item = Target> + Clone + use<> {
         let entries = (0..self.view.entries.len()).map(Target::Entry);
         [Target::Zero].into_iter().chain(entries).chain((0..column).map(Target::Column))
     }

@@ -63,14 +63,22 @@ pub(crate) fn must_retest(job: &CheckJob, pairs: &Pairs, column: usize, target: 
     let Target::Entry(index) = target else { return false };
     let known = &job.view.entries[index];
     let own = job.scan_of(column).map(|scan| &scan.submission.scan.id);
-    let mut history = job.targets(column).filter(|target| !matches!(target, Target::Column(_)));
+    let history = job.targets(column).filter(|target| !matches!(target, Target::Column(_)));
+    let totals = history.map(|other| pairs.pair(column, other));
     let lacks_votes = job.is_strict()
         && known.scan().is_some_and(|scan| Some(&scan.id) != own)
         && known.voters().is_some_and(|voters| voters.0.is_empty());
     let has_other_people = job.columns[column].spec.role == Role::Analysed
         && known.voters().is_some()
         && pairs.changes.is_rebuilt(target);
-    (lacks_votes || has_other_people) && !history.any(|other| pairs.pair(column, other).is_near())
+    // A strict vote is impossible for a set that was admitted by consent to a difference from an earlier
+    // one. The standard policy counts people, and can leave that difference out.
+    let rests_on_consent = match job.is_strict() {
+        true => totals.clone().take_while(|pair| pair.differs > 0).any(|pair| pair.is_near()),
+        false => pairs.pair(column, Target::Zero).is_near(),
+    };
+    lacks_votes && !totals.clone().any(|pair| pair.is_near())
+        || has_other_people && !rests_on_consent
 }
 
 /// How much one person's difference in a column amounts to at this site.

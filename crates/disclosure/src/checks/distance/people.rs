@@ -23,7 +23,7 @@ use crate::checks::evaluate::Evaluator;
 use crate::checks::history::HistoryError;
 use crate::checks::job::{CheckJob, Target};
 use crate::checks::messages::gather;
-use crate::checks::pair::Pairs;
+use crate::checks::pair::{Comparer, Pairs};
 use crate::checks::site_sets::sites_of;
 use crate::checks::verdict::Voters;
 use crate::counts::Counts;
@@ -73,7 +73,10 @@ pub(super) async fn sum(
     let candidates: Vec<BTreeSet<Combination>> = candidates.collect();
     let mut counts = Counts::new(MIN_DIFFERING_PEOPLE * sum.site_count());
     for (&column, candidates) in tested.iter().zip(&candidates) {
-        for people in candidates.iter().map(|terms| sets.differing_people(column, terms)) {
+        let consented = sets.consented_here(column);
+        for terms in candidates {
+            let is_consented = consented.iter().any(|&set| sets.differing(set, terms) == 0);
+            let people = if is_consented { 0 } else { sets.differing_people(column, terms) };
             counts.push(people);
             counts.push(people.min(1));
         }
@@ -195,7 +198,7 @@ impl<'a> Sets<'a> {
     /// Returns what a column is compared with: nobody, each earlier set and the `proposals`.
     ///
     /// The pair check has judged the sets that differ at under three sites. If those sites have
-    /// consented, the column needs nothing more.
+    /// consented, the column needs nothing more, unless a rebuild has changed it since.
     fn candidates<'p>(
         &self,
         column: usize,
@@ -203,7 +206,8 @@ impl<'a> Sets<'a> {
     ) -> BTreeSet<Combination> {
         let is_near = |term| self.pairs.pair(column, term).is_near();
         let earlier: BTreeSet<Target> = self.earlier(column).collect();
-        if earlier.iter().any(|&term| self.is_admitted(term) && is_near(term)) {
+        let is_consented = earlier.iter().any(|&term| self.is_admitted(term) && is_near(term));
+        if is_consented && self.rebuilt_repeat(column).is_none() {
             return BTreeSet::new();
         }
         let singles = earlier.iter().filter(|&&term| !is_near(term)).map(|&term| vec![(term, 1)]);
@@ -211,10 +215,27 @@ impl<'a> Sets<'a> {
         singles.chain(proposals.cloned()).chain([Vec::new()]).collect()
     }
 
+    /// Returns the admitted sets that differ from a column here, and at one other site at most. A
+    /// combination that equals one of them here leaves only what the pair check has judged.
+    fn consented_here(&self, column: usize) -> Vec<Target> {
+        let comparer = Comparer::new(self.job, column);
+        let is_consented = |&term: &Target| {
+            self.is_admitted(term)
+                && self.pairs.pair(column, term).is_near()
+                && comparer.compare(term)[0]
+        };
+        self.terms.iter().copied().filter(is_consented).collect()
+    }
+
     /// Returns in how many of this site's people a column differs from a combination, up to
     /// [`MIN_DIFFERING_PEOPLE`]. It returns that limit if a set is lost and the files no longer give it.
     fn differing_people(&self, column: usize, terms: &Combination) -> usize {
-        let terms = terms.iter().copied().chain([(Target::Column(column), -1)]);
+        self.differing(Target::Column(column), terms)
+    }
+
+    /// Does the same for any set.
+    fn differing(&self, set: Target, terms: &Combination) -> usize {
+        let terms = terms.iter().copied().chain([(set, -1)]);
         let bits = |(term, factor)| Some((self.bits.get(&self.digest(term)?)?, i32::from(factor)));
         let Some(terms) = terms.map(bits).collect::<Option<Vec<_>>>() else {
             return MIN_DIFFERING_PEOPLE;
