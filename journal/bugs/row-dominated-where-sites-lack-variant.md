@@ -10,10 +10,17 @@ The scan was not held, 14 of those rows were published, and their `BETA` had a c
 **Cause.** The [share check](trait-varies-at-one-site.md) weighs the sites once for each scan. The rules for each variant only count sites,
 however few people they analyse.
 
-**Fix.** None yet, and none has been tried. Counting only the large sites would withhold rare variants in every uneven consortium, and every row of
-a scan to which a dominant site has consented. Each batch should instead add the rounded weights of the sites that hold a variant, and withhold
-it if a site without such a consent dominates them. That needs two more rounds, and a plan that says whether the sites have consented.
+**Fix.** The case of one site is fixed. After the carrier filter, each batch adds the numbers of calls. For a variant with any missing, each site
+then says whether it has over 90% of them, at over twice its odds among all the scan's people, and if one does the variant is withheld. The admission
+has accepted those odds, with consent where it was needed, so the plan need not say who consented. No sum of dosages is opened before this. The sites
+learn a withheld variant's number of calls, which its row used to show, and that some site dominates it.
 
-**Cost.** None so far, since nothing has changed.
+The case of two sites is open. They can have over 99.5% of a row's people if a third has a handful. Weighing each site against its own share of the
+scan cannot find that, since the small site's share only grows when others lack the variant. A fixed share would withhold every row of a scan
+to which two sites have consented. That case does need a plan that records the consents. The trait's variation is not weighed for each variant either.
 
-**Test.** `test_a_row_is_not_one_sites_own_where_the_other_large_sites_lack_it` in `tests/known_issues/test_disclosure.py`.
+**Cost.** Under `standard` and `strict` each batch takes one more round, and two if calls are missing. No variant with complete calls is withheld,
+nor any of which no site has 90%. In the test, 12 of 30 variants are withheld, against none before, and they are the 12 that one site dominates.
+
+**Test.** `test_a_row_is_not_one_sites_own_where_the_other_large_sites_lack_it` in `tests/disclosure/test_one_site.py`.
+`test_a_row_is_not_two_sites_own_where_the_other_large_sites_lack_it` in `tests/known_issues/test_disclosure.py` is expected to fail.

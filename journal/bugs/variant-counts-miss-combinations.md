@@ -10,9 +10,14 @@ the sites can combine its totals into a sum over that one site.
 **Cause.** [The null fit](two-sites-share-covariate.md) asks that three sites supply every combination, but does not know their variants.
 [The counts for each variant](absent-sites-hold-variant.md) cover the trait and each shared covariate singly, and no offset.
 
-**Fix.** None yet. A full test needs a matrix of the carrying sites' shares for each variant, which is a new total to open and a new cost for every row.
-An offset could be counted as a covariate is.
+**Fix.** Offsets are fixed. The plan of each segment counts the sites at which its offset is left by their own columns, and those at which it varies.
+If only some sites are in such a set, a variant needs carriers at three of them. Plans that were made earlier keep their sets.
 
-**Cost.** None so far, since nothing has changed.
+Combinations are open. A full test needs a matrix of the carrying sites' shares for each variant, which is a new total to open and a new cost for every
+row. So is an offset that most sites have in a far smaller unit, since judging that would open its pooled variance.
 
-**Test.** `test_a_variant_needs_three_carrying_sites_for_a_combination_of_covariates` in `tests/known_issues/test_disclosure.py`. Offsets have none.
+**Cost.** Planning takes one more round for each segment with an offset. An offset that varies at every site withholds nothing. In the test, one that
+half the sites set to zero withholds the 3 of 30 variants that only one of the others carries, against none before.
+
+**Test.** `test_a_variant_needs_carriers_at_three_of_the_sites_that_supply_an_offset` in `tests/disclosure/test_one_site.py`.
+`test_a_variant_needs_three_carrying_sites_for_a_combination_of_covariates` in `tests/known_issues/test_disclosure.py` is expected to fail.

@@ -135,3 +135,36 @@ def test_all_sites_less_two_groups_are_not_one_site(tmp_path):
         assert "has been scanned on other sets of sites" in status["reason"]
         cluster.approve(status["id"])
         assert cluster.outcome(status["id"])["state"] == "complete"
+
+
+def test_a_row_is_not_one_sites_own_where_the_other_large_sites_lack_it(tmp_path):
+    study = Study(tmp_path, VARIANTS, sites=6, people=1000)
+    row = study.table.groupby(study.home).cumcount()
+    study.table.loc[(row >= 950) | study.at("ef") & (row >= 20), "y"] = np.nan
+    for variant in VARIANTS[:6]:
+        study.dosages[variant][study.at("abc")] = np.nan
+    for variant in VARIANTS[6:12]:
+        study.dosages[variant][study.at("abc") & (row >= 10)] = np.nan
+    # Other large sites still have these.
+    for variant in VARIANTS[12:18]:
+        study.dosages[variant][study.at("a") | (row % 3 == 0)] = np.nan
+    with Cluster(study.write(), tmp_path / "state") as cluster:
+        assert_withheld(fitted(cluster, "y", *OWN), VARIANTS[:12])
+
+
+def test_a_variant_needs_carriers_at_three_of_the_sites_that_supply_an_offset(tmp_path):
+    study = Study(tmp_path, VARIANTS, sites=6)
+    for variant in NOT_IN_FIRST:
+        study.dosages[variant][study.at("bc")] = 0
+    data = study.write()
+    offsets = {"some": np.where(study.at("abc"), 0.3 * study.normal(), 0), "all": study.normal()}
+    for site in study.sites:
+        names = " ".join(f"{name}_{name}" for name in study.ids(site))
+        for name, values in offsets.items():
+            cells = " ".join(map(str, values[study.at(site)]))
+            study.file(f"{name}_1.loco", site).write_text(f"FID_IID {names}\n1 {cells}\n")
+            study.file(f"{name}_pred.list", site).write_text(f"y {name}_1.loco\n")
+    with Cluster(data, tmp_path / "state") as cluster:
+        for words in (OWN, ()):
+            assert len(fitted(cluster, "y", "--offsets", "all", *words)) == len(VARIANTS)
+            assert_withheld(fitted(cluster, "y", "--offsets", "some", *words), NOT_IN_FIRST)

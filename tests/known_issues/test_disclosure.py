@@ -41,18 +41,18 @@ def test_a_row_does_not_show_the_fractional_part_of_one_sites_sum(start, tmp_pat
     require(shown < len(own) / 2, f"{shown} rows give the fractional part of site a's sum")
 
 
-@known_issue("sites are weighed once for each scan, and only counted at each variant")
-def test_a_row_is_not_one_sites_own_where_the_other_large_sites_lack_it(start, tmp_path):
+@known_issue("a variant's calls are weighed for one site, and not for two together")
+def test_a_row_is_not_two_sites_own_where_the_other_large_sites_lack_it(start, tmp_path):
     study = Study(tmp_path, sites=6, people=1000)
     row = study.table.groupby(study.home).cumcount()
-    study.table.loc[(row >= 950) | study.at("ef") & (row >= 20), "y"] = np.nan
+    study.table.loc[(row >= 950) | study.at("f") & (row >= 9), "y"] = np.nan
     lacking = list(study.dosages)[:10]
     for variant in lacking:
         study.dosages[variant][study.at("abc")] = np.nan
     fitted = allele_counts(start(study.write(), STANDARD), *MODEL)
     shown = fitted.keys() & set(map(variant_id, lacking))
     assert fitted.keys() - shown
-    require(not shown, f"site d has 96% of the people of {len(shown)} rows")
+    require(not shown, f"sites d and e have over 99.5% of the people of {len(shown)} rows")
 
 
 @known_issue("no scan counts the carriers among the people by whom two scans differ")

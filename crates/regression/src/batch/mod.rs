@@ -81,6 +81,7 @@ pub async fn fit_batch(
     let passed =
         calls::filter_by_carriers(&mut context, thresholds, &variants, counts, &mut rows).await?;
     let passed = options::filter_each_sex(&mut context, thresholds, passed, &mut rows).await?;
+    let passed = voters::filter_dominated(&mut context, passed, &mut rows).await?;
     let mut called = calls::pool(&mut context, passed).await?;
     if null.info && null.male_share.is_none() {
         options::add_info(&mut context, &mut called).await?;

@@ -4,6 +4,7 @@ use cofit_core::{Columns, Family, SecureSum, Segment};
 use serde::{Deserialize, Serialize};
 
 use super::combinations::CountingShares;
+use super::sharing::count_offset_voters;
 use super::{NullFitError, NullModel, add, fit_with};
 use crate::linalg::total;
 
@@ -69,7 +70,11 @@ impl NullModel {
             }
             let partly_shared = self.partly_shared.clone();
             let shortcuts = self.shortcuts && fitted.shortcuts;
-            Self { shortcuts, firth, test, info, partly_shared, ..fitted }
+            let mut null = Self { shortcuts, firth, test, info, partly_shared, ..fitted };
+            if must_be_shared {
+                count_offset_voters(&mut null, columns, sum).await;
+            }
+            null
         } else {
             self.clone()
         };

@@ -7,7 +7,7 @@
 //! 2. No site may hold nearly all the information on any combination of the shared columns, and
 //!    no two sites on any combination of those and the trait (see `combinations.rs`).
 //! 3. A variant is withheld unless [`MIN_VOTERS`] of each column's voters count in its gate, and as
-//!    many of each set that [`further_votes`] gives. That part is in `batch/voters.rs`.
+//!    many of each set that [`further_votes`] and [`offset_votes`] give. That part is in `batch/voters.rs`.
 
 use std::borrow::Cow;
 
@@ -84,6 +84,30 @@ pub async fn fit_null_if_shared(
     Ok(null)
 }
 
+/// Makes the batches of a segment's model also count the carrying sites among those that supply its
+/// offset, since the totals of a scan without offsets could be subtracted. It takes one round.
+pub(super) async fn count_offset_voters(
+    null: &mut NullModel,
+    columns: &Columns,
+    sum: &mut impl SecureSum,
+) {
+    let mine = [columns.analysed_count() > 0].into_iter().chain(offset_votes(null, columns));
+    let totals = sum.sum_i64(mine.map(i64::from).collect()).await;
+    let first = with_reference_levels(columns).len() + further_votes(null, columns).len();
+    let is_partly_shared = |voters: &i64| (MIN_VOTERS.into()..totals[0]).contains(voters);
+    let places = (first..).zip(&totals[1..]).filter(|(_, voters)| is_partly_shared(voters));
+    null.partly_shared.extend(places.map(|(place, _)| place));
+}
+
+/// Says whether this site's own columns leave some of the model's offset, and whether it varies here.
+fn offset_votes(null: &NullModel, columns: &Columns) -> [bool; 2] {
+    let Some(offset) = null.offset.and_then(|it| columns.offsets.get(&it.chromosome)) else {
+        return [false; 2];
+    };
+    let varies = squares_about_mean(&columns.of_analysed(&offset.values)) > 0.0;
+    [votes(columns, &[Cow::Borrowed(offset)])[0], varies]
+}
+
 fn refuse(
     names: impl Iterator<Item = String>,
     fails: impl Iterator<Item = bool>,
@@ -101,6 +125,7 @@ pub(super) fn votes_for_partly_shared(null: &NullModel, columns: &Columns) -> Ve
     let mut votes = votes(columns, &with_reference_levels(columns));
     if null.partly_shared.iter().any(|&place| place >= votes.len()) {
         votes.extend(further_votes(null, columns));
+        votes.extend(offset_votes(null, columns));
     }
     null.partly_shared.iter().map(|&place| votes.get(place) == Some(&true)).collect()
 }

@@ -26,6 +26,8 @@ pub struct SiteModel {
     pub(crate) votes: Vec<bool>,
     /// The privacy groups whose carrying sites are counted, if there are several.
     pub(crate) groups: Option<PrivacyGroups>,
+    /// Whether a variant is withheld if nearly all its calls are one site's.
+    pub(crate) weighs_calls: bool,
     /// The cross products of a column of ones, weighted as in [`NullStats`](crate::NullStats).
     pub(crate) ones_products: CrossProducts,
     /// This site's part of the score at the null fit. All sites' parts add up to zero.
@@ -78,6 +80,7 @@ impl SiteModel {
             longest_row,
             votes,
             groups: None,
+            weighs_calls: false,
             ones_products,
             null_score,
             dither_key: Digest::default(),
@@ -95,6 +98,11 @@ impl SiteModel {
     /// or two sites, if another scan could fit it without that group.
     pub fn with_privacy_groups(self, groups: Option<PrivacyGroups>) -> Self {
         Self { groups, ..self }
+    }
+
+    /// Says whether the model's batches withhold a variant whose calls are nearly all one site's.
+    pub fn with_weighed_calls(self, weighs_calls: bool) -> Self {
+        Self { weighs_calls, ..self }
     }
 
     /// Returns how many of the design's first columns belong to this site alone: its intercept and

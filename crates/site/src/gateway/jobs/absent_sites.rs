@@ -69,7 +69,8 @@ pub(super) async fn rarely_carried(
     Ok(counts.filter(|(_, counts)| counts.iter().any(is_too_few)).map(|it| *it.0).collect())
 }
 
-fn applies(site: &GatewayState) -> bool {
+/// Returns whether the rules for each variant's sites are in force.
+pub(super) fn applies(site: &GatewayState) -> bool {
     let rules = &site.charter().rules;
     rules.policy.has_checks() && rules.min_carriers > 0 && Defence::VariantEligibility.is_enabled()
 }

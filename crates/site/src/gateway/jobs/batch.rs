@@ -14,7 +14,7 @@ use cofit_protocol::site::{BatchPart, MAX_GROUP_MEMBERS};
 use cofit_protocol::{BATCH_VARIANTS, Batch, BatchHeader, Selection};
 use cofit_regression::{GroupError, GroupMember, IterationBudget, SiteModel, fit_group};
 
-use super::absent_sites::{counted_groups, lacks_a_group, rarely_carried};
+use super::absent_sites::{self, counted_groups, lacks_a_group, rarely_carried};
 use super::recipe::{disallowed_column, is_eligible};
 use super::{DeclineReason, GatewayState, VerifiedPlan, admitted_columns, frozen_genotypes};
 use crate::blocking::block_in_place_future;
@@ -306,6 +306,7 @@ async fn build_model(
     let dither_key = Digest::of("cofit dither key", &(site.history_secret(), null_model));
     let model = SiteModel::new(null_model, &columns)
         .with_dither_key(dither_key)
+        .with_weighed_calls(absent_sites::applies(site))
         .with_privacy_groups(counted_groups(site, plan));
     Ok(reserve(site.pool.register_model((plan.digest, segment), manifest, model)))
 }
