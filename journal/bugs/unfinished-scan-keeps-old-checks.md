@@ -10,10 +10,13 @@ the same request. A stratum's scan withheld 4,093 of 20,000 variants, against 3,
 **Cause.** The share check and the test of combinations belong to admission and planning, which such a scan has passed. The counts of each group's
 carrying sites belong to the batches, and apply from the upgrade on.
 
-**Fix.** None yet. Keeping the old rules for its batches would publish rows that we know to expose a site. Ending all such scans would undo the promise
-that linear scans outlast an upgrade. The right fix is a job that checks a planned scan again and can hold it after it has published rows.
-Until then, [the guide](../../docs/upgrading.md#unfinished-scans-of-020) says to cancel them.
+**Fix.** Under `standard` and `strict`, a plan of 0.2.0 gets no more rows. The coordinator ends the scan as `incomplete`, keeps its rows and says to
+submit it again, and each site declines such a plan's batches itself. A scan that is admitted and planned anew, on other sites, goes on.
 
-**Cost.** None so far, since nothing has changed.
+One case is open. A scan that 0.2.0 admitted, and had not yet planned when it stopped, gets today's plan and today's rules for each variant, but
+misses the new checks of the admission, such as the share check. The coordinator reuses a stored admission without asking which release made it.
 
-**Test.** None. It needs such a scan in the stored consortium of 0.2.0, which has none.
+**Cost.** Every unfinished scan that needs a plan of 0.2.0 must be submitted again, even if it would pass. Before, only logistic ones had to be.
+
+**Test.** `test_its_linear_plans_give_no_more_rows_without_todays_checks` in `tests/upgrade/test_stored_formats.py`. The open case has none, since it
+needs such a scan in the stored consortium of 0.2.0.

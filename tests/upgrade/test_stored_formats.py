@@ -72,12 +72,14 @@ def check_finishes(cluster, release, name, scan_id):
 
 
 def resume_until(cluster, scan_id, is_done):
-    """The fixture's scans give a site two seconds, which a busy machine can take."""
+    """The fixture's scans give a site two seconds, which a busy machine can take. A scan that may
+    do without it then falls back on its plan of 0.2.0, and stops there."""
 
     def attempt():
         cluster.run("scan", "resume", scan_id)
         status = cluster.outcome(scan_id)
-        assert is_done(status) or "for over 2s" in status["reason"], status
+        causes = ("for over 2s", "lacked some of the disclosure checks")
+        assert is_done(status) or any(cause in status["reason"] for cause in causes), status
         return is_done(status) and status
 
     return until(attempt, f"scan {scan_id}")
@@ -139,6 +141,17 @@ class TestSecondRelease:
             cluster.kill("f-gateway")
             status = resume_until(cluster, scan["id"], lambda now: "separation" in now["reason"])
         assert scan["status"].items() <= status.items()
+
+    def test_its_linear_plans_give_no_more_rows_without_todays_checks(self, cluster, scans):
+        scan = scans["stopped"]["reduced"]
+        with cluster:
+            cluster.wait(scans["in_flight"])
+            cluster.kill("f-gateway")
+            status = resume_until(cluster, scan["id"], lambda now: "lacked some" in now["reason"])
+            assert scan["status"].items() <= status.items()
+            cluster.start("f-gateway")
+            again = "--pheno glucose --covar age --site-intercepts --chr 2"
+            cluster.wait(cluster.submit(*again.split()))
 
     def test_its_unfinished_scans_wait_for_their_data(self, cluster, release, scans):
         scan, path = scans["stopped"]["reduced"], cluster.data / "sites/a/phenotypes.tsv"

@@ -45,6 +45,12 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// Returns whether release 0.2.0 made this plan. That release lacked some of the disclosure checks,
+    /// so further rows from the plan could be one site's own.
+    pub fn has_earlier_checks(&self) -> bool {
+        matches!(&self.verdict, Verdict::Admitted(admitted) if admitted.inputs.is_empty())
+    }
+
     /// Returns whether release 0.2.0 made this plan for a logistic model. That release did not check
     /// that the null fit has a maximum, so further rows from the plan could be wrong.
     pub fn has_unchecked_null_fit(&self) -> bool {

@@ -60,13 +60,24 @@ impl ScanDriver {
             });
         let plan: CertifiedOutput<Plan> =
             plan.map_err(|error| JobFailure::CheckFailed(error.to_string()))?;
-        if plan.record.has_unchecked_null_fit()
+        let flaw = if plan.record.has_unchecked_null_fit() {
+            Some("this logistic scan, and could miss separation")
+        } else if plan.record.has_earlier_checks()
+            && coordinator.charter().rules.policy.has_checks()
+        {
+            Some("this scan, and lacked some of the disclosure checks")
+        } else {
+            None
+        };
+        if let Some(flaw) = flaw
             && view.ledger.progress(&self.scan.id.0, u64::MAX).await?.published
                 < self.request().variants.count()
         {
-            let reason = "release 0.2.0 planned this logistic scan, and could miss separation. Its \
-                          published rows remain, and it gets no more; submit it again";
-            return Ok(Err(ended(ScanState::Incomplete, reason.into())));
+            let reason = format!(
+                "release 0.2.0 planned {flaw}. Its published rows remain, and it gets no more; \
+                 submit it again"
+            );
+            return Ok(Err(ended(ScanState::Incomplete, reason)));
         }
         Ok(Ok(plan))
     }

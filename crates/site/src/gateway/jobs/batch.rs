@@ -191,6 +191,9 @@ impl Member {
         if !refusal.is_empty() && Defence::AllowedColumns.is_enabled() {
             return Err(refusal.into());
         }
+        if plan.admitted.inputs.is_empty() && site.charter().rules.policy.has_checks() {
+            return Err("release 0.2.0 checked this scan; submit it again".into());
+        }
         let census = &freeze.eligibility;
         let must_wait =
             *sites != request.sites && variants.iter().any(|v| census.needs_every_group(v));
