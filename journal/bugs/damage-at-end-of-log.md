@@ -1,6 +1,6 @@
 # Damage at the end of the embedded ledger's log loses its last commits
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of this release's fixes.
 
@@ -11,11 +11,12 @@ Damage that leaves no header of the last transaction's frames, or hits only that
 **Cause.** A write that a crash cut short leaves the same bytes, and the log is recovered only up to its last
 sound transaction.
 
-**Fix.** None yet. Entries that match their hashes could be taken from a damaged last transaction, but an
-append must not be recovered in part.
+**Fix.** An append, a new watermark or the note of a rollback is acknowledged only after two more transactions that hold
+nothing of value. Damage to it is then followed by a later commit, so the check fails and the next start recovers the log.
+One such transaction is too few, since one bad sector can take both the end of the commit and the next frame's header.
+Damage to the very page that holds an entry still costs that entry. If that is the newest and no site has witnessed it,
+none of its rows was served, and after the next start only the coordinator's log and `damaged-log-TIME` show the loss.
 
-**Cost.** None so far.
+**Cost.** Each such write synchronises the disk three times instead of once, and adds 16 kB to the log.
 
-**Test.**
-`tests/known_issues/test_ledger_damage.py::test_damage_to_the_last_transaction_of_the_log_fails_the_check`,
-which is expected to fail.
+**Test.** `damage_to_the_last_acknowledged_append_is_found_and_costs_only_what_it_hit` in `crates/ledger`.

@@ -13,7 +13,7 @@ same sector. Damage was told from a torn write only by a valid frame after a fra
 can take either.
 
 **Fix.** The salts come from the first frame whose checksum holds. A second commit, or a page that is written
-twice, now also shows that a later transaction had begun. See [what remains](damage-at-end-of-log.md).
+twice, now also shows that a later transaction had begun. See [the later fix](damage-at-end-of-log.md).
 
 **Cost.** A very large transaction that a power cut tears may be reported as damage until the next start.
 

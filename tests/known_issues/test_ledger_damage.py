@@ -1,10 +1,9 @@
 """Damage to the ledger is named, and costs only what it has hit."""
 
-import shutil
 import sqlite3
 from contextlib import closing
 
-from faults.test_ledger_damage import PAGE, damage, flip, flip_hash, stop_coordinator, tables
+from faults.test_ledger_damage import PAGE, damage, flip_hash, stop_coordinator, tables
 
 from .marker import known_issue, require
 from .support import COORDINATOR, DISEASE, HEIGHT, answers_soon, backup, finish, ledger, try_export
@@ -24,19 +23,6 @@ def test_a_damaged_hash_of_the_newest_entry_does_not_stop_other_scans(start):
     cluster.start(COORDINATOR)
     done, rows = try_export(cluster, other)
     require(done.returncode == 0 and rows, done.stderr)
-
-
-@known_issue("damage to the log's last transaction looks like a write that a crash cut short")
-def test_damage_to_the_last_transaction_of_the_log_fails_the_check(start, tmp_path):
-    cluster = start()
-    folder, crashed = backup(cluster), tmp_path / "crashed"
-    with closing(sqlite3.connect(folder / "ledger.sqlite")) as db:
-        db.execute("PRAGMA wal_checkpoint(TRUNCATE)")
-        with db:
-            db.execute("UPDATE watermark SET writes = writes + 1")
-        shutil.copytree(folder, crashed, ignore=shutil.ignore_patterns("*-shm"))
-    flip(crashed / "ledger.sqlite-wal", PAGE // 2)
-    require(ledger(cluster, "check", at=crashed).returncode, "a commit is lost unnoticed")
 
 
 @known_issue("a repair cannot write to a table whose first page is lost")

@@ -188,6 +188,7 @@ fn without_triggers(
     write(&transaction)?;
     definitions.iter().try_for_each(|definition| transaction.execute_batch(definition))?;
     transaction.commit()?;
+    wal::seal(&connection)?;
     wal::checkpoint(&connection);
     Ok(())
 }

@@ -93,6 +93,7 @@ impl SqliteDatabase {
         request: SqliteRequest,
     ) -> Result<Vec<u8>> {
         let (writes, is_milestone) = (request.writes(), request.is_milestone());
+        let must_last = request.must_last();
         let connection = self.connection()?;
         // Cached pages would hide a file that was overwritten in place.
         connection.execute_batch("PRAGMA shrink_memory")?;
@@ -110,6 +111,9 @@ impl SqliteDatabase {
         } else {
             // SQLite refuses to commit after it has met damage, even if the read got round it.
             transaction.rollback()?;
+        }
+        if must_last {
+            wal::seal(connection)?;
         }
         if self.open.as_ref().is_none_or(|(_, opened)| *opened != self.files()) {
             return Err(LedgerError::Unavailable("its files were replaced during a call".into()));

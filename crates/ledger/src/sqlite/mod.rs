@@ -21,6 +21,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::derived::{self, BatchList, StoredLists};
+use crate::maintenance::NOTE_LEASES;
 use crate::record::{AcknowledgedPosition, BATCH, EntryColumns};
 use crate::{
     Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, PublishedCount, RecordFilter,
@@ -52,6 +53,16 @@ impl SqliteRequest {
     /// Returns whether this appends anything but batches, as the start and the end of a scan do.
     fn is_milestone(&self) -> bool {
         matches!(self, Self::Append { contents, .. } if contents.iter().any(|c| c.kind != BATCH))
+    }
+
+    /// Returns whether the loss of this write would lose entries, the watermark or a rollback's note.
+    fn must_last(&self) -> bool {
+        match self {
+            Self::Append { .. } => true,
+            Self::Confirm { witnessed } => *witnessed > 0,
+            Self::Lease { name, .. } => NOTE_LEASES.contains(&name.as_str()),
+            _ => false,
+        }
     }
 
     fn writes(&self) -> bool {

@@ -173,19 +173,49 @@ async fn garbage_in_the_first_sector_of_the_log_loses_no_later_commit() {
     assert_eq!(contents(copy.path()).await, contents(live.path()).await);
 }
 
+const FRAME_BYTES: usize = 24 + 8192;
+/// The length of the two transactions that follow each append in the log.
+const SEAL_BYTES: usize = 2 * FRAME_BYTES;
+
 #[tokio::test]
 async fn garbage_that_hides_the_last_two_transactions_is_not_taken_for_a_torn_write() {
-    const FRAME_BYTES: usize = 24 + 8192;
     let live = tempfile::tempdir().unwrap();
     let (_ledger, ends) = with_five_batches(live.path()).await;
+    // The crash comes before the last append is sealed, and so before it is acknowledged.
+    let unsealed = ends[4] - SEAL_BYTES;
     let is_found = async |frame: usize| {
-        !is_sound(copy_with_garbage(live.path(), frame - 2048..frame + 2048).path()).await
+        let copy = copy_with_garbage(live.path(), frame - 2048..frame + 2048);
+        let log = fs::File::options().write(true).open(copy.path().join("ledger.sqlite-wal"));
+        log.unwrap().set_len(unsealed as u64).unwrap();
+        !is_sound(copy.path()).await
     };
     for frame in (ends[2]..=ends[3]).step_by(FRAME_BYTES) {
         assert!(is_found(frame).await, "garbage around byte {frame}");
     }
-    for frame in (ends[3]..ends[4]).step_by(FRAME_BYTES).skip(1) {
+    for frame in (ends[3]..unsealed).step_by(FRAME_BYTES).skip(1) {
         assert!(!is_found(frame).await, "a write that was torn around byte {frame}");
+    }
+}
+
+#[tokio::test]
+async fn damage_to_the_last_acknowledged_append_is_found_and_costs_only_what_it_hit() {
+    let live = tempfile::tempdir().unwrap();
+    let (ledger, ends) = with_five_batches(live.path()).await;
+    let (head, expected) = (ledger.head().await.unwrap(), contents(live.path()).await);
+    let log = fs::read(live.path().join("ledger.sqlite-wal")).unwrap();
+    let holds_entry = |at: usize| {
+        let frame = at - (at - ends[3]) % FRAME_BYTES;
+        log[frame..frame + FRAME_BYTES].windows(32).any(|bytes| bytes == head.hash.0)
+    };
+    for start in (ends[3]..ends[4] - 4096).step_by(2048) {
+        for filling in [0, 0xa5] {
+            let fill = |log: &mut [u8]| log[start..start + 4096].fill(filling);
+            let copy = copy_with(live.path(), "ledger.sqlite-wal", fill);
+            let is_found = !is_sound(copy.path()).await;
+            let is_kept = contents(copy.path()).await == expected;
+            let is_hit = holds_entry(start) || holds_entry(start + 4095);
+            assert!(is_kept || (is_found && is_hit), "{filling} from byte {start}: {is_found}");
+        }
     }
 }
 
