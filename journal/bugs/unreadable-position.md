@@ -1,6 +1,6 @@
 # A position among several damaged entries cannot be checked
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A reading of the code, while [a similar bug](damage-taken-for-rollback.md) was fixed.
 
@@ -11,8 +11,10 @@ for good.
 **Cause.** Nothing that is left names the position's hash, and stopping the ledger would let one page cost
 every scan.
 
-**Fix.** None yet. The analyst could keep the position until it has been checked.
+**Fix.** The coordinator tells the analyst that it could not check the position. The analyst's commands then keep it for
+good, in `charter.toml.unchecked-positions`, and show it on every connection, so the repair reveals a rollback. A site
+already kept its position. It still counts as not heard until a repair, since nothing can show that it is a witness.
 
-**Cost.** None so far.
+**Cost.** There is a new reply in protocol 6, and one more request on each connection for each such position.
 
-**Test.** None.
+**Test.** `tests/faults/test_rollbacks.py::test_an_analyst_keeps_a_position_that_damage_hides_until_the_repair`.

@@ -9,6 +9,8 @@ from e2e.browser import fetch, sign_in
 from e2e.cluster import NO_ADMISSION, Cluster, cofit, paused, synth, until
 from e2e.settings import amend, settings_of
 
+from .test_ledger_damage import flip_hash, tables
+
 HUB = "coordinator-1"
 HEIGHT, DISEASE = ("--pheno", "height"), ("--pheno", "disease")
 GATEWAYS = [f"site0{k}-gateway" for k in (1, 2, 3)]
@@ -249,3 +251,78 @@ def test_a_restored_ledger_gives_out_no_earlier_lease_token(start):
     cluster.roll_back(cluster.backup())
     cluster.start(HUB)
     assert until(token, "the scan's next lease") > earlier
+
+
+class TestRemovedSites:
+    """Six sites, of which the last three can be all the witnesses of a row."""
+
+    LEAVING = ("--site", "site04,site05,site06")
+
+    @pytest.fixture
+    def cluster(self, tmp_path):
+        data = synth(tmp_path / "data", sites=6, people=1800, variants=200)
+        with Consortium(data, tmp_path / "state", NO_ADMISSION) as cluster:
+            yield cluster
+
+    def test_removing_all_the_witnesses_of_a_row_does_not_hide_its_loss(self, cluster):
+        kept = cluster.finish(*HEIGHT)
+        until(lambda: all(cluster.position(it).exists() for it in GATEWAYS), "the positions")
+        old = {it: cluster.position(it).read_bytes() for it in GATEWAYS}
+        cluster.lose_a_scan()
+        cluster.stop(*GATEWAYS)
+        for gateway, position in old.items():  # As if they had been away during that scan.
+            cluster.position(gateway).write_bytes(position)
+        cluster.amend_charter("remove", *self.LEAVING)
+        cluster.launch(HUB, *GATEWAYS)
+        assert "not confirmed by site04" in cluster.sidecar(kept)
+
+    @pytest.mark.parametrize("is_running", [True, False])
+    def test_a_removal_that_can_hide_nothing_records_no_loss(self, cluster, is_running):
+        kept = cluster.finish(*HEIGHT)
+        sites = [f"site0{k}-gateway" for k in range(1, 7)]
+        until(lambda: all(cluster.position(it).exists() for it in sites), "the positions")
+        marks = "SELECT count(*) FROM entries WHERE name LIKE 'removal/%'"
+        if is_running:
+            cluster.amend_charter("remove", *self.LEAVING)
+            until(lambda: cluster.value(marks), "the mark of the removal")
+            cluster.kill(HUB)
+        else:
+            cluster.kill(HUB)
+            cluster.amend_charter("remove", "--site", "site06")
+        cluster.start(HUB)
+        assert "may be lost" not in cluster.sidecar(kept)
+
+
+def test_an_analyst_keeps_a_position_that_damage_hides_until_the_repair(start):
+    cluster = start()
+    old = cluster.backup()
+    cluster.sidecar(cluster.finish(*DISEASE))
+    (file,) = cluster.state.glob("*.position")
+    remembered = file.read_bytes()
+    cluster.stop(HUB, *GATEWAYS)
+    with tables(cluster.state / "ledger") as db:
+        hashes = db.execute("SELECT sequence, hash FROM entries").fetchall()
+    (sequence,) = [sequence for sequence, hash in hashes if hash in remembered]
+
+    # The ledger goes back with all its witnesses, and grows again while the analyst is away.
+    cluster.roll_back(old)
+    for path in (file, *map(cluster.position, GATEWAYS)):
+        path.unlink(missing_ok=True)
+    cluster.launch(HUB, *GATEWAYS)
+    while cluster.value("SELECT witnessed FROM watermark") < sequence + 5:
+        cluster.finish(*HEIGHT)
+    newest = cluster.finish(*HEIGHT)
+    cluster.kill(HUB)
+    sound = cluster.backup("sound")
+    with tables(cluster.state / "ledger") as db:
+        flip_hash(db, sequence)
+        flip_hash(db, sequence + 1)
+    file.write_bytes(remembered)
+    cluster.start(HUB)
+    cluster.sidecar(newest)
+    assert file.read_bytes() != remembered
+
+    cluster.kill(HUB)
+    cluster.ledger("repair", sound, check=True)
+    cluster.start(HUB)
+    assert "rolled back" in cluster.refusal()

@@ -107,8 +107,14 @@ impl Analyst {
     async fn ask_once(&mut self, request: &Request) -> Result<Reply, Error> {
         self.is_position_checked &= self.link.is_some();
         if !self.is_position_checked && !matches!(request, Request::Charter) {
-            if let Some(position) = self.remembered_position() {
+            for position in self.positions_set_aside() {
                 self.exchange(&Request::Remembered(position)).await?;
+            }
+            if let Some(position) = self.remembered_position() {
+                let reply = self.exchange(&Request::Remembered(position.clone())).await?;
+                if matches!(reply, Reply::Unreadable) {
+                    self.set_position_aside(&position);
+                }
             }
             // A request that may take long is sent only to a coordinator that can read the ledger.
             // A loss is accepted while none can.

@@ -58,6 +58,7 @@ pub(crate) async fn ask_with_charter(
         Reply::Batches(_) | Reply::Document(_) | Reply::Variants(_) => false,
         // No signature in these is verified.
         Reply::Done
+        | Reply::Unreadable
         | Reply::Submitted(_)
         | Reply::Status(_)
         | Reply::List(_)

@@ -47,7 +47,7 @@ pub(crate) async fn answer(
         }
         Request::Remembered(position) => {
             let checked = coordinator.view.check_remembered(&position, &analyst.name, &charter);
-            return checked.await.map(|()| Reply::Done).map_err(request_error);
+            return checked.await.map_err(request_error);
         }
         // A client needs the charter to trust a new key, even to hear that the ledger is invalid.
         Request::Charter => return Ok(Reply::Charter(Box::new((*charter).clone()))),

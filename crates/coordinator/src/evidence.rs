@@ -6,6 +6,7 @@
 use cofit_ledger::LedgerError;
 use cofit_ledger::maintenance::{SeenPosition, note_rollback, noted_positions};
 use cofit_masking::PublicKey;
+use cofit_protocol::analyst::Reply;
 use cofit_protocol::{CharterChain, Signed, WitnessedPosition};
 
 use crate::ledger_view::{LedgerStatus, LedgerView};
@@ -24,6 +25,17 @@ pub(crate) enum Finding {
     /// The position lies among damaged entries, after which the sites have witnessed sound ones.
     /// Only a repair can show whether the ledger has it.
     Unreadable,
+}
+
+impl Finding {
+    /// Returns the reply to the analyst who showed the position, unless it is missing.
+    fn reply(self) -> Option<Reply> {
+        match self {
+            Self::Present | Self::GivenUp | Self::Revoked(_) => Some(Reply::Done),
+            Self::Unreadable => Some(Reply::Unreadable),
+            Self::Missing => None,
+        }
+    }
 }
 
 /// Returns `position` as evidence, with the key that signed it, if any did.
@@ -64,29 +76,29 @@ impl LedgerView {
         signed: &Signed<WitnessedPosition>,
         analyst: &str,
         charter: &CharterChain,
-    ) -> Result<(), LedgerError> {
-        let Some(by) = signed.past_coordinator(charter) else { return Ok(()) };
+    ) -> Result<Reply, LedgerError> {
+        let Some(by) = signed.past_coordinator(charter) else { return Ok(Reply::Done) };
         let seen = seen(signed.body, Some(signed.signer));
         let is_invalid = || matches!(*self.status.borrow(), LedgerStatus::Invalid(_));
         let check = async {
-            if self.judge(&seen, charter).await? != Finding::Missing {
-                return Ok(());
+            if let Some(reply) = self.judge(&seen, charter).await?.reply() {
+                return Ok(reply);
             }
             if is_invalid() {
                 self.require(seen.clone());
-                return Ok(());
+                return Ok(Reply::Done);
             }
             // The view may not have read an acceptance of the loss yet.
             self.confirm(0).await?;
-            if self.judge(&seen, charter).await? != Finding::Missing {
-                return Ok(());
+            if let Some(reply) = self.judge(&seen, charter).await?.reply() {
+                return Ok(reply);
             }
             let key = signed.signer;
             let witness = format!("analyst {analyst}, with the signature of {by} (key {key}),");
-            self.require_position(seen.clone(), &witness).await
+            self.require_position(seen.clone(), &witness).await.map(|()| Reply::Done)
         };
         let checked = check.await.map_err(|error| self.invalidate_if_corrupt(error));
-        if is_invalid() { Ok(()) } else { checked }
+        if is_invalid() { checked.or(Ok(Reply::Done)) } else { checked }
     }
 
     /// Judges the positions in the ledger's note together with `more`, and leaves in the note those

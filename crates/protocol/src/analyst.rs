@@ -119,6 +119,8 @@ pub enum Reply {
     ControlNumber(u64),
     /// The result of [`Request::Freezes`].
     Freezes(Vec<Digest>),
+    /// The reply to [`Request::Remembered`] if damage hides whether the ledger has the position.
+    Unreadable,
 }
 
 /// The reason why a coordinator did not carry out a request, with a message for the analyst.
