@@ -11,7 +11,8 @@ the coordinator names the entry and serves nothing until a repair.
 damaged hash.
 
 **Fix.** None yet. Published results could be served while nothing is written, as they are after a damaged
-event.
+event. But a serving coordinator also shows the sites its head, and they would then remember the damaged hash, which a repair
+turns into a false rollback. Every append and announcement would have to be held back, and that has not been built.
 
 **Cost.** None so far.
 
