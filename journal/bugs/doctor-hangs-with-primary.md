@@ -1,6 +1,6 @@
 # A coordinator's `doctor` hangs while the ledger's primary has a hung disk
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of this release's fixes.
 
@@ -9,8 +9,10 @@
 **Cause.** It checks the whole ledger, with statements whose time limit allows for a large table. This comes from reading the
 code.
 
-**Fix.** None yet. A small write with a short limit could come first.
+**Fix.** While it checks, the doctor makes a small write on a second connection every two seconds. That write changes no table
+and waits for no replica. If one takes ten seconds, the doctor fails and says that the server's disk may hang.
 
-**Cost.** None so far.
+**Cost.** One more connection, and a few bytes of PostgreSQL's log during a long check.
 
-**Test.** None. It needs a disk that hangs under PostgreSQL, and several minutes.
+**Test.** `tests/faults/test_hung_disk.py::test_the_doctor_does_not_wait_for_a_server_that_hangs_during_its_check`. It pauses the
+server's processes, and has no disk that really hangs.

@@ -1,11 +1,14 @@
 """The replicated ledger notices a member whose disk hangs, or whose watch does not run."""
 
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from os import mkfifo
 
-from e2e.cluster import until
+from e2e.cluster import NO_ADMISSION, Cluster, cofit, synth, until
+from e2e.settings import amend
 
+from .plain_postgres import Server
 from .postgres import MEMBERS, send
 
 
@@ -59,3 +62,24 @@ def test_another_member_takes_over_from_a_primary_whose_disk_hangs(postgres):
     ledger.wait_until_redundant()
     count = "SELECT count(DISTINCT n) FROM acknowledged"
     until(lambda: all(ledger.sql(it, count) == "2" for it in MEMBERS), "all to have both commits")
+
+
+def test_the_doctor_does_not_wait_for_a_server_that_hangs_during_its_check(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=900, variants=200)
+    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster, Server() as server:
+        cluster.kill("coordinator-1")
+        cofit("ledger", "restore", cluster.state / "ledger", "--ledger", server.url())
+        amend(config := cluster.config("coordinator-1"), ledger=server.url())
+        # The check stays in a statement that may take long, until the server's processes are paused.
+        server.sql(
+            "ALTER TABLE cofit.claims RENAME TO slow; CREATE VIEW cofit.claims AS "
+            "SELECT * FROM cofit.slow RIGHT JOIN (SELECT FROM pg_sleep(600)) s ON true"
+        )
+        sessions = "SELECT pid FROM pg_stat_activity WHERE pid <> pg_backend_pid() AND "
+        with ThreadPoolExecutor(1) as pool:
+            doctor = pool.submit(cofit, "doctor", config, check=False)
+            sleeping = until(lambda: server.sql(sessions + "wait_event = 'PgSleep'"), "the check")
+            probing = until(lambda: server.sql(sessions + "query LIKE '%emit_m%'"), "a small write")
+            with paused([int(sleeping), int(probing)]):
+                done = doctor.result()
+        assert done.returncode and "its disk may hang" in done.stdout + done.stderr

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::time::Duration;
 
 use cofit_ledger::LedgerError;
 use cofit_ledger::maintenance::{self, LedgerCopy};
@@ -15,6 +16,8 @@ use super::Findings;
 /// The free disk space below which the doctor warns. It is a rough allowance for a few scans in the
 /// ledger, or for some days of audit log.
 const MIN_SPARE_BYTES: u64 = 2_000_000_000;
+/// How often the ledger's server is tried with a small write, while the ledger is being checked.
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Loads a secret key, and warns if other users have access to its file.
 pub(crate) fn key(path: &Path, findings: &mut Findings) -> Option<Identity> {
@@ -86,7 +89,14 @@ pub(crate) async fn ledger(url: &str, findings: &mut Findings) {
     };
     let Some(copy) = copy else { return };
     let checked = async { maintenance::check(&copy).await?.require_sound() };
-    if let Some(head) = findings.require("ledger", checked.await, "see docs/ledger.md") {
+    let checked = tokio::select! {
+        checked = checked => checked,
+        () = until_it_hangs(url) => {
+            let problem = "its server does not finish a small write, so its disk may hang";
+            return findings.fail("ledger", problem, "run `deploy/ledger.sh status`, or look at that server");
+        }
+    };
+    if let Some(head) = findings.require("ledger", checked, "see docs/ledger.md") {
         findings.ok("ledger", format!("it holds {} entries, and all are sound", head.sequence));
     }
     let remedy = "let the ledger's role read PostgreSQL's settings and `pg_stat_replication`";
@@ -94,4 +104,19 @@ pub(crate) async fn ledger(url: &str, findings: &mut Findings) {
     for setting in settings.into_iter().flatten() {
         findings.fail("durability", setting, "see the PostgreSQL settings in docs/ledger.md");
     }
+}
+
+/// Returns if the ledger's server hangs. A check's own time limits allow for a very large ledger.
+async fn until_it_hangs(url: &str) {
+    if url.contains("://")
+        && let Ok(copy) = LedgerCopy::open(url).await
+    {
+        loop {
+            tokio::time::sleep(PROBE_INTERVAL).await;
+            if copy.hangs().await {
+                return;
+            }
+        }
+    }
+    std::future::pending().await
 }

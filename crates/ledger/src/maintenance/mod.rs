@@ -70,6 +70,12 @@ impl LedgerCopy {
         self.0.unsafe_settings().await
     }
 
+    /// Returns whether the database server leaves a small write unanswered, as when its disk hangs.
+    /// That write changes no table.
+    pub async fn hangs(&self) -> bool {
+        self.0.hangs().await
+    }
+
     /// Returns the best that can be read of an entry. A missing one gives a damaged record.
     async fn entry(&self, sequence: u64) -> Result<StoredEntry> {
         let before = LedgerPosition { sequence: sequence.saturating_sub(1), ..Default::default() };
@@ -179,6 +185,10 @@ pub(crate) trait CopyReader: Send + Sync {
     async fn structural_damage(&self) -> Result<Vec<String>>;
 
     async fn unsafe_settings(&self) -> Result<Vec<String>>;
+
+    async fn hangs(&self) -> bool {
+        false
+    }
 }
 
 /// The changes that a repair makes, with the insert-only triggers lifted.

@@ -21,7 +21,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long the other hosts have to report a newer timeline, after one claims to be the primary.
 const OTHER_PRIMARY_WAIT: Duration = Duration::from_millis(500);
 /// The time allowed for a statement that transfers little data.
-const STATEMENT_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const STATEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The slowest transfer rate that is tolerated. Large statements get extra time at this rate.
 const MIN_BYTES_PER_SECOND: u64 = 2 << 20;
 

@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use async_trait::async_trait;
 use cofit_core::LedgerPosition;
 use tokio::sync::OnceCell;
+use tokio::time::Instant;
 use tokio_postgres::types::Type;
 
-use super::connection::{HostConnection, SqlParameter};
+use super::connection::{HostConnection, STATEMENT_TIMEOUT, SqlParameter};
 use super::queries::{RECORD_COLUMNS, SCHEMA_VERSION, column, count, position, record};
 use super::{standbys, url};
 use crate::error::unless_damaged;
@@ -193,6 +194,14 @@ impl CopyReader for PostgresCopy {
         let is_same = self.connection.row(&sql, &[], WHOLE_TABLE_BYTES).await?;
         let damage = "an index of the entries has other rows than their table";
         Ok(Vec::from_iter((!column::<bool>(&is_same, 0)?).then(|| damage.into())))
+    }
+
+    async fn hangs(&self) -> bool {
+        let sql = "SET LOCAL synchronous_commit = local;
+                   SELECT pg_logical_emit_message(true, 'cofit', '')";
+        // A refusal, such as a replica's, is an answer too.
+        let began = Instant::now();
+        self.connection.script(sql, 0).await.is_err() && began.elapsed() >= STATEMENT_TIMEOUT
     }
 
     async fn unsafe_settings(&self) -> Result<Vec<String>> {
