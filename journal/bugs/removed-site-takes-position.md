@@ -15,7 +15,7 @@ of them are left, the coordinator first records a possible loss, which ends unfi
 An empty ledger is exempt, since a new consortium may amend its charter before it starts. So a ledger that is lost whole
 goes unnoticed if every site that ever saw it is removed too.
 
-**Cost.** Each removal adds one entry, and the ledger has a new kind of possible loss. Removing half of the sites while no
+**Cost.** Each removal adds one entry, and events have format 4, for a new kind of possible loss. Removing half of the sites while no
 coordinator runs records that loss even if nothing is missing. An earlier release left no marks, so such a removal in the
 past has the same effect once, at the upgrade.
 
