@@ -1,6 +1,6 @@
 # Halved males are missed on a few variants
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** The trials of [the check for halved males](halved-males-published.md).
 
@@ -11,10 +11,11 @@ first](halved-males-major-first.md), or [only `DS` on a few dozen variants](fema
 
 **Cause.** There, many females are never homozygous either, and the import does not know anyone's sex.
 
-**Fix.** None yet. A lower limit left out the X of a sound file of females, who would have no remedy. Proposed:
-compare the calls with the phenotypes' column for sex before a scan of X.
+**Fix.** Before it plans a scan that uses X, a site compares the sexes in its phenotypes at up to 256 evenly spaced variants of X. It declines
+if one sex is heterozygous and hardly ever homozygous, and has at most 0.7 of the other's dosages, by five standard deviations. The test is on
+people's totals, so linkage cannot inflate it. It reads the store, so it also covers earlier imports, but not a scan that is already planned.
+[Without a column for sex](halved-males-without-sex.md) the bug remains.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** Planning a scan of X reads those variants. The analyst learns one fact about the site, which no choice of model changes.
 
-**Test.** `tests/known_issues/test_genotype_files.py::test_halved_males_on_a_few_variants_are_not_used`, which
-is expected to fail.
+**Test.** `tests/e2e/test_halved_males.py`, and the unit tests in `crates/qc/src/halved_males.rs`.

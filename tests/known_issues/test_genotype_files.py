@@ -74,7 +74,6 @@ def halve_males(tmp_path, first_halved, variants=200):
     """Even rows are males. At site a, those from this row on are written 0/1 and not 1 on X."""
     on_x = snps(variants, "X", 5_000_000)
     study = Study(tmp_path, snps(30) + on_x)
-    study.table["sex"] = 1 + study.table.index % 2
     for variant in on_x:
         study.dosages[variant][::2] = 2 * (study.random.random(750) < 0.3)
     records = study.calls()
@@ -87,7 +86,7 @@ def halve_males(tmp_path, first_halved, variants=200):
 
 
 @known_issue("on a few variants, females are never homozygous either")
-def test_halved_males_on_a_few_variants_are_not_used(start, tmp_path):
+def test_halved_males_of_unknown_sex_are_not_used(start, tmp_path):
     halve_males(tmp_path, first_halved=0, variants=10).start_and_check(start)
 
 

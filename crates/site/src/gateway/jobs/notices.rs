@@ -5,17 +5,53 @@ use std::ops::Range;
 use cofit_core::{SecureSum, SiteWarning, VariantIndex};
 use cofit_genotypes::other_model_warning;
 use cofit_protocol::Freeze;
+use cofit_qc::SexComparison;
 
+use super::columns::SiteData;
 use super::{DeclineReason, GatewayState, VerifiedScan};
 use crate::gateway::worker_pool::SiteManifest;
 
-fn concerns(warning: &SiteWarning, scan: &VerifiedScan) -> bool {
+/// The number of evenly spaced variants of X at which the sexes are compared.
+const COMPARED_VARIANTS: usize = 256;
+
+fn uses(scan: &VerifiedScan, range: &Range<VariantIndex>) -> bool {
     let conditioning = &scan.request.analysis.conditioning;
-    let is_used = |range: &Range<VariantIndex>| {
-        scan.request.variants.overlaps(range)
-            || conditioning.iter().any(|named| range.contains(&named.variant))
+    scan.request.variants.overlaps(range)
+        || conditioning.iter().any(|named| range.contains(&named.variant))
+}
+
+fn concerns(warning: &SiteWarning, scan: &VerifiedScan) -> bool {
+    warning.variants.is_empty() || warning.variants.iter().any(|range| uses(scan, range))
+}
+
+/// Declines a scan that uses X, if the site's column for sex shows that its males are halved there.
+/// The scan chooses neither the people nor the variants, so the answer is the same for every scan.
+pub(super) async fn check_males_by_sex(
+    site: &GatewayState,
+    scan: &VerifiedScan,
+    SiteData { manifest, inputs, .. }: &SiteData,
+) -> Result<(), DeclineReason> {
+    let x = scan.layout().x.start..scan.layout().x.end.min(manifest.variants);
+    if x.is_empty() || !uses(scan, &x) {
+        return Ok(());
+    }
+    let columns = site.settings.allowed_columns.as_deref().unwrap_or(inputs.table.names());
+    let Some(mut sexes) =
+        SexComparison::new(columns, &inputs.table, &manifest.samples, &inputs.withdrawn.flags)
+    else {
+        return Ok(());
     };
-    warning.variants.is_empty() || warning.variants.iter().any(is_used)
+    for variant in x.clone().step_by(x.len().div_ceil(COMPARED_VARIANTS)) {
+        sexes.add(&site.pool.dosages(manifest, variant).await);
+    }
+    let Some(column) = sexes.shows_halved_males() else { return Ok(()) };
+    Err(format!(
+        "its males' dosages on chromosome X seem to be halved, as when they are written `0/1`: by \
+         its column {column}, one sex has about half of the other's dosages. The site should write \
+         males as haploid or homozygous, or `exclude` X, and run `cofit import`; then make a new \
+         freeze, or submit the scan without X or without this site"
+    )
+    .into())
 }
 
 /// Declines a scan that uses X, if an earlier release kept X in a store although it had found the

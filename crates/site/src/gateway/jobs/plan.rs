@@ -45,6 +45,7 @@ pub(super) async fn make(
     let manifest = frozen_genotypes(site, &scan.freeze).await?;
     super::notices::check_males_are_whole(scan, &manifest)?;
     let (mut data, pinned) = earlier.read_data(site, manifest, scan, &sites).await?;
+    notices::check_males_by_sex(site, scan, &data).await?;
     let verdict = match admitted {
         // The scan was admitted on these sites before it began on others.
         Some(checked) if !earlier.allows(&checked.recipe) => Verdict::Outdated,

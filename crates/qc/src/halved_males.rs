@@ -1,0 +1,181 @@
+//! Finds halved males on X by comparing the sexes that a site's phenotypes record.
+//!
+//! Sound males and females have the same mean dosage. Males who are written `0/1` have half of it,
+//! and are heterozygous where sound males never are. The test compares people's totals over the
+//! variants, so it holds however tightly those are linked, and needs no knowledge of the sex's coding.
+
+use cofit_phenotypes::{PhenotypeTable, has_level};
+
+use crate::sex::{LABELS, is_sex_column};
+
+/// The words that the name of a column for sex may have. A trait such as `female_infertility` can
+/// really depend on X.
+const WORDS: &str = "sex gender male female is self reported genetic inferred submitted at birth";
+/// The fewest people with a label, and with another, and the fewest calls of each at a variant.
+const MIN_PEOPLE: usize = 10;
+/// The standard deviations by which the males' total must fall short. Chance gives 3 in 10 million.
+const MIN_SHORTFALL: f64 = 5.0;
+/// The males' dosages may be at most this share of the others'. Halving gives 0.5.
+const MAX_RATIO: f64 = 0.7;
+/// The males' homozygous calls per heterozygous one, which wrong labels and pseudoautosomal variants give.
+const MAX_HOMOZYGOUS: f64 = 0.1;
+
+/// Compares the people who have each label for sex with those who have another.
+pub struct SexComparison(Vec<Group>);
+
+struct Group {
+    column: String,
+    /// For each person, 1 with the label, 0 with another, and NaN if unknown or withdrawn.
+    has_label: Vec<f64>,
+    /// The halved allele may be the list's ALT, its REF, or whichever is rarer.
+    by_allele: [Totals; 3],
+}
+
+#[derive(Clone, Default)]
+struct Totals {
+    /// Each person's sum of dosages less the variants' means.
+    scores: Vec<f64>,
+    /// The labelled people's sum of dosages, and what the others' means would give.
+    observed: f64,
+    expected: f64,
+    /// The heterozygous and homozygous calls of the others, and of the labelled people.
+    calls: [[f64; 2]; 2],
+}
+
+impl SexComparison {
+    /// Prepares the comparison for those of `columns` that record sex, or returns `None` if none
+    /// has two sexes among the `samples` who have not `withdrawn`.
+    pub fn new(
+        columns: &[String],
+        table: &PhenotypeTable,
+        samples: &[String],
+        withdrawn: &[bool],
+    ) -> Option<Self> {
+        let mut groups = Vec::new();
+        for column in columns.iter().filter(|name| records_only_sex(name)) {
+            for label in LABELS {
+                let mut has_label = has_level(table, samples, column, label).unwrap_or_default();
+                let gone = has_label.iter_mut().zip(withdrawn).filter(|(_, is_gone)| **is_gone);
+                gone.for_each(|(has, _)| *has = f64::NAN);
+                groups.extend(Group::new(column, has_label));
+            }
+        }
+        (!groups.is_empty()).then_some(Self(groups))
+    }
+
+    /// Adds every sample's dosage of a variant on X, with NaN for a missing call.
+    pub fn add(&mut self, dosages: &[f64]) {
+        self.0.iter_mut().for_each(|group| group.add(dosages));
+    }
+
+    /// Returns a column by which the males are halved, if there is one.
+    pub fn shows_halved_males(&self) -> Option<&str> {
+        self.0.iter().find(|group| group.is_halved()).map(|group| &*group.column)
+    }
+}
+
+fn records_only_sex(name: &str) -> bool {
+    let is_known = |word: &str| word.is_empty() || WORDS.split(' ').any(|known| known == word);
+    is_sex_column(name) && name.to_lowercase().split(|c: char| !c.is_alphabetic()).all(is_known)
+}
+
+impl Group {
+    fn new(column: &str, has_label: Vec<f64>) -> Option<Self> {
+        let count = |value| has_label.iter().filter(|&&has| has == value).count();
+        (count(0.0).min(count(1.0)) >= MIN_PEOPLE).then(|| {
+            let totals = Totals { scores: vec![0.0; has_label.len()], ..Totals::default() };
+            let by_allele = std::array::from_fn(|_| totals.clone());
+            Self { column: column.into(), has_label, by_allele }
+        })
+    }
+
+    fn add(&mut self, dosages: &[f64]) {
+        let known = (self.has_label.iter().zip(dosages).enumerate())
+            .filter(|(_, (has, dosage))| !has.is_nan() && !dosage.is_nan())
+            .map(|(person, (&has, &dosage))| (person, usize::from(has == 1.0), dosage));
+        let (mut counts, mut sums) = ([0.0_f64; 2], [0.0; 2]);
+        for (_, side, dosage) in known.clone() {
+            counts[side] += 1.0;
+            sums[side] += dosage;
+        }
+        if counts[0].min(counts[1]) < MIN_PEOPLE as f64 {
+            return;
+        }
+        let mean = (sums[0] + sums[1]) / (counts[0] + counts[1]);
+        for (totals, is_swapped) in self.by_allele.iter_mut().zip([false, true, mean > 1.0]) {
+            let copies = |dosage: f64| if is_swapped { 2.0 - dosage } else { dosage };
+            totals.observed += counts[1] * copies(sums[1] / counts[1]);
+            totals.expected += counts[1] * copies(sums[0] / counts[0]);
+            for (person, side, dosage) in known.clone() {
+                totals.scores[person] += copies(dosage) - copies(mean);
+                totals.calls[side][0] += f64::from((dosage - 1.0).abs() <= 0.1);
+                totals.calls[side][1] += f64::from(copies(dosage) > 1.25);
+            }
+        }
+    }
+
+    fn is_halved(&self) -> bool {
+        self.by_allele.iter().any(|totals| {
+            let scores = self.has_label.iter().zip(&totals.scores).filter(|(has, _)| !has.is_nan());
+            let (mut people, mut labelled, mut total, mut squares) = (0.0, 0.0, 0.0, 0.0);
+            for (has, score) in scores {
+                (people, labelled) = (people + 1.0, labelled + has);
+                (total, squares) = (total + has * score, squares + score * score);
+            }
+            // The variance of the total if the labels were shuffled.
+            let variance = squares * labelled * (people - labelled) / (people * (people - 1.0));
+            let [others, [heterozygous, homozygous]] = totals.calls;
+            // Sound males are not heterozygous, so sound data fail on one side or the other, even
+            // if the sexes come from different populations.
+            let are_both_diploid = others[0] >= f64::max(MIN_PEOPLE as f64, 0.5 * others[1])
+                && heterozygous >= f64::max(MIN_PEOPLE as f64, 0.5 * totals.observed);
+            are_both_diploid
+                && homozygous <= MAX_HOMOZYGOUS * heterozygous
+                && totals.observed <= MAX_RATIO * totals.expected
+                && -total >= MIN_SHORTFALL * f64::sqrt(variance)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Judges 600 people, of whom every `step`th is male and has `scale` times his one copy. Each
+    /// variant is repeated, as if in perfect linkage, and every second may count the other allele.
+    fn is_flagged(seed: u64, step: usize, scale: f64, shape: (usize, f64), swaps: bool) -> bool {
+        let mut state = seed;
+        let mut allele = || {
+            state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            f64::from(((state >> 33) as f64) < shape.1 * 2_f64.powi(31))
+        };
+        let group =
+            |sex| Group::new("sex", (0..600).map(|p| f64::from((p % step == 0) == sex)).collect());
+        let mut comparison = SexComparison([true, false].into_iter().filter_map(group).collect());
+        for variant in 0..shape.0 {
+            let draw = |p| if p % step == 0 { scale * allele() } else { allele() + allele() };
+            let count = |d| if swaps && variant % 2 == 0 { 2.0 - d } else { d };
+            let dosages: Vec<_> = (0..600).map(draw).map(count).collect();
+            (0..2).for_each(|_| comparison.add(&dosages));
+        }
+        comparison.shows_halved_males().is_some()
+    }
+
+    #[test]
+    fn few_or_rare_variants_show_halved_males_and_never_sound_ones() {
+        for seed in 0..5 {
+            for (step, shape) in [(2, (4, 0.3)), (2, (60, 0.01)), (10, (20, 0.2))] {
+                for swaps in [false, true] {
+                    assert!(is_flagged(seed, step, 1.0, shape, swaps), "{seed} {step} {shape:?}");
+                    assert!(!is_flagged(seed, step, 2.0, shape, swaps), "{seed} {step} {shape:?}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_trait_of_one_sex_is_no_column_for_sex() {
+        assert!(["Sex", "is_male", "genetic.sex"].into_iter().all(records_only_sex));
+        assert!(!["female_infertility", "reported"].into_iter().any(records_only_sex));
+    }
+}

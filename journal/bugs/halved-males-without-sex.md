@@ -1,0 +1,16 @@
+# Halved males on a few variants are missed at a site that records no sex
+
+**Status.** Open.
+
+**Found by.** A review of [the comparison of the sexes](halved-males-on-few-variants.md).
+
+**How it showed.** Males written as `0/1` count half if the import misses them and the site has no allowed column for sex. The comparison can
+also miss them on one or two variants, in one of several files, or at a site that has very few of the listed variants of X.
+
+**Cause.** On a few variants, the same calls could be those of females.
+
+**Fix.** None is known without the sex. A lower limit in the import left out the X of a sound file of females.
+
+**Cost.** None.
+
+**Test.** `tests/known_issues/test_genotype_files.py::test_halved_males_of_unknown_sex_are_not_used`, which is expected to fail.

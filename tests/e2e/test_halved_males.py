@@ -1,0 +1,43 @@
+"""A site whose column for sex shows halved males takes no part in scans of X."""
+
+from known_issues.study import MODEL, Study, snps, write_records
+from oracle import read_results
+
+from .cluster import NO_ADMISSION, Cluster, until
+
+
+def study_with_males(tmp_path, prefix):
+    """Even rows are males, whose one allele on X follows `prefix` at site a."""
+    on_x = snps(10, "X", 5_000_000)
+    study = Study(tmp_path, snps(30) + on_x, sites=3)
+    study.table["sex"] = 1 + study.table.index % 2
+    for variant in on_x:
+        study.dosages[variant][::2] = 2 * (study.random.random(450) < 0.3)
+    records = study.calls()
+    for variant in on_x:
+        records[variant][::2] = [prefix + call[-1] for call in records[variant][::2]]
+    study.write(own_genotypes="a")
+    write_records(study.file("genotypes.vcf.gz"), study.ids(), records)
+    return study
+
+
+def test_halved_males_on_a_few_variants_are_not_used(tmp_path):
+    study = study_with_males(tmp_path, "0/")
+    with Cluster(study.data, tmp_path / "state", NO_ADMISSION) as cluster:
+        rows = read_results(cluster.scan(*MODEL.arguments(), "--chr", "1"))
+        assert len(rows) == 30 and not study.first_wrong(rows)
+        scan = cluster.submit(*MODEL.arguments())
+
+        def is_declined():
+            status = cluster.scan_status(scan)
+            assert status["published"] == 0
+            return "by its column sex" in str(status)
+
+        until(is_declined, "a decline")
+
+
+def test_sound_males_on_a_few_variants_are_used(tmp_path):
+    study = study_with_males(tmp_path, "")
+    with Cluster(study.data, tmp_path / "state", NO_ADMISSION) as cluster:
+        rows = read_results(cluster.scan(*MODEL.arguments()))
+        assert len(rows) == 40 and not study.first_wrong(rows)
