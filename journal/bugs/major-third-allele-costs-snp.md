@@ -10,8 +10,11 @@ first.
 
 **Cause.** The import cannot tell such a record from a second probe on the other strand, and leaves the SNP out.
 
-**Fix.** None yet. Without the genome, the counts alone do not decide it.
+**Fix.** The loss stays, but it now always has a notice with the true cause and a remedy that works. We tried to decide by the bases. Beside
+`G>A`, a third base can only be C or T, and each is the complement of one of the record's own. Every such pair of records can therefore be a
+probe on the other strand, and only the genome can tell.
 
-**Cost.** None so far.
+**Cost.** None.
 
-**Test.** None yet.
+**Test.** `a_major_third_allele_has_a_notice_whose_remedy_works` in `crates/genotypes/tests/genotypes/alleles.rs`, and
+`tests/known_issues/test_genotype_files.py::test_a_snp_whose_third_allele_is_the_major_one_is_kept`, which is expected to fail.

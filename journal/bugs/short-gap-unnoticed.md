@@ -10,7 +10,8 @@
 percent too.
 
 **Fix.** None yet. A limit of 2% for uncompressed files [raised a false alarm](whole-vcf-called-cut.md), and here there
-would be no remedy to silence it.
+would be no remedy to silence it but to `exclude` the stretch. No rule can be exact: a file that was cut after a record and then compressed has the same
+bytes as the sound file of a site that lacks the last variants. A cut inside the compressed data is a different case, which the end mark shows.
 
 **Cost.** None so far, since nothing has changed.
 

@@ -1,6 +1,6 @@
 # A third allele of a split indel is counted
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A review of the limits of the fixes to input files.
 
@@ -11,10 +11,11 @@ has REF as its ALT.
 **Cause.** Split indels do not show that they were one record. Two at one position can also be on one haplotype, or be
 each other's mirror.
 
-**Fix.** None yet. Subtracting every indel at that position would spoil sound records. Proposed: make the list's REF the
-genome's, after which nothing needs subtracting.
+**Fix.** Where an indel's first allele is counted, the dosages of the other indels at its position decide. Nobody has three alleles, so each
+place of the genome's REF rules out some pairs of dosages. The import subtracts if they show that REF is first, reads the record singly if they show that it
+is not, and otherwise leaves the variant out with a notice. [Two cases remain](third-allele-beside-indel.md).
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** The importer's revision is 4, so stores are imported again, and give a notice if their files are gone. A file without one order
+of alleles can lose an indel beside a very rare one, with that notice.
 
-**Test.** `tests/known_issues/test_genotype_files.py::test_a_third_allele_of_a_split_indel_is_not_counted`, which is
-expected to fail.
+**Test.** `split_indels_are_subtracted_only_from_the_genomes_ref` in `crates/genotypes/tests/genotypes/alleles.rs`.

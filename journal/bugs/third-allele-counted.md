@@ -11,7 +11,7 @@
 
 **Fix.** Where a record's REF is the allele to count, the other alleles that replace that base are subtracted
 too, from the same record or from its neighbours at that position. For an indel, the record's other alleles are.
-Split indels do not show that they were one record, and [are read singly](split-indel-third-allele.md).
+Split indels do not show that they were one record, so [their dosages decide](split-indel-third-allele.md).
 
 **Cost.** Those records are read once more for each further allele. The time was not measured.
 

@@ -40,17 +40,28 @@ def test_a_few_palindromic_snps_on_the_other_strand_are_not_used(start, tmp_path
     study.start_and_check(start)
 
 
-@known_issue("split indels do not show that they were one record")
-def test_a_third_allele_of_a_split_indel_is_not_counted(start, tmp_path):
+@known_issue("a SNP and an indel do not show that they were one record")
+def test_a_snp_that_was_split_from_an_indel_is_not_counted(start, tmp_path):
     listed = Variant("1", 2_000_000, "AT", "A")
     study = Study(tmp_path, [*snps(30), listed])
     own = {v.swapped(): 2 - dosages[study.at("a")] for v, dosages in study.dosages.items()}
-    # The site's record A>AT,ATT was split, and every second person has ATT in the place of AT.
+    # The site's record A>AT,G was split, and every second person has G in the place of AT.
     third = own[listed.swapped()] * (np.arange(300) % 2)
     own[listed.swapped()] -= third
-    own[listed.swapped()._replace(alt="ATT")] = third
+    own[listed.swapped()._replace(alt="G")] = third
     write_with(study, {variant: list(map(call, dosages)) for variant, dosages in own.items()})
     study.accept_without([listed])
+    study.start_and_check(start)
+
+
+@known_issue("the record could be a probe on the other strand")
+def test_a_snp_whose_third_allele_is_the_major_one_is_kept(start, tmp_path):
+    listed = Variant("1", 2_000_000, "A", "G")
+    study = Study(tmp_path, [*snps(30), listed])
+    # At site a nobody has A, and most alleles are T, which its own record has first.
+    third = list(map(call, study.dosages[listed][study.at("a")]))
+    own = {listed.swapped(): ["0/0"] * 300, listed._replace(ref="T"): third}
+    write_with(study, {v: calls for v, calls in study.calls().items() if v != listed} | own)
     study.start_and_check(start)
 
 

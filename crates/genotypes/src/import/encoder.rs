@@ -21,6 +21,12 @@ const MAX_DISCORDANT_PERCENT: usize = 25;
 /// A third allele is counted as having at least this many carriers, so that one wrong call among its
 /// few carriers does not cost a common SNP. The value was not tuned.
 const MIN_THIRD_CARRIERS: usize = 20;
+/// One reading of split indels is taken if this many times more people contradict the others. The
+/// value was not tuned.
+const MIN_INDEL_EVIDENCE: usize = 10;
+/// Otherwise, more people than this with three alleles show that the records were never one, as with
+/// mirrored indels that were called separately.
+const MAX_WRONG_INDEL_CALLS: usize = 4;
 
 /// Encodes chunks from a site's files, on any number of threads.
 pub(super) struct ChunkEncoder<'a> {
@@ -135,8 +141,8 @@ impl RecordReader<'_> {
         let third_alleles = self.site.third_alleles[file].of(record);
         if !third_alleles.is_empty() {
             match without_alleles(dosages, record.swapped, third_alleles, reader.as_mut())? {
-                Some(rest) => *dosages = rest,
-                None => return Ok(Err(Reason::Conflicting)),
+                Ok(rest) => *dosages = rest,
+                Err(reason) => return Ok(Err(reason)),
             }
         }
         self.site.samples.arrange(file, dosages);
@@ -176,8 +182,8 @@ impl RecordReader<'_> {
     }
 }
 
-/// Subtracts the copies of other alleles from `dosages`, where the file gives them. Returns `None` if
-/// the dosages show that the records are not parts of one.
+/// Subtracts the copies of other alleles from `dosages`, where the file gives them. The inner error
+/// says why the records cannot be taken for parts of one.
 ///
 /// `bcftools norm --atomize` gives each record a `*` that also covers the other records' alleles.
 /// Only what every `*` has is therefore a further allele.
@@ -186,9 +192,10 @@ fn without_alleles(
     swapped: bool,
     alleles: &[ThirdAllele],
     reader: &mut dyn DosageReader,
-) -> Result<Option<Dosages>, InputError> {
+) -> Result<Result<Dosages, Reason>, InputError> {
     let (mut rest, mut other, mut copies) = (Vec::new(), Dosages::default(), Vec::new());
     dosages.to_f64(&mut rest);
+    let whole = rest.clone();
     let mut overlapping = vec![f64::NAN; rest.len()];
     let subtract = |rest: &mut [f64], copies: &[f64]| {
         for (rest, copies) in rest.iter_mut().zip(copies).filter(|pair| *pair.1 > 0.0) {
@@ -203,16 +210,50 @@ fn without_alleles(
             other.swap_alleles();
         }
         other.to_f64(&mut copies);
+        if let Some(indel) = allele.indel {
+            match includes_indel(&whole, &copies, indel.has_same_order) {
+                Some(true) => {}
+                Some(false) => continue,
+                None => return Ok(Err(Reason::DoubtfulThirdAllele)),
+            }
+        }
         if allele.is_overlap {
             overlapping.iter_mut().zip(&copies).for_each(|(least, &own)| *least = least.min(own));
         } else if can_subtract(&rest, &copies, swapped && !allele.is_first) {
             subtract(&mut rest, &copies);
+        } else if allele.indel.is_some() || !rest.iter().any(|&counted| counted < 1.5) {
+            return Ok(Err(Reason::DoubtfulThirdAllele));
         } else {
-            return Ok(None);
+            return Ok(Err(Reason::Conflicting));
         }
     }
     subtract(&mut rest, &overlapping);
-    Ok(Some(Dosages::quantise(&rest).unwrap_or(Dosages::Float(rest))))
+    Ok(Ok(Dosages::quantise(&rest).unwrap_or(Dosages::Float(rest))))
+}
+
+/// Returns whether `counted`, the copies of an indel's first allele, includes `third`, the copies of
+/// the second allele of another indel at that position. Returns `None` if the dosages leave it open.
+///
+/// Nobody has more than two alleles, so each place of the genome's REF rules out some pairs of dosages.
+/// It can be first in both records, last in both, or in a file without one order, last in only the
+/// counted one.
+fn includes_indel(counted: &[f64], third: &[f64], has_same_order: bool) -> Option<bool> {
+    let pairs = counted.iter().zip(third).filter(|(a, b)| !a.is_nan() && !b.is_nan());
+    let count = |test: fn(f64, f64) -> bool| pairs.clone().filter(|&(&a, &b)| test(a, b)).count();
+    let against_first = count(|counted, third| third - counted > 0.5);
+    let mut against_last = count(|counted, third| counted - third > 0.5);
+    if !has_same_order {
+        against_last = against_last.min(count(|counted, third| counted + third > 2.5));
+    }
+    if against_last > MIN_INDEL_EVIDENCE * against_first {
+        Some(true)
+    } else if against_first > (MIN_INDEL_EVIDENCE * against_last).min(MAX_WRONG_INDEL_CALLS)
+        || count(|_, third| third > 0.5) == 0
+    {
+        Some(false)
+    } else {
+        None
+    }
 }
 
 /// Returns whether `third` can be the copies of an allele that `counted` includes.

@@ -30,6 +30,7 @@ pub(super) enum Reason {
     OtherBuild,
     DoubtfulStrand,
     HalvedMales,
+    DoubtfulThirdAllele,
 }
 
 impl Reason {
@@ -51,6 +52,7 @@ impl Reason {
             Self::NoGenotypes => "left out for lack of genotypes",
             Self::CodedAlleles => "left out as their alleles are codes, such as I and D",
             Self::DoubtfulStrand => "left out as A/T or C/G SNPs of doubtful strand",
+            Self::DoubtfulThirdAllele => "left out as they may include a third allele",
             Self::HalvedMales => "left out as males' dosages on X seem to be halved",
         }
     }

@@ -28,7 +28,7 @@ const MAX_MIRRORS_PERCENT: u64 = 5;
 
 /// For each reason that can be a warning: the check, the share of the records that may be left out
 /// without one, in thousandths, and the verdict.
-const LEFT_OUT_CHECKS: [(Reason, &str, u64, &str); 8] = [
+const LEFT_OUT_CHECKS: [(Reason, &str, u64, &str); 9] = [
     (
         Reason::OtherStrand,
         "strand",
@@ -66,6 +66,15 @@ const LEFT_OUT_CHECKS: [(Reason, &str, u64, &str); 8] = [
         "variants were left out because several records have their position but dosages that \
          contradict each other; the site should remove the wrong duplicates or probes, or \
          check that its files mean the same people by the same ids, and import again",
+    ),
+    (
+        Reason::DoubtfulThirdAllele,
+        "third alleles",
+        0,
+        "variants were left out because another record has their position, and its files do not \
+         show whether that record's allele is counted among theirs; the site should write such \
+         records with the reference genome's allele first and join them (`bcftools norm -m+`), \
+         remove a record only if it is a probe on the other strand, and import again",
     ),
     (
         Reason::CodedAlleles,

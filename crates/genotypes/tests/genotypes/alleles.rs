@@ -107,6 +107,47 @@ fn split_records_give_one_count_in_either_order_of_their_alleles() {
 }
 
 #[test]
+fn split_indels_are_subtracted_only_from_the_genomes_ref() {
+    let (folder, list) = (Folder::new(), list_with_snps(&["1 1 v AT A"]));
+    // Returns what is stored if the file has this many of its ten SNPs the other way round.
+    let check = |records: &[&str], swapped: u32, expected: &str, warns: bool| {
+        let alleles = |at| if at <= swapped { "C A" } else { "A C" };
+        folder.write("in.vcf", vcf_with_snps(records, alleles));
+        let (dosages, checks) = outcome(&folder, &["in.vcf"], &list);
+        assert_same(&dosages[..1], &rows(&[expected]), &format!("{records:?} {swapped}"));
+        assert_eq!(checks.contains("third alleles"), warns, "{records:?} {swapped}");
+    };
+    let (own, third) = ("1 1 A AT GT 0/0 0/1 0/0", "1 1 A ATT GT 0/1 0/1 0/0");
+    for swapped in [10, 5] {
+        check(&[own, third], swapped, "1 0 2", false);
+        check(&[third, own, own, third], swapped, "1 0 2", false);
+        // These are two deletions with REF last.
+        check(&["1 1 A AT GT 1/1 0/1 0/1", "1 1 A ATT GT 0/1 1/1 0/1"], swapped, "0 1 1", false);
+    }
+    check(&[own, "1 1 ATT A GT 0/1 0/1 0/0"], 10, "1 0 2", false);
+    // A deletion that is the major allele has been put first, beside an insertion.
+    check(
+        &["1 1 A AT GT 0/0 0/1 1/1", third.replace("0/1 0/1 0/0", "0/0 0/1 0/1").as_str()],
+        5,
+        "2 1 0",
+        false,
+    );
+    check(&[own, "1 1 A ATT GT 0/0 0/1 0/0"], 5, ". . .", true);
+    // A file that has the list's order needs no subtraction.
+    check(&["1 1 AT A GT 0/0 0/1 1/1", third], 0, "0 1 2", false);
+}
+
+#[test]
+fn a_major_third_allele_has_a_notice_whose_remedy_works() {
+    let (folder, list) = (Folder::new(), list_with_snps(&["1 1 v A G"]));
+    let records = ["1 1 G A GT 0/0 0/0 0/0", "1 1 T G GT 0/0 0/0 0/1"];
+    folder.write("in.vcf", vcf_with_snps(&records, |_| "A C"));
+    assert_eq!(outcome(&folder, &["in.vcf"], &list).1, "third alleles");
+    folder.write("joined.vcf", vcf_with_snps(&["1 1 G A,T GT 2/2 2/2 0/2"], |_| "A C"));
+    assert_same(&folder.imported("joined.vcf", &list)[..1], &rows(&["0 0 1"]), "joined");
+}
+
+#[test]
 fn a_second_probe_on_the_other_strand_is_not_subtracted() {
     let (folder, list) = (Folder::new(), list_with_snps(&["1 1 v G A"]));
     // This is a probe for G>T, and nobody has the T.
