@@ -32,7 +32,7 @@ a low share of the list is no fault.
 
 - [A compressed file that lacks under a tenth of a chromosome](bugs/short-gap-unnoticed.md), an uncompressed one that lacks under 2% or 20 variants, and a batch so sparse that
   its gap could be chance.
-- [Unphased calls whose order was shuffled](bugs/false-phase-unnoticed.md), an unphased batch on an array that spans under 5 Mb, and an unphased X.
+- [Shuffled phase](bugs/false-phase-unnoticed.md) in under 50 people or on an array with few linked markers, and a small unphased batch on an array that spans under 5 Mb.
 - A file that an earlier release imputed, once it has been converted to BGEN or BED, which keep no header.
 
 The thresholds are judgements. They were tried on synthetic batches with 1.5% to 70% of the list, and on the real genotypes and haplotypes of the

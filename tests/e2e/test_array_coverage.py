@@ -34,6 +34,20 @@ def test_unphased_calls_that_are_written_as_phased_are_refused(imputation):
         assert done.returncode and "seem to be unphased" in done.stderr and "beagle" in done.stderr
 
 
+@pytest.mark.parametrize("chromosome, shuffles", [("20", True), ("X", True), ("X", False)])
+def test_shuffled_phase_or_an_unphased_x_is_not_used(imputation, chromosome, shuffles):
+    random = np.random.default_rng(1)
+
+    def shuffled(record):
+        pairs = random.permuted(record.haplotypes.reshape(-1, 2), axis=1)
+        return replace(record, haplotypes=pairs.ravel())
+
+    edit = shuffled if shuffles else unphased
+    array = edited(imputation.clean, edit, lambda _, r: r.chromosome == chromosome)
+    done = imputation.run(array, check=False)
+    assert done.returncode and f"seem to be unphased: on chromosome {chromosome}" in done.stderr
+
+
 def test_an_unphased_batch_is_refused(tmp_path):
     imputation = Imputation(tmp_path)
     on_20 = [record for record in imputation.population.panel if record.chromosome == "20"]

@@ -13,7 +13,7 @@ use crate::{ChromosomeKey, InputError, VariantList, chromosome_key};
 const MODEL_PREFIX: &str = "##cofit_model=";
 const WARNING_PREFIX: &str = "##cofit_warning=";
 /// Marks a file whose array was checked for false phase, contradictory probes and halved males.
-const CHECKS_LINE: &str = "##cofit_array_checks=2";
+const CHECKS_LINE: &str = "##cofit_array_checks=3";
 const FIELD_SEPARATOR: &str = " | ";
 /// The size of a BCF's magic number and header length, which precede the header's text.
 const BCF_PREAMBLE_BYTES: u64 = 9;

@@ -271,7 +271,7 @@ fn a_file_that_an_earlier_release_imputed_gets_a_warning() {
         let checks = site.import(&[site.folder.write("in.vcf", vcf.replace("VCFv4.2\n", &header))]);
         (checks.unwrap(), site.called())
     };
-    assert_eq!(with("##cofit_array_checks=2\n"), (vec![], vec![2]));
+    assert_eq!(with("##cofit_array_checks=3\n"), (vec![], vec![2]));
     assert_eq!(with(""), (vec!["earlier imputation".into()], vec![2]));
     // That release imputed X although it knew that the males were halved.
     assert_eq!(with("##cofit_warning=array ploidy | X | halved | 9 people\n").1, [1]);

@@ -9,6 +9,7 @@ mod call_rate;
 mod coverage;
 mod duplicates;
 mod frequency;
+mod linkage;
 mod male_x;
 mod phase;
 mod strand;
