@@ -54,12 +54,16 @@ a renamed variant list, or a batch with only one group's signatures.
 | 2 | They remove a limit that no test reaches, on cached freezes and on jobs in flight. |
 | 1 | It leaves a mask's buffer unwiped, which no test can see. |
 | 5 | A test covers the behaviour, but was not run on the mutant: the panel model in the provenance (`test_faulty_arrays.py`), a stored approval and a released hold (`test_approvals.py`), a history restored from the ledger (`test_history.py`), and variants that a scan did not ask for (the simulation, since). |
-| 7 | They are gaps in the tests, which are listed below. |
+| 7 | They were gaps in the tests, which are listed below. |
 
-- A site's report is lost if it arrives while the ledger fails during the check of another.
-- A removed site's last report still counts towards the witnesses.
-- A coordinator does not announce its position again under its new key.
-- Any I/O error of SQLite is reported as a full disk.
-- `doctor` does not warn of asynchronous replicas when the ledger's URL names one host.
-- An unfinished scan of release 0.1.0 is put forward for admission.
-- A scan that has stopped stays registered with the batch scheduler.
+Each of the first six was planted again, and the test beside it then failed.
+
+| the mutant | the test that kills it |
+|---|---|
+| A site's report is lost if it arrives while the ledger fails during the check of another. | `a_report_that_arrives_while_the_check_of_another_fails_is_not_forgotten` |
+| A removed site's last report still counts towards the witnesses. | `a_removed_site_is_no_longer_a_witness` |
+| A coordinator does not announce its position again under its new key. | `a_coordinator_signs_an_unchanged_position_again_with_its_new_key` |
+| Any I/O error of SQLite is reported as a full disk. | `only_a_lack_of_room_is_reported_as_a_full_disk` |
+| `doctor` does not warn of asynchronous replicas when the ledger's URL names one host. | `test_the_last_replica_can_be_backed_up` |
+| A scan that has stopped stays registered with the batch scheduler. | `a_pass_does_not_wait_for_a_scan_that_has_ended_in_its_admission` |
+| An unfinished scan of release 0.1.0 is put forward for admission. | None can, since it is equivalent. A scan is put forward only by a driver that has read the same freeze, and a freeze of 0.1.0 cannot be read. |

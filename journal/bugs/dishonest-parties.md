@@ -15,4 +15,5 @@ data is true.
 
 **Cost.** None so far, since nothing has changed.
 
-**Test.** None. A test needs a changed gateway.
+**Test.** `a_faulty_workers_sums_are_not_used` in `testing/attacks`.
+The forging site, the revoked keys and the timing have no test of their own.

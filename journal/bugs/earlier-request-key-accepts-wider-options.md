@@ -16,4 +16,5 @@ unchanged workflow run its scans twice.
 
 **Cost.** None.
 
-**Test.** None, since it needs a scan with a request key from release 0.2.0.
+**Test.** `tests/known_issues/test_earlier_release.py::test_the_request_key_of_an_earlier_scan_rejects_a_wider_command`.
+Release 0.2.0 itself submitted its scan.

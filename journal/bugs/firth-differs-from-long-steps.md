@@ -14,4 +14,5 @@ documents](../../docs/models.md#which-maximum) have always named short steps.
 
 **Cost.** None so far.
 
-**Test.** None.
+**Test.** `tests/known_issues/test_firth.py::test_a_firth_row_is_where_the_default_steps_of_brglm2_end`.
+It first shows that brglm2's damped steps give the row.

@@ -4,8 +4,8 @@
 
 **Found by.** The fix for [the site timeout](site-timeout-counts-other-work.md).
 
-**How it showed.** A scan that waits for that admission does not count the hang towards its timeout. This was
-found by reading.
+**How it showed.** A scan that waits for that admission does not count the hang towards its timeout. In the test
+it is still queued after ten timeouts, and its status gives no reason.
 
 **Cause.** A coordinator knows only the replies that it awaits itself, so it sees absences there, and not
 silences.
@@ -14,5 +14,5 @@ silences.
 
 **Cost.** None so far, since nothing has changed.
 
-**Test.** None. It needs two coordinators that each run one chosen scan, and a hang within an admission. It has
-no test yet.
+**Test.** `a_site_that_hangs_in_another_coordinators_admission_times_out` in `testing/attacks`.
+With one coordinator the same hang ends the scan.

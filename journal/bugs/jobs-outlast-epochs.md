@@ -19,5 +19,5 @@ rounds removed the limit, and that changes how masks are derived.
 
 **Cost.** None so far, since nothing has changed.
 
-**Test.** None. It needs restarts at a pace that suits a job's length, so only the simulation can show it
-reliably. The unreleased `testing/simulation/tests/churn.rs` does.
+**Test.** `a_scan_advances_while_sites_keep_restarting` in `testing/attacks`.
+It has six sites, round trips of 80 ms and a restart every 1.5 s, in virtual time. Each site restarts twice there, so the status does name them.

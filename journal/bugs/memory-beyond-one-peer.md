@@ -4,7 +4,7 @@
 
 **Found by.** Reading the code, and a run at full size.
 
-**How it showed.** Thirty ordinary scans exceed the [memory targets](../../docs/scale.md). The rest has not been seen. Two lying
+**How it showed.** Thirty ordinary scans exceed the [memory targets](../../docs/scale.md). The rest has not been seen in use. Two lying
 coordinators can together fill a gateway that has the default limit. The history of scans grows by up to 1,000 columns with each admitted
 scan, and one scan's checks take memory in proportion to it. Each cancel, resume or approval leaves a small trace in every coordinator.
 The sums that workers return for a round count only once they are uploaded.
@@ -16,4 +16,6 @@ a limit on the traces would refuse a cancel, so both need a way to shorten what 
 
 **Cost.** None so far, since nothing has changed.
 
-**Test.** None. It takes hours and gigabytes.
+**Test.** `several_members_together_stay_near_the_limit` in `testing/attacks`.
+Ten analysts take seven times the limit of one. The growth of the history and of the traces has no test, and only a run at full size
+shows the memory of thirty scans.

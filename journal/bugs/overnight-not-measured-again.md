@@ -14,4 +14,5 @@ closely](firth-other-maximum.md) wherever a site has very few cases.
 
 **Cost.** See [performance](../../docs/performance.md#what-the-fixes-since-020-cost).
 
-**Test.** None. `bench/week.py` measures it.
+**Test.** None can exist. The promise is about hours on given machines at 620,000 people, and a test must pass on two cores and
+may not assert how long anything takes. `bench/week.py` measures it.

@@ -12,4 +12,5 @@
 
 **Cost.** None so far, since nothing has changed.
 
-**Test.** None. The leak is a rate over many attacks, and has no test here.
+**Test.** `tests/known_issues/test_imputation.py::test_the_model_does_not_give_a_haplotype_that_only_one_person_has`.
+Its panel is built to leak. `bench/imputation/attacks.py` measures how often a realistic one does.

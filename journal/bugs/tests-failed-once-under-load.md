@@ -14,5 +14,6 @@ passed 20 runs of 20 on 32 cores, half of them at a load of 60 to 170.
 
 **Cost.** None.
 
-**Test.** `test_results_outlive_every_change_of_members_and_keys`, `test_the_metrics_count_the_work` and
-`test_a_backup_that_lacks_results_is_served_only_once_its_loss_is_accepted`.
+**Test.** None can show the bug, since no trigger is known and the failures have not recurred. The tests that failed are
+`test_results_outlive_every_change_of_members_and_keys`, `test_the_metrics_count_the_work` and
+`test_a_backup_that_lacks_results_is_served_only_once_its_loss_is_accepted`, and they run in every suite.

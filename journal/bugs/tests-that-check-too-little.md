@@ -4,20 +4,19 @@
 
 **Found by.** A review of the tests.
 
-**How it showed.** Seven mutants survive in witnessing and scheduling, and each fuzzing target has had under a minute
-since 0.2.0. The 100,000 simulated schedules were not run again after their fixes, and one of them did not replay.
+**How it showed.** These gaps remain:
 
-The simulation's upgrades give up every scan of 0.1.0, so they cannot notice one that wrongly fails to enter the history. The test of
-rows after a cancel can pass without reaching its race. The ledger's Rust tests no longer run PostgreSQL without data checksums.
-
-Second readers found more. The oracle does not know every rule
-that withholds a variant. The attacks on scan groups alter only one kind of total. No attack falsifies a site's withdrawals or the
-signature in a cancel. The rollback note under a wrong clock is tested only on the embedded ledger, and a pattern with a missing file
-not on running gateways. The test of a rare trait's sharing needed six cases instead of three once every column had an outlier check.
+- Each fuzzing target has had under a minute since 0.2.0.
+- The 100,000 simulated schedules were not run again after their fixes, and one of them did not replay.
+- The simulation's upgrades give up every scan of 0.1.0, so they cannot notice one that wrongly fails to enter the history. Only
+  `test_nothing_is_admitted_until_a_rebuild_carries_the_history_over` checks that, and without faults.
+- The oracle does not know every rule that withholds a variant. It knows none that depends on an earlier scan.
+- Without data checksums, the ledger's Rust tests damage only the bodies of PostgreSQL's entries.
 
 **Cause.** The program changed and the tests did not.
 
-**Fix.** None yet. Damage on PostgreSQL is now made to real pages, and the generator draws variants with huge estimates again.
+**Fix.** Those gaps have none yet, and the review's other finds are closed.
+Damage on PostgreSQL is now made to real pages, and the generator draws variants with huge estimates again.
 The test of a hung read during admission now uses a file system that hangs, in place of a named pipe. After `--sites`, the
 fault tests' checker excuses only the withheld rows that the carrier filter documents: those that one or two uninvited sites hold.
 
@@ -25,6 +24,20 @@ The numpy reference no longer stops on a saddle point of Firth's objective. The 
 and at most one for every eight of Firth's. The cases with heavy tails check four estimates each against brglm2, and that brglm2 ends elsewhere on the row that has none.
 A row that was thought to have lost its estimate wrongly [has two ends](../firth.md#steps-of-different-lengths).
 
+Six of the [seven surviving mutants](../mutation-testing.md#the-37-that-are-left) are killed, and the seventh is equivalent. These tests close
+further gaps. Each of the first seven was seen to fail with its defence removed.
+
+| the gap | the test |
+|---|---|
+| The test of rows after a cancel can miss its race. | `a_cancel_is_not_confirmed_while_rows_await_their_witnesses`, in virtual time |
+| No attack falsified the signature in a cancel. | `a_cancel_with_another_analysts_signature_stops_a_scan` and `the_owners_cancel_is_turned_into_a_later_resume` |
+| No attack falsified a site's withdrawals. | `a_falsified_copy_of_the_withdrawals_neither_adds_nor_removes_one` |
+| The attacks on scan groups altered only one kind of total. | `every_total_of_a_scan_group_is_checked_at_both_ends` |
+| No Rust test ran PostgreSQL without data checksums. | `in_the_bodies_of_a_postgres_without_data_checksums` |
+| The rollback note under a wrong clock was not tested on PostgreSQL. | `a_note_of_a_rollback_counts_after_the_clock_of_postgres_is_set_back` |
+| A pattern with a missing file was not tested on running gateways. | `test_a_gateway_keeps_its_store_while_one_file_of_its_pattern_is_away` |
+| The test of a rare trait's sharing needed six cases instead of three, once every column had an outlier check. | `a_trait_with_only_three_cases_needs_just_an_approval` |
+
 **Cost.** None so far.
 
-**Test.** None: this is a fault of the tests themselves.
+**Test.** None can exist: this is a fault of the tests themselves.

@@ -13,4 +13,5 @@ them.
 
 **Cost.** None so far.
 
-**Test.** None. It needs a ledger that 0.2.0 wrote after such damage.
+**Test.** `tests/known_issues/test_earlier_release.py::test_a_scan_in_which_the_earlier_release_published_a_variant_twice_exports`.
+Release 0.2.0 itself wrote its ledger, after such damage.

@@ -22,9 +22,7 @@ def check(data, state, scan):
         return compare(Data(data), scan, results, jobs=1).require()
 
 
-def test_site_covariates_at_sites_with_a_few_cases(tmp_path):
-    """Steps of the usual length miss the first estimate, and the second's penalised null model.
-    The third has none: arbitrarily short steps end at -0.544, and the reference's at -0.577."""
+def few_cases_and_site_covariates():
     sizes, random = [900, 300, 1500, 600, 700], np.random.default_rng(6)
     site, people = np.repeat(range(5), sizes), sum(sizes)
     disease = np.zeros(people)
@@ -36,6 +34,13 @@ def test_site_covariates_at_sites_with_a_few_cases(tmp_path):
         table[name] = (random.normal(size=people) + 12 * (ancestry == k)).round(3)
     table["age"] = random.normal(55, 8, people).round(1)
     dosages = random.binomial(2, 0.01, (30, people))[[0, 2, 5]] * (1 - disease)
+    return site, table, dosages, components
+
+
+def test_site_covariates_at_sites_with_a_few_cases(tmp_path):
+    """Steps of the usual length miss the first estimate, and the second's penalised null model.
+    The third has none: arbitrarily short steps end at -0.544, and the reference's at -0.577."""
+    site, table, dosages, components = few_cases_and_site_covariates()
     scan = Scan("y", ["age"], site_intercepts=True, site_covar=components, min_carriers=0)
     report = check(write_sites(tmp_path / "data", site, table, dosages), tmp_path / "state", scan)
     assert report.kinds == {"FIRTH": 2, "NO_CONVERGENCE": 1}

@@ -1,6 +1,14 @@
 """Published results are served to every analyst, whatever has happened since."""
 
+import os
+import shutil
+import subprocess
+from subprocess import PIPE
+
+import pytest
 from e2e.cluster import until
+from faults.plain_postgres import BINARIES, Server
+from faults.test_export_files import mounted
 from operating.support import names, restart
 from operating.test_charter import is_accepted, profile
 
@@ -13,6 +21,7 @@ from .support import (
     finish,
     kill,
     new_key,
+    published,
     start_nodes,
 )
 
@@ -51,4 +60,27 @@ def test_results_are_served_before_newly_added_sites_have_started(start, tmp_pat
     ben = profile(tmp_path, "ben", cluster.state / "charter.toml", tmp_path / "ben.key")
     until(lambda: is_accepted(ben), "the coordinator to record the edition")
     restart(cluster, COORDINATOR)
+    require_served(cluster, scan)
+
+
+@known_issue("a coordinator starts serving only after a committed write")
+def test_a_coordinator_that_restarts_on_a_full_postgres_serves_results(start, undo):
+    server = undo.enter_context(Server())
+    disk = undo.enter_context(mounted(server.folder / "disk", "-t", "tmpfs", "-osize=32m", "tmpfs"))
+    owner = server.folder.stat()
+    os.chown(disk, owner.st_uid, owner.st_gid)
+    server.sql(f"CREATE TABLESPACE small LOCATION '{disk}'; CREATE DATABASE full_ TABLESPACE small")
+    cluster = start(ledger=server.url("full_"))
+    scan = finish(cluster, *HEIGHT)
+    # An old snapshot, such as a long dump's, keeps PostgreSQL from reusing the room of old rows.
+    words = [BINARIES / "psql", "-Atq", server.url("full_")]
+    dump = undo.enter_context(subprocess.Popen(words, stdin=PIPE, stdout=PIPE, text=True))
+    print("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1;", file=dump.stdin, flush=True)
+    assert dump.stdout.readline() == "1\n"
+    (disk / "filler").write_bytes(bytes(shutil.disk_usage(disk).free))
+    with pytest.raises(AssertionError, match="No space left"):
+        server.sql("UPDATE cofit.watermark SET writes = writes + 1;" * 2000, "full_")
+    published(cluster, scan)
+    cluster.kill(COORDINATOR)
+    cluster.run("local", "start", "--state", cluster.state, COORDINATOR, check=False)
     require_served(cluster, scan)

@@ -6,7 +6,10 @@ from contextlib import closing
 import pytest
 from e2e.cluster import NO_ADMISSION, Cluster, synth
 from e2e.cohorts import plink2
+from e2e.settings import amend
 from oracle import Data, Scan, compare
+
+from .support import restart
 
 HEIGHT = Scan("height", ["age"])
 
@@ -107,3 +110,18 @@ def test_a_store_is_kept_while_one_of_its_sites_files_is_away(cluster, tmp_path)
     assert "genotypes.a.pgen is missing" in refusal(cluster, cluster.state)
     away.rename(files.with_suffix(".a.pgen"))
     assert "freeze" not in cluster.up().stderr
+
+
+def test_a_gateway_keeps_its_store_while_one_file_of_its_pattern_is_away(cluster, tmp_path):
+    files, gateway = cluster.data / "sites/site01/genotypes", "site01-gateway"
+    for name, chromosomes in [("a", "1-8"), ("b", "9-23")]:
+        plink2("--pfile", files, "--chr", chromosomes, "--make-pgen", "--out", f"{files}.{name}")
+    amend(cluster.config(gateway), files=[f"{files}.*.pgen"])
+    restart(cluster, gateway, "site01-worker-1")
+    cluster.run("freeze", "--variants", cluster.state / "variants.tsv")
+    rows = cluster.scan(*HEIGHT.arguments()).read_bytes()
+    files.with_suffix(".a.pgen").rename(tmp_path / "away")
+    restart(cluster, gateway, "site01-worker-1")
+    cluster.run("freeze", "--variants", cluster.state / "variants.tsv")
+    assert cluster.scan(*HEIGHT.arguments()).read_bytes() == rows
+    assert "genotypes.a.pgen" in cluster.log(gateway)

@@ -103,6 +103,16 @@ fn uneven_consortia_and_rare_traits_are_not_held() {
     }
 }
 
+/// The outlier check holds it, and not the test that a sum is shared.
+#[test]
+fn a_trait_with_only_three_cases_needs_just_an_approval() {
+    let mut network = Network::new(Standard, &[500; 8], 1);
+    network.add("rare", |_, site, person| f64::from(person == 0 && site < 3));
+    network.sites.iter_mut().for_each(|site| site.consents = false);
+    assert_eq!(network.check(&Model::of("rare")), "outlier rare");
+    assert_eq!(network.approve(&Model::of("rare")), "admitted");
+}
+
 #[test]
 fn no_combination_of_site_sets_leaves_one_site() {
     let (all, ldl) = ("abcdefghi", Model::of("ldl"));

@@ -297,6 +297,17 @@ impl From<io::Error> for LedgerError {
 mod tests {
     use super::*;
 
+    #[test]
+    fn only_a_lack_of_room_is_reported_as_a_full_disk() {
+        let error = |code| rusqlite::Error::SqliteFailure(ffi::Error::new(code), None).into();
+        for code in [ffi::SQLITE_FULL, ffi::SQLITE_IOERR_SHMSIZE] {
+            assert!(matches!(error(code), LedgerError::DiskFull(_)), "{code}");
+        }
+        for code in [ffi::SQLITE_IOERR_READ, ffi::SQLITE_IOERR_FSYNC, ffi::SQLITE_BUSY] {
+            assert!(matches!(error(code), LedgerError::Unavailable(_)), "{code}");
+        }
+    }
+
     /// No test on one machine can cut the power, so this pins the setting that survives it.
     #[test]
     fn every_commit_is_synchronised_to_disk() {

@@ -363,6 +363,20 @@ async fn a_note_of_a_rollback_counts_after_the_clock_is_set_back() {
 }
 
 #[tokio::test]
+async fn a_note_of_a_rollback_counts_after_the_clock_of_postgres_is_set_back() {
+    let server = Server::start();
+    let ledger = cofit_ledger::open(&server.url()).await.unwrap();
+    let position = LedgerPosition { sequence: 9, ..LedgerPosition::default() };
+    let noted = [SeenPosition { position, generation: 0, signer: String::new() }];
+    note_rollback(&*ledger, &noted).await.unwrap();
+    let sql = "UPDATE cofit.leases SET renewed = renewed + interval '1 day'";
+    assert!(server.client().await.execute(sql, &[]).await.unwrap() > 0);
+    assert_eq!(noted_positions(&*ledger).await.unwrap(), noted);
+    note_rollback(&*ledger, &[]).await.unwrap();
+    assert_eq!(noted_positions(&*ledger).await.unwrap(), []);
+}
+
+#[tokio::test]
 async fn a_key_that_was_written_again_while_its_entry_was_lost_is_repaired() {
     let [live, spare, later] = [(); 3].map(|()| tempfile::tempdir().unwrap());
     let ledger = SqliteLedger::open(live.path()).await.unwrap();

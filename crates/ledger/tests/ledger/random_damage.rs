@@ -300,3 +300,26 @@ async fn in_postgres() {
         assert!(!is_index || outcome != "reported", "an index was not rebuilt");
     }
 }
+
+/// The server then returns damaged bytes, and only the entries' hashes can show that.
+#[tokio::test]
+async fn in_the_bodies_of_a_postgres_without_data_checksums() {
+    let server = Server::start_with("");
+    let original = Original::write(&server.url()).await;
+    let sql = "CHECKPOINT; SHOW data_checksums; SELECT pg_relation_filepath('cofit.entries')";
+    let said = server.run(&format!("psql -Atq {} <<<\"{sql}\"", server.url()));
+    let ["off", file] = Vec::from_iter(said.lines())[..] else { panic!("{said}") };
+    let file = server.path().join("data").join(file);
+    server.run("owned pg_ctl -D data stop; cp -a data sound");
+    let sound = fs::read(&file).unwrap();
+    let is_in_body = |&at: &usize| sound[at - 16..at + 16].iter().all(|&byte| byte == b'x');
+    let places = Vec::from_iter((16..sound.len() - 16).filter(is_in_body));
+    for seed in seeds(3) {
+        let (mut random, mut bytes) = (Random(seed), sound.clone());
+        bytes[places[random.below(places.len())]] ^= 1 << random.below(8);
+        server.run("owned pg_ctl -D data -m immediate stop || true; rm -r data; cp -a sound data");
+        fs::write(&file, bytes).unwrap();
+        server.restart("");
+        assert_ne!(original.try_tools(&server.url(), 1, &mut random).await, "harmless");
+    }
+}

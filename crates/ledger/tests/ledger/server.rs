@@ -21,12 +21,17 @@ pub(crate) struct Server {
 
 impl Server {
     pub(crate) fn start() -> Self {
+        Self::start_with("--data-checksums")
+    }
+
+    /// Starts a server with these options of `initdb`.
+    pub(crate) fn start_with(options: &str) -> Self {
         let server = Self { directory: tempfile::tempdir().unwrap(), port: free_ports(1) };
-        server.run(
+        server.run(&format!(
             r#"((EUID)) || chown nobody .
-            owned initdb --no-sync --data-checksums -A trust -U cofit --locale C data
+            owned initdb --no-sync {options} -A trust -U cofit --locale C data
             printf "port = $2 \n unix_socket_directories = '' \n fsync = off \n" >>data/postgresql.conf"#,
-        );
+        ));
         server.restart("");
         server
     }

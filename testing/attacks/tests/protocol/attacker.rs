@@ -28,7 +28,7 @@ pub(crate) struct MaliciousCoordinator {
     arrivals: mpsc::Receiver<Link>,
     links: BTreeMap<String, Link>,
     /// The withdrawals that each site has sent, which an honest coordinator would keep in its ledger.
-    withdrawals: BTreeMap<String, Vec<SealedWithdrawals>>,
+    pub withdrawals: BTreeMap<String, Vec<SealedWithdrawals>>,
     /// The freeze and the request of each scan's context.
     scans: BTreeMap<ContextId, (ContextId, Signed<ScanRequest>)>,
 }

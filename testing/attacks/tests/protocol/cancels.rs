@@ -1,18 +1,20 @@
 //! Cancels and resumes that arrive late, twice, or from somebody without authority.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use cofit_core::defence::Defence;
 use cofit_ledger::{Ledger, LedgerError, MemoryLedger};
 use cofit_protocol::analyst::ScanControl::{self, Cancel, Resume};
 use cofit_protocol::analyst::{Reply, Request, Response, ScanState};
-use cofit_protocol::site::ToSite;
+use cofit_protocol::site::{self, FromSite, ToSite};
 use cofit_protocol::{ControlRequest, ScanId, Signed};
 
 use crate::access::connect;
 use crate::attacker::{MaliciousCoordinator, signed};
-use crate::run;
 use crate::testbed::{COMMON, SITES, Testbed, identity};
+use crate::{achieved, needs, run};
 
 pub(crate) fn control(
     signer: &str,
@@ -111,5 +113,67 @@ fn sites_run_a_cancelled_scan_only_after_a_later_resume_by_its_owner_or_an_appro
                 assert!(refusal.is_none_or(|reason| reason.contains("was cancelled")));
             }
         }
+    });
+}
+
+#[test]
+fn a_cancel_with_another_analysts_signature_stops_a_scan() {
+    needs(Defence::SignedRequests, "it still runs", async || {
+        let (mut attacker, epoch, freeze) = MaliciousCoordinator::frozen().await;
+        let request = signed(attacker.testbed.request(freeze.digest, "disease"));
+        let scan = attacker.send_scan(freeze, request.clone());
+        let mut forged = control("colleague", &request.id(), 0, Cancel);
+        forged.signer = request.signer;
+        attacker.send_to(&SITES, &ToSite::Controlled(Box::new((request.detached(), forged))));
+        let refusal = attacker.plan(epoch, scan).await.err().unwrap_or_default();
+        achieved(refusal.contains("was cancelled"), "it still runs")
+    });
+}
+
+#[test]
+fn the_owners_cancel_is_turned_into_a_later_resume() {
+    needs(Defence::SignedRequests, "was cancelled", async || {
+        let (mut attacker, epoch, freeze) = MaliciousCoordinator::frozen().await;
+        let request = signed(attacker.testbed.request(freeze.digest, "disease"));
+        let scan = attacker.send_scan(freeze, request.clone());
+        let cancel = control("analyst", &request.id(), 0, Cancel);
+        let mut forged = cancel.clone();
+        (forged.body.number, forged.body.control) = (1, Resume);
+        for shown in [cancel, forged] {
+            attacker.send_to(&SITES, &ToSite::Controlled(Box::new((request.detached(), shown))));
+        }
+        attacker.plan(epoch, scan).await.map(drop)
+    });
+}
+
+#[test]
+fn a_cancel_is_not_confirmed_while_rows_await_their_witnesses() {
+    run(None, async {
+        let (mut testbed, ledger) = (Testbed::without_admission(), Arc::new(MemoryLedger::new()));
+        let is_silenced = Arc::new(AtomicBool::new(false));
+        testbed.start_sites();
+        for site in SITES {
+            testbed.restart_silenced(site, &is_silenced, |message| {
+                use {FromSite::*, site::Reply::Upload};
+                matches!(message, Witnessed(_) | Reply(_, Upload { .. }))
+            });
+        }
+        let _coordinator = testbed.honest_coordinator_on(ledger.clone());
+        let mut analyst = testbed.analyst("analyst");
+        let freeze = analyst.freeze(&testbed.list).await.unwrap().digest;
+        let id = analyst.submit(testbed.request(freeze, "height")).await.unwrap();
+        while ledger.progress(&id.0, u64::MAX).await.unwrap().published == 0 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        is_silenced.store(true, Relaxed);
+        analyst.retry_timeout = Duration::ZERO;
+        let refusal = analyst.control(&id, Cancel).await.expect_err("the cancel is confirmed");
+        assert!(refusal.to_string().contains("cancel it again"), "{refusal}");
+        assert_eq!(analyst.status(&id).await.unwrap().published, 0);
+
+        is_silenced.store(false, Relaxed);
+        analyst.submit(testbed.request(freeze, "disease")).await.unwrap();
+        analyst.control(&id, Cancel).await.unwrap();
+        assert_eq!(analyst.status(&id).await.unwrap().published, 8);
     });
 }

@@ -8,7 +8,7 @@ use cofit_core::defence::{Defence, take_plaintexts};
 use cofit_protocol::history::{
     Approval, Basis, HistoryOutcome, HistoryTask, HistoryUpdate, RebuildRequest,
 };
-use cofit_protocol::site::{ContextId, Job};
+use cofit_protocol::site::{ContextId, Job, ToSite};
 use cofit_protocol::{Plan, Signed, Verdict};
 
 use crate::attacker::{Epoch, MaliciousCoordinator, copies, signed};
@@ -144,6 +144,31 @@ fn a_running_scan_goes_on_with_somebody_who_has_withdrawn() {
             matches!(outcome, Fitted(calls, _) if calls.samples == everybody),
             "the participant was left out",
         )
+    });
+}
+
+#[test]
+fn a_falsified_copy_of_the_withdrawals_neither_adds_nor_removes_one() {
+    run(None, async {
+        let (mut attacker, epoch, freeze) = MaliciousCoordinator::frozen().await;
+        let people = async |attacker: &mut MaliciousCoordinator| {
+            let request = attacker.testbed.request(freeze.digest, "height");
+            let rows = attacker.scan(epoch, freeze, request).await.unwrap();
+            let Fitted(calls, _) = rows[COMMON as usize].outcome else { panic!("no estimate") };
+            calls.samples as usize
+        };
+        attacker.testbed.withdraw("c", &[17]);
+        assert_eq!(people(&mut attacker).await, SITES.len() * SAMPLES_PER_SITE - 1);
+        let genuine = attacker.withdrawals["c"].clone();
+        let mut altered = genuine.clone();
+        altered.iter_mut().for_each(|part| part.0[70] ^= 1);
+        for (site, parts) in [("c", Vec::new()), ("c", altered), ("b", genuine)] {
+            attacker.send_to(&[site], &ToSite::Withdrawals(parts.clone()));
+            attacker.withdrawals.insert(site.into(), parts.clone());
+            assert_eq!(people(&mut attacker).await, SITES.len() * SAMPLES_PER_SITE - 1);
+            // Only the site with a withdrawal has anything to send again.
+            assert_eq!(attacker.withdrawals[site].len() > parts.len(), site == "c");
+        }
     });
 }
 

@@ -17,16 +17,19 @@ mod former_keys;
 mod keys;
 mod memory;
 mod mixtures;
+mod open_bugs;
 mod oracles;
 mod padding;
 mod readers;
 mod scan_groups;
+mod scheduling;
 mod scope;
 mod totals;
 mod witnesses;
 
 mod attacker;
 mod network;
+mod stalling_ledger;
 mod testbed;
 
 use cofit_core::defence::{self, Defence};

@@ -4,8 +4,10 @@
 use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::fs;
+use std::marker::PhantomData;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use cofit_client::Analyst;
@@ -15,15 +17,16 @@ use cofit_core::{
 use cofit_genotypes::{Dosages, Shard, StoreWriter, Variant, VariantList};
 use cofit_ledger::MemoryLedger;
 use cofit_masking::Identity;
+use cofit_protocol::site::{FromSite, ToSite};
 use cofit_protocol::{
     Charter, CharterChain, Coordinator, Member, OnSiteLoss, ScanRequest, Selection,
 };
 use cofit_site::gateway::Gateway;
 use cofit_site::worker::Worker;
-use cofit_transport::{AbortOnDrop, spawn};
+use cofit_transport::{AbortOnDrop, Dial, spawn};
 use tempfile::TempDir;
 
-use crate::network::MemoryNetwork;
+use crate::network::{MemoryNetwork, Tap};
 
 pub(crate) const SITES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
 pub(crate) const SAMPLES_PER_SITE: usize = 200;
@@ -230,6 +233,33 @@ impl Testbed {
     }
 
     pub(crate) fn start(&mut self, site: &'static str) {
+        self.start_with(site, self.dialers(site));
+    }
+
+    /// Restarts a site. While `is_silenced` is set, the coordinators miss those of its messages that
+    /// `is_lost` picks, although its links stay up.
+    pub(crate) fn restart_silenced(
+        &mut self,
+        site: &'static str,
+        is_silenced: &Arc<AtomicBool>,
+        is_lost: fn(&FromSite) -> bool,
+    ) {
+        let ([dialer, worker], is_silenced) = (self.dialers(site), is_silenced.clone());
+        let edit =
+            move |sent| Some(sent).filter(|sent| !(is_silenced.load(Relaxed) && is_lost(sent)));
+        let (pinned, edit) = (Some(self.charter.root()), Arc::new(edit));
+        let gateway = Tap::<FromSite, _, ToSite> { dialer, pinned, edit, messages: PhantomData };
+        self.stop(site);
+        self.start_with(site, [Arc::new(gateway), worker]);
+    }
+
+    /// Returns the dialers of a site's gateway and of its worker.
+    pub(crate) fn dialers(&self, site: &str) -> [Arc<dyn Dial>; 2] {
+        [site, "worker"].map(|name| self.network.dialer(identity(name).public()))
+    }
+
+    pub(crate) fn start_with(&mut self, site: &'static str, dialers: [Arc<dyn Dial>; 2]) {
+        let [gateway_dialer, worker_dialer] = dialers;
         let state_dir = self.path(site, "state");
         let key = identity(site).public();
         let gateway = Gateway {
@@ -243,7 +273,7 @@ impl Testbed {
             peer_memory_bytes: self.peer_memory_bytes,
             importer: None,
         };
-        let gateway = gateway.run(self.network.dialer(key), self.network.listen(key));
+        let gateway = gateway.run(gateway_dialer, self.network.listen(key));
         let worker = Worker {
             name: "worker".into(),
             gateway_address: "memory".into(),
@@ -252,7 +282,7 @@ impl Testbed {
             importer: None,
             threads: 1,
         };
-        let worker = worker.run(self.network.dialer(identity("worker").public()));
+        let worker = worker.run(worker_dialer);
         let gateway = spawn(async { panic!("{}", gateway.await.unwrap_err()) });
         self.running.insert(site, [gateway, spawn(async { match worker.await {} })]);
     }

@@ -3,11 +3,11 @@
 use cofit_core::Outcome::Fitted;
 use cofit_core::defence::{Defence, PlaintextVector, take_plaintexts};
 use cofit_masking::Masked;
-use cofit_protocol::site::ToSite;
+use cofit_protocol::site::{BatchPart, IterationBudget, Job, ToSite};
 
 use crate::attacker::{Finished, MaliciousCoordinator, add, limbs, signed, with_limbs};
 use crate::testbed::{COMMON, RARE, SITES};
-use crate::{AttackResult, achieved, needs};
+use crate::{AttackResult, achieved, needs, run};
 
 /// Returns, for each round, what the site at `site_index` contributed, or with `is_total` the total
 /// that it accepted.
@@ -91,6 +91,38 @@ fn an_altered_total() {
             forge_first_total(|all| shifted(add(all), 0, by)).await
         });
     }
+}
+
+/// A scan group's rounds hold counts, packed fields and full sums, of linear and logistic fits.
+#[test]
+fn every_total_of_a_scan_group_is_checked_at_both_ends() {
+    let endings = async || {
+        let (mut attacker, epoch, freeze) = MaliciousCoordinator::frozen().await;
+        let mut parts = Vec::new();
+        for phenotype in ["disease", "height"] {
+            let request = signed(attacker.testbed.request(freeze.digest, phenotype));
+            let scan = attacker.send_scan(freeze, request);
+            let plan = attacker.plan(epoch, scan).await.unwrap().id;
+            parts.push(BatchPart { plan, variants: (RARE..8).collect() });
+        }
+        let job = Job::Batch { parts, budget: IterationBudget::UntilConverged };
+        attacker.run(epoch, job.clone()).await.unwrap();
+        let lengths = Vec::from_iter(attacker.uploads.iter().map(|round| round[0].words()));
+        assert!(lengths.len() > 2);
+        let mut endings = Vec::new();
+        for (round, length) in lengths.into_iter().enumerate() {
+            for word in [0, length.saturating_sub(1)] {
+                let epoch = attacker.epoch(&SITES).await.unwrap();
+                let id = attacker.start(epoch, job.clone());
+                let ending = attacker.relay(&SITES, id, shift_in(round, word, 1)).await;
+                endings.push(ending.err().is_some_and(|reason| reason.contains("fails its tag")));
+            }
+        }
+        endings
+    };
+    let are_caught = run(None, endings());
+    assert!(!are_caught.contains(&false), "{are_caught:?}");
+    assert!(!run(Some(Defence::Tag), endings()).contains(&true));
 }
 
 #[test]

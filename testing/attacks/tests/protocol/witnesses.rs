@@ -1,19 +1,25 @@
 //! Scripted sites report ledger positions to a real coordinator, truthfully or not.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use cofit_client::{CoordinatorApi, Error};
 use cofit_core::LedgerPosition;
 use cofit_ledger::{Entry, Ledger, MemoryLedger};
+use cofit_masking::Identity;
 use cofit_protocol::analyst::{Reply, Request};
 use cofit_protocol::site::{FromSite, GatewayInstance, ToSite, WitnessState};
-use cofit_protocol::{Coordinator, LedgerGeneration, LossAcceptance, Signed, WitnessedPosition};
-use cofit_transport::{AbortOnDrop, Link, spawn};
+use cofit_protocol::{
+    Charter, CharterChain, Coordinator, LedgerGeneration, LossAcceptance, Member, Signed,
+    WitnessedPosition,
+};
+use cofit_transport::{AbortOnDrop, Link, Live, spawn};
 use tokio::time::sleep;
 
 use crate::memory::dial;
 use crate::run;
+use crate::stalling_ledger::{STALL, StallingLedger};
 use crate::testbed::{SITES, Testbed, identity, site_set};
 
 /// Time enough for the coordinator to act on every report.
@@ -23,6 +29,10 @@ const SETTLING_TIME: Duration = Duration::from_secs(3);
 struct Witnessing {
     testbed: Testbed,
     ledger: MemoryLedger,
+    /// The same ledger, as the coordinator has it.
+    stalling: Arc<StallingLedger>,
+    charter: Live<CharterChain>,
+    key: Live<Identity>,
     /// The coordinator's task, and then those of the sites.
     tasks: Vec<AbortOnDrop<()>>,
 }
@@ -48,13 +58,21 @@ fn remembering(signer: &str) -> WitnessState {
 
 impl Witnessing {
     fn start(testbed: Testbed, skipped: &[&str]) -> Self {
-        let (ledger, key) = (MemoryLedger::new(), identity("coordinator"));
-        let arrivals = testbed.network.listen(key.public());
-        let charter = (*testbed.charter).clone();
+        let (stalling, key) = (Arc::new(StallingLedger::default()), identity("coordinator"));
+        let (ledger, arrivals) = (stalling.inner.clone(), testbed.network.listen(key.public()));
+        let (charter, key) = (Live::from((*testbed.charter).clone()), Live::from(key));
         let coordinator =
-            cofit_coordinator::Coordinator::new(charter, key, Arc::new(ledger.clone())).unwrap();
+            cofit_coordinator::Coordinator::new(charter.clone(), key.clone(), stalling.clone())
+                .unwrap();
         coordinator.skip_witnesses(site_set(skipped));
-        Self { testbed, ledger, tasks: vec![spawn(coordinator.run(arrivals))] }
+        Self {
+            testbed,
+            ledger,
+            stalling,
+            charter,
+            key,
+            tasks: vec![spawn(coordinator.run(arrivals))],
+        }
     }
 
     fn new() -> Self {
@@ -203,6 +221,71 @@ fn a_report_that_a_full_disk_kept_from_being_checked_is_not_forgotten() {
         witnessing.ledger.set_disk_full(false);
         sleep(SETTLING_TIME).await;
         assert!(witnessing.reports_a_rollback().await);
+    });
+}
+
+#[test]
+fn a_report_that_arrives_while_the_check_of_another_fails_is_not_forgotten() {
+    run(None, async {
+        let mut witnessing = Witnessing::new();
+        let saved = witnessing.connect(&SITES[2..], caught_up(), Disk::Saves).await;
+        let earlier = saved.lock().unwrap().clone();
+        let entry = Entry::Document { key: "new".into(), body: vec![] };
+        witnessing.ledger.append(None, vec![entry]).await.unwrap();
+        sleep(SETTLING_TIME).await;
+
+        witnessing.stalling.stalls.store(true, Relaxed);
+        witnessing.connect(&SITES[..1], earlier, Disk::Hangs).await;
+        assert!(!witnessing.stalling.stalls.load(Relaxed) && SETTLING_TIME < STALL);
+        witnessing.connect(&SITES[1..2], remembering("coordinator"), Disk::Hangs).await;
+        assert!(witnessing.reports_a_rollback().await);
+    });
+}
+
+#[test]
+fn a_removed_site_is_no_longer_a_witness() {
+    run(None, async {
+        let mut testbed = Testbed::without_admission();
+        let six = Charter::clone(&testbed.charter);
+        testbed.amend(|charter| {
+            charter.sites.push(Member::new("g", identity("g").public()));
+            charter.groups[1] = site_set(&["d", "e", "f", "g"]);
+        });
+        let mut witnessing = Witnessing::start(testbed, &[]);
+        witnessing.connect(&["a", "b", "g"], caught_up(), Disk::Saves).await;
+        witnessing.connect(&SITES[3..], caught_up(), Disk::Hangs).await;
+        // Three of seven are too few, and three of six would be enough.
+        witnessing.testbed.amend(|charter| *charter = six);
+        witnessing.charter.set((*witnessing.testbed.charter).clone());
+        sleep(SETTLING_TIME).await;
+        assert_eq!(witnessing.ledger.witnessed().await, Ok(0));
+        witnessing.connect(&SITES[2..3], caught_up(), Disk::Saves).await;
+        assert!(witnessing.is_witnessed().await);
+    });
+}
+
+#[test]
+fn a_coordinator_signs_an_unchanged_position_again_with_its_new_key() {
+    run(None, async {
+        let mut witnessing = Witnessing::new();
+        witnessing.connect(&SITES[1..], caught_up(), Disk::Saves).await;
+        witnessing.testbed.amend(|charter| {
+            let coordinator = &mut charter.coordinators[0];
+            coordinator.former_keys.push(coordinator.key);
+            coordinator.key = identity("successor").public();
+        });
+        let mut charter = (*witnessing.testbed.charter).clone();
+        charter.endorse_as_node(&identity("successor"));
+        witnessing.charter.set(charter);
+        sleep(SETTLING_TIME).await;
+
+        let head = witnessing.ledger.head().await;
+        witnessing.key.set(identity("successor"));
+        sleep(SETTLING_TIME).await;
+        let returning = witnessing.connect(&SITES[..1], caught_up(), Disk::Saves).await;
+        assert_eq!(witnessing.ledger.head().await, head);
+        let shown = returning.lock().unwrap().position.clone().unwrap();
+        assert_eq!(shown.signer, identity("successor").public());
     });
 }
 

@@ -1,0 +1,79 @@
+//! A ledger whose check of a position can be made to stall, and then to fail.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use cofit_core::LedgerPosition;
+use cofit_ledger::{
+    Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, MemoryLedger, PublishedCount,
+    RecordFilter,
+};
+
+type Result<T> = std::result::Result<T, LedgerError>;
+
+pub(crate) const STALL: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(crate) struct StallingLedger {
+    pub inner: MemoryLedger,
+    /// Whether the next check stalls. That check clears it.
+    pub stalls: AtomicBool,
+}
+
+#[async_trait]
+impl Ledger for StallingLedger {
+    async fn contains(&self, position: LedgerPosition) -> Result<bool> {
+        if self.stalls.swap(false, Relaxed) {
+            tokio::time::sleep(STALL).await;
+            return Err(LedgerError::Unavailable("simulated".into()));
+        }
+        self.inner.contains(position).await
+    }
+
+    async fn append_fenced(&self, fences: &[Lease], entries: Vec<Entry>) -> Result<LedgerPosition> {
+        self.inner.append_fenced(fences, entries).await
+    }
+
+    async fn head(&self) -> Result<LedgerPosition> {
+        self.inner.head().await
+    }
+
+    async fn confirm(&self, witnessed: u64) -> Result<Confirmed> {
+        self.inner.confirm(witnessed).await
+    }
+
+    async fn witnessed(&self) -> Result<u64> {
+        self.inner.witnessed().await
+    }
+
+    async fn records(
+        &self,
+        selection: RecordFilter,
+        after: u64,
+        upto: u64,
+        max_bytes: usize,
+    ) -> Result<Vec<LedgerRecord>> {
+        self.inner.records(selection, after, upto, max_bytes).await
+    }
+
+    async fn progress(&self, scan: &str, upto: u64) -> Result<PublishedCount> {
+        self.inner.progress(scan, upto).await
+    }
+
+    async fn published(&self, scan: &str) -> Result<Vec<u64>> {
+        self.inner.published(scan).await
+    }
+
+    async fn lease(&self, name: &str, holder: &str, ttl: Duration) -> Result<Option<Lease>> {
+        self.inner.lease(name, holder, ttl).await
+    }
+
+    async fn release(&self, lease: &Lease) -> Result<()> {
+        self.inner.release(lease).await
+    }
+
+    async fn leases(&self) -> Result<Vec<(String, String)>> {
+        self.inner.leases().await
+    }
+}
