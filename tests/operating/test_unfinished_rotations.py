@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from e2e.cluster import until
 from e2e.settings import amend, settings_of
-from known_issues.support import HEIGHT, finish, public_key
+from known_issues.support import HEIGHT, backup, finish, public_key, roll_back
 
 from .support import restart
 from .test_charter import charter, rotate
@@ -88,6 +88,24 @@ def test_a_gateway_on_a_disk_from_the_middle_of_a_finished_rotation_takes_its_ne
     assert cluster.log(GATEWAY).count(SWITCH) == 2 and not copies(cluster, GATEWAY)
 
 
+def test_a_coordinator_that_goes_back_to_the_middle_of_a_rotation_takes_its_new_key(cluster):
+    begin_rotation(cluster, COORDINATOR)
+    old_ledger = backup(cluster)
+    saved = {path: path.read_bytes() for path in (*copies(cluster, COORDINATOR), cluster.hub)}
+    accept(cluster, LATE, cluster.hub)
+    replace(Path(settings_of(cluster.profile)["charter"]), cluster.hub)
+    until(lambda: SWITCH in cluster.log(COORDINATOR), "the new key")
+    finish(cluster, *HEIGHT)
+
+    cluster.kill(COORDINATOR)
+    roll_back(cluster, old_ledger)
+    Path(f"{cluster.hub}.latest").unlink(missing_ok=True)
+    for path, contents in saved.items():
+        path.write_bytes(contents)
+    cluster.start(COORDINATOR)
+    until(lambda: "it was rolled back" in cluster.log(COORDINATOR), "the sites", timeout=60)
+
+
 def test_a_gateway_whose_old_key_is_revoked_while_it_is_stopped_takes_its_new_key(cluster):
     old = public_key(cluster.config(GATEWAY))
     begin_rotation(cluster, GATEWAY)
@@ -138,3 +156,19 @@ def test_a_renamed_coordinator_finishes_a_rotation(cluster, is_renamed_first):
     for site in ("site01", "site02", LATE):
         accept(cluster, site, cluster.hub)
     until(lambda: SWITCH in cluster.log(COORDINATOR), "the new key", timeout=60)
+
+
+def test_a_site_may_accept_its_new_name_before_the_coordinator_has_it(cluster, tmp_path):
+    draft, edited = shutil.copy(cluster.hub, tmp_path / "draft.toml"), tmp_path / "edited.toml"
+    edited.write_text(cluster.hub.read_text().replace('"site01"', '"north"'))
+    charter("amend", draft, "--from", edited)
+    cluster.kill(GATEWAY)
+    accept(cluster, "site01", draft)
+    known = len(cluster.log(GATEWAY))
+    cluster.start(GATEWAY)
+    until(lambda: "connected coordinator" in cluster.log(GATEWAY)[known:], "the link")
+    for path in (cluster.hub, Path(settings_of(cluster.profile)["charter"])):
+        replace(path, draft)
+    for site in ("site02", LATE):
+        accept(cluster, site, draft)
+    cluster.run("freeze", "--variants", cluster.state / "variants.tsv")

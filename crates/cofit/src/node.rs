@@ -21,7 +21,7 @@ use cofit_site::StoreImporter;
 use cofit_site::gateway::{Gateway, Membership};
 use cofit_site::imputation::{ImputationScheduler, ImputingWorker};
 use cofit_site::worker::Worker;
-use cofit_transport::{Dial, Link, Live, TlsDialer};
+use cofit_transport::{Dial, Link, Listener, Live, TlsDialer};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 
@@ -83,6 +83,7 @@ pub(crate) fn coordinator(args: &NodeArgs) -> Result<()> {
         coordinator.limit_peer_memory(peer_memory_bytes(config.settings.peer_memory_mb));
         let observed = coordinator.clone();
         exporter.serve(move || observed.set_gauges());
+        let observer = files.observer();
         let (listed, read_charter_file) = (charter.clone(), files.follow());
         // An amendment thus applies to the very next connection.
         let members = move |key: &PublicKey| {
@@ -98,7 +99,8 @@ pub(crate) fn coordinator(args: &NodeArgs) -> Result<()> {
                 identity.clone(),
             ));
         }
-        coordinator.run(listen(&config.settings.listen, identity, members).await?).await;
+        let listener = bind(&config.settings.listen).await?.observed_by(observer);
+        coordinator.run(listener.serve(identity, Arc::new(members))).await;
         Ok(())
     })
 }
@@ -347,8 +349,13 @@ async fn listen(
     identity: Live<Identity>,
     allowed: impl Fn(&PublicKey) -> bool + Send + Sync + 'static,
 ) -> Result<mpsc::Receiver<Link>> {
-    let links = cofit_transport::listen(address, identity, Arc::new(allowed));
-    links.await.with_context(|| format!("cannot listen on {address}; change the `listen` setting"))
+    Ok(bind(address).await?.serve(identity, Arc::new(allowed)))
+}
+
+async fn bind(address: &str) -> Result<Listener> {
+    Listener::bind(address)
+        .await
+        .with_context(|| format!("cannot listen on {address}; change the `listen` setting"))
 }
 
 #[cfg(test)]

@@ -6,14 +6,19 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use cofit_core::durable;
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::CharterChain;
-use cofit_transport::{Dial, Link, Live, TlsDialer, is_refusal_of};
+use cofit_transport::{Dial, HandshakeObserver, Link, Live, TlsDialer, is_refusal_of};
 use futures::future::BoxFuture;
+
+/// How long a key must be turned away, with no link in between. One refusal shows nothing, since a
+/// peer that knows both of a coordinator's keys tries the new one first.
+const MIN_REFUSED_TIME: Duration = Duration::from_secs(5);
 
 /// The copy of a node's outgoing key.
 pub(crate) struct OutgoingKey {
@@ -22,7 +27,7 @@ pub(crate) struct OutgoingKey {
     copy: Option<PathBuf>,
     /// The key that this process took from a copy when it started.
     resumed: Option<PublicKey>,
-    /// Whether another node has turned that key away.
+    /// Whether other nodes keep turning that key away.
     is_refused: Live<bool>,
 }
 
@@ -84,10 +89,22 @@ impl OutgoingKey {
         self.resumed == Some(key) && *self.is_refused.get()
     }
 
-    /// Returns a dialer that presents `identity`, and notices if the copy is stale.
-    pub(crate) fn dialer(&self, identity: Live<Identity>) -> Arc<dyn Dial> {
+    /// Returns what must be shown each handshake, so that a stale copy is noticed.
+    pub(crate) fn observer(&self) -> HandshakeObserver {
         let (resumed, is_refused) = (self.resumed, self.is_refused.clone());
-        Arc::new(WatchingDialer { tls: TlsDialer::new(identity), resumed, is_refused })
+        let refused_since = Mutex::new(None);
+        Arc::new(move |outcome| {
+            let mut since = refused_since.lock().expect("no holder panicked");
+            match outcome {
+                Ok(_) => *since = None,
+                Err(error) if resumed.is_some_and(|key| is_refusal_of(error, key)) => {
+                    if since.get_or_insert_with(Instant::now).elapsed() >= MIN_REFUSED_TIME {
+                        is_refused.set(true);
+                    }
+                }
+                Err(_) => {}
+            }
+        })
     }
 }
 
@@ -97,22 +114,16 @@ fn copy_path(folder: &Path, installed: &Identity) -> PathBuf {
     folder.join(format!("key-before-{:08x}", u32::from_be_bytes([a, b, c, d])))
 }
 
-struct WatchingDialer {
-    tls: TlsDialer,
-    resumed: Option<PublicKey>,
-    is_refused: Live<bool>,
-}
+/// A dialer that shows its outcomes to an observer.
+pub(crate) struct ObservedDialer(pub TlsDialer, pub HandshakeObserver);
 
-impl Dial for WatchingDialer {
+impl Dial for ObservedDialer {
     fn dial(&self, address: &str, peer: PublicKey) -> BoxFuture<'static, io::Result<Link>> {
-        let (link, resumed) = (self.tls.dial(address, peer), self.resumed);
-        let is_refused = self.is_refused.clone();
+        let (link, observer) = (self.0.dial(address, peer), self.1.clone());
         Box::pin(async move {
-            link.await.inspect_err(|error| {
-                if resumed.is_some_and(|key| is_refusal_of(error, key)) {
-                    is_refused.set(true);
-                }
-            })
+            let link = link.await;
+            observer(&link);
+            link
         })
     }
 }

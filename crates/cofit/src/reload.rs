@@ -14,12 +14,12 @@ use cofit_core::{SiteSet, durable};
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::{Charter, CharterChain};
 use cofit_site::gateway::Membership;
-use cofit_transport::{Dial, Link, Live, TlsDialer};
+use cofit_transport::{Dial, HandshakeObserver, Link, Live, TlsDialer};
 use futures::future::BoxFuture;
 
 use crate::charter::file;
 use crate::config::{CoordinatorConfig, GatewayConfig, Loaded, WorkerConfig, read_charter};
-use crate::outgoing_key::OutgoingKey;
+use crate::outgoing_key::{ObservedDialer, OutgoingKey};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -95,10 +95,12 @@ impl NodeFiles {
 
     /// Returns a dialer that presents the key in use.
     pub(crate) fn dialer(&self) -> Arc<dyn Dial> {
-        match &self.outgoing {
-            Some(outgoing) => outgoing.dialer(self.identity.clone()),
-            None => Arc::new(TlsDialer::new(self.identity.clone())),
-        }
+        Arc::new(ObservedDialer(TlsDialer::new(self.identity.clone()), self.observer()))
+    }
+
+    /// Returns what must be shown the handshakes in which the key in use was presented.
+    pub(crate) fn observer(&self) -> HandshakeObserver {
+        self.outgoing.as_ref().map_or(Arc::new(|_| ()), OutgoingKey::observer)
     }
 
     fn new(charter_path: PathBuf, key_path: PathBuf, membership: &Membership) -> Self {

@@ -202,13 +202,20 @@ impl Coordinator {
 
     /// Sends a site or the custodian the charter whenever it changes, and closes the link once `key`
     /// is no longer theirs. It never returns.
-    pub(crate) async fn send_charters(&self, link: Sender, key: PublicKey) {
+    pub(crate) async fn send_charters(
+        &self,
+        link: Sender,
+        key: PublicKey,
+        site: Option<&SiteName>,
+    ) {
         loop {
             let charter = self.charter();
             if charter.editions().len() > 1 {
                 link.send(&ToSite::Charter(Box::new((*charter).clone())));
             }
-            if !matches!(charter.user_of(&key), Some(("site" | "custodian", _))) {
+            // A link counts for the name under which it was opened.
+            let is_renamed = charter.site_using(&key).as_ref() != site;
+            if is_renamed || !matches!(charter.user_of(&key), Some(("site" | "custodian", _))) {
                 link.close();
             }
             self.charter.wait_for(|newer| *newer != *charter).await;

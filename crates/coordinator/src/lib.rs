@@ -263,7 +263,7 @@ impl Coordinator {
         }
         match site {
             Some(site) => {
-                let sending = self.send_charters(link.sender.clone(), link.peer);
+                let sending = self.send_charters(link.sender.clone(), link.peer, Some(&site));
                 let showing = self.send_controls(link.sender.clone());
                 let reports = WithdrawalReports::default();
                 let keeping = self.keep_in_step(&site, link.sender.clone(), &reports);
@@ -279,7 +279,7 @@ impl Coordinator {
             None if role == "custodian" => {
                 tokio::select! {
                     biased;
-                    () = self.send_charters(link.sender.clone(), link.peer) => {}
+                    () = self.send_charters(link.sender.clone(), link.peer, None) => {}
                     _ = link.receiver.recv::<()>() => {}
                 }
             }

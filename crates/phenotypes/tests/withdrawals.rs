@@ -202,6 +202,17 @@ fn the_copy_brings_back_no_mistake_and_an_old_decision_forgets_no_later_withdraw
 }
 
 #[test]
+fn a_decision_that_the_copy_never_had_forgets_no_later_withdrawal() {
+    let (mut copy, old_disk) = (WithdrawalCopy::default(), Site::listing("a\n"));
+    old_disk.write("");
+    old_disk.list.forget("a").unwrap();
+    assert!(old_disk.agree(&mut copy).is_empty());
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    assert_eq!(Site::listing("a\n").agree(&mut copy), [0]);
+    assert_eq!(old_disk.agree(&mut copy), [0]);
+}
+
+#[test]
 fn plinks_family_0_is_not_the_end_of_an_id() {
     let left_out = |text| {
         let site = Site::new();

@@ -40,6 +40,6 @@ pub use handshake::{HandshakeError, handshake, request_health};
 pub use heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT};
 pub use link::{Link, MemoryBudget, Receiver, Reservation, Sender};
 pub use live::Live;
-pub use net::{Dial, Listener, TlsDialer, UnexpectedKey, listen};
+pub use net::{Dial, HandshakeObserver, Listener, TlsDialer, UnexpectedKey, listen};
 pub use task::{AbortOnDrop, spawn};
 pub use tls::{KeyFilter, is_refusal_of};

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use cofit_masking::{Identity, PublicKey};
@@ -127,7 +128,13 @@ pub async fn listen(
 
 /// A bound socket that is not yet serving. It splits [`listen`] into two steps, so that a caller
 /// can learn which port the system chose.
-pub struct Listener(TcpListener);
+pub struct Listener {
+    socket: TcpListener,
+    observer: HandshakeObserver,
+}
+
+/// Is shown the outcome of each TLS handshake.
+pub type HandshakeObserver = Arc<dyn Fn(&io::Result<Link>) + Send + Sync>;
 
 impl Listener {
     /// Binds to `address`. Tokio sets `SO_REUSEADDR`, so a restarted node gets its port back at
@@ -138,7 +145,14 @@ impl Listener {
     /// Fails if the address cannot be resolved or bound.
     pub async fn bind(address: &str) -> io::Result<Self> {
         let listener = TcpListener::bind(address).await;
-        listener.map(Self).map_err(|error| in_context(error, "cannot listen on", address))
+        let socket = listener.map_err(|error| in_context(error, "cannot listen on", address))?;
+        Ok(Self { socket, observer: Arc::new(|_| ()) })
+    }
+
+    /// Shows `observer` the outcome of each TLS handshake.
+    #[must_use]
+    pub fn observed_by(self, observer: HandshakeObserver) -> Self {
+        Self { observer, ..self }
     }
 
     /// Returns the address that the socket is bound to.
@@ -147,7 +161,7 @@ impl Listener {
     ///
     /// Fails if the operating system cannot report it.
     pub fn address(&self) -> io::Result<SocketAddr> {
-        self.0.local_addr()
+        self.socket.local_addr()
     }
 
     /// Starts accepting peers, as [`listen`] does.
@@ -180,7 +194,7 @@ impl Listener {
     ) {
         let mut pending = VecDeque::<AbortOnDrop<()>>::new();
         loop {
-            let (stream, from) = match self.0.accept().await {
+            let (stream, from) = match self.socket.accept().await {
                 Ok(connection) => connection,
                 Err(error) => {
                     tracing::warn!("cannot accept a connection: {error}");
@@ -194,12 +208,15 @@ impl Listener {
                 pending.pop_front();
             }
             let (identity, allowed, links) = (identity.get(), allowed.clone(), links.clone());
+            let observer = self.observer.clone();
             pending.push_back(spawn(async move {
                 let link = with_timeout(async {
                     stream.set_nodelay(true)?;
                     tls::accept(stream, &identity, allowed).await
                 });
-                match link.await {
+                let link = link.await;
+                observer(&link);
+                match link {
                     Ok(link) => drop(links.send(link).await),
                     Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
                         tracing::warn!("no link with {from}: {error}");

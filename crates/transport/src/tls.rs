@@ -117,7 +117,7 @@ fn refusal(key: PublicKey) -> String {
     format!("it does not accept our key {key}")
 }
 
-/// Returns whether a dial failed because the peer, whose own key was right, turned `key` away.
+/// Returns whether a handshake failed because the peer turned `key` away.
 pub fn is_refusal_of(error: &io::Error, key: PublicKey) -> bool {
     error.kind() == io::ErrorKind::PermissionDenied && error.to_string().contains(&refusal(key))
 }

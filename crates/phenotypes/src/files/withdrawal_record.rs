@@ -4,11 +4,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Bound::{Excluded, Unbounded};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use cofit_core::format::{FormatError, Stored, decode};
 use serde::{Deserialize, Serialize};
 
 use super::entries::Named;
+
+/// Leaves numbers for later edits, however wrong the clock is.
+const MAX_EDIT_BY_CLOCK: u32 = 4_000_000_000;
 
 /// Every entry that the list has ever had. Only the gateway writes it.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -20,7 +24,7 @@ pub(super) struct RememberedWithdrawals {
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct RememberedEntry {
-    /// The number of the edit that added it, counted from 1.
+    /// The number of the edit that added it. Later edits have higher numbers, and none has 0.
     pub edit: u32,
     /// The most samples that it has named, or `None` if it was never compared with them.
     pub max_samples: Option<u32>,
@@ -156,8 +160,12 @@ impl Stored for WithdrawalDecisions {
 
 impl WithdrawalDecisions {
     /// Returns a number for a new edit of `record`, which no decision covers.
+    ///
+    /// It is at least the time in seconds, so that it also follows the edits on a disk that is away.
     pub(super) fn next_edit(&self, record: &RememberedWithdrawals) -> u32 {
-        self.forgotten.values().fold(record.last_edit(), |a, &b| a.max(b)) + 1
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
+        let now = now.min(MAX_EDIT_BY_CLOCK.into()) as u32;
+        self.forgotten.values().fold(record.last_edit().max(now), |a, &b| a.max(b)) + 1
     }
 
     pub(super) fn has_forgotten(&self, text: &str, entry: &RememberedEntry) -> bool {
