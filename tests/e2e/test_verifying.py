@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import re
 import shutil
 import struct
 import subprocess
@@ -27,6 +28,8 @@ indexes = {"write_page_index": True, "bloom_filter_options": filters}
 small = {"row_group_size": 700, "data_page_size": 512, "write_batch_size": 64}
 parquet.write_table(table, "same-indexed", data_page_version="2.0", **indexes, **small)
 parquet.write_table(table, "same-paged", data_page_version="2.0", **small)
+overflowing = {"use_dictionary": ["ID"], "dictionary_pagesize_limit": 100, "write_batch_size": 64}
+parquet.write_table(table, "same-mixed", **overflowing)
 parquet.write_table(table, "same-bare", store_schema=False, write_statistics=False)
 pandas.read_parquet(sys.argv[1], dtype_backend="numpy_nullable").to_parquet("same-pandas")
 assert rows.N_CALLED.dtype == "float64"
@@ -63,7 +66,7 @@ def verify(study, copy):
     return cofit("verify", copy, "--charter", study.cluster.state / "charter.toml", check=False)
 
 
-@pytest.mark.parametrize("name", ["arrow", "indexed", "paged", "bare", "pandas", "floats"])
+@pytest.mark.parametrize("name", ["arrow", "indexed", "paged", "mixed", "bare", "pandas", "floats"])
 def test_a_parquet_file_that_was_only_rewritten_verifies(study, name):
     done = verify(study, study.folder / f"same-{name}")
     assert done.returncode == 0, done.stderr
@@ -117,6 +120,17 @@ def test_false_statistics_in_a_page_header_are_rejected(study, tmp_path, name):
     (forged := tmp_path / "forged.parquet").write_bytes(data.replace(true, false, 1))
     done = verify(study, forged)
     assert done.returncode == 1 and "pages with false statistics" in done.stderr
+
+
+def test_a_footer_that_hides_the_pages_without_a_dictionary_is_rejected(study, tmp_path):
+    data = bytearray((study.folder / "same-mixed").read_bytes())
+    # The counts of pages by type and encoding: the dictionary's, and then two kinds of data page.
+    counts = rb"\x3c\x15\x04\x15\x00\x15\x02\x00(\x15\x00\x15.\x15.\x00){2}"
+    start, end = re.compile(counts, re.S).search(data, footer_of(data)).span()
+    data[data.index(b"\x15\x00\x15\x00\x15", start + 8, end) + 3] = 0x10
+    (forged := tmp_path / "forged.parquet").write_bytes(data)
+    done = verify(study, forged)
+    assert done.returncode == 1 and "hides an encoding of ID" in done.stderr
 
 
 def test_a_page_index_with_wider_bounds_verifies_as_polars_writes_it(study, tmp_path):

@@ -4,6 +4,7 @@
 //! types and the fields' numbers are those of the format's `parquet.thrift`, without the parts for
 //! encryption and for types that no export has.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
 
@@ -91,7 +92,7 @@ pub(super) fn check(file: &File, footer: &ParquetMetaData) -> io::Result<()> {
                     "its footer gives the values of {name} another name or type"
                 )));
             }
-            check_pages_and_indexes(&mut file, parsed)?;
+            check_pages_and_indexes(&mut file, parsed, metadata)?;
         }
     }
     Ok(())
@@ -114,10 +115,10 @@ fn visit_data_pages(
         let header = read_at(file, at, PAGE_HEADER)?;
         // A page has the one inner header that its type calls for, and only the first is a dictionary.
         match (header.number(1), [5, 7, 8].map(|inner| header.field(inner))) {
-            (Some(0), [Some(inner), None, None]) => visit(at, PageClaims::new(inner, 5, None)?),
+            (Some(0), [Some(inner), None, None]) => visit(at, PageClaims::new(inner, 2, 5, None)?),
             (Some(3), [None, None, Some(inner)]) => {
                 require(inner.number(3) == inner.number(1))?;
-                visit(at, PageClaims::new(inner, 8, Some(2))?);
+                visit(at, PageClaims::new(inner, 4, 8, Some(2))?);
             }
             (Some(2), [None, Some(_), None]) if at == start => {}
             _ => return Err(ambiguous()),
@@ -128,12 +129,34 @@ fn visit_data_pages(
     Ok(())
 }
 
+/// Returns whether both of a column chunk's lists of encodings have that of a data page. A reader that
+/// is told that all pages use the dictionary skips the chunk if that lacks the value sought.
+fn is_declared(metadata: &Node, encoding: i64) -> bool {
+    // Writers use the older and the newer number of the dictionary's encoding for each other.
+    let is_same = |it: i64| it == encoding || [it, encoding].iter().all(|it| [2, 8].contains(it));
+    let counts_it = |count: &Node| {
+        matches!(count.number(1), Some(0 | 3))
+            && count.number(2).is_some_and(is_same)
+            && count.number(3) > Some(0)
+    };
+    metadata.items(2).iter().any(|it| matches!(it, &Node::Number(it) if is_same(it)))
+        && (metadata.field(13).is_none() || metadata.items(13).iter().any(counts_it))
+}
+
 fn check_pages_and_indexes(
     file: &mut BufReader<&File>,
     chunk: &ColumnChunkMetaData,
+    metadata: &Node,
 ) -> io::Result<()> {
-    let mut data_pages = Vec::new();
-    visit_data_pages(file, chunk, |at, _| data_pages.push(Some(at.cast_signed())))?;
+    let (mut data_pages, mut encodings) = (Vec::new(), BTreeSet::new());
+    visit_data_pages(file, chunk, |at, page| {
+        data_pages.push(Some(at.cast_signed()));
+        encodings.insert(page.encoding);
+    })?;
+    if !encodings.into_iter().all(|encoding| is_declared(metadata, encoding)) {
+        let name = chunk.column_descr().name();
+        return Err(io::Error::other(format!("its footer hides an encoding of {name}")));
+    }
     let mut read = |offset: Option<i64>, kind| {
         offset.map(|offset| read_at(file, offset.cast_unsigned(), kind)).transpose()
     };
@@ -147,6 +170,7 @@ fn check_pages_and_indexes(
 /// What a data page's header says about the page's values.
 pub(super) struct PageClaims {
     pub rows: usize,
+    encoding: i64,
     /// The older and the newer pair of least and greatest values, as they are stored.
     pub bounds: [[Option<Vec<u8>>; 2]; 2],
     /// Whether each of the newer bounds is said to be one of the values.
@@ -157,8 +181,8 @@ pub(super) struct PageClaims {
 }
 
 impl PageClaims {
-    /// Reads an inner header. Its statistics have the field `statistics`, and its nulls `nulls`.
-    fn new(header: &Node, statistics: u8, nulls: Option<u8>) -> io::Result<Self> {
+    /// Reads an inner header, given the numbers of the fields that differ between its versions.
+    fn new(header: &Node, encoding: u8, statistics: u8, nulls: Option<u8>) -> io::Result<Self> {
         let none = Node::Struct(Vec::new());
         let given = header.field(statistics).unwrap_or(&none);
         let bytes = |field| match given.field(field) {
@@ -169,6 +193,7 @@ impl PageClaims {
         let nulls = [given.number(3), nulls.and_then(|field| header.number(field))];
         Ok(Self {
             rows: rows.ok_or_else(ambiguous)?,
+            encoding: header.number(encoding).ok_or_else(ambiguous)?,
             bounds: [[2, 1].map(bytes), [6, 5].map(bytes)],
             is_exact: [8, 7].map(|field| given.number(field) == Some(1)),
             nulls: nulls.map(|nulls| nulls.map(i64::cast_unsigned)),
