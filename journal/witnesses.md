@@ -71,9 +71,6 @@ A site that has not been heard may hold evidence. If `skip_witnesses` lets a coo
 sites, that is recorded as a possible loss, and the site's position still counts when it returns. Half of the sites can be all
 the witnesses of a row with no disk lost, so starting without them takes an approver.
 
-A removed site can no longer be heard. So a verified ledger gets a mark of each removal, and a ledger without it needs the
-positions of more than half of the former sites. If too few are left, that too is recorded as a possible loss.
-
 A position among several damaged entries cannot be checked until a repair. Its site counts as not heard, and an analyst
 sets it aside and goes on showing it.
 
@@ -88,6 +85,7 @@ It neither stops the ledger nor is overwritten, and its site counts as not heard
 - An analyst's position that a revoked key signed has no effect, or any analyst who had that key could end all scans.
 - A coordinator that is left on a former copy of the ledger, and has not yet heard a site that knows better, still shows
   its position to emptied sites.
+- A site that is removed from the charter takes its position with it.
 
 Each of these has a row in [the known issues](../docs/known-issues.md#a-ledger-that-was-rolled-back).
 

@@ -1,22 +1,22 @@
 # A site that is removed takes its position with it
 
-**Status.** Fixed.
+**Status.** Open.
 
 **Found by.** A reading of the code, while the rule for evidence of a rollback was written.
 
-**How it showed.** It has not been seen. It takes a rollback of entries that no remaining site has witnessed.
+**How it showed.** Only in its test. It takes a rollback of entries that no remaining site has witnessed.
 
 **Cause.** Only the sites of the present charter are asked for their positions. See [the
 rule](../witnesses.md#the-rule-for-evidence).
 
-**Fix.** A coordinator whose ledger is verified marks each removal in it. A ledger with that mark has every row that the
-former sites witnessed. One without it is served once more than half of the former sites have shown a position. If too few
-of them are left, the coordinator first records a possible loss, which ends unfinished scans and goes into every export.
-An empty ledger is exempt, since a new consortium may amend its charter before it starts. So a ledger that is lost whole
-goes unnoticed if every site that ever saw it is removed too.
+**Fix.** One was built and undone. A coordinator marked each removal in a verified ledger, and recorded a possible loss if a
+ledger lacked the mark and too few of the former sites were left. That [harmed sound ledgers](removal-mark-false-loss.md),
+which was worse than a bug that has shown only in its own test.
 
-**Cost.** Each removal adds one entry, and events have format 4, for a new kind of possible loss. Removing half of the sites while no
-coordinator runs records that loss even if nothing is missing. An earlier release left no marks, so such a removal in the
-past has the same effect once, at the upgrade.
+No rule can be exact. Once a site is removed, one that witnessed only the lost entries looks like one that never started, and
+earlier releases left no trace of when a removal was made. A partial fix is left to try: the ledger could record each site
+that has witnessed it, by key, and a start without half of those could wait for an approver. That adds entries to every ledger.
 
-**Test.** `TestRemovedSites` in `tests/faults/test_rollbacks.py`.
+**Cost.** None so far.
+
+**Test.** `test_removing_all_the_witnesses_of_a_row_does_not_hide_its_loss` in `tests/known_issues`, which is expected to fail.

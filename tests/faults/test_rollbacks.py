@@ -253,43 +253,24 @@ def test_a_restored_ledger_gives_out_no_earlier_lease_token(start):
     assert until(token, "the scan's next lease") > earlier
 
 
-class TestRemovedSites:
-    """Six sites, of which the last three can be all the witnesses of a row."""
-
-    LEAVING = ("--site", "site04,site05,site06")
-
-    @pytest.fixture
-    def cluster(self, tmp_path):
-        data = synth(tmp_path / "data", sites=6, people=1800, variants=200)
-        with Consortium(data, tmp_path / "state", NO_ADMISSION) as cluster:
-            yield cluster
-
-    def test_removing_all_the_witnesses_of_a_row_does_not_hide_its_loss(self, cluster):
+@pytest.mark.parametrize("change", ["renamed", "never started"])
+def test_sites_that_were_renamed_or_never_started_cost_a_sound_ledger_nothing(tmp_path, change):
+    data = synth(tmp_path / "data", sites=4, people=1200, variants=200)
+    nodes = (HUB, *GATEWAYS, "site04-gateway")
+    with Consortium(data, tmp_path / "state", NO_ADMISSION) as cluster:
         kept = cluster.finish(*HEIGHT)
-        until(lambda: all(cluster.position(it).exists() for it in GATEWAYS), "the positions")
-        old = {it: cluster.position(it).read_bytes() for it in GATEWAYS}
-        cluster.lose_a_scan()
-        cluster.stop(*GATEWAYS)
-        for gateway, position in old.items():  # As if they had been away during that scan.
-            cluster.position(gateway).write_bytes(position)
-        cluster.amend_charter("remove", *self.LEAVING)
-        cluster.launch(HUB, *GATEWAYS)
-        assert "not confirmed by site04" in cluster.sidecar(kept)
-
-    @pytest.mark.parametrize("is_running", [True, False])
-    def test_a_removal_that_can_hide_nothing_records_no_loss(self, cluster, is_running):
-        kept = cluster.finish(*HEIGHT)
-        sites = [f"site0{k}-gateway" for k in range(1, 7)]
-        until(lambda: all(cluster.position(it).exists() for it in sites), "the positions")
-        marks = "SELECT count(*) FROM entries WHERE name LIKE 'removal/%'"
-        if is_running:
-            cluster.amend_charter("remove", *self.LEAVING)
-            until(lambda: cluster.value(marks), "the mark of the removal")
-            cluster.kill(HUB)
+        cluster.stop(*nodes)
+        if change == "renamed":
+            for site in ("site03", "site04"):
+                key = cofit("key", "show", settings_of(cluster.config(f"{site}-gateway"))["key"])
+                cluster.amend_charter("remove", "--site", site)
+                cluster.amend_charter("add", "--site", f"{site}-clinic,{key.stdout.strip()},300")
         else:
-            cluster.kill(HUB)
-            cluster.amend_charter("remove", "--site", "site06")
-        cluster.start(HUB)
+            for site in (absent := ("site05", "site06", "site07", "site08")):
+                key = cofit("key", "new", tmp_path / f"{site}.key")
+                cluster.amend_charter("add", "--site", f"{site},{key.stdout.strip()},300")
+            cluster.amend_charter("remove", "--site", ",".join(absent))
+        cluster.launch(*nodes)
         assert "may be lost" not in cluster.sidecar(kept)
 
 

@@ -2,6 +2,7 @@
 
 import shutil
 
+from e2e.cluster import until
 from e2e.settings import amend, settings_of
 from operating.support import names
 
@@ -10,6 +11,7 @@ from .study import Study
 from .support import (
     COORDINATOR,
     DISEASE,
+    HEIGHT,
     amend_charter,
     backup,
     disk,
@@ -33,6 +35,25 @@ def test_a_rollback_of_the_ledger_and_all_its_witnesses_is_noticed_without_an_an
     roll_back(cluster, old)
     for name in gateways:
         (disk(cluster, name) / "ledger-position").unlink(missing_ok=True)
+    start_nodes(cluster, COORDINATOR, *gateways)
+    done = cluster.run("scan", "list", check=False)
+    require(done.returncode or lost in done.stdout, "a ledger without a complete scan is served")
+
+
+@known_issue("only the sites of the present charter are asked for their positions")
+def test_removing_all_the_witnesses_of_a_row_does_not_hide_its_loss(start):
+    cluster = start(sites=6)
+    finish(cluster, *HEIGHT)
+    gateways = sorted(names(cluster, "gateway"))[:3]
+    positions = [disk(cluster, name) / "ledger-position" for name in gateways]
+    until(lambda: all(path.exists() for path in positions), "the positions")
+    earlier = {path: path.read_bytes() for path in positions}
+    old, lost = backup(cluster), finish(cluster, *DISEASE)
+    kill(cluster, COORDINATOR, *gateways)
+    roll_back(cluster, old)
+    for path, position in earlier.items():  # As if these sites had been away during that scan.
+        path.write_bytes(position)
+    amend_charter(cluster, "remove", "--site", "site04,site05,site06")
     start_nodes(cluster, COORDINATOR, *gateways)
     done = cluster.run("scan", "list", check=False)
     require(done.returncode or lost in done.stdout, "a ledger without a complete scan is served")

@@ -35,8 +35,6 @@ pub(crate) enum PossibleLoss {
     RevokedKey { key: PublicKey, lost_upto: u64 },
     /// A coordinator started without these sites' reports, because of `skip_witnesses`.
     SkippedWitnesses(SiteSet),
-    /// A removal left these former sites unheard, and they can be all the witnesses of a row.
-    RemovedWitnesses(SiteSet),
 }
 
 /// Records an approver's acceptance in a ledger that was found to be rolled back, or that too few
@@ -124,10 +122,6 @@ impl ScanRegistry {
             PossibleLoss::SkippedWitnesses(sites) => format!(
                 "ledger entries from {sequence} on may be lost: a coordinator started without \
                  hearing from {sites}, because of `skip_witnesses`"
-            ),
-            PossibleLoss::RemovedWitnesses(sites) => format!(
-                "ledger entries from {sequence} on may be lost: sites were removed while no \
-                 coordinator served this ledger, and it was not confirmed by {sites}"
             ),
         };
         self.record_loss(description);

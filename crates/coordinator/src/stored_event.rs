@@ -16,11 +16,11 @@ const MAX_PAGE_BYTES: usize = 8 << 20;
 
 impl Stored for LedgerEvent {
     const NAME: &'static str = "a ledger event";
-    const FORMAT: u8 = 4;
+    const FORMAT: u8 = 3;
 
     fn from_earlier(format: u8, body: &[u8]) -> Result<Self, FormatError> {
-        // Formats 3 and 4 only add variants at the ends of those of format 2.
-        if format >= 2 {
+        // Format 3 only adds variants at the end of format 2.
+        if format == 2 {
             return decode(Self::NAME, body);
         }
         Ok(match decode(Self::NAME, body)? {

@@ -11,7 +11,6 @@
 //! Sites report each new position to every coordinator, so one that stays up also finds out when its
 //! database falls behind.
 
-mod removals;
 mod reports;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -150,8 +149,6 @@ struct WitnessQuorum<'a> {
     doubtful: BTreeMap<SiteName, WitnessState>,
     /// For each revoked key, the newest missing entry that it vouched for, until that is recorded.
     revoked: BTreeMap<PublicKey, u64>,
-    /// The keys of the removals of sites that the ledger is known to have a mark of.
-    marked_removals: BTreeSet<String>,
     /// Whether enough sites have reported since they were last asked.
     has_quorum: bool,
     /// The position that the sites are asked to witness.
@@ -171,7 +168,6 @@ impl<'a> WitnessQuorum<'a> {
             reports: BTreeMap::new(),
             doubtful: BTreeMap::new(),
             revoked: BTreeMap::new(),
-            marked_removals: BTreeSet::new(),
             has_quorum: false,
             announced: None,
             next_announcement: now,
@@ -207,7 +203,6 @@ impl<'a> WitnessQuorum<'a> {
             return Ok(());
         }
         self.announce();
-        self.mark_removals().await?;
 
         let mut sequences: Vec<u64> = self.reports.values().map(|report| report.sequence).collect();
         sequences.sort_unstable_by(|a, b| b.cmp(a));
@@ -238,9 +233,6 @@ impl<'a> WitnessQuorum<'a> {
         let mut obstacle = self.reach_quorum().await?;
         if obstacle.is_none() {
             obstacle = self.drop_revoked_positions().await?;
-        }
-        if obstacle.is_none() && *view.status.borrow() == LedgerStatus::Unverified {
-            obstacle = self.hear_former_sites().await?;
         }
         if obstacle.is_none() {
             set_status(LedgerStatus::Unverified, LedgerStatus::Verified);
