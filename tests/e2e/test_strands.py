@@ -9,8 +9,10 @@ from known_issues.support import estimates
 from oracle import Variant
 
 from .cluster import NO_ADMISSION, Cluster, Failed, cofit, synth, until
+from .test_site_errors import assert_only, own_report, verdicts
 
 PALINDROMIC = [Variant("1", 2_000_000 + 1000 * k, *("AT", "CG")[k % 2]) for k in range(40)]
+EARLIER = {"sites": 5, "people": 1500, "variants": 20000, "preset": "diverse"}
 
 
 def write_flipped(study, sites):
@@ -85,3 +87,53 @@ def test_a_flipped_site_is_told_from_distant_ancestries(cluster, tmp_path):
     error = {"preset": "diverse", "site-error": "site03:ambiguous-strand"}
     synth(tmp_path / "data", sites=4, people=2000, variants=1500, **error)
     assert "SNPs of site site03 are on another strand" in refusal(cluster)
+
+
+def freeze_without_comparing(cluster):
+    """Takes a freeze as an earlier release did. The sites cannot compare without the list's file."""
+    refusal(cluster)
+    for node in cluster.nodes():
+        cluster.start(node["name"])
+    until(lambda: "a freeze needs" not in freeze(cluster).stderr, "the sites to be ready")
+    listed = cluster.state / "variants.tsv"
+    aside = listed.rename(listed.with_suffix(".aside"))
+    done = freeze(cluster)
+    aside.rename(listed)
+    assert done.returncode == 0, done.stderr
+
+
+def freeze(cluster):
+    return cluster.run("freeze", "--variants", cluster.data / "variants.tsv", check=False)
+
+
+def test_a_flipped_site_in_an_earlier_freeze_is_named_after_a_scan(cluster, tmp_path):
+    synth(tmp_path / "data", **EARLIER, **{"site-error": "site03:ambiguous-strand"})
+    freeze_without_comparing(cluster)
+    found = verdicts(cluster, "--pheno", "height", "--site-intercepts")
+    assert_only(found, {"site03": "one minus the other sites'"})
+    checks, page = own_report(cluster, "site03")
+    assert checks == ["allele frequencies"] and page.count("<svg") > 20
+    assert "<td>A/T</td>" in page and "<td>A/G</td>" not in page
+
+
+def test_a_local_cluster_freezes_again_if_an_earlier_release_made_its_freeze(cluster, tmp_path):
+    Study(tmp_path, sites=3).write()
+    cluster.up()
+    (note,) = cluster.state.rglob("last-freeze.toml")
+    now = note.read_text()
+    note.write_text(re.sub("has_compared_strands.*\n", "", now))
+    words = ("local", "up", cluster.data, "--state", cluster.state)
+    assert "variants at 3 sites" in cofit(*words).stderr
+    assert "variants at 3 sites" not in cofit(*words).stderr
+
+
+@pytest.mark.parametrize("dosage", [0, 2])
+def test_one_mans_genotypes_on_x_do_not_decide_a_freeze(cluster, tmp_path, dosage):
+    palindromic = [Variant("X", 5_000_500 + 5000 * k, *("AT", "CG")[k % 2]) for k in range(40)]
+    study = Study(tmp_path, snps(200, "X", 5_000_000) + palindromic, sites=3)
+    for variant in study.dosages:
+        study.dosages[variant] = 2.0 * study.random.binomial(1, 0.2, 900)
+    for variant in palindromic:
+        study.dosages[variant][:300] = [dosage, *study.random.permutation([2] * 150 + [0] * 149)]
+    study.write()
+    cluster.up()

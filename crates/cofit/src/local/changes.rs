@@ -22,6 +22,9 @@ use crate::config::{self, GatewayConfig, Loaded};
 pub(super) struct LocalFreeze {
     pub freeze: String,
     pub stores: BTreeMap<String, String>,
+    /// Earlier releases froze without that check.
+    #[serde(default)]
+    pub has_compared_strands: bool,
 }
 
 impl LocalFreeze {

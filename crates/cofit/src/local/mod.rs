@@ -279,13 +279,18 @@ impl LocalCluster {
         };
         let (stores, newest) =
             (self.store_digests(), overview.freeze.map(|f| f.digest.to_string()));
-        let is_current =
-            |last: LocalFreeze| last.has_stores(&stores) && Some(last.freeze) == newest;
+        let is_current = |last: LocalFreeze| {
+            last.has_compared_strands && last.has_stores(&stores) && Some(last.freeze) == newest
+        };
         if !self.last_freeze().is_some_and(is_current) {
             let list = VariantList::read_tsv(&self.variants_path())?;
             let approver = AnalystProfile(Some(self.directory.join("approver.toml")));
             let freeze = approver.analyst()?.freeze(&list).await?;
-            self.note_freeze(&LocalFreeze { freeze: freeze.digest.to_string(), stores })?;
+            self.note_freeze(&LocalFreeze {
+                freeze: freeze.digest.to_string(),
+                stores,
+                has_compared_strands: true,
+            })?;
             eprintln!(
                 "freeze {:.12}: {} variants at {} sites",
                 freeze.digest,

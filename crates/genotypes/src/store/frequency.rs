@@ -27,6 +27,12 @@ impl RoughFrequency {
             .then(|| Self::new(1.0 - homozygous.max(0.0).sqrt(), entry.major_homozygote == 2))
     }
 
+    /// Returns the frequency that the same carriers imply if everybody has one copy, as males have of X.
+    #[must_use]
+    pub fn if_haploid(self) -> Self {
+        Self::new(1.0 - (1.0 - self.minor()).powi(2), self.is_alt_major)
+    }
+
     /// Returns the frequency of the minor allele. It can be over one half if nearly all are carriers.
     pub fn minor(self) -> f64 {
         f64::from(self.minor) / 255.0

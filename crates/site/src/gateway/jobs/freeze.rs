@@ -119,7 +119,8 @@ pub(super) async fn take(
     let counts: Vec<_> = summaries.into_iter().map(counts).collect();
 
     let eligibility = take_census(&site.consortium(&sites), &counts, sum).await;
-    super::strand::check(site, &manifest, &sites, &eligibility, sum).await?;
+    let autosomes = request.body.layout.autosomes.clone();
+    super::strand::check(site, &manifest, &sites, &eligibility, autosomes, sum).await?;
     let (terms, model) = (site.charter().terms(), site.charter().model().map(String::from));
     let models_in_use = models_in_use(site, &manifest, sum).await;
     Ok(Freeze { request: request.body, terms, sites, genotypes, model, models_in_use, eligibility })

@@ -1,6 +1,8 @@
 //! The part of the freeze that compares the strands of the sites' A/T and C/G SNPs.
 
-use cofit_core::{SecureSum, SiteSet};
+use std::ops::Range;
+
+use cofit_core::{SecureSum, SiteSet, VariantIndex};
 use cofit_disclosure::VariantEligibility;
 use cofit_qc::{StrandVariant, StrandVerdict, compare_strands};
 
@@ -19,6 +21,7 @@ pub(super) async fn check(
     manifest: &SiteManifest,
     sites: &SiteSet,
     census: &VariantEligibility,
+    autosomes: Range<VariantIndex>,
     sum: &mut impl SecureSum,
 ) -> Result<(), DeclineReason> {
     let palindromes = agree_on_palindromes(site, manifest, sum).await;
@@ -34,7 +37,9 @@ pub(super) async fn check(
         is_palindromic: palindromes
             .get(variant as usize / 8)
             .is_some_and(|byte| byte >> (variant % 8) & 1 == 1),
-        frequency: frequencies[variant as usize],
+        // A site must abstain before its commoner allele can turn on one person.
+        frequency: frequencies[variant as usize]
+            .map(|rough| if autosomes.contains(&variant) { rough } else { rough.if_haploid() }),
     };
     let variants = (0..manifest.variants).filter(|&variant| census.carried_widely(variant));
     let secret = site.identity().keyed_digest("cofit strand votes", &manifest.digest.0);
