@@ -11,7 +11,7 @@ first](halved-males-major-first.md), or [only `DS` on a few dozen variants](fema
 
 **Cause.** There, many females are never homozygous either, and the import does not know anyone's sex.
 
-**Fix.** Before it plans a scan that uses X, a site compares the sexes in its phenotypes at up to 256 evenly spaced variants of X. It declines
+**Fix.** Before it plans a scan that uses X, a site compares the sexes in its phenotypes at up to 256 evenly spaced variants of the haploid part of X. It declines
 if one sex is heterozygous and hardly ever homozygous, and has at most 0.7 of the other's dosages, by five standard deviations. The test is on
 people's totals, so linkage cannot inflate it. It reads the store, so it also covers earlier imports, but not a scan that is already planned.
 [Without a column for sex](halved-males-without-sex.md) the bug remains.

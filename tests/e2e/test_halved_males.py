@@ -1,15 +1,16 @@
 """A site whose column for sex shows halved males takes no part in scans of X."""
 
+import numpy as np
 from known_issues.study import MODEL, Study, snps, write_records
 from oracle import read_results
 
 from .cluster import NO_ADMISSION, Cluster, until
 
 
-def study_with_males(tmp_path, prefix):
+def study_with_males(tmp_path, prefix, others=()):
     """Even rows are males, whose one allele on X follows `prefix` at site a."""
     on_x = snps(10, "X", 5_000_000)
-    study = Study(tmp_path, snps(30) + on_x, sites=3)
+    study = Study(tmp_path, [*snps(30), *others, *on_x], sites=3)
     study.table["sex"] = 1 + study.table.index % 2
     for variant in on_x:
         study.dosages[variant][::2] = 2 * (study.random.random(450) < 0.3)
@@ -22,7 +23,7 @@ def study_with_males(tmp_path, prefix):
 
 
 def test_halved_males_on_a_few_variants_are_not_used(tmp_path):
-    study = study_with_males(tmp_path, "0/")
+    study = study_with_males(tmp_path, "0/", others=snps(10, "X", 600_000))
     with Cluster(study.data, tmp_path / "state", NO_ADMISSION) as cluster:
         rows = read_results(cluster.scan(*MODEL.arguments(), "--chr", "1"))
         assert len(rows) == 30 and not study.first_wrong(rows)
@@ -40,4 +41,24 @@ def test_sound_males_on_a_few_variants_are_used(tmp_path):
     study = study_with_males(tmp_path, "")
     with Cluster(study.data, tmp_path / "state", NO_ADMISSION) as cluster:
         rows = read_results(cluster.scan(*MODEL.arguments()))
+        assert len(rows) == 40 and not study.first_wrong(rows)
+
+
+def test_sexes_of_different_ancestry_may_differ_in_the_pseudoautosomal_region(tmp_path):
+    on_x = snps(10, "X", 600_000)
+    study = Study(tmp_path, snps(30) + on_x, sites=3)
+    study.table["sex"] = 1 + study.table.index % 2
+    for variant in on_x:
+        study.dosages[variant] = 1.0 * study.random.binomial(2, np.tile([0.2, 0.08], 450))
+    study.write()
+    with Cluster(study.data, tmp_path / "state", NO_ADMISSION) as cluster:
+        scan = cluster.submit(*MODEL.arguments())
+
+        def is_complete():
+            status = cluster.scan_status(scan)
+            assert "halved" not in str(status)
+            return status["state"] == "complete"
+
+        until(is_complete, "the scan's end")
+        rows = read_results(cluster.results(scan))
         assert len(rows) == 40 and not study.first_wrong(rows)

@@ -4,28 +4,33 @@
 //! and are heterozygous where sound males never are. The test compares people's totals over the
 //! variants, so it holds however tightly those are linked, and needs no knowledge of the sex's coding.
 
-use cofit_phenotypes::{PhenotypeTable, has_level};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
-use crate::sex::{LABELS, is_sex_column};
+use cofit_phenotypes::{PhenotypeTable, labels_in};
 
 /// The words that the name of a column for sex may have. A trait such as `female_infertility` can
 /// really depend on X.
-const WORDS: &str = "sex gender male female is self reported genetic inferred submitted at birth";
+const WORDS: &str = "sex gender male female is self reported genetic inferred submitted at birth \
+    biological biologic bio assigned recorded registered registry legal natal chromosomal genotypic \
+    genotyped imputed clinical participant patient subject sample of code coded num numeric binary mf";
+/// The labels that stand for no sex. Such people may be women of another ancestry than the rest.
+const NO_SEX: &str = "0 3 9 -1 -9 u unk unknown o other ambiguous undetermined unspecified missing";
 /// The fewest people with a label, and with another, and the fewest calls of each at a variant.
 const MIN_PEOPLE: usize = 10;
 /// The standard deviations by which the males' total must fall short. Chance gives 3 in 10 million.
 const MIN_SHORTFALL: f64 = 5.0;
 /// The males' dosages may be at most this share of the others'. Halving gives 0.5.
 const MAX_RATIO: f64 = 0.7;
-/// The males' homozygous calls per heterozygous one, which wrong labels and pseudoautosomal variants give.
-const MAX_HOMOZYGOUS: f64 = 0.1;
+/// The males' homozygous calls per heterozygous one, which wrong labels and imputation give.
+const MAX_HOMOZYGOUS: f64 = 0.2;
 
-/// Compares the people who have each label for sex with those who have another.
+/// Compares the people of each sex with those of the other.
 pub struct SexComparison(Vec<Group>);
 
 struct Group {
     column: String,
-    /// For each person, 1 with the label, 0 with another, and NaN if unknown or withdrawn.
+    /// For each person, 1 with the label, 0 with that of the other sex, and NaN if unknown or withdrawn.
     has_label: Vec<f64>,
     /// The halved allele may be the list's ALT, its REF, or whichever is rarer.
     by_allele: [Totals; 3],
@@ -53,17 +58,15 @@ impl SexComparison {
     ) -> Option<Self> {
         let mut groups = Vec::new();
         for column in columns.iter().filter(|name| records_only_sex(name)) {
-            for label in LABELS {
-                let mut has_label = has_level(table, samples, column, label).unwrap_or_default();
-                let gone = has_label.iter_mut().zip(withdrawn).filter(|(_, is_gone)| **is_gone);
-                gone.for_each(|(has, _)| *has = f64::NAN);
-                groups.extend(Group::new(column, has_label));
-            }
+            let mut labels = labels_in(table, samples, column).unwrap_or_default();
+            let gone = labels.iter_mut().zip(withdrawn).filter(|(_, is_gone)| **is_gone);
+            gone.for_each(|(label, _)| *label = None);
+            groups.extend(Group::of_sexes(column, &labels));
         }
         (!groups.is_empty()).then_some(Self(groups))
     }
 
-    /// Adds every sample's dosage of a variant on X, with NaN for a missing call.
+    /// Adds every sample's dosage of a variant on the haploid part of X, with NaN for a missing call.
     pub fn add(&mut self, dosages: &[f64]) {
         self.0.iter_mut().for_each(|group| group.add(dosages));
     }
@@ -75,11 +78,51 @@ impl SexComparison {
 }
 
 fn records_only_sex(name: &str) -> bool {
-    let is_known = |word: &str| word.is_empty() || WORDS.split(' ').any(|known| known == word);
-    is_sex_column(name) && name.to_lowercase().split(|c: char| !c.is_alphabetic()).all(is_known)
+    fn is_of_words(letters: &str) -> bool {
+        letters.is_empty()
+            || WORDS.split(' ').any(|word| letters.strip_prefix(word).is_some_and(is_of_words))
+    }
+    let letters = name.to_lowercase().replace(|c: char| !c.is_alphabetic(), "");
+    ["sex", "gender", "male"].iter().any(|word| letters.contains(word)) && is_of_words(&letters)
+}
+
+/// Gives the usual spellings of a sex one form.
+fn plain_label(label: &str) -> String {
+    match &*label.to_lowercase() {
+        "male" | "man" => "m".into(),
+        "female" | "woman" => "f".into(),
+        other => other.into(),
+    }
 }
 
 impl Group {
+    /// Returns a group for each label that may mean male, against the label of the other sex.
+    fn of_sexes(column: &str, labels: &[Option<String>]) -> Vec<Self> {
+        let labels = Vec::from_iter(labels.iter().map(|label| label.as_deref().map(plain_label)));
+        let mut counts = BTreeMap::<&str, usize>::new();
+        labels.iter().flatten().for_each(|label| *counts.entry(label).or_default() += 1);
+        let count = |label| counts.get(label).copied().unwrap_or(0);
+        let mut pairs = Vec::new();
+        if count("1") >= MIN_PEOPLE {
+            // PLINK's 0 is an unknown sex, so 0 is never compared with 2.
+            pairs.push(["1", "2"]);
+            pairs.extend((count("0") > count("2")).then_some(["0", "1"]));
+        } else {
+            let mut sexes = Vec::from_iter(counts.keys().copied());
+            sexes.retain(|label| !NO_SEX.split(' ').any(|unknown| unknown == *label));
+            sexes.sort_by_key(|&label| Reverse(count(label)));
+            pairs.extend(sexes.first_chunk::<2>());
+        }
+        let group = |[male, female]: [&str; 2]| {
+            let side = |label: &Option<String>| match label.as_deref() {
+                Some(label) if label == male || label == female => f64::from(label == male),
+                _ => f64::NAN,
+            };
+            Self::new(column, labels.iter().map(side).collect())
+        };
+        pairs.into_iter().flat_map(|[a, b]| [[a, b], [b, a]]).filter_map(group).collect()
+    }
+
     fn new(column: &str, has_label: Vec<f64>) -> Option<Self> {
         let count = |value| has_label.iter().filter(|&&has| has == value).count();
         (count(0.0).min(count(1.0)) >= MIN_PEOPLE).then(|| {
@@ -173,9 +216,54 @@ mod tests {
         }
     }
 
+    /// Judges 600 people on 20 variants. `person` gives a label, and a dosage from a uniform number.
+    fn is_flagged_with(person: impl Fn(usize, f64) -> (&'static str, f64)) -> bool {
+        let labels = Vec::from_iter((0..600).map(|p| Some(person(p, 0.0).0.to_owned())));
+        let mut comparison = SexComparison(Group::of_sexes("sex", &labels));
+        for variant in 0..20 {
+            let uniform = |p: usize| ((p / 2 * 37 + variant * 11) % 100) as f64 / 100.0;
+            comparison.add(&Vec::from_iter((0..600).map(|p| person(p, uniform(p)).1)));
+        }
+        comparison.shows_halved_males().is_some()
+    }
+
+    fn female(uniform: f64) -> f64 {
+        f64::from(uniform < 0.51) + f64::from(uniform < 0.09)
+    }
+
+    #[test]
+    fn any_two_labels_show_halved_males() {
+        for labels in [["1", "2"], ["1", "0"], ["0", "1"], ["MALE", "FEMALE"], ["Homme", "Femme"]] {
+            for (copies, is_halved) in [(1.0, true), (2.0, false)] {
+                let dosages = |u| [copies * f64::from(u < 0.3), female(u)];
+                let is_flagged = is_flagged_with(|p, u| (labels[p % 2], dosages(u)[p % 2]));
+                assert_eq!(is_flagged, is_halved, "{labels:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn women_of_unknown_sex_and_another_ancestry_are_not_taken_for_males() {
+        for labels in [["1", "2", "0"], ["M", "F", "unknown"], ["2", "2", "0"], ["F", "f", "U"]] {
+            let has_males = !labels[0].eq_ignore_ascii_case(labels[1]);
+            assert!(!is_flagged_with(|p, u| match p % 2 {
+                0 if has_males => (labels[0], 2.0 * f64::from(u < 0.3)),
+                1 if p < 200 => (labels[2], f64::from(u < 0.1)),
+                sex => (labels[sex], female(u)),
+            }));
+        }
+    }
+
+    #[test]
+    fn halved_males_are_found_although_imputation_made_some_homozygous() {
+        let dosages = |u| [f64::from(u < 0.3) + f64::from(u < 0.04), female(u)];
+        assert!(is_flagged_with(|p, u| (["1", "2"][p % 2], dosages(u)[p % 2])));
+    }
+
     #[test]
     fn a_trait_of_one_sex_is_no_column_for_sex() {
-        assert!(["Sex", "is_male", "genetic.sex"].into_iter().all(records_only_sex));
+        let names = ["Sex", "is_male", "genetic.sex", "biological_sex", "SexAtBirth"];
+        assert!(names.into_iter().all(records_only_sex));
         assert!(!["female_infertility", "reported"].into_iter().any(records_only_sex));
     }
 }

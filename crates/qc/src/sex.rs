@@ -9,8 +9,7 @@ use cofit_phenotypes::{PhenotypeTable, has_level};
 use crate::{XCalls, votes};
 
 /// The labels that are examined. The list is fixed, so that every site's ballot has the same length.
-pub(crate) const LABELS: [&str; 11] =
-    ["0", "1", "2", "M", "F", "m", "f", "male", "female", "Male", "Female"];
+const LABELS: [&str; 11] = ["0", "1", "2", "M", "F", "m", "f", "male", "female", "Male", "Female"];
 /// The number of expected heterozygous calls below which a person's sex is unknown.
 const MIN_EXPECTED_CALLS: f32 = 5.0;
 /// A male has at most the first share of the expected heterozygous calls, and a female at least the

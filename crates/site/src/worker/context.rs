@@ -131,6 +131,11 @@ impl WorkerContext {
                     run_blocking(move || importer?.palindromes(list)).await,
                 )])
             }
+            RequestKind::Describe(ChunkQuery::HaploidX(list)) => {
+                let importer = self.importer.clone();
+                let variants = run_blocking(move || importer?.haploid_x(list)).await;
+                Ok(vec![TaskOutput::HaploidX(variants)])
+            }
             RequestKind::Describe(ChunkQuery::Survey(layout)) => {
                 self.survey(chunk.number, layout).await
             }

@@ -115,6 +115,8 @@ pub enum ChunkQuery {
     Frequencies,
     /// Asks which variants of the whole list with this digest are A/T or C/G SNPs.
     Palindromes(Digest),
+    /// Asks which variants of the list with this digest are on the haploid part of X.
+    HaploidX(Digest),
 }
 
 /// A worker's first message, which says what it can do.
@@ -157,6 +159,8 @@ pub enum TaskOutput {
     /// The answer to [`ChunkQuery::Palindromes`], with one bit for each variant, if the worker has
     /// that list.
     Palindromes(Option<Vec<u8>>),
+    /// The answer to [`ChunkQuery::HaploidX`], if the worker has that list.
+    HaploidX(Option<std::ops::Range<VariantIndex>>),
 }
 
 /// Returns how many full-sized requests a worker may have in flight: for each thread one to compute

@@ -9,10 +9,16 @@ use cofit_qc::SexComparison;
 
 use super::columns::SiteData;
 use super::{DeclineReason, GatewayState, VerifiedScan};
+use crate::blocking::run_blocking;
 use crate::gateway::worker_pool::SiteManifest;
 
 /// The number of evenly spaced variants of X at which the sexes are compared.
 const COMPARED_VARIANTS: usize = 256;
+/// The first revision of the importer that left X out when it found the males to be halved.
+const LEAVES_HALVED_X_OUT: u32 = 3;
+/// What a site adds to its verdict if it had to compare the whole of X.
+const WITHOUT_LIST: &str = ". First put its variant list back, without which it cannot set the \
+    pseudoautosomal regions aside";
 
 fn uses(scan: &VerifiedScan, range: &Range<VariantIndex>) -> bool {
     let conditioning = &scan.request.analysis.conditioning;
@@ -39,9 +45,18 @@ pub(super) async fn check_males_by_sex(
     let Some(mut sexes) =
         SexComparison::new(columns, &inputs.table, &manifest.samples, &inputs.withdrawn.flags)
     else {
+        tracing::info!("no allowed column has two sexes, so they were not compared on X");
         return Ok(());
     };
-    for variant in x.clone().step_by(x.len().div_ceil(COMPARED_VARIANTS)) {
+    // Males have two copies of the pseudoautosomal regions, and only the list says where those are.
+    let (importer, list) = (site.settings.importer.clone(), manifest.list);
+    let haploid = match run_blocking(move || importer?.haploid_x(list)).await {
+        Some(variants) => Some(variants),
+        None => site.pool.haploid_x(manifest).await,
+    };
+    let caveat = if haploid.is_none() { WITHOUT_LIST } else { "" };
+    let x = haploid.map_or(x.clone(), |part| part.start.max(x.start)..part.end.min(x.end));
+    for variant in x.clone().step_by(x.len().div_ceil(COMPARED_VARIANTS).max(1)) {
         sexes.add(&site.pool.dosages(manifest, variant).await);
     }
     let Some(column) = sexes.shows_halved_males() else { return Ok(()) };
@@ -49,7 +64,7 @@ pub(super) async fn check_males_by_sex(
         "its males' dosages on chromosome X seem to be halved, as when they are written `0/1`: by \
          its column {column}, one sex has about half of the other's dosages. The site should write \
          males as haploid or homozygous, or `exclude` X, and run `cofit import`; then make a new \
-         freeze, or submit the scan without X or without this site"
+         freeze, or submit the scan without X or without this site{caveat}"
     )
     .into())
 }
@@ -64,7 +79,9 @@ pub(super) fn check_males_are_whole(
         warning.check.ends_with("ploidy") && warning.verdict.contains("halved")
     };
     let mut found = manifest.warnings.iter().filter(is_of_halved_males);
-    if manifest.earlier_import().is_some() && found.any(|warning| concerns(warning, scan)) {
+    if manifest.importer_version < LEAVES_HALVED_X_OUT
+        && found.any(|warning| concerns(warning, scan))
+    {
         return Err("an earlier release imported its chromosome X with males who seem to be \
                     halved; put its files back and run `cofit import`, or submit the scan \
                     without X or without this site"

@@ -27,6 +27,8 @@ pub(crate) struct SiteManifest {
     pub panel_models: Vec<String>,
     /// A digest of the variant list, the sample ids and every chunk's contents.
     pub digest: Digest,
+    /// The lowest revision of the importer among the stores: see [`IMPORTER_VERSION`].
+    pub importer_version: u32,
     chunks: Vec<PinnedChunk>,
 }
 
@@ -145,6 +147,7 @@ impl SiteManifest {
                 warnings,
                 panel_models,
                 digest,
+                importer_version: oldest.unwrap_or(IMPORTER_VERSION),
                 chunks,
             })
         })
