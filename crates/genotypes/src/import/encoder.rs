@@ -12,7 +12,7 @@ use super::third_alleles::ThirdAllele;
 use super::warnings::within;
 use crate::formats::{DosageReader, OddRecord};
 use crate::store::EncodedChunk;
-use crate::{Dosages, InputError, VariantList};
+use crate::{Dosages, GenotypeFormat, InputError, VariantList};
 
 /// Two records contradict each other if they differ by more than half an allele for over this share,
 /// in percent, of the people who carry the minor allele in either. Two probes for one SNP agree far
@@ -21,11 +21,10 @@ const MAX_DISCORDANT_PERCENT: usize = 25;
 /// A third allele is counted as having at least this many carriers, so that one wrong call among its
 /// few carriers does not cost a common SNP. The value was not tuned.
 const MIN_THIRD_CARRIERS: usize = 20;
-/// One reading of split indels is taken if this many times more people contradict the others. The
-/// value was not tuned.
+/// One reading of split indels is taken if this many times more people contradict the others, and
+/// they are at least one in this many of those whose dosages depend on it. The value was not tuned.
 const MIN_INDEL_EVIDENCE: usize = 10;
-/// Otherwise, more people than this with three alleles show that the records were never one, as with
-/// mirrored indels that were called separately.
+/// Up to this many people who contradict a reading may be wrong calls.
 const MAX_WRONG_INDEL_CALLS: usize = 4;
 
 /// Encodes chunks from a site's files, on any number of threads.
@@ -140,7 +139,15 @@ impl RecordReader<'_> {
         }
         let third_alleles = self.site.third_alleles[file].of(record);
         if !third_alleles.is_empty() {
-            match without_alleles(dosages, record.swapped, third_alleles, reader.as_mut())? {
+            let format = self.site.files[file].format;
+            let states_ref = !matches!(format, GenotypeFormat::Bed | GenotypeFormat::Bgen);
+            match without_alleles(
+                dosages,
+                record.swapped,
+                states_ref,
+                third_alleles,
+                reader.as_mut(),
+            )? {
                 Ok(rest) => *dosages = rest,
                 Err(reason) => return Ok(Err(reason)),
             }
@@ -190,6 +197,7 @@ impl RecordReader<'_> {
 fn without_alleles(
     dosages: &Dosages,
     swapped: bool,
+    states_ref: bool,
     alleles: &[ThirdAllele],
     reader: &mut dyn DosageReader,
 ) -> Result<Result<Dosages, Reason>, InputError> {
@@ -211,7 +219,7 @@ fn without_alleles(
         }
         other.to_f64(&mut copies);
         if let Some(indel) = allele.indel {
-            match includes_indel(&whole, &copies, indel.has_same_order) {
+            match includes_indel(&whole, &copies, indel.has_same_order, states_ref) {
                 Some(true) => {}
                 Some(false) => continue,
                 None => return Ok(Err(Reason::DoubtfulThirdAllele)),
@@ -237,7 +245,15 @@ fn without_alleles(
 /// Nobody has more than two alleles, so each place of the genome's REF rules out some pairs of dosages.
 /// It can be first in both records, last in both, or in a file without one order, last in only the
 /// counted one.
-fn includes_indel(counted: &[f64], third: &[f64], has_same_order: bool) -> Option<bool> {
+///
+/// The list says that the counted allele is not REF. Unless the file `states_ref`, nothing but the
+/// dosages disputes that, and it stands until they clearly refute it.
+fn includes_indel(
+    counted: &[f64],
+    third: &[f64],
+    has_same_order: bool,
+    states_ref: bool,
+) -> Option<bool> {
     let pairs = counted.iter().zip(third).filter(|(a, b)| !a.is_nan() && !b.is_nan());
     let count = |test: fn(f64, f64) -> bool| pairs.clone().filter(|&(&a, &b)| test(a, b)).count();
     let against_first = count(|counted, third| third - counted > 0.5);
@@ -245,15 +261,27 @@ fn includes_indel(counted: &[f64], third: &[f64], has_same_order: bool) -> Optio
     if !has_same_order {
         against_last = against_last.min(count(|counted, third| counted + third > 2.5));
     }
-    if against_last > MIN_INDEL_EVIDENCE * against_first {
+    let at_stake = count(|counted, third| counted.min(third) > 0.5);
+    if outweighs(against_last, against_first, at_stake)
+        && (states_ref || against_last > MAX_WRONG_INDEL_CALLS)
+    {
         Some(true)
-    } else if against_first > (MIN_INDEL_EVIDENCE * against_last).min(MAX_WRONG_INDEL_CALLS)
-        || count(|_, third| third > 0.5) == 0
+    } else if !states_ref
+        || at_stake == 0
+        || outweighs(against_first, against_last, at_stake)
+        // The records were never one, as with mirrored indels that were called separately.
+        || (against_first > MAX_WRONG_INDEL_CALLS.max(against_last) && outweighs(against_first, 0, at_stake))
     {
         Some(false)
     } else {
         None
     }
+}
+
+/// Returns whether the people who speak for one reading decide against those who speak for the
+/// `other`, when the dosages of `at_stake` people depend on it.
+fn outweighs(one: usize, other: usize, at_stake: usize) -> bool {
+    one > MIN_INDEL_EVIDENCE * other && MIN_INDEL_EVIDENCE * one >= at_stake
 }
 
 /// Returns whether `third` can be the copies of an allele that `counted` includes.
