@@ -1,7 +1,9 @@
 """A site that imputes loses no variant or typed call unnoticed, and uses no doubtful one."""
 
+import gzip
 import re
 import shutil
+import subprocess
 from dataclasses import replace
 
 import numpy as np
@@ -160,6 +162,38 @@ def test_x_is_not_imputed_if_males_are_halved(imputation):
     on_20 = [record for record in imputation.clean if record.chromosome == "20"]
     halved = imputation.dosages(arrays.halved_males(imputation.clean))
     assert np.array_equal(halved, imputation.dosages(on_20))
+
+
+def test_halved_males_are_found_where_the_major_allele_is_first(imputation):
+    def major_first(array):
+        return edited(array, Record.swapped, lambda _, record: record.haplotypes.mean() > 0.5)
+
+    (warning,) = imputation.warnings(major_first(arrays.halved_males(imputation.clean)))
+    assert "seem to be halved" in warning
+    assert imputation.warnings(major_first(arrays.males_on_x(imputation.clean, lambda x: x))) == []
+
+
+def test_the_advice_on_phasing_works_with_haploid_males(imputation, tmp_path):
+    array = edited(arrays.males_on_x(imputation.clean, lambda x: x), unphased)
+    path = write_vcf(tmp_path / "array.vcf", array)
+    rows = [line.split("\t") for line in path.read_text().splitlines()]
+    for row in (row for row in rows if row[0] == "X"):
+        row[9::2] = [call[0] for call in row[9::2]]
+    genotype = '##FORMAT=<ID=GT,Number=1,Type=String,Description="">'
+    rows[1:1] = [["##contig=<ID=20>"], ["##contig=<ID=X>"], [genotype]]
+    path.write_text("".join("\t".join(row) + "\n" for row in rows))
+
+    def impute(target, check):
+        files = flags(model=imputation.model, target=target, out=tmp_path / "out.vcf.gz")
+        return cofit("impute", *files, "--threads", 2, check=check).stderr
+
+    advice = impute(path, check=False)
+    for command in re.findall("`(bcftools .*?)`", advice):
+        path.write_bytes(subprocess.check_output(command.replace("FILE", str(path)), shell=True))
+    path.write_bytes(gzip.decompress(path.read_bytes()))
+    quickly = " nthreads=2 burnin=1 iterations=2"
+    subprocess.run(advice.splitlines()[-1] + quickly, shell=True, check=True)
+    assert "warning" not in impute(re.search("and use (.*), which", advice)[1], check=True)
 
 
 def consortium(imputation, data, panel, listed):

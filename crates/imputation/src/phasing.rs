@@ -30,7 +30,8 @@ pub(crate) fn phasing_advice(path: &Path) -> String {
     format!(
         "Phase them on your own machine with Beagle (Debian: `apt install beagle`). Add `map=FILE`, with a genetic map in \
          PLINK's form, if you have one. Beagle fills in missing calls, so first remove the markers that many people or a \
-         whole batch lack. Run the command below, and use {}, which this writes:\n    {command}",
+         whole batch lack. Beagle stops if a person is haploid in only a part of the file, so if males are haploid on X, first \
+         replace the file by what `bcftools +fixploidy FILE -Oz -- -f 2` writes. Run the command below, and use {}, which this writes:\n    {command}",
         out.display()
     )
 }

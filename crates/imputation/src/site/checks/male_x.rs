@@ -28,23 +28,33 @@ impl ArrayChecks<'_> {
             markers.retain(|marker| HAPLOID_X.contains(&marker.position));
         }
         // Each person's numbers of calls without ALT, with it on either copy, and with it on both.
-        let mut counts = vec![[0_u32; 4]; self.calls.people];
+        // The genome's REF may be the file's or the panel's, as in a file with the major allele first.
+        let mut counts = vec![[[0_u32; 4]; 2]; self.calls.people];
         for marker in &markers {
+            let is_swapped = marker.variant.is_some_and(|variant| variant.swapped);
             for (people, group) in
                 counts.chunks_mut(LANES / 2).zip(self.calls.read(marker.row, false)?)
             {
+                let of_panel = if is_swapped { group.reference } else { group.alternate };
                 for (lane, person) in people.iter_mut().enumerate() {
-                    person[usize::from(group.alternate >> (2 * lane) & 3)] += 1;
+                    for (calls, with_alt) in person.iter_mut().zip([group.alternate, of_panel]) {
+                        calls[usize::from(with_alt >> (2 * lane) & 3)] += 1;
+                    }
                 }
             }
         }
         let (mut is_conclusive, mut suggestive, mut suspects) = (false, 0, Vec::new());
-        for (person, [_, first, second, both]) in counts.into_iter().enumerate() {
-            if both == 0 && first + second >= SUGGESTIVE_HETEROZYGOTES {
-                is_conclusive |= first + second >= CONCLUSIVE_HETEROZYGOTES;
-                suggestive += usize::from(first.min(second) == 0);
-                suspects.push(person);
+        for (person, by_order) in counts.into_iter().enumerate() {
+            let (mut is_suspect, mut has_one_copy) = (false, false);
+            for [_, first, second, both] in by_order {
+                if both == 0 && first + second >= SUGGESTIVE_HETEROZYGOTES {
+                    is_conclusive |= first + second >= CONCLUSIVE_HETEROZYGOTES;
+                    has_one_copy |= first.min(second) == 0;
+                    is_suspect = true;
+                }
             }
+            suggestive += usize::from(has_one_copy);
+            suspects.extend(is_suspect.then_some(person));
         }
         let is_suggested =
             suggestive >= 3 && 100 * suggestive > MAX_SUGGESTIVE_PERCENT * self.calls.people;

@@ -63,7 +63,7 @@ pub(super) async fn check_males_by_sex(
     Err(format!(
         "its males' dosages on chromosome X seem to be halved, as when they are written `0/1`: by \
          its column {column}, one sex has about half of the other's dosages. The site should write \
-         males as haploid or homozygous, or `exclude` X, and run `cofit import`; then make a new \
+         males as haploid or homozygous, or add a line `X` to its `exclude` file, and run `cofit import`; then make a new \
          freeze, or submit the scan without X or without this site{caveat}"
     )
     .into())

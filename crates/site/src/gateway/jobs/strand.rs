@@ -11,7 +11,8 @@ use crate::blocking::run_blocking;
 use crate::gateway::worker_pool::SiteManifest;
 
 const REMEDY: &str = "should put its genotype files on the forward strand, or set \
-    `exclude_palindromic = true` under `[genotypes]`, and run `cofit import`; then run `cofit freeze` \
+    `exclude_palindromic = true` under `[genotypes]` (if it imputes, name those SNPs in its \
+    `exclude` file), and run `cofit import`; then run `cofit freeze` \
     again";
 
 /// Declines if this site's A/T and C/G SNPs are on another strand than the others'. It asks only
