@@ -13,7 +13,7 @@ each other's mirror.
 
 **Fix.** Where an indel's first allele is counted, the dosages of the other indels at its position decide. Nobody has three alleles, so each
 place of the genome's REF rules out some pairs of dosages. The import subtracts if they show that REF is first, reads the record singly if they show that it
-is not, and otherwise leaves the variant out with a notice, [if the file states REF](split-indel-weak-evidence.md). [Two cases remain](third-allele-beside-indel.md).
+is not, and otherwise leaves the variant out with a notice, [if the file states REF](split-indel-weak-evidence.md). [Some cases remain](third-allele-beside-indel.md).
 
 **Cost.** The importer's revision is 4, so stores are imported again, and give a notice if their files are gone. A VCF, BCF or PGEN without one order
 of alleles can lose an indel beside a very rare one, with that notice.

@@ -8,9 +8,10 @@ from oracle import Variant, read_results
 from .cluster import NO_ADMISSION, Cluster
 from .cohorts import plink2
 
-# The list has the genome's REF first at all but the last.
+# The list has the genome's REF first at all but `REF_LAST` and `BESIDE_SNP`.
 NO_REF, WRONG_CALL, IN_DOUBT = (Variant("1", 2_000_000 + 100 * k, "A", "AT") for k in range(3))
 RARE, RARE_WRONG_CALL, REF_LAST = (Variant("1", 3_000_000 + 100 * k, "AT", "A") for k in range(3))
+BESIDE_SNP = Variant("1", 4_000_000, "AT", "A")
 
 
 def longer(variant):
@@ -33,7 +34,7 @@ def without_ref(study, site, variant, wrong_calls):
 
 @pytest.fixture(scope="module")
 def scanned(tmp_path_factory):
-    indels = [NO_REF, WRONG_CALL, IN_DOUBT, RARE, RARE_WRONG_CALL, REF_LAST]
+    indels = [NO_REF, WRONG_CALL, IN_DOUBT, RARE, RARE_WRONG_CALL, REF_LAST, BESIDE_SNP]
     study = Study(tmp_path_factory.mktemp("indels"), [*snps(30), *indels], sites=6)
     major = [*snps(30)[::3], RARE, RARE_WRONG_CALL]
     study.dosages |= {variant: 2 - study.dosages[variant] for variant in major}
@@ -56,6 +57,10 @@ def scanned(tmp_path_factory):
 
     # Site c has a VCF that states the other REF, and one wrong call does not settle who is right.
     others = without_ref(study, "c", IN_DOUBT, 1)
+    # Its record A>AT,G was split, and every second person has G in the place of AT.
+    reference = study.dosages[BESIDE_SNP][study.at("c")]
+    third = (2 - reference) * (np.arange(300) % 2)
+    others |= {BESIDE_SNP: reference + third, BESIDE_SNP._replace(ref="G"): 2 - third}
     write(study, "c", others, study.file("genotypes.vcf.gz", "c"), [*study.dosages, *others])
     study.dosages[IN_DOUBT][study.at("c")] = np.nan
 
@@ -75,8 +80,8 @@ def scanned(tmp_path_factory):
 
 @pytest.mark.parametrize(
     "variant",
-    [NO_REF, WRONG_CALL, IN_DOUBT, RARE, RARE_WRONG_CALL, REF_LAST],
-    ids=["no-ref", "wrong-call", "in-doubt", "rare", "rare-wrong-call", "ref-last"],
+    [NO_REF, WRONG_CALL, IN_DOUBT, RARE, RARE_WRONG_CALL, REF_LAST, BESIDE_SNP],
+    ids=["no-ref", "wrong-call", "in-doubt", "rare", "rare-wrong-call", "ref-last", "beside-snp"],
 )
 def test_the_row_is_that_of_the_pooled_fit(scanned, variant):
     study, rows, _ = scanned

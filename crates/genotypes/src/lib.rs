@@ -51,7 +51,8 @@ pub use formats::{
     other_model_warning, with_sidecar_files,
 };
 pub use import::{
-    Exclusions, Import, ImportReport, MAX_GAP_PERCENT, judged_for_gaps, records_contradict,
+    Exclusions, Import, ImportReport, MAX_GAP_PERCENT, SplitAllele, ThirdAllele, judged_for_gaps,
+    records_contradict, third_alleles_among,
 };
 pub use input::bgzf;
 pub use overlap::{Overlap, alleles_clash, unlikely_gap};

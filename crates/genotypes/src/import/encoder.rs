@@ -8,9 +8,9 @@ use cofit_core::CHUNK_VARIANTS;
 use super::matching::SourceRecord;
 use super::report::{OmittedRecords, Reason};
 use super::site_files::SiteFiles;
-use super::third_alleles::ThirdAllele;
+use super::third_alleles::{SplitAllele, ThirdAllele};
 use super::warnings::within;
-use crate::formats::{DosageReader, OddRecord};
+use crate::formats::{DosageReader, Locator, OddRecord};
 use crate::store::EncodedChunk;
 use crate::{Dosages, GenotypeFormat, InputError, VariantList};
 
@@ -198,7 +198,7 @@ fn without_alleles(
     dosages: &Dosages,
     swapped: bool,
     states_ref: bool,
-    alleles: &[ThirdAllele],
+    alleles: &[ThirdAllele<Locator>],
     reader: &mut dyn DosageReader,
 ) -> Result<Result<Dosages, Reason>, InputError> {
     let (mut rest, mut other, mut copies) = (Vec::new(), Dosages::default(), Vec::new());
@@ -218,18 +218,38 @@ fn without_alleles(
             other.swap_alleles();
         }
         other.to_f64(&mut copies);
-        if let Some(indel) = allele.indel {
-            match includes_indel(&whole, &copies, indel.has_same_order, states_ref) {
-                Some(true) => {}
-                Some(false) => continue,
-                None => return Ok(Err(Reason::DoubtfulThirdAllele)),
+        match allele.split {
+            Some(SplitAllele::Indel { has_same_order, has_same_first_allele }) => {
+                match includes_indel(&whole, &copies, has_same_order, states_ref) {
+                    Some(true) => {}
+                    None if has_same_order || has_same_first_allele => {
+                        return Ok(Err(Reason::DoubtfulThirdAllele));
+                    }
+                    _ if has_same_order => continue,
+                    _ => {
+                        // The other record may be the one that has REF last.
+                        copies.iter_mut().for_each(|copies| *copies = 2.0 - *copies);
+                        if includes_indel(&whole, &copies, false, states_ref) != Some(true) {
+                            continue;
+                        }
+                    }
+                }
             }
+            Some(SplitAllele::Snp) => match shares_haplotypes(&whole, &copies) {
+                Some(true) => {
+                    let pairs = copies.iter_mut().zip(&whole);
+                    pairs.for_each(|(snp, counted)| *snp -= 2.0 - counted);
+                }
+                Some(false) => {}
+                None => return Ok(Err(Reason::DoubtfulThirdAllele)),
+            },
+            None => {}
         }
         if allele.is_overlap {
             overlapping.iter_mut().zip(&copies).for_each(|(least, &own)| *least = least.min(own));
         } else if can_subtract(&rest, &copies, swapped && !allele.is_first) {
             subtract(&mut rest, &copies);
-        } else if allele.indel.is_some() || !rest.iter().any(|&counted| counted < 1.5) {
+        } else if allele.split.is_some() || !rest.iter().any(|&counted| counted < 1.5) {
             return Ok(Err(Reason::DoubtfulThirdAllele));
         } else {
             return Ok(Err(Reason::Conflicting));
@@ -282,6 +302,27 @@ fn includes_indel(
 /// `other`, when the dosages of `at_stake` people depend on it.
 fn outweighs(one: usize, other: usize, at_stake: usize) -> bool {
     one > MIN_INDEL_EVIDENCE * other && MIN_INDEL_EVIDENCE * one >= at_stake
+}
+
+/// Returns whether the rarer of an indel and a SNP at its first base is on haplotypes of the other.
+/// If not, they exclude each other, as two alleles of one record do. `counted` is the copies of the
+/// indel's REF. Returns `None` if the dosages leave it open and it matters, as it does for anyone who
+/// has one copy of each.
+fn shares_haplotypes(counted: &[f64], snp: &[f64]) -> Option<bool> {
+    let pairs = counted.iter().zip(snp).filter(|(a, b)| !a.is_nan() && !b.is_nan());
+    let count =
+        |test: fn(f64, f64) -> bool| pairs.clone().filter(|&(a, &b)| test(2.0 - a, b)).count();
+    let against_apart = count(|indel, snp| indel + snp > 2.5);
+    let against_shared =
+        count(|indel, snp| snp - indel > 0.5).min(count(|indel, snp| indel - snp > 0.5));
+    let at_stake = count(|indel, snp| (indel - 1.0).abs().max((snp - 1.0).abs()) < 0.5);
+    if outweighs(against_shared, against_apart, at_stake) {
+        Some(false)
+    } else if at_stake == 0 || outweighs(against_apart, against_shared, at_stake) {
+        Some(true)
+    } else {
+        None
+    }
 }
 
 /// Returns whether `third` can be the copies of an allele that `counted` includes.

@@ -174,7 +174,7 @@ fn match_file(
     matches.order = orientation.order;
     matches.add_monomorphic(monomorphic, file, matcher);
     matches.leave_out_doubtful_strand(list);
-    matches.third_alleles = third_alleles.finish(&matches.sources, orientation.order);
+    matches.third_alleles = third_alleles.finish(&matches.sources, orientation);
     Ok(matches)
 }
 

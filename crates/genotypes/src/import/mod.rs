@@ -26,6 +26,7 @@ use encoder::{ChunkEncoder, ChunkFindings};
 pub use exclusions::Exclusions;
 pub use report::ImportReport;
 use site_files::{SiteFiles, fingerprint};
+pub use third_alleles::{SplitAllele, ThirdAllele, third_alleles_among};
 use warnings::ImportWarnings;
 
 use crate::store::StoreRepair;

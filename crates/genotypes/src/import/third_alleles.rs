@@ -5,43 +5,72 @@
 //! a BGEN can have either line the other way round, so REF is the base that the lines share.
 //!
 //! Split indels are less plain: `A>AT` and `A>ATT` are two insertions, or two deletions that have REF
-//! last. They are noted here, and their dosages decide.
+//! last. They are noted here, and their dosages decide. So it is with a SNP at an indel's first base,
+//! which can also be on the indel's haplotypes.
 
 use std::collections::BTreeMap;
 
 use super::matching::SourceRecord;
 use crate::formats::Locator;
-use crate::{AlleleKind, AlleleOrder, Variant};
+use crate::{AlleleKind, AlleleOrder, Orientation, Variant};
 
 /// The allele that stands for whatever another record puts in the place of a base.
 const OVERLAP: u8 = b'*';
 
 /// An allele that replaces the counted one, and that the counted one's record takes for it.
 #[derive(Clone, Copy)]
-pub(super) struct ThirdAllele {
-    pub at: Locator,
+pub struct ThirdAllele<At> {
+    /// Where its record is.
+    pub at: At,
     /// Whether it is its record's first allele, whose copies are two less the dosage.
     pub is_first: bool,
     /// Whether it is `*`.
     pub is_overlap: bool,
-    /// What is known if it is another record's indel, which the counted allele may not include.
-    pub indel: Option<SplitIndel>,
+    /// What it is if the counted allele is another record's indel, which may not include it.
+    pub split: Option<SplitAllele>,
 }
 
-/// How an indel's record relates to that of the counted allele.
+/// An allele that has a record of its own at the position of an indel.
 #[derive(Clone, Copy)]
-pub(super) struct SplitIndel {
-    has_same_first_allele: bool,
-    /// Whether the file has one order, so that both records have REF first or both have it last.
-    pub has_same_order: bool,
+pub enum SplitAllele {
+    /// Another indel.
+    Indel {
+        /// Whether the file has one order, so that both records have REF first or both have it last.
+        has_same_order: bool,
+        /// Whether both records begin with the same allele.
+        has_same_first_allele: bool,
+    },
+    /// A SNP that replaces the indel's first base.
+    Snp,
+}
+
+/// Returns the third alleles of record number `own`, among the numbered `records` of one position,
+/// which have one ALT each. Its first allele is counted if it is `swapped`.
+pub fn third_alleles_among(
+    records: &[(u32, Variant)],
+    own: u32,
+    swapped: bool,
+    orientation: Orientation,
+) -> Vec<ThirdAllele<u32>> {
+    let mut finder = ThirdAlleleFinder::default();
+    let locate = |number| Locator { offset: 0, number, allele: 1, alternates: 1 };
+    for &(number, variant) in records {
+        finder.add(variant.trimmed(), locate(number), number == own);
+    }
+    let source = SourceRecord { variant: 0, file: 0, at: locate(own), swapped };
+    let found = finder.finish(&[source], orientation);
+    let numbered = |&ThirdAllele { at, is_first, is_overlap, split }: &ThirdAllele<Locator>| {
+        ThirdAllele { at: at.number, is_first, is_overlap, split }
+    };
+    found.of(&source).iter().map(numbered).collect()
 }
 
 /// The third alleles of each record, ALT allele and value of [`SourceRecord::swapped`] that has any.
 #[derive(Clone, Default)]
-pub(super) struct ThirdAlleles(BTreeMap<(u32, u16, bool), Vec<ThirdAllele>>);
+pub(super) struct ThirdAlleles(BTreeMap<(u32, u16, bool), Vec<ThirdAllele<Locator>>>);
 
 impl ThirdAlleles {
-    pub(super) fn of(&self, source: &SourceRecord) -> &[ThirdAllele] {
+    pub(super) fn of(&self, source: &SourceRecord) -> &[ThirdAllele<Locator>] {
         self.0.get(&key(source)).map_or(&[], Vec::as_slice)
     }
 }
@@ -98,13 +127,13 @@ impl ThirdAlleleFinder {
     }
 
     /// Returns what to subtract from `own`'s first allele if it is `swapped`, or else from its second.
-    fn third_alleles(&self, own: &SeenAllele, swapped: bool) -> Vec<ThirdAllele> {
+    fn third_alleles(&self, own: &SeenAllele, swapped: bool) -> Vec<ThirdAllele<Locator>> {
         let Some((position, [first, second])) = own.base else {
             let others = self.here.iter().map(|other| other.at);
             return others
                 .filter(|at| swapped && at.number == own.at.number && at.allele != own.at.allele)
-                .map(|at| ThirdAllele { at, is_first: false, is_overlap: false, indel: None })
-                .chain(if swapped { self.split_indels(own) } else { Vec::new() })
+                .map(|at| ThirdAllele { at, is_first: false, is_overlap: false, split: None })
+                .chain(if swapped { self.split_alleles(own) } else { Vec::new() })
                 .collect();
         };
         let (counted, opposite) = if swapped { (first, second) } else { (second, first) };
@@ -128,47 +157,58 @@ impl ThirdAlleleFinder {
                     at,
                     is_first,
                     is_overlap: third == OVERLAP,
-                    indel: None,
+                    split: None,
                 });
             }
         }
         thirds
     }
 
-    /// Returns the indels that other records have at the position of `own`, each of them once.
-    fn split_indels(&self, own: &SeenAllele) -> Vec<ThirdAllele> {
+    /// Returns the indels and SNPs that other records have at the position of `own`, each of them
+    /// once.
+    fn split_alleles(&self, own: &SeenAllele) -> Vec<ThirdAllele<Locator>> {
         let Some((position, alleles)) = &own.indel else { return Vec::new() };
         let (joined, split): (Vec<_>, Vec<_>) =
             self.here.iter().partition(|other| other.at.number == own.at.number);
         let mut seen = Vec::from_iter(joined.iter().filter_map(|other| other.indel.as_ref()));
+        let mut bases = Vec::from_iter(joined.iter().filter_map(|other| other.base));
         let mut thirds = Vec::new();
         for other in split {
-            if let Some(theirs) = other.indel.as_ref().filter(|it| it.0 == *position)
+            let split = if let Some(theirs) = other.indel.as_ref().filter(|it| it.0 == *position)
                 && !seen.contains(&theirs)
             {
                 seen.push(theirs);
                 let has_same_first_allele = theirs.1[0] == alleles[0];
-                let indel = Some(SplitIndel { has_same_first_allele, has_same_order: false });
-                thirds.push(ThirdAllele {
-                    at: other.at,
-                    is_first: false,
-                    is_overlap: false,
-                    indel,
-                });
-            }
+                SplitAllele::Indel { has_same_order: false, has_same_first_allele }
+            } else if let Some(theirs @ (at, [first, second])) = other.base
+                && (at, first) == (*position, alleles[0].as_bytes()[0])
+                && second != OVERLAP
+                && !bases.contains(&theirs)
+            {
+                bases.push(theirs);
+                SplitAllele::Snp
+            } else {
+                continue;
+            };
+            let (at, split) = (other.at, Some(split));
+            thirds.push(ThirdAllele { at, is_first: false, is_overlap: false, split });
         }
         thirds
     }
 
-    /// Returns the third alleles of `sources`, in a file that has this `order`.
-    pub(super) fn finish(mut self, sources: &[SourceRecord], order: AlleleOrder) -> ThirdAlleles {
+    /// Returns the third alleles of `sources`, in a file that has this orientation.
+    pub(super) fn finish(mut self, sources: &[SourceRecord], file: Orientation) -> ThirdAlleles {
         self.end_position();
+        let has_one_order = file.order == AlleleOrder::Reversed;
         for thirds in self.found.0.values_mut() {
-            thirds.retain_mut(|third| {
-                third.indel.as_mut().is_none_or(|indel| {
-                    indel.has_same_order = order == AlleleOrder::Reversed;
-                    indel.has_same_order || indel.has_same_first_allele
-                })
+            thirds.retain_mut(|third| match &mut third.split {
+                Some(SplitAllele::Indel { has_same_order, .. }) => {
+                    *has_same_order = has_one_order;
+                    true
+                }
+                // Only a file with one order shows, by the SNP's record, that the indel has REF first.
+                Some(SplitAllele::Snp) => has_one_order && !file.is_on_other_strand,
+                None => true,
             });
         }
         let keys = sources.iter().map(key);

@@ -73,8 +73,8 @@ const LEFT_OUT_CHECKS: [(Reason, &str, u64, &str); 9] = [
         0,
         "variants were left out because another record has their position, and its files do not \
          show whether that record's allele is counted among theirs; the site should write such \
-         records with the reference genome's allele first and join them (`bcftools norm -m+`), \
-         remove a record only if it is a probe on the other strand, and import again",
+         records with the reference genome's allele first and join them (`bcftools norm \
+         -m+any`), remove a record only if it is a probe on the other strand, and import again",
     ),
     (
         Reason::CodedAlleles,

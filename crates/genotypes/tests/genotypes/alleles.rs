@@ -133,6 +133,18 @@ fn split_indels_are_subtracted_only_from_the_genomes_ref() {
         false,
     );
     check(&[own, "1 1 A ATT GT 0/0 0/1 0/0"], 5, ". . .", true);
+    // Without one order, the other record can be a deletion, or an insertion with REF last.
+    check(&["1 1 A AT GT 0/0 0/1 0/0", "1 1 AC A GT 0/1 0/0 0/0"], 5, "1 1 2", false);
+    check(&["1 1 A AT GT 0/0 0/1 0/0", "1 1 ATT A GT 0/1 1/1 1/1"], 5, "1 1 2", false);
+    // A SNP is apart from the insertion, on some of its haplotypes, or on all of them and more.
+    let snp = "1 1 A G GT 0/1 0/1 0/0";
+    check(&["1 1 A AT GT 0/0 0/1 0/1", snp, snp], 10, "1 0 1", false);
+    check(&["1 1 A AT GT 1/1 0/1 0/1", snp], 10, "0 1 1", false);
+    check(&["1 1 A AT GT 0/1 0/1 0/0", "1 1 A G GT 1/1 0/1 0/1"], 10, "0 1 1", false);
+    check(&[own, "1 1 A G GT 0/0 0/0 0/0"], 10, "2 1 2", false);
+    check(&[own, "1 1 A G GT 0/0 0/1 0/0"], 10, ". . .", true);
+    // This is a deletion and a SNP, both with REF last.
+    check(&[own, "1 1 G A GT 0/1 0/1 1/1"], 10, "2 1 2", false);
     // A file that has the list's order needs no subtraction.
     check(&["1 1 AT A GT 0/0 0/1 1/1", third], 0, "0 1 2", false);
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use cofit_genotypes::{ChromosomeKey, Variant, chromosome_key};
 
 use crate::Error;
-use crate::model::{Block, Model, ModelLocus};
+use crate::model::{AltProbabilityRun, Block, Model, ModelLocus};
 
 /// A cursor over a model's variants. It keeps one chunk decoded, so lookups in genome order are
 /// fast.
@@ -99,19 +99,40 @@ impl<'a> VariantFinder<'a> {
         Ok((is_within || moved.is_some()).then(|| found.collect()))
     }
 
+    /// Returns the number of haplotypes in each state of the block of a variant, given its index in
+    /// the model, and their probability of ALT. The index of the block's first variant comes first.
+    pub(super) fn states(&mut self, number: u32) -> Result<(u32, Vec<(f32, f32)>), Error> {
+        let (first, block, steps) = self.alt_probabilities(number)?;
+        let mut states = Vec::new();
+        for step in steps {
+            let run = &block.states[states.len()..step.end as usize];
+            states.extend(run.iter().map(|state| (state.haplotypes as f32, step.alt)));
+        }
+        Ok((first, states))
+    }
+
+    /// Returns the index of the first variant of a variant's block, that block, and the variant's
+    /// probabilities of ALT.
+    fn alt_probabilities(
+        &mut self,
+        number: u32,
+    ) -> Result<(u32, &Block, Vec<AltProbabilityRun>), Error> {
+        self.load(self.chunk_starts.partition_point(|&start| start <= number) - 1)?;
+        let mut variants = (self.blocks.iter())
+            .flat_map(|block| (0..).zip(&block.variants).map(move |(rank, v)| (rank, block, v)));
+        let (rank, block, variant) =
+            variants.nth((number - self.first) as usize).expect("the index came from these blocks");
+        let min_pool = self.model.manifest().min_pool;
+        let steps = block.tree().and_then(|tree| variant.alt_probabilities(&tree, min_pool));
+        Ok((number - rank, block, steps.map_err(|problem| self.model.damaged(problem))?))
+    }
+
     /// Estimates the panel's frequency of ALT from the pooled counts of a variant, given its index
     /// in the model.
     pub(super) fn frequency(&mut self, number: u32) -> Result<f32, Error> {
-        self.load(self.chunk_starts.partition_point(|&start| start <= number) - 1)?;
-        let mut variants =
-            self.blocks.iter().flat_map(|block| block.variants.iter().map(move |v| (block, v)));
-        let (block, variant) =
-            variants.nth((number - self.first) as usize).expect("the index came from these blocks");
-        let manifest = self.model.manifest();
-        let alt_probabilities =
-            block.tree().and_then(|tree| variant.alt_probabilities(&tree, manifest.min_pool));
+        let (_, block, steps) = self.alt_probabilities(number)?;
         let (mut start, mut alt) = (0, 0.0);
-        for step in alt_probabilities.map_err(|problem| self.model.damaged(problem))? {
+        for step in steps {
             alt += block.states[start..step.end as usize]
                 .iter()
                 .map(|s| s.haplotypes as f32)
@@ -119,7 +140,7 @@ impl<'a> VariantFinder<'a> {
                 * step.alt;
             start = step.end as usize;
         }
-        Ok(alt / manifest.haplotypes() as f32)
+        Ok(alt / self.model.manifest().haplotypes() as f32)
     }
 }
 

@@ -11,18 +11,16 @@ use cofit_genotypes::{
 use super::ArrayGenotypes;
 use super::finder::VariantFinder;
 use crate::Error;
-use crate::model::Model;
 
 /// Returns a match for each variant of the list that the model may have, and warnings about the
 /// chromosomes that it covers badly. Matches that are chance are left out.
 ///
 /// A model omits rare variants on purpose, so it may have any share of the list, evenly spread.
 pub(super) fn match_list(
-    model: &Model,
+    finder: &mut VariantFinder,
     array: &ArrayGenotypes,
     list: &VariantList,
 ) -> Result<(Vec<Option<AlleleMatch>>, Vec<SiteWarning>), Error> {
-    let mut finder = VariantFinder::new(model)?;
     let sizes: BTreeMap<_, _> =
         finder.chromosomes().map(|(key, _, variants)| (key.clone(), variants.len())).collect();
     let (mut matches, mut warnings) = (vec![None; list.len() as usize], Vec::new());

@@ -9,6 +9,7 @@ mod list_matching;
 mod markers;
 mod matching;
 mod store;
+mod third_alleles;
 mod vcf;
 pub(crate) mod window;
 

@@ -1,5 +1,6 @@
 //! Produces dosages as chunks of a site's store, in the order of the consortium's variant list.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use cofit_core::{CHUNK_VARIANTS, SiteWarning};
@@ -9,7 +10,9 @@ use cofit_genotypes::{
 use rayon::prelude::*;
 
 use super::ArrayGenotypes;
+use super::finder::VariantFinder;
 use super::list_matching::match_list;
+use super::third_alleles::{Subtraction, doubt_warning, subtractions};
 use super::window::{ImputationWindow, ImputedWindow, dosages, windows};
 use crate::Error;
 use crate::model::Model;
@@ -32,6 +35,8 @@ pub struct Imputer {
     windows: Vec<ImputationWindow>,
     /// One entry for each variant of the list, which is `None` if it cannot be imputed.
     positions: Vec<Option<WindowPosition>>,
+    /// What to subtract from the variants that have third alleles, by their index in the list.
+    subtractions: BTreeMap<u32, Vec<Subtraction>>,
     mirrored_indels: usize,
     /// What the comparison of the model with the list found.
     warnings: Vec<SiteWarning>,
@@ -57,7 +62,8 @@ impl Imputer {
     ) -> Result<Self, Error> {
         let cores: Vec<_> =
             windows.iter().map(|window| model.variants_of(window.core.clone())).collect();
-        let (matches, warnings) = match_list(&model, &array, list)?;
+        let mut finder = VariantFinder::new(&model)?;
+        let (matches, mut warnings) = match_list(&mut finder, &array, list)?;
         let mut votes = OrientationVotes::default();
         matches.iter().flatten().for_each(|found| votes.add(found));
         let orientation = votes.orientation();
@@ -70,8 +76,34 @@ impl Imputer {
         let is_mirror =
             |found: &&AlleleMatch| found.resolve(orientation) == Err(AlleleMismatch::MirrorListed);
         let mirrored_indels = matches.iter().flatten().filter(is_mirror).count();
-        let positions = matches.into_iter().map(|found| found.and_then(position)).collect();
-        Ok(Self { model, array, windows, positions, mirrored_indels, warnings, current: None })
+        let mut positions: Vec<_> = matches.iter().map(|found| found.and_then(position)).collect();
+        let (mut found, mut doubtful) = (BTreeMap::new(), Vec::new());
+        for (index, matched) in (0..).zip(matches) {
+            let Some(Ok(own)) = matched.map(|matched| matched.resolve(orientation)) else {
+                continue;
+            };
+            let min_pool = model.manifest().min_pool;
+            match subtractions(&mut finder, list.get(index), own, orientation, min_pool)? {
+                Some(thirds) if thirds.is_empty() => {}
+                Some(thirds) => _ = found.insert(index, thirds),
+                None => {
+                    positions[index as usize] = None;
+                    doubtful.push(index);
+                }
+            }
+        }
+        warnings.extend(doubt_warning(list, &doubtful));
+        let (subtractions, current) = (found, None);
+        Ok(Self {
+            model,
+            array,
+            windows,
+            positions,
+            subtractions,
+            mirrored_indels,
+            warnings,
+            current,
+        })
     }
 
     /// Returns the warnings that the store keeps: those about the array, and those about the part
@@ -184,7 +216,12 @@ impl Imputer {
             for (&(slot, position), codes) in
                 run.iter().zip(imputed.codes(first..first + run.len())?)
             {
-                variants[slot] = Some(dosages(codes, position.swapped));
+                let mut counted = dosages(codes, position.swapped);
+                let thirds = self.subtractions.get(&(chunk * CHUNK_VARIANTS + slot as u32));
+                if let (Some(thirds), Dosages::Dense { codes, .. }) = (thirds, &mut counted) {
+                    Subtraction::apply(thirds, codes, imputed)?;
+                }
+                variants[slot] = Some(counted);
             }
         }
         Ok(())

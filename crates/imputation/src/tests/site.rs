@@ -155,3 +155,64 @@ fn a_flip_of_a_palindromic_marker_is_seen_in_its_frequency() {
     array.iter_mut().step_by(3).for_each(|record| record.alleles.reverse());
     assert_refused(read(&folder, &vcf_text(&array)), "strand flip");
 }
+
+/// Gives the panel two records at one position, whose ALT is on the haplotypes of these `kinds`, out
+/// of four. The list has the first with its alleles exchanged, as it has every `step`th SNP. Returns
+/// whether each of 70 people has the copies of the `expected` kinds, or `None` if the variant is left
+/// out with a warning.
+fn counts_kinds(
+    records: [([&'static str; 2], &[u8]); 2],
+    step: usize,
+    expected: &[u8],
+) -> Option<bool> {
+    let (folder, mut everyone) = (TestFolder::new(), population(8, 270, 300, 4000));
+    let (mut random, own) = (Lcg(1), everyone[150].clone());
+    let kinds: Vec<[u8; 2]> = (0..270).map(|_| [0; 2].map(|_| random.below(4) as u8)).collect();
+    let of = |wanted: &[u8]| -> Vec<[u8; 2]> {
+        kinds.iter().map(|pair| pair.map(|kind| u8::from(wanted.contains(&kind)))).collect()
+    };
+    let record = |(alleles, wanted)| TestVariant { alleles, calls: of(wanted), ..own.clone() };
+    everyone.splice(150..151, records.map(record));
+    folder.build(&people(&everyone, 0..200), 5).unwrap();
+    let array = read(&folder, &vcf_text(&people(&everyone, 200..270))).unwrap();
+    everyone.remove(151);
+    let listed = everyone.iter().enumerate().map(|(index, record)| {
+        let first = usize::from(index % step == 0);
+        let [reference, alternate] = [first, 1 - first].map(|allele| record.alleles[allele]);
+        Variant { chromosome: "1", position: record.position, id: ".", reference, alternate }
+    });
+    let list: VariantList = listed.collect();
+    let mut imputer = Imputer::new(folder.model(), array, &list).unwrap();
+    let warnings = imputer.store_warnings(&list, &folder.path("array.vcf")).unwrap();
+    let found = imputer.chunks(&[1], |_, variants| Ok(variants)).unwrap()[0][150 - 128].take();
+    assert_eq!(warnings.iter().any(|w| w.check == "third alleles"), found.is_none());
+    let mut values = Vec::new();
+    found?.to_f64(&mut values);
+    Some(values.into_iter().eq(of(expected)[200..].iter().map(|pair| f64::from(pair[0] + pair[1]))))
+}
+
+#[test]
+fn a_third_allele_of_the_panel_is_not_counted_with_ref() {
+    let check = |own: (_, &[u8]), third: (_, &[u8]), step, expected: &[u8]| {
+        let found = counts_kinds([own, third], step, expected);
+        assert_eq!(found, Some(true), "{own:?} {third:?} {step}");
+    };
+    let (snp, insertion) = (["A", "G"], ["A", "AT"]);
+    for step in [1, 2] {
+        check((snp, &[0]), (["A", "C"], &[1]), step, &[2, 3]);
+        check((snp, &[0]), (["C", "A"], &[0, 2, 3]), step, &[2, 3]);
+        check((snp, &[0]), (["A", "*"], &[1]), step, &[2, 3]);
+        check((snp, &[0]), (insertion, &[1]), step, &[1, 2, 3]);
+        check((insertion, &[0]), (["A", "ATT"], &[1]), step, &[2, 3]);
+        check((insertion, &[0]), (["AC", "A"], &[1]), step, &[2, 3]);
+        // These are two deletions with REF last.
+        check((insertion, &[1, 2, 3]), (["A", "ATT"], &[0, 2, 3]), step, &[0]);
+    }
+    check((insertion, &[0]), (["ATT", "A"], &[0, 2, 3]), 2, &[2, 3]);
+    // A SNP apart from the insertion, on some of its haplotypes, and on all of them and more.
+    check((insertion, &[0]), (snp, &[1]), 1, &[2, 3]);
+    check((insertion, &[0, 1]), (snp, &[1]), 1, &[2, 3]);
+    check((insertion, &[0]), (snp, &[0, 1]), 1, &[2, 3]);
+    // Either nobody has REF, or these are the only two alleles and both records have REF last.
+    assert_eq!(counts_kinds([(insertion, &[0, 1]), (["A", "ATT"], &[2, 3])], 1, &[]), None);
+}
