@@ -88,14 +88,12 @@ pub(crate) async fn ledger(url: &str, findings: &mut Findings) {
         copy => findings.require("ledger", copy, remedy),
     };
     let Some(copy) = copy else { return };
-    let checked = async { maintenance::check(&copy).await?.require_sound() };
-    let checked = tokio::select! {
-        checked = checked => checked,
-        () = until_it_hangs(url) => {
-            let problem = "its server does not finish a small write, so its disk may hang";
-            return findings.fail("ledger", problem, "run `deploy/ledger.sh status`, or look at that server");
-        }
+    let Some(checked) = unless_it_hangs(url, maintenance::check(&copy)).await else {
+        let problem = "its server does not finish a small write, so its disk may hang";
+        let remedy = "run `deploy/ledger.sh status`, or look at that server";
+        return findings.fail("ledger", problem, remedy);
     };
+    let checked = checked.and_then(|report| report.require_sound());
     if let Some(head) = findings.require("ledger", checked, "see docs/ledger.md") {
         findings.ok("ledger", format!("it holds {} entries, and all are sound", head.sequence));
     }
@@ -106,17 +104,35 @@ pub(crate) async fn ledger(url: &str, findings: &mut Findings) {
     }
 }
 
-/// Returns if the ledger's server hangs. A check's own time limits allow for a very large ledger.
-async fn until_it_hangs(url: &str) {
-    if url.contains("://")
-        && let Ok(copy) = LedgerCopy::open(url).await
-    {
+/// Runs `check`, unless the ledger's server hangs before or during it. A check's own time limits
+/// allow for a very large ledger.
+async fn unless_it_hangs<T>(url: &str, check: impl Future<Output = T>) -> Option<T> {
+    if !url.contains("://") {
+        return Some(check.await);
+    }
+    let mut connection = None;
+    if hangs(url, &mut connection).await {
+        return None;
+    }
+    let until_it_hangs = async {
         loop {
             tokio::time::sleep(PROBE_INTERVAL).await;
-            if copy.hangs().await {
-                return;
+            if hangs(url, &mut connection).await {
+                break;
             }
         }
+    };
+    tokio::select! {
+        checked = check => Some(checked),
+        () = until_it_hangs => None,
     }
-    std::future::pending().await
+}
+
+/// Tries a small write. An error is no hang, but the next try then has a new connection.
+async fn hangs(url: &str, connection: &mut Option<LedgerCopy>) -> bool {
+    if connection.is_none() {
+        *connection = LedgerCopy::open(url).await.ok();
+    }
+    let Some(copy) = connection else { return false };
+    copy.hangs().await.inspect_err(|_| *connection = None).unwrap_or(false)
 }

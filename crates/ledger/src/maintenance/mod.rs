@@ -72,7 +72,11 @@ impl LedgerCopy {
 
     /// Returns whether the database server leaves a small write unanswered, as when its disk hangs.
     /// That write changes no table.
-    pub async fn hangs(&self) -> bool {
+    ///
+    /// # Errors
+    ///
+    /// Fails if the server refuses the write, as a replica does, or the connection is lost.
+    pub async fn hangs(&self) -> Result<bool> {
         self.0.hangs().await
     }
 
@@ -186,8 +190,8 @@ pub(crate) trait CopyReader: Send + Sync {
 
     async fn unsafe_settings(&self) -> Result<Vec<String>>;
 
-    async fn hangs(&self) -> bool {
-        false
+    async fn hangs(&self) -> Result<bool> {
+        Ok(false)
     }
 }
 

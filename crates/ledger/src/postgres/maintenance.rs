@@ -196,12 +196,14 @@ impl CopyReader for PostgresCopy {
         Ok(Vec::from_iter((!column::<bool>(&is_same, 0)?).then(|| damage.into())))
     }
 
-    async fn hangs(&self) -> bool {
+    async fn hangs(&self) -> Result<bool> {
         let sql = "SET LOCAL synchronous_commit = local;
                    SELECT pg_logical_emit_message(true, 'cofit', '')";
-        // A refusal, such as a replica's, is an answer too.
         let began = Instant::now();
-        self.connection.script(sql, 0).await.is_err() && began.elapsed() >= STATEMENT_TIMEOUT
+        match self.connection.script(sql, 0).await {
+            Err(_) if began.elapsed() >= STATEMENT_TIMEOUT => Ok(true),
+            answer => answer.map(|()| false),
+        }
     }
 
     async fn unsafe_settings(&self) -> Result<Vec<String>> {
