@@ -16,6 +16,7 @@ nothing of value. Damage to it is then followed by a later commit, so the check 
 One such transaction is too few, since one bad sector can take both the end of the commit and the next frame's header.
 Damage to the very page that holds an entry still costs that entry. If that is the newest and no site has witnessed it,
 none of its rows was served, and after the next start only the coordinator's log and `damaged-log-TIME` show the loss.
+An append that leaves no room on the disk for the two transactions [is acknowledged without them](full-disk-refuses-recorded-scan.md).
 
 **Cost.** Each such write synchronises the disk three times instead of once, and adds 16 kB to the log.
 

@@ -145,6 +145,15 @@ async fn fill(directory: &Path) {
         assert!(matches!(outcome, Err(LedgerError::DiskFull(_))), "{outcome:?}");
         assert_eq!(ledger.head().await, Ok(head));
     }
-    std::fs::remove_file(filler).unwrap();
+    std::fs::remove_file(&filler).unwrap();
     assert_eq!(ledger.append(None, entry()).await.unwrap().sequence, head.sequence + 1);
+
+    // However little room is left, an append either succeeds, or is refused and leaves nothing.
+    std::fs::write(&filler, vec![0; 8 << 20]).unwrap_err();
+    let ballast = std::fs::File::options().write(true).open(&filler).unwrap();
+    while let Err(error) = ledger.append(None, entry()).await {
+        assert!(matches!(error, LedgerError::DiskFull(_)), "{error:?}");
+        assert_eq!(ledger.head().await.unwrap().sequence, head.sequence + 1);
+        ballast.set_len(ballast.metadata().unwrap().len() - 4096).unwrap();
+    }
 }

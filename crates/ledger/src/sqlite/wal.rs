@@ -25,11 +25,11 @@ const CHECKPOINT_WAIT: Duration = Duration::from_millis(50);
 /// both the end of the commit and the header of the next frame.
 pub(super) fn seal(connection: &Connection) -> Result<(), LedgerError> {
     let write = "UPDATE watermark SET writes = writes + 1";
-    (0..2).try_for_each(|_| connection.execute_batch(write)).map_err(|error| match error.into() {
-        // The caller must not conclude that nothing was written.
-        LedgerError::DiskFull(reason) => LedgerError::Unavailable(reason),
-        error => error,
-    })
+    match (0..2).try_for_each(|_| connection.execute_batch(write)).map_err(LedgerError::from) {
+        // The commit is on disk. A caller that tried again would be told that nothing was written.
+        Err(LedgerError::DiskFull(_)) => Ok(()),
+        sealed => sealed,
+    }
 }
 
 /// Moves the log into the database file and empties it, if no reader is in the way for long. This
@@ -48,7 +48,8 @@ pub(super) fn lasting_damage(path: &Path) -> io::Result<Option<u64>> {
 }
 
 /// Returns the number and content of each page that the log has, oldest first, up to the last
-/// transaction that is sound or that another follows. Unlike SQLite, it reads on after damage.
+/// transaction that is sound, or that a destroyed frame and then another commit follow. Unlike
+/// SQLite, it reads on after damage.
 pub(super) fn committed_frames(path: &Path) -> io::Result<Vec<(u32, Vec<u8>)>> {
     let log = match std::fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
@@ -72,13 +73,17 @@ pub(super) fn committed_frames(path: &Path) -> io::Result<Vec<(u32, Vec<u8>)>> {
         salts = first_sound.map_or(salts, |frame| &frame[8..16]);
     }
     let (mut pages, mut committed, mut is_sound) = (Vec::new(), 0, true);
-    let mut last_commit = 0;
+    let (mut last_commit, mut commit_before_damage) = (0, 0);
     for frame in frames.chunks_exact(FRAME_HEADER_BYTES + PAGE_BYTES) {
         is_sound &= follows(&mut previous, frame, is_big_endian) && frame[8..16] == *salts;
         pages.push((u32::from_be_bytes(word(frame)), frame[FRAME_HEADER_BYTES..].to_vec()));
-        if frame[4..8] != [0; 4] && frame[8..16] == *salts {
-            // A transaction begins only once the one before it is on disk.
-            committed = committed.max(std::mem::replace(&mut last_commit, pages.len()));
+        // A later commit alone proves nothing. The ends of failed commits, each written over the
+        // start of the one before, follow each other too, but all their frames have the salts.
+        if frame[8..16] != *salts {
+            commit_before_damage = last_commit;
+        } else if frame[4..8] != [0; 4] {
+            committed = committed.max(commit_before_damage);
+            last_commit = pages.len();
         }
         if frame[4..8] != [0; 4] && std::mem::replace(&mut is_sound, true) {
             committed = pages.len();

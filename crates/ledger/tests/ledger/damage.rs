@@ -179,20 +179,24 @@ const SEAL_BYTES: usize = 2 * FRAME_BYTES;
 
 #[tokio::test]
 async fn garbage_that_hides_the_last_two_transactions_is_not_taken_for_a_torn_write() {
-    let live = tempfile::tempdir().unwrap();
-    let (_ledger, ends) = with_five_batches(live.path()).await;
-    // The crash comes before the last append is sealed, and so before it is acknowledged.
-    let unsealed = ends[4] - SEAL_BYTES;
+    let (mut live, mut ends) = (tempfile::tempdir().unwrap(), Vec::new());
+    // Nothing follows these appends, as in an earlier release's log or on a full disk.
+    for variant in 0..5 {
+        let ledger = SqliteLedger::open(live.path()).await.unwrap();
+        ledger.append(None, vec![batch("a", [variant], "rows")]).await.unwrap();
+        live = copy_with(live.path(), "", |_| {});
+        let log = fs::File::options().write(true).open(live.path().join("ledger.sqlite-wal"));
+        let log = log.unwrap();
+        ends.push(log.metadata().unwrap().len() as usize - SEAL_BYTES);
+        log.set_len(ends[ends.len() - 1] as u64).unwrap();
+    }
     let is_found = async |frame: usize| {
-        let copy = copy_with_garbage(live.path(), frame - 2048..frame + 2048);
-        let log = fs::File::options().write(true).open(copy.path().join("ledger.sqlite-wal"));
-        log.unwrap().set_len(unsealed as u64).unwrap();
-        !is_sound(copy.path()).await
+        !is_sound(copy_with_garbage(live.path(), frame - 2048..frame + 2048).path()).await
     };
     for frame in (ends[2]..=ends[3]).step_by(FRAME_BYTES) {
         assert!(is_found(frame).await, "garbage around byte {frame}");
     }
-    for frame in (ends[3]..unsealed).step_by(FRAME_BYTES).skip(1) {
+    for frame in (ends[3]..ends[4]).step_by(FRAME_BYTES).skip(1) {
         assert!(!is_found(frame).await, "a write that was torn around byte {frame}");
     }
 }
@@ -217,6 +221,31 @@ async fn damage_to_the_last_acknowledged_append_is_found_and_costs_only_what_it_
             assert!(is_kept || (is_found && is_hit), "{filling} from byte {start}: {is_found}");
         }
     }
+}
+
+/// A commit whose synchronisation fails stays in the log, and the next one is written over its start.
+#[tokio::test]
+async fn the_remains_of_failed_commits_are_not_recovered() {
+    let live = tempfile::tempdir().unwrap();
+    let _ledger = with_five_batches(live.path()).await;
+    let attempt = async |sizes: &[usize]| {
+        let copy = copy_with(live.path(), "", |_| {});
+        let ledger = SqliteLedger::open(copy.path()).await.unwrap();
+        let batches = (10..).zip(sizes).map(|(n, &size)| batch("a", [n], &"x".repeat(size)));
+        let head = ledger.append(None, batches.collect()).await.unwrap();
+        let log = fs::read(copy.path().join("ledger.sqlite-wal")).unwrap();
+        (head, log[..log.len() - SEAL_BYTES].to_vec())
+    };
+    let (_, mut log) = attempt(&[200_000]).await;
+    let (_, second) = attempt(&[20_000, 3000, 3000, 20_000]).await;
+    let (head, third) = attempt(&[20_000]).await;
+    for later in [second, third] {
+        log[..later.len()].copy_from_slice(&later);
+    }
+    let crashed = copy_with(live.path(), "", |_| {});
+    fs::write(crashed.path().join("ledger.sqlite-wal"), log).unwrap();
+    assert_eq!(SqliteLedger::open(crashed.path()).await.unwrap().head().await, Ok(head));
+    assert!(is_sound(crashed.path()).await);
 }
 
 #[tokio::test]
