@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The simulation, with seed 7002490.
+**Found by.** The simulation, with seed 7002490. Seeds 7007719 and 7007796 failed the same check, and pass with the same correction.
 
 **How it showed.** The checker of timeouts failed a scan that ended 61 s after a site's reads began to hang, with a
 timeout of 30 s and an allowance of 30 s.
