@@ -63,6 +63,11 @@ def fitted(cluster, trait, *words):
     return {row["ID"] for row in rows if row["STATUS"] == "OK"}
 
 
+def assert_refused(cluster, reason, *words):
+    status = outcome(cluster, "y", *words)
+    assert status["state"] == "refused" and reason in status["reason"], status
+
+
 def assert_withheld(found, *variants):
     assert ORDINARY <= found
     assert not found & {variant_id(variant) for some in variants for variant in some}
@@ -150,6 +155,19 @@ def test_a_row_is_not_one_sites_own_where_the_other_large_sites_lack_it(tmp_path
         study.dosages[variant][study.at("a") | (row % 3 == 0)] = np.nan
     with Cluster(study.write(), tmp_path / "state") as cluster:
         assert_withheld(fitted(cluster, "y", *OWN), VARIANTS[:12])
+        for dominated in (VARIANTS[0], VARIANTS[6]):
+            assert_refused(cluster, "too few sites", *OWN, "--condition", variant_id(dominated))
+        for shared in (VARIANTS[12], VARIANTS[20]):
+            assert fitted(cluster, "y", *OWN, "--condition", variant_id(shared))
+
+
+def write_offsets(study, offsets):
+    for site in study.sites:
+        names = " ".join(f"{name}_{name}" for name in study.ids(site))
+        for name, values in offsets.items():
+            cells = " ".join(map(str, values[study.at(site)]))
+            study.file(f"{name}_1.loco", site).write_text(f"FID_IID {names}\n1 {cells}\n")
+            study.file(f"{name}_pred.list", site).write_text(f"y {name}_1.loco\n")
 
 
 def test_a_variant_needs_carriers_at_three_of_the_sites_that_supply_an_offset(tmp_path):
@@ -158,13 +176,35 @@ def test_a_variant_needs_carriers_at_three_of_the_sites_that_supply_an_offset(tm
         study.dosages[variant][study.at("bc")] = 0
     data = study.write()
     offsets = {"some": np.where(study.at("abc"), 0.3 * study.normal(), 0), "all": study.normal()}
-    for site in study.sites:
-        names = " ".join(f"{name}_{name}" for name in study.ids(site))
-        for name, values in offsets.items():
-            cells = " ".join(map(str, values[study.at(site)]))
-            study.file(f"{name}_1.loco", site).write_text(f"FID_IID {names}\n1 {cells}\n")
-            study.file(f"{name}_pred.list", site).write_text(f"y {name}_1.loco\n")
+    write_offsets(study, offsets)
     with Cluster(data, tmp_path / "state") as cluster:
         for words in (OWN, ()):
             assert len(fitted(cluster, "y", "--offsets", "all", *words)) == len(VARIANTS)
             assert_withheld(fitted(cluster, "y", "--offsets", "some", *words), NOT_IN_FIRST)
+        rare, common = (("--condition", variant_id(it)) for it in (NOT_IN_FIRST[0], VARIANTS[20]))
+        assert_refused(cluster, "too few sites", *OWN, "--offsets", "some", *rare)
+        assert fitted(cluster, "y", *OWN, "--offsets", "some", *common)
+        assert fitted(cluster, "y", *OWN, "--offsets", "all", *rare)
+
+
+def test_an_offset_that_varies_at_one_or_two_sites_is_refused(tmp_path):
+    study = Study(tmp_path, VARIANTS, sites=6, people=400)
+    data, constants = study.write(), {"a": 0.1, "ab": 0.2, "abc": 0.3}
+    offsets = {at: np.where(study.at(at), 0.3 * study.normal(), k) for at, k in constants.items()}
+    write_offsets(study, offsets)
+    with Cluster(data, tmp_path / "state") as cluster:
+        for sites in ("a", "ab"):
+            assert_refused(cluster, "the offsets are not shared", *OWN, "--offsets", sites)
+        assert len(fitted(cluster, "y", *OWN, "--offsets", "abc")) == len(VARIANTS)
+
+
+def test_a_rerun_says_that_one_site_may_have_nearly_all_the_calls(tmp_path):
+    study = Study(tmp_path, VARIANTS, sites=10, people=1000)
+    row = study.table.groupby(study.home).cumcount()
+    study.table.loc[(row >= 950) | study.at("de") & (row >= 30), "y"] = np.nan
+    for variant in VARIANTS[:10]:
+        study.dosages[variant][study.at("ab")] = np.nan
+    with Cluster(study.write(), tmp_path / "state") as cluster:
+        cluster.kill("j-gateway")
+        status = outcome(cluster, "y", *OWN, "--on-site-loss", "reduce", "--site-timeout", "5s")
+    assert "10 variants by" in status["reason"] and "nearly all the calls" in status["reason"]

@@ -5,7 +5,8 @@
 
 use cofit_core::{Columns, DisclosureThresholds, SecureSum};
 
-use crate::null::{OwnColumns, add};
+use crate::batch::max_odds_of_calls;
+use crate::null::{MIN_VOTERS, OwnColumns, add, offset_votes};
 use crate::{CarrierLimit, DosageCounts};
 
 /// Returns the dosage, 0 or 2, that every analysed sample with a call has, if there is one.
@@ -32,6 +33,7 @@ pub async fn dosage_if_no_carriers(
 ///
 /// `dosages` has one entry per sample in the store, with NaN for a missing value. If the males'
 /// dosages will be `halved`, each sex that has analysed samples must also pass the filter alone.
+/// If it `weighs_sites`, the batches' rules for offsets and for a dominant site apply too.
 ///
 /// # Cancel safety
 ///
@@ -39,13 +41,18 @@ pub async fn dosage_if_no_carriers(
 pub async fn mean_if_enough_carriers(
     dosages: &[f64],
     halved: bool,
+    weighs_sites: bool,
     columns: &Columns,
     thresholds: &DisclosureThresholds,
     sum: &mut impl SecureSum,
 ) -> Option<f64> {
     let site_covariates = OwnColumns::of(columns).unweighted().whitened_covariates();
     let all = CarrierLimit::new(&columns.analysed, &site_covariates);
-    let mut analysed = columns.of_analysed(dosages);
+    let analysed = columns.of_analysed(dosages);
+    let counts = DosageCounts::of(&mut analysed.clone());
+    if weighs_sites && too_few_suppliers_carry(counts.carriers() > 0, columns, sum).await {
+        return None;
+    }
     let mut groups = vec![vec![true; analysed.len()]];
     if let Some(male) = columns.male.as_ref().filter(|_| halved) {
         let male = columns.of_analysed(male);
@@ -63,7 +70,34 @@ pub async fn mean_if_enough_carriers(
             return None;
         }
     }
-    let counts = DosageCounts::of(&mut analysed);
+    if weighs_sites && is_dominated(counts.called.into(), analysed.len() as f64, sum).await {
+        return None;
+    }
     let totals = add(sum, vec![counts.dosage, counts.called.into()]).await;
     Some(totals[0] / totals[1].max(1.0))
+}
+
+/// Returns whether only some sites supply one of the offsets, and too few of them carry the variant.
+/// Every segment's null fit would open the variant's total with its offset.
+async fn too_few_suppliers_carry(
+    carries: bool,
+    columns: &Columns,
+    sum: &mut impl SecureSum,
+) -> bool {
+    if columns.offsets.is_empty() {
+        return false;
+    }
+    let votes = columns.offsets.keys().flat_map(|&it| offset_votes(Some(it), columns));
+    let mine = votes.flat_map(|supplies| [supplies, supplies && carries]);
+    let mine = [columns.analysed_count() > 0].into_iter().chain(mine);
+    let totals = sum.sum_i64(mine.map(i64::from).collect()).await;
+    let enough = i64::from(MIN_VOTERS);
+    totals[1..].chunks(2).any(|set| (enough..totals[0]).contains(&set[0]) && set[1] < enough)
+}
+
+/// Returns whether some site has nearly all the variant's calls. This one has `called` of its `own` people.
+async fn is_dominated(called: f64, own: f64, sum: &mut impl SecureSum) -> bool {
+    let totals = add(sum, vec![called, own]).await;
+    let dominates = called > max_odds_of_calls(own, totals[1]) * (totals[0] - called);
+    totals[0] < totals[1] && sum.sum_i64(vec![dominates.into()]).await != [0]
 }

@@ -30,6 +30,7 @@ use self::null_stats::BatchNullStats;
 use self::profile::Unfinished;
 use self::rounding::Candidate;
 pub use self::voters::PrivacyGroups;
+pub(crate) use self::voters::max_odds_of_calls;
 use crate::{DosageCounts, SampleGroup, SiteModel, Workers};
 
 /// Says how many rounds [`fit_batch`] may spend on variants that converge slowly.

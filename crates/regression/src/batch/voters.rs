@@ -21,6 +21,11 @@ const MAX_ODDS: f64 = 9.0;
 /// was needed. A variant may raise them by this factor, so that a few missing calls withhold nothing.
 const MAX_RISE_IN_ODDS: f64 = 2.0;
 
+/// Returns the most calls that a site with `own` of a scan's `people` may have, as a multiple of the others'.
+pub(crate) fn max_odds_of_calls(own: f64, people: f64) -> f64 {
+    MAX_ODDS.max(MAX_RISE_IN_ODDS * own / (people - own))
+}
+
 /// The privacy groups that other scans may leave out, as one site sees them.
 #[derive(Clone)]
 pub struct PrivacyGroups {
@@ -95,7 +100,7 @@ pub(super) async fn filter_dominated(
         return Ok(passed);
     }
     let (own, people) = (model.sample_count() as f64, f64::from(model.null.sample_count()));
-    let max_odds = MAX_ODDS.max(MAX_RISE_IN_ODDS * own / (people - own));
+    let max_odds = max_odds_of_calls(own, people);
     let mine = Vec::from_iter(passed.iter().map(|(_, counts)| i64::from(counts.called)));
     let totals = context.add_words(mine.clone()).await?;
     let is_incomplete = |total: i64| (total as f64) < people;

@@ -81,12 +81,25 @@ pub enum NullFitError {
          sites compute the trait"
     )]
     TraitNotShared,
+    /// An offset fails that test, so the scan must be refused.
+    #[error(
+        "the offsets are not shared: those of some chromosome vary at fewer than {MIN_VOTERS} sites, \
+         so the difference from a scan without them would be those sites' own sum. No approval \
+         allows that. Have more sites supply real offsets, or drop --offsets"
+    )]
+    OffsetNotShared,
 }
 
 impl NullFitError {
     /// Returns whether the scan asks for what the disclosure rules never allow, as opposed to a
     /// model that has no fit.
     pub fn is_refusal(&self) -> bool {
-        matches!(self, Self::NotShared { .. } | Self::InterceptNotShared | Self::TraitNotShared)
+        matches!(
+            self,
+            Self::NotShared { .. }
+                | Self::InterceptNotShared
+                | Self::TraitNotShared
+                | Self::OffsetNotShared
+        )
     }
 }

@@ -28,8 +28,8 @@ use self::leverage::LeverageMoments;
 pub(crate) use self::own_columns::OwnColumns;
 use self::segments::ChromosomeOffset;
 pub use self::separation::{Separation, leave_out_separated};
-pub(crate) use self::sharing::MIN_VOTERS;
 pub use self::sharing::fit_null_if_shared;
+pub(crate) use self::sharing::{MIN_VOTERS, offset_votes};
 pub use self::site_model::SiteModel;
 use crate::linalg::{PackedTriangle, add_scaled, dot};
 

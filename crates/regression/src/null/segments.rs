@@ -4,7 +4,7 @@ use cofit_core::{Columns, Family, SecureSum, Segment};
 use serde::{Deserialize, Serialize};
 
 use super::combinations::CountingShares;
-use super::sharing::count_offset_voters;
+use super::sharing::offset_voters;
 use super::{NullFitError, NullModel, add, fit_with};
 use crate::linalg::total;
 
@@ -63,18 +63,17 @@ impl NullModel {
             let offset =
                 ChromosomeOffset { chromosome: segment.chromosome, unit: self.offset_unit() };
             let Self { firth, test, info, .. } = *self;
+            let mut partly_shared = self.partly_shared.clone();
+            if must_be_shared {
+                partly_shared.extend(offset_voters(self, segment.chromosome, columns, sum).await?);
+            }
             let (fitted, share) = fit_with(columns, Some(offset), sum).await?;
             if must_be_shared {
                 let counting = CountingShares::pool(self, columns, sum).await;
                 counting.test(&fitted, &share, columns, sum).await?;
             }
-            let partly_shared = self.partly_shared.clone();
             let shortcuts = self.shortcuts && fitted.shortcuts;
-            let mut null = Self { shortcuts, firth, test, info, partly_shared, ..fitted };
-            if must_be_shared {
-                count_offset_voters(&mut null, columns, sum).await;
-            }
-            null
+            Self { shortcuts, firth, test, info, partly_shared, ..fitted }
         } else {
             self.clone()
         };

@@ -3,7 +3,7 @@
 //! A variant's total with a shared column is a sum over the sites at which that column is not
 //! aliased with their own columns. These are the column's *voters*. The test has three parts:
 //!
-//! 1. A column must have no voters, or at least [`MIN_VOTERS`].
+//! 1. A column or an offset must have no voters, or at least [`MIN_VOTERS`].
 //! 2. No site may hold nearly all the information on any combination of the shared columns, and
 //!    no two sites on any combination of those and the trait (see `combinations.rs`).
 //! 3. A variant is withheld unless [`MIN_VOTERS`] of each column's voters count in its gate, and as
@@ -84,24 +84,30 @@ pub async fn fit_null_if_shared(
     Ok(null)
 }
 
-/// Makes the batches of a segment's model also count the carrying sites among those that supply its
-/// offset, since the totals of a scan without offsets could be subtracted. It takes one round.
-pub(super) async fn count_offset_voters(
-    null: &mut NullModel,
+/// Returns the places, among the votes of `null`, of the sets of only some sites that supply the offset
+/// of `chromosome`. Batches must count the carrying sites in each, since the totals of a scan without
+/// offsets could be subtracted. It takes one round, and fails if a set has just one or two sites.
+pub(super) async fn offset_voters(
+    null: &NullModel,
+    chromosome: u8,
     columns: &Columns,
     sum: &mut impl SecureSum,
-) {
-    let mine = [columns.analysed_count() > 0].into_iter().chain(offset_votes(null, columns));
+) -> Result<Vec<usize>, NullFitError> {
+    let votes = offset_votes(Some(chromosome), columns);
+    let mine = [columns.analysed_count() > 0].into_iter().chain(votes);
     let totals = sum.sum_i64(mine.map(i64::from).collect()).await;
+    if totals[1..].iter().any(|voters| (1..MIN_VOTERS.into()).contains(voters)) {
+        return Err(NullFitError::OffsetNotShared);
+    }
     let first = with_reference_levels(columns).len() + further_votes(null, columns).len();
     let is_partly_shared = |voters: &i64| (MIN_VOTERS.into()..totals[0]).contains(voters);
     let places = (first..).zip(&totals[1..]).filter(|(_, voters)| is_partly_shared(voters));
-    null.partly_shared.extend(places.map(|(place, _)| place));
+    Ok(places.map(|(place, _)| place).collect())
 }
 
-/// Says whether this site's own columns leave some of the model's offset, and whether it varies here.
-fn offset_votes(null: &NullModel, columns: &Columns) -> [bool; 2] {
-    let Some(offset) = null.offset.and_then(|it| columns.offsets.get(&it.chromosome)) else {
+/// Says whether this site's own columns leave some of a chromosome's offset, and whether it varies here.
+pub(crate) fn offset_votes(chromosome: Option<u8>, columns: &Columns) -> [bool; 2] {
+    let Some(offset) = chromosome.and_then(|it| columns.offsets.get(&it)) else {
         return [false; 2];
     };
     let varies = squares_about_mean(&columns.of_analysed(&offset.values)) > 0.0;
@@ -125,7 +131,7 @@ pub(super) fn votes_for_partly_shared(null: &NullModel, columns: &Columns) -> Ve
     let mut votes = votes(columns, &with_reference_levels(columns));
     if null.partly_shared.iter().any(|&place| place >= votes.len()) {
         votes.extend(further_votes(null, columns));
-        votes.extend(offset_votes(null, columns));
+        votes.extend(offset_votes(null.offset.map(|it| it.chromosome), columns));
     }
     null.partly_shared.iter().map(|&place| votes.get(place) == Some(&true)).collect()
 }

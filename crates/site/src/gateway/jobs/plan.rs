@@ -199,7 +199,10 @@ async fn pool_means(
         let (halved, rules) = (analysis.is_hemizygous(named.variant), &site.charter().rules);
         let mut mean = None;
         if checked.voters.allow(rules.policy, &freeze.eligibility, &freeze.sites, named.variant) {
-            mean = mean_if_enough_carriers(data.dosages(named)?, halved, columns, rules, sum).await;
+            let (dosages, weighs_sites) =
+                (data.dosages(named)?, super::absent_sites::applies(site));
+            mean =
+                mean_if_enough_carriers(dosages, halved, weighs_sites, columns, rules, sum).await;
         }
         // The variant passed the filter before the separated people were left out.
         if mean.is_none() && !checked.recipe.separations.is_empty() {
