@@ -10,7 +10,7 @@ The scan was not held, 14 of those rows were published, and their `BETA` had a c
 **Cause.** The [share check](trait-varies-at-one-site.md) weighs the sites once for each scan. The rules for each variant only count sites,
 however few people they analyse.
 
-**Fix.** The case of one site is fixed. After the carrier filter, each batch adds the numbers of calls. For a variant with any missing, each site
+**Fix.** The case of one site is fixed for a single scan, though [not for the difference of two](dominated-row-by-subtraction.md). After the carrier filter, each batch adds the numbers of calls. For a variant with any missing, each site
 then says whether it has over 90% of them, at over twice its odds among all the scan's people, and if one does the variant is withheld. The admission
 has accepted those odds, with consent where it was needed, so the plan need not say who consented. No sum of dosages is opened before this. The sites
 learn a withheld variant's number of calls, which its row used to show, and that some site dominates it.

@@ -55,6 +55,21 @@ def test_a_row_is_not_two_sites_own_where_the_other_large_sites_lack_it(start, t
     require(not shown, f"sites d and e have over 99.5% of the people of {len(shown)} rows")
 
 
+@known_issue("a variant's calls are weighed in the whole scan, and not in each privacy group")
+def test_a_dominated_row_is_not_the_difference_of_two_published_ones(start, tmp_path):
+    study = Study(tmp_path, sites=10, people=[1200] * 5 + [1000, 800, 20, 20, 20])
+    lacking = list(study.dosages)[:10]
+    for variant in lacking:
+        study.dosages[variant][study.at("g")] = np.nan
+    cluster = start(study.write(), STANDARD)
+    assert cluster.status()["groups"] == [list("abcde"), list("fghij")]
+    whole = allele_counts(cluster, *MODEL)
+    first = allele_counts(cluster, *MODEL, "--sites", "a,b,c,d,e")
+    assert whole
+    shown = whole.keys() & first.keys() & set(map(variant_id, lacking))
+    require(not shown, f"site f has 94% of the people by whom {len(shown)} pairs of rows differ")
+
+
 @known_issue("no scan counts the carriers among the people by whom two scans differ")
 def test_a_stratum_does_not_show_the_other_carriers_at_one_site(start, tmp_path):
     study = Study(tmp_path)

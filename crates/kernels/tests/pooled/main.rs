@@ -2,6 +2,7 @@
 //! data.
 
 mod cohort;
+mod earlier_plans;
 mod firth;
 mod fused;
 mod groups;

@@ -163,11 +163,11 @@ pub(crate) fn store_of(cohort: &PooledCohort, samples: &[usize]) -> (TempDir, St
     (folder, store)
 }
 
-struct LocalWorker {
-    store: Store,
-    prepared: PreparedDesign,
-    scratch: Scratch,
-    evaluated: NewtonVariants,
+pub(crate) struct LocalWorker {
+    pub store: Store,
+    pub prepared: PreparedDesign,
+    pub scratch: Scratch,
+    pub evaluated: NewtonVariants,
 }
 
 impl Workers for LocalWorker {

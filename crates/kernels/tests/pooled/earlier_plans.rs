@@ -1,0 +1,54 @@
+//! Checks batches whose null model was planned before a disclosure rule existed.
+
+use cofit_core::sum::local_sums;
+use cofit_core::{Covariate, DisclosureThresholds, Outcome, Segment};
+use cofit_kernels::{Engine, PreparedDesign};
+use cofit_regression::{IterationBudget, SiteModel, fit_batch, fit_null_if_shared};
+use futures::executor::block_on;
+use futures::future::join_all;
+
+use crate::cohort::{CohortShape, PooledCohort, normal};
+use crate::rng;
+use crate::sites::{LocalWorker, columns_of, store_of, wire};
+
+/// Returns whether a variant is withheld that only one of an offset's three suppliers carries.
+fn is_withheld(plan_counts_suppliers: bool) -> bool {
+    let rng = &mut rng();
+    let shape =
+        CohortShape { sizes: &[300; 6], covariates: 1, case_rate: None, site_intercepts: true };
+    let mut cohort = PooledCohort::new(shape, rng);
+    let dosage = |site: &usize| f64::from(rng.bool() && !(1..3).contains(site));
+    cohort.variants = vec![cohort.site.iter().map(dosage).collect()];
+    let is_supplied = |i: usize| f64::from(cohort.site[i] < 3 && cohort.analysed[i]);
+    let offset = Vec::from_iter((0..cohort.site.len()).map(|i| 0.3 * normal(rng) * is_supplied(i)));
+    let job = async |(site, mut sum)| {
+        let (samples, rules) = (cohort.samples_at(site), DisclosureThresholds::default());
+        let mut columns = columns_of(&cohort, &samples);
+        let values = samples.iter().map(|&i| offset[i]).collect();
+        columns.offsets.insert(1, Covariate { name: "offset".into(), values });
+        let whole = fit_null_if_shared(&columns, &rules, &mut sum).await.unwrap();
+        let segment = Segment { variants: 0..1, chromosome: 1, hemizygous: false };
+        let null = match plan_counts_suppliers {
+            true => whole.for_segment_if_shared(&segment, &columns, &mut sum).await,
+            false => whole.for_segment(&segment, &columns, &mut sum).await,
+        };
+        let model = SiteModel::new(&null.unwrap(), &columns).with_weighed_calls(true);
+        let (_folder, store) = store_of(&cohort, &samples);
+        let design = postcard::from_bytes(&wire(model.design())).unwrap();
+        let prepared = PreparedDesign::with_engine(Engine::from_env(), design);
+        let mut worker =
+            LocalWorker { store, prepared, scratch: Default::default(), evaluated: [].into() };
+        let budget = IterationBudget::UntilConverged;
+        fit_batch(&model, &rules, &[0], budget, &mut sum, &mut worker).await.unwrap()
+    };
+    let rows = block_on(join_all(local_sums(6).into_iter().enumerate().map(job)));
+    rows[0][0].outcome == Outcome::Withheld
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the row is published")]
+fn a_plan_from_before_the_rule_for_offsets_withholds_what_a_new_one_does() {
+    assert!(is_withheld(true));
+    assert!(is_withheld(false), "the row is published");
+}

@@ -1,0 +1,62 @@
+"""A site that gets a new key and a new name is still the site that earlier scans had."""
+
+import time
+
+from e2e.cluster import SMALL_GROUPS, cofit, synth
+from e2e.settings import amend
+from operating.test_charter_history import install_key, key_of
+
+from .marker import known_issue, require
+from .support import HEIGHT, amend_charter, finish, new_key, public_key
+
+SITES = ("site01", "site02", "site03", "site04")
+
+
+def freeze(cluster):
+    words = ("freeze", "--variants", cluster.state / "variants.tsv")
+    for _ in range(3):
+        if cluster.as_approver(*words, check=False).returncode == 0:
+            return
+        for site in SITES:
+            config = cluster.config(f"{site}-gateway")
+            cofit("history", "consent", "--config", config, "freeze", check=False)
+    cluster.as_approver(*words)
+
+
+def replace_key(cluster, site):
+    old = public_key(cluster.config(f"{site}-gateway"))
+    new = new_key(key_of(cluster, site).with_suffix(".next"))
+    cluster.kill(f"{site}-gateway")
+    amend_charter(cluster, "rotate", "--site", f"{site},{new}")
+    amend_charter(cluster, "revoke", old)
+    install_key(cluster, site, new)
+    cluster.start(f"{site}-gateway")
+
+
+def rename(cluster, site):
+    edited = cluster.state.parent / "edited.toml"
+    text = (cluster.state / "charter.toml").read_text()
+    edited.write_text(text.replace(f'"{site}"', f'"new-{site}"'))
+    cluster.kill(f"{site}-gateway")
+    amend_charter(cluster, "amend", "--from", edited)
+    time.sleep(1)  # The coordinator should read the new name before the site connects with it.
+    cluster.start(f"{site}-gateway")
+
+
+@known_issue("a site's part of the history is found by its key or its name alone", strict=False)
+def test_a_withdrawal_holds_a_repeat_after_three_sites_get_new_keys_and_names(start, tmp_path):
+    data = synth(tmp_path / "data", sites=4, people=4800, variants=60)
+    cluster = start(data, {"policy": "standard", **SMALL_GROUPS})
+    for site in SITES:
+        amend(cluster.config(f"{site}-gateway"), delegate_consent=False)
+        cluster.kill(f"{site}-gateway")
+        cluster.start(f"{site}-gateway")
+    people = cluster.scan_status(finish(cluster, *HEIGHT))["people"]
+    (data / "sites/site04/withdrawn.txt").write_text("s4p1\n")
+    for site in SITES[:3]:
+        for change in (replace_key, rename):
+            change(cluster, site)
+            freeze(cluster)
+    status = cluster.outcome(cluster.submit(*HEIGHT))
+    is_exposed = status["state"] == "complete" and status["people"] == people - 1
+    require(not is_exposed, "the repeat differs in one person, and needed no approval")
