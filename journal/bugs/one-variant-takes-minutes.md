@@ -1,0 +1,19 @@
+# One variant can keep a scan running for minutes
+
+**Status.** Open.
+
+**Found by.** An outside test of this release's fixes.
+
+**How it showed.** A logistic scan of four variants ran for about 285 s on one machine, and took over 47,000 rounds. The slow variant ended without an
+estimate. Meanwhile the status said that the scan was waiting for a site. The cohort had very few cases left after separation, and site covariates with
+codes for missing values. Between distant sites, so many rounds would take far longer.
+
+**Cause.** It was not traced. Probably Firth's climb was followed until `MAX_FLOW_ROUNDS`, which is 40,000 for each climb. A batch is published only when
+its last variant has ended.
+
+**Fix.** None yet. A lower limit would take the estimate from every variant whose climb is long but does end, and we have not measured how many those are.
+
+**Cost.** None so far, since nothing has changed.
+
+**Test.** `tests/known_issues/test_codes.py::test_one_variant_does_not_keep_a_small_scan_running`, which is expected to fail. It is not strict, because
+rounding depends on the processor.
