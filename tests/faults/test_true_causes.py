@@ -198,3 +198,12 @@ def test_a_rebuild_names_a_site_that_hangs(cluster, tmp_path):
             rebuild.kill()
             rebuild.wait()
             os.replace(aside, path)
+
+
+def test_a_freeze_names_a_stopped_site_before_it_gives_up(cluster):
+    cluster.kill(GATEWAY)
+    words = ("freeze", "--variants", cluster.state / "variants.tsv", "--profile", cluster.profile)
+    with subprocess.Popen([COFIT, *words], stderr=subprocess.PIPE, text=True) as freeze:
+        said = next((line for line in freeze.stderr if "site02" in line), "")
+        freeze.kill()
+    assert "waiting for site site02" in said

@@ -9,7 +9,7 @@ use cofit_core::SiteName;
 use tokio::time::sleep;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
-/// The number of polls in a row at which a site must owe a reply, and have advanced no job.
+/// The number of polls in a row at which a site must owe a reply or be away, and have advanced no job.
 const SILENT_POLLS: u32 = 5;
 
 /// Awaits `request`, and meanwhile names each site that goes silent. A sound site can compute for a
@@ -31,17 +31,15 @@ async fn watch(mut observer: Analyst) -> Infallible {
     loop {
         sleep(POLL_INTERVAL).await;
         for site in observer.overview().await.into_iter().flat_map(|overview| overview.sites) {
+            let is_awaited = site.pending_rounds > 0 || !site.is_ready();
             let (useful_uploads, polls) = silences.entry(site.name.clone()).or_default();
-            *polls = if site.pending_rounds > 0 && *useful_uploads == site.useful_uploads {
-                *polls + 1
-            } else {
-                0
-            };
+            *polls =
+                if is_awaited && *useful_uploads == site.useful_uploads { *polls + 1 } else { 0 };
             *useful_uploads = site.useful_uploads;
             if *polls == SILENT_POLLS {
                 eprintln!(
-                    "waiting for site {}, which has not answered for {} s. It may be computing, or a \
-                     file read may be hung; if this lasts, ask its operator to run `cofit doctor`",
+                    "waiting for site {}, which has not answered for {} s. It may be stopped or \
+                     computing, or a file read may be hung; if this lasts, ask its operator to run `cofit doctor`",
                     site.name,
                     (POLL_INTERVAL * SILENT_POLLS).as_secs()
                 );

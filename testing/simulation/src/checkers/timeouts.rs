@@ -15,6 +15,8 @@ use crate::trace::{ClientObservation, ObservedScan, Trace};
 /// How long after its timeout a scan may still be seen to run. It covers a rerun from its admission
 /// on, the takeover of a lease, and the client's pause between two looks.
 const MAX_TIME_TO_END: Duration = Duration::from_secs(30);
+/// The most time for an admission and a plan that is not counted as a hung site's.
+const MAX_TIME_TO_PLAN: Duration = Duration::from_secs(10);
 
 /// Checks that every site that a scan gave up on had been at fault for the timeout.
 pub(super) fn only_lost_sites_time_out(trace: &Trace) -> CheckResult {
@@ -77,7 +79,7 @@ fn first_answers_while_hung(trace: &Trace, outage: &SiteOutage, scan: &ScanId) -
 }
 
 /// Returns when `scan` first asked a hung site for a batch. Until then the scan was not waiting for
-/// it, since an admission and a plan read no genotypes.
+/// it, since the admissions and plans of these models read no genotypes.
 fn first_batch_while_hung(trace: &Trace, outage: &SiteOutage, scan: &ScanId) -> Option<Instant> {
     let jobs = trace.jobs.values().filter(|job| outage.is_hung && job.sites.contains(&outage.site));
     let batches = jobs.filter(|job| job.batch.iter().any(|(of, _)| of == scan));
@@ -98,7 +100,9 @@ pub(super) fn lost_sites_time_out(trace: &Trace) -> CheckResult {
         });
         let answers = first_answers_while_hung(trace, outage, id);
         let starts = [outage.period.start, scan.submitted].into_iter().chain(outage.last_restart);
-        let starts = starts.chain(first_batch_while_hung(trace, outage, id));
+        let planned_by = outage.period.start.max(scan.submitted) + MAX_TIME_TO_PLAN;
+        let first_batch = first_batch_while_hung(trace, outage, id);
+        let starts = starts.chain(first_batch.map(|at| at.min(planned_by)));
         let since =
             starts.chain(answers).chain(commits.map(|commit| commit.at)).max().expect("it has two");
         let deadline = since + request.site_timeout + MAX_TIME_TO_END;
