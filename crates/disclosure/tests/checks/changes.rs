@@ -45,6 +45,22 @@ fn strata_that_a_rebuild_has_changed_may_not_leave_one_person() {
     }
 }
 
+#[test]
+fn a_changed_stratum_that_is_held_does_not_excuse_that_of_another_trait() {
+    for (left_out, verdict) in [(17, HELD), (usize::MAX, "admitted")] {
+        let filled =
+            |site, person| if (site, person) == (2, left_out) { 9.0 } else { (person % 2) as f64 };
+        let mut network = with_sex_filled_in(Standard, filled);
+        network
+            .add("m", |r, _, at| if at != 17 && r.normal() > 1.3 { f64::NAN } else { r.normal() });
+        let [everyone, men, women] = strata("m");
+        assert_eq!(network.check_all(&[everyone, men]), ["admitted"; 2]);
+        assert_eq!(network.check(&women), verdict);
+        assert!(verdict != HELD || network.approve(&women) == "admitted");
+        assert_eq!(network.check_all(&strata("m")), ["admitted"; 3]);
+    }
+}
+
 /// Returns the verdict on men after all but one of the people of unknown sex have become men.
 fn verdict_on_more_men(policy: Policy) -> String {
     let filled = |site, person| if (site, person) == (2, 17) { 9.0 } else { 0.0 };

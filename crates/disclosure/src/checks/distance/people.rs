@@ -31,6 +31,9 @@ use crate::counts::Counts;
 /// The fewest people whom a difference of scans may isolate. The value is a policy choice.
 const MIN_DIFFERING_PEOPLE: usize = 10;
 
+/// The most terms of a combination whose parts are all tried. It bounds the work.
+const MAX_SPLIT_TERMS: usize = 8;
+
 /// Positions in the span, with whole-number coefficients.
 type Fit = Vec<(usize, i8)>;
 
@@ -178,7 +181,37 @@ impl<'a> Sets<'a> {
             |terms: &Combination| self.differing_people(column, terms) < MIN_DIFFERING_PEOPLE;
         let choices = [[false, false], [true, false], [false, true], [true, true]];
         let all = fits.iter().flat_map(|fit| choices.map(|choice| (fit, choice)));
-        BTreeSet::from_iter(all.filter_map(proposal)).into_iter().filter(is_close).collect()
+        let mut close = BTreeSet::from_iter(all.filter_map(proposal));
+        close.retain(is_close);
+        let parts = Vec::from_iter(close.iter().flat_map(|terms| self.close_parts(column, terms)));
+        close.extend(parts);
+        close
+    }
+
+    /// Returns the parts of a combination that leave a few people of a column here, without some set
+    /// that a rebuild has changed.
+    fn close_parts(&self, column: usize, terms: &Combination) -> Vec<Combination> {
+        if terms.len() > MAX_SPLIT_TERMS {
+            return Vec::new();
+        }
+        let part = |chosen: u32| {
+            let kept = terms.iter().enumerate().filter(|(at, _)| chosen >> at & 1 == 1);
+            Combination::from_iter(kept.map(|(_, &term)| term))
+        };
+        let leaves_a_few = |part: &Combination| {
+            part.len() > 1
+                && self.adds_changed_sets(terms, part)
+                && (1..MIN_DIFFERING_PEOPLE).contains(&self.differing_people(column, part))
+        };
+        (0..1 << terms.len()).map(part).filter(leaves_a_few).collect()
+    }
+
+    /// Returns whether `whole` is `part` and further sets, one of which a rebuild has changed.
+    fn adds_changed_sets(&self, whole: &Combination, part: &Combination) -> bool {
+        part.iter().all(|term| whole.contains(term))
+            && whole
+                .iter()
+                .any(|term| !part.contains(term) && self.pairs.changes.is_rebuilt(term.0))
     }
 
     /// Solves the fits of the history's later sets for the set at `position`. If women are nearly
@@ -254,15 +287,21 @@ impl<'a> Sets<'a> {
         candidates: impl Iterator<Item = (Combination, [usize; 2])>,
     ) -> Distance {
         let (mut combinations, mut is_far, mut may_pass_alone) = (Vec::new(), true, true);
-        for (terms, [people, sites]) in candidates {
-            let terms: Vec<Target> = terms.into_iter().map(|(term, _)| term).collect();
+        let candidates = Vec::from_iter(candidates);
+        let leaves_a_few = |[people, _]: &[usize; 2]| (1..MIN_DIFFERING_PEOPLE).contains(people);
+        let close = Vec::from_iter(candidates.iter().filter(|it| leaves_a_few(&it.1)));
+        for &(ref terms, [people, sites]) in &candidates {
+            // The further sets then isolate those few people themselves, and may never have been
+            // scanned as they are now. So they do not show that the column reveals nothing new.
+            let rests_on_change = close.iter().any(|(part, _)| self.adds_changed_sets(terms, part));
+            let terms: Vec<Target> = terms.iter().map(|&(term, _)| term).collect();
             let isolates_sites = sites < MIN_SITES && self.is_on_one_site_set(column, &terms);
             if people < MIN_DIFFERING_PEOPLE || terms.len() > 1 && isolates_sites {
                 is_far = false;
                 may_pass_alone &= !terms.iter().all(|&t| self.is_admitted(t));
                 let may_combine = |&term: &Target| self.pairs.changes.may_combine(self.job, term);
-                combinations
-                    .extend((people == 0 && terms.iter().all(may_combine)).then_some(terms));
+                let is_excuse = people == 0 && !rests_on_change && terms.iter().all(may_combine);
+                combinations.extend(is_excuse.then_some(terms));
             }
         }
         may_pass_alone |= !combinations.is_empty();
