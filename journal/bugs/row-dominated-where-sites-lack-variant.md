@@ -17,10 +17,26 @@ learn a withheld variant's number of calls, which its row used to show, and that
 
 The case of two sites is open. They can have over 99.5% of a row's people if a third has a handful. Weighing each site against its own share of the
 scan cannot find that, since the small site's share only grows when others lack the variant. A fixed share would withhold every row of a scan
-to which two sites have consented. That case does need a plan that records the consents. The trait's variation is not weighed for each variant either.
+to which two sites have consented. That case does need a plan that records the consents.
+
+The trait's variation is not weighed for each variant either, which is open too. In an outside test of this release's fixes, a variant's holders had equal
+numbers of people but 781, 5 and 5 cases, and `Z` had a correlation of 0.987 with the first site's own. No fix has been tried.
 
 **Cost.** Under `standard` and `strict` each batch takes one more round, and two if calls are missing. No variant with complete calls is withheld,
 nor any of which no site has 90%. In the test, 12 of 30 variants are withheld, against none before, and they are the 12 that one site dominates.
 
+That outside test counted the withheld variants among 400, before and after the fix, where sites lack variants independently:
+
+| consortium | complete trait | trait that the small sites half lack |
+|---|---|---|
+| one site has 90%, and the others lack 30% of the variants | 29, then 65 | 80, then 112 |
+| one site has 80% | 20, then 54 | 39, then 75 |
+| one site has 60% | 15, then 21 | 28, then 59 |
+| sites of 50% and 44% and four small ones, each lacking 15% | 13, then 34 | 47, then 96 |
+| ten sites from 34% down to 3%, each lacking 20% | 0, then 0 | 0, then 0 |
+
+The `diverse` preset did not change. No approval or consent brings such rows back, and a row does not say which rule withheld it.
+
 **Test.** `test_a_row_is_not_one_sites_own_where_the_other_large_sites_lack_it` in `tests/disclosure/test_one_site.py`.
-`test_a_row_is_not_two_sites_own_where_the_other_large_sites_lack_it` in `tests/known_issues/test_disclosure.py` is expected to fail.
+`test_a_row_is_not_two_sites_own_where_the_other_large_sites_lack_it` in `tests/known_issues/test_disclosure.py` is expected to fail,
+as is `test_a_row_is_not_one_sites_own_where_its_other_holders_have_few_cases` there.

@@ -55,6 +55,20 @@ def test_a_row_is_not_two_sites_own_where_the_other_large_sites_lack_it(start, t
     require(not shown, f"sites d and e have over 99.5% of the people of {len(shown)} rows")
 
 
+@known_issue("a variant's calls are weighed, and not its holders' cases")
+def test_a_row_is_not_one_sites_own_where_its_other_holders_have_few_cases(start, tmp_path):
+    study = Study(tmp_path, sites=6, people=2000)
+    row = study.table.groupby(study.home).cumcount()
+    study.table["y"] = np.where(study.at("ef"), row % 400 == 0, study.normal() > 0.25) * 1
+    lacking = list(study.dosages)[:10]
+    for variant in lacking:
+        study.dosages[variant][study.at("abc")] = np.nan
+    fitted = allele_counts(start(study.write(), STANDARD), *MODEL)
+    shown = fitted.keys() & set(map(variant_id, lacking))
+    assert fitted.keys() - shown
+    require(not shown, f"site d has over 98% of the cases of {len(shown)} rows")
+
+
 @known_issue("a variant's calls are weighed in the whole scan, and not in each privacy group")
 def test_a_dominated_row_is_not_the_difference_of_two_published_ones(start, tmp_path):
     study = Study(tmp_path, sites=10, people=[1200] * 5 + [1000, 800, 20, 20, 20])

@@ -71,14 +71,18 @@ def check_finishes(cluster, release, name, scan_id):
     cluster.run("verify", export)
 
 
-def resume_until(cluster, scan_id, is_done):
+def is_complete(status):
+    return status["state"] == "complete"
+
+
+def resume_until(cluster, scan_id, is_done, may_fall_back=False):
     """The fixture's scans give a site two seconds, which a busy machine can take. A scan that may
     do without it then falls back on its plan of 0.2.0, and stops there."""
 
     def attempt():
         cluster.run("scan", "resume", scan_id)
         status = cluster.outcome(scan_id)
-        causes = ("for over 2s", "lacked some of the disclosure checks")
+        causes = ["for over 2s"] + ["lacked some of the disclosure checks"] * may_fall_back
         assert is_done(status) or any(cause in status["reason"] for cause in causes), status
         return is_done(status) and status
 
@@ -116,7 +120,7 @@ class TestSecondRelease:
             check_finishes(cluster, release, "in_flight", scans["in_flight"])
             for name in ("reduced", "incomplete"):
                 scan_id = scans["stopped"][name]["id"]
-                resume_until(cluster, scan_id, lambda status: status["state"] == "complete")
+                resume_until(cluster, scan_id, is_complete, may_fall_back=name == "reduced")
                 check_finishes(cluster, release, name, scan_id)
 
     def test_its_unfinished_scans_name_a_store_whose_files_are_gone(self, cluster, scans):
