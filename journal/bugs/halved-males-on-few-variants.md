@@ -16,6 +16,6 @@ if one sex is heterozygous and hardly ever homozygous, and has at most 0.7 of th
 people's totals, so linkage cannot inflate it. It reads the store, so it also covers earlier imports, but not a scan that is already planned.
 [Without a column for sex](halved-males-without-sex.md) the bug remains.
 
-**Cost.** Planning a scan of X reads those variants. The analyst learns one fact about the site, which no choice of model changes.
+**Cost.** Planning the first scan of X after a start or a change of data reads those variants. The analyst learns one fact about the site, which no choice of model changes.
 
 **Test.** `tests/e2e/test_halved_males.py`, and the unit tests in `crates/qc/src/halved_males.rs`.

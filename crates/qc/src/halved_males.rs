@@ -66,6 +66,12 @@ impl SexComparison {
         (!groups.is_empty()).then_some(Self(groups))
     }
 
+    /// Returns a digest of whom this compares with whom.
+    pub fn digest(&self) -> cofit_core::Digest {
+        let labels = Vec::from_iter(self.0.iter().map(|group| &group.has_label));
+        cofit_core::Digest::of("cofit sexes", &labels)
+    }
+
     /// Adds every sample's dosage of a variant on the haploid part of X, with NaN for a missing call.
     pub fn add(&mut self, dosages: &[f64]) {
         self.0.iter_mut().for_each(|group| group.add(dosages));

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use cofit_core::{SecureSum, SiteWarning, VariantIndex};
+use cofit_core::{Digest, SecureSum, SiteWarning, VariantIndex};
 use cofit_genotypes::other_model_warning;
 use cofit_protocol::Freeze;
 use cofit_qc::SexComparison;
@@ -48,6 +48,11 @@ pub(super) async fn check_males_by_sex(
         tracing::info!("no allowed column has two sexes, so they were not compared on X");
         return Ok(());
     };
+    let subject = Digest::of("cofit sex comparison", &(manifest.digest, &x, sexes.digest()));
+    let passed = || site.passed_sex_comparison.lock().expect("no holder panicked");
+    if *passed() == Some(subject) {
+        return Ok(());
+    }
     // Males have two copies of the pseudoautosomal regions, and only the list says where those are.
     let (importer, list) = (site.settings.importer.clone(), manifest.list);
     let haploid = match run_blocking(move || importer?.haploid_x(list)).await {
@@ -59,7 +64,11 @@ pub(super) async fn check_males_by_sex(
     for variant in x.clone().step_by(x.len().div_ceil(COMPARED_VARIANTS).max(1)) {
         sexes.add(&site.pool.dosages(manifest, variant).await);
     }
-    let Some(column) = sexes.shows_halved_males() else { return Ok(()) };
+    let Some(column) = sexes.shows_halved_males() else {
+        // A comparison of the whole of X may pass only because of those regions.
+        *passed() = caveat.is_empty().then_some(subject);
+        return Ok(());
+    };
     Err(format!(
         "its males' dosages on chromosome X seem to be halved, as when they are written `0/1`: by \
          its column {column}, one sex has about half of the other's dosages. The site should write \
