@@ -2,12 +2,17 @@
 
 import csv
 import json
+import os
 import re
 import sqlite3
+import subprocess
+import sys
 from contextlib import closing
+from pathlib import Path
 
 import pytest
-from e2e.cluster import NO_ADMISSION, Cluster, synth, until
+from e2e.browser import fetch, sign_in
+from e2e.cluster import COFIT, NO_ADMISSION, Cluster, synth, until
 
 REDUCE = ("--pheno", "height", "--on-site-loss", "reduce", "--site-timeout", "10s")
 
@@ -38,6 +43,8 @@ def damaged(tmp_path_factory):
         cluster.kill("coordinator-1")
         with closing(sqlite3.connect(cluster.state / "ledger/ledger.sqlite")) as db, db:
             db.execute("DROP TRIGGER IF EXISTS entries_never_change")
+            db.execute("ATTACH ? AS sound", [str(cluster.state / "sound.sqlite")])
+            db.execute("CREATE TABLE sound.bodies AS SELECT sequence, body FROM entries")
             (entry,) = db.execute(
                 "UPDATE entries SET body = zeroblob(length(body)) WHERE name LIKE ? "
                 "RETURNING sequence",
@@ -62,3 +69,32 @@ def test_the_export_of_a_stopped_scan_names_the_damage_and_invents_no_count(dama
     assert "may lack published rows" in done.stderr
     report = cluster.run("scan", "report", scan, "--out", tmp_path / "report.html", check=False)
     assert report.returncode != 0
+
+
+def test_python_connects_with_a_warning_and_finds_a_scan(damaged):
+    cluster, notice, scan, _, _ = damaged
+    code = f"import cofit; print(cofit.connect({str(cluster.profile)!r}).scan({scan!r}).id)"
+    source = Path(__file__).parents[2] / "python/src"
+    env = {**os.environ, "COFIT_BIN": str(COFIT.absolute()), "PYTHONPATH": str(source)}
+    done = subprocess.run([sys.executable, "-c", code], env=env, capture_output=True, text=True)
+    assert done.stdout.strip() == scan and notice in done.stderr, done.stderr
+
+
+def test_the_web_page_serves_a_stopped_scan_once_the_ledger_is_repaired(damaged):
+    """This ends the damage, so it is the module's last test."""
+    cluster, _, _, _, scan = damaged
+    address, secret = sign_in(cluster)
+
+    def download():
+        ticket = fetch(f"{address}/api/ticket", secret, "POST")[1].decode()
+        return fetch(f"{address}/download/{scan}/results.tsv.gz?ticket={ticket}")
+
+    until(lambda: b"may have held rows" in download()[1], "the page to name the damage")
+    with closing(sqlite3.connect(cluster.state / "ledger/ledger.sqlite", timeout=60)) as db, db:
+        db.execute("DROP TRIGGER IF EXISTS entries_never_change")
+        db.execute("ATTACH ? AS sound", [str(cluster.state / "sound.sqlite")])
+        db.execute(
+            "UPDATE entries SET body = bodies.body FROM sound.bodies "
+            "WHERE bodies.sequence = entries.sequence AND bodies.body != entries.body"
+        )
+    until(lambda: download()[0] == 200, "the page to serve the scan", interval_s=0.5)

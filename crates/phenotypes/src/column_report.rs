@@ -14,7 +14,7 @@ use crate::coding::TraitCoding;
 use crate::evaluate::{evaluate, meets};
 use crate::limits::{MAX_LEVELS, MAX_SITE_LEVEL_VALUES, MAX_SITE_LEVELS, MIN_SAMPLES};
 use crate::model::{has_values, indicator, values};
-use crate::table::{TableErrorKind, label_of};
+use crate::table::{LabelDoubt, TableErrorKind, label_of};
 use crate::{PhenotypeTable, TableError, offsets};
 
 /// The share of a site's people with the trait who may lack one covariate without a notice.
@@ -51,6 +51,8 @@ pub(crate) struct PrivateCounts {
     /// For each of the [`excluded_labels`], whether anybody has it. A column of many values counts as
     /// having every label, since such a label could name a person.
     pub has_excluded: Vec<bool>,
+    /// For each of [`LabelDoubt::all`], whether it applies to anybody.
+    pub has_doubt: Vec<bool>,
 }
 
 impl ColumnReport {
@@ -88,8 +90,12 @@ impl ColumnReport {
                 return Err(table.error(TableErrorKind::ManySiteLevels(name.clone())));
             }
         }
-        table.check_doubtful_labels(samples, analysis)?;
+        // The error names the site, so a label that only a few people have is left to the secure sum.
+        table.check_doubtful_labels(samples, analysis, MIN_SAMPLES)?;
         let mut private = PrivateCounts::default();
+        for doubt in LabelDoubt::all(analysis) {
+            private.has_doubt.push(table.has_doubt(&doubt, samples, 1)?);
+        }
         if let Some(males) = &analysis.males {
             let males = indicator(table, samples, males)?.into_iter().filter(|&is| is == 1.0);
             private.males = males.take(MIN_SAMPLES).count();

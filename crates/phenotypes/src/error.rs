@@ -73,6 +73,12 @@ pub enum ModelError {
          have at every site. Merge its rare levels, set them to NA, or pass it to --site-cat-covar"
     )]
     RareLevel(String),
+    /// A few people have a label that their site must declare. The text describes it, but no site.
+    #[error(
+        "at one or more sites, {0}. So few people are concerned that no site is named: ask each \
+         site's operator to look for \"undeclared label\" in the gateway's log"
+    )]
+    RareDoubtfulLabel(String),
     /// The named categorical covariate has too many levels.
     #[error(
         "the categorical covariate {0} has over {MAX_LEVELS} levels. Merge some, or pass it to \

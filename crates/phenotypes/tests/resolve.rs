@@ -204,3 +204,57 @@ fn padding_inside_quotes_is_no_part_of_a_label() {
     assert_eq!(count_analysed(&labels, "", &with_filter("c=a")), Ok(4));
     assert_eq!(count_analysed(&["\" 9\"", "\"10\""], "", &with_filter("c<10")), Ok(6));
 }
+
+#[test]
+fn rs_missing_level_must_be_declared() {
+    let analysis = Analysis { categorical: vec!["c".into()], ..analysis(&[]) };
+    let count = |recode| count_analysed(&["\"a   \"", "\"<NA>\""], recode, &analysis);
+    assert!(count("").unwrap_err().contains("`c <NA>=NA`"));
+    assert_eq!((count("c <NA>=NA"), count("c <NA>=<NA>")), (Ok(6), Ok(12)));
+}
+
+/// Resolves `analysis` at three sites of twelve, whose column `c` has 0 and 1, except that one person at
+/// the site `holder` has the label `rare`.
+fn with_rare_label(holder: usize, rare: &str, analysis: &Analysis) -> Result<(), ModelError> {
+    let samples: &Vec<String> = &(0..12).map(|i| format!("p{i}")).collect();
+    let sites = local_sums(3).into_iter().enumerate().map(|(index, mut sum)| async move {
+        let label = |i| if (index, i) == (holder, 0) { rare } else { ["0", "1"][i % 2] };
+        let lines: String = (0..12).map(|i| format!(";p{i} 1 {}", label(i))).collect();
+        let table = table(&format!("IID y c{lines}")).unwrap();
+        let site = format!("s{index}").as_str().into();
+        resolve_model(&table, &site, samples, analysis, &mut sum).await.map(drop)
+    });
+    let mut all = block_on(join_all(sites));
+    assert!(all.iter().all(|one| *one == all[0]), "the sites disagree");
+    all.remove(0)
+}
+
+#[test]
+fn the_error_for_one_persons_doubtful_label_is_the_same_whichever_site_has_it() {
+    let males = Some(cofit_core::ColumnValue { column: "c".into(), label: "1".into() });
+    let by_sex = Analysis { males, ..analysis(&[]) };
+    for (rare, analysis) in [("2", &by_sex), ("refused", &by_sex), ("NONE", &with_filter("c!=1"))] {
+        let error = with_rare_label(0, rare, analysis).unwrap_err();
+        assert!(error.to_string().contains("recode.txt"), "{error}");
+        assert_eq!(with_rare_label(2, rare, analysis), Err(error));
+        assert_eq!(with_rare_label(0, "0", analysis), Ok(()));
+    }
+}
+
+#[test]
+fn the_kept_copy_of_a_scan_that_has_begun_needs_no_declaration() {
+    let present = table("IID y c;p 1 a;q 0 NONE;r 1 b").unwrap();
+    let kept = cofit_phenotypes::TableCopy::of(&present).into_table().unwrap();
+    let resolves = |table| {
+        let (site, mut sum, analysis) = ("s".into(), local_sums(1).remove(0), with_filter("c!=a"));
+        block_on(cofit_phenotypes::resolve_model_again(
+            table,
+            &site,
+            &samples(),
+            &analysis,
+            &mut sum,
+        ))
+    };
+    assert!(resolves(&present).is_err());
+    resolves(&kept).unwrap();
+}

@@ -19,6 +19,8 @@ use crate::lock;
 use crate::plot_index::PlotIndex;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a stuck replica asks whether the ledger is repaired. Each question costs a ledger write.
+const REPAIR_POLL_INTERVAL: Duration = Duration::from_secs(3);
 /// The pause after summarising a running scan, as a multiple of the time that it took. A summary
 /// reads every row, and this limits it to about 5% of a core.
 const SUMMARY_PAUSE_FACTOR: u32 = 20;
@@ -105,7 +107,8 @@ impl ScanReplica {
         self.is_refused.store(matches!(failure, Some(Error::Rejected(_))), Ordering::Relaxed);
     }
 
-    /// Loads the scan, and then polls for changes. It never returns: drop the future to stop it.
+    /// Loads the scan, and then polls for changes. It returns only if the replica must be made again
+    /// after a repair of the ledger. Otherwise, drop the future to stop it.
     pub(crate) async fn keep_updated(&self, budget: &CacheBudget, client: LocalClient) {
         let client = LocalClient { analyst: self.viewer.clone(), ..client };
         let mut updater = loop {
@@ -122,6 +125,10 @@ impl ScanReplica {
             if matches!(outcome, Err(Error::Untrusted(_))) {
                 // A record failed verification, and continuing would leave a gap in the rows.
                 return std::future::pending().await;
+            }
+            if matches!(outcome, Err(Error::MayLackRows)) {
+                // A repair can bring back plans and batches from before those that have been read.
+                return updater.wait_for_repair(&self.id).await;
             }
             sleep(POLL_INTERVAL).await;
         }
@@ -184,6 +191,16 @@ impl ReplicaUpdater {
             self.is_summary_stale = false;
         }
         Ok(())
+    }
+
+    /// Waits until no damage to the ledger may hide rows of the scan.
+    async fn wait_for_repair(&mut self, id: &ScanId) {
+        loop {
+            sleep(REPAIR_POLL_INTERVAL).await;
+            if snapshot(&mut self.client, id).await.is_ok_and(|now| !now.may_lack_rows) {
+                return;
+            }
+        }
     }
 
     /// Takes a new snapshot if the scan's status has changed. The status is checked first, because

@@ -5,11 +5,14 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Literal
 
-from ._program import CofitError, Program, StrPath, find_program
+from ._program import CofitError, Program, StrPath, find_program, warn
 from ._records import ScanStatus, Trait, parse
 from ._scan import Scan
 
 Names = str | Sequence[str]
+
+# A coordinator whose ledger is damaged refuses the list with these words, but serves each scan.
+DOUBTFUL_LIST = "the list of scans may lack some"
 
 
 class Consortium:
@@ -88,5 +91,10 @@ def connect(profile: StrPath | None = None) -> Consortium:
     if not profile:
         raise CofitError("no profile was given; pass your analyst.toml, or set COFIT_PROFILE")
     consortium = Consortium(Program(find_program(), Path(profile).expanduser().absolute()))
-    consortium.scans()
+    try:
+        consortium.scans()
+    except CofitError as error:
+        if DOUBTFUL_LIST not in str(error):
+            raise
+        warn(str(error), stacklevel=2)
     return consortium

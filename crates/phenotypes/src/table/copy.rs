@@ -41,6 +41,7 @@ impl TableCopy {
     pub fn into_table(self) -> Result<PhenotypeTable, TableError> {
         let files = self.files.into_iter().map(|(path, text)| (path.into(), text.into_bytes()));
         let recode = self.recode.map(|(path, bytes)| (path.into(), bytes));
-        PhenotypeTable::new(files.collect(), recode, self.families)
+        let table = PhenotypeTable::new(files.collect(), recode, self.families)?;
+        Ok(PhenotypeTable { is_copy: true, ..table })
     }
 }

@@ -51,11 +51,11 @@ pub(crate) enum TableErrorKind {
     )]
     Identifying(String),
     #[error(
-        "column {0} has the label NONE, which plink2 writes for a missing value. The site adds the \
-         line `{0} NONE=NA` to recode.txt, beside its phenotype file, or `{0} NONE=NONE` if it is a \
-         true label. Then submit the scan again"
+        "column {column} has the label {label}, which {program} writes for a missing value. The site \
+         adds the line `{column} {label}=NA` to recode.txt, beside its phenotype file, or \
+         `{column} {label}={label}` if it is a true label. Then submit the scan again"
     )]
-    UndeclaredNone(String),
+    UndeclaredNoCategory { column: String, label: &'static str, program: &'static str },
     #[error(
         "column {0} has several labels besides that of the males, and all would count as female. The \
          site declares the one for an unknown sex with a line like `{0} 0=NA` in recode.txt, beside \

@@ -18,6 +18,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 pub(crate) use self::cell::{MAX_ABS_VALUE, label_of, number};
 pub use self::copy::TableCopy;
+pub(crate) use self::doubtful_labels::LabelDoubt;
 pub use self::error::TableError;
 pub(crate) use self::error::TableErrorKind;
 pub(crate) use self::file::TableFile;
@@ -49,6 +50,8 @@ pub struct PhenotypeTable {
     /// Whether each line of each file belongs to somebody who may be analysed, or nothing if that is
     /// not known.
     is_needed: Vec<Vec<bool>>,
+    /// Whether it was made from the [`TableCopy`] that is kept for a scan that has begun.
+    is_copy: bool,
     parsed: numbers::ParsedColumns,
     last_matches: Mutex<Option<Arc<SampleMatches>>>,
 }
@@ -97,6 +100,7 @@ impl PhenotypeTable {
             names: names.cloned().collect(),
             recodings,
             is_needed: Vec::new(),
+            is_copy: false,
             recode,
             families,
             ids_are_sound: files.iter().try_for_each(TableFile::check_ids),

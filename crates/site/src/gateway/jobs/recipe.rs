@@ -3,6 +3,7 @@
 //! disclosure checks.
 
 use cofit_core::{Analysis, Family, NamedVariant, Policy, SecureSum, SiteSet, VariantIndex};
+use cofit_phenotypes::ModelError;
 use cofit_protocol::history::Recipe;
 
 use super::columns::{SiteData, is_registered};
@@ -66,6 +67,11 @@ pub(super) async fn resolve(
     } else {
         cofit_phenotypes::resolve_model_again(table, name, samples, analysis, sum).await
     };
+    if matches!(model, Err(ModelError::RareDoubtfulLabel(_)))
+        && let Err(error) = table.check_own_labels(samples, analysis)
+    {
+        tracing::warn!("a scan failed for an undeclared label at this site: {error}");
+    }
     let list = (!analysis.conditioning.is_empty()).then_some(data.manifest.list);
     Ok(Recipe { model: model.map_err(|e| e.to_string())?, separations: Vec::new(), list })
 }
