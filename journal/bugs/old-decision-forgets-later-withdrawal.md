@@ -1,6 +1,6 @@
 # An old disk's decision cancelled a later, true withdrawal
 
-**Status.** Fixed.
+**Status.** Fixed. [Two narrower cases](returning-disk-cancels-withdrawal.md) remain.
 
 **Found by.** An outside test of the operator's tools.
 

@@ -1,12 +1,14 @@
 """A node that restarts during a rotation goes on with its old key, for as long as that is good."""
 
+import re
 import shutil
+import time
 from pathlib import Path
 
 import pytest
-from e2e.cluster import until
+from e2e.cluster import COFIT, cofit, until
 from e2e.settings import amend, settings_of
-from known_issues.support import HEIGHT, backup, finish, public_key, roll_back
+from known_issues.support import HEIGHT, backup, finish, new_key, public_key, roll_back
 
 from .support import restart
 from .test_charter import charter, rotate
@@ -90,7 +92,11 @@ def test_a_gateway_on_a_disk_from_the_middle_of_a_finished_rotation_takes_its_ne
 
 def test_a_coordinator_that_goes_back_to_the_middle_of_a_rotation_takes_its_new_key(cluster):
     begin_rotation(cluster, COORDINATOR)
-    old_ledger = backup(cluster)
+    old_ledger, unaware = (
+        backup(cluster),
+        Path(shutil.copy(cluster.profile, cluster.state / "b.toml")),
+    )
+    amend(unaware, charter=shutil.copy(cluster.hub, cluster.state / "unaware.toml"))
     saved = {path: path.read_bytes() for path in (*copies(cluster, COORDINATOR), cluster.hub)}
     accept(cluster, LATE, cluster.hub)
     replace(Path(settings_of(cluster.profile)["charter"]), cluster.hub)
@@ -103,7 +109,28 @@ def test_a_coordinator_that_goes_back_to_the_middle_of_a_rotation_takes_its_new_
     for path, contents in saved.items():
         path.write_bytes(contents)
     cluster.start(COORDINATOR)
-    until(lambda: "it was rolled back" in cluster.log(COORDINATOR), "the sites", timeout=60)
+
+    def is_noticed():
+        # An analyst who still trusts the old key keeps connecting meanwhile.
+        cofit("doctor", unaware, check=False)
+        return "it was rolled back" in cluster.log(COORDINATOR)
+
+    until(is_noticed, "the sites to connect", timeout=60, interval_s=0.5)
+
+
+def test_a_strangers_refusals_do_not_make_a_coordinator_switch(cluster, tmp_path):
+    begin_rotation(cluster, COORDINATOR)
+    restart(cluster, COORDINATOR)
+    finish(cluster, *HEIGHT)
+    stranger, other = Path(shutil.copy(cluster.profile, tmp_path)), tmp_path / "other.toml"
+    key = new_key(tmp_path / "other.key")
+    first = (cluster.state / "charter.toml").read_text()
+    other.write_text(re.sub(r"(?s)(\[\[coordinators\]\].*?)ed25519:\w+", rf"\1{key}", first, 1))
+    amend(stranger, charter=other, key=settings_of(cluster.profile)["key"])
+    for _ in range(2):
+        assert "wrong key" in cofit("doctor", stranger, check=False).stdout
+        time.sleep(5.5)
+    assert SWITCH not in cluster.log(COORDINATOR)
 
 
 def test_a_gateway_whose_old_key_is_revoked_while_it_is_stopped_takes_its_new_key(cluster):
@@ -172,3 +199,14 @@ def test_a_site_may_accept_its_new_name_before_the_coordinator_has_it(cluster, t
     for site in ("site02", LATE):
         accept(cluster, site, draft)
     cluster.run("freeze", "--variants", cluster.state / "variants.tsv")
+
+
+def test_a_renamed_gateway_starts_again_although_its_program_was_replaced(cluster, tmp_path):
+    program = Path(shutil.copy(COFIT, tmp_path))
+    cluster.kill(GATEWAY)
+    cofit("local", "start", "--state", cluster.state, GATEWAY, program=program)
+    program.unlink()
+    starts = cluster.log(GATEWAY).count("starting version")
+    rename(cluster, "site01", "north")
+    accept(cluster, "site01", cluster.hub)
+    until(lambda: cluster.log(GATEWAY).count("starting version") > starts, "a start", timeout=60)

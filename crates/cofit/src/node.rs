@@ -146,8 +146,11 @@ async fn until_renamed(Membership { charter, identity, .. }: Membership) {
 /// Replaces this process by the same command, since all of a gateway's state has the site's name.
 /// It returns only if that fails.
 fn start_again() -> anyhow::Error {
-    let run = |program| Command::new(program).args(std::env::args_os().skip(1)).exec();
-    let error = std::env::current_exe().map_or_else(|error| error, run);
+    let mut words = std::env::args_os();
+    // The program's file may have been replaced since it started.
+    let program = std::env::current_exe().ok().filter(|path| path.exists());
+    let mut command = Command::new(program.unwrap_or("/proc/self/exe".into()));
+    let error = command.arg0(words.next().unwrap_or_default()).args(words).exec();
     anyhow::Error::new(error).context("the site has been renamed; start its gateway again")
 }
 

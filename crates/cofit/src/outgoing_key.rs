@@ -6,6 +6,8 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -90,15 +92,22 @@ impl OutgoingKey {
     }
 
     /// Returns what must be shown each handshake, so that a stale copy is noticed.
-    pub(crate) fn observer(&self) -> HandshakeObserver {
+    pub(crate) fn observer(&self, charter: Live<CharterChain>) -> HandshakeObserver {
         let (resumed, is_refused) = (self.resumed, self.is_refused.clone());
-        let refused_since = Mutex::new(None);
+        let (refused_since, has_site_linked) = (Mutex::new(None), AtomicBool::new(false));
         Arc::new(move |outcome| {
             let mut since = refused_since.lock().expect("no holder panicked");
             match outcome {
-                Ok(_) => *since = None,
+                Ok(link) => match charter.get().user_of(&link.peer) {
+                    // Anybody can refuse a coordinator's key, so one site's link outweighs that.
+                    Some(("site", _)) => has_site_linked.store(true, Relaxed),
+                    // An analyst may not have heard that the key is retired.
+                    Some(("analyst", _)) => {}
+                    _ => *since = None,
+                },
                 Err(error) if resumed.is_some_and(|key| is_refusal_of(error, key)) => {
-                    if since.get_or_insert_with(Instant::now).elapsed() >= MIN_REFUSED_TIME {
+                    let refused_for = since.get_or_insert_with(Instant::now).elapsed();
+                    if refused_for >= MIN_REFUSED_TIME && !has_site_linked.load(Relaxed) {
                         is_refused.set(true);
                     }
                 }

@@ -100,7 +100,9 @@ impl NodeFiles {
 
     /// Returns what must be shown the handshakes in which the key in use was presented.
     pub(crate) fn observer(&self) -> HandshakeObserver {
-        self.outgoing.as_ref().map_or(Arc::new(|_| ()), OutgoingKey::observer)
+        self.outgoing
+            .as_ref()
+            .map_or(Arc::new(|_| ()), |outgoing| outgoing.observer(self.charter.clone()))
     }
 
     fn new(charter_path: PathBuf, key_path: PathBuf, membership: &Membership) -> Self {
@@ -265,7 +267,8 @@ impl NodeFiles {
         if self.installed_identity.get().public() != new {
             self.installed_identity.set(installed.clone());
         }
-        let is_stale = self.outgoing.as_ref().is_some_and(|outgoing| outgoing.is_stale(old));
+        let is_stale = self.outgoing.as_ref().is_some_and(|outgoing| outgoing.is_stale(old))
+            && self.charter.get().holder_of(&new).is_some();
         if !is_stale && let Err(why_not) = self.check_switch(old, new) {
             self.outgoing.as_mut().map_or(Ok(()), |outgoing| outgoing.keep(&in_use, &installed))?;
             return Err(why_not);

@@ -224,3 +224,18 @@ fn plinks_family_0_is_not_the_end_of_an_id() {
     assert_eq!(left_out("b 0\n"), Some((vec![2], false)));
     assert_eq!(left_out("0\n"), None);
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the person is analysed")]
+fn a_withdrawal_that_is_listed_again_outlives_a_decision_on_another_disk() {
+    let (mut copy, earlier_disk) = (WithdrawalCopy::default(), Site::listing("a\n"));
+    earlier_disk.write("");
+    assert_eq!(earlier_disk.agree(&mut copy), [0]);
+    let later_disk = Site::listing("");
+    assert_eq!(later_disk.agree(&mut copy), [0]);
+    later_disk.list.forget("a").unwrap();
+    earlier_disk.write("a\n");
+    assert_eq!(earlier_disk.agree(&mut copy), [0]);
+    assert_eq!(later_disk.agree(&mut copy), [0], "the person is analysed");
+}
