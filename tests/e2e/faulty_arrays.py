@@ -165,6 +165,16 @@ def males_on_x(array, second_copy):
     return edited(array, male, lambda _, record: record.chromosome == "X")
 
 
+def short_x(population, start=890, markers=60):
+    """The real people, as women, at neighbouring variants of X."""
+    real = read_example("unphased.vcf.gz")
+    on_x = [record for record in population.panel if record.chromosome == "X"]
+    return [
+        replace(record, haplotypes=real[record.position - OFFSETS["X"], record.ref, record.alt])
+        for record in on_x[start : start + markers]
+    ]
+
+
 def halved_males(array):
     return males_on_x(array, lambda _: 0)
 

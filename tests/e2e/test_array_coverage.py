@@ -173,6 +173,16 @@ def test_halved_males_are_found_where_the_major_allele_is_first(imputation):
     assert imputation.warnings(major_first(arrays.males_on_x(imputation.clean, lambda x: x))) == []
 
 
+def test_women_on_a_short_x_with_the_major_allele_first_are_imputed(imputation):
+    on_20 = [record for record in imputation.population.real if record.chromosome == "20"]
+    short = edited(arrays.short_x(imputation.population), Record.swapped, is_major)
+    assert "halved" not in imputation.run(on_20 + short).stderr
+
+
+def is_major(_, record):
+    return record.haplotypes.mean() > 0.5
+
+
 def test_the_advice_on_phasing_works_with_haploid_males(imputation, tmp_path):
     array = edited(arrays.males_on_x(imputation.clean, lambda x: x), unphased)
     path = write_vcf(tmp_path / "array.vcf", array)

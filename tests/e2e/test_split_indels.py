@@ -92,3 +92,24 @@ def test_the_row_is_that_of_the_pooled_fit(scanned, variant):
 
 def test_only_the_site_whose_file_leaves_it_open_is_named(scanned):
     assert [notice[:7] for notice in scanned[2] if "another record" in notice] == ["site c:"]
+
+
+def test_a_converted_bed_is_read_as_the_bed_is(tmp_path):
+    study = Study(tmp_path, [*snps(30), RARE, RARE_WRONG_CALL], sites=3)
+    major = [*snps(30)[::3], RARE, RARE_WRONG_CALL]
+    study.dosages |= {variant: 2 - study.dosages[variant] for variant in major}
+    study.write(own_genotypes="ab")
+    for site, export in [("a", ["--make-pgen"]), ("b", ["--export", "vcf", "bgz", "id-paste=iid"])]:
+        others = {}
+        for variant, carriers, wrong_calls in [(RARE, 1, 0), (RARE_WRONG_CALL, 5, 1)]:
+            own = study.dosages[variant][study.at(site)]
+            others[longer(variant)] = third = np.zeros(300)
+            third[np.flatnonzero(own == 1)[:carriers]] = 1
+            third[np.flatnonzero(own == 2)[:wrong_calls]] = 1
+        source = write(study, site, others, tmp_path / "source.vcf.gz", swapped=major)
+        plink2("--vcf", source, "--make-bed", "--out", tmp_path / site)
+        plink2("--bfile", tmp_path / site, *export, "--out", study.file("genotypes", site))
+    with Cluster(study.data, tmp_path / "state", NO_ADMISSION) as cluster:
+        rows = read_results(cluster.scan(*MODEL.arguments()))
+    assert [row["STATUS"] for row in rows] == ["OK"] * 32
+    assert not study.first_wrong(rows)

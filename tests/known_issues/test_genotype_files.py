@@ -1,7 +1,10 @@
 """An estimate counts the right allele in the right people, or leaves a doubtful record out."""
 
 import numpy as np
+from e2e.cluster import until
 from e2e.cohorts import export
+from e2e.faulty_arrays import short_x
+from e2e.test_faulty_arrays import Imputation
 from oracle import Variant
 
 from .marker import known_issue, require
@@ -115,6 +118,33 @@ def halve_males(tmp_path, first_halved, variants=200):
 @known_issue("on a few variants, females are never homozygous either")
 def test_halved_males_of_unknown_sex_are_not_used(start, tmp_path):
     halve_males(tmp_path, first_halved=0, variants=10).start_and_check(start)
+
+
+@known_issue("0 beside 1 can mean a male")
+def test_women_of_unknown_sex_and_another_ancestry_are_not_declined(start, tmp_path):
+    on_x = snps(60, "X", 5_000_000)
+    study = Study(tmp_path, snps(30) + on_x, sites=3)
+    is_unknown = np.arange(900) < 60
+    study.table["sex"] = np.where(is_unknown, 0, 1)
+    for variant in on_x:
+        study.dosages[variant] = 1.0 * study.random.binomial(2, np.where(is_unknown, 0.08, 0.2))
+    cluster = start(study.write())
+    scan = cluster.submit(*MODEL.arguments())
+
+    def is_complete():
+        status = cluster.scan_status(scan)
+        require("by its column" not in str(status), "a site of women declined its sound X")
+        return status["state"] == "complete"
+
+    until(is_complete, "the scan's end")
+
+
+@known_issue("a short stretch has few haplotypes")
+def test_women_on_a_short_x_are_imputed(tmp_path):
+    imputation = Imputation(tmp_path)
+    on_20 = [record for record in imputation.population.real if record.chromosome == "20"]
+    done = imputation.run(on_20 + short_x(imputation.population))
+    require("was not imputed" not in done.stderr, "a sound X was left out")
 
 
 @known_issue("a .bed has no checksum, and no fix is known")

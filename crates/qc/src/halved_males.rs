@@ -113,9 +113,15 @@ impl Group {
             // PLINK's 0 is an unknown sex, so 0 is never compared with 2.
             pairs.push(["1", "2"]);
             pairs.extend((count("0") > count("2")).then_some(["0", "1"]));
+            // Beside 0 or 2, -1 is an unknown sex.
+            pairs.extend((count("0").max(count("2")) < MIN_PEOPLE).then_some(["-1", "1"]));
         } else {
             let mut sexes = Vec::from_iter(counts.keys().copied());
             sexes.retain(|label| !NO_SEX.split(' ').any(|unknown| unknown == *label));
+            if count("f").max(count("m")) >= MIN_PEOPLE {
+                // The other sex is a letter too, in any language. A word is a non-answer.
+                sexes.retain(|label| label.chars().count() == 1);
+            }
             sexes.sort_by_key(|&label| Reverse(count(label)));
             pairs.extend(sexes.first_chunk::<2>());
         }
@@ -239,7 +245,9 @@ mod tests {
 
     #[test]
     fn any_two_labels_show_halved_males() {
-        for labels in [["1", "2"], ["1", "0"], ["0", "1"], ["MALE", "FEMALE"], ["Homme", "Femme"]] {
+        let numbers = [["1", "2"], ["1", "0"], ["0", "1"], ["1", "-1"], ["-1", "1"]];
+        let words = [["MALE", "FEMALE"], ["Homme", "Femme"], ["H", "F"], ["M", "W"]];
+        for labels in numbers.into_iter().chain(words) {
             for (copies, is_halved) in [(1.0, true), (2.0, false)] {
                 let dosages = |u| [copies * f64::from(u < 0.3), female(u)];
                 let is_flagged = is_flagged_with(|p, u| (labels[p % 2], dosages(u)[p % 2]));
@@ -250,8 +258,15 @@ mod tests {
 
     #[test]
     fn women_of_unknown_sex_and_another_ancestry_are_not_taken_for_males() {
-        for labels in [["1", "2", "0"], ["M", "F", "unknown"], ["2", "2", "0"], ["F", "f", "U"]] {
-            let has_males = !labels[0].eq_ignore_ascii_case(labels[1]);
+        for labels in [
+            ["1", "2", "0"],
+            ["M", "F", "unknown"],
+            ["2", "2", "0"],
+            ["F", "f", "U"],
+            ["female", "F", "declined"],
+            ["1", "2", "-1"],
+        ] {
+            let has_males = plain_label(labels[0]) != plain_label(labels[1]);
             assert!(!is_flagged_with(|p, u| match p % 2 {
                 0 if has_males => (labels[0], 2.0 * f64::from(u < 0.3)),
                 1 if p < 200 => (labels[2], f64::from(u < 0.1)),

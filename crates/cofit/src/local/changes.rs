@@ -12,7 +12,7 @@ use cofit_site::StoreImporter;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::init::{SiteInputs, find_site_genotypes, find_sites, variant_list};
+use super::init::{SiteInputs, find_site_genotypes, find_sites, find_sites_except, variant_list};
 use super::panel::find_haplotypes;
 use super::{LocalCluster, LocalNode, NodeRole};
 use crate::config::{self, GatewayConfig, Loaded};
@@ -87,8 +87,21 @@ impl LocalCluster {
             return Ok(());
         }
         self.stop()?;
-        let (mut sites, model) = (find_sites(data)?, self.panel_model()?);
+        let mut without_files = Vec::new();
+        for site in self.gateways().filter_map(|node| node.site.as_ref()) {
+            let folder = data.join("sites").join(site);
+            if find_site_genotypes(&folder)?.is_none()
+                && find_haplotypes(&folder, "array").is_none()
+            {
+                without_files.push(folder);
+            }
+        }
+        let (mut sites, model) = (find_sites_except(data, &without_files)?, self.panel_model()?);
         sites.retain(|site| self.gateways().any(|node| node.site.as_ref() == Some(&site.name)));
+        // A site that has removed its files keeps its store, unless a new list needs them.
+        if !without_files.is_empty() && self.new_variant_list(&sites, model.as_ref())?.is_some() {
+            find_sites(data)?;
+        }
         self.update_variant_list(&sites, model.as_ref())?;
         sites.par_iter().try_for_each(|site| self.import(site, model.as_ref()).map(drop))
     }
@@ -171,17 +184,26 @@ impl LocalCluster {
         sites: &[SiteInputs],
         model: Option<&Model>,
     ) -> Result<()> {
+        if let Some(list) = self.new_variant_list(sites, model)? {
+            eprintln!("the variant list has changed, so every site imports again");
+            self.stop()?;
+            list.write_tsv(&self.variants_path())?;
+        }
+        Ok(())
+    }
+
+    /// Returns the list that these `sites` call for, if it is not the cluster's.
+    fn new_variant_list(
+        &self,
+        sites: &[SiteInputs],
+        model: Option<&Model>,
+    ) -> Result<Option<VariantList>> {
         let (data, old_list) =
             (&self.node_list.data, VariantList::read_tsv(&self.variants_path())?);
         let (old_digest, mut list) = (old_list.digest(), variant_list(data, sites, model)?);
         if !data.join("variants.tsv").exists() {
             list = VariantList::union(&[old_list, list]);
         }
-        if list.digest() != old_digest {
-            eprintln!("the variant list has changed, so every site imports again");
-            self.stop()?;
-            list.write_tsv(&self.variants_path())?;
-        }
-        Ok(())
+        Ok((list.digest() != old_digest).then_some(list))
     }
 }

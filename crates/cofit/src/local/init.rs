@@ -127,6 +127,11 @@ pub(super) fn find_site_genotypes(folder: &Path) -> Result<Option<Vec<PathBuf>>>
 
 /// Finds the input files in each folder of `data/sites`, in the order of the folders' names.
 pub(super) fn find_sites(data: &Path) -> Result<Vec<SiteInputs>> {
+    find_sites_except(data, &[])
+}
+
+/// Returns the sites in `data` whose folders are not among those `left_out`.
+pub(super) fn find_sites_except(data: &Path, left_out: &[PathBuf]) -> Result<Vec<SiteInputs>> {
     let site = |folder: PathBuf| {
         let name = folder.file_name().unwrap_or_default().to_string_lossy().into_owned();
         let phenotypes =
@@ -140,7 +145,11 @@ pub(super) fn find_sites(data: &Path) -> Result<Vec<SiteInputs>> {
         let exclude = Some(folder.join("exclude.txt")).filter(|path| path.exists());
         Ok(SiteInputs { name, genotypes, array, exclude, phenotypes })
     };
-    site_folders(data)?.into_par_iter().map(site).collect()
+    site_folders(data)?
+        .into_par_iter()
+        .filter(|folder| !left_out.contains(folder))
+        .map(site)
+        .collect()
 }
 
 /// Returns `data/variants.tsv` if it exists. Otherwise it returns the union of the sites' variants,

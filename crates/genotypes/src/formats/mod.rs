@@ -81,6 +81,11 @@ trait VariantSource: Send + Sync {
     /// Makes a reader for one thread.
     fn reader(&self) -> Box<dyn DosageReader + '_>;
 
+    /// Returns whether the file claims that its first alleles are the genome's REF.
+    fn states_ref(&self) -> bool {
+        false
+    }
+
     /// Prepares the file for random access, if that would otherwise be slow. It may write a
     /// temporary copy in the given folder.
     fn prepare_to_seek(&mut self, _scratch: &Path) -> Result<(), InputError> {
@@ -231,6 +236,11 @@ impl GenotypeFile {
 
     pub(crate) fn list(&self, visit: VariantVisitor) -> Result<(), InputError> {
         self.source.list(visit)
+    }
+
+    /// A BED or a BGEN does not state REF, and plink2 marks it as provisional in what it makes of one.
+    pub(crate) fn states_ref(&self) -> bool {
+        self.source.states_ref()
     }
 
     pub(crate) fn reader(&self) -> Box<dyn DosageReader + '_> {

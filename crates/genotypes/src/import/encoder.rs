@@ -12,7 +12,7 @@ use super::third_alleles::{SplitAllele, ThirdAllele};
 use super::warnings::within;
 use crate::formats::{DosageReader, Locator, OddRecord};
 use crate::store::EncodedChunk;
-use crate::{Dosages, GenotypeFormat, InputError, VariantList};
+use crate::{Dosages, InputError, VariantList};
 
 /// Two records contradict each other if they differ by more than half an allele for over this share,
 /// in percent, of the people who carry the minor allele in either. Two probes for one SNP agree far
@@ -139,12 +139,10 @@ impl RecordReader<'_> {
         }
         let third_alleles = self.site.third_alleles[file].of(record);
         if !third_alleles.is_empty() {
-            let format = self.site.files[file].format;
-            let states_ref = !matches!(format, GenotypeFormat::Bed | GenotypeFormat::Bgen);
             match without_alleles(
                 dosages,
                 record.swapped,
-                states_ref,
+                self.site.files[file].states_ref(),
                 third_alleles,
                 reader.as_mut(),
             )? {

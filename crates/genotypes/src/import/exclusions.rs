@@ -33,7 +33,8 @@ impl Exclusions {
         let mut exclusions = Self { palindromic, ..Self::default() };
         let text = text.trim_start_matches('\u{feff}');
         // A number could be a variant's ID, so no other chromosome can be named.
-        let is_x = |line: &str| ["X", "chrX"].iter().any(|x| line.trim().eq_ignore_ascii_case(x));
+        // The case matters, because R gives a vector the header `x`.
+        let is_x = |line: &str| ["X", "chrX"].contains(&line.trim());
         exclusions.whole_x = text.lines().any(is_x);
         for name in text.split_whitespace() {
             if let [chromosome, position, reference, alternate] =
@@ -87,6 +88,7 @@ mod tests {
             })
         };
         assert_eq!(excluded("rs2\nX\r\n"), [false, true]);
+        assert_eq!(excluded("x\nrs2\n"), [false, false]);
         assert_eq!(excluded("X rs2\n1\n"), [false, false]);
     }
 }

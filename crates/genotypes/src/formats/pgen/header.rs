@@ -55,6 +55,8 @@ pub(super) struct PgenHeader {
     pub variants: u32,
     pub sample_count: usize,
     pub is_bed: bool,
+    /// Whether some or all REF alleles are only a guess.
+    pub has_provisional_ref: bool,
     records: RecordIndex,
 }
 
@@ -102,7 +104,13 @@ impl PgenHeader {
                 })?;
             let records =
                 RecordIndex::FixedWidth { start: 3, width: calls_width, kind: RecordType(0) };
-            return Ok(Self { variants, sample_count, is_bed: true, records });
+            return Ok(Self {
+                variants,
+                sample_count,
+                is_bed: true,
+                has_provisional_ref: true,
+                records,
+            });
         }
         let (variants, stored_count) = (stream.u32()?, stream.u32()?);
         let layout = stream.bytes(1, &mut bytes)?[0];
@@ -124,7 +132,13 @@ impl PgenHeader {
             4 => fixed(4, 0xc0),
             _ => read_index(&mut stream, variants as usize, layout)?,
         };
-        let header = Self { variants, sample_count, is_bed: false, records };
+        let header = Self {
+            variants,
+            sample_count,
+            is_bed: false,
+            has_provisional_ref: layout >> 6 >= 2,
+            records,
+        };
         let end = variants.checked_sub(1).map_or(0, |last| header.span(last).end);
         if end > input.size {
             return Err(ParseError::damaged(format!(
@@ -178,7 +192,7 @@ fn read_index(
     let type_bits = if layout & 4 == 0 { 4 } else { 8 };
     let length_bytes = usize::from(layout & 3) + 1;
     // The allele counts are skipped because the .pvar gives them, and the provisional-REF flags
-    // because nothing needs them.
+    // because nothing needs them singly.
     let skipped_bits = 8 * usize::from(layout >> 4 & 3) + usize::from(layout >> 6 == 3);
     let (mut block_offsets, mut bytes) = (Vec::new(), Vec::new());
     let mut block_offsets =

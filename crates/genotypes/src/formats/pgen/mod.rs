@@ -111,6 +111,10 @@ impl Pgen {
 }
 
 impl VariantSource for Pgen {
+    fn states_ref(&self) -> bool {
+        !self.header.has_provisional_ref
+    }
+
     fn list(&self, visit: VariantVisitor) -> Result<(), InputError> {
         let stored_count = self.header.variants;
         let listed = plink_text::list_pvar(&self.variants, &mut |variant, at| {

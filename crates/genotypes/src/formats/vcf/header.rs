@@ -14,6 +14,8 @@ const FIXED_COLUMNS: usize = 9;
 #[derive(Default)]
 pub(super) struct VcfHeader {
     pub is_binary: bool,
+    /// Whether it defines plink2's flag for a REF that is only a guess.
+    pub has_provisional_ref: bool,
     pub lines: u32,
     pub sample_count: usize,
     /// The chromosomes' names, by the numbers that BCF records use.
@@ -58,6 +60,7 @@ impl VcfHeader {
     fn take_line(&mut self, line: &[u8]) -> Result<Option<SampleIds>, ParseError> {
         next_number(&mut self.lines)?;
         let line = without_byte_order_mark(line).trim_ascii_end();
+        self.has_provisional_ref |= line.starts_with(b"##INFO=<ID=PR,Number=0,");
         if line.starts_with(b"#CHROM") {
             let mut samples = SampleIds::default();
             for (column, id) in (1..).zip(text(line)?.split('\t')).skip(FIXED_COLUMNS) {

@@ -91,6 +91,10 @@ impl Vcf {
 }
 
 impl VariantSource for Vcf {
+    fn states_ref(&self) -> bool {
+        !self.header.has_provisional_ref
+    }
+
     fn list(&self, visit: VariantVisitor) -> Result<(), InputError> {
         let mut stream = InputStream::sequential(&self.input, self.compression);
         read_header(&mut stream).map_err(|error| error.in_file(&self.input.path))?;

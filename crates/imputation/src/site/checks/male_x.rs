@@ -13,6 +13,9 @@ const CONCLUSIVE_HETEROZYGOTES: u32 = 200;
 const SUGGESTIVE_HETEROZYGOTES: u32 = 10;
 /// The share of people, in percent, who may show that sign by chance on a short stretch.
 const MAX_SUGGESTIVE_PERCENT: usize = 10;
+/// With fewer markers, only the file's ALT is counted. A short stretch has few haplotypes, so each
+/// further order of the alleles makes more women look like halved males.
+const MIN_MARKERS_FOR_PANELS_ALT: usize = 200;
 /// The fewest people, and the share in percent, from which the whole site loses X, as in an import.
 const MANY_PEOPLE: (usize, usize) = (5, 1);
 
@@ -44,9 +47,10 @@ impl ArrayChecks<'_> {
             }
         }
         let (mut is_conclusive, mut suggestive, mut suspects) = (false, 0, Vec::new());
+        let orders = 1 + usize::from(markers.len() >= MIN_MARKERS_FOR_PANELS_ALT);
         for (person, by_order) in counts.into_iter().enumerate() {
             let (mut is_suspect, mut has_one_copy) = (false, false);
-            for [_, first, second, both] in by_order {
+            for [_, first, second, both] in by_order.into_iter().take(orders) {
                 if both == 0 && first + second >= SUGGESTIVE_HETEROZYGOTES {
                     is_conclusive |= first + second >= CONCLUSIVE_HETEROZYGOTES;
                     has_one_copy |= first.min(second) == 0;
