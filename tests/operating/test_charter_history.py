@@ -252,6 +252,25 @@ def test_a_coordinator_is_replaced_without_a_restart_or_a_new_file(tmp_path):
         cofit("scan", "results", scan_id, "--out", tmp_path / "2.tsv", *ada)
 
 
+def test_the_custodian_serves_a_renamed_site(tmp_path):
+    options = ("--sites", 3, "--people", 900, "--variants", 1500)
+    cofit("synth", "--out", tmp_path / "data", "--arrays", *options)
+    with Cluster(tmp_path / "data", tmp_path / "state", NO_ADMISSION, workers=1) as cluster:
+        hub, backup = separate_charters(cluster), copy_of_gateway(cluster, "site02")
+        until(lambda: connects(backup, "custodian"), "the custodian to start")
+        edited = tmp_path / "edited.toml"
+        edited.write_text(hub.read_text().replace('"site01"', '"north"'))
+        charter("amend", hub, "--from", edited)
+        # The refusal of this site's old key shows that the custodian has the later editions.
+        new = next_key(cluster, "site02")
+        charter("rotate", hub, "--site", f"site02,{new}")
+        for site in ("site01", "site02", "site03"):
+            accept(cluster, site, hub)
+        install_key(cluster, "site02", new)
+        until(lambda: not connects(backup, "custodian"), "the custodian to refuse the old key")
+        assert connects(cluster.config("site01-gateway"), "custodian")
+
+
 def test_the_custodian_follows_the_sites_keys(tmp_path):
     options = ("--sites", 3, "--people", 900, "--variants", 1500)
     cofit("synth", "--out", tmp_path / "data", "--arrays", *options)

@@ -58,12 +58,16 @@ pub fn model_path(state_dir: &Path) -> PathBuf {
 /// Returns the site that may fetch the model with `key`.
 ///
 /// The custodian's `own` charter says which sites it serves. The later editions of `shown` can
-/// change a site's key or remove the site, but cannot add one.
+/// change a site's key or name or remove the site, but cannot add one.
 pub fn site_using(own: &CharterChain, shown: &CharterChain, key: &PublicKey) -> Option<SiteName> {
     // Strangers are turned away before any signature is checked.
     let mut editions = own.editions().iter().chain(shown.editions());
     editions.find(|edition| edition.charter.site_with_key(key).is_some())?;
-    own.following_sites(shown).site_using(key).filter(|site| own.site(site).is_some())
+    let followed = own.following_sites(shown);
+    let name = followed.site_using(key)?;
+    let mut keys = followed.site(&name)?.keys();
+    let is_known = own.site(&name).is_some() || keys.any(|key| own.site_with_key(key).is_some());
+    is_known.then_some(name)
 }
 
 impl CustodianNode {
