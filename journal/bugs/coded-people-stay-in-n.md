@@ -11,7 +11,7 @@ covariate. In the cohort that we refitted they had no weight, and `BETA` and `SE
 out, the separating covariate differed from zero only in the coded people. It was dropped as collinear with the code, so no search found them.
 
 **Fix.** Such a move counts if the direction also separates that person without one of the site covariates. The site decides that alone.
-It was checked with one coded covariate. With two, [the wrong people can still be analysed](two-codes-wrong-people.md).
+That was not enough, and it now applies only where the direction [cannot do without the coded covariates](site-code-wrong-people.md).
 
 **Cost.** A site with such people recomputes the direction once for each site covariate. The time was not measured.
 

@@ -21,4 +21,4 @@ Other scans take the same rounds as before. A scan still fails if no search has 
 **Test.** `test_a_code_beside_covariates_that_separate_people` in `tests/e2e/test_separation.py`. Its reference solves the linear programme in exact
 arithmetic, because scipy's solver failed or erred on about one such cohort in twelve.
 Of 2,400 fresh cohorts with a code, 2,399 kept exactly the people that it keeps. [One failed](only-case-has-a-code.md) for another reason.
-Each of those cohorts had one coded covariate. With two, [some scans still fail, and a few analyse the wrong people](two-codes-wrong-people.md).
+Each of those cohorts had one coded covariate. With two, or with larger codes, [some scans still fail, and a few lose people](coded-people-left-out.md).

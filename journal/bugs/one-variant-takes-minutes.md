@@ -6,7 +6,7 @@
 
 **How it showed.** A logistic scan of four variants ran for about 285 s on one machine, and took over 47,000 rounds. The slow variant ended without an
 estimate. Meanwhile the status said that the scan was waiting for a site. The cohort had very few cases left after separation, and site covariates with
-codes for missing values. Between distant sites, so many rounds would take far longer.
+codes for missing values. With codes of 999 it still ran for over 40 s when we repeated it, so large codes may not be needed. Between distant sites, so many rounds would take far longer.
 
 **Cause.** It was not traced. Probably Firth's climb was followed until `MAX_FLOW_ROUNDS`, which is 40,000 for each climb. A batch is published only when
 its last variant has ended.

@@ -75,6 +75,16 @@ def code(random, drawn):
     _either(random, drawn)["code"] = values
 
 
+def second_code(random, drawn):
+    """A code that can be larger, and that people of both outcomes can have."""
+    values = np.round(random.normal(0, random.choice([0.01, 1, 30]), len(drawn.site)), 4)
+    coded = random.random(len(values)) < random.choice([0.004, 0.03])
+    if random.random() < 0.6:
+        coded &= drawn.trait == (random.random() < 0.3)
+    values[coded] = random.choice([-9999, 999999, 9999999, 99999999])
+    _either(random, drawn)["second_code"] = values
+
+
 def one_sex(random, drawn):
     """Only one sex has cases, and the model has its product with the year of birth."""
     year = np.round(random.normal(1952, 8, len(drawn.site)))
@@ -130,3 +140,16 @@ def draw(random, site, kinds):
     for kind in kinds:
         kind(random, drawn)
     return drawn
+
+
+def draw_with_codes(seed):
+    """Draws a model with one or two codes for three sites. From the seed 10,000 on, it has both
+    codes and two kinds of separation."""
+    random = np.random.default_rng(seed)
+    others = [level, nearly_level, dose, one_sex, difference, difference, threshold, components]
+    kinds = [others[i] for i in random.choice(len(others), random.integers(1, 4), replace=False)]
+    kinds += [[code], [second_code], [code, second_code]][random.integers(3)]
+    if seed >= 10_000:
+        kinds = [difference, [level, one_sex, dose][seed % 3], code, second_code]
+    site = np.repeat(range(3), [450, 300, 150])
+    return draw(random, site, [kinds[i] for i in random.permutation(len(kinds))])

@@ -178,6 +178,24 @@ def test_a_code_beside_covariates_that_separate_people(tmp_path, name):
     assert np.abs(np.subtract(*fits)).max() < 1e-6
 
 
+SITE_CODES = {
+    "the code cancels the moves of cases": 10017,
+    "the code magnifies an error": 12080,
+    "a coded person's move is in doubt": 11116,
+}
+
+
+@pytest.mark.parametrize("name", SITE_CODES)
+def test_a_code_in_a_site_covariate_changes_nobodys_separation(tmp_path, name):
+    drawn = separations.draw_with_codes(SITE_CODES[name])
+    table = pd.DataFrame({"y": drawn.trait, **drawn.covar, **drawn.site_covar})
+    data = write_sites(tmp_path / "data", drawn.site, table, np.zeros((1, len(table))))
+    model = Model("y", list(drawn.covar), site_covar=list(drawn.site_covar), site_intercepts=True)
+    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+        people = outcome(cluster, *model.arguments())["people"]
+    assert people == (~exactly_separated(drawn.design(), drawn.trait)).sum()
+
+
 def test_a_hold_says_that_separation_can_be_its_cause(data, tmp_path):
     with Cluster(data.folder, tmp_path / "state", SMALL_GROUPS) as guarded:
         assert outcome(guarded, "--pheno", "common", "--site-intercepts")["state"] == "complete"

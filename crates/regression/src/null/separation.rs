@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use cofit_core::sum::local_sums;
-use cofit_core::{Columns, Covariate, Family, SecureSum, SiteValues};
+use cofit_core::{Columns, Covariate, Family, SecureSum, SiteCovariate, SiteValues};
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,9 @@ const MAX_ADVERSE_MOVE: f64 = 1e-2;
 /// Without one of the site covariates, a direction still separates if it moves nobody against their
 /// outcome by more than this. Tuned: a site's recomputed direction has errors of up to 1e-9.
 const MAX_ADVERSE_MOVE_WITH_FEWER: f64 = 1e-8;
+/// A value is extreme, as a code for missing values is, if it is this many times as far from the median
+/// as is usual. Tuned.
+const MIN_EXTREME_RATIO: f64 = 1e4;
 /// In a separation that release 0.2.0 found, a separated person's residual is also below this.
 const MAX_SEPARATED_RESIDUAL: f64 = 1e-6;
 
@@ -59,6 +62,9 @@ impl Separation {
     /// may not find them, since the code can make the column that separates them collinear.
     fn moves(&self, columns: &Columns) -> Vec<f64> {
         let Moves { mut certain, mut doubtful } = self.moves_with_doubts(columns);
+        if let Some(plain) = self.moves_without_codes(columns, worst_adverse(&certain)) {
+            return plain;
+        }
         doubtful.retain(|&(_, moved)| moved > MIN_SEPARATED_MOVE);
         for place in (0..columns.site_covariates.len()).filter(|_| !doubtful.is_empty()) {
             let other = self.moves_with_doubts(&without_site_covariate(columns, place)).certain;
@@ -67,6 +73,24 @@ impl Separation {
             }
         }
         certain
+    }
+
+    /// Returns the moves without the site covariates that have extreme values, if the direction does not
+    /// need them. With them, a change that is lost in the others' rounding `error` can move the people
+    /// who have those values either way.
+    fn moves_without_codes(&self, columns: &Columns, error: f64) -> Option<Vec<f64>> {
+        let is_plain = |covariate: &SiteCovariate| match &covariate.values {
+            SiteValues::Numbers(values) => !has_extreme_value(columns.of_analysed(values)),
+            SiteValues::Absent | SiteValues::Levels(_) => true,
+        };
+        if !self.coefficients.is_empty() || columns.site_covariates.iter().all(is_plain) {
+            return None;
+        }
+        let mut fewer = columns.clone();
+        fewer.site_covariates.retain(is_plain);
+        let moves = self.moves_with_doubts(&fewer).certain;
+        let allowed = (10.0 * error).clamp(MAX_ADVERSE_MOVE_WITH_FEWER, MAX_ADVERSE_MOVE);
+        (worst_adverse(&moves) <= allowed).then_some(moves)
     }
 
     fn moves_with_doubts(&self, columns: &Columns) -> Moves {
@@ -185,6 +209,21 @@ fn moves_along_own_columns(columns: &Columns) -> Vec<f64> {
         finding => moves(finding),
     }
     .unwrap_or_default()
+}
+
+/// Returns the largest move against somebody's outcome.
+fn worst_adverse(moves: &[f64]) -> f64 {
+    moves.iter().map(|moved| -moved).fold(0.0, f64::max)
+}
+
+/// Says whether some value is [`MIN_EXTREME_RATIO`] times as far from the median as is usual.
+fn has_extreme_value(mut values: Vec<f64>) -> bool {
+    values.sort_by(f64::total_cmp);
+    let Some(&median) = values.get(values.len() / 2) else { return false };
+    values.retain(|&value| value != median);
+    values.iter_mut().for_each(|value| *value = (*value - median).abs());
+    values.sort_by(f64::total_cmp);
+    values.last().is_some_and(|&furthest| furthest > MIN_EXTREME_RATIO * values[values.len() / 2])
 }
 
 fn without_site_covariate(columns: &Columns, place: usize) -> Columns {
