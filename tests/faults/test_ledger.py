@@ -1,8 +1,9 @@
 """The ledger loses its primary, is rolled back, or runs out of disk space."""
 
+import os
 import shutil
 import time
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 
 import pytest
 from e2e.cluster import until
@@ -110,6 +111,28 @@ class TestEmbedded:
             time.sleep(5)
         assert ended(rig, scan)["state"] == "complete"
         rig.check()
+
+
+def test_a_cancel_that_fills_the_disk_is_not_called_a_failure(new_rig):
+    rig = new_rig(small_disks=["ledger"])
+    cluster, filler = rig.cluster, rig.disk("ledger") / "filler"
+    cluster.kill(rig.named("worker", "site05")[0])
+    for free_pages in range(8, 18):
+        scan = cluster.submit(*LINEAR)
+        until(lambda: f"running scan={scan}" in cluster.log("coordinator-1"), "the scan's lease")
+        with suppress(OSError), open(filler, "ab", buffering=0) as file:
+            while file.write(bytes(1 << 20)):
+                pass
+        os.truncate(filler, filler.stat().st_size - 4096 * free_pages)
+        done = cluster.run("scan", "cancel", scan, check=False)
+        filler.unlink()
+        if (
+            done.returncode
+            and "disk is full" in done.stderr
+            and "is in the ledger" not in done.stderr
+        ):
+            assert cluster.scan_status(scan)["state"] != "cancelled", done.stderr
+        cluster.run("scan", "cancel", scan)
 
 
 class TestDestroyedPrimary:

@@ -44,6 +44,17 @@ impl ScanControls {
     }
 }
 
+/// Reports an error that came after the request was written, and so does not mean that it failed.
+fn unconfirmed(error: cofit_ledger::LedgerError) -> RequestError {
+    match request_error(error) {
+        RequestError::Rejected(why) => RequestError::Rejected(format!(
+            "the request is in the ledger, but could not be confirmed, so look at the scan's \
+             status: {why}"
+        )),
+        other => other,
+    }
+}
+
 /// Returns a digest of a request and its signer.
 fn identify(request: &Signed<ControlRequest>) -> Digest {
     Digest::of("cofit applied control", &(request.digest(), request.signer))
@@ -65,7 +76,7 @@ impl Coordinator {
             let key = format!("control/{}/{number}", scan.id);
             let entry = LedgerEvent::SignedControl(Box::new(request.clone())).entry(Some(key));
             view.append(None, vec![entry]).await.map_err(request_error)?;
-            view.catch_up().await.map_err(request_error)?;
+            view.catch_up().await.map_err(unconfirmed)?;
             scan = view.scan(&scan.id).unwrap_or(scan);
         }
         if !scan.controls.has(&request) {
@@ -73,11 +84,11 @@ impl Coordinator {
         }
         // A retry does the rest again, since the first coordinator may have stopped before it.
         if matches!(control, ScanControl::Cancel) && scan.state().has_ended() {
-            self.revoke_lease(&lease_name(&scan.id)).await.map_err(request_error)?;
+            self.revoke_lease(&lease_name(&scan.id)).await.map_err(unconfirmed)?;
         }
         self.show_latest_control(&scan.id);
-        let head = view.ledger.head().await.map_err(request_error)?;
-        view.wait_until_witnessed(head.sequence).await.map_err(request_error)?;
+        let head = view.ledger.head().await.map_err(unconfirmed)?;
+        view.wait_until_witnessed(head.sequence).await.map_err(unconfirmed)?;
         let has_ended = view.scan(&scan.id).is_some_and(|now| now.state().has_ended());
         if matches!(control, ScanControl::Cancel) && has_ended {
             self.site_connections.broadcast(&ToSite::ScanEnded(scan.request.digest()));
@@ -90,9 +101,9 @@ impl Coordinator {
     /// otherwise appear after its cancel was confirmed.
     async fn check_rows_are_published(&self, id: &ScanId) -> Result<(), RequestError> {
         let ledger = &self.view.ledger;
-        let witnessed = ledger.witnessed().await.map_err(request_error)?;
-        let published = ledger.progress(&id.0, witnessed).await.map_err(request_error)?.published;
-        if published == ledger.progress(&id.0, u64::MAX).await.map_err(request_error)?.published {
+        let witnessed = ledger.witnessed().await.map_err(unconfirmed)?;
+        let published = ledger.progress(&id.0, witnessed).await.map_err(unconfirmed)?.published;
+        if published == ledger.progress(&id.0, u64::MAX).await.map_err(unconfirmed)?.published {
             return Ok(());
         }
         Err(RequestError::Unavailable(format!(
