@@ -11,43 +11,46 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [The carrier filter's total can show one site's number of carriers](carrier-total-shows-one-site.md)
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
 - [Some sets of people that have changed are not compared with all others](changed-sets-not-all-compared.md)
+- [A code for missing values can leave out people who are not separated](coded-people-left-out.md)
 - [After a rebuild, a consented scan of women can hold the repeat of men](consented-stratum-holds-other.md)
 - [A crash in the first `initdb` leaves the replicated ledger without a primary](crash-while-founding-ledger.md)
-- [Damage at the end of the embedded ledger's log loses its last commits](damage-at-end-of-log.md)
 - [A damaged hash in the newest entries stops the whole ledger](damaged-newest-entry-stops-ledger.md)
 - [Some damage to a database's own structures stops more than it has hit](damaged-structures-stop-reads.md)
 - [The carriers by whom two scans differ can all be at one site](difference-carried-at-one-site.md)
 - [Dishonest or faulty parties are outside the protocol](dishonest-parties.md)
-- [A coordinator's `doctor` hangs while the ledger's primary has a hung disk](doctor-hangs-with-primary.md)
 - [A group that one site dominates can go unnoticed](dominated-group-unnoticed.md)
+- [A dominated row that is withheld is the difference of two published ones](dominated-row-by-subtraction.md)
+- [An unfinished scan of the build 46b0dc8 goes on without the rule for offsets](earlier-plan-lacks-offset-rule.md)
 - [The request key of an earlier release's scan accepts options that select more on a new freeze](earlier-request-key-accepts-wider-options.md)
 - [Exact results reveal counts, membership and withdrawals](exact-results-reveal.md)
-- [Shuffled phase, or an unphased X, is used for imputation](false-phase-unnoticed.md)
+- [`ledger check` calls the remains of failed commits damage](failed-commits-called-damage.md)
 - [Some faults leave no trace in a file](faults-without-trace.md)
+- [A few A/T and C/G SNPs on the other strand are used](few-palindromic-snps-flipped.md)
 - [Under `standard`, some differences of scans still isolate a few people](few-people-in-other-differences.md)
 - [With three or four sites, one can solve for the others](few-sites-solve.md)
-- [A cut last value is used in the first file that a site reads](first-file-cut-in-last-value.md)
 - [R's brglm2 can end at another maximum than a Firth row](firth-differs-from-long-steps.md)
-- [A scan can fail as "cannot be fitted accurately" although a fit exists](fit-called-inaccurate.md)
 - [A scan on a former group is not recognised under another trait's name](former-group-under-another-name.md)
 - [Scans with a site that left under 0.1.0 do not export at first](former-sites-scans-need-old-charter.md)
 - [A frozen coordinator blocks the others of an embedded ledger](frozen-coordinator-blocks-others.md)
 - [The ledger and half of the sites can go back together](half-of-sites-rolled-back.md)
-- [Halved males are missed on a few variants](halved-males-on-few-variants.md)
+- [Halved males on a few variants are missed at a site that records no sex](halved-males-without-sex.md)
 - [A site's hang during another coordinator's admission goes unseen](hang-in-other-admission.md)
 - [The history of scans can be lost](history-can-be-lost.md)
 - [A job never finishes while sites keep restarting](jobs-outlast-epochs.md)
 - [Sites that have yet to start block results](joining-sites-block-results.md)
+- [A key that is installed while its node is stopped is used at once](key-installed-while-stopped.md)
 - [A member that began on an empty disk can look empty again for a moment](ledger-first-run-forgets-log.md)
 - [A ledger with one copy does not survive the loss of its disk](ledger-with-one-copy.md)
 - [A damaged event or an unfinished scan's damaged batch holds up scans](lost-event-stops-scans.md)
 - [A site loses a sound SNP whose third allele is the major one](major-third-allele-costs-snp.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
+- [Three sites with new keys and new names let a one-person difference through](new-keys-and-names-hide-withdrawal.md)
 - [A site on an old disk may not recover its charter](old-disk-cannot-connect.md)
+- [A/T and C/G SNPs that are flipped in one of a site's files are used](one-file-on-other-strand.md)
+- [One variant can keep a scan running for minutes](one-variant-takes-minutes.md)
+- [A scan can fail as "cannot be fitted accurately" if a site's only case has a code for missing values](only-case-has-a-code.md)
 - [The week's scans may no longer return overnight on the same machines](overnight-not-measured-again.md)
-- [A/T and C/G SNPs on the other strand are used](palindromic-snps-flipped.md)
 - [The panel's model leaks some haplotypes](panel-model-leaks.md)
-- [`verify` does not check the statistics in a Parquet page's header](parquet-page-statistics-unchecked.md)
 - [An exact total shows a part that only one site has](part-of-total-from-one-site.md)
 - [A coordinator that restarts while PostgreSQL's disk is full serves nothing](postgres-restart-on-full-disk.md)
 - [Under `standard`, a rare trait may be analysed at only three or four sites](rare-trait-at-few-sites.md)
@@ -56,24 +59,23 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A reduced scan's `COLLINEAR` and `NO_CONVERGENCE` rows are final](reduced-rows-stay-final.md)
 - [A site that is removed takes its position with it](removed-site-takes-position.md)
 - [A scan without a group shows that group's sum](rerun-shows-group.md)
-- [A restart after a second unfinished rotation stops scans](restart-after-second-rotation.md)
-- [A gateway that restarts during its key's rotation stops scans](restart-during-rotation.md)
 - [After most nodes restart, one lost site blocks all results](restart-needs-every-site.md)
 - [A site that restarts often is lost instead of one that hangs](restarts-hide-hung-site.md)
 - [A replaced key can work for longer than it should](retired-keys-linger.md)
 - [A retry on another kind of processor shows one site's rounding errors](retry-on-other-processor.md)
+- [A returning disk can still cancel a withdrawal that it had forgotten](returning-disk-cancels-withdrawal.md)
 - [A row can be nearly one site's own where the other large sites lack the variant](row-dominated-where-sites-lack-variant.md)
 - [Some scans cannot finish, and some variants get no estimate](scans-without-estimate.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
 - [A compressed VCF that lacks under a tenth of a chromosome gives no notice](short-gap-unnoticed.md)
-- [A site that hangs in a freeze or a rebuild is named late](silent-site-in-freeze-named-late.md)
+- [Imputation can take women on a short X for halved males](short-x-taken-for-halved.md)
 - [Three sites that leave are not counted at each variant](sites-that-leave-together.md)
-- [A third allele of a split indel is counted](split-indel-third-allele.md)
 - [A coordinator on a former copy of the ledger shows its position to emptied sites](stale-coordinator-shows-old-position.md)
 - [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
 - [Some tests check less than they seem to](tests-that-check-too-little.md)
+- [A third allele beside an indel is counted where nothing shows which allele is REF](third-allele-beside-indel.md)
 - [A scan that is unfinished at the upgrade is not checked again](unfinished-scan-keeps-old-checks.md)
-- [A position among several damaged entries cannot be checked](unreadable-position.md)
+- [A site of women can decline its sound X if unknown sex is coded 0 or -1 beside 1](unknown-sex-taken-for-male.md)
 - [A variant's carrying sites are not counted for combinations of columns, or for offsets](variant-counts-miss-combinations.md)
 - [A scan in which 0.2.0 published a variant twice does not export](variant-published-twice-earlier.md)
 - [A verdict answers a question about the person at the edge of a filter](verdict-answers-filter.md)
@@ -118,18 +120,24 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [Two links could overwrite a site's note of a cancel](cancel-note-overwritten.md)
 - [A confirmed cancel or resume was undone](cancel-or-resume-undone.md)
 - [A cancel under a new key never reached the sites](cancel-under-new-key-lost.md)
+- [Separated people with a code for missing values stayed in `N`](coded-people-stay-in-n.md)
 - [A column's name was taken for an expression](column-named-like-expression.md)
 - [Participants' values stay on a site's disk](columns-kept-after-scan.md)
 - [A command hung if its caller had locked the charter's folder](command-hangs-in-locked-folder.md)
+- [`--condition` accepts a variant that one site dominates](conditioning-on-withheld-variant.md)
 - [`history consent` says that nothing waits, after a rebuild has asked for it](consent-says-nothing-waits.md)
+- [A PGEN or VCF that was made from a BED lost or misread an indel](converted-bed-taken-to-state-ref.md)
 - [A coordinator's wrong clock fails scans for good](coordinator-clock-fails-scans.md)
 - [The coordinator's `doctor` passes while most sites are on another branch](coordinator-doctor-misses-branch.md)
+- [A coordinator kept a renamed site's link under its former name](coordinator-keeps-former-name.md)
 - [A coordinator went back to its retired key at every start](coordinator-returns-to-retired-key.md)
 - [The coordinator's operator could revive a cancelled scan](coordinator-revives-cancelled-scan.md)
 - [A site went on declining a scan after its clock was set right](corrected-clock-still-declines.md)
 - [Correcting a mistaken rotation cut the site off](corrected-rotation-cuts-site-off.md)
+- [The custodian refused a renamed site](custodian-refuses-renamed-site.md)
 - [The custodian served a retired or revoked key](custodian-serves-retired-key.md)
 - [A cut that leaves the last value its old length is missed](cut-value-of-the-old-length.md)
+- [Damage at the end of the embedded ledger's log loses its last commits](damage-at-end-of-log.md)
 - [A damaged scan fails `verify` and downloads of other scans](damage-blocks-other-scans.md)
 - [Damage where an analyst last read rows is taken for a rollback](damage-taken-for-rollback.md)
 - [A damaged claim publishes a variant twice](damaged-claim-publishes-twice.md)
@@ -139,6 +147,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A damaged write-ahead log drops later commits, and a backup passes](damaged-log-drops-commits.md)
 - [Recovering a damaged log drops the note of a rollback](damaged-log-drops-note.md)
 - [An approval of the distance check outlived its data](distance-approval-outlives-data.md)
+- [A coordinator's `doctor` hangs while the ledger's primary has a hung disk](doctor-hangs-with-primary.md)
 - [`doctor` passes PostgreSQL's settings when it cannot read them](doctor-ignores-unread-settings.md)
 - [`doctor` checks settings that the running node has not read](doctor-misses-edited-settings.md)
 - [`doctor` passes a node that cannot work](doctor-passes-dead-node.md)
@@ -155,6 +164,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [An emptied `recode.txt` is obeyed](emptied-recode-file.md)
 - [Emptying `state_dir` expires a held scan](emptied-state-expires-scan.md)
 - [Copying `ledger.sqlite` back could delete its log](empty-ledger-file-deletes-log.md)
+- [Every plan of a scan of X waited for the site's workers](every-plan-needs-workers.md)
 - [`exclude.txt` is ignored at a site that imputes](exclude-ignored-when-imputing.md)
 - [An export's files were replaced one by one](export-files-replaced-one-by-one.md)
 - [The first fix for exports missed links, and could hang](export-guard-gaps.md)
@@ -162,15 +172,20 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [An export with fewer rows replaced the last copy of the others](export-replaces-last-copy.md)
 - [An export through a symbolic link kept the old index and sidecar](export-through-link.md)
 - [The summary corrupted an export to standard output](export-to-standard-output.md)
+- [The remains of failed commits were recovered as a damaged entry](failed-commits-recovered.md)
+- [Shuffled phase, or an unphased X, is used for imputation](false-phase-unnoticed.md)
 - [A header in a `.fam` shifts everyone's genotypes](fam-header-shifts-people.md)
+- [The withdrawal `0 IID` also withdraws ids that end in `_0`](family-zero-withdraws-others.md)
 - [Females' uncertain dosages on MT are halved](females-halved-on-mt.md)
 - [A file of females loses X](females-taken-for-halved-males.md)
 - [A file that is cut in its last value is used](file-cut-in-last-value.md)
 - [A filter could leave out a group that one site dominates](filter-leaves-dominated-group.md)
 - [A filter can name a person](filter-names-person.md)
 - [A filter may omit a few people](filter-omits-few-people.md)
+- [A cut last value was used in the first file that a site read](first-file-cut-in-last-value.md)
 - [A Firth row had an estimate although the reference fit climbs to another](firth-depends-on-step-length.md)
 - [Firth's fit could end at another maximum](firth-other-maximum.md)
+- [A scan could fail as "cannot be fitted accurately" although a fit exists](fit-called-inaccurate.md)
 - [A flat penalised likelihood magnified the rounding in Firth's fit](flat-firth-magnifies-rounding.md)
 - [The first visit did not count float32's error in terms that cancel](float32-terms-that-cancel.md)
 - [Float32 rounded an outlier's weight to zero](float32-weight-of-an-outlier.md)
@@ -180,10 +195,15 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [After a site leaves, scans of its group are held for good](former-site-holds-group.md)
 - [A freeze with false parts made its scans unreadable](freeze-with-false-parts.md)
 - [A site's full disk is named for only a few seconds](full-disk-called-unreachable.md)
+- [A scan was refused for a full disk, but was recorded and ran](full-disk-refuses-recorded-scan.md)
 - [Garbage in the log's first sector loses every commit in the log](garbage-in-first-sector-of-log.md)
 - [All sites less two groups can be one site](groups-leave-one-site.md)
+- [Halved males were imputed from an array that has the major allele first](halved-males-in-major-first-array.md)
 - [Halved males are missed where the major allele is first](halved-males-major-first.md)
+- [Halved males are missed on a few variants](halved-males-on-few-variants.md)
 - [Halved males on X are published](halved-males-published.md)
+- [The header of an `exclude` file left out all of X](header-x-excluded-chromosome.md)
+- [A changed stratum that is held lets the same stratum of another trait pass](held-stratum-excuses-another.md)
 - [A hold on `rint(PC1)` advises `rint()`](hold-advises-ranks-again.md)
 - [The largest `--site-timeout` crashes the coordinator](huge-timeout-crashes-coordinator.md)
 - [A coordinator whose ledger reads hang keeps its scans for two minutes](hung-reader-keeps-lease.md)
@@ -193,7 +213,9 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A file of indels alone has mirrored indels exchanged](indel-file-mirrored.md)
 - [A site can lose all its indels](indels-lost-unnoticed.md)
 - [After a site joined, every trait was held on the other group](joining-site-holds-group-scans.md)
+- [A scan from before the upgrade cannot be reduced if it has the label `NONE`](kept-copy-lacks-declaration.md)
 - [A label that nobody has changed the model unnoticed](label-matches-nobody.md)
+- [A non-answer was taken for a sex, and -1 never was](labels-of-sex-misjudged.md)
 - [Traits in large units lost estimates that float64 can give](large-units-lose-estimates.md)
 - [The last digit of the fill for missing dosages moved huge estimates](last-digit-of-the-fill.md)
 - [One late answer a minute keeps a primary whose disk hangs](late-answer-keeps-hung-primary.md)
@@ -219,7 +241,9 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [`--traits` and `--extract` failed on a pipe](lists-from-a-pipe.md)
 - [A copy of a local cluster writes to the original](local-copy-writes-original.md)
 - [`local up --ledger URL` is ignored for an existing cluster](local-up-ignores-ledger.md)
+- [`cofit local up` kept a freeze that had not compared the strands](local-up-keeps-unchecked-freeze.md)
 - [`local up` reported success on old genotypes](local-up-misses-new-genotypes.md)
+- [`local up` failed after an upgrade if a site had removed its genotype files](local-up-needs-removed-files.md)
 - [`local up` overwrites the only charter](local-up-overwrites-charter.md)
 - [A log names a person with a genotype](log-names-person.md)
 - [A look-up waits for its analyst's long scans](look-up-waits.md)
@@ -227,6 +251,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [Lost lines go unnoticed after a new import](lost-lines-after-import.md)
 - [-9 in a categorical covariate drops people with no warning](minus-nine-level-unreported.md)
 - [Stores that an earlier release got wrong stayed in use](misread-stores-stay-in-use.md)
+- [A missing document was not called damage](missing-document-not-called-damage.md)
 - [Readers could not follow after most sites left](most-sites-leave.md)
 - [A trait that a covariate nearly decides could stop its scan](near-separation-blames-site.md)
 - [`-0.0` is another label than `0`](negative-zero-label.md)
@@ -236,8 +261,10 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [Most commands do not fail over from a coordinator without a ledger](no-failover-for-list.md)
 - [The note of a rollback is ignored while the clock is set back](note-ignored-after-clock-set-back.md)
 - [A notice gives one person's value](notice-gives-value.md)
+- [An offset that varies at one or two sites shows their own sums](offset-varies-at-one-site.md)
 - [Offsets come from REGENIE's old folder](offsets-from-old-folder.md)
 - [An old consent let a rebuild accept other data](old-consent-accepts-new-data.md)
+- [An old disk's decision cancelled a later, true withdrawal](old-decision-forgets-later-withdrawal.md)
 - [A site on an old disk did not take up the editions that it had signed](old-disk-forgets-acceptance.md)
 - [A site on an old copy of its disk analyses somebody who has withdrawn](old-disk-forgets-withdrawal.md)
 - [An old lease token passes after a restore](old-lease-token-after-restore.md)
@@ -247,7 +274,12 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A person gets another family's line](other-familys-phenotype.md)
 - [After an outage, a sound site was accused of mismatched people](outage-accuses-sound-site.md)
 - [An outage withheld variants for good](outage-withholds-variants.md)
+- [Padding inside quotes makes another label](padded-quoted-labels.md)
 - [The web page freezes when a scan's first viewer is revoked](page-follows-first-viewer.md)
+- [A/T and C/G SNPs on the other strand are used](palindromic-snps-flipped.md)
+- [A site that imputes counts the panel's third allele with REF](panel-third-allele.md)
+- [`verify` accepted a Parquet footer with false encodings](parquet-encodings-unchecked.md)
+- [`verify` did not check the statistics in a Parquet page's header](parquet-page-statistics-unchecked.md)
 - [A `ledger.sqlite` that is part copied is not recognised](part-copied-ledger-opened.md)
 - [A partial repair makes the mended scan worse](partial-repair-breaks-counts.md)
 - [The documented Patroni settings cannot fail over in the C locale](patroni-settings-cannot-fail-over.md)
@@ -255,24 +287,35 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A store shrinks if its settings are named another way](pattern-under-other-spelling.md)
 - [The series can lead Firth's null model to another maximum](penalised-null-uses-series.md)
 - [A pid file begins with spaces](pid-file-begins-with-spaces.md)
+- [plink2's missing category becomes a level](plink-none-is-a-level.md)
 - [A damaged PostgreSQL page defeats export, check, backup and repair](postgres-damaged-page.md)
 - [Three GP values on a record with two ALTs are read as haploid](probabilities-read-as-haploid.md)
 - [`--chr PAR1` scanned all of X](pseudoautosomal-name-selects-all-of-x.md)
+- [Python reads no result while an event is damaged](python-needs-list-of-scans.md)
 - [Python showed a notice only for the first scan of a loop](python-warns-once.md)
 - [A queued scan inherits an old loss, and loses a sound site early](queued-scan-inherits-old-loss.md)
 - [Scans beyond the running slots wait several timeouts](queued-scans-have-no-timeout.md)
+- [R's `<NA>` becomes a level](r-missing-level-is-a-level.md)
+- [An error names the site at which one person has a rare label](rare-label-names-site.md)
 - [A coordinator removed an analyst who had been added again](readded-analyst-removed-again.md)
 - [A rebuild dropped scans of 0.1.0 from the history and reported success](rebuild-drops-earlier-scan.md)
 - [After a rebuild, strata that leave one person pass as repeats](rebuild-skips-distance-check.md)
 - [A line of `recode.txt` for an unknown column is ignored](recode-unknown-column.md)
+- [A cancel that was recorded was reported as rejected](recorded-cancel-called-failed.md)
 - [A reduced scan can show whether one site has a carrier](recount-shows-carrier.md)
 - [A scan that was reduced to under half of the sites never ended](reduced-scan-never-ends.md)
 - [A reduced scan's metadata gave a sample that no row has](reduced-scan-states-full-size.md)
 - [A reduced scan did not say that it was reduced, or why it refused rows](reduction-not-shown.md)
 - [The approval of a refused covariate released it as the trait](refused-covariate-released-as-trait.md)
 - [A newly registered covariate fails scans](register-fails-scans.md)
+- [Three remedies for genotype files did not work](remedies-for-x-did-not-work.md)
+- [The remedy for the withdrawal `0 IID` did not work](remedy-for-family-zero-undone.md)
+- [The mark of a removal gave sound ledgers a loss, or stopped them](removal-mark-false-loss.md)
 - [Replacing a coordinator hides a rollback](removed-coordinator-hides-rollback.md)
 - [A removed coordinator went on taking scans](removed-coordinator-takes-scans.md)
+- [A running gateway kept its name after the charter had changed it](renamed-gateway-keeps-its-name.md)
+- [A rename ended a gateway whose program had been replaced](renamed-gateway-loses-its-program.md)
+- [A renamed site or coordinator never finished a key rotation](renamed-member-never-rotates.md)
 - [A restored site with a new name analysed somebody who had withdrawn](renamed-site-forgets-withdrawal.md)
 - [Renaming a site made its earlier results unreadable](renamed-site-hides-results.md)
 - [Renamed sites forget their history of scans](renamed-sites-forget-history.md)
@@ -287,13 +330,17 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A request key accepted options that select more only on a new freeze](request-key-ignores-added-variants.md)
 - [Simultaneous submissions of one key, alone and in a list, ran a trait twice](request-key-race-runs-trait-twice.md)
 - [Stored requests can fill a coordinator's memory](requests-fill-coordinator.md)
+- [A reduced rerun blames the carrier filter for a dominated variant](rerun-blames-carrier-filter.md)
 - [One scan held linear and logistic rows](rerun-changes-model.md)
 - [One scan held rows of two versions of a site's data](rerun-reads-edited-data.md)
+- [A restart after a second unfinished rotation stopped scans](restart-after-second-rotation.md)
+- [A gateway that restarted during its key's rotation stopped scans](restart-during-rotation.md)
 - [A coordinator that restarts on a full disk serves nothing](restart-on-full-disk.md)
 - [`ledger restore` over a damaged ledger leaves the damage](restore-leaves-damage.md)
 - [A restore over a lost PostgreSQL page left a scan unreadable](restore-leaves-stale-index.md)
 - [`ledger restore` stops at the first damaged entry](restore-stops-at-damage.md)
 - [A restored copy published a damaged batch's variants again](restored-batch-published-twice.md)
+- [A coordinator that went back to the middle of a rotation kept its retired key](restored-coordinator-keeps-retired-key.md)
 - [A complete scan exported short from the restored copy of a damaged ledger](restored-damage-exports-part.md)
 - [A resume was ignored while a site's `history_dir` was full](resume-on-full-disk.md)
 - [A cancelled and resumed scan skips the genome-wide checks](resume-skips-checks.md)
@@ -323,15 +370,25 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A second record in one file does not fill the first one's missing calls](second-record-calls-lost.md)
 - [A region of a panel can be released twice](second-release-of-region.md)
 - [The null fit missed separation](separation-missed.md)
+- [The comparison of the sexes declined a sound X, and missed halved males](sexes-compared-wrongly.md)
 - [The shared pass shows a site more than the pooled sum](shared-pass-shows-more.md)
+- [A short X with the major allele first was taken for halved](short-major-first-x-not-imputed.md)
+- [A site that hung in a freeze or a rebuild was named late](silent-site-in-freeze-named-late.md)
+- [The simulation counted a scan's planning as a site's hang](simulation-counted-planning-as-hang.md)
 - [One of two simultaneous amendments was lost](simultaneous-amendments-lost.md)
 - [A site's wrong clock ends every new scan within seconds](site-clock-ends-scans.md)
+- [A site with a coded covariate recomputed a separation for the wrong people](site-code-wrong-people.md)
 - [The site timeout never fired, or fired for a sound site](site-timeout-counts-other-work.md)
+- [A skipped event stops the export of a complete reduced scan](skipped-event-hides-reduced-plan.md)
+- [With a skipped event, an export states a false count and has no notice](skipped-event-invents-missing-row.md)
 - [`skip_witnesses` gives rows up with no record](skipped-witness-hides-rollback.md)
 - [Two slow admissions abort each other](slow-admissions-abort.md)
 - [One small site makes a bound on age in days fail](small-site-refuses-bound.md)
+- [After an upgrade, a site declined scans although its halved X had been left out](sound-store-taken-for-halved.md)
 - [Sound workers are called slow after a start](sound-workers-called-slow.md)
 - [A sparse batch is stopped as being on another build](sparse-batch-called-other-build.md)
+- [A third allele of a split indel is counted](split-indel-third-allele.md)
+- [One wrong call beside an indel changed a site's dosages](split-indel-weak-evidence.md)
 - [Sites count different alleles of a split SNP](split-snps-counted-two-ways.md)
 - [GWAS-SSF metadata misstated the model](ssf-metadata-omits-model.md)
 - [Acceptances on different days did not add up](staggered-acceptances.md)
@@ -348,6 +405,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A damaged store is never repaired once its workers restart](store-never-repaired.md)
 - [A store was taken for that of other files](store-of-other-files.md)
 - [The first fix for stale stores had four gaps](store-source-gaps.md)
+- [A stranger's refusals made a coordinator switch keys](stranger-makes-coordinator-switch.md)
 - [Everyone, less men, less women, is one person](strata-leave-one-person.md)
 - [Strata give the sums of a site that has left or joined](strata-show-changed-members.md)
 - [A stratum that equals an earlier covariate skips the distance check](stratum-equals-covariate.md)
@@ -368,7 +426,9 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [The outlier check skips columns with two values](two-valued-outlier.md)
 - [A `!=` filter whose label nobody has left nobody out](unequal-filter-excludes-nobody.md)
 - [A `!=` filter stopped a reduced scan](unequal-filter-stops-rerun.md)
+- [An unknown sex counts as female](unknown-sex-counts-as-female.md)
 - [Unphased calls that are written as phased are imputed](unphased-written-as-phased.md)
+- [A position among several damaged entries cannot be checked](unreadable-position.md)
 - [Panel variants with a shared first base are never imputed](untrimmed-panel-variants-lost.md)
 - [A consortium whose members had changed under 0.1.0 could not scan after the upgrade](upgrade-after-members-changed.md)
 - [A charter of 0.1.0 with two sites did not load](upgrade-of-two-sites.md)
@@ -382,7 +442,9 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [`verify` rejected pandas' plain copy of a Parquet export](verify-rejects-pandas-copy.md)
 - [`verify` rejected a true copy that Polars wrote in several pages](verify-rejects-polars-page-index.md)
 - [`verify` called a true file without a sidecar altered](verify-rejects-true-file.md)
+- [On X, a site's vote on the strand could turn on one person](vote-on-x-turns-on-one-person.md)
 - [`scan wait` gives up](wait-gives-up.md)
+- [The web page refuses a stopped scan after the ledger is repaired](web-page-misses-repair.md)
 - [The web page serves rows after their loss was accepted](web-serves-lost-rows.md)
 - [A whole VCF is stopped as cut short](whole-vcf-called-cut.md)
 - [A lost copy of the withdrawals was not written again](withdrawal-copy-not-renewed.md)
