@@ -67,6 +67,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A row can be nearly one site's own where the other large sites lack the variant](row-dominated-where-sites-lack-variant.md)
 - [Some scans cannot finish, and some variants get no estimate](scans-without-estimate.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
+- [A scan fails if its separation needs a site covariate's code](separation-needs-coded-covariate.md)
 - [A compressed VCF that lacks under a tenth of a chromosome gives no notice](short-gap-unnoticed.md)
 - [Imputation can take women on a short X for halved males](short-x-taken-for-halved.md)
 - [Three sites that leave are not counted at each variant](sites-that-leave-together.md)

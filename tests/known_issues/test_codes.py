@@ -4,7 +4,7 @@ rounding errors that cause these bugs depend on the processor."""
 import numpy as np
 import pandas as pd
 from e2e.rounding_cohort import write_sites
-from e2e.separations import draw_with_codes
+from e2e.separations import Drawn, draw_with_codes
 from oracle import Model
 from oracle.separation import exactly_separated
 
@@ -36,3 +36,16 @@ def test_one_variant_does_not_keep_a_small_scan_running(start, tmp_path):
     people, sites = np.r_[:900, :450], np.r_[drawn.site, [3] * 450]
     cluster, scan = submit(start, tmp_path / "data", drawn, people, sites)
     require(completes_soon(cluster, scan), "a scan of four variants is still running")
+
+
+@known_issue("without the coded covariate, the direction seems to move nobody", strict=False)
+def test_a_separation_that_needs_the_coded_covariate_is_fitted(start, tmp_path):
+    site, random = np.repeat(range(3), [300, 200, 150]), np.random.default_rng(7)
+    trait, is_coded = (random.random(650) < 0.25) * 1.0, random.random(650) < 0.03
+    trait[is_coded] = 1
+    shared = np.round(random.normal(0, 0.01, 650), 4)
+    drawn = Drawn(site, trait, True, {"age": np.round(random.normal(55, 8, 650), 1), "a": shared})
+    drawn.site_covar["copy"] = np.where(is_coded, 999999999, shared)
+    cluster, scan = submit(start, tmp_path / "data", drawn, np.arange(650), site)
+    status = cluster.outcome(scan)
+    require(status["state"] == "complete", status["reason"])

@@ -6,7 +6,7 @@ import numpy as np
 from e2e.cluster import SMALL_GROUPS, cofit
 
 from .marker import known_issue, require
-from .study import FIELDS, Study, snps, variant_id, write_records
+from .study import FIELDS, Study, variant_id, write_records
 from .support import estimates
 
 MODEL = ("--pheno", "y", "--site-intercepts")
