@@ -412,6 +412,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A stratum that equals an earlier covariate skips the distance check](stratum-equals-covariate.md)
 - [Participants' values stay in `history_dir` after `strict` is amended to `none`](strict-values-outlive-policy.md)
 - [A submission of several traits stopped halfway and named no scan](submit-stops-halfway.md)
+- [A test gave a freeze only four attempts](test-counted-freeze-attempts.md)
 - [Tests held a scan part done by timing](test-held-scan-by-time.md)
 - [A test failed for want of twelve free ports in a row](test-ports-run-out.md)
 - [A third allele is counted as the effect allele](third-allele-counted.md)

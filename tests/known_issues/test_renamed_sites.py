@@ -2,7 +2,7 @@
 
 import time
 
-from e2e.cluster import SMALL_GROUPS, cofit, synth
+from e2e.cluster import SMALL_GROUPS, cofit, synth, until
 from e2e.settings import amend
 from operating.test_charter_history import install_key, key_of
 
@@ -14,13 +14,16 @@ SITES = ("site01", "site02", "site03", "site04")
 
 def freeze(cluster):
     words = ("freeze", "--variants", cluster.state / "variants.tsv")
-    for _ in range(3):
+
+    def is_frozen():
+        # A freeze also fails until every gateway has read the amended charter.
         if cluster.as_approver(*words, check=False).returncode == 0:
-            return
+            return True
         for site in SITES:
             config = cluster.config(f"{site}-gateway")
             cofit("history", "consent", "--config", config, "freeze", check=False)
-    cluster.as_approver(*words)
+
+    until(is_frozen, "a freeze", interval_s=0.1)
 
 
 def replace_key(cluster, site):
