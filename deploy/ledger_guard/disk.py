@@ -13,6 +13,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+from emptiness import answer_while_empty
 from member import PATRONI_VARIABLE, Refusal, say, sync
 from reports import ask_patroni, survey
 
@@ -30,7 +31,7 @@ def write_pulse(member):
 
 
 class DiskWatcher:
-    """Two threads, since the one that writes may never return."""
+    """A thread for each step, since one that uses the disk may never return."""
 
     def __init__(self, member):
         self.member = member
@@ -39,7 +40,7 @@ class DiskWatcher:
         self.pauses = 0
 
     def start(self):
-        for step in (self.write, self.look):
+        for step in (self.write, self.look, self.answer):
             threading.Thread(target=self.repeat, args=(step,), daemon=True).start()
 
     @staticmethod
@@ -56,6 +57,9 @@ class DiskWatcher:
             write_pulse(self.member)
         finally:
             self.writes += 1
+
+    def answer(self):
+        answer_while_empty(self.member)
 
     def look(self):
         if self.standing_aside and self.standing_aside.poll() is None:

@@ -8,6 +8,7 @@ import shlex
 import subprocess
 import time
 
+from emptiness import wait_for_port
 from member import EMPTY_HEADER, PATRONI_VARIABLE, RUN_VARIABLE, SERVICE, Refusal, say
 from reports import forks, survey
 
@@ -32,7 +33,7 @@ def patroni(member, command):
 def initdb(member, words):
     """Founds the ledger. An empty etcd does not show that there is none yet; three empty disks do."""
     run = member.run_of_patroni()
-    say("a new ledger is founded once both other members have said that their disks are empty")
+    say("a new ledger is founded once each other `guard watch` has said that its disk is empty")
     while True:
         reports = survey(member, member.others).values()
         if holders := [report.name for report in reports if report and not report.is_empty]:
@@ -53,6 +54,7 @@ def postgres(member, words):
     if words[0] != "-D" or "-C" in words:
         replace_process(member, "postgres", words)
     run = member.run_of_patroni()
+    wait_for_port(member)
     with member.lock():
         if not member.pulse.exists():
             member.mark("pulse")  # It grows old unless the watch runs.

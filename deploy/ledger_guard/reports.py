@@ -5,6 +5,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
+from emptiness import says_it_is_empty
 from member import EMPTY_HEADER, highest_term
 
 ANSWER_TIMEOUT_S = 8
@@ -142,7 +143,9 @@ def ask(member, name):
     answer = ask_patroni(member, name) or {}
     # Patroni gives the same role and state for a disk that it cannot read.
     is_idle = answer.get("role") == "uninitialized" and answer.get("state") in EMPTY_STATES
-    return Report(name) if is_idle and has_seen_no_log(answer) else None
+    # Patroni can forget a log that it has had, so the member's guard must agree.
+    is_empty = is_idle and has_seen_no_log(answer) and says_it_is_empty(member, name)
+    return Report(name) if is_empty else None
 
 
 def has_seen_no_log(answer):

@@ -11,7 +11,7 @@ an election, and both logs were then replaced by copies of its own: 0 of 1,500 r
 
 **Fix.** The guard lists the data directory before it starts Patroni, and Patroni's answers carry the result in a
 header. A member is empty only if it began so, and its Patroni has seen no log since. [A narrow
-gap](ledger-first-run-forgets-log.md) remains.
+gap](ledger-first-run-forgets-log.md) was closed later.
 
 **Cost.** A member whose disk is emptied while its Patroni runs is absent until it is restarted or copied. An election
 takes 2 s longer for each empty voter.

@@ -205,6 +205,25 @@ class TestWithUnreadableDisks:
         assert f"member{member} is not ready: it does not answer" in status
 
 
+class TestInTheFirstRun:
+    def test_a_member_whose_patroni_has_forgotten_its_log_is_not_taken_for_empty(self, ledger):
+        """Patroni forgets it when it begins a copy. The guard that would end it is slow here."""
+        _, member, _ = roles(ledger)
+        guard, copying = ledger.folder / f"run/guard{member}", ledger.folder / "run/copying"
+        slow = f'[ "$1" = copy ] && touch {copying} && exec sleep 600\ncd /'
+        guard.write_text(guard.read_text().replace("cd /", slow, 1))
+        send(ledger.pids(member, "mender"), signal.SIGKILL)  # It could make a folder for etcd.
+        patroni, servers = ledger.pids(member, "patroni"), ledger.pids(member, "postgres")
+        send(patroni, signal.SIGSTOP)
+        send(servers, signal.SIGKILL)
+        ledger.disk(member).rename(ledger.folder / "away")
+        send(patroni, signal.SIGCONT)
+
+        until(copying.exists, "the copy to begin")
+        status = ledger.run("status", check=False)
+        assert f"member{member} is not ready: it does not answer" in status
+
+
 class TestUpgrade:
     def test_no_member_starts_beside_one_of_an_earlier_release(self, ledger):
         """Those are known by `synchronous_mode` in the shared settings, which they depend on."""

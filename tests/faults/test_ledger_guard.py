@@ -4,13 +4,17 @@ import importlib
 import json
 import socket
 import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+from e2e.cluster import until
+from e2e.ports import free_port
 
 FOLDER = Path(__file__).parents[2] / "deploy/ledger_guard"
-MODULES = ("member", "reports", "copies", "disk")
+MODULES = ("member", "reports", "copies", "disk", "emptiness", "programs")
 IDLE = {"role": "uninitialized", "state": "stopped"}
 
 
@@ -62,7 +66,46 @@ def test_a_member_is_empty_only_if_it_has_had_no_log_in_this_run(
 ):
     monkeypatch.setattr(guard.reports, "ask_postgres", lambda *_: None)
     monkeypatch.setattr(guard.reports, "ask_patroni", lambda *_: IDLE | answer)
+    monkeypatch.setattr(guard.reports, "says_it_is_empty", lambda *_: True)
     assert guard.reports.ask(None, "b") == (guard.reports.Report("b") if is_empty else None)
+
+
+@pytest.mark.parametrize("listen", ["127.0.0.1", "*", "127.0.0.2, 127.0.0.1,192.0.2.1"])
+@pytest.mark.parametrize("disk", ["readable", "away"])
+def test_a_member_that_has_got_a_log_never_looks_empty_again(
+    guard, new_member, monkeypatch, listen, disk
+):
+    """Its Patroni has forgotten the log, as it does when it begins a copy."""
+    member, port = new_member(), free_port()
+    member.members["a"] = {"host": "127.0.0.1", "port": port}
+    member.settings["postgresql"]["listen"] = f"{listen}:{port}"
+    monkeypatch.setattr(guard.reports, "ask_postgres", lambda *_: None)
+    monkeypatch.setattr(guard.reports, "ask_patroni", lambda *_: IDLE | {"started_empty": "yes"})
+
+    def answer():
+        with suppress(guard.member.Refusal):
+            guard.emptiness.answer_while_empty(member)
+
+    with ThreadPoolExecutor() as pool:
+        answering = pool.submit(answer)
+        try:
+            assert until(lambda: guard.reports.ask(member, "a"), "its answer").is_empty
+        finally:
+            member.wal.mkdir(parents=True)
+        if disk == "away":
+            member.data.parent.rename(member.data.parent.with_name("away"))
+        assert not guard.reports.ask(member, "a")
+        answering.result()
+    answer()  # A watch that is restarted leaves the port to PostgreSQL too.
+    socket.create_server(("127.0.0.1", port)).close()
+
+
+def test_a_guard_whose_disk_hangs_does_not_say_that_it_is_empty(guard, new_member, monkeypatch):
+    member = new_member()
+    monkeypatch.setattr(guard.emptiness, "TIMEOUT_S", 0.1)
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        member.members["b"] = {"host": "127.0.0.1", "port": silent.getsockname()[1]}
+        assert not guard.emptiness.says_it_is_empty(member, "b")
 
 
 def test_a_disk_is_empty_only_if_it_can_be_listed(guard, new_member):
