@@ -13,7 +13,6 @@ the alleles exclude each other, so a person's dosages still depend on nobody els
 An allele that is too rare for the model is not imputed, and cannot be subtracted.
 
 **Cost.** Stores are imputed again, and the model is decoded once more before that. The time was not measured.
-A panel with the major allele first loses some indels at split positions, with a notice: 26 of 1,960 in an outside test's synthetic records.
-Writing the panel with the genome's REF first avoids that.
+A panel with the major allele first [loses some indels](major-first-loses-indels.md) at split positions, with a notice.
 
 **Test.** `a_third_allele_of_the_panel_is_not_counted_with_ref` in `crates/imputation/src/tests/site.rs`.

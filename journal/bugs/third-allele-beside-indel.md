@@ -1,6 +1,6 @@
 # A third allele beside an indel is counted where nothing shows which allele is REF
 
-**Status.** Open. The cases that the files can settle are fixed.
+**Status.** Open in two narrow cases. The others are subtracted, or left out with a notice.
 
 **Found by.** A review of [the fix for split indels](split-indel-third-allele.md).
 
@@ -13,16 +13,23 @@ in a file without one order of alleles, and any third allele [at a site that imp
 the SNP is apart from the indel or shares its haplotypes, and the copies that are on REF's haplotypes are subtracted. If they leave it open, the
 variant is left out with a notice. Without one order, an indel with another first allele is now subtracted too, if the dosages show it.
 
-These cases remain, all only where the list has the genome's REF as its ALT:
+An indel is also left out, with that notice, in these cases:
 
-- A SNP beside an indel, in a file or panel without one order, or on the other strand. A sound BED that has a major deletion first, with a SNP on its haplotypes,
-  has the same alleles and dosages. Subtracting would spoil that file, and a notice would be a false alarm there.
-- A file or panel that has REF last like the list, since it cannot be told from one where both have it first.
-- [Weak evidence](split-indel-weak-evidence.md) in a BED or a BGEN, or for an indel with another first allele in a file without one order.
+- It has the other order than the list, in a file or panel without one order or on the other strand, and a SNP at its first base may be on the counted haplotypes.
+- It has the list's order, but such a SNP has the genome's base last, or the dosages of another indel fit only if REF is last. So it is where the list and the file both have REF last.
+- Two or more people contradict the list and hardly anybody contradicts the other reading, but they are [too few to subtract](split-indel-weak-evidence.md).
 
-Proposed: make the list's REF the genome's, after which nothing needs subtracting.
+Two cases remain, both only where the list has the genome's REF as its ALT. In each, a sound file with a sound list has the same records and dosages,
+so only the genome could tell. Leaving them out would give a notice to consortia whose files and list all have REF first, and they would have no remedy.
 
-**Cost.** Where the list has REF last, a site can lose a rare indel whose carriers all have the SNP, with a notice.
+- The list and the file both have a major indel first, and the neighbour has REF first. `AT>A` beside `A>G` is then exactly a deletion with a SNP on its haplotypes. A neighbouring
+  indel does show it, unless the file states REF.
+- At most one person contradicts the list, in a file that does not state REF or that has the list's order. That is what one wrong call gives. It takes a very rare REF or third allele.
 
-**Test.** `tests/e2e/test_split_indels.py` and `split_indels_are_subtracted_only_from_the_genomes_ref` in `crates/genotypes/tests/genotypes/alleles.rs`.
-`tests/known_issues/test_genotype_files.py::test_a_snp_beside_an_indel_is_not_counted_in_a_file_without_one_order` is expected to fail.
+**Cost.** The importer's revision is 5, so stores are imported again. [Some sound indels are lost](major-first-loses-indels.md). Of 1,320 real indels in 300 people,
+a list with REF first lost none from a VCF, a BED with REF first or a BGEN with REF last, and 3 from a BED with the major allele first. A list with REF last lost up to 10.
+An indel's neighbours are now read in either order of alleles. The time was not measured.
+
+**Test.** `tests/e2e/test_split_indels.py`. `split_indels_are_subtracted_only_from_the_genomes_ref`, `an_indel_that_may_include_a_third_allele_is_left_out` and
+`an_indel_that_cannot_include_its_neighbour_is_kept` in `crates/genotypes/tests/genotypes/alleles.rs`. `an_indel_of_the_panel_that_may_include_a_third_allele_is_left_out` in
+`crates/imputation/src/tests/site.rs`. `tests/known_issues/test_genotype_files.py::test_a_snp_is_not_counted_with_a_minor_ref_that_the_list_has_as_alt` is expected to fail.

@@ -1,5 +1,7 @@
 """An indel keeps its own dosages beside another one, and loses only the copies of a third allele."""
 
+import subprocess
+
 import numpy as np
 import pytest
 from known_issues.study import MODEL, Study, call, snps, write_records
@@ -113,3 +115,27 @@ def test_a_converted_bed_is_read_as_the_bed_is(tmp_path):
         rows = read_results(cluster.scan(*MODEL.arguments()))
     assert [row["STATUS"] for row in rows] == ["OK"] * 32
     assert not study.first_wrong(rows)
+
+
+def test_a_snp_beside_an_indel_is_not_counted_in_a_file_without_one_order(tmp_path):
+    study = Study(tmp_path, [*snps(30), BESIDE_SNP], sites=6)
+    study.write(own_genotypes="ab")
+    for site in "ab":
+        # The site's record A>AT,G was split, and every second person has G in the place of AT.
+        reference = study.dosages[BESIDE_SNP][study.at(site)]
+        third = (2 - reference) * (np.arange(300) % 2)
+        others = {BESIDE_SNP: reference + third, Variant("1", 4_000_000, "A", "G"): third}
+        path = study.file("genotypes.vcf.gz", site) if site == "a" else tmp_path / "split.vcf.gz"
+        write(study, site, others, path, swapped=[*snps(30)[::2], BESIDE_SNP])
+    # Site b has followed the notice.
+    joined = study.file("genotypes.vcf.gz", "b")
+    subprocess.run(["bcftools", "norm", "-m+any", "-Oz", "-o", joined, path], check=True)
+    study.dosages[BESIDE_SNP][study.at("a")] = np.nan
+    with Cluster(study.data, tmp_path / "state", NO_ADMISSION) as cluster:
+        cluster.wait(scan := cluster.submit(*MODEL.arguments()))
+        rows, notices = read_results(cluster.results(scan)), cluster.scan_status(scan)["notices"]
+    assert [row["STATUS"] for row in rows] == ["OK"] * 31
+    assert not study.first_wrong(rows)
+    [notice] = [notice for notice in notices if "another record" in notice]
+    assert notice.startswith("site a:") and notice.endswith("on the other strand")
+    assert "bcftools norm -m+any" in notice

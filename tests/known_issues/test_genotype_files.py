@@ -57,18 +57,15 @@ def test_palindromic_snps_that_are_flipped_in_one_of_a_sites_files_are_not_used(
     study.start_and_check(start)
 
 
-@known_issue("without one order of alleles, the indel's first allele may be a major deletion")
-def test_a_snp_beside_an_indel_is_not_counted_in_a_file_without_one_order(start, tmp_path):
+@known_issue("a SNP on the haplotypes of a deletion has the same records")
+def test_a_snp_is_not_counted_with_a_minor_ref_that_the_list_has_as_alt(start, tmp_path):
     listed = Variant("1", 2_000_000, "AT", "A")
     study = Study(tmp_path, [*snps(30), listed])
-    own = {v: dosages[study.at("a")] for v, dosages in study.dosages.items()}
-    for variant in [*snps(30)[::2], listed]:
-        own[variant.swapped()] = 2 - own.pop(variant)
-    # The site's record A>AT,G was split, and every second person has G in the place of AT.
-    third = own[listed.swapped()] * (np.arange(300) % 2)
-    own[listed.swapped()] -= third
-    own[listed.swapped()._replace(alt="G")] = third
-    write_with(study, {variant: list(map(call, own[variant])) for variant in sorted(own)})
+    # The record A>AT,G was split, and the major insertion was put first, as it is in the list.
+    third = (study.dosages[listed][study.at("a")] < 2) * (np.arange(300) % 10 == 0)
+    with_third = study.dosages[listed][study.at("a")] + third
+    own = {listed: with_third, Variant("1", 2_000_000, "A", "G"): third}
+    write_with(study, study.calls() | {v: list(map(call, d)) for v, d in own.items()})
     study.accept_without([listed])
     study.start_and_check(start)
 

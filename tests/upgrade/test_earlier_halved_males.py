@@ -16,7 +16,7 @@ def as_imported_earlier(index, revision):
     """Lowers the importer's revision, which precedes the warnings, and renames the check."""
     body = index.read_bytes()[32:]
     if b"PLOIDY" in body:
-        body = body.replace(b"\x04\x01\x06PLOIDY", bytes([revision]) + b"\x01\x06ploidy")
+        body = body.replace(b"\x05\x01\x06PLOIDY", bytes([revision]) + b"\x01\x06ploidy")
         assert b"PLOIDY" not in body
         index.write_bytes(blake3(body, derive_key_context="cofit store index 3").digest() + body)
 

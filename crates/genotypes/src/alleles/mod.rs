@@ -127,7 +127,7 @@ pub(crate) fn is_unknown(allele: &str) -> bool {
     matches!(allele, "0" | "." | "")
 }
 
-fn complement(base: u8) -> u8 {
+pub(crate) fn complement(base: u8) -> u8 {
     match base.to_ascii_uppercase() {
         b'A' => b'T',
         b'C' => b'G',

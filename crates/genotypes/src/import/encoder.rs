@@ -218,7 +218,8 @@ fn without_alleles(
         other.to_f64(&mut copies);
         match allele.split {
             Some(SplitAllele::Indel { has_same_order, has_same_first_allele }) => {
-                match includes_indel(&whole, &copies, has_same_order, states_ref) {
+                let found = includes_indel(&whole, &copies, has_same_order, states_ref);
+                match found {
                     Some(true) => {}
                     None if has_same_order || has_same_first_allele => {
                         return Ok(Err(Reason::DoubtfulThirdAllele));
@@ -226,13 +227,29 @@ fn without_alleles(
                     _ if has_same_order => continue,
                     _ => {
                         // The other record may be the one that has REF last.
-                        copies.iter_mut().for_each(|copies| *copies = 2.0 - *copies);
+                        copies = other_allele(&copies);
                         if includes_indel(&whole, &copies, false, states_ref) != Some(true) {
+                            if found.is_none() || disputes_list(&whole, &copies, false) {
+                                return Ok(Err(Reason::DoubtfulThirdAllele));
+                            }
                             continue;
                         }
                     }
                 }
             }
+            Some(SplitAllele::IndelBesideSecond { has_same_order }) => {
+                // Both records may have REF last. Only this one may, if the major allele is first.
+                if disputes_list(&whole, &other_allele(&copies), has_same_order)
+                    || (!states_ref && disputes_list(&whole, &copies, false))
+                {
+                    return Ok(Err(Reason::DoubtfulThirdAllele));
+                }
+                continue;
+            }
+            Some(SplitAllele::SnpWithoutOrder) if may_include_snp(&whole, &copies) => {
+                return Ok(Err(Reason::DoubtfulThirdAllele));
+            }
+            Some(SplitAllele::SnpWithoutOrder) => continue,
             Some(SplitAllele::Snp) => match shares_haplotypes(&whole, &copies) {
                 Some(true) => {
                     let pairs = copies.iter_mut().zip(&whole);
@@ -265,27 +282,21 @@ fn without_alleles(
 /// counted one.
 ///
 /// The list says that the counted allele is not REF. Unless the file `states_ref`, nothing but the
-/// dosages disputes that, and it stands until they clearly refute it.
+/// dosages can dispute that, and it stands until they do.
 fn includes_indel(
     counted: &[f64],
     third: &[f64],
     has_same_order: bool,
     states_ref: bool,
 ) -> Option<bool> {
-    let pairs = counted.iter().zip(third).filter(|(a, b)| !a.is_nan() && !b.is_nan());
-    let count = |test: fn(f64, f64) -> bool| pairs.clone().filter(|&(&a, &b)| test(a, b)).count();
-    let against_first = count(|counted, third| third - counted > 0.5);
-    let mut against_last = count(|counted, third| counted - third > 0.5);
-    if !has_same_order {
-        against_last = against_last.min(count(|counted, third| counted + third > 2.5));
-    }
-    let at_stake = count(|counted, third| counted.min(third) > 0.5);
+    let [against_first, against_last, at_stake] = indel_evidence(counted, third, has_same_order);
     if outweighs(against_last, against_first, at_stake)
         && (states_ref || against_last > MAX_WRONG_INDEL_CALLS)
     {
         Some(true)
-    } else if !states_ref
-        || at_stake == 0
+    } else if !states_ref {
+        (!disputes_list(counted, third, has_same_order)).then_some(false)
+    } else if at_stake == 0
         || outweighs(against_first, against_last, at_stake)
         // The records were never one, as with mirrored indels that were called separately.
         || (against_first > MAX_WRONG_INDEL_CALLS.max(against_last) && outweighs(against_first, 0, at_stake))
@@ -294,6 +305,46 @@ fn includes_indel(
     } else {
         None
     }
+}
+
+/// Counts the people who rule out that `counted` includes `third`, those who rule out that the counted
+/// allele is not REF, and those who have both alleles.
+fn indel_evidence(counted: &[f64], third: &[f64], has_same_order: bool) -> [usize; 3] {
+    let pairs = counted.iter().zip(third).filter(|(a, b)| !a.is_nan() && !b.is_nan());
+    let count = |test: fn(f64, f64) -> bool| pairs.clone().filter(|&(&a, &b)| test(a, b)).count();
+    let mut against_list = count(|counted, third| counted - third > 0.5);
+    if !has_same_order {
+        against_list = against_list.min(count(|counted, third| counted + third > 2.5));
+    }
+    let at_stake = count(|counted, third| counted.min(third) > 0.5);
+    [count(|counted, third| third - counted > 0.5), against_list, at_stake]
+}
+
+/// Returns whether more than one wrong call says that the counted allele is REF and includes the indel
+/// `third`, and hardly anything says otherwise.
+fn disputes_list(counted: &[f64], third: &[f64], has_same_order: bool) -> bool {
+    let [against_ref, against_list, at_stake] = indel_evidence(counted, third, has_same_order);
+    at_stake > 0 && against_list > (MIN_INDEL_EVIDENCE * against_ref).max(1)
+}
+
+fn other_allele(copies: &[f64]) -> Vec<f64> {
+    copies.iter().map(|copies| 2.0 - copies).collect()
+}
+
+/// Returns whether a SNP can be on haplotypes that are `counted` for an indel. If it is only on the
+/// others, the dosages are the same whichever allele is REF.
+fn may_include_snp(counted: &[f64], snp: &[f64]) -> bool {
+    let pairs = counted.iter().zip(snp).filter(|(a, b)| !a.is_nan() && !b.is_nan());
+    let count = |test: fn(f64, f64) -> bool| pairs.clone().filter(|&(&a, &b)| test(a, b)).count();
+    let outside = count(|counted, snp| snp - counted > 0.5);
+    let inside = count(|counted, snp| counted + snp > 2.5);
+    let at_stake = count(|counted, snp| counted.min(snp) > 0.5);
+    // If the SNP were on counted haplotypes, this many carriers would show it by having a second one.
+    let frequency = pairs.clone().map(|pair| pair.0).sum::<f64>() / (2 * pairs.count()) as f64;
+    let expected = frequency * at_stake as f64;
+    let is_outside = outweighs(outside, inside, at_stake)
+        || (inside == 0 && expected > MAX_WRONG_INDEL_CALLS as f64);
+    at_stake > 0 && !is_outside
 }
 
 /// Returns whether the people who speak for one reading decide against those who speak for the

@@ -6,11 +6,13 @@
 //!
 //! Split indels are less plain: `A>AT` and `A>ATT` are two insertions, or two deletions that have REF
 //! last. They are noted here, and their dosages decide. So it is with a SNP at an indel's first base,
-//! which can also be on the indel's haplotypes.
+//! which can also be on the indel's haplotypes. Where nothing shows which of the indel's alleles is
+//! REF, or where REF may be last, such records are never subtracted, but can put the indel in doubt.
 
 use std::collections::BTreeMap;
 
 use super::matching::SourceRecord;
+use crate::alleles::complement;
 use crate::formats::Locator;
 use crate::{AlleleKind, AlleleOrder, Orientation, Variant};
 
@@ -28,6 +30,8 @@ pub struct ThirdAllele<At> {
     pub is_overlap: bool,
     /// What it is if the counted allele is another record's indel, which may not include it.
     pub split: Option<SplitAllele>,
+    /// Whether the file must be on the other strand, or must not be, for this to be a third allele.
+    needs_other_strand: Option<bool>,
 }
 
 /// An allele that has a record of its own at the position of an indel.
@@ -40,8 +44,22 @@ pub enum SplitAllele {
         /// Whether both records begin with the same allele.
         has_same_first_allele: bool,
     },
-    /// A SNP that replaces the indel's first base.
+    /// Another indel, where the counted allele is its record's second. That is REF only if the list
+    /// and the file both have REF last.
+    IndelBesideSecond {
+        /// Whether the file has one order.
+        has_same_order: bool,
+    },
+    /// A SNP that replaces the indel's first base, where the counted allele is REF.
     Snp,
+    /// Such a SNP, where the counted allele may be REF or not.
+    SnpWithoutOrder,
+}
+
+impl<At> ThirdAllele<At> {
+    fn new(at: At) -> Self {
+        Self { at, is_first: false, is_overlap: false, split: None, needs_other_strand: None }
+    }
 }
 
 /// Returns the third alleles of record number `own`, among the numbered `records` of one position,
@@ -59,8 +77,8 @@ pub fn third_alleles_among(
     }
     let source = SourceRecord { variant: 0, file: 0, at: locate(own), swapped };
     let found = finder.finish(&[source], orientation);
-    let numbered = |&ThirdAllele { at, is_first, is_overlap, split }: &ThirdAllele<Locator>| {
-        ThirdAllele { at: at.number, is_first, is_overlap, split }
+    let numbered = |&ThirdAllele { at, is_first, is_overlap, split, .. }: &ThirdAllele<Locator>| {
+        ThirdAllele { is_first, is_overlap, split, ..ThirdAllele::new(at.number) }
     };
     found.of(&source).iter().map(numbered).collect()
 }
@@ -132,8 +150,8 @@ impl ThirdAlleleFinder {
             let others = self.here.iter().map(|other| other.at);
             return others
                 .filter(|at| swapped && at.number == own.at.number && at.allele != own.at.allele)
-                .map(|at| ThirdAllele { at, is_first: false, is_overlap: false, split: None })
-                .chain(if swapped { self.split_alleles(own) } else { Vec::new() })
+                .map(ThirdAllele::new)
+                .chain(self.split_alleles(own, swapped))
                 .collect();
         };
         let (counted, opposite) = if swapped { (first, second) } else { (second, first) };
@@ -153,12 +171,8 @@ impl ThirdAlleleFinder {
             // A repeated record of one base is subtracted once.
             if is_third && counted != OVERLAP && !seen.contains(&third) {
                 seen.extend((third != OVERLAP).then_some(third));
-                thirds.push(ThirdAllele {
-                    at,
-                    is_first,
-                    is_overlap: third == OVERLAP,
-                    split: None,
-                });
+                let is_overlap = third == OVERLAP;
+                thirds.push(ThirdAllele { is_first, is_overlap, ..ThirdAllele::new(at) });
             }
         }
         thirds
@@ -166,7 +180,7 @@ impl ThirdAlleleFinder {
 
     /// Returns the indels and SNPs that other records have at the position of `own`, each of them
     /// once.
-    fn split_alleles(&self, own: &SeenAllele) -> Vec<ThirdAllele<Locator>> {
+    fn split_alleles(&self, own: &SeenAllele, swapped: bool) -> Vec<ThirdAllele<Locator>> {
         let Some((position, alleles)) = &own.indel else { return Vec::new() };
         let (joined, split): (Vec<_>, Vec<_>) =
             self.here.iter().partition(|other| other.at.number == own.at.number);
@@ -174,24 +188,37 @@ impl ThirdAlleleFinder {
         let mut bases = Vec::from_iter(joined.iter().filter_map(|other| other.base));
         let mut thirds = Vec::new();
         for other in split {
-            let split = if let Some(theirs) = other.indel.as_ref().filter(|it| it.0 == *position)
+            let third = ThirdAllele::new(other.at);
+            if let Some(theirs) = other.indel.as_ref().filter(|it| it.0 == *position)
                 && !seen.contains(&theirs)
             {
                 seen.push(theirs);
-                let has_same_first_allele = theirs.1[0] == alleles[0];
-                SplitAllele::Indel { has_same_order: false, has_same_first_allele }
-            } else if let Some(theirs @ (at, [first, second])) = other.base
-                && (at, first) == (*position, alleles[0].as_bytes()[0])
-                && second != OVERLAP
+                let (has_same_order, has_same_first_allele) = (false, theirs.1[0] == alleles[0]);
+                let split = if swapped {
+                    SplitAllele::Indel { has_same_order, has_same_first_allele }
+                } else {
+                    SplitAllele::IndelBesideSecond { has_same_order }
+                };
+                thirds.push(ThirdAllele { split: Some(split), ..third });
+            } else if let Some(theirs @ (at, pair)) = other.base
+                && at == *position
+                && !pair.contains(&OVERLAP)
                 && !bases.contains(&theirs)
             {
                 bases.push(theirs);
-                SplitAllele::Snp
-            } else {
-                continue;
-            };
-            let (at, split) = (other.at, Some(split));
-            thirds.push(ThirdAllele { at, is_first: false, is_overlap: false, split });
+                // The indel's first base is the genome's. A tool that flips the strand may have left
+                // the indel alone.
+                let base = alleles[0].as_bytes()[0];
+                for is_flipped in [false, true] {
+                    let is_ref = |&it: &u8| it == base || (is_flipped && it == complement(base));
+                    thirds.extend(pair.iter().position(is_ref).map(|place| ThirdAllele {
+                        is_first: place == 1,
+                        split: Some(SplitAllele::SnpWithoutOrder),
+                        needs_other_strand: Some(is_flipped),
+                        ..third
+                    }));
+                }
+            }
         }
         thirds
     }
@@ -199,15 +226,26 @@ impl ThirdAlleleFinder {
     /// Returns the third alleles of `sources`, in a file that has this orientation.
     pub(super) fn finish(mut self, sources: &[SourceRecord], file: Orientation) -> ThirdAlleles {
         self.end_position();
-        let has_one_order = file.order == AlleleOrder::Reversed;
-        for thirds in self.found.0.values_mut() {
+        let has_one_order = file.order != AlleleOrder::Mixed;
+        for (&(.., swapped), thirds) in &mut self.found.0 {
+            thirds.retain(|it| it.needs_other_strand != Some(!file.is_on_other_strand));
             thirds.retain_mut(|third| match &mut third.split {
-                Some(SplitAllele::Indel { has_same_order, .. }) => {
+                Some(
+                    SplitAllele::Indel { has_same_order, .. }
+                    | SplitAllele::IndelBesideSecond { has_same_order },
+                ) => {
                     *has_same_order = has_one_order;
                     true
                 }
-                // Only a file with one order shows, by the SNP's record, that the indel has REF first.
-                Some(SplitAllele::Snp) => has_one_order && !file.is_on_other_strand,
+                // In a file with one order, the SNP's record shows where the indel has REF.
+                Some(split) if swapped && has_one_order => {
+                    if !file.is_on_other_strand {
+                        *split = SplitAllele::Snp;
+                    }
+                    !third.is_first
+                }
+                // Nothing disputes an indel that has the list's order, beside a SNP with REF first.
+                Some(_) => swapped || third.is_first,
                 None => true,
             });
         }

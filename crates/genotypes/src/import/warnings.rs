@@ -72,9 +72,10 @@ const LEFT_OUT_CHECKS: [(Reason, &str, u64, &str); 9] = [
         "third alleles",
         0,
         "variants were left out because another record has their position, and its files do not \
-         show whether that record's allele is counted among theirs; the site should write such \
-         records with the reference genome's allele first and join them (`bcftools norm \
-         -m+any`), remove a record only if it is a probe on the other strand, and import again",
+         show whether that record's allele is counted among theirs; the site should import a \
+         VCF or PGEN that has the reference genome's allele first, and the variant list should \
+         have it first too, or else the site should join the records that were split from one \
+         (`bcftools norm -m+any`); remove a record only if it is a probe on the other strand",
     ),
     (
         Reason::CodedAlleles,

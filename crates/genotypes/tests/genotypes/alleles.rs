@@ -149,6 +149,107 @@ fn split_indels_are_subtracted_only_from_the_genomes_ref() {
     check(&["1 1 AT A GT 0/0 0/1 1/1", third], 0, "0 1 2", false);
 }
 
+/// Imports a VCF, or a BED, that has this many of its ten SNPs the other way round from the list, which
+/// has `AT>A`. There is a person for each pair of the `haplotypes`. Each record comes with those that
+/// have its second allele. Returns whether the dosages are the copies of the `expected` haplotypes, or
+/// `None` if the indel is left out with a warning.
+fn counts_haplotypes(
+    (name, snps): (&str, [&str; 2]),
+    haplotypes: &str,
+    records: [(&str, &str); 2],
+    expected: &str,
+) -> Option<bool> {
+    let (folder, list) = (Folder::new(), list_with_snps(&["1 1 v AT A"]));
+    let people = haplotypes.chars().flat_map(|a| haplotypes.chars().map(move |b| [a, b]));
+    let cells = |kinds: &str, forms: [&str; 3]| {
+        let copies = |pair: [char; 2]| pair.iter().filter(|&&kind| kinds.contains(kind)).count();
+        Vec::from_iter(people.clone().map(|pair| forms[copies(pair)])).join(" ")
+    };
+    let calls = |kinds| cells(kinds, ["0/0", "0/1", "1/1"]);
+    let own = records.map(|(alleles, kinds)| format!("1 1 {alleles} GT {}", calls(kinds)));
+    let others = (1..=10).map(|at| format!("2 {at} {} GT {}", snps[at % 2], calls("i")));
+    let ids = Vec::from_iter((0..people.clone().count()).map(|k| format!("p{k}"))).join(" ");
+    folder.write("in.vcf", small_vcf(&ids, &strs(&Vec::from_iter(own.into_iter().chain(others)))));
+    if name == "in.bed" {
+        folder.plink2("--vcf in.vcf --make-bed --out in");
+    }
+    let (dosages, checks) = outcome(&folder, &[name], &list);
+    let is =
+        |forms| format!("{:?}", &dosages[..1]) == format!("{:?}", rows(&[&cells(expected, forms)]));
+    assert_eq!(checks.contains("third alleles"), is(["."; 3]), "{records:?}");
+    assert!(dosages[1..].iter().all(|row| *row != rows(&[&cells("", ["."; 3])])[0]));
+    (!is(["."; 3])).then(|| is(["0", "1", "2"]))
+}
+
+const ALIGNED: [&str; 2] = ["A C"; 2];
+const REVERSED: [&str; 2] = ["C A"; 2];
+const MIXED: [&str; 2] = ["A C", "C A"];
+
+// In these tests `r` is the genome's REF, `i` an insertion, `d` a deletion and `t` a third allele.
+
+#[test]
+fn an_indel_that_may_include_a_third_allele_is_left_out() {
+    let (insertion, ref_last) = (("A AT", "i"), ("AT A", "rt"));
+    for name in ["in.vcf", "in.bed"] {
+        for (snps, records) in [
+            (MIXED, [insertion, ("A G", "t")]),
+            (MIXED, [insertion, ("G A", "ri")]),
+            // The SNPs are on the other strand.
+            (["G T"; 2], [insertion, ("T C", "t")]),
+            (["T G", "G T"], [insertion, ("T C", "t")]),
+            // The file has REF last like the list.
+            (ALIGNED, [ref_last, ("G A", "ri")]),
+            (ALIGNED, [ref_last, ("ATT A", "ri")]),
+            (ALIGNED, [ref_last, ("A AC", "ri")]),
+            (MIXED, [ref_last, ("ATT A", "ri")]),
+        ] {
+            let found = counts_haplotypes((name, snps), "rrriit", records, "r");
+            assert_eq!(found, None, "{name} {snps:?} {records:?}");
+        }
+    }
+    let in_bed =
+        |snps, haplotypes, records| counts_haplotypes(("in.bed", snps), haplotypes, records, "r");
+    // The list and the file both have the major allele first, which is the insertion.
+    assert_eq!(in_bed(ALIGNED, "riiiit", [ref_last, ("A ATT", "t")]), None);
+    // Only three people show that REF is first.
+    for third in [("A ATT", "t"), ("AC A", "t"), ("ATT A", "ri")] {
+        assert_eq!(in_bed(MIXED, "rit", [insertion, third]), None, "{third:?}");
+    }
+}
+
+#[test]
+fn an_indel_that_cannot_include_its_neighbour_is_kept() {
+    for name in ["in.vcf", "in.bed"] {
+        let check = |snps, haplotypes, records, expected| {
+            let found = counts_haplotypes((name, snps), haplotypes, records, expected);
+            assert_eq!(found, Some(true), "{name} {snps:?} {haplotypes} {records:?}");
+        };
+        for haplotypes in ["rrrrdt", "rddddt", "rdtttt", "ddt", "rrd"] {
+            for third in ["A G", "A T", "A ATT", "ATT A", "A AC"] {
+                for snps in [ALIGNED, MIXED] {
+                    check(snps, haplotypes, [("AT A", "d"), (third, "t")], "d");
+                }
+                check(MIXED, haplotypes, [("A AT", "rt"), (third, "t")], "d");
+            }
+        }
+        for third in ["G A", "ATT A", "A ATT"] {
+            check(REVERSED, "rrrrdt", [("A AT", "rt"), (third, "rd")], "d");
+        }
+        // The remedies give the file and the list the genome's REF first, with a SNP on the
+        // deletion's haplotypes, or join the records.
+        for snps in [ALIGNED, MIXED, ["T G"; 2]] {
+            let snp = if snps[0] == "T G" { "T C" } else { "A G" };
+            check(snps, "rddddt", [("AT A", "dt"), (snp, "t")], "dt");
+        }
+    }
+    let (folder, list) = (Folder::new(), list_with_snps(&["1 1 v AT A"]));
+    let records = ["1 1 A AT GT 0/0 0/1 0/1", "1 1 A G GT 0/1 0/1 0/0"];
+    folder.write("in.vcf", vcf_with_snps(&records, |at| MIXED[at as usize % 2]));
+    assert_eq!(outcome(&folder, &["in.vcf"], &list).1, "third alleles");
+    folder.run("bcftools norm -m+any -o joined.vcf in.vcf");
+    assert_same(&folder.imported("joined.vcf", &list)[..1], &rows(&["1 0 1"]), "joined");
+}
+
 #[test]
 fn a_major_third_allele_has_a_notice_whose_remedy_works() {
     let (folder, list) = (Folder::new(), list_with_snps(&["1 1 v A G"]));

@@ -69,6 +69,10 @@ pub(super) fn subtractions(
     let mut found = Vec::new();
     for third in &thirds {
         let (their_block, states) = finder.states(third.at)?;
+        let is_beside_second = matches!(third.split, Some(SplitAllele::IndelBesideSecond { .. }));
+        if is_beside_second && their_block != block {
+            continue;
+        }
         // The panel keeps one `*` for a position, which can also stand for any of its other alleles.
         if their_block != block || (third.is_overlap && thirds.len() > 1) {
             return Ok(None);
@@ -87,6 +91,16 @@ pub(super) fn subtractions(
         let (mut is_first, mut is_shared) = (third.is_first, false);
         match third.split {
             None if outside <= only_counted + slack => {}
+            // Only if both records have REF last does no haplotype have both first alleles.
+            Some(SplitAllele::IndelBesideSecond { has_same_order }) => {
+                let against_list = if has_same_order { inside } else { inside.min(only_counted) };
+                if against_list <= slack + MIN_EVIDENCE * neither {
+                    continue;
+                }
+                return Ok(None);
+            }
+            // The SNP is not on the counted haplotypes, so it does not matter which allele is REF.
+            Some(SplitAllele::SnpWithoutOrder) if outside > MIN_EVIDENCE * inside => continue,
             Some(SplitAllele::Snp) if inside.min(neither) >= outside => {}
             Some(SplitAllele::Snp) if outside > MIN_EVIDENCE * inside.min(neither) => {
                 is_shared = true

@@ -157,8 +157,8 @@ fn a_flip_of_a_palindromic_marker_is_seen_in_its_frequency() {
 }
 
 /// Gives the panel two records at one position, whose ALT is on the haplotypes of these `kinds`, out
-/// of four. The list has the first with its alleles exchanged, as it has every `step`th SNP. Returns
-/// whether each of 70 people has the copies of the `expected` kinds, or `None` if the variant is left
+/// of four. The list has every `step`th record with its alleles exchanged, and the first of the two is
+/// number 150. Returns whether each of 70 people has the copies of the `expected` kinds, or `None` if the variant is left
 /// out with a warning.
 fn counts_kinds(
     records: [([&'static str; 2], &[u8]); 2],
@@ -177,7 +177,7 @@ fn counts_kinds(
     let array = read(&folder, &vcf_text(&people(&everyone, 200..270))).unwrap();
     everyone.remove(151);
     let listed = everyone.iter().enumerate().map(|(index, record)| {
-        let first = usize::from(index % step == 0);
+        let first = usize::from(step > 0 && index % step == 0);
         let [reference, alternate] = [first, 1 - first].map(|allele| record.alleles[allele]);
         Variant { chromosome: "1", position: record.position, id: ".", reference, alternate }
     });
@@ -215,4 +215,34 @@ fn a_third_allele_of_the_panel_is_not_counted_with_ref() {
     check((insertion, &[0]), (snp, &[0, 1]), 1, &[2, 3]);
     // Either nobody has REF, or these are the only two alleles and both records have REF last.
     assert_eq!(counts_kinds([(insertion, &[0, 1]), (["A", "ATT"], &[2, 3])], 1, &[]), None);
+}
+
+#[test]
+fn an_indel_of_the_panel_that_may_include_a_third_allele_is_left_out() {
+    let (insertion, deletion) = (["A", "AT"], ["AT", "A"]);
+    assert_eq!(counts_kinds([(insertion, &[0]), (["A", "G"], &[1])], 2, &[2, 3]), None);
+    for step in [0, 4] {
+        // The panel has REF last like the list.
+        for third in [["G", "A"], ["ATT", "A"]] {
+            let records = [(deletion, &[1, 2, 3][..]), (third, &[0, 2, 3])];
+            assert_eq!(counts_kinds(records, step, &[2, 3]), None, "{third:?} {step}");
+        }
+        for third in [["A", "G"], ["ATT", "A"], ["A", "AC"]] {
+            let found = counts_kinds([(deletion, &[0, 1]), (third, &[2])], step, &[0, 1]);
+            assert_eq!(found, Some(true), "{third:?} {step}");
+        }
+        let found = counts_kinds([(deletion, &[0, 1]), (["A", "G"], &[1])], step, &[0, 1]);
+        assert_eq!(found, Some(true));
+    }
+    // The SNP is only on haplotypes that are not counted.
+    assert_eq!(counts_kinds([(insertion, &[0, 1]), (["A", "G"], &[1])], 2, &[2, 3]), Some(true));
+}
+
+#[test]
+#[should_panic(expected = "a sound indel was left out")]
+fn a_panel_with_the_major_allele_first_keeps_its_indels() {
+    // The deletion is the major allele, and a SNP is on some of its haplotypes.
+    let found = counts_kinds([(["A", "AT"], &[0]), (["A", "G"], &[1])], 2, &[1, 2, 3]);
+    assert_ne!(found, Some(false));
+    assert!(found.is_some(), "a sound indel was left out");
 }

@@ -1,0 +1,17 @@
+# A file or panel with the major allele first loses some sound indels
+
+**Status.** Open.
+
+**Found by.** An outside test of [the fix for a panel's third alleles](panel-third-allele.md), and a trial of [the fix for SNPs beside indels](third-allele-beside-indel.md).
+
+**How it showed.** A panel lost 26 of 1,960 synthetic indels at split positions, before SNPs beside them counted too. A BED lost 3 of 1,320 real indels. Each loss has a notice that names the site.
+
+**Cause.** A major deletion `A>AT`, with a SNP `A>G` on its haplotypes, has the same alleles and dosages as an insertion and a SNP that were split from one record.
+In the first the copies of G belong to the counted allele, and in the second they do not. Beside another indel, a panel's model can also be too coarse to show on which haplotypes a rare allele is.
+
+**Fix.** None is possible without the genome. Keeping the indel gave wrong rows for the split record, and subtracting would give wrong rows for the deletion.
+Writing the file or the panel with the genome's REF first, as in the list, avoids the loss.
+
+**Cost.** None.
+
+**Test.** `a_panel_with_the_major_allele_first_keeps_its_indels` in `crates/imputation/src/tests/site.rs`, which is expected to fail.
