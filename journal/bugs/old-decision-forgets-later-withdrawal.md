@@ -1,6 +1,6 @@
 # An old disk's decision cancelled a later, true withdrawal
 
-**Status.** Fixed. [Two narrower cases](returning-disk-cancels-withdrawal.md) remain.
+**Status.** Fixed. So are [two narrower cases](returning-disk-cancels-withdrawal.md).
 
 **Found by.** An outside test of the operator's tools.
 
@@ -11,8 +11,8 @@ the withdrawal.
 **Cause.** Each disk counted its edits from 1, so the decision about one edit covered another with the same number.
 
 **Fix.** An edit's number is at least the time in seconds. The order of two disks' edits thus rests on the site's clock,
-where before it rested on nothing. A clock that is wrong by more than the time between the two entries can still let
-this happen.
+where before it rested on nothing. A clock that is wrong by more than the time between the two entries could still let
+this happen, until the fix for those cases.
 
 **Cost.** None.
 

@@ -1,5 +1,6 @@
 """What a site keeps on its disk follows withdrawals, ended scans, approvals and the policy."""
 
+import json
 import shutil
 from contextlib import contextmanager
 from pathlib import Path
@@ -96,10 +97,18 @@ def data(tmp_path):
 
 def snapshot(cluster, site, tmp_path):
     """Copies all of a site's disk, and returns the function that restores it."""
+    made = []
+    restart(cluster, [site], lambda: made.append(copy_disk(cluster, site, tmp_path)))
+    return made[0]
+
+
+def copy_disk(cluster, site, tmp_path):
+    """Does the same for a site whose gateway is stopped."""
     disk = [folder(cluster, site, name) for name in ("state_dir", "history_dir")]
     disk.append(cluster.data / "sites" / site)
     copies = {path: tmp_path / f"old{n}" for n, path in enumerate(disk)}
-    restart(cluster, [site], lambda: [shutil.copytree(*pair) for pair in copies.items()])
+    for path, copy in copies.items():
+        shutil.copytree(path, copy)
 
     def restore():
         for path, copy in copies.items():
@@ -150,6 +159,34 @@ def test_a_site_on_an_old_copy_of_its_whole_disk_obeys_later_withdrawals(data, t
         others = [cluster.state / "ledger", folder(cluster, "b", "history_dir")]
         files = [path for other in others for path in other.rglob("*") if path.is_file()]
         assert not any(b"\x04a123" in path.read_bytes() for path in files)
+
+
+def test_a_returning_disk_forgets_no_withdrawal_until_the_operator_repeats_it(data, tmp_path):
+    def decide(*words):
+        done = cofit("withdrawals", *words, "--gateway", cluster.config("a-gateway"), "--json")
+        return json.loads(done.stdout).get("obeyed_again")
+
+    listed = data / "sites/a/withdrawn.txt"
+    listed.write_text("a123\n")
+    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+        without = passes(cluster, "y")["people"]
+        listed.write_text("")
+        earlier_disk = snapshot(cluster, "a", tmp_path / "earlier")
+        cluster.kill("a-gateway")
+        decide("forget", "a123")
+        later_disk = copy_disk(cluster, "a", tmp_path / "later")
+        earlier_disk()
+        listed.write_text("a123\n")
+        cluster.start("a-gateway")
+        assert passes(cluster, "y")["people"] == without
+
+        restart(cluster, "a", later_disk)
+        assert passes(cluster, "y")["people"] == without
+        assert decide("review") == ["a123"]
+        assert decide("forget", "a123") == []
+        assert passes(cluster, "y")["people"] == without + 1
+        restart(cluster, "a", lambda: None)
+        assert passes(cluster, "y")["people"] == without + 1
 
 
 def test_the_values_that_strict_stored_are_deleted_under_the_policy_none(data, tmp_path):

@@ -48,7 +48,7 @@ pub(crate) fn run(command: WithdrawalsCommand, output: &Printer) -> Result<()> {
         Forget(args) => args.entries.iter().try_for_each(|entry| list.forget(entry))?,
     }
     let doubts = list.doubts()?;
-    let text = match doubts.is_empty() {
+    let mut text = match doubts.is_empty() {
         true => "the gateway has found no entry that is still in doubt".into(),
         false => {
             let rows = doubts.iter().map(|(entry, doubt)| [entry.clone(), doubt.to_string()]);
@@ -57,9 +57,19 @@ pub(crate) fn run(command: WithdrawalsCommand, output: &Printer) -> Result<()> {
                    it is, and `cofit withdrawals forget` for one that was a mistake."
         }
     };
+    let obeyed_again = list.obeyed_again();
+    if !obeyed_again.is_empty() {
+        text += "\nThese entries were once forgotten, but are obeyed again. Put each one back on the \
+                 list if its person has withdrawn, and otherwise have it forgotten once more:\n";
+        text += &obeyed_again.join("\n");
+    }
+    if matches!(command, Forget(_)) {
+        text += "\nAn entry that the ledger has stays forgotten only if the gateway is now connected \
+                 to a coordinator. If it is not, repeat this command once it is.";
+    }
     let doubts =
         doubts.iter().map(|(entry, doubt)| json!({ "entry": entry, "doubt": doubt.to_string() }));
-    output.print(&text, &json!({ "doubts": Vec::from_iter(doubts) }))
+    output.print(&text, &json!({ "doubts": Vec::from_iter(doubts), "obeyed_again": obeyed_again }))
 }
 
 /// Returns the withdrawal list that a gateway with these settings reads.

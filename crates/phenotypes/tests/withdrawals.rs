@@ -155,12 +155,18 @@ fn one_sound_copy_is_enough_and_none_is_not_taken_for_empty() {
 impl Site {
     /// Catches up with `copy`, adds what that lacks, and returns who is left out.
     fn agree(&self, copy: &mut WithdrawalCopy) -> Vec<usize> {
-        self.list.restore(copy).unwrap();
+        self.list.restore(copy, false).unwrap();
         let (left_out, _) = self.read(&SAMPLES, &[]).unwrap();
         self.list.lacking_in(copy).into_iter().for_each(|part| copy.merge(part));
-        assert_eq!(self.list.restore(copy).unwrap(), 0);
+        assert_eq!(self.list.restore(copy, true).unwrap(), 0);
         assert!(self.list.lacking_in(copy).is_none());
         left_out
+    }
+
+    /// Does the same on a new link.
+    fn reconnect(&self, copy: &mut WithdrawalCopy) -> Vec<usize> {
+        self.list.restore(copy, true).unwrap();
+        self.agree(copy)
     }
 
     fn listing(text: &str) -> Self {
@@ -178,7 +184,7 @@ fn a_site_that_has_lost_its_record_gets_it_back_from_the_copy() {
     assert_eq!(Site::listing("").agree(&mut copy), [0, 6]);
 
     let without_a_list = Site::new();
-    assert_eq!(without_a_list.list.restore(&copy).unwrap(), 2);
+    assert_eq!(without_a_list.list.restore(&copy, true).unwrap(), 2);
     assert_eq!(without_a_list.read(&SAMPLES, &[]), None);
     assert_eq!(without_a_list.write(""), Some((vec![0, 6], false)));
 }
@@ -225,9 +231,7 @@ fn plinks_family_0_is_not_the_end_of_an_id() {
     assert_eq!(left_out("0\n"), None);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the person is analysed")]
 fn a_withdrawal_that_is_listed_again_outlives_a_decision_on_another_disk() {
     let (mut copy, earlier_disk) = (WithdrawalCopy::default(), Site::listing("a\n"));
     earlier_disk.write("");
@@ -237,5 +241,25 @@ fn a_withdrawal_that_is_listed_again_outlives_a_decision_on_another_disk() {
     later_disk.list.forget("a").unwrap();
     earlier_disk.write("a\n");
     assert_eq!(earlier_disk.agree(&mut copy), [0]);
-    assert_eq!(later_disk.agree(&mut copy), [0], "the person is analysed");
+    assert_eq!(later_disk.reconnect(&mut copy), [0], "the person is analysed");
+    assert_eq!(later_disk.list.obeyed_again(), ["a"]);
+
+    // A decision that is repeated holds, also on later links.
+    later_disk.list.forget("a").unwrap();
+    assert!(later_disk.agree(&mut copy).is_empty());
+    assert!(later_disk.reconnect(&mut copy).is_empty());
+    assert!(later_disk.list.obeyed_again().is_empty());
+}
+
+#[test]
+fn a_decision_with_a_later_number_forgets_no_withdrawal_of_another_disk() {
+    // Each edit raises the number, as a clock that is ahead would.
+    let (mut copy, other_disk) = (WithdrawalCopy::default(), Site::listing("a\n"));
+    let old_disk = Site::listing("a21\n");
+    old_disk.write("a\n");
+    old_disk.write("");
+    ["a", "a21"].iter().for_each(|entry| old_disk.list.forget(entry).unwrap());
+    assert_eq!(other_disk.reconnect(&mut copy), [0]);
+    // The decision about an entry that the copy never had still holds.
+    assert_eq!(old_disk.reconnect(&mut copy), [0]);
 }

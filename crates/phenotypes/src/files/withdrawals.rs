@@ -105,14 +105,17 @@ impl WithdrawalList {
     /// Takes in the withdrawals of `copy` that the site has lost, and returns their number. The next
     /// reading saves them.
     ///
+    /// `was_away` says that the site has not followed the copy up to now. The operator must then
+    /// repeat any decision to forget an entry of the copy, unless the copy has that decision too.
+    ///
     /// # Errors
     ///
     /// Fails if the list or the record of earlier entries cannot be read.
-    pub fn restore(&self, copy: &WithdrawalCopy) -> Result<usize, TableError> {
+    pub fn restore(&self, copy: &WithdrawalCopy, was_away: bool) -> Result<usize, TableError> {
         let state = &mut *self.state.lock().unwrap_or_else(PoisonError::into_inner);
         self.refresh_state(state)?;
         let mut record = state.record.clone().unwrap_or_default();
-        let restored = copy.restore(&mut record, &state.decisions);
+        let restored = copy.restore(&mut record, &state.decisions, was_away);
         if state.record.as_ref() != Some(&record) {
             (state.record, state.resolved, state.saved) = (Some(record), None, [None; 2]);
         }
@@ -184,6 +187,22 @@ impl WithdrawalList {
             (!decisions.has_forgotten(&text, &entry)).then_some((text, doubt))
         };
         Ok(record.entries.into_iter().filter_map(open).collect())
+    }
+
+    /// Returns the entries that were once forgotten and are obeyed again, although they are not on the
+    /// list. It returns none while the list cannot be read.
+    pub fn obeyed_again(&self) -> Vec<String> {
+        let mut state = State::default();
+        let (Ok(()), Some(record), Some((_, lines))) =
+            (self.refresh_state(&mut state), &state.record, &state.last_read)
+        else {
+            return Vec::new();
+        };
+        let is_obeyed = |text: &&String| {
+            let entry = record.entries.get(*text).filter(|_| !lines.contains_key(*text));
+            entry.is_some_and(|entry| !state.decisions.has_forgotten(text, entry))
+        };
+        state.decisions.forgotten.keys().filter(is_obeyed).cloned().collect()
     }
 
     /// Records the operator's word that an entry among [`Self::doubts`] is right as it is. A running

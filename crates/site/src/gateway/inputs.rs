@@ -1,6 +1,7 @@
 //! Gives jobs the site's phenotypes and withdrawals as the files have them now, or a reason to wait.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use cofit_core::defence::Defence;
@@ -99,19 +100,24 @@ impl GatewayState {
 
     /// Takes in the ledger's `copy` of the withdrawals. Returns the result of [`last_withdrawal`], and
     /// what the copy lacks. This blocks the thread.
+    ///
+    /// `is_following` says whether the link that showed `copy` has had one taken in before.
     pub(super) fn compare_withdrawals(
         &self,
         copy: &WithdrawalCopy,
+        is_following: &AtomicBool,
     ) -> (Result<u32, DeclineReason>, Option<WithdrawalCopy>) {
         let list = &self.input_files.withdrawals;
-        match list.restore(copy) {
+        match list.restore(copy, !is_following.load(Ordering::SeqCst)) {
             Err(error) => return (Err(unknown_withdrawals(error)), None),
             Ok(0) => {}
             Ok(restored) => tracing::warn!(
-                "the ledger had {restored} withdrawals that this site had lost, and they are obeyed \
-                 again; if its disk was restored, check that the withdrawal list is complete"
+                "the ledger had {restored} withdrawals that this site had lost, or had forgotten \
+                 without the ledger's knowledge, and they are obeyed again; run `cofit withdrawals \
+                 review`, and if its disk was restored, check that the withdrawal list is complete"
             ),
         }
+        is_following.store(true, Ordering::SeqCst);
         (self.last_withdrawal(), list.lacking_in(copy))
     }
 

@@ -5,6 +5,7 @@
 //! The coordinator learns when a site's withdrawals change, and not whose they are.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use chacha20poly1305::aead::AeadInOut;
@@ -37,6 +38,9 @@ pub(super) struct LedgerWithdrawals {
     /// The copy's parts, once the coordinator has shown them.
     shown: watch::Sender<Option<Arc<Vec<SealedWithdrawals>>>>,
     state: Mutex<State>,
+    /// Whether the site has taken in the copy on this link. Until then, another disk may have served
+    /// the site since the operator's decisions.
+    is_following: Arc<AtomicBool>,
 }
 
 #[derive(Default)]
@@ -84,7 +88,9 @@ impl LedgerWithdrawals {
         let open = || (parts.clone(), open_all(&key, &parts).into());
         let copy = state.opened.get_or_insert_with(open).1.clone();
         drop(state);
-        let (last_edit, lacking) = run_blocking(move || site.compare_withdrawals(&copy)).await;
+        let is_following = self.is_following.clone();
+        let (last_edit, lacking) =
+            run_blocking(move || site.compare_withdrawals(&copy, &is_following)).await;
         let Some(part) = lacking.map(|part| seal(&key, &part)) else { return last_edit.map(Some) };
         if self.state.lock().await.sent.replace(part.clone()).as_ref() != Some(&part) {
             sender.send(&FromSite::Withdrawals(part));
