@@ -62,6 +62,37 @@ def test_a_flipped_site_can_leave_those_snps_out(tmp_path):
         assert len(rows) == 240 and not study.first_wrong(rows)
 
 
+def write_batches(study, flipped):
+    """Gives site a two files of people, the first of which has these SNPs on the other strand."""
+    other_strand = {v: list(map(call, 2 - study.dosages[v][study.at("a")])) for v in flipped}
+    files = [(study.calls() | other_strand, slice(120)), (study.calls(), slice(120, None))]
+    for number, (records, people) in enumerate(files):
+        part = {variant: cells[people] for variant, cells in records.items()}
+        write_records(study.file(f"genotypes.{number}.vcf.gz"), study.ids()[people], part)
+
+
+def test_snps_that_are_flipped_in_one_of_a_sites_files_are_left_out(cluster, tmp_path):
+    study = Study(tmp_path, snps(200) + PALINDROMIC)
+    study.write(own_genotypes="a")
+    write_batches(study, PALINDROMIC)
+    cluster.up()
+    without = Study(tmp_path / "without", snps(200) + PALINDROMIC)
+    for variant in PALINDROMIC:
+        without.dosages[variant][without.at("a")] = float("nan")
+
+    def notices_of_a_scan(truth):
+        rows = estimates(cluster, *MODEL.arguments())
+        assert len(rows) == 240 and not truth.first_wrong(rows)
+        cluster.wait(scan := cluster.submit(*MODEL.arguments()))
+        return [text for text in cluster.scan_status(scan)["notices"] if "strands" in text]
+
+    (notice,) = notices_of_a_scan(without)
+    assert notice.startswith("site a: its files of different people") and ".vcf" not in notice
+    write_batches(study, [])
+    cluster.up()
+    assert not notices_of_a_scan(study)
+
+
 def test_a_worker_knows_the_list_if_no_gateway_does(cluster, tmp_path):
     study = Study(tmp_path, snps(200) + PALINDROMIC, sites=3)
     write_flipped(study, "c")

@@ -43,20 +43,6 @@ def test_a_few_palindromic_snps_on_the_other_strand_are_not_used(start, tmp_path
     study.start_and_check(start)
 
 
-@known_issue("a site votes with the frequency of all its files together")
-def test_palindromic_snps_that_are_flipped_in_one_of_a_sites_files_are_not_used(start, tmp_path):
-    flipped = [Variant("1", 2_000_000 + 1000 * k, *("AT", "CG")[k % 2]) for k in range(40)]
-    study = Study(tmp_path, snps(200) + flipped)
-    study.write(own_genotypes="a")
-    other_strand = {v: list(map(call, 2 - study.dosages[v][study.at("a")])) for v in flipped}
-    files = [(study.calls() | other_strand, slice(120)), (study.calls(), slice(120, None))]
-    for number, (records, people) in enumerate(files):
-        part = {variant: cells[people] for variant, cells in records.items()}
-        write_records(study.file(f"genotypes.{number}.vcf.gz"), study.ids()[people], part)
-    study.accept_without(flipped)
-    study.start_and_check(start)
-
-
 @known_issue("a SNP on the haplotypes of a deletion has the same records")
 def test_a_snp_is_not_counted_with_a_minor_ref_that_the_list_has_as_alt(start, tmp_path):
     listed = Variant("1", 2_000_000, "AT", "A")

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use cofit_core::{Digest, SiteWarning};
 use rayon::prelude::*;
 
+use super::batch_strands::{files_on_different_strands, is_palindromic};
 use super::halved_males::are_males_halved;
 use super::matching::{FileMatches, SourceRecord, match_files};
 use super::report::{OmittedRecords, Reason};
@@ -16,7 +17,7 @@ use super::warnings::{ImportWarnings, within};
 use super::{Import, ImportReport, coverage, indels};
 use crate::alleles::ListMatcher;
 use crate::formats::PloidyDoubt;
-use crate::{ChromosomeKey, GenotypeFile, HAPLOID_X, InputError, VariantList};
+use crate::{ChromosomeKey, GenotypeFile, HAPLOID_X, InputError, Variant, VariantList};
 
 /// The number of a file's records from which its samples' ploidy is inferred. Most variants may be
 /// rare, and only common ones show that a sample can have a dosage above 1.
@@ -94,7 +95,16 @@ impl SiteFiles {
                 return Err(InputError::new(&path, warning.verdict.clone()));
             }
         }
-        site.exclude_and_count(import);
+        if !import.exclusions.is_empty() {
+            let is_excluded = |variant| import.exclusions.contains(variant);
+            site.leave_out(list, Reason::Excluded, is_excluded);
+        }
+        if let Some(files) = files_on_different_strands(&site, list)? {
+            // Nothing shows which file is right, nor how far the flips reach.
+            warnings.add_batch_strands(files.map(|file| &site.files[file as usize]));
+            site.leave_out(list, Reason::DoubtfulStrand, is_palindromic);
+        }
+        site.count(list);
         if site.sources.is_empty() {
             let problem = format!(
                 "has no variant of the list ({}); check the genome build and the alleles",
@@ -151,18 +161,23 @@ impl SiteFiles {
         self.report.note_left_out(&left_out);
     }
 
-    /// Removes the excluded variants from the sources, and completes the report.
-    fn exclude_and_count(&mut self, Import { list, exclusions, .. }: &Import) {
+    /// Leaves out every file's records of the variants that pass `test`.
+    fn leave_out<'a>(
+        &mut self,
+        list: &'a VariantList,
+        reason: Reason,
+        test: impl Fn(Variant<'a>) -> bool,
+    ) {
         let mut left_out = OmittedRecords::default();
-        if !exclusions.is_empty() {
-            self.sources.retain(|source| {
-                let is_excluded = exclusions.contains(list.get(source.variant));
-                if is_excluded {
-                    left_out.add(Reason::Excluded, list.get(source.variant));
-                }
-                !is_excluded
-            });
+        for source in self.sources.extract_if(.., |source| test(list.get(source.variant))) {
+            left_out.add(reason, list.get(source.variant));
         }
+        self.report.note_left_out(&left_out);
+    }
+
+    /// Completes the report.
+    fn count(&mut self, list: &VariantList) {
+        let mut left_out = OmittedRecords::default();
         let mut supplied = self.sources.chunk_by(|a, b| a.variant == b.variant).peekable();
         for index in 0..list.len() {
             let Some(records) = supplied.next_if(|records| records[0].variant == index) else {

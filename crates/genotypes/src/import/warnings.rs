@@ -217,6 +217,17 @@ impl<'a> ImportWarnings<'a> {
         }
     }
 
+    /// Warns that two files have A/T and C/G SNPs on different strands, which costs the site all of them.
+    pub(super) fn add_batch_strands(&mut self, files: [&GenotypeFile; 2]) {
+        let verdict = "its files of different people have A/T and C/G SNPs on different strands, so \
+                       all its A/T and C/G SNPs were left out; the site should check each file \
+                       against a reference panel and put it on the forward strand, or set \
+                       `exclude_palindromic = true`, and import again";
+        let [one, other] = files.map(|file| file.paths[0].display());
+        let detail = format!("their frequencies in {one} mirror those in {other}");
+        self.add(SiteWarning::new("strands of batches", verdict, detail), []);
+    }
+
     /// Warns that males' dosages on a chromosome of a file are missing, or may be halved and so cost
     /// the site that chromosome.
     pub(super) fn add_ploidy(&mut self, file: &GenotypeFile, on: &ChromosomeKey, why: PloidyDoubt) {

@@ -4,6 +4,7 @@
 
 mod alleles;
 mod bad_files;
+mod batch_strands;
 mod by_hand;
 mod coverage;
 mod importing;
