@@ -8,8 +8,16 @@
 
 **Cause.** The labels 0 and 1, or -1 and 1, are also usual codes for the two sexes, and that group has under half of the others' dosages and few homozygotes.
 
-**Fix.** None is known. The labels cannot tell the two cases apart, and not comparing them would let halved males give wrong rows. The site can leave an unknown sex empty.
+**Fix.** None is known. The labels cannot tell the two cases apart, and not comparing them would let halved males give wrong rows.
+
+We tried to clear such a group by its homozygotes, since halved males have none. These women have about 0.04 homozygous calls per heterozygous one. But imputation gave
+halved males [0.12](sexes-compared-wrongly.md), so a limit that clears the women also clears those males, and it did in a trial. A test of Hardy-Weinberg equilibrium
+fails too: simulated halved males had 0.4 to 1.5 times the expected homozygotes when 2% to 11% of their calls were made homozygous, and the women had 0.8.
+
+The decline used to give only the remedies for halved males. It now also says to declare the code, as with `sex 0=NA` in `recode.txt`, after which the scan goes on by itself.
 
 **Cost.** None.
 
 **Test.** `tests/known_issues/test_genotype_files.py::test_women_of_unknown_sex_and_another_ancestry_are_not_declined`, which is expected to fail.
+`test_a_site_of_women_goes_on_once_it_declares_its_code_for_an_unknown_sex` in `tests/e2e/test_halved_males.py` follows the remedy, and
+`halved_males_are_found_although_imputation_made_some_homozygous` in `crates/qc/src/halved_males.rs` rejects the limit that was tried.

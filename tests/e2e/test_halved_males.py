@@ -37,6 +37,23 @@ def test_halved_males_on_a_few_variants_are_not_used(tmp_path):
         until(is_declined, "a decline")
 
 
+def test_a_site_of_women_goes_on_once_it_declares_its_code_for_an_unknown_sex(tmp_path):
+    on_x = snps(60, "X", 5_000_000)
+    study = Study(tmp_path, snps(30) + on_x, sites=3)
+    is_unknown = np.arange(900) < 60
+    study.table["sex"] = np.where(is_unknown, 0, 1)
+    for variant in on_x:
+        study.dosages[variant] = 1.0 * study.random.binomial(2, np.where(is_unknown, 0.08, 0.2))
+    with Cluster(study.write(), tmp_path / "state", NO_ADMISSION) as cluster:
+        scan = cluster.submit(*MODEL.arguments())
+        until(lambda: "by its column sex" in str(cluster.scan_status(scan)), "a decline")
+        assert "`sex 0=NA` in `recode.txt`" in str(cluster.scan_status(scan))
+        study.file("recode.txt").write_text("sex 0=NA\n")
+        until(lambda: cluster.scan_status(scan)["state"] == "complete", "the scan's end")
+        rows = read_results(cluster.results(scan))
+    assert len(rows) == 90 and not study.first_wrong(rows)
+
+
 def test_sound_males_on_a_few_variants_are_used(tmp_path):
     study = study_with_males(tmp_path, "")
     with Cluster(study.data, tmp_path / "state", NO_ADMISSION) as cluster:

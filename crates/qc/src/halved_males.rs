@@ -278,7 +278,9 @@ mod tests {
     #[test]
     fn halved_males_are_found_although_imputation_made_some_homozygous() {
         let dosages = |u| [f64::from(u < 0.3) + f64::from(u < 0.04), female(u)];
-        assert!(is_flagged_with(|p, u| (["1", "2"][p % 2], dosages(u)[p % 2])));
+        for labels in [["1", "2"], ["0", "1"], ["-1", "1"]] {
+            assert!(is_flagged_with(|p, u| (labels[p % 2], dosages(u)[p % 2])), "{labels:?}");
+        }
     }
 
     #[test]

@@ -73,7 +73,8 @@ pub(super) async fn check_males_by_sex(
         "its males' dosages on chromosome X seem to be halved, as when they are written `0/1`: by \
          its column {column}, one sex has about half of the other's dosages. The site should write \
          males as haploid or homozygous, or add a line `X` to its `exclude` file, and run `cofit import`; then make a new \
-         freeze, or submit the scan without X or without this site{caveat}"
+         freeze, or submit the scan without X or without this site. If that column has 0 or -1 for an unknown \
+         sex, and not for males, the site should first declare it, as with `{column} 0=NA` in `recode.txt`{caveat}"
     )
     .into())
 }
