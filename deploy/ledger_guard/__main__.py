@@ -15,6 +15,7 @@ import sys
 
 import disk
 import election
+import founding
 import programs
 import reports
 from copies import fill_empty_disk
@@ -42,6 +43,8 @@ def main(settings, *words):
             election.elect(member)
         case ["promise", term]:
             election.promise(member, int(term))
+        case ["keep-log"]:
+            founding.keep_log(member)
         case ["copy"]:
             fill_empty_disk(member)
         case ["status"]:
@@ -56,7 +59,7 @@ def main(settings, *words):
         case [first, *_] if not first.startswith("-"):
             programs.replace_process(member, "pg_ctl", words)
         case [*_, last] if last == member.data_setting and "-D" not in words:
-            programs.initdb(member, words)
+            founding.initdb(member, words)
         case _:
             programs.postgres(member, words)
     return 0

@@ -12,7 +12,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from member import Refusal, say, sync
-from reports import ask_postgres, newest_primary, survey
+from reports import ask_postgres, newest_primary, run_guard, survey
 
 AT_FDCWD, RENAME_EXCHANGE = -100, 2
 
@@ -55,6 +55,8 @@ def fill_empty_disk(member):
 def replace_by_copy(member, primary):
     """The member must not be streaming. It keeps its own log until the copy is whole."""
     say(f"{member.name} copies {primary.name}, the primary of term {primary.timeline}")
+    if primary.is_uncopied and not run_guard(member, primary.name, "keep-log"):
+        raise Refusal(f"{primary.name} has not promised to keep its log, and is asked again")
     with member.lock("copy-lock"):
         remove_copies(member)
         copy = Path(tempfile.mkdtemp(prefix="copy.", dir=member.state))

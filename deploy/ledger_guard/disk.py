@@ -14,6 +14,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from emptiness import answer_while_empty
+from founding import release_abandoned_claim
 from member import PATRONI_VARIABLE, Refusal, say, sync
 from reports import ask_patroni, survey
 
@@ -40,7 +41,7 @@ class DiskWatcher:
         self.pauses = 0
 
     def start(self):
-        for step in (self.write, self.look, self.answer):
+        for step in (self.write, self.look, self.answer, self.release):
             threading.Thread(target=self.repeat, args=(step,), daemon=True).start()
 
     @staticmethod
@@ -60,6 +61,9 @@ class DiskWatcher:
 
     def answer(self):
         answer_while_empty(self.member)
+
+    def release(self):
+        release_abandoned_claim(self.member)
 
     def look(self):
         if self.standing_aside and self.standing_aside.poll() is None:

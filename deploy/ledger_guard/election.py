@@ -8,7 +8,7 @@ import time
 from contextlib import suppress
 
 from member import Refusal, say, sync
-from reports import are_of_one_ledger, ask, ask_postgres, forks, sql, survey
+from reports import are_of_one_ledger, ask, ask_postgres, forks, run_guard, survey
 
 # How long a candidate keeps Patroni's key while it waits for voters. After a refusal Patroni lets
 # it stand again only a lease later, so it waits longer if it is not the one that is cut off.
@@ -70,9 +70,7 @@ def vote(member, voter, term):
         time.sleep(EMPTY_PAUSE_S)
         report = ask(member, voter.name)
         return report if report and report.is_empty else None
-    program = f"current_setting('cofit.guard') || ' promise {term}'"
-    script = f"SELECT format('COPY (SELECT WHERE false) TO PROGRAM %L', {program}) \\gexec"
-    if sql(member, voter.name, script, VOTE_TIMEOUT_S) is None:
+    if not run_guard(member, voter.name, f"promise {term}", VOTE_TIMEOUT_S):
         return None
     report = ask_postgres(member, voter.name)
     return report if report and report.term == term and report.started == voter.started else None

@@ -18,6 +18,8 @@ RUN_VARIABLE = "COFIT_LEDGER_RUN"
 PATRONI_VARIABLE = "COFIT_LEDGER_PATRONI"
 # Patroni's answers carry this header if the guard found the disk empty when it started Patroni.
 EMPTY_HEADER = "Cofit-Started-Empty"
+# A file in the data directory of a new ledger, until a member asks for a copy of it.
+UNCOPIED = "cofit-uncopied"
 SERVICE = "cofit_ledger"
 SEGMENT = re.compile(r"[0-9A-F]{24}")
 MUST_BE_OFF = (

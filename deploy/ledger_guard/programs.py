@@ -6,11 +6,11 @@ import re
 import secrets
 import shlex
 import subprocess
-import time
 
 from emptiness import wait_for_port
-from member import EMPTY_HEADER, PATRONI_VARIABLE, RUN_VARIABLE, SERVICE, Refusal, say
-from reports import forks, survey
+from founding import set_unfinished_log_aside
+from member import EMPTY_HEADER, PATRONI_VARIABLE, RUN_VARIABLE, SERVICE
+from reports import forks
 
 
 def replace_process(member, program, words, **variables):
@@ -20,6 +20,7 @@ def replace_process(member, program, words, **variables):
 
 def patroni(member, command):
     """Starts a run of Patroni, which tells the other members whether it began on an empty disk."""
+    set_unfinished_log_aside(member)
     headers = member.settings.get("restapi", {}).get("http_extra_headers") or {}
     headers = {**headers, EMPTY_HEADER: "yes" if member.is_empty() else "no"}
     variables = {
@@ -28,23 +29,6 @@ def patroni(member, command):
         "PATRONI_RESTAPI_HTTP_EXTRA_HEADERS": json.dumps(headers),
     }
     os.execvpe(command[0], command, {**os.environ, **variables})
-
-
-def initdb(member, words):
-    """Founds the ledger. An empty etcd does not show that there is none yet; three empty disks do."""
-    run = member.run_of_patroni()
-    say("a new ledger is founded once each other `guard watch` has said that its disk is empty")
-    while True:
-        reports = survey(member, member.others).values()
-        if holders := [report.name for report in reports if report and not report.is_empty]:
-            raise Refusal(f"no ledger is founded, since {holders[0]} has one")
-        if all(reports):
-            break
-        time.sleep(0.3)
-    with member.lock():
-        member.forget("term", "voted")
-        member.mark(f"heard.{run}", f"current.{run}", f"leads.{run}")
-    replace_process(member, "initdb", words)
 
 
 def postgres(member, words):

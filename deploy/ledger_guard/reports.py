@@ -6,14 +6,14 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
 from emptiness import says_it_is_empty
-from member import EMPTY_HEADER, highest_term
+from member import EMPTY_HEADER, UNCOPIED, highest_term
 
 ANSWER_TIMEOUT_S = 8
 # The watch writes every two seconds.
 MAX_PULSE_AGE_S = 20
 
 # The receiver is looked for before the log's end is read, so that without one the end is final.
-REPORT = """
+REPORT = f"""
 SELECT json_build_object(
     'run', current_setting('cofit.run'),
     'started', pg_postmaster_start_time(),
@@ -32,10 +32,11 @@ SELECT json_build_object(
         WHERE state = 'streaming' AND sync_state = 'quorum'),
     'pulse_age', extract(epoch FROM clock_timestamp()
         - (pg_stat_file(current_setting('cofit.state') || '/pulse', true)).modification),
+    'is_uncopied', (pg_stat_file('{UNCOPIED}', true)).size IS NOT NULL,
     'marks', ARRAY(SELECT pg_ls_dir(current_setting('cofit.state'))))
 FROM (SELECT NOT pg_is_in_recovery() AS is_primary OFFSET 0) AS role,
     (SELECT left(max(name COLLATE "C"), 8) AS timeline FROM pg_ls_dir('pg_wal') AS name
-     WHERE name ~ '^[0-9A-F]{24}$') AS log
+     WHERE name ~ '^[0-9A-F]{{24}}$') AS log
 """
 # In these states, a Patroni whose role is "uninitialized" has not started PostgreSQL.
 EMPTY_STATES = ("stopped", "creating replica", "initializing new cluster", "initdb failed")
@@ -59,6 +60,7 @@ class Report:
     replayed: int | None = None
     history: str | None = None
     replicas: list = field(default_factory=list)
+    is_uncopied: bool = False
     marks: list = field(default_factory=list)
     pulse_age: float | None = None  # An earlier guard has no pulse.
 
@@ -116,6 +118,13 @@ def sql(member, name, script, timeout=ANSWER_TIMEOUT_S):
         return None
     last_errors[name] = done.stderr.partition("\n")[0]
     return None if done.returncode else done.stdout
+
+
+def run_guard(member, name, words, timeout=ANSWER_TIMEOUT_S):
+    """Has a member's PostgreSQL run a command of its guard, and returns whether that succeeded."""
+    program = f"current_setting('cofit.guard') || ' {words}'"
+    script = f"SELECT format('COPY (SELECT WHERE false) TO PROGRAM %L', {program}) \\gexec"
+    return sql(member, name, script, timeout) is not None
 
 
 def ask_patroni(member, name, path="patroni", body=None):

@@ -14,7 +14,7 @@ from e2e.cluster import until
 from e2e.ports import free_port
 
 FOLDER = Path(__file__).parents[2] / "deploy/ledger_guard"
-MODULES = ("member", "reports", "copies", "disk", "emptiness", "programs")
+MODULES = ("member", "reports", "copies", "disk", "emptiness", "founding")
 IDLE = {"role": "uninitialized", "state": "stopped"}
 
 

@@ -1,0 +1,49 @@
+"""A crash while the replicated ledger is first made leaves no dead end."""
+
+import pytest
+from e2e.cluster import until
+from e2e.ports import free_port
+
+from .postgres import MEMBERS, SCRIPT, Postgres
+
+
+class HalfFounded(Postgres):
+    """Its members all crashed when the founder ran its guard with words that match `pattern`."""
+
+    def __init__(self, pattern):
+        self.pattern = pattern
+
+    def command(self, words):
+        return [self.script, *words, "--dir", self.folder]
+
+    def found(self):
+        self.port, held = free_port(12), self.folder / "run/held"
+        self.script = self.folder / "ledger.sh"
+        wait = f"touch {held}; while [ -e {held} ]; do sleep 1; done; exit 1"
+        hold = f'case "\\$*" in {self.pattern}) {wait}; esac; cd / && HOME='
+        self.script.write_text(SCRIPT.read_text().replace("cd / && HOME=", hold))
+        self.script.chmod(0o755)
+        (self.folder / "ledger_guard").symlink_to(SCRIPT.with_name("ledger_guard"))
+        self.run("secrets")
+        (self.folder / "settings").write_text(f"{self.port} 127.0.0.1,127.0.0.1,127.0.0.1\n")
+        for member in MEMBERS:
+            self.run("start", member)
+        until(held.exists, "the founder to get that far")
+        self.crash(*MEMBERS)
+        held.unlink()
+        self.script = SCRIPT
+
+
+@pytest.mark.parametrize(
+    "pattern, is_set_aside",
+    [("*--data-checksums*", False), ("-D*", True), ("keep-log", False)],
+    ids=["before initdb", "before the roles", "before the first copy"],
+)
+def test_a_crash_while_the_ledger_is_founded_is_overcome(pattern, is_set_aside):
+    with HalfFounded(pattern) as ledger:
+        ledger.run_on(MEMBERS, "start")
+        ledger.wait_until_redundant()
+
+        assert ledger.sql(ledger.primary(), "CREATE TABLE acknowledged (n int)") == ""
+        assert any(ledger.folder.glob("member?/postgres.guard/unfinished.*")) == is_set_aside
+        assert not any(ledger.folder.glob("member?/postgres/cofit-uncopied"))
