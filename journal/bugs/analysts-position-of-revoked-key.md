@@ -10,7 +10,15 @@ of a coordinator's key.
 **Cause.** Any analyst who had the stolen key could otherwise end all scans. See [the
 rule](../witnesses.md#the-rule-for-evidence).
 
-**Fix.** None is known.
+**Fix.** None is known, and none was built. A real position and one that the thief signs after the revocation are the same
+bytes, and nobody else is left to vouch for either. So any rule that stops the ledger for the first does so for the second. Two
+weaker rules were worked through on paper:
+
+- Treating it as a site's position records a possible loss, once for each key. A site shows its position as soon as it
+  connects, but an analyst may come at any time. The revoked key could then still end all unfinished
+  scans on a day of the thief's choice, and put a false loss into every later export. The old ledger would be served all the same.
+- Telling only that analyst harms nobody else, and is left to try. It needs a new reply in the protocol, and a way to dismiss
+  a position that the thief gave to an honest analyst. It would be a warning, and the old ledger would still be served.
 
 **Cost.** None so far.
 

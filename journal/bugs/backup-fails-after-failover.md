@@ -8,7 +8,11 @@
 
 **Cause.** Until then, a failover cannot be told from a rollback of the source.
 
-**Fix.** None is known.
+**Fix.** One was built and given up. The backup succeeded, and changed nothing, if the source was merely shorter and neither
+copy had the extra entries as witnessed. This bug's test then passed. But so did the backup of a source that had gone back to an
+old copy, and lacked an entry that was acknowledged, backed up and then witnessed. Both cases leave the same entries and the same
+watermarks in both copies, so no rule that reads only those can be right in both. The attempt also did nothing for a source that has
+other entries in their place, where giving way early could move an acknowledged entry out of its last good copy.
 
 **Cost.** None so far.
 

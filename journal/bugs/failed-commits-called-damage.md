@@ -9,7 +9,14 @@ reported a damaged log until the next start. Nothing was lost.
 
 **Cause.** The ends of [failed commits](failed-commits-recovered.md) look like commits behind a damaged frame.
 
-**Fix.** None yet. Passing such a log could hide real damage.
+**Fix.** One was built and given up. It called a bad frame damage only if some frame had lost the log's salts, or a later
+transaction continued the checksums of the one before, and failed commits leave neither. This bug's test then passed. But one
+flipped bit in the checksum of a commit's frame breaks two frames in a row, and leaves the same pattern. In a log whose appends
+are not followed by the two small transactions, as from 0.2.0 or a full disk, the check then passed and the next start
+dropped two of five acknowledged entries without a word. A false alarm that ends at the next start is the lesser harm.
+
+Telling the two apart by the pages that each transaction holds is left to try. It would still take the end of a large failed
+commit for damage, since that can hold the same pages as a whole one.
 
 **Cost.** None.
 
