@@ -73,6 +73,25 @@ impl CharterChain {
         self.user_of(key).filter(|&(role, _)| role == "site").map(|(_, name)| name.into())
     }
 
+    /// Returns the sites of each edition that had `site`, the latest first, with its name among them.
+    ///
+    /// A site is followed back by its keys, and by its name where it had another key.
+    pub fn names_of(&self, site: &SiteName) -> Vec<(SiteSet, SiteName)> {
+        let Some(mut member) = self.site(site) else { return Vec::new() };
+        let (mut later, mut names): (&Charter, _) = (self, Vec::new());
+        for edition in self.editions().iter().rev().map(|edition| &edition.charter) {
+            let by_key = |old: &&Member| member.keys().any(|key| *key == old.key);
+            let by_name =
+                |old: &&Member| old.name == member.name && later.site_with_key(&old.key).is_none();
+            let sites = || edition.sites.iter();
+            if let Some(old) = sites().find(by_key).or_else(|| sites().find(by_name)) {
+                (member, later) = (old, edition);
+                names.push((edition.site_set(), old.name.as_str().into()));
+            }
+        }
+        names
+    }
+
     /// Returns the sites that have not endorsed any of the latest editions for which `holds` is
     /// true. There are none if it has been true from the start.
     pub fn sites_behind(&self, holds: impl Fn(&Charter) -> bool) -> SiteSet {

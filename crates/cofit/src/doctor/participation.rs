@@ -44,7 +44,8 @@ pub(super) fn history(
     // Opening a history would create this folder.
     let exists = directory.join("records").exists();
     let Some(name) = charter.site_using(&identity.public()).filter(|_| exists) else { return };
-    let history = History::open(&directory, history_secret(identity), name);
+    let names = charter.names_of(&name);
+    let history = History::open_renamed(&directory, history_secret(identity), name, names);
     let Some(history) = findings.require("history", history, "fix `history_dir`") else { return };
     match history.check() {
         Ok(()) => findings.ok("history", "this site can read all of it"),

@@ -168,7 +168,9 @@ impl Gateway {
         }
         let (directory, secret, me) =
             (self.history_dir.join("checks"), self.history_secret(), name.clone());
-        let history = run_blocking(move || History::open(&directory, secret, me)).await;
+        let names = credentials.charter.names_of(&name);
+        let history =
+            run_blocking(move || History::open_renamed(&directory, secret, me, names)).await;
         let history = history.map_err(GatewayError::History)?;
         let (pool, scheduler) = WorkerPool::new(workers, self.importer.clone());
         let mut instance = [0; 16];

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use cofit_core::format::Stored;
-use cofit_core::{Digest, Policy, SiteName, durable};
+use cofit_core::{Digest, Policy, SiteName, SiteSet, durable};
 use serde_bytes::ByteBuf;
 
 pub use self::agree::agree;
@@ -67,6 +67,8 @@ pub struct History {
     directory: PathBuf,
     secret: [u8; 32],
     me: SiteName,
+    /// The members of earlier editions of the charter, each with this site's name among them.
+    names: Vec<(SiteSet, SiteName)>,
     records: BTreeMap<Digest, Opened>,
     /// The names of the files that should hold records, but do not.
     damaged: BTreeSet<String>,
@@ -95,12 +97,27 @@ impl History {
     ///
     /// Fails if the directory cannot be listed. Damaged records are replaced later, by [`agree()`].
     pub fn open(directory: &Path, secret: [u8; 32], me: SiteName) -> Result<Self, HistoryError> {
+        Self::open_renamed(directory, secret, me, Vec::new())
+    }
+
+    /// Does what [`Self::open`] does, for a site that may have had other names. `names` has the sites of
+    /// each edition of the charter, the latest first, and this site's name among them.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`Self::open`] does.
+    pub fn open_renamed(
+        directory: &Path,
+        secret: [u8; 32],
+        me: SiteName,
+        names: Vec<(SiteSet, SiteName)>,
+    ) -> Result<Self, HistoryError> {
         let [values, people] = caches(directory);
         let directory = directory.join("records");
         fs::create_dir_all(&directory).map_err(io_error(&directory))?;
         let files = fs::read_dir(&directory).map_err(io_error(&directory))?;
         let (records, damaged) = Default::default();
-        let mut history = Self { directory, secret, me, records, damaged, values, people };
+        let mut history = Self { directory, secret, me, names, records, damaged, values, people };
         for file in files {
             let name = file.map_err(io_error(&history.directory))?.file_name();
             let Some(name) = name.to_str().and_then(|name| name.strip_suffix(".record")) else {
@@ -267,9 +284,13 @@ impl History {
         let opened = sealed.iter().find_map(|&(site, part)| {
             Some((site.clone(), Some(PrivatePart::open(part, &self.secret, site, &body)?)))
         });
-        let took_part = sealed.iter().any(|(site, _)| **site == self.me);
+        // If its key has been replaced as well, only the charter's editions say which site it was.
+        let members: SiteSet = body.groups.iter().flat_map(|group| group.iter().cloned()).collect();
+        let then = self.names.iter().find(|(sites, _)| *sites == members);
+        let name = then.filter(|_| !members.contains(&self.me)).map_or(&self.me, |(_, name)| name);
+        let took_part = sealed.iter().any(|(site, _)| *site == name);
         let (my_name, part) =
-            opened.unwrap_or_else(|| (self.me.clone(), (!took_part).then(PrivatePart::default)));
+            opened.unwrap_or_else(|| (name.clone(), (!took_part).then(PrivatePart::default)));
         self.damaged.remove(&id.to_string());
         self.records.insert(id, Opened { body, part, my_name });
     }

@@ -2,12 +2,10 @@
 
 import time
 
-from e2e.cluster import SMALL_GROUPS, cofit, synth, until
+from e2e.cluster import SMALL_GROUPS, Cluster, cofit, synth, until
 from e2e.settings import amend
+from known_issues.support import HEIGHT, amend_charter, finish, new_key, public_key
 from operating.test_charter_history import install_key, key_of
-
-from .marker import known_issue, require
-from .support import HEIGHT, amend_charter, finish, new_key, public_key
 
 SITES = ("site01", "site02", "site03", "site04")
 
@@ -46,20 +44,35 @@ def rename(cluster, site):
     cluster.start(f"{site}-gateway")
 
 
-@known_issue("a site's part of the history is found by its key or its name alone", strict=False)
-def test_a_withdrawal_holds_a_repeat_after_three_sites_get_new_keys_and_names(start, tmp_path):
+def test_a_withdrawal_holds_a_repeat_after_three_sites_get_new_keys_and_names(tmp_path):
     data = synth(tmp_path / "data", sites=4, people=4800, variants=60)
-    cluster = start(data, {"policy": "standard", **SMALL_GROUPS})
-    for site in SITES:
-        amend(cluster.config(f"{site}-gateway"), delegate_consent=False)
-        cluster.kill(f"{site}-gateway")
-        cluster.start(f"{site}-gateway")
-    people = cluster.scan_status(finish(cluster, *HEIGHT))["people"]
-    (data / "sites/site04/withdrawn.txt").write_text("s4p1\n")
-    for site in SITES[:3]:
-        for change in (replace_key, rename):
-            change(cluster, site)
-            freeze(cluster)
-    status = cluster.outcome(cluster.submit(*HEIGHT))
-    is_exposed = status["state"] == "complete" and status["people"] == people - 1
-    require(not is_exposed, "the repeat differs in one person, and needed no approval")
+
+    def rebuild(sites):
+        for site in sites:
+            cofit("history", "consent", "--config", cluster.config(f"{site}-gateway"), "changes")
+        cluster.as_approver("history", "rebuild", check=False)
+
+    with Cluster(data, tmp_path / "state", {"policy": "standard", **SMALL_GROUPS}) as cluster:
+        for site in SITES:
+            amend(cluster.config(f"{site}-gateway"), delegate_consent=False)
+            cluster.kill(f"{site}-gateway")
+            cluster.start(f"{site}-gateway")
+        people = cluster.scan_status(finish(cluster, *HEIGHT))["people"]
+        (data / "sites/site04/withdrawn.txt").write_text("s4p1\n")
+        for site in SITES[:3]:
+            for change in (replace_key, rename):
+                change(cluster, site)
+                freeze(cluster)
+        scan = cluster.submit(*HEIGHT)
+
+        def is_stopped():
+            status = cluster.scan_status(scan)
+            assert status["published"] == 0, "the repeat differs in one person"
+            return "cannot decrypt its history" in (status["reason"] or "")
+
+        until(is_stopped, "the sites to decline")
+        rebuild(SITES[:3])
+        assert cluster.outcome(scan)["state"] == "held"
+        rebuild(SITES[3:])
+        until(lambda: cluster.scan_status(scan)["state"] == "complete", "the repeat")
+        assert cluster.scan_status(scan)["people"] == people - 1
