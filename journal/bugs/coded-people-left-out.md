@@ -1,6 +1,6 @@
 # A code for missing values can leave out people who are not separated
 
-**Status.** Open.
+**Status.** Open, but nearly all of it is fixed. It remains for codes that are 1e10 or more times their covariate's spread.
 
 **Found by.** The generated cohorts of the fix for [codes in site covariates](site-code-wrong-people.md), which an outside test of this release's fixes led to.
 
@@ -12,10 +12,20 @@ and these were not traced. The outside test saw eight such failures in 1,060 coh
 than 1/2, so they are left out. It moves others against their status, but by so little that the search takes it for rounding error.
 In the fourth cohort this happened in a site's search of its own columns, before any total was formed.
 
-**Fix.** None yet. That fix changes how a site recomputes a direction, and not the search. The search could first go without the covariates that have
-extreme values. For shared ones the sites would have to agree on which those are, which reveals further totals. That was not tried. Declare the code in `recode.txt`.
+**Fix.** The pooled search, a site's own search and a site's recomputation of a direction now first go without all covariates that have extreme values.
+If that separates nobody, they take those covariates away one after the other, and keep only the ones that are needed. Whatever separates people without
+a covariate also does so with it, and the next fit looks for anybody else. A code is now also noticed where most people have it.
 
-**Cost.** None so far, since nothing has changed.
+**What remains.** Each of the two cohorts that still lost people, of about 11,000, had a site with one case and codes of eight or nine digits.
+In one, the site's own search took a near separation for a real one. The code was over 1e11 times the others' spread, and moves below 1e-12 of the largest count as none.
+In the other, the direction without the codes had an error of 1.4e-8, where 1e-8 is allowed, so the site used the one with them. No fix for either was tried.
+A shared covariate that one whole site has coded can also be dropped as collinear, with the usual notice. People whom only it separates then stay in `N`.
+The failures that we traced come after the search has proved a maximum, when the fit cannot be confirmed. Declare the code in `recode.txt`.
 
-**Test.** `tests/known_issues/test_codes.py::test_a_code_in_a_shared_covariate_changes_nobodys_separation`, which is expected to fail. It is
-not strict, because rounding depends on the processor.
+**Cost.** A fit that does not prove itself takes one more round, which reveals how many sites have extreme values in each shared covariate. If any has, it takes
+one more search, or up to one more for each such covariate beyond that. People may be left out in more stages, each of which is checked and may be held.
+The protocol's version is 7. An unfinished scan whose people change with the upgrade must be submitted again.
+
+**Test.** `test_a_trace_of_a_coded_covariate_separates_nobody` in `tests/e2e/test_separation.py`. The null fit alone was compared with exact arithmetic on 5,600
+cohorts that were drawn after the last change, 700 of them without codes. Those with the wrong people fell from 61 to 3, of which two had a dropped covariate,
+and failures fell from 230 to 116. None that had been right changed. `tests/known_issues/test_codes.py::test_a_vast_code_separates_nobody` is expected to fail.

@@ -185,15 +185,36 @@ SITE_CODES = {
 }
 
 
-@pytest.mark.parametrize("name", SITE_CODES)
-def test_a_code_in_a_site_covariate_changes_nobodys_separation(tmp_path, name):
-    drawn = separations.draw_with_codes(SITE_CODES[name])
+def assert_analyses_the_unseparated(tmp_path, drawn):
     table = pd.DataFrame({"y": drawn.trait, **drawn.covar, **drawn.site_covar})
     data = write_sites(tmp_path / "data", drawn.site, table, np.zeros((1, len(table))))
     model = Model("y", list(drawn.covar), site_covar=list(drawn.site_covar), site_intercepts=True)
     with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
         people = outcome(cluster, *model.arguments())["people"]
     assert people == (~exactly_separated(drawn.design(), drawn.trait)).sum()
+
+
+@pytest.mark.parametrize("name", SITE_CODES)
+def test_a_code_in_a_site_covariate_changes_nobodys_separation(tmp_path, name):
+    assert_analyses_the_unseparated(tmp_path, separations.draw_with_codes(SITE_CODES[name]))
+
+
+TRACES = {"in the pooled search": 400, "in a site's own search": 21881}
+
+
+@pytest.mark.parametrize("name", TRACES)
+def test_a_trace_of_a_coded_covariate_separates_nobody(tmp_path, name):
+    assert_analyses_the_unseparated(tmp_path, separations.draw_with_codes(TRACES[name]))
+
+
+def test_a_separation_that_needs_the_coded_covariate_is_fitted(tmp_path):
+    site, random = np.repeat(range(3), [300, 200, 150]), np.random.default_rng(7)
+    trait, is_coded = (random.random(650) < 0.25) * 1.0, random.random(650) < 0.03
+    trait[is_coded] = 1
+    shared = np.round(random.normal(0, 0.01, 650), 4)
+    covar = {"age": np.round(random.normal(55, 8, 650), 1), "a": shared}
+    copy = {"copy": np.where(is_coded, 999999999, shared)}
+    assert_analyses_the_unseparated(tmp_path, separations.Drawn(site, trait, True, covar, copy))
 
 
 def test_a_hold_says_that_separation_can_be_its_cause(data, tmp_path):

@@ -20,13 +20,17 @@ def submit(start, folder, drawn, people, sites):
     return cluster, cluster.submit(*model.arguments())
 
 
-@known_issue("the direction keeps a trace of the coded covariate", strict=False)
-def test_a_code_in_a_shared_covariate_changes_nobodys_separation(start, tmp_path):
-    drawn = draw_with_codes(400)
-    kept = (~exactly_separated(drawn.design(), drawn.trait)).sum()
-    cluster, scan = submit(start, tmp_path / "data", drawn, np.arange(900), drawn.site)
-    people = cluster.outcome(scan)["people"]
-    require(people == kept, f"{people} people are analysed instead of {kept}")
+@known_issue("moves below 1e-12 of the coded people's count as none", strict=False)
+def test_a_vast_code_separates_nobody(start, tmp_path):
+    site, random = np.repeat(range(3), [300, 200, 150]), np.random.default_rng(7)
+    trait, values = (random.random(650) < 0.25) * 1.0, np.round(random.normal(0, 1e-4, 650), 6)
+    values[(random.random(650) < 0.03) & (trait == 0)] = 999999999
+    drawn = Drawn(site, trait, True, site_covar={"tiny": values})
+    drawn.covar["age"] = np.round(random.normal(55, 8, 650), 1)
+    assert not exactly_separated(drawn.design(), trait).any()
+    cluster, scan = submit(start, tmp_path / "data", drawn, np.arange(650), site)
+    status = cluster.outcome(scan)
+    require(status["state"] == "failed" or status["people"] == 650, "people were left out")
 
 
 @known_issue("only a very high limit on its rounds ends a variant's fit", strict=False)
@@ -36,16 +40,3 @@ def test_one_variant_does_not_keep_a_small_scan_running(start, tmp_path):
     people, sites = np.r_[:900, :450], np.r_[drawn.site, [3] * 450]
     cluster, scan = submit(start, tmp_path / "data", drawn, people, sites)
     require(completes_soon(cluster, scan), "a scan of four variants is still running")
-
-
-@known_issue("without the coded covariate, the direction seems to move nobody", strict=False)
-def test_a_separation_that_needs_the_coded_covariate_is_fitted(start, tmp_path):
-    site, random = np.repeat(range(3), [300, 200, 150]), np.random.default_rng(7)
-    trait, is_coded = (random.random(650) < 0.25) * 1.0, random.random(650) < 0.03
-    trait[is_coded] = 1
-    shared = np.round(random.normal(0, 0.01, 650), 4)
-    drawn = Drawn(site, trait, True, {"age": np.round(random.normal(55, 8, 650), 1), "a": shared})
-    drawn.site_covar["copy"] = np.where(is_coded, 999999999, shared)
-    cluster, scan = submit(start, tmp_path / "data", drawn, np.arange(650), site)
-    status = cluster.outcome(scan)
-    require(status["state"] == "complete", status["reason"])

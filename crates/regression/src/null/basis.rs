@@ -146,10 +146,10 @@ impl Basis {
         }
     }
 
-    /// Returns an unmixed basis of all but the covariate with this index among those requested.
-    pub(super) fn without(&self, place: usize) -> Self {
+    /// Returns an unmixed basis of all but the covariates with these indices among those requested.
+    pub(super) fn without(&self, places: &[usize]) -> Self {
         let mut sources = self.sources.clone();
-        sources.retain(|source| source.place() != Some(place));
+        sources.retain(|source| source.place().is_none_or(|place| !places.contains(&place)));
         Self { mix: PackedTriangle::identity(sources.len()), sources }
     }
 
@@ -161,6 +161,14 @@ impl Basis {
     /// Returns the indices of the kept covariates among those requested.
     pub(crate) fn covariates(&self) -> impl Iterator<Item = usize> {
         self.sources.iter().filter_map(BasisColumn::place)
+    }
+
+    /// Returns the same indices, each with that covariate's pooled mean.
+    pub(super) fn covariate_means(&self) -> impl Iterator<Item = (usize, f64)> {
+        self.sources.iter().filter_map(|source| match *source {
+            BasisColumn::Intercept => None,
+            BasisColumn::Covariate { place, scale } => Some((place, scale.centre)),
+        })
     }
 
     /// Changes the basis, so that the new columns are `whitener` times the old ones.

@@ -7,6 +7,8 @@
 
 use cofit_core::{Columns, SecureSum};
 
+use super::basis::Basis;
+use super::codes::FewestCodes;
 use super::leverage::LeverageMoments;
 use super::newton::{self, MAX_SQUARED_LENGTH, Steps};
 use super::null_columns::NullColumns;
@@ -33,12 +35,17 @@ pub(super) async fn fit_logistic(
     }
     *null = unfitted;
     let (all, rate) = (null.basis.clone(), null.outcome_scale.centre);
+    if null.offset.is_none()
+        && let Some(explained) = separation_without_codes(&all, rate, data, columns, sum).await
+    {
+        return Err(explained);
+    }
     // Whatever separates people without one of the covariates also does so with it. That helps if the
     // covariate has a code for missing values.
     let fewer = Vec::from_iter(all.covariates().map(|place| (Effort::Careful, Some(place))));
     for (effort, left_out) in [vec![(Effort::Usual, None), (Effort::Careful, None)], fewer].concat()
     {
-        let basis = left_out.map_or_else(|| all.clone(), |place| all.without(place));
+        let basis = left_out.map_or_else(|| all.clone(), |place| all.without(&[place]));
         match search(data, basis, rate, effort, sum).await {
             Finding::Maximum if left_out.is_none() => {
                 let share = fit_and_check(null, data, Steps::Limited, sum).await;
@@ -56,6 +63,28 @@ pub(super) async fn fit_logistic(
         }
     }
     Err(NullFitError::Inaccurate)
+}
+
+/// Returns a separation that does without some shared covariates that have extreme values, and without
+/// as many as it can. Whoever else is separated is found by the next fit.
+async fn separation_without_codes(
+    all: &Basis,
+    rate: f64,
+    data: &AnalysedData<'_>,
+    columns: &Columns,
+    sum: &mut impl SecureSum,
+) -> Option<NullFitError> {
+    let mut fewest = FewestCodes::of_shared(all, data, sum).await;
+    while let Some(left_out) = fewest.next_trial() {
+        let finding = search(data, all.without(&left_out), rate, Effort::Careful, sum).await;
+        if let Finding::Separated(direction) = finding {
+            match separation::explain(direction, columns, sum).await {
+                NullFitError::Inaccurate => {}
+                explained => fewest.found(explained, left_out),
+            }
+        }
+    }
+    fewest.best()
 }
 
 /// Fits `null`, and checks the design that each site computes from it. After [`Steps::Whole`], the

@@ -5,6 +5,7 @@
 mod basis;
 mod case_rates;
 mod checked_fit;
+mod codes;
 mod combinations;
 mod data;
 mod error;

@@ -159,6 +159,16 @@ pub(super) struct Moves {
     pub doubtful: Vec<(usize, f64)>,
 }
 
+impl Moves {
+    /// Returns the median size of all the moves, the doubtful ones included.
+    pub(super) fn median_size(&self) -> f64 {
+        let mut sizes = Vec::from_iter(self.certain.iter().map(|moved| moved.abs()));
+        self.doubtful.iter().for_each(|&(sample, moved)| sizes[sample] = moved.abs());
+        sizes.sort_by(f64::total_cmp);
+        sizes.get(sizes.len() / 2).copied().unwrap_or(0.0)
+    }
+}
+
 /// Returns how far a separating direction moves each analysed sample towards their outcome, given
 /// only the part of it that the `shared` columns make up.
 ///

@@ -7,11 +7,12 @@
 use std::collections::BTreeMap;
 
 use cofit_core::sum::local_sums;
-use cofit_core::{Columns, Covariate, Family, SecureSum, SiteCovariate, SiteValues};
+use cofit_core::{Columns, Covariate, Family, SecureSum, SiteValues};
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
 use super::basis::Basis;
+use super::codes::{with_fewest_site_codes, without_site_covariates};
 use super::search::{Direction, Effort, Finding, Moves, moves_along, search};
 use super::sharing::{covariate_of, with_reference_levels};
 use super::{AnalysedData, NullFitError, add};
@@ -25,9 +26,9 @@ const MAX_ADVERSE_MOVE: f64 = 1e-2;
 /// Without one of the site covariates, a direction still separates if it moves nobody against their
 /// outcome by more than this. Tuned: a site's recomputed direction has errors of up to 1e-9.
 const MAX_ADVERSE_MOVE_WITH_FEWER: f64 = 1e-8;
-/// A value is extreme, as a code for missing values is, if it is this many times as far from the median
-/// as is usual. Tuned.
-const MIN_EXTREME_RATIO: f64 = 1e4;
+/// A direction needs a site covariate, however small its coefficient, if without it nobody is separated
+/// and most people move this many times as far. Tuned.
+const MIN_NEEDED_RATIO: f64 = 100.0;
 /// In a separation that release 0.2.0 found, a separated person's residual is also below this.
 const MAX_SEPARATED_RESIDUAL: f64 = 1e-6;
 
@@ -61,13 +62,14 @@ impl Separation {
     /// They count if the direction also separates those people without that covariate. A later search
     /// may not find them, since the code can make the column that separates them collinear.
     fn moves(&self, columns: &Columns) -> Vec<f64> {
-        let Moves { mut certain, mut doubtful } = self.moves_with_doubts(columns);
-        if let Some(plain) = self.moves_without_codes(columns, worst_adverse(&certain)) {
+        let with_all = self.moves_with_doubts(columns);
+        if let Some(plain) = self.moves_without_codes(columns, &with_all) {
             return plain;
         }
+        let Moves { mut certain, mut doubtful } = with_all;
         doubtful.retain(|&(_, moved)| moved > MIN_SEPARATED_MOVE);
         for place in (0..columns.site_covariates.len()).filter(|_| !doubtful.is_empty()) {
-            let other = self.moves_with_doubts(&without_site_covariate(columns, place)).certain;
+            let other = self.moves_with_doubts(&without_site_covariates(columns, &[place])).certain;
             if other.iter().all(|&moved| moved >= -MAX_ADVERSE_MOVE_WITH_FEWER) {
                 doubtful.iter().for_each(|&(at, _)| certain[at] = certain[at].max(other[at]));
             }
@@ -75,22 +77,24 @@ impl Separation {
         certain
     }
 
-    /// Returns the moves without the site covariates that have extreme values, if the direction does not
-    /// need them. With them, a change that is lost in the others' rounding `error` can move the people
-    /// who have those values either way.
-    fn moves_without_codes(&self, columns: &Columns, error: f64) -> Option<Vec<f64>> {
-        let is_plain = |covariate: &SiteCovariate| match &covariate.values {
-            SiteValues::Numbers(values) => !has_extreme_value(columns.of_analysed(values)),
-            SiteValues::Absent | SiteValues::Levels(_) => true,
-        };
-        if !self.coefficients.is_empty() || columns.site_covariates.iter().all(is_plain) {
+    /// Returns the moves without those site covariates with extreme values that the direction does not
+    /// need. In the moves `with_all`, a change that is lost in the others' rounding error can move the
+    /// people who have those values either way.
+    fn moves_without_codes(&self, columns: &Columns, with_all: &Moves) -> Option<Vec<f64>> {
+        if !self.coefficients.is_empty() {
             return None;
         }
-        let mut fewer = columns.clone();
-        fewer.site_covariates.retain(is_plain);
-        let moves = self.moves_with_doubts(&fewer).certain;
+        let error = worst_adverse(&with_all.certain);
         let allowed = (10.0 * error).clamp(MAX_ADVERSE_MOVE_WITH_FEWER, MAX_ADVERSE_MOVE);
-        (worst_adverse(&moves) <= allowed).then_some(moves)
+        with_fewest_site_codes(columns, |fewer| {
+            let moves = self.moves_with_doubts(fewer);
+            let adverse = worst_adverse(&moves.certain);
+            // A direction that separates only those who have the code is tiny for everybody else.
+            let needs_code = adverse > error
+                && moves.certain.iter().all(|&moved| moved <= MIN_SEPARATED_MOVE)
+                && moves.median_size() > MIN_NEEDED_RATIO * with_all.median_size();
+            (adverse <= allowed && !needs_code).then_some(moves.certain)
+        })
     }
 
     fn moves_with_doubts(&self, columns: &Columns) -> Moves {
@@ -203,7 +207,10 @@ fn moves_along_own_columns(columns: &Columns) -> Vec<f64> {
         Finding::Separated(Direction { moves, .. }) => Some(moves),
         Finding::Maximum | Finding::Undecided => None,
     };
-    let without = |place| moves(search_own_columns(&without_site_covariate(columns, place)));
+    if let Some(moves) = with_fewest_site_codes(columns, |fewer| moves(search_own_columns(fewer))) {
+        return moves;
+    }
+    let without = |place| moves(search_own_columns(&without_site_covariates(columns, &[place])));
     match search_own_columns(columns) {
         Finding::Undecided => (0..columns.site_covariates.len()).find_map(without),
         finding => moves(finding),
@@ -214,22 +221,6 @@ fn moves_along_own_columns(columns: &Columns) -> Vec<f64> {
 /// Returns the largest move against somebody's outcome.
 fn worst_adverse(moves: &[f64]) -> f64 {
     moves.iter().map(|moved| -moved).fold(0.0, f64::max)
-}
-
-/// Says whether some value is [`MIN_EXTREME_RATIO`] times as far from the median as is usual.
-fn has_extreme_value(mut values: Vec<f64>) -> bool {
-    values.sort_by(f64::total_cmp);
-    let Some(&median) = values.get(values.len() / 2) else { return false };
-    values.retain(|&value| value != median);
-    values.iter_mut().for_each(|value| *value = (*value - median).abs());
-    values.sort_by(f64::total_cmp);
-    values.last().is_some_and(|&furthest| furthest > MIN_EXTREME_RATIO * values[values.len() / 2])
-}
-
-fn without_site_covariate(columns: &Columns, place: usize) -> Columns {
-    let mut fewer = columns.clone();
-    fewer.site_covariates.remove(place);
-    fewer
 }
 
 fn search_own_columns(columns: &Columns) -> Finding {
