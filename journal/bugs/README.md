@@ -13,7 +13,6 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [Some sets of people that have changed are not compared with all others](changed-sets-not-all-compared.md)
 - [A code for missing values can leave out people who are not separated](coded-people-left-out.md)
 - [After a rebuild, a consented scan of women can hold the repeat of men](consented-stratum-holds-other.md)
-- [A crash in the first `initdb` leaves the replicated ledger without a primary](crash-while-founding-ledger.md)
 - [A damaged hash in the newest entries stops the whole ledger](damaged-newest-entry-stops-ledger.md)
 - [Some damage to a database's own structures stops more than it has hit](damaged-structures-stop-reads.md)
 - [The carriers by whom two scans differ can all be at one site](difference-carried-at-one-site.md)
@@ -39,14 +38,12 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A job never finishes while sites keep restarting](jobs-outlast-epochs.md)
 - [Sites that have yet to start block results](joining-sites-block-results.md)
 - [A key that is installed while its node is stopped is used at once](key-installed-while-stopped.md)
-- [A member that began on an empty disk can look empty again for a moment](ledger-first-run-forgets-log.md)
 - [A ledger with one copy does not survive the loss of its disk](ledger-with-one-copy.md)
 - [A damaged event or an unfinished scan's damaged batch holds up scans](lost-event-stops-scans.md)
+- [A file or panel with the major allele first loses some sound indels](major-first-loses-indels.md)
 - [A site loses a sound SNP whose third allele is the major one](major-third-allele-costs-snp.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
-- [Three sites with new keys and new names let a one-person difference through](new-keys-and-names-hide-withdrawal.md)
 - [A site on an old disk may not recover its charter](old-disk-cannot-connect.md)
-- [A/T and C/G SNPs that are flipped in one of a site's files are used](one-file-on-other-strand.md)
 - [One variant can keep a scan running for minutes](one-variant-takes-minutes.md)
 - [A scan can fail as "cannot be fitted accurately" if a site's only case has a code for missing values](only-case-has-a-code.md)
 - [The week's scans may no longer return overnight on the same machines](overnight-not-measured-again.md)
@@ -63,11 +60,9 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A site that restarts often is lost instead of one that hangs](restarts-hide-hung-site.md)
 - [A replaced key can work for longer than it should](retired-keys-linger.md)
 - [A retry on another kind of processor shows one site's rounding errors](retry-on-other-processor.md)
-- [A returning disk can still cancel a withdrawal that it had forgotten](returning-disk-cancels-withdrawal.md)
 - [A row can be nearly one site's own where the other large sites lack the variant](row-dominated-where-sites-lack-variant.md)
 - [Some scans cannot finish, and some variants get no estimate](scans-without-estimate.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
-- [A scan fails if its separation needs a site covariate's code](separation-needs-coded-covariate.md)
 - [A compressed VCF that lacks under a tenth of a chromosome gives no notice](short-gap-unnoticed.md)
 - [Imputation can take women on a short X for halved males](short-x-taken-for-halved.md)
 - [Three sites that leave are not counted at each variant](sites-that-leave-together.md)
@@ -135,6 +130,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [The coordinator's operator could revive a cancelled scan](coordinator-revives-cancelled-scan.md)
 - [A site went on declining a scan after its clock was set right](corrected-clock-still-declines.md)
 - [Correcting a mistaken rotation cut the site off](corrected-rotation-cuts-site-off.md)
+- [A crash in the first `initdb` leaves the replicated ledger without a primary](crash-while-founding-ledger.md)
 - [The custodian refused a renamed site](custodian-refuses-renamed-site.md)
 - [The custodian served a retired or revoked key](custodian-serves-retired-key.md)
 - [A cut that leaves the last value its old length is missed](cut-value-of-the-old-length.md)
@@ -225,6 +221,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A sound embedded ledger that was stopped at 1 GiB did not start again](ledger-at-one-gibibyte-refused.md)
 - [No replica streamed from a host that also had an IPv6 address](ledger-dual-stack-hosts.md)
 - [The replicated ledger elected a replica that lacked commits](ledger-elects-lagging-replica.md)
+- [A member that began on an empty disk can look empty again for a moment](ledger-first-run-forgets-log.md)
 - [A former primary went on committing](ledger-former-primary-commits.md)
 - [The replicated ledger did not come back after a power cut](ledger-member-does-not-start.md)
 - [A member with the tag `nofailover` blocked every election](ledger-nofailover-blocks-election.md)
@@ -256,6 +253,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [Readers could not follow after most sites left](most-sites-leave.md)
 - [A trait that a covariate nearly decides could stop its scan](near-separation-blames-site.md)
 - [`-0.0` is another label than `0`](negative-zero-label.md)
+- [Three sites with new keys and new names let a one-person difference through](new-keys-and-names-hide-withdrawal.md)
 - [After a new model, a freeze pins the old genotypes](new-model-needs-restart.md)
 - [A record without ALT is lost where the list has two ALTs](no-alt-lost-at-two-alts.md)
 - [A record without ALT is read as a deletion](no-alt-read-as-deletion.md)
@@ -269,6 +267,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A site on an old disk did not take up the editions that it had signed](old-disk-forgets-acceptance.md)
 - [A site on an old copy of its disk analyses somebody who has withdrawn](old-disk-forgets-withdrawal.md)
 - [An old lease token passes after a restore](old-lease-token-after-restore.md)
+- [A/T and C/G SNPs that are flipped in one of a site's files are used](one-file-on-other-strand.md)
 - [One halved male costs an imputing site all of X](one-male-costs-array-x.md)
 - [One site may have nearly all the analysed people](one-site-has-the-people.md)
 - [A trait of 1 and 2 runs as a quantity](one-two-trait-as-quantity.md)
@@ -346,6 +345,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A resume was ignored while a site's `history_dir` was full](resume-on-full-disk.md)
 - [A cancelled and resumed scan skips the genome-wide checks](resume-skips-checks.md)
 - [A resume under a new key was declined with a remedy that did not work](resume-under-new-key-declined.md)
+- [A returning disk could still cancel a withdrawal that it had forgotten](returning-disk-cancels-withdrawal.md)
 - [A returning site's proof of a loss is overwritten](returning-witness-overwritten.md)
 - [A BCF with males' probabilities reversed is used](reversed-haploid-probabilities.md)
 - [A revocation on an old copy of the charter was ignored](revocation-on-another-branch.md)
@@ -371,6 +371,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A second record in one file does not fill the first one's missing calls](second-record-calls-lost.md)
 - [A region of a panel can be released twice](second-release-of-region.md)
 - [The null fit missed separation](separation-missed.md)
+- [A scan fails if its separation needs a site covariate's code](separation-needs-coded-covariate.md)
 - [The comparison of the sexes declined a sound X, and missed halved males](sexes-compared-wrongly.md)
 - [The shared pass shows a site more than the pooled sum](shared-pass-shows-more.md)
 - [A short X with the major allele first was taken for halved](short-major-first-x-not-imputed.md)
