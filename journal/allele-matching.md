@@ -37,6 +37,7 @@ scale, beside an HDS of `0.51`. A called GT therefore decides the scale of DS, a
 ## Options not taken
 
 - Correcting males after `bcftools +fixploidy`, or without GT. Both would be guesses from the dosages' range, so they only warn.
+  On Y and MT, where nobody is heterozygous, the range [does show the scale](bugs/y-and-mt-halved-without-calls.md).
 - Complementing single SNPs in a file that is partly on the other strand. That would hide the A/T and C/G SNPs among them.
 - Reading a plain VCF whose last line has no line break. Its last dosage may have been cut from `0.875` to `0.8`. Compressed files
   have an end mark, and are read.

@@ -56,6 +56,10 @@ pub(crate) enum PloidyDoubt {
     NoCalls,
     /// Many calls of `1/1` have a DS of at most 1.
     CallsDisagree,
+    /// Many haploid samples also have diploid GTs, beside a DS that may be on either scale.
+    OverwrittenCalls,
+    /// On Y or the mitochondrion there is no GT, and the range of DS does not show its scale.
+    NoScale,
     /// Many samples often have calls such as `0|1`, and never `1|1`.
     HeterozygousCalls,
     /// The same, but with so few independent variants that females may show it too.
@@ -65,9 +69,9 @@ pub(crate) enum PloidyDoubt {
 }
 
 impl PloidyDoubt {
-    /// Returns whether the site's chromosome X must be left out.
-    pub(crate) fn costs_x(self) -> bool {
-        matches!(self, Self::NoCalls | Self::CallsDisagree | Self::HeterozygousCalls)
+    /// Returns whether the site's chromosome must be left out.
+    pub(crate) fn costs_chromosome(self) -> bool {
+        !matches!(self, Self::FewHomozygotes | Self::HalfCalls)
     }
 }
 
@@ -94,11 +98,13 @@ trait VariantSource: Send + Sync {
 
     /// Learns the samples' ploidy on one chromosome from the `surveyed` records, in a format that
     /// does not always state it. It then applies to the records with the numbers `affected`, in
-    /// ascending order. Once this has been called, all other records are taken to be autosomal.
+    /// ascending order, of which those in `maybe_diploid` may be pseudoautosomal. Once this has been
+    /// called, all other records are taken to be autosomal.
     fn infer_ploidy(
         &mut self,
         _surveyed: &[Locator],
         _affected: Vec<u32>,
+        _maybe_diploid: Vec<u32>,
         _is_x: bool,
     ) -> Result<Option<PloidyDoubt>, InputError> {
         Ok(None)
@@ -251,9 +257,10 @@ impl GenotypeFile {
         &mut self,
         surveyed: &[Locator],
         affected: Vec<u32>,
+        maybe_diploid: Vec<u32>,
         is_x: bool,
     ) -> Result<Option<PloidyDoubt>, InputError> {
-        self.source.infer_ploidy(surveyed, affected, is_x)
+        self.source.infer_ploidy(surveyed, affected, maybe_diploid, is_x)
     }
 
     pub(crate) fn prepare_to_seek(&mut self, scratch: &Path) -> Result<(), InputError> {

@@ -53,7 +53,7 @@ impl Reason {
             Self::CodedAlleles => "left out as their alleles are codes, such as I and D",
             Self::DoubtfulStrand => "left out as A/T or C/G SNPs of doubtful strand",
             Self::DoubtfulThirdAllele => "left out as they may include a third allele",
-            Self::HalvedMales => "left out as males' dosages on X seem to be halved",
+            Self::HalvedMales => "left out as haploid dosages seem to be halved",
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Opens all of a site's genotype files, and works out which records supply each variant.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
@@ -56,12 +57,13 @@ impl SiteFiles {
         for (file, matches) in files.iter().zip(&mut matches) {
             indels::check(import, file, matches, &mut warnings)?;
         }
-        let (mut sources, mut halved) = (Vec::new(), None);
+        let (mut sources, mut halved) = (Vec::new(), Vec::new());
         for (file, matches) in files.iter_mut().zip(&matches) {
             warnings.check_file(file, matches);
-            if let Some(doubt) = infer_ploidy(file, matches, list, &matcher)? {
-                warnings.add_ploidy(file, &ChromosomeKey::X, doubt);
-                halved = halved.or(doubt.costs_x().then(|| file.paths[0].clone()));
+            for (chromosome, doubt) in infer_ploidy(file, matches, list, &matcher)? {
+                warnings.add_ploidy(file, &chromosome, doubt);
+                halved
+                    .extend(doubt.costs_chromosome().then(|| (chromosome, file.paths[0].clone())));
             }
             report.note_left_out(&matches.left_out);
             sources.extend_from_slice(&matches.sources);
@@ -85,11 +87,12 @@ impl SiteFiles {
         let is_from_halved_array = |file: &GenotypeFile| {
             file.origin.warnings.iter().any(|found| found.warning.check == "array ploidy")
         };
-        site.leave_out_x(list, &matcher, is_from_halved_array);
-        if let Some(path) = halved {
+        site.leave_out_halved(list, matcher.chromosome(&ChromosomeKey::X), is_from_halved_array);
+        for (chromosome, path) in halved {
             // Not every halved male can be recognised, so the site's other files are in doubt too.
-            site.leave_out_x(list, &matcher, |_| true);
-            if let Some(warning) = warnings.warnings.iter().find(|found| found.check == "ploidy")
+            site.leave_out_halved(list, matcher.chromosome(&chromosome), |_| true);
+            if let Some(warning) =
+                warnings.warnings.iter().find(|found| found.check.starts_with("ploidy"))
                 && site.sources.is_empty()
             {
                 return Err(InputError::new(&path, warning.verdict.clone()));
@@ -143,17 +146,16 @@ impl SiteFiles {
         Ok(())
     }
 
-    /// Leaves out X of each file that `is_doubtful`.
-    fn leave_out_x(
+    /// Leaves out the variants of a `chromosome` in each file that `is_doubtful`.
+    fn leave_out_halved(
         &mut self,
         list: &VariantList,
-        matcher: &ListMatcher,
+        chromosome: Range<u32>,
         is_doubtful: impl Fn(&GenotypeFile) -> bool,
     ) {
-        let (on_x, mut left_out) =
-            (matcher.chromosome(&ChromosomeKey::X), OmittedRecords::default());
+        let mut left_out = OmittedRecords::default();
         let is_lost = |source: &mut SourceRecord| {
-            on_x.contains(&source.variant) && is_doubtful(&self.files[source.file as usize])
+            chromosome.contains(&source.variant) && is_doubtful(&self.files[source.file as usize])
         };
         for source in self.sources.extract_if(.., is_lost) {
             left_out.add(Reason::HalvedMales, list.get(source.variant));
@@ -199,15 +201,14 @@ impl SiteFiles {
 }
 
 /// Has a file infer its samples' ploidy on X, on Y and on the mitochondrion, from its records of
-/// each. Returns any sign that males are misread on X. On the other two everyone has the same scale,
-/// so a doubt there biases nothing between the sexes.
+/// each. Returns the chromosomes on which haploid samples seem to be misread, with the sign of it.
 fn infer_ploidy(
     file: &mut GenotypeFile,
     matches: &FileMatches,
     list: &VariantList,
     matcher: &ListMatcher,
-) -> Result<Option<PloidyDoubt>, InputError> {
-    let mut doubt_on_x = None;
+) -> Result<Vec<(ChromosomeKey, PloidyDoubt)>, InputError> {
+    let mut doubts = Vec::new();
     for key in [ChromosomeKey::X, ChromosomeKey::Y, ChromosomeKey::Mitochondrion] {
         let (records, is_x) =
             (within(&matches.sources, &matcher.chromosome(&key)), key == ChromosomeKey::X);
@@ -224,28 +225,33 @@ fn infer_ploidy(
             )
         };
         let surveyed: Vec<_> = sample(MAX_PLOIDY_RECORDS).iter().map(|source| source.at).collect();
-        let third = records.iter().flat_map(|source| matches.third_alleles.of(source));
-        let affected = records.iter().map(|source| source.at).chain(third.map(|third| third.at));
-        let mut affected: Vec<_> = affected.map(|at| at.number).collect();
-        affected.sort_unstable();
-        let doubt = file.infer_ploidy(&surveyed, affected, is_x)?;
+        let numbers_where = |test: &dyn Fn(&SourceRecord) -> bool| {
+            let records = records.iter().filter(|source| test(source));
+            let third = records.clone().flat_map(|source| matches.third_alleles.of(source));
+            let places = records.map(|source| source.at).chain(third.map(|third| third.at));
+            let mut numbers = Vec::from_iter(places.map(|at| at.number));
+            numbers.sort_unstable();
+            numbers
+        };
+        let maybe_diploid = numbers_where(&|source| is_x && !is_haploid(source));
+        let doubt = file.infer_ploidy(&surveyed, numbers_where(&|_| true), maybe_diploid, is_x)?;
         // Males are diploid in a file that has only the pseudoautosomal regions.
         let mut listed = matcher.chromosome(&key).map(|variant| list.position(variant));
-        if !is_x
-            || records.is_empty()
-            || !has_haploid_part && listed.any(|at| HAPLOID_X.contains(&at))
+        if records.is_empty()
+            || is_x && !has_haploid_part && listed.any(|at| HAPLOID_X.contains(&at))
         {
             continue;
         }
-        doubt_on_x = match doubt {
-            Some(PloidyDoubt::NoCalls | PloidyDoubt::CallsDisagree) => doubt,
-            _ if are_males_halved(file, &sample(MAX_HALVED_MALES_RECORDS))? => {
+        let doubt = match doubt {
+            Some(sign) if sign.costs_chromosome() => doubt,
+            _ if is_x && are_males_halved(file, &sample(MAX_HALVED_MALES_RECORDS))? => {
                 Some(PloidyDoubt::HeterozygousCalls)
             }
             _ => doubt,
         };
+        doubts.extend(doubt.map(|doubt| (key, doubt)));
     }
-    Ok(doubt_on_x)
+    Ok(doubts)
 }
 
 /// Returns a digest of the exclusions, and of the files' paths, sizes, times and inodes.

@@ -232,6 +232,21 @@ impl<'a> ImportWarnings<'a> {
     /// the site that chromosome.
     pub(super) fn add_ploidy(&mut self, file: &GenotypeFile, on: &ChromosomeKey, why: PloidyDoubt) {
         let verdict = match why {
+            PloidyDoubt::NoScale => &format!(
+                "dosages on {on} may be halved, so it was left out: no GT shows their ploidy, and \
+                 the values do not show whether DS goes up to 1 or to 2; the site should export GT \
+                 or HDS as well, and import again"
+            ),
+            PloidyDoubt::CallsDisagree if *on != ChromosomeKey::X => &format!(
+                "dosages on {on} seem to be halved, so it was left out: GT is diploid but DS has \
+                 the haploid scale, as after `bcftools +fixploidy`; the site should import the file \
+                 with its original ploidy"
+            ),
+            PloidyDoubt::OverwrittenCalls => &format!(
+                "haploid dosages on {on} may be halved, so it was left out: some of them have a \
+                 diploid GT that does not show the scale of DS, as after `bcftools +setGT -n \
+                 c:0/0`; the site should import the file with its original GT"
+            ),
             PloidyDoubt::NoCalls => {
                 "males' dosages on chromosome X may be halved, so its X was left out: many people's \
                  DS never exceeds 1, and no GT shows their ploidy; the site should export GT or HDS \
@@ -258,7 +273,12 @@ impl<'a> ImportWarnings<'a> {
             }
         };
         let detail = format!("in {}", file.paths[0].display());
-        let check = if why.costs_x() { "ploidy" } else { "calls on X" };
+        let check = match on {
+            ChromosomeKey::Y => "ploidy on Y",
+            ChromosomeKey::Mitochondrion => "ploidy on MT",
+            _ if why.costs_chromosome() => "ploidy",
+            _ => "calls on X",
+        };
         self.add(SiteWarning::new(check, verdict, detail), [on]);
     }
 }

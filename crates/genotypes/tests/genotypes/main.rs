@@ -7,6 +7,7 @@ mod bad_files;
 mod batch_strands;
 mod by_hand;
 mod coverage;
+mod haploid_scale;
 mod importing;
 mod lists;
 mod ploidy;

@@ -212,7 +212,7 @@ pub(super) fn read_fields(
     if gt.or(ds).or(hds).or(gp).is_none() {
         return Ok(false);
     }
-    let mut numbers = Vec::new();
+    let (mut numbers, hds_may_stray) = (Vec::new(), header.is_from_plink2 && ds.is_some());
     let mut read = |sample| {
         let mut fields = SampleFields {
             gt: gt.map_or(Ok(GtField::default()), |block| block.call(sample, at))?,
@@ -220,10 +220,9 @@ pub(super) fn read_fields(
             expected: None,
         };
         if !fields.is_settled() {
-            if let Some(block) = hds {
+            if let Some(block) = hds.filter(|_| !(hds_may_stray && fields.is_blank())) {
                 let values = block.numbers(sample, &mut numbers);
-                fields
-                    .set_expected(values.and_then(|values| ExpectedCopies::of_hds(values, at)))?;
+                fields.set_hds(values.and_then(|values| ExpectedCopies::of_hds(values, at)))?;
             }
             if let Some(block) = gp.filter(|_| fields.expected.is_none()) {
                 let values = block.numbers(sample, &mut numbers);

@@ -1,5 +1,7 @@
 //! Turns one sample's GT, DS, HDS and GP fields into a dosage, for text and binary records alike.
 
+use std::ops::RangeInclusive;
+
 use crate::error::ParseError;
 use crate::formats::Locator;
 
@@ -7,6 +9,10 @@ use crate::formats::Locator;
 const MAX_GP_ROUNDING: f64 = 0.1;
 /// The probability of other alleles above which a call is contradicted. No writer calls such a one.
 const MIN_CONTRADICTION: f64 = 0.75;
+/// The amount by which the sum of HDS may miss DS. It allows for three values with two decimals.
+const MAX_HDS_ROUNDING: f64 = 0.02;
+/// The DS of a haploid sample that plink2 may call `0/1`. It then writes DS on the diploid scale.
+pub(super) const HETEROZYGOUS_DS: RangeInclusive<f64> = 0.5..=1.5;
 
 /// A summary of one sample's GT field with respect to one ALT allele.
 #[derive(Default)]
@@ -148,12 +154,37 @@ impl SampleFields {
         self.ds.is_some() && self.gt.is_called()
     }
 
+    /// Returns whether there is neither a DS nor a call. In a file from plink2, any HDS is then
+    /// another sample's.
+    #[inline]
+    pub(super) fn is_blank(&self) -> bool {
+        self.ds.is_none() && !self.gt.is_called()
+    }
+
     /// Takes the sum of HDS or GP. Beside a DS it only shows the ploidy, so it may be malformed.
     pub(super) fn set_expected(
         &mut self,
         sum: Result<Option<ExpectedCopies>, ParseError>,
     ) -> Result<(), ParseError> {
         self.expected = if self.ds.is_some() { sum.unwrap_or(None) } else { sum? };
+        Ok(())
+    }
+
+    /// Takes the sum of HDS. Beside a DS it shows the ploidy only if the two agree, since plink2
+    /// 2.00a3 writes other samples' HDS into a BCF.
+    pub(super) fn set_hds(
+        &mut self,
+        sum: Result<Option<ExpectedCopies>, ParseError>,
+    ) -> Result<(), ParseError> {
+        self.set_expected(sum)?;
+        if let (Some(ds), Some(hds)) = (self.ds, self.expected) {
+            let is_ds = |copies: f64| (copies - ds).abs() <= MAX_HDS_ROUNDING;
+            if hds.ploidy == 1 && HETEROZYGOUS_DS.contains(&ds) && is_ds(2.0 * hds.copies) {
+                self.expected = Some(ExpectedCopies::rounded(ds, 2));
+            } else if hds.ploidy <= 2 && !is_ds(hds.copies) {
+                self.expected = None;
+            }
+        }
         Ok(())
     }
 

@@ -16,6 +16,8 @@ pub(super) struct VcfHeader {
     pub is_binary: bool,
     /// Whether it defines plink2's flag for a REF that is only a guess.
     pub has_provisional_ref: bool,
+    /// Whether plink2 wrote all the samples. It gives a DS or a call to each who has a dosage.
+    pub is_from_plink2: bool,
     pub lines: u32,
     pub sample_count: usize,
     /// The chromosomes' names, by the numbers that BCF records use.
@@ -61,6 +63,8 @@ impl VcfHeader {
         next_number(&mut self.lines)?;
         let line = without_byte_order_mark(line).trim_ascii_end();
         self.has_provisional_ref |= line.starts_with(b"##INFO=<ID=PR,Number=0,");
+        self.is_from_plink2 |= line.starts_with(b"##source=PLINKv2");
+        self.is_from_plink2 &= !line.starts_with(b"##bcftools_merge");
         if line.starts_with(b"#CHROM") {
             let mut samples = SampleIds::default();
             for (column, id) in (1..).zip(text(line)?.split('\t')).skip(FIXED_COLUMNS) {

@@ -2,6 +2,7 @@
 
 use super::calls::{HaplotypeCalls, no_calls};
 use super::fields::{DsField, ExpectedCopies, GtField, SampleFields};
+use super::header::VcfHeader;
 use super::of_sample;
 use crate::Variant;
 use crate::error::ParseError;
@@ -45,7 +46,7 @@ fn columns(line: &[u8]) -> Result<[&[u8]; 10], ParseError> {
 /// Visits each sample's fields. Returns `false` if FORMAT has none that gives a dosage.
 pub(super) fn read_fields(
     line: &[u8],
-    sample_count: usize,
+    header: &VcfHeader,
     at: Locator,
     mut visit: impl FnMut(usize, &SampleFields) -> Result<(), ParseError>,
 ) -> Result<bool, ParseError> {
@@ -53,8 +54,9 @@ pub(super) fn read_fields(
     let [gt, ds, hds, gp] = ["GT", "DS", "HDS", "GP"]
         .map(|key| format.split(|&byte| byte == b':').position(|other| other == key.as_bytes()));
     let Some(last) = gt.max(ds).max(hds).max(gp) else { return Ok(false) };
-    let positions = FieldPositions { gt, ds, hds, gp, last };
-    for_each_sample(sample_columns, sample_count, |sample, scanner| {
+    let hds_may_stray = header.is_from_plink2 && ds.is_some();
+    let positions = FieldPositions { gt, ds, hds, gp, last, hds_may_stray };
+    for_each_sample(sample_columns, header.sample_count, |sample, scanner| {
         visit(sample, &scanner.sample(&positions, at)?)
     })?;
     Ok(true)
@@ -71,7 +73,14 @@ pub(super) fn read_calls(
     }
     let gt =
         format.split(|&byte| byte == b':').position(|key| key == b"GT").ok_or_else(no_calls)?;
-    let positions = FieldPositions { gt: Some(gt), ds: None, hds: None, gp: None, last: gt };
+    let positions = FieldPositions {
+        gt: Some(gt),
+        ds: None,
+        hds: None,
+        gp: None,
+        last: gt,
+        hds_may_stray: false,
+    };
     for_each_sample(sample_columns, calls.alleles.len(), |sample, scanner| {
         calls.set(sample, &scanner.sample(&positions, at)?.gt)
     })
@@ -128,6 +137,8 @@ struct FieldPositions {
     gp: Option<usize>,
     /// The position of the last field that is needed.
     last: usize,
+    /// Whether a sample without a DS or a call may have another sample's HDS.
+    hds_may_stray: bool,
 }
 
 /// Parses the samples' columns of one line, byte by byte.
@@ -199,8 +210,10 @@ impl SampleScanner<'_> {
         self.skip_to(|_| false);
         let end = self.next + 1;
         if !fields.is_settled() {
-            if let Some(start) = hds_start {
-                fields.set_expected(ExpectedCopies::of_hds(self.numbers_at(start)?, at))?;
+            if let Some(start) =
+                hds_start.filter(|_| !(positions.hds_may_stray && fields.is_blank()))
+            {
+                fields.set_hds(ExpectedCopies::of_hds(self.numbers_at(start)?, at))?;
             }
             if let Some(start) = gp_start.filter(|_| fields.expected.is_none()) {
                 fields.set_expected(ExpectedCopies::of_gp(self.numbers_at(start)?, at))?;

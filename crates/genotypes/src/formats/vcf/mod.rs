@@ -10,6 +10,7 @@ mod haplotypes;
 mod header;
 mod lines;
 mod ploidy;
+mod record_ploidy;
 mod typed;
 
 use std::io::BufRead;
@@ -19,7 +20,8 @@ pub use calls::NO_CALL;
 use fields::SampleFields;
 pub use haplotypes::{HaplotypeFile, PhasedVariant};
 use header::VcfHeader;
-use ploidy::{PloidySurvey, RecordPloidy};
+use ploidy::PloidySurvey;
+use record_ploidy::{RecordPloidy, SamplePloidy};
 
 use super::{
     DosageReader, Locator, OddRecord, OpenedFile, PloidyDoubt, SampleIds, VariantSource,
@@ -38,8 +40,10 @@ struct Vcf {
 }
 
 struct ChromosomePloidy {
-    /// Whether each sample is haploid on the chromosome.
-    is_haploid: Vec<bool>,
+    /// Each sample's ploidy on the chromosome.
+    samples: Vec<SamplePloidy>,
+    /// The numbers of its records that may be pseudoautosomal, in ascending order.
+    maybe_diploid: Vec<u32>,
     /// The numbers of the chromosome's records, in ascending order.
     records: Vec<u32>,
 }
@@ -111,10 +115,11 @@ impl VariantSource for Vcf {
         &mut self,
         surveyed: &[Locator],
         affected: Vec<u32>,
+        maybe_diploid: Vec<u32>,
         is_x: bool,
     ) -> Result<Option<PloidyDoubt>, InputError> {
         let people = if surveyed.is_empty() { 0 } else { self.header.sample_count };
-        let mut survey = PloidySurvey::new(people);
+        let mut survey = PloidySurvey::new(people, is_x);
         let mut reader = VcfReader::new(self);
         for &at in surveyed {
             reader.for_each_sample(at, |sample, fields| {
@@ -129,8 +134,8 @@ impl VariantSource for Vcf {
                            with `vcf-dosage=GP`, which reverses the two values; export a VCF instead";
             return Err(InputError::new(&self.input.path, problem));
         }
-        let (is_haploid, doubt) = survey.finish(is_x);
-        self.ploidies.push(ChromosomePloidy { is_haploid, records: affected });
+        let (samples, doubt) = survey.finish();
+        self.ploidies.push(ChromosomePloidy { samples, maybe_diploid, records: affected });
         Ok(doubt)
     }
 
@@ -163,14 +168,18 @@ impl DosageReader for VcfReader<'_> {
             if fields.ploidy() > Some(2) {
                 (is_polyploid, values[sample]) = (true, f64::NAN);
                 return Ok(());
-            } else if known.is_some_and(|known| known.is_haploid[sample]) {
-                ploidy.add(sample, fields);
+            } else if let Some(known) = known
+                && known.samples[sample] != SamplePloidy::Diploid
+            {
+                ploidy.add(sample, known.samples[sample], fields);
             }
             fields.check_gp_length(is_autosome)?;
             values[sample] = fields.dosage()?;
             Ok(())
         })?;
-        ploidy.rescale(&mut values);
+        if let Some(known) = known {
+            ploidy.rescale(&mut values, known.maybe_diploid.binary_search(&at.number).is_ok());
+        }
         *into = Dosages::Float(values);
         Ok(match has_genotypes {
             true => is_polyploid.then_some(OddRecord::Polyploid),
@@ -194,7 +203,7 @@ impl<'a> VcfReader<'a> {
         let Vcf { header, .. } = self.file;
         let visited = self.load(at).and_then(|()| match header.is_binary {
             true => binary::read_fields(&self.record, header, at, visit),
-            false => lines::read_fields(&self.record, header.sample_count, at, visit),
+            false => lines::read_fields(&self.record, header, at, visit),
         });
         visited.map_err(|problem| self.file.locate(problem, at.number))
     }

@@ -3,8 +3,10 @@
 //! Most tools write a male's DS on X from 0 to 1, and cofit doubles it. plink2 leaves GT as `.`
 //! where the dosage is uncertain, so the sample's ploidy is then taken from its other calls. Where
 //! those do not tell either, the file is only checked for signs that males are on that scale.
+//! On Y and the mitochondrion nobody is heterozygous, so the range of DS shows its scale.
 
-use super::fields::SampleFields;
+use super::fields::{HETEROZYGOUS_DS, SampleFields};
+use super::record_ploidy::SamplePloidy;
 use crate::formats::PloidyDoubt;
 
 /// The share of samples or calls, in percent, above which a sign counts. Males are a far larger
@@ -21,13 +23,33 @@ const MIN_INBREEDING_OF_DOUBLED: f64 = 0.2;
 const MAX_TELLING_SHARE: f64 = 0.3;
 /// The number of calls of one kind from which a person counts as often having them. Not tuned.
 const MIN_TELLING_CALLS: u32 = 10;
+/// The DS from which a sample counts as having one whole copy.
+const MIN_DS_OF_ONE_COPY: f64 = 0.9;
+/// The number of such values, with none above 1, that show a haploid scale on Y or the
+/// mitochondrion. Fewer could be errors or heteroplasmy. Not tuned.
+const MIN_HAPLOID_CARRIERS: u32 = 3;
 
 /// What a sample of records shows about one person.
 #[derive(Clone, Default)]
 struct PersonEvidence {
-    has_haploid_call: bool,
-    has_diploid_gt: bool,
+    /// Whether there is a haploid call. At the end of the survey, other signs count too.
+    is_haploid: bool,
+    /// Whether there is a call of `0` without a dosage. `bcftools merge -0` writes that for anybody
+    /// who is absent from a record of males.
+    has_bare_call: bool,
+    /// Whether there is a call of `0/0` or `1/1`.
+    has_diploid_call: bool,
+    /// Whether there is a diploid GT that neither a merge nor plink2 gives to a haploid sample.
+    has_diploid_dosage: bool,
+    /// Whether there is a DS beside a GT of `.`.
     has_lone_dot: bool,
+    /// Whether there is a DS beside a GT of `./.`.
+    has_double_dot: bool,
+    /// What stands beside diploid GTs in the records in which males are haploid.
+    beside_diploid_gt: DiploidGtEvidence,
+    has_ds_above_0: bool,
+    /// The number of DS values from [`MIN_DS_OF_ONE_COPY`] to 1.
+    ds_near_1: u32,
     has_ds_without_ploidy: bool,
     has_ds_above_1: bool,
     has_homozygous_ds: bool,
@@ -37,11 +59,31 @@ struct PersonEvidence {
     half_calls: u32,
 }
 
+/// The kinds of DS that one person has beside a diploid GT. They show its scale if he is haploid.
+#[derive(Clone, Copy, Default)]
+struct DiploidGtEvidence {
+    /// The number of DS values beside `./.`.
+    uncalled: u32,
+    /// Whether one is too low for a call of `0/1`, so that it is on the haploid scale.
+    has_low: bool,
+    /// Whether one is above 1, so that it is on the diploid scale.
+    has_high: bool,
+    /// Whether a call of `0/0` has a low DS above 0, as when missing calls have been overwritten.
+    has_overwritten_call: bool,
+}
+
 /// Collects evidence on each sample's ploidy from records of one sex chromosome.
 pub(super) struct PloidySurvey {
+    is_x: bool,
     people: Vec<PersonEvidence>,
     /// Whether the file writes `./.`, so that a lone `.` means a haploid sample.
     has_double_dot: bool,
+    /// Whether it has a DS above 1 beside a lone `.`, which shows the opposite.
+    has_diploid_lone_dot: bool,
+    /// Whether the current record has a sample that is written as haploid.
+    record_has_haploid: bool,
+    /// The current record's samples with a diploid GT, their DS, and whether that GT is called.
+    record_diploid_gts: Vec<(usize, f64, bool)>,
     /// The calls `1/1` that have a DS, and those of them whose DS is at most 1.
     homozygous_calls: [usize; 2],
     /// The haploid calls that have a GP or HDS, and those of them that it contradicts.
@@ -57,11 +99,15 @@ pub(super) struct PloidySurvey {
 }
 
 impl PloidySurvey {
-    pub(super) fn new(sample_count: usize) -> Self {
+    pub(super) fn new(sample_count: usize, is_x: bool) -> Self {
         let people = vec![PersonEvidence::default(); sample_count];
         Self {
+            is_x,
             people,
             has_double_dot: false,
+            has_diploid_lone_dot: false,
+            record_has_haploid: false,
+            record_diploid_gts: Vec::new(),
             homozygous_calls: [0; 2],
             haploid_calls: [0; 2],
             homozygous_ds: [0.0; 3],
@@ -77,15 +123,30 @@ impl PloidySurvey {
         self.chance_of_no_homozygote *= 1.0 - chance;
         self.homozygous_ds[1] += chance * count;
         self.homozygous_ds[2] += sum / 2.0;
+        let has_haploid = std::mem::take(&mut self.record_has_haploid);
+        for (sample, ds, is_called) in self.record_diploid_gts.drain(..) {
+            let seen = &mut self.people[sample].beside_diploid_gt;
+            if is_called {
+                seen.has_overwritten_call |= has_haploid;
+            } else if has_haploid || !self.is_x {
+                seen.uncalled += 1;
+                seen.has_low |= ds < *HETEROZYGOUS_DS.start();
+                seen.has_high |= ds > 1.0;
+            }
+        }
     }
 
     pub(super) fn add(&mut self, sample: usize, fields: &SampleFields) {
         let (person, gt) = (&mut self.people[sample], &fields.gt);
-        person.has_haploid_call |= fields.ploidy() == Some(1);
-        person.has_diploid_gt |= gt.ploidy == 2 && (gt.has_missing_allele || gt.copies != 1);
-        person.has_lone_dot |= gt.ploidy == 1 && gt.has_missing_allele;
+        if fields.ploidy() == Some(1) {
+            let is_bare = gt.copies == 0 && fields.ds.is_none() && fields.expected.is_none();
+            *(if is_bare { &mut person.has_bare_call } else { &mut person.is_haploid }) = true;
+        }
+        self.record_has_haploid |= fields.ploidy() == Some(1);
         self.has_double_dot |= gt.ploidy == 2 && gt.has_missing_allele;
         if gt.ploidy == 2 && gt.is_called() {
+            person.has_diploid_call |= gt.copies != 1;
+            person.has_diploid_dosage |= gt.copies == 2 || gt.copies == 0 && fields.ds.is_some();
             person.has_homozygous_gt |= gt.copies == 2;
             person.heterozygous_calls += u32::from(gt.copies == 1);
         } else if gt.ploidy == 2 && fields.ds.is_none() && fields.expected.is_none() {
@@ -97,6 +158,20 @@ impl PloidySurvey {
         }
         if let Some(ds) = fields.ds {
             person.has_ds_without_ploidy |= fields.ploidy().is_none();
+            if gt.ploidy == 1 && gt.has_missing_allele {
+                (person.has_lone_dot, self.record_has_haploid) = (true, true);
+                self.has_diploid_lone_dot |= ds > 1.0;
+            } else if gt.ploidy == 2 && gt.has_missing_allele {
+                person.has_double_dot = true;
+                person.has_diploid_dosage |= !HETEROZYGOUS_DS.contains(&ds);
+            }
+            let is_odd_call =
+                gt.is_called() && gt.copies == 0 && ds > 0.0 && ds < *HETEROZYGOUS_DS.start();
+            if gt.ploidy == 2 && (fields.ploidy().is_none() || is_odd_call) {
+                self.record_diploid_gts.push((sample, ds, gt.is_called()));
+            }
+            person.has_ds_above_0 |= ds > 0.0;
+            person.ds_near_1 += u32::from((MIN_DS_OF_ONE_COPY..=1.0).contains(&ds));
             person.has_ds_above_1 |= ds > 1.0;
             person.has_homozygous_ds |= ds > 1.5;
             self.homozygous_ds[0] += f64::from(ds > 1.5);
@@ -124,7 +199,7 @@ impl PloidySurvey {
     /// heterozygous, as are males who are written correctly.
     fn has_heterozygous_males(&self) -> bool {
         let is_never_heterozygous = |person: &PersonEvidence| {
-            person.has_haploid_call || person.has_homozygous_gt && person.heterozygous_calls == 0
+            person.is_haploid || person.has_homozygous_gt && person.heterozygous_calls == 0
         };
         let is_never_homozygous = |person: &PersonEvidence| {
             person.heterozygous_calls >= MIN_TELLING_CALLS && !person.has_homozygous_gt
@@ -132,18 +207,97 @@ impl PloidySurvey {
         self.are_many(is_never_homozygous) && !self.are_many(is_never_heterozygous)
     }
 
-    /// Returns whether each sample is haploid, and any sign that dosages will still be halved.
-    pub(super) fn finish(self, is_x: bool) -> (Vec<bool>, Option<PloidyDoubt>) {
+    /// Returns each sample's ploidy, and any sign that dosages will still be on the wrong scale.
+    pub(super) fn finish(mut self) -> (Vec<SamplePloidy>, Option<PloidyDoubt>) {
+        for person in &mut self.people {
+            let is_diploid =
+                person.has_diploid_dosage && (person.has_diploid_call || person.has_ds_above_1);
+            person.is_haploid |= person.has_bare_call && !is_diploid;
+        }
         // On Y and the mitochondrion, one person's haploid call shows the ploidy of all.
-        let dot_is_haploid = self.has_double_dot
-            || (!is_x && self.people.iter().any(|person| person.has_haploid_call));
-        let is_haploid = |person: &PersonEvidence| {
-            person.has_haploid_call
-                || (dot_is_haploid && person.has_lone_dot && !person.has_diploid_gt)
+        let dot_is_haploid = !self.has_diploid_lone_dot
+            && (self.has_double_dot || !self.is_x && self.people.iter().any(|p| p.is_haploid));
+        for person in &mut self.people {
+            person.is_haploid |=
+                dot_is_haploid && person.has_lone_dot && !person.has_diploid_dosage;
+        }
+        let unknown_scale = if self.is_x { self.doubt_on_x() } else { self.infer_from_range() };
+        let has_both_scales = |person: &PersonEvidence| {
+            let seen = person.beside_diploid_gt;
+            person.is_haploid && (seen.has_overwritten_call || seen.has_low && seen.has_high)
         };
+        let [homozygous, low] = self.homozygous_calls;
+        let doubt = if low >= 3 && 100 * low > MAX_ODD_PERCENT * homozygous {
+            Some(PloidyDoubt::CallsDisagree)
+        } else if self.are_many(has_both_scales) {
+            Some(PloidyDoubt::OverwrittenCalls)
+        } else {
+            unknown_scale
+        };
+        (self.ploidies(), doubt)
+    }
+
+    /// Returns each sample's ploidy, with the scale of a haploid one's DS beside `./.`.
+    ///
+    /// Some tools write `./.` for every missing call. Others keep the ploidy, and then it is a `0/1`
+    /// of plink2's that has been removed. A person who shows neither goes with the majority.
+    fn ploidies(&self) -> Vec<SamplePloidy> {
+        let own_scale_is_haploid = |person: &PersonEvidence| match person.beside_diploid_gt {
+            DiploidGtEvidence { has_high: true, .. } => Some(false),
+            DiploidGtEvidence { has_low: true, .. } => Some(true),
+            _ => person.has_lone_dot.then_some(false),
+        };
+        let haploid = || self.people.iter().filter(|person| person.is_haploid);
+        let [diploid_votes, haploid_votes] = [false, true]
+            .map(|scale| haploid().filter(|p| own_scale_is_haploid(p) == Some(scale)).count());
+        // On the haploid scale, some of many values would be low, and none above 1.
+        let uncalled: u64 = haploid().map(|p| u64::from(p.beside_diploid_gt.uncalled)).sum();
+        let may_be_haploid =
+            uncalled < MIN_TELLING_CALLS.into() && haploid().all(|person| !person.has_ds_above_1);
+        let usual =
+            haploid_votes > diploid_votes || haploid_votes == diploid_votes && may_be_haploid;
+        let ploidy = |person: &PersonEvidence| match own_scale_is_haploid(person).unwrap_or(usual) {
+            _ if !person.is_haploid => SamplePloidy::Diploid,
+            true => SamplePloidy::Haploid,
+            false => SamplePloidy::HaploidUnlessDoubleDot,
+        };
+        self.people.iter().map(ploidy).collect()
+    }
+
+    /// On Y or the mitochondrion, marks the people without calls as haploid if carriers have a DS
+    /// of 1, and not of 2. Returns a doubt if the file shows neither scale, or both.
+    fn infer_from_range(&mut self) -> Option<PloidyDoubt> {
+        let is_unknown = |person: &PersonEvidence| {
+            person.has_ds_without_ploidy && !person.is_haploid && !person.has_diploid_call
+        };
+        let unknown = || self.people.iter().filter(|person| is_unknown(person));
+        let carriers: u64 = unknown().map(|person| u64::from(person.ds_near_1)).sum();
+        let is_in_doubt = if self.people.iter().any(|p| p.has_homozygous_ds || p.has_homozygous_gt)
+        {
+            self.are_many(|p| {
+                is_unknown(p) && p.ds_near_1 >= MIN_TELLING_CALLS && !p.has_ds_above_1
+            })
+        } else if unknown().all(|person| !person.has_ds_above_1)
+            && (carriers >= MIN_HAPLOID_CARRIERS.into() || self.people.iter().any(|p| p.is_haploid))
+        {
+            self.people.iter_mut().for_each(|person| person.is_haploid |= is_unknown(person));
+            false
+        } else {
+            !self.people.iter().any(|person| person.is_haploid || person.has_diploid_call)
+                && unknown().any(|person| person.has_ds_above_0)
+        };
+        is_in_doubt.then_some(PloidyDoubt::NoScale)
+    }
+
+    /// Returns any sign that males who are not known to be haploid are misread on X.
+    fn doubt_on_x(&self) -> Option<PloidyDoubt> {
+        // A `./.` shows nothing in a file that has no other GT.
+        let has_other_gts =
+            self.people.iter().any(|p| p.has_lone_dot || p.has_diploid_call || p.is_haploid);
         let looks_halved = |person: &PersonEvidence| {
+            let is_diploid = person.has_diploid_call || has_other_gts && person.has_double_dot;
             person.has_ds_without_ploidy
-                && !(person.has_ds_above_1 || person.has_diploid_gt || is_haploid(person))
+                && !(person.has_ds_above_1 || is_diploid || person.is_haploid)
         };
         // With few records, many females never exceed 1 either. Males who are coded 0 or 2 then
         // show as more people with a homozygous DS than diploid samples would give.
@@ -157,52 +311,13 @@ impl PloidySurvey {
         let people = self.people.len() as f64;
         let has_only_females = expected <= MAX_TELLING_SHARE * people
             && 100.0 * (never_homozygous - expected) <= MAX_ODD_PERCENT as f64 * people;
-        let [homozygous, low] = self.homozygous_calls;
-        let doubt = if low >= 3 && 100 * low > MAX_ODD_PERCENT * homozygous {
-            Some(PloidyDoubt::CallsDisagree)
-        } else if self.are_many(|person| person.half_calls >= MIN_TELLING_CALLS) {
+        if self.are_many(|person| person.half_calls >= MIN_TELLING_CALLS) {
             Some(PloidyDoubt::HalfCalls)
         } else if self.has_heterozygous_males() {
             Some(PloidyDoubt::FewHomozygotes)
         } else {
             (self.are_many(looks_halved) && !has_doubled_males && !has_only_females)
                 .then_some(PloidyDoubt::NoCalls)
-        };
-        (self.people.iter().map(is_haploid).collect(), doubt)
-    }
-}
-
-/// Decides whether the samples that are haploid elsewhere are haploid in one record. They are not
-/// in the pseudoautosomal regions.
-#[derive(Default)]
-pub(super) struct RecordPloidy {
-    /// Their haploid calls, less their diploid ones.
-    haploid_calls: i64,
-    /// Their GTs of `.`, less those of `./.`.
-    lone_dots: i64,
-    /// Those of them that have a DS of unknown scale.
-    unscaled: Vec<usize>,
-}
-
-impl RecordPloidy {
-    /// Counts a sample that is haploid elsewhere.
-    pub(super) fn add(&mut self, sample: usize, fields: &SampleFields) {
-        match fields.ploidy() {
-            Some(1) => self.haploid_calls += 1,
-            // plink2 writes `0/1` for a haploid dosage near one half, so that shows nothing.
-            Some(_) => self.haploid_calls -= i64::from(fields.gt.copies != 1),
-            None => {
-                self.lone_dots += if fields.gt.ploidy == 2 { -1 } else { 1 };
-                self.unscaled.extend(fields.ds.map(|_| sample));
-            }
-        }
-    }
-
-    /// Doubles the dosages of unknown scale, if the record is haploid.
-    pub(super) fn rescale(&self, values: &mut [f64]) {
-        let is_haploid = (self.haploid_calls, self.lone_dots) > (0, 0);
-        if is_haploid && self.unscaled.iter().all(|&sample| values[sample] <= 1.0) {
-            self.unscaled.iter().for_each(|&sample| values[sample] *= 2.0);
         }
     }
 }

@@ -1,0 +1,220 @@
+//! Tests the scale of haploid dosages in what plink2 and bcftools make of a sound file.
+
+use crate::alleles::outcome;
+use crate::support::*;
+
+const PEOPLE: usize = 100;
+/// The number of records in each of the five regions.
+const RECORDS: usize = 30;
+
+/// A folder with `in.vcf`, and with `in.pgen` made from it. Every second person is male.
+struct Source {
+    folder: Folder,
+    dosages: Vec<Row>,
+}
+
+impl Source {
+    /// Each haplotype's dosage is one of the `errors` away from 0 or 1.
+    fn new(errors: &[f64]) -> Self {
+        let (folder, mut random) = (Folder::new(), Random(5));
+        let (mut records, mut dosages) = (Vec::new(), Vec::new());
+        let regions = [
+            ("1", 1000, [2, 2]),
+            ("X", 100_000, [2, 2]),
+            ("X", 5_000_000, [1, 2]),
+            ("Y", 5_000_000, [1, 0]),
+            ("MT", 100, [1, 1]),
+        ];
+        for (chromosome, start, ploidies) in regions {
+            for record in 0..RECORDS {
+                let cell = |person: usize| {
+                    let ploidy = ploidies[person % 2];
+                    if ploidy == 0 || random.chance(30) {
+                        return (if ploidy == 2 { "./.:." } else { ".:." }.to_owned(), None);
+                    }
+                    let haplotypes = Vec::from_iter(
+                        (0..ploidy)
+                            .map(|_| (f64::from(random.chance(300)) - random.pick(errors)).abs()),
+                    );
+                    let calls = Vec::from_iter(haplotypes.iter().map(|h| h.round().to_string()));
+                    let ds: f64 = haplotypes.iter().sum();
+                    (format!("{}:{ds}", calls.join("/")), Some(2.0 * ds / f64::from(ploidy)))
+                };
+                let (cells, row): (Vec<_>, Row) = (0..PEOPLE).map(cell).unzip();
+                let position = start + record;
+                records.push(format!("{chromosome} {position} A C GT:DS {}", cells.join(" ")));
+                dosages.push(row);
+            }
+        }
+        let people = Vec::from_iter((0..PEOPLE).map(|person| format!("p{person}")));
+        let vcf = small_vcf(&people.join(" "), &Vec::from_iter(records.iter().map(String::as_str)));
+        folder.write("in.vcf", vcf.replace("##INFO", "##contig=<ID=Y>\n##contig=<ID=MT>\n##INFO"));
+        let sexes = (0..PEOPLE).map(|person| format!("p{person} {}\n", 1 + person % 2));
+        folder.write("sex.psam", "#IID SEX\n".to_owned() + &String::from_iter(sexes));
+        folder
+            .plink2("--vcf in.vcf dosage=DS --psam sex.psam --split-par b38 --make-pgen --out in");
+        Self { folder, dosages }
+    }
+
+    /// Has many uncertain dosages, some of which plink2 writes as `0/1` for a male.
+    fn uncertain() -> Self {
+        Self::new(&[0.0, 0.0, 0.0625, 0.125, 0.25, 0.375, 0.46875])
+    }
+
+    /// Checks that a file gives the source's dosages wherever `is_kept` holds for the variant and
+    /// the person, and returns the checks that warned.
+    #[track_caller]
+    fn compare(&self, name: &str, is_kept: impl Fn(usize, usize) -> bool) -> String {
+        let (mut got, checks) = outcome(&self.folder, &[name], &self.folder.list("in.vcf"));
+        let mut expected = self.dosages.clone();
+        for rows in [&mut got, &mut expected] {
+            for (variant, row) in rows.iter_mut().enumerate() {
+                let lost =
+                    row.iter_mut().enumerate().filter(|(person, _)| !is_kept(variant, *person));
+                lost.for_each(|(_, dosage)| *dosage = None);
+            }
+        }
+        // plink2 rounds to four or five decimals.
+        assert_same(&map_rows(&got, |dosage| (32.0 * dosage).round() / 32.0), &expected, name);
+        checks
+    }
+
+    /// Imports a file, and returns the regions that have dosages, and the checks that warned.
+    fn kept_regions(&self, name: &str) -> (Vec<bool>, String) {
+        let (rows, checks) = outcome(&self.folder, &[name], &self.folder.list("in.vcf"));
+        let has_dosage = |rows: &[Row]| rows.iter().flatten().any(Option::is_some);
+        (rows.chunks(RECORDS).map(has_dosage).collect(), checks)
+    }
+}
+
+#[test]
+fn dosages_without_calls_on_y_and_mt_are_doubled_if_carriers_have_1() {
+    let source = Source::uncertain();
+    source.folder.run("bcftools annotate -x FORMAT/GT -Ob -o bare.bcf in.vcf");
+    // X is left out, since nothing says who is male.
+    assert_eq!(source.compare("bare.bcf", |variant, _| variant >= 3 * RECORDS), "ploidy");
+}
+
+#[test]
+fn dosages_without_calls_on_y_and_mt_must_show_their_scale() {
+    let folder = Folder::new();
+    let list = list_of(&["1 1 v A C", "MT 1 v A C"]);
+    for gt in ["", ".:", "./.:"] {
+        for (written, expected, check) in [
+            ("1 0.25 1 0.9375", "2 0.5 2 1.875", ""),
+            ("2 0.25 1 0", "2 0.25 1 0", ""),
+            ("0 0 0 0", "0 0 0 0", ""),
+            ("1 0.25 0 0", ". . . .", "ploidy on MT"),
+        ] {
+            let format = if gt.is_empty() { "DS" } else { "GT:DS" };
+            let cells = written.replace(' ', &format!(" {gt}"));
+            let records = ["1 1 A C DS 0 1 2 1", &format!("MT 1 A C {format} {gt}{cells}")];
+            folder.write("in.vcf", small_vcf("a b c d", &records));
+            let expected = (rows(&["0 1 2 1", expected]), check.to_owned());
+            assert_eq!(outcome(&folder, &["in.vcf"], &list), expected, "{gt}{written}");
+        }
+    }
+}
+
+#[test]
+fn other_samples_hds_in_a_bcf_from_plink2_is_not_used() {
+    // With the second errors, all that plink2 writes as HDS is between 0 and 1.
+    for source in [Source::uncertain(), Source::new(&[0.0, 0.0, 0.0, 0.125, 0.25])] {
+        source.folder.plink2("--pfile in --export bcf vcf-dosage=HDS-force --out out");
+        source.folder.run("bcftools view -o out.vcf out.bcf");
+        for name in ["out.bcf", "out.vcf"] {
+            assert_eq!(source.compare(name, |_, _| true), "");
+        }
+    }
+}
+
+#[test]
+fn an_hds_shows_the_ploidy_only_if_it_agrees_with_ds() {
+    let folder = Folder::new();
+    let records = [
+        "X 5000000 A C GT:DS:HDS 1:1:1 0:0:0 1:1:1 0/0:0:0,0",
+        "X 5000001 A C GT:DS:HDS .:0.25:0.75,0.75 .:0.25:0.125,0.125 1:1:1 ./.:0.25:0.5",
+        "X 5000002 A C GT:DS:HDS ./.:0.75:0.375 ./.:1.25:0.625 ./.:0.75:0.75 1/1:2:1,1",
+    ];
+    folder.write("in.vcf", small_vcf("a b c female", &records));
+    let expected = rows(&["2 0 2 0", "0.5 0.5 2 0.25", "0.75 1.25 1.5 2"]);
+    assert_same(&folder.imported("in.vcf", &folder.list("in.vcf")), &expected, "X");
+}
+
+#[test]
+fn removing_calls_changes_no_dosage() {
+    let source = Source::uncertain();
+    for field in ["DS-force", "HDS-force"] {
+        source.folder.plink2(&format!("--pfile in --export vcf vcf-dosage={field} --out out"));
+        for target in ["a", "q -i 'FMT/DS>0.01 & FMT/DS<0.99'", "q -i 'GT=\"het\"'"] {
+            source.folder.run(&format!("bcftools +setGT out.vcf -o set.vcf -- -n . -t {target}"));
+            assert_eq!(source.compare("set.vcf", |_, _| true), "", "{field} {target}");
+        }
+    }
+}
+
+#[test]
+fn haploid_dosages_are_doubled_where_every_missing_call_is_diploid() {
+    let source = Source::uncertain();
+    source.folder.run(
+        "bcftools +setGT in.vcf -- -n . -t q -i 'FMT/DS>0.1 & FMT/DS<0.9' \
+         | sed 's|\\t[.]:|\\t./.:|g' >set.vcf",
+    );
+    assert_eq!(source.compare("set.vcf", |_, _| true), "");
+}
+
+#[test]
+fn males_who_are_diploid_in_some_records_are_not_doubled_there() {
+    let folder = Folder::new();
+    let records = [
+        "X 5000000 A C GT 1 0 1 0/0",
+        "X 5000001 A C GT:DS 0/0:. ./.:0.25 0/0:. ./.:0.25",
+        "X 5000002 A C GT:DS ./.:1.75 ./.:0.25 ./.:0.5 ./.:0.25",
+        "X 5000003 A C GT:DS ./.:0.25 ./.:0.25 ./.:0.5 ./.:0.25",
+    ];
+    folder.write("in.vcf", small_vcf("a b c female", &records));
+    let expected = rows(&["2 0 2 0", "0 0.25 0 0.25", "1.75 0.25 0.5 0.25", "0.25 0.25 0.5 0.25"]);
+    assert_same(&folder.imported("in.vcf", &folder.list("in.vcf")), &expected, "X");
+}
+
+#[test]
+fn the_calls_that_a_merge_gives_to_absent_people_change_no_dosage() {
+    let source = Source::uncertain();
+    let Source { folder, .. } = &source;
+    for field in ["DS", "DS-force"] {
+        folder.plink2(&format!("--pfile in --export vcf vcf-dosage={field} --out out"));
+        // The first batch has four people, or half of them, or the males.
+        for (first, step) in [(4, 1), (PEOPLE / 2, 1), (PEOPLE, 2)] {
+            let order = Vec::from_iter((0..PEOPLE).map(|person| format!("p{person}\n")));
+            folder.write("all", order.concat());
+            folder.write("some", String::from_iter(order[..first].iter().step_by(step).cloned()));
+            let is_kept = |variant: usize, person: usize| {
+                let position = [1000, 100_000, 5_000_000, 5_000_000, 100][variant / RECORDS];
+                let is_in_first = person < first && person.is_multiple_of(step);
+                (position + variant % RECORDS) % 3 != usize::from(is_in_first)
+            };
+            for (batch, people) in [(1, "some"), (0, "^some")] {
+                folder.run(&format!(
+                    "bcftools view -S {people} out.vcf | awk '/^#/ || $2 % 3 != {batch}' \
+                     | bcftools sort -Ob -o {batch}.bcf; bcftools index -f {batch}.bcf"
+                ));
+            }
+            for option in ["", "-0"] {
+                folder.run(&format!("bcftools merge {option} ?.bcf | bcftools view -S all >m.vcf"));
+                assert_eq!(source.compare("m.vcf", is_kept), "", "{field} {first} {option}");
+            }
+        }
+    }
+}
+
+#[test]
+fn diploid_calls_over_haploid_dosages_cost_their_chromosomes() {
+    let source = Source::uncertain();
+    source.folder.plink2("--pfile in --export vcf vcf-dosage=DS-force --out out");
+    for command in ["+setGT out.vcf -- -t . -n c:0/0", "+fixploidy in.vcf -- -f 2"] {
+        source.folder.run(&format!("bcftools {command} >set.vcf"));
+        let (kept, checks) = source.kept_regions("set.vcf");
+        assert_eq!(kept, [true, false, false, false, false], "{command}");
+        assert_eq!(checks, "ploidy, ploidy on Y, ploidy on MT");
+    }
+}

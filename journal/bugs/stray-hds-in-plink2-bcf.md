@@ -1,0 +1,19 @@
+# Other samples' HDS in a BCF from plink2 halves males
+
+**Status.** Fixed.
+
+**Found by.** An outside test of the clients.
+
+**How it showed.** With `--export bcf vcf-dosage=HDS-force` of unphased dosages, some males' uncertain dosages on X were halved, with no notice.
+People without a dosage got somebody else's on any chromosome, or the import stopped at an `HDS` above 1.
+
+**Cause.** plink2 2.00a3.5 writes pairs of other samples' values as `HDS` in such a file. Its `GT` and `DS` are right. Where `GT` was missing, cofit
+took the ploidy from the length of `HDS`, and where `DS` was missing too, the dosage.
+
+**Fix.** Beside a `DS`, an `HDS` counts only if its sum agrees. A pair that agrees by chance does not outweigh the record's haploid calls.
+In a file whose header names plink2 and no merge, a sample with neither a call nor a `DS` is missing in a record that has `DS`.
+
+**Cost.** None was measured. If such a BCF has been merged, or has lost its header, a missing person's `HDS` is still believed.
+
+**Test.** `other_samples_hds_in_a_bcf_from_plink2_is_not_used` and `an_hds_shows_the_ploidy_only_if_it_agrees_with_ds` in
+`crates/genotypes/tests/genotypes/haploid_scale.rs`.
