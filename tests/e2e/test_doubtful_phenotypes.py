@@ -235,6 +235,13 @@ def test_two_covariate_files_that_disagree_are_waited_for(cluster):
     assert not require_true_rows(cluster, scan=scan)
 
 
+@pytest.mark.parametrize("code", [-999, -9, 99])
+def test_a_code_in_the_covariate_file_does_not_replace_a_missing_value(cluster, code):
+    coded = read_phenotypes(cluster.site)[["FID", "IID", "smoker"]].fillna(code)
+    coded.to_csv(cluster.site / "covariates.tsv", sep="\t", index=False)
+    assert "column smoker" in require_true_rows(cluster, WITH_SMOKER)
+
+
 def test_minus_nine_among_labels_gives_a_notice(cluster):
     write_phenotypes(cluster.site, read_phenotypes(cluster.site).fillna({"smoker": -9}))
     for option in [("--cat-covar", "smoker"), ("--keep-if", "smoker!=1")]:

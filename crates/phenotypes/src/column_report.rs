@@ -120,7 +120,7 @@ impl ColumnReport {
         let numeric = BTreeSet::from_iter(analysis.numeric_columns());
         for name in analysis.columns().collect::<BTreeSet<_>>() {
             let codes = match numeric.contains(name) {
-                true => table.missing_codes(name)?,
+                true => table.missing_codes(name, samples)?,
                 false => table.labels_and_codes(name, samples)?.1,
             };
             notices.extend(codes.notices(name));

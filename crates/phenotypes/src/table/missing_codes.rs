@@ -24,6 +24,8 @@ pub(crate) struct MissingCodes {
     pub has_plink_code: bool,
     /// Whether a number such as -999 stands out. It was read as a value.
     pub has_other_code: bool,
+    /// Whether a code was read as missing because the other file has a missing value there.
+    pub has_unmatched_code: bool,
 }
 
 impl MissingCodes {
@@ -43,7 +45,14 @@ impl MissingCodes {
                  `{name} -999=NA` to its recode.txt"
             )
         });
-        plink.into_iter().chain(other)
+        let unmatched = self.has_unmatched_code.then(|| {
+            format!(
+                "has column {name} in two files, and one has a code such as -999 where the other has \
+                 a missing value. It was read as missing. A line like `{name} -999=NA` in its \
+                 recode.txt confirms that, and `{name} -999=-999` denies it"
+            )
+        });
+        plink.into_iter().chain(other).chain(unmatched)
     }
 }
 
@@ -70,6 +79,20 @@ pub(super) fn has_other_code(values: &[f64], is_declared: impl Fn(f64) -> bool) 
             |code: f64| code.abs() >= 88.0 && others.have_spike(code, count(values, code));
         codes.iter().any(|&code| others.are_far_from(code) || is_spike(code))
     }
+}
+
+/// Returns whether `number` is often used for a missing value.
+pub(super) fn is_common_code(number: f64) -> bool {
+    number == PLINK_MISSING || OTHER_CODES.contains(&number)
+}
+
+/// Returns whether `code` lies far beyond all other `values`, apart from the common codes.
+pub(super) fn is_far_from_others(code: f64, values: &[f64]) -> bool {
+    let is_other = |value: &f64| *value != code && !is_common_code(*value);
+    let others = Vec::from_iter(values.iter().copied().filter(is_other));
+    // Most numbers lie among the others, which need no sorting to show that.
+    !(others.iter().any(|&other| other < code) && others.iter().any(|&other| other > code))
+        && Others::of(&others, &[]).are_far_from(code)
 }
 
 fn count(values: &[f64], wanted: f64) -> usize {

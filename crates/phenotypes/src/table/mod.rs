@@ -11,6 +11,7 @@ pub(crate) mod matching;
 mod missing_codes;
 mod numbers;
 mod recode;
+mod shared_columns;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -25,6 +26,7 @@ pub(crate) use self::file::TableFile;
 use self::matching::Matches;
 use self::missing_codes::{MissingCodes, PLINK_MISSING};
 pub(crate) use self::recode::{Recodings, Replacements};
+use self::shared_columns::Joined;
 use crate::text;
 
 /// The most numeric columns that are cached in the samples' order. Tuned: it holds the covariates and
@@ -56,7 +58,7 @@ pub struct PhenotypeTable {
     last_matches: Mutex<Option<Arc<SampleMatches>>>,
 }
 
-/// A column's numbers, in the order of its file's lines.
+/// A column's numbers, in the order of its file's lines until it is joined.
 struct NumericColumn {
     values: Vec<f64>,
     codes: MissingCodes,
@@ -214,9 +216,6 @@ impl PhenotypeTable {
         samples: &[String],
     ) -> Result<Vec<Vec<f64>>, TableError> {
         let parsed = self.numeric_columns(names)?;
-        let value = |file: usize, column: usize, line: usize| {
-            Some(parsed.get(&(file, column))?.values[line]).filter(|value| !value.is_nan())
-        };
         let matches = self.matches(samples);
         let cache = || matches.numbers.lock().unwrap_or_else(PoisonError::into_inner);
         let numbers = |&name: &&str| {
@@ -224,8 +223,7 @@ impl PhenotypeTable {
             if let Some(values) = cached {
                 return Ok(values.to_vec());
             }
-            let values = self.gather(name, &matches.samples, value)?.into_iter();
-            let values: Vec<f64> = values.map(|value| value.unwrap_or(f64::NAN)).collect();
+            let values = self.join_numbers(name, &matches.samples, &parsed)?.values;
             let mut cache = cache();
             if cache.len() >= MAX_ORDERED_COLUMNS {
                 cache.clear();
@@ -245,57 +243,44 @@ impl PhenotypeTable {
         Ok(self.labels_and_codes(name, samples)?.0)
     }
 
-    /// Returns what [`Self::labels`] does, and whether a label of -9 was read as missing. No other
-    /// number is suspect, since a label's size means nothing.
+    /// Returns what [`Self::labels`] does, and which codes were read as missing. In one file only -9
+    /// is suspect, since a label's size means nothing.
     pub(crate) fn labels_and_codes(
         &self,
         name: &str,
         samples: &[String],
     ) -> Result<(Vec<Option<String>>, MissingCodes), TableError> {
         let replacements = self.recodings.columns.get(name);
-        let mut labels = self.gather(name, samples, |file, column, line| {
+        let label = |file: usize, column, line: usize| {
             let file = &self.files[file];
             let label = label_of(file.cell(&file.lines[line], column).as_bytes())?;
             replacements.and_then(|all| all.get(&label).cloned()).unwrap_or(Some(label))
-        })?;
+        };
+        let as_number = |label: &String| number(label.as_bytes()).unwrap_or(f64::NAN);
+        let Joined { values: mut labels, has_unmatched_code } =
+            self.join(name, samples, label, as_number)?;
         let code = Some(PLINK_MISSING.to_string());
         // Among labels that are not numbers, -9 cannot be a value.
         let has_plink_code = labels.contains(&code)
             && !self.declares(name, PLINK_MISSING)
-            && self.missing_codes(name).map_or(true, |codes| codes.has_plink_code);
+            && self.missing_codes(name, samples).map_or(true, |codes| codes.has_plink_code);
         if has_plink_code {
             labels.iter_mut().filter(|label| **label == code).for_each(|label| *label = None);
         }
-        Ok((labels, MissingCodes { has_plink_code, has_other_code: false }))
+        Ok((labels, MissingCodes { has_plink_code, has_other_code: false, has_unmatched_code }))
     }
 
     /// Returns the undeclared codes for a missing value in a numeric column.
-    pub(crate) fn missing_codes(&self, name: &str) -> Result<MissingCodes, TableError> {
-        let in_first_file = self.numeric_columns(&[name])?.into_values().next();
-        Ok(in_first_file.map(|parsed| parsed.codes).unwrap_or_default())
-    }
-
-    /// Returns each sample's `value(file, column, line)` for the named column. Where both files have
-    /// the column, either may give the value, and they must not disagree.
-    fn gather<T: Clone + PartialEq>(
+    pub(crate) fn missing_codes(
         &self,
         name: &str,
         samples: &[String],
-        value: impl Fn(usize, usize, usize) -> Option<T>,
-    ) -> Result<Vec<Option<T>>, TableError> {
-        let (mut values, matches) = (vec![None; samples.len()], self.matches(samples));
-        for (file, column) in self.locations(name)? {
-            for (known, line) in values.iter_mut().zip(&matches.by_file[file].lines) {
-                let Some(line) = *line else { continue };
-                let Some(value) = value(file, column, line) else { continue };
-                let disagrees = known.as_ref().is_some_and(|known| *known != value);
-                if disagrees && self.is_needed(file, line) {
-                    return Err(self.files[file].error(TableErrorKind::Conflict(name.into())));
-                }
-                *known = (!disagrees).then_some(value);
-            }
+    ) -> Result<MissingCodes, TableError> {
+        let parsed = self.numeric_columns(&[name])?;
+        match parsed.len() {
+            0 | 1 => Ok(parsed.values().next().map(|only| only.codes).unwrap_or_default()),
+            _ => Ok(self.join_numbers(name, samples, &parsed)?.codes),
         }
-        Ok(values)
     }
 
     /// Returns the index of each file that has the named column, and the column's index in it.

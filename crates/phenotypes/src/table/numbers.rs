@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use super::cell::{label_of, number, unquoted};
 use super::missing_codes::{MissingCodes, PLINK_MISSING, has_other_code, has_plink_code};
-use super::{NumericColumn, PhenotypeTable, TableError, TableErrorKind};
+use super::{Joined, NumericColumn, PhenotypeTable, TableError, TableErrorKind};
 
 /// The most columns that stay parsed, unless one request needs more. A week's thirty traits and
 /// their covariates fit. Without a limit, a gateway would grow with every trait that is scanned.
@@ -62,13 +62,39 @@ impl PhenotypeTable {
         Ok(found)
     }
 
+    /// Returns the named one of the `parsed` columns in the order of `samples`, with the codes of
+    /// every file that has it.
+    pub(super) fn join_numbers(
+        &self,
+        name: &str,
+        samples: &[String],
+        parsed: &BTreeMap<Location, Arc<NumericColumn>>,
+    ) -> Result<NumericColumn, TableError> {
+        let value = |file, column, line: usize| {
+            Some(parsed.get(&(file, column))?.values[line]).filter(|value| !value.is_nan())
+        };
+        let Joined { values, has_unmatched_code } =
+            self.join(name, samples, value, |&value| value)?;
+        let values = Vec::from_iter(values.into_iter().map(|value| value.unwrap_or(f64::NAN)));
+        let locations = self.locations(name)?;
+        let codes = || locations.iter().filter_map(|at| parsed.get(at)).map(|column| column.codes);
+        let has_plink_code = codes().any(|codes| codes.has_plink_code);
+        let has_other_code = codes().any(|codes| codes.has_other_code)
+            && (!has_unmatched_code || has_other_code(&values, |code| self.declares(name, code)));
+        Ok(NumericColumn {
+            values,
+            codes: MissingCodes { has_plink_code, has_other_code, has_unmatched_code },
+        })
+    }
+
     /// Parses columns together, ahead of their use one by one.
     pub(crate) fn parse_numbers(&self, names: &[&str]) -> Result<(), TableError> {
         self.numeric_columns(names).map(drop)
     }
 
     /// Calls `visit` with each column's name, codes and numbers in the order of `samples`, or with `None`
-    /// if it does not hold numbers. Nothing is cached, because a file can have thousands of columns.
+    /// if it does not hold numbers. Only those that both files have pass through the cache, because a file
+    /// can have thousands of columns.
     pub(crate) fn for_each_column(
         &self,
         samples: &[String],
@@ -77,18 +103,32 @@ impl PhenotypeTable {
         /// The number of columns that are parsed in one pass over a file, which bounds the memory.
         const PASS_COLUMNS: usize = 64;
         let mut unvisited: BTreeSet<_> = self.names.iter().collect();
-        for (index, matches) in self.matches(samples).by_file.iter().enumerate() {
+        let all = self.matches(samples);
+        let samples = &all.samples;
+        for (index, matches) in all.by_file.iter().enumerate() {
             let file = &self.files[index];
             let columns = (0..file.names.len()).filter(|&at| unvisited.remove(&file.names[at]));
             for columns in columns.collect::<Vec<_>>().chunks(PASS_COLUMNS) {
-                for (&column, parsed) in columns.iter().zip(self.parse_columns(index, columns)) {
+                let parsed = self.parse_columns(index, columns);
+                let numeric = columns.iter().zip(&parsed).filter(|(_, parsed)| parsed.is_ok());
+                let mut shared = Vec::from_iter(numeric.map(|(&column, _)| &*file.names[column]));
+                shared.retain(|name| self.locations(name).is_ok_and(|all| all.len() > 1));
+                let in_both = self.numeric_columns(&shared).ok();
+                for (&column, parsed) in columns.iter().zip(parsed) {
+                    let name = &*file.names[column];
+                    if let Some(in_both) = in_both.as_ref().filter(|_| shared.contains(&name))
+                        && let Ok(joined) = self.join_numbers(name, samples, in_both)
+                    {
+                        visit(name, Some((&joined.values, joined.codes)));
+                        continue;
+                    }
                     let in_order = |parsed: &NumericColumn| -> Vec<f64> {
                         let value = |line: &Option<usize>| line.map(|line| parsed.values[line]);
                         matches.lines.iter().map(|line| value(line).unwrap_or(f64::NAN)).collect()
                     };
                     let values = parsed.as_ref().ok().map(in_order);
                     let codes = parsed.ok().map(|parsed| parsed.codes);
-                    visit(&file.names[column], values.as_deref().zip(codes));
+                    visit(name, values.as_deref().zip(codes));
                 }
             }
         }
@@ -133,7 +173,10 @@ impl PhenotypeTable {
                 values.iter_mut().filter(|value| has_plink_code && **value == PLINK_MISSING);
             coded.for_each(|value| *value = f64::NAN);
             let has_other_code = has_other_code(&values, |code| self.declares(name, code));
-            Ok(NumericColumn { values, codes: MissingCodes { has_plink_code, has_other_code } })
+            Ok(NumericColumn {
+                values,
+                codes: MissingCodes { has_plink_code, has_other_code, has_unmatched_code: false },
+            })
         };
         columns.iter().zip(parsed).map(finish).collect()
     }
