@@ -6,7 +6,7 @@
 
 **How it showed.** Males written as `0/1` count half if the import misses them and the site has no allowed column for sex. The comparison can
 also miss them on one or two variants, in one of several files, or at a site that has very few of the listed variants of X.
-It misses them if one sex is coded `U`, which usually means unknown. Imputation misses them in an array that has the major allele first and under 200 markers on X.
+Where a label may mean an unknown sex, as `U` may, it [needs more variants](sexes-in-another-language.md), and misses males whom imputation made partly homozygous. Imputation misses them in an array that has the major allele first and under 200 markers on X.
 
 **Cause.** On a few variants, the same calls could be those of females.
 

@@ -11,6 +11,6 @@
 **Fix.** A label for female or male is compared only with the other one, or with a single letter such as `H` or `W`. A column without 0 and 2 compares -1 with 1.
 
 **Cost.** A site that has only 1 and -1 can get [the false alarm that remains](unknown-sex-taken-for-male.md). A sex that is coded `U`, and a word in another language beside
-`male` or `female`, are [not compared](halved-males-without-sex.md).
+`male` or `female`, were not compared until [a later fix](sexes-in-another-language.md).
 
 **Test.** `any_two_labels_show_halved_males` and `women_of_unknown_sex_and_another_ancestry_are_not_taken_for_males` in `crates/qc/src/halved_males.rs`.

@@ -1,6 +1,7 @@
 """A site whose column for sex shows halved males takes no part in scans of X."""
 
 import numpy as np
+import pytest
 from known_issues.study import MODEL, Study, snps, write_records
 from oracle import read_results
 
@@ -27,6 +28,21 @@ def test_halved_males_on_a_few_variants_are_not_used(tmp_path):
     with Cluster(study.data, tmp_path / "state", NO_ADMISSION) as cluster:
         rows = read_results(cluster.scan(*MODEL.arguments(), "--chr", "1"))
         assert len(rows) == 30 and not study.first_wrong(rows)
+        scan = cluster.submit(*MODEL.arguments())
+
+        def is_declined():
+            status = cluster.scan_status(scan)
+            assert status["published"] == 0
+            return "by its column sex" in str(status)
+
+        until(is_declined, "a decline")
+
+
+@pytest.mark.parametrize("labels", [("Man", "Kvinna"), ("Homme", "F")])
+def test_halved_males_are_found_whatever_the_sexes_are_called(tmp_path, labels):
+    study = study_with_males(tmp_path, "0/")
+    study.table["sex"] = np.resize(labels, len(study.table))
+    with Cluster(study.write(own_genotypes="a"), tmp_path / "state", NO_ADMISSION) as cluster:
         scan = cluster.submit(*MODEL.arguments())
 
         def is_declined():

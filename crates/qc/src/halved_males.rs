@@ -24,6 +24,9 @@ const MIN_SHORTFALL: f64 = 5.0;
 const MAX_RATIO: f64 = 0.7;
 /// The males' homozygous calls per heterozygous one, which wrong labels and imputation give.
 const MAX_HOMOZYGOUS: f64 = 0.2;
+/// Where a label may stand for no sex, women would have had at least this many homozygous calls
+/// under Hardy-Weinberg equilibrium, and its people may have this share of them. Both are choices.
+const MIN_LACK_OF_HOMOZYGOTES: (f64, f64) = (10.0, 0.1);
 
 /// Compares the people of each sex with those of the other.
 pub struct SexComparison(Vec<Group>);
@@ -32,6 +35,8 @@ struct Group {
     column: String,
     /// For each person, 1 with the label, 0 with that of the other sex, and NaN if unknown or withdrawn.
     has_label: Vec<f64>,
+    /// Whether the label may be a non-answer, of women who have another ancestry than the rest.
+    may_be_no_sex: bool,
     /// The halved allele may be the list's ALT, its REF, or whichever is rarer.
     by_allele: [Totals; 3],
 }
@@ -43,6 +48,8 @@ struct Totals {
     /// The labelled people's sum of dosages, and what the others' means would give.
     observed: f64,
     expected: f64,
+    /// The homozygous calls that the labelled people's frequencies would give in women.
+    homozygous_if_female: f64,
     /// The heterozygous and homozygous calls of the others, and of the labelled people.
     calls: [[f64; 2]; 2],
 }
@@ -68,7 +75,8 @@ impl SexComparison {
 
     /// Returns a digest of whom this compares with whom.
     pub fn digest(&self) -> cofit_core::Digest {
-        let labels = Vec::from_iter(self.0.iter().map(|group| &group.has_label));
+        let labels =
+            Vec::from_iter(self.0.iter().map(|group| (&group.has_label, group.may_be_no_sex)));
         cofit_core::Digest::of("cofit sexes", &labels)
     }
 
@@ -102,12 +110,15 @@ fn plain_label(label: &str) -> String {
 }
 
 impl Group {
-    /// Returns a group for each label that may mean male, against the label of the other sex.
+    /// Returns a group for each label that may mean male, against the label of the other sex. The two
+    /// commonest labels are always compared, whatever they say.
     fn of_sexes(column: &str, labels: &[Option<String>]) -> Vec<Self> {
         let labels = Vec::from_iter(labels.iter().map(|label| label.as_deref().map(plain_label)));
         let mut counts = BTreeMap::<&str, usize>::new();
         labels.iter().flatten().for_each(|label| *counts.entry(label).or_default() += 1);
         let count = |label| counts.get(label).copied().unwrap_or(0);
+        let mut commonest = Vec::from_iter(counts.keys().copied());
+        commonest.sort_by_key(|&label| Reverse(count(label)));
         let mut pairs = Vec::new();
         if count("1") >= MIN_PEOPLE {
             // PLINK's 0 is an unknown sex, so 0 is never compared with 2.
@@ -116,13 +127,16 @@ impl Group {
             // Beside 0 or 2, -1 is an unknown sex.
             pairs.extend((count("0").max(count("2")) < MIN_PEOPLE).then_some(["-1", "1"]));
         } else {
-            let mut sexes = Vec::from_iter(counts.keys().copied());
+            let mut sexes = commonest.clone();
+            sexes.retain(|label| count(label) >= MIN_PEOPLE);
             sexes.retain(|label| !NO_SEX.split(' ').any(|unknown| unknown == *label));
-            if count("f").max(count("m")) >= MIN_PEOPLE {
-                // The other sex is a letter too, in any language. A word is a non-answer.
-                sexes.retain(|label| label.chars().count() == 1);
+            // The other sex is a letter too, in any language. A word beside women may be a non-answer.
+            // Beside men it does no harm if it is one, since sound males are not heterozygous.
+            let is_letter = |label: &&str| label.chars().count() == 1;
+            let letters = sexes.iter().copied().filter(is_letter).count();
+            if sexes.contains(&"f") || (sexes.contains(&"m") && letters > 1) {
+                sexes.retain(is_letter);
             }
-            sexes.sort_by_key(|&label| Reverse(count(label)));
             pairs.extend(sexes.first_chunk::<2>());
         }
         let group = |[male, female]: [&str; 2]| {
@@ -132,7 +146,12 @@ impl Group {
             };
             Self::new(column, labels.iter().map(side).collect())
         };
-        pairs.into_iter().flat_map(|[a, b]| [[a, b], [b, a]]).filter_map(group).collect()
+        let both_ways = |[a, b]: [_; 2]| [[a, b], [b, a]];
+        let pairs = Vec::from_iter(pairs.into_iter().flat_map(both_ways));
+        let others = commonest.first_chunk::<2>().filter(|pair| !pairs.contains(pair));
+        let others = others.copied().into_iter().flat_map(both_ways).filter_map(group);
+        let others = others.map(|group| Self { may_be_no_sex: true, ..group });
+        pairs.into_iter().filter_map(group).chain(others).collect()
     }
 
     fn new(column: &str, has_label: Vec<f64>) -> Option<Self> {
@@ -140,7 +159,7 @@ impl Group {
         (count(0.0).min(count(1.0)) >= MIN_PEOPLE).then(|| {
             let totals = Totals { scores: vec![0.0; has_label.len()], ..Totals::default() };
             let by_allele = std::array::from_fn(|_| totals.clone());
-            Self { column: column.into(), has_label, by_allele }
+            Self { column: column.into(), has_label, may_be_no_sex: false, by_allele }
         })
     }
 
@@ -161,6 +180,7 @@ impl Group {
             let copies = |dosage: f64| if is_swapped { 2.0 - dosage } else { dosage };
             totals.observed += counts[1] * copies(sums[1] / counts[1]);
             totals.expected += counts[1] * copies(sums[0] / counts[0]);
+            totals.homozygous_if_female += counts[1] * (copies(sums[1] / counts[1]) / 2.0).powi(2);
             for (person, side, dosage) in known.clone() {
                 totals.scores[person] += copies(dosage) - copies(mean);
                 totals.calls[side][0] += f64::from((dosage - 1.0).abs() <= 0.1);
@@ -184,7 +204,11 @@ impl Group {
             // if the sexes come from different populations.
             let are_both_diploid = others[0] >= f64::max(MIN_PEOPLE as f64, 0.5 * others[1])
                 && heterozygous >= f64::max(MIN_PEOPLE as f64, 0.5 * totals.observed);
+            let (least, share) = MIN_LACK_OF_HOMOZYGOTES;
+            let cannot_be_women = totals.homozygous_if_female >= least
+                && homozygous <= share * totals.homozygous_if_female;
             are_both_diploid
+                && (cannot_be_women || !self.may_be_no_sex)
                 && homozygous <= MAX_HOMOZYGOUS * heterozygous
                 && totals.observed <= MAX_RATIO * totals.expected
                 && -total >= MIN_SHORTFALL * f64::sqrt(variance)
@@ -247,7 +271,9 @@ mod tests {
     fn any_two_labels_show_halved_males() {
         let numbers = [["1", "2"], ["1", "0"], ["0", "1"], ["1", "-1"], ["-1", "1"]];
         let words = [["MALE", "FEMALE"], ["Homme", "Femme"], ["H", "F"], ["M", "W"]];
-        for labels in numbers.into_iter().chain(words) {
+        let mixed = [["Man", "Kvinna"], ["man", "vrouw"], ["M", "Kvinna"], ["Homme", "F"]];
+        let like_unknown = [["Mann", "female"], ["U", "D"], ["0", "2"]];
+        for labels in numbers.into_iter().chain(words).chain(mixed).chain(like_unknown) {
             for (copies, is_halved) in [(1.0, true), (2.0, false)] {
                 let dosages = |u| [copies * f64::from(u < 0.3), female(u)];
                 let is_flagged = is_flagged_with(|p, u| (labels[p % 2], dosages(u)[p % 2]));
@@ -276,9 +302,18 @@ mod tests {
     }
 
     #[test]
+    fn many_women_who_gave_no_answer_are_cleared_by_their_homozygotes() {
+        let of_other_ancestry = |u| f64::from(u < 0.28) + f64::from(u < 0.02);
+        assert!(!is_flagged_with(|p, u| match p % 2 {
+            0 => ("declined", of_other_ancestry(u)),
+            _ => ("female", female(u)),
+        }));
+    }
+
+    #[test]
     fn halved_males_are_found_although_imputation_made_some_homozygous() {
         let dosages = |u| [f64::from(u < 0.3) + f64::from(u < 0.04), female(u)];
-        for labels in [["1", "2"], ["0", "1"], ["-1", "1"]] {
+        for labels in [["1", "2"], ["0", "1"], ["-1", "1"], ["Man", "Kvinna"]] {
             assert!(is_flagged_with(|p, u| (labels[p % 2], dosages(u)[p % 2])), "{labels:?}");
         }
     }
