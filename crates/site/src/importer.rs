@@ -174,7 +174,8 @@ impl StoreImporter {
     ///
     /// Fails if the store does not open, or if an import would stop.
     pub fn differing_chromosomes(&self) -> Result<(Vec<String>, Vec<SiteWarning>), ImporterError> {
-        self.import(&self.list()?, &self.exclusions()?).differing_chromosomes().map_err(failed)
+        let list = self.list()?;
+        self.import(&list, &self.exclusions(&list)?).differing_chromosomes().map_err(failed)
     }
 
     /// Returns an input file that does not exist, if there is one.
@@ -231,14 +232,14 @@ impl StoreImporter {
             Some((scheduler, model)) => {
                 let contents = self.contents()?;
                 let source = Digest::of("cofit stamp", &(fingerprint, contents));
-                let exclusions = self.exclusions()?;
+                let exclusions = self.exclusions(&list)?;
                 scheduler
                     .fill(&self.files[0], &list, &exclusions, &self.store, source, model)
                     .map_err(failed)?;
                 (None, contents)
             }
             None => (
-                Some(self.import(&list, &self.exclusions()?).run().map_err(failed)?),
+                Some(self.import(&list, &self.exclusions(&list)?).run().map_err(failed)?),
                 self.contents()?,
             ),
         };
@@ -335,9 +336,9 @@ impl StoreImporter {
         let list = self.list()?;
         match &self.imputing {
             Some(scheduler) => scheduler
-                .repair(&self.files[0], &list, &self.exclusions()?, &self.store, chunk)
+                .repair(&self.files[0], &list, &self.exclusions(&list)?, &self.store, chunk)
                 .map_err(failed),
-            None => self.import(&list, &self.exclusions()?).repair(chunk).map_err(failed),
+            None => self.import(&list, &self.exclusions(&list)?).repair(chunk).map_err(failed),
         }
     }
 
@@ -372,8 +373,11 @@ impl StoreImporter {
         known.clone().map(|(_, variants)| variants)
     }
 
-    fn exclusions(&self) -> Result<Exclusions, ImporterError> {
-        Exclusions::read(self.exclude.as_deref(), self.exclude_palindromic).map_err(failed)
+    fn exclusions(&self, list: &VariantList) -> Result<Exclusions, ImporterError> {
+        let file = self.exclude.as_deref();
+        let exclusions = Exclusions::read(file, self.exclude_palindromic).map_err(failed)?;
+        file.map_or(Ok(()), |file| exclusions.check_names(file, list)).map_err(failed)?;
+        Ok(exclusions)
     }
 
     fn import<'a>(&'a self, list: &'a VariantList, exclusions: &'a Exclusions) -> Import<'a> {

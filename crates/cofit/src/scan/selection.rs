@@ -1,11 +1,12 @@
 //! The options of `cofit scan submit` that choose which variants a scan covers.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use anyhow::{Result, ensure};
 use cofit_client::{Analyst, FoundVariants};
-use cofit_core::Digest;
+use cofit_core::{Digest, names_by_line};
 use cofit_genotypes::{
     ChromosomeKey, GenomePosition, Variant, VariantList, VariantQuery, chromosome_covers,
     chromosome_key, is_pseudoautosomal,
@@ -124,7 +125,9 @@ impl SelectionArgs {
         let mut chosen = self.in_regions(&list)?;
         if let Some(file) = &self.extract {
             let (path, text) = (&file.path, file.text()?);
-            let wanted: BTreeSet<&str> = text.split_whitespace().collect();
+            let ids = LazyCell::new(|| BTreeSet::from_iter(list.iter().map(|variant| variant.id)));
+            let names = names_by_line(text, |word| word.contains(',') && ids.contains(word));
+            let wanted = BTreeSet::from_iter(names.concat());
             let mut unmatched = wanted.clone();
             chosen.retain(|&index| {
                 let variant = list.get(index);

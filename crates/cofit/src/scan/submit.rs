@@ -299,8 +299,8 @@ impl SubmitArgs {
     fn phenotypes(&self) -> Result<Vec<String>> {
         let Some(file) = &self.traits else { return Ok(self.pheno.clone()) };
         let (path, text) = (&file.path, file.text()?);
-        let names =
-            text.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with('#'));
+        let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim);
+        let names = lines.filter(|line| !line.is_empty() && !line.starts_with('#'));
         let names: Vec<_> = names.map(String::from).collect();
         ensure!(!names.is_empty(), "{} names no trait; put one on each line", path.display());
         Ok(names)

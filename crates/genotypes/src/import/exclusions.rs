@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use crate::{AlleleKind, ChromosomeKey, InputError, Variant, chromosome_key};
+use cofit_core::names_by_line;
+
+use crate::{AlleleKind, ChromosomeKey, InputError, Variant, VariantList, chromosome_key};
 
 /// A choice of the list's variants that the site will lack, whatever its files hold.
 #[derive(Clone, Debug, Default)]
@@ -11,14 +13,21 @@ pub struct Exclusions {
     palindromic: bool,
     whole_x: bool,
     ids: BTreeSet<String>,
+    /// The forms of the names that are meant to be variants: see [`form_of`].
+    forms: BTreeSet<String>,
     /// The variants that were named by place, trimmed.
     places: BTreeSet<(ChromosomeKey, u32, [String; 2])>,
 }
 
 impl Exclusions {
     /// The choice that excludes nothing.
-    pub const NONE: &'static Self =
-        &Self { palindromic: false, whole_x: false, ids: BTreeSet::new(), places: BTreeSet::new() };
+    pub const NONE: &'static Self = &Self {
+        palindromic: false,
+        whole_x: false,
+        ids: BTreeSet::new(),
+        forms: BTreeSet::new(),
+        places: BTreeSet::new(),
+    };
 
     /// Excludes the variants that `file` names, each by the list's ID or as `CHROM:POS:REF:ALT`,
     /// and all A/T and C/G SNPs if `palindromic` is set. A line with only `X` or `chrX` names all of X.
@@ -31,12 +40,19 @@ impl Exclusions {
             |path| std::fs::read_to_string(path).map_err(|e| InputError::unreadable(path, e));
         let text = file.map(read).transpose()?.unwrap_or_default();
         let mut exclusions = Self { palindromic, ..Self::default() };
-        let text = text.trim_start_matches('\u{feff}');
+        let lines = names_by_line(&text, |word| {
+            // Only the list could show whether this is one ID, so it counts both whole and in parts.
+            exclusions.ids.insert(word.trim_matches('"').into());
+            false
+        });
         // A number could be a variant's ID, so no other chromosome can be named.
         // The case matters, because R gives a vector the header `x`.
-        let is_x = |line: &str| ["X", "chrX"].contains(&line.trim());
-        exclusions.whole_x = text.lines().any(is_x);
-        for name in text.split_whitespace() {
+        exclusions.whole_x = lines.iter().any(|line| matches!(line[..], ["X" | "chrX"]));
+        // Headers have no digits, but for the one that R gives a column without a name.
+        let entries = lines.iter().filter(|line| !line[0].starts_with('#')).flatten();
+        let entries = entries.filter(|name| name.contains(char::is_numeric) && **name != "V1");
+        exclusions.forms = entries.map(|name| form_of(name).collect()).collect();
+        for name in lines.concat() {
             if let [chromosome, position, reference, alternate] =
                 name.split(':').collect::<Vec<_>>()[..]
                 && let Ok(position) = position.parse()
@@ -47,6 +63,26 @@ impl Exclusions {
             exclusions.ids.insert(name.into());
         }
         Ok(exclusions)
+    }
+
+    /// Checks that the names, which were read from `file`, are of a kind that `list` can have.
+    ///
+    /// # Errors
+    ///
+    /// Fails if none is a place or looks like any of the list's IDs. It is no error that they are
+    /// merely not listed, since a site may have more variants than the consortium.
+    pub fn check_names(&self, file: &Path, list: &VariantList) -> Result<(), InputError> {
+        let is_alike = |variant: Variant| {
+            variant.id != "."
+                && (self.ids.contains(variant.id)
+                    || self.forms.iter().any(|form| form.chars().eq(form_of(variant.id))))
+        };
+        if self.forms.is_empty() || !self.places.is_empty() || list.iter().any(is_alike) {
+            return Ok(());
+        }
+        let problem = "names no variant as the variant list does, and so would exclude none; \
+                       write one on each line, by the list's ID or as CHROM:POS:REF:ALT";
+        Err(InputError::new(file, problem))
     }
 
     /// Returns whether a variant of the list is excluded.
@@ -60,6 +96,12 @@ impl Exclusions {
     pub(super) fn is_empty(&self) -> bool {
         !self.palindromic && self.ids.is_empty()
     }
+}
+
+/// Returns what IDs of one kind share: their first letters, such as `rs`, and their punctuation.
+fn form_of(id: &str) -> impl Iterator<Item = char> {
+    let (start, rest) = id.split_at(id.find(|c: char| !c.is_alphabetic()).unwrap_or(id.len()));
+    start.chars().chain(rest.chars().filter(|c| !c.is_alphanumeric()))
 }
 
 fn place_of(variant: Variant) -> (ChromosomeKey, u32, [String; 2]) {
@@ -90,5 +132,25 @@ mod tests {
         assert_eq!(excluded("rs2\nX\r\n"), [false, true]);
         assert_eq!(excluded("x\nrs2\n"), [false, false]);
         assert_eq!(excluded("X rs2\n1\n"), [false, false]);
+        assert_eq!(excluded("\"X\"\n"), [false, true]);
+        assert_eq!(excluded("\"X\"\n\"1\" \"rs2\"\n"), [false, false]);
+    }
+
+    #[test]
+    fn only_names_of_another_kind_than_the_lists_are_refused() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("file");
+        std::fs::write(&path, "1 5 rs1 A C\n1 6 . A C\n").unwrap();
+        let list = VariantList::read_tsv(&path).unwrap();
+        let is_accepted = |text: &str| {
+            std::fs::write(&path, text).unwrap();
+            Exclusions::read(Some(&path), false).unwrap().check_names(&path, &list).is_ok()
+        };
+        for text in ["", "X", "\"V1\"", "# none in 2026", "rs77", "2:9:A:C", "AX-1\nrs1"] {
+            assert!(is_accepted(text), "{text:?}");
+        }
+        for text in ["1:5", "1 5", "1_5_A_C", "X\nAX-1", "r\0s\x001\0"] {
+            assert!(!is_accepted(text), "{text:?}");
+        }
     }
 }

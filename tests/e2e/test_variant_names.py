@@ -1,0 +1,30 @@
+"""A file that names variants has its effect however it is written, or is refused."""
+
+import pytest
+from known_issues.study import MODEL, Study, snps, variant_id
+from oracle import read_results
+
+from .cluster import NO_ADMISSION, Cluster, Failed
+
+
+def test_lists_that_r_wrote_exclude_and_extract_their_variants(tmp_path):
+    study = Study(tmp_path, sites=4)
+    study.write()
+    rows = [f'"{k + 1}" "{variant_id(variant)}"\n' for k, variant in enumerate(snps(5))]
+    study.file("exclude.txt").write_text('"x"\n' + "".join(rows[:2]))
+    for variant in snps(2):
+        study.dosages[variant][study.at("a")] = float("nan")
+    (tmp_path / "wanted").write_text('"","x"\n' + "".join(rows).replace(" ", ","))
+    with Cluster(study.data, tmp_path / "state", NO_ADMISSION) as cluster:
+        assert not study.first_wrong(read_results(cluster.scan(*MODEL.arguments())))
+        chosen = cluster.scan(*MODEL.arguments(), "--extract", tmp_path / "wanted")
+        assert len(read_results(chosen)) == 5
+
+
+def test_an_exclude_file_that_cannot_name_a_listed_variant_stops_the_import(tmp_path):
+    study = Study(tmp_path, sites=3)
+    study.write()
+    study.file("exclude.txt").write_text("rs1\nrs2\n")
+    with pytest.raises(Failed) as failure, Cluster(study.data, tmp_path / "state", NO_ADMISSION):
+        pass
+    assert "would exclude none" in failure.value.stderr
