@@ -1,7 +1,7 @@
 """A site that has removed its genotype files keeps its store while the others import again."""
 
 import pytest
-from known_issues.study import MODEL, Study, snps, write_records
+from known_issues.study import MODEL, Study, snps, variant_id, write_records
 from oracle import read_results
 
 from .cluster import NO_ADMISSION, Cluster, Failed
@@ -25,3 +25,33 @@ def test_a_local_cluster_starts_unless_a_new_list_needs_the_removed_files(tmp_pa
         with pytest.raises(Failed) as failure:
             cluster.up()
         assert "has no genotypes" in failure.value.stderr
+
+
+def test_a_new_exclusion_is_refused_until_the_files_are_back(tmp_path):
+    study = Study(tmp_path, sites=4)
+    study.write()
+    exclude, genotypes = study.file("exclude.txt"), study.file("genotypes.vcf.gz")
+    first, second = (variant_id(variant) + "\n" for variant in snps(2))
+    exclude.write_text(first)
+    with Cluster(study.data, tmp_path / "state", NO_ADMISSION) as cluster:
+        cluster.down()
+        genotypes.rename(tmp_path / "away")
+        # The same exclusions in other words change nothing.
+        exclude.write_text("chr" + first)
+        cluster.up()
+        cluster.down()
+
+        exclude.write_text(first + second)
+        with pytest.raises(Failed) as failure:
+            cluster.up()
+        assert "now excluded" in failure.value.stderr
+        for command in (["doctor"], ["gateway", "--config"]):
+            result = cluster.run(*command, cluster.config("a-gateway"), check=False)
+            assert result.returncode and "now excluded" in result.stdout + result.stderr
+
+        (tmp_path / "away").rename(genotypes)
+        cluster.up()
+        for variant in snps(2):
+            study.dosages[variant][study.at("a")] = float("nan")
+        rows = read_results(cluster.scan(*MODEL.arguments()))
+        assert len(rows) == 30 and not study.first_wrong(rows)

@@ -2,7 +2,7 @@
 //! damaged.
 
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use cofit_core::{Digest, SiteWarning};
@@ -123,7 +123,8 @@ impl StoreImporter {
     ///
     /// # Errors
     ///
-    /// Fails if an input cannot be read or parsed, or if the store cannot be written.
+    /// Fails if an input cannot be read or parsed, if the store cannot be written, or as
+    /// [`Self::check_exclusions`] does.
     ///
     /// # Panics
     ///
@@ -135,6 +136,7 @@ impl StoreImporter {
         if self.needs_import() {
             return self.import_now();
         } else if let Some(path) = self.missing_input() {
+            self.check_exclusions()?;
             let (path, remedy) = (path.display(), self.remedy());
             tracing::warn!("{path} does not exist, so the store keeps the last import; {remedy}");
         } else if let Some(source) =
@@ -181,6 +183,41 @@ impl StoreImporter {
     /// Returns an input file that does not exist, if there is one.
     pub fn missing_input(&self) -> Option<PathBuf> {
         self.inputs().find(|path| !path.exists())
+    }
+
+    /// Checks that a store which is kept because an input is missing has no excluded variant.
+    ///
+    /// # Errors
+    ///
+    /// Fails if it has one, since only an import can leave it out, or if the exclusions cannot be read.
+    pub fn check_exclusions(&self) -> Result<(), ImporterError> {
+        let file = self.exclude.as_deref().filter(|file| file.exists());
+        let missing = self.missing_input().filter(|_| file.is_some() || self.exclude_palindromic);
+        let Some((missing, store)) = missing.zip(Store::open(&self.store).ok()) else {
+            return Ok(());
+        };
+        let held = store.inventory();
+        let Some(list) = self.list().ok().filter(|list| list.digest() == held.list) else {
+            tracing::warn!("the store's variant list is gone, so its exclusions cannot be checked");
+            return Ok(());
+        };
+        let exclusions = self.exclusions_in(file, &list)?;
+        let has_excluded = |&(chunk, _): &(u32, Digest)| {
+            let variants = held.variants_of(chunk);
+            let is_excluded = |variant| exclusions.contains(list.get(variant));
+            // A chunk whose table is damaged is never scanned.
+            variants.clone().any(is_excluded)
+                && (variants.zip(store.summary(chunk).unwrap_or_default()))
+                    .any(|(variant, summary)| summary.present && is_excluded(variant))
+        };
+        if held.chunks.iter().any(has_excluded) {
+            return Err(ImporterError(format!(
+                "the store has variants that are now excluded, and cannot be imported again because \
+                 {} does not exist; put it back, or exclude no more than at the last import",
+                missing.display()
+            )));
+        }
+        Ok(())
     }
 
     /// Says what to do about a [missing input](Self::missing_input).
@@ -374,7 +411,14 @@ impl StoreImporter {
     }
 
     fn exclusions(&self, list: &VariantList) -> Result<Exclusions, ImporterError> {
-        let file = self.exclude.as_deref();
+        self.exclusions_in(self.exclude.as_deref(), list)
+    }
+
+    fn exclusions_in(
+        &self,
+        file: Option<&Path>,
+        list: &VariantList,
+    ) -> Result<Exclusions, ImporterError> {
         let exclusions = Exclusions::read(file, self.exclude_palindromic).map_err(failed)?;
         file.map_or(Ok(()), |file| exclusions.check_names(file, list)).map_err(failed)?;
         Ok(exclusions)

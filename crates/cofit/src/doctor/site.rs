@@ -129,6 +129,9 @@ fn imported_store<T>(
     let source = import_inputs(config, genotypes, importer, store.is_some(), findings);
     if let Some(store) = store {
         check_some_chunks(&store, findings);
+        if let Err(error) = importer.check_exclusions() {
+            findings.fail("store", error, "the node does not start until then");
+        }
         super::earlier_import::check(&store, importer, findings);
         let Inventory { sample_ids, variants, .. } = store.inventory();
         return Some((sample_ids.iter().cloned().collect(), *variants));

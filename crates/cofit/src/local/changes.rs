@@ -140,14 +140,23 @@ impl LocalCluster {
                 }
             }
             let array = vec![config.path(&imputation.file)];
-            return Ok(StoreImporter::new(array, self.variants_path(), store, Shard::WHOLE)
-                .excluding(imputation.exclude.map(|file| config.path(&file)), false)
-                .has_other_contents());
+            let importer = StoreImporter::new(array, self.variants_path(), store, Shard::WHOLE)
+                .excluding(imputation.exclude.map(|file| config.path(&file)), false);
+            importer.check_exclusions()?;
+            return Ok(importer.has_other_contents());
         }
         let Some(genotypes) = &mut config.settings.genotypes else { return Ok(false) };
         if genotypes.files.iter().all(|file| file.starts_with(&folder)) {
             ensure!(found.is_some() || array.is_none(), switched("genotypes", "only an array"));
-            let Some(files) = found else { return Ok(false) };
+            let Some(files) = found else {
+                let exclude = followed(&genotypes.exclude);
+                let is_new = std::mem::replace(&mut genotypes.exclude, exclude.clone()) != exclude;
+                config.store_importer()?.map(|importer| importer.check_exclusions()).transpose()?;
+                if is_new {
+                    config::write(&path, &config.settings)?;
+                }
+                return Ok(false);
+            };
             let named = Vec::from_iter(genotypes.files.iter().flat_map(|f| expand_pattern(f)));
             if let Some(absent) = named.iter().find(|file| !files.contains(file))
                 && files.iter().all(|file| named.contains(file))
@@ -166,7 +175,11 @@ impl LocalCluster {
         }
         // A gateway imports a missing store by itself, but only when it starts.
         let is_in_use = Store::open(&store).is_ok() || self.is_running(gateway);
-        Ok(is_in_use && config.store_importer()?.is_some_and(|importer| importer.needs_import()))
+        let Some(importer) = config.store_importer()?.filter(|_| is_in_use) else {
+            return Ok(false);
+        };
+        importer.check_exclusions()?;
+        Ok(importer.needs_import())
     }
 
     /// Opens the custodian's model, if the cluster has a custodian.
