@@ -90,6 +90,11 @@ trait VariantSource: Send + Sync {
         false
     }
 
+    /// Counts those of `records` whose REF is only a guess, in a file that does not state every REF.
+    fn count_provisional(&self, records: &[Locator]) -> Result<usize, InputError> {
+        Ok(records.len())
+    }
+
     /// Prepares the file for random access, if that would otherwise be slow. It may write a
     /// temporary copy in the given folder.
     fn prepare_to_seek(&mut self, _scratch: &Path) -> Result<(), InputError> {
@@ -247,6 +252,11 @@ impl GenotypeFile {
     /// A BED or a BGEN does not state REF, and plink2 marks it as provisional in what it makes of one.
     pub(crate) fn states_ref(&self) -> bool {
         self.source.states_ref()
+    }
+
+    /// Counts the provisional REFs among `records`. `plink2 --ref-from-fa` leaves them where both alleles fit the genome.
+    pub(crate) fn count_provisional(&self, records: &[Locator]) -> Result<usize, InputError> {
+        self.source.count_provisional(records)
     }
 
     pub(crate) fn reader(&self) -> Box<dyn DosageReader + '_> {

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use rayon::prelude::*;
 
+use super::frequency_order::{may_be_by_frequency, sample};
 use super::indels::left_aligned_form;
 use super::report::{OmittedRecords, Reason};
 use super::third_alleles::{ThirdAlleleFinder, ThirdAlleles};
@@ -45,6 +46,8 @@ pub(super) struct FileMatches {
     pub indel_votes: OrientationVotes,
     /// Whether the order was only assumed, because no SNP of the site's shows it.
     pub is_order_assumed: bool,
+    /// Whether the file nearly has one order, but may have the major allele first.
+    pub is_order_in_doubt: bool,
     has_indels: bool,
     pub third_alleles: ThirdAlleles,
     pub left_out: OmittedRecords,
@@ -63,34 +66,46 @@ pub(super) struct FileMatches {
 type Monomorphic = BTreeMap<(u32, u32, u32, String), Vec<(Locator, bool)>>;
 
 /// Matches each of a site's files. One with indels and too few SNPs to show its order of alleles is
-/// matched again, in the light of the site's other files of that format.
+/// matched again, in the light of the site's other files of that format. So is one that does not state
+/// REF, if another of the same people and format may have the major allele first.
 pub(super) fn match_files(
     files: &[GenotypeFile],
     list: &VariantList,
     matcher: &ListMatcher,
 ) -> Result<Vec<FileMatches>, InputError> {
     let numbered = || files.par_iter().zip(0..files.len() as u32);
-    let first: Vec<_> = numbered().map(|file| match_file(file, None, list, matcher)).collect();
+    let first: Vec<_> =
+        numbered().map(|file| match_file(file, None, false, list, matcher)).collect();
     let first = first.into_iter().collect::<Result<Vec<_>, _>>()?;
     let voted = files.iter().zip(&first).filter(|(_, found)| found.votes.total() >= MIN_VOTES);
     let orders: Vec<_> = voted.map(|(file, found)| (file.format, found.order)).collect();
+    let doubtful = files.iter().zip(&first).filter(|(file, found)| {
+        let is_mixed = found.order == AlleleOrder::Mixed && found.votes.dissent() > 0;
+        !file.states_ref() && !found.lacks_an_order() && (found.is_order_in_doubt || is_mixed)
+    });
+    let doubtful: Vec<_> = doubtful.map(|(file, _)| (file.format, file.sample_ids())).collect();
     let again = numbered().zip(first).map(|(file, found)| {
         let others = orders.iter().filter(|other| other.0 == file.0.format).map(|other| other.1);
-        match others.reduce(|one, other| if one == other { one } else { AlleleOrder::Mixed }) {
-            Some(order) if found.lacks_an_order() && found.has_indels => {
-                match_file(file, Some(order), list, matcher)
-            }
-            _ => Ok(found),
+        let order = others.reduce(|one, other| if one == other { one } else { AlleleOrder::Mixed });
+        let is_suspect =
+            !file.0.states_ref() && doubtful.contains(&(file.0.format, file.0.sample_ids()));
+        let is_believed = found.order != AlleleOrder::Mixed && !found.is_order_in_doubt;
+        let takes_order = order.is_some() && found.lacks_an_order();
+        if found.has_indels && (takes_order || (is_suspect && is_believed)) {
+            match_file(file, order, is_suspect, list, matcher)
+        } else {
+            Ok(found)
         }
     });
     again.collect::<Vec<_>>().into_iter().collect()
 }
 
 /// Reads the variants of file number `file`, finds its orientation, and matches them. `elsewhere` is
-/// the order of alleles in the site's other files.
+/// the order of alleles in the site's other files, and it `is_suspect` if they put its own in doubt.
 fn match_file(
     (genotypes, file): (&GenotypeFile, u32),
     elsewhere: Option<AlleleOrder>,
+    is_suspect: bool,
     list: &VariantList,
     matcher: &ListMatcher,
 ) -> Result<FileMatches, InputError> {
@@ -145,13 +160,18 @@ fn match_file(
     // near a frequency of one half. Its SNPs then dissent more often than its indels do.
     let mirrors =
         candidates.iter().filter(|c| c.0.resolve(orientation) == Err(AlleleMismatch::MirrorListed));
+    let mirrors = mirrors.count() as u64;
     if genotypes.format == GenotypeFormat::Bed
-        && matches.votes.dissent() >= MIN_DISSENT_OF_FREQUENCY_ORDER.max(mirrors.count() as u64)
+        && matches.votes.dissent() >= MIN_DISSENT_OF_FREQUENCY_ORDER.max(mirrors)
     {
         orientation.order = AlleleOrder::Mixed;
     }
+    matches.is_order_in_doubt = orientation.order != AlleleOrder::Mixed
+        && !genotypes.states_ref()
+        && matches.may_have_major_first(genotypes, &candidates, mirrors, is_suspect)?;
     for (found, at, example) in candidates {
         let reason = match found.resolve(orientation) {
+            Ok(_) if matches.is_order_in_doubt && found.is_mirrored_pair() => Reason::MirroredPair,
             // A BGEN that has REF last has some ALT first, and so pairs its alleles wrongly.
             Ok(Counterpart { swapped: true, .. })
                 if at.alternates > 1 && genotypes.format == GenotypeFormat::Bgen =>
@@ -174,6 +194,9 @@ fn match_file(
     matches.order = orientation.order;
     matches.add_monomorphic(monomorphic, file, matcher);
     matches.leave_out_doubtful_strand(list);
+    if matches.is_order_in_doubt {
+        orientation.order = AlleleOrder::Mixed;
+    }
     matches.third_alleles = third_alleles.finish(&matches.sources, orientation);
     Ok(matches)
 }
@@ -196,7 +219,40 @@ impl FileMatches {
         self.votes.total() < MIN_VOTES && self.votes.orientation().order == AlleleOrder::Mixed
     }
 
-    /// Chooses the order of such a file. Its indels say less than SNPs would, since one that goes
+    /// Returns whether a file that does not state REF shows signs of an order by frequency, which its
+    /// frequencies do not refute. Only the `mirrors` of that many of its indels are listed.
+    fn may_have_major_first(
+        &self,
+        file: &GenotypeFile,
+        candidates: &[(AlleleMatch, Locator, u32)],
+        mirrors: u64,
+        is_suspect: bool,
+    ) -> Result<bool, InputError> {
+        let [snps, indels] = [AlleleKind::Snp, AlleleKind::Indel].map(|kind| {
+            Vec::from_iter(candidates.iter().filter(|c| c.0.kind == kind).map(|c| c.1))
+        });
+        let dissent = self.votes.dissent();
+        if !self.lacks_an_order()
+            && (dissent > 0 || is_suspect)
+            && may_be_by_frequency(file, &snps, dissent)?
+        {
+            return Ok(true);
+        }
+        let least = if self.is_order_assumed { 1 } else { MIN_DISSENT_OF_FREQUENCY_ORDER };
+        let is_indel_order_doubted = self.lacks_an_order() && (is_suspect || mirrors >= least);
+        let pairs =
+            Vec::from_iter(candidates.iter().filter(|c| c.0.is_mirrored_pair()).map(|c| c.1));
+        let of_indels = [sample(&indels).0, sample(&pairs).0].concat();
+        let of_all = [sample(&snps).0, of_indels.clone()].concat();
+        let is_corrected_in_part = || -> Result<bool, InputError> {
+            Ok(file.count_provisional(&of_indels)? > 0
+                && file.count_provisional(&of_all)? < of_all.len())
+        };
+        Ok((is_indel_order_doubted || is_corrected_in_part()?)
+            && may_be_by_frequency(file, &indels, mirrors)?)
+    }
+
+    /// Chooses the order of a file that lacks one. Its indels say less than SNPs would, since one that goes
     /// against the others may be a listed indel's mirror.
     fn order_without_snps(
         &self,

@@ -7,6 +7,7 @@ mod batch_strands;
 mod coverage;
 mod encoder;
 mod exclusions;
+mod frequency_order;
 mod halved_males;
 mod indels;
 mod matching;

@@ -43,7 +43,7 @@ const LEFT_OUT_CHECKS: [(Reason, &str, u64, &str); 9] = [
         0,
         "mirrored indels, such as A>AT and AT>A at one position, were left out, because its files \
          do not show which allele is REF; the site should export them with the reference genome's \
-         allele first, and import them again",
+         allele first, in a VCF or PGEN that does not mark REF as provisional, and import them again",
     ),
     (
         Reason::ReversedMultiallelic,
@@ -159,7 +159,10 @@ impl<'a> ImportWarnings<'a> {
         let (against, indels) = (matches.indel_votes.dissent(), matches.indel_votes.total());
         let are_many = against >= MIN_VOTES && 100 * against > MAX_MIRRORS_PERCENT * indels;
         if let Some(found) = left_out.get(Reason::MirrorListed)
-            && (votes.dissent() >= found.count || are_many || matches.is_order_assumed)
+            && (votes.dissent() >= found.count
+                || are_many
+                || matches.is_order_assumed
+                || matches.is_order_in_doubt)
         {
             let verdict = "indels were taken for the mirror images of listed ones and left out, \
                            although its files do not always show which allele is REF; the site \

@@ -11,6 +11,7 @@ mod haploid_scale;
 mod importing;
 mod lists;
 mod ploidy;
+mod shared_positions;
 mod storing;
 mod support;
 mod written_by_others;

@@ -57,6 +57,8 @@ pub(super) struct PgenHeader {
     pub is_bed: bool,
     /// Whether some or all REF alleles are only a guess.
     pub has_provisional_ref: bool,
+    /// A bit for each variant whose REF is, unless that is the same for all.
+    provisional_flags: Vec<u8>,
     records: RecordIndex,
 }
 
@@ -109,6 +111,7 @@ impl PgenHeader {
                 sample_count,
                 is_bed: true,
                 has_provisional_ref: true,
+                provisional_flags: Vec::new(),
                 records,
             });
         }
@@ -126,17 +129,23 @@ impl PgenHeader {
             width: calls_width + dosage_bytes * sample_count as u64,
             kind: RecordType(kind),
         };
+        let mut provisional_flags = Vec::new();
+        if (2..=4).contains(&mode) {
+            stream.bytes(start - 12, &mut provisional_flags)?;
+        }
         let records = match mode {
             2 => fixed(0, 0),
             3 => fixed(2, 0x40),
             4 => fixed(4, 0xc0),
-            _ => read_index(&mut stream, variants as usize, layout)?,
+            _ => read_index(&mut stream, variants as usize, layout, &mut provisional_flags)?,
         };
         let header = Self {
             variants,
             sample_count,
             is_bed: false,
-            has_provisional_ref: layout >> 6 >= 2,
+            has_provisional_ref: layout >> 6 == 2
+                || provisional_flags.iter().any(|&bits| bits != 0),
+            provisional_flags,
             records,
         };
         let end = variants.checked_sub(1).map_or(0, |last| header.span(last).end);
@@ -162,6 +171,12 @@ impl PgenHeader {
         }
     }
 
+    /// Returns whether a variant's REF is only a guess.
+    pub(super) fn is_provisional(&self, index: u32) -> bool {
+        let bits = self.provisional_flags.get(index as usize / 8);
+        bits.map_or(self.has_provisional_ref, |bits| bits >> (index % 8) & 1 == 1)
+    }
+
     pub(super) fn record_type(&self, index: u32) -> RecordType {
         match &self.records {
             RecordIndex::FixedWidth { kind, .. } => *kind,
@@ -183,6 +198,7 @@ fn read_index(
     stream: &mut InputStream,
     variants: usize,
     layout: u8,
+    provisional_flags: &mut Vec<u8>,
 ) -> Result<RecordIndex, ParseError> {
     if layout & 8 != 0 {
         return Err(ParseError(
@@ -191,9 +207,8 @@ fn read_index(
     }
     let type_bits = if layout & 4 == 0 { 4 } else { 8 };
     let length_bytes = usize::from(layout & 3) + 1;
-    // The allele counts are skipped because the .pvar gives them, and the provisional-REF flags
-    // because nothing needs them singly.
-    let skipped_bits = 8 * usize::from(layout >> 4 & 3) + usize::from(layout >> 6 == 3);
+    // The allele counts are skipped because the .pvar gives them.
+    let skipped_bytes = usize::from(layout >> 4 & 3);
     let (mut block_offsets, mut bytes) = (Vec::new(), Vec::new());
     let mut block_offsets =
         ByteCursor(stream.bytes(8 * variants.div_ceil(BLOCK_VARIANTS) as u64, &mut block_offsets)?);
@@ -214,7 +229,10 @@ fn read_index(
             offset += lengths.unsigned(length_bytes)?;
             offsets.push(offset);
         }
-        stream.bytes((count * skipped_bits).div_ceil(8) as u64, &mut bytes)?;
+        stream.bytes((count * skipped_bytes) as u64, &mut bytes)?;
+        if layout >> 6 == 3 {
+            provisional_flags.extend(stream.bytes(count.div_ceil(8) as u64, &mut bytes)?);
+        }
     }
     Ok(RecordIndex::Indexed { types, offsets })
 }

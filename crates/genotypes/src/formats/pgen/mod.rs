@@ -115,6 +115,10 @@ impl VariantSource for Pgen {
         !self.header.has_provisional_ref
     }
 
+    fn count_provisional(&self, records: &[Locator]) -> Result<usize, InputError> {
+        Ok(records.iter().filter(|at| self.header.is_provisional(at.number - 1)).count())
+    }
+
     fn list(&self, visit: VariantVisitor) -> Result<(), InputError> {
         let stored_count = self.header.variants;
         let listed = plink_text::list_pvar(&self.variants, &mut |variant, at| {

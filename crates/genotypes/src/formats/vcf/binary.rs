@@ -86,6 +86,24 @@ pub(super) fn list_record(
     Ok(())
 }
 
+/// Returns whether a record has plink2's flag for a REF that is only a guess.
+pub(super) fn is_provisional(bytes: &[u8], header: &VcfHeader) -> Result<bool, ParseError> {
+    let BcfRecord { alleles, mut names, .. } = BcfRecord::parse(bytes, header)?;
+    let skip = |names: &mut ByteCursor| {
+        let (kind, length) = typed::descriptor(names)?;
+        names.bytes(length * kind.bytes()).map(drop)
+    };
+    // ID, the alleles and FILTER come before INFO.
+    (0..u32::from(alleles) + 2).try_for_each(|_| skip(&mut names))?;
+    while !names.0.is_empty() {
+        if header.keys.get("PR") == Some(&typed::natural(&mut names)?) {
+            return Ok(true);
+        }
+        skip(&mut names)?;
+    }
+    Ok(false)
+}
+
 /// The values of one FORMAT key, as one vector of `stride` bytes for each sample.
 #[derive(Clone, Copy)]
 struct FormatBlock<'a> {

@@ -37,6 +37,12 @@ pub(super) fn list_record(
     visit_alleles(variant, offset, number, visit)
 }
 
+/// Returns whether a line has plink2's flag for a REF that is only a guess.
+pub(super) fn is_provisional(line: &[u8]) -> Result<bool, ParseError> {
+    let [.., info, _, _] = columns(line)?;
+    Ok(info.split(|&byte| byte == b';').any(|field| field == b"PR"))
+}
+
 /// Splits a line into its nine fixed columns, and all the samples' columns as a tenth.
 fn columns(line: &[u8]) -> Result<[&[u8]; 10], ParseError> {
     let columns: Vec<_> = line.trim_ascii_end().splitn(10, |&byte| byte == b'\t').collect();

@@ -99,6 +99,18 @@ impl VariantSource for Vcf {
         !self.header.has_provisional_ref
     }
 
+    fn count_provisional(&self, records: &[Locator]) -> Result<usize, InputError> {
+        let (mut reader, mut count) = (VcfReader::new(self), 0);
+        for &at in records {
+            let is_provisional = reader.load(at).and_then(|()| match self.header.is_binary {
+                true => binary::is_provisional(&reader.record, &self.header),
+                false => lines::is_provisional(&reader.record),
+            });
+            count += usize::from(is_provisional.map_err(|why| self.locate(why, at.number))?);
+        }
+        Ok(count)
+    }
+
     fn list(&self, visit: VariantVisitor) -> Result<(), InputError> {
         let mut stream = InputStream::sequential(&self.input, self.compression);
         read_header(&mut stream).map_err(|error| error.in_file(&self.input.path))?;

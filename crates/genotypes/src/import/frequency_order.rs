@@ -1,0 +1,49 @@
+//! Finds files that seem to have the list's order of alleles, but may have the major allele first.
+//!
+//! Such a file agrees with the list nearly everywhere if most of its variants are rare, or once
+//! `plink2 --ref-from-fa` has corrected what it can. An insertion that is the major allele is then
+//! still written as the deletion that mirrors it.
+
+use crate::alleles::MIN_VOTES;
+use crate::formats::Locator;
+use crate::{Dosages, GenotypeFile, InputError};
+
+/// The number of a file's records whose frequencies are read.
+const MAX_SAMPLED_RECORDS: usize = 1000;
+/// An allele of at most this frequency was not the major one when the file was ordered, even if
+/// people have been removed since. The value was not tuned.
+const MAX_MINOR_FREQUENCY: f64 = 0.25;
+/// The records that show another order than that by frequency must be this many times those that go
+/// against the list, since a file may have been corrected in part. The value was not tuned.
+const MIN_EVIDENCE: u64 = 4;
+
+/// Returns evenly spaced records, and how many each of them stands for.
+pub(super) fn sample(records: &[Locator]) -> (Vec<Locator>, u64) {
+    let step = records.len().div_ceil(MAX_SAMPLED_RECORDS).max(1);
+    (records.iter().copied().step_by(step).collect(), step as u64)
+}
+
+/// Returns whether the alleles of `records` may be ordered by frequency, given that `dissent` of them
+/// go against the list. They are not if the minor allele is often first, and often last.
+pub(super) fn may_be_by_frequency(
+    file: &GenotypeFile,
+    records: &[Locator],
+    dissent: u64,
+) -> Result<bool, InputError> {
+    let (mut reader, mut dosages, mut values) = (file.reader(), Dosages::default(), Vec::new());
+    let ((sampled, step), mut minor_at) = (sample(records), [0, 0]);
+    for at in sampled {
+        if reader.read(at, &mut dosages)?.is_none() {
+            dosages.to_f64(&mut values);
+            values.retain(|dosage| !dosage.is_nan());
+            let second = values.iter().sum::<f64>() / (2 * values.len()) as f64;
+            minor_at[0] += u64::from(1.0 - second <= MAX_MINOR_FREQUENCY);
+            minor_at[1] += u64::from(second <= MAX_MINOR_FREQUENCY);
+        }
+        let evidence = minor_at[0].min(minor_at[1]);
+        if evidence >= MIN_VOTES && evidence * step > MIN_EVIDENCE * dissent {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}

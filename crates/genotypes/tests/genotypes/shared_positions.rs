@@ -1,0 +1,123 @@
+//! Tests that records which share a position supply the right variants of the list.
+
+use cofit_genotypes::VariantList;
+
+use crate::alleles::outcome;
+use crate::support::*;
+
+const PEOPLE: &str = "a b c d";
+const RARE: &str = "GT 0/1 0/0 0/0 0/0";
+const MAJOR: &str = "GT 0/1 1/1 1/1 1/1";
+
+/// Writes a VCF of these records, and of `snps` SNPs on chromosome 2. ALT is the major allele of the
+/// first `major` of those.
+fn write(folder: &Folder, name: &str, records: &[&str], snps: u32, major: u32) {
+    let snps =
+        (1..=snps).map(|at| format!("2 {at} A C {}", if at <= major { MAJOR } else { RARE }));
+    let lines = Vec::from_iter(records.iter().map(|&line| line.to_owned()).chain(snps));
+    let vcf = small_vcf(PEOPLE, &Vec::from_iter(lines.iter().map(String::as_str)));
+    folder.write(&format!("{name}.vcf"), vcf);
+}
+
+/// A list of these variants and of those SNPs. The last `mistakes` of them have REF last.
+fn list_with(lines: &[&str], snps: u32, mistakes: u32) -> VariantList {
+    let alleles = |at| if at + mistakes > snps { "C A" } else { "A C" };
+    let snps = Vec::from_iter((1..=snps).map(|at| format!("2 {at} v {}", alleles(at))));
+    list_of(&Vec::from_iter(lines.iter().copied().chain(snps.iter().map(String::as_str))))
+}
+
+/// Makes a BED of a VCF, with these options, and converts it to each other format.
+fn convert(folder: &Folder, name: &str, options: &str) {
+    folder.plink2(&format!("--vcf {name}.vcf --make-pgen --out stated"));
+    folder.plink2(&format!("--pfile stated {options} --make-bed --out {name}"));
+    for export in ["--make-pgen --export bgen-1.2", "--export vcf bgz", "--export bcf"] {
+        folder.plink2(&format!("--bfile {name} {export} id-paste=iid --out {name}"));
+    }
+}
+
+const FORMATS: [&str; 5] = ["bed", "pgen", "vcf.gz", "bcf", "bgen"];
+const MAJOR_FIRST: &str = "--maj-ref force";
+const PAIR: [&str; 2] = ["1 2 v A AT", "1 2 v AT A"];
+
+/// Checks the first rows and the warnings of an import.
+#[track_caller]
+fn check(folder: &Folder, files: &[&str], list: &VariantList, expected: &[&str], warnings: &str) {
+    let (dosages, checks) = outcome(folder, files, list);
+    assert_same(&dosages[..expected.len()], &rows(expected), &files.join(" "));
+    assert_eq!(checks, warnings, "{files:?}");
+}
+
+const ABSENT: &str = ". . . .";
+
+#[test]
+fn a_converted_bed_with_the_major_allele_first_does_not_exchange_mirrored_indels() {
+    let (folder, list) = (Folder::new(), list_with(&PAIR, 1000, 0));
+    let insertion = format!("1 2 A AT {MAJOR}");
+    for major in [15, 1] {
+        write(&folder, "in", &[&insertion], 1000, major);
+        write(&folder, "snps", &[], 1000, major);
+        write(&folder, "indels", &[&insertion], 0, 0);
+        for name in ["in", "snps", "indels"] {
+            convert(&folder, name, MAJOR_FIRST);
+        }
+        for format in FORMATS {
+            let [whole, snps, indels] = ["in", "snps", "indels"].map(|it| format!("{it}.{format}"));
+            check(&folder, &[&whole], &list, &[ABSENT; 2], "mirrored indels");
+            check(&folder, &[&snps, &indels], &list, &[ABSENT; 2], "mirrored indels");
+        }
+    }
+}
+
+#[test]
+fn a_chromosome_whose_snps_all_agree_is_judged_with_the_other_files_of_its_people() {
+    let folder = Folder::new();
+    let listed = Vec::from_iter((3..9).map(|at| format!("1 {at} v A C")));
+    let listed = Vec::from_iter(PAIR.into_iter().chain(listed.iter().map(String::as_str)));
+    let snps = (3..9).map(|at| format!("1 {at} A C {RARE}"));
+    let records = Vec::from_iter([format!("1 2 A AT {MAJOR}")].into_iter().chain(snps));
+    write(&folder, "one", &Vec::from_iter(records.iter().map(String::as_str)), 0, 0);
+    write(&folder, "two", &[], 100, 30);
+    for name in ["one", "two"] {
+        convert(&folder, name, MAJOR_FIRST);
+    }
+    let list = list_with(&listed, 100, 0);
+    check(&folder, &["one.pgen", "two.pgen"], &list, &[ABSENT; 2], "mirrored indels");
+}
+
+#[test]
+fn an_indel_whose_ref_the_genome_leaves_provisional_is_not_taken_for_its_mirror() {
+    let (folder, list) = (Folder::new(), list_with(&PAIR, 100, 0));
+    write(&folder, "in", &[&format!("1 2 A AT {MAJOR}")], 100, 30);
+    convert(&folder, "in", MAJOR_FIRST);
+    folder.write("genome.fa", format!(">1\nCATTTG\n>2\n{}\n", "A".repeat(100)));
+    for export in ["vcf bgz", "bcf"] {
+        let options = "--bfile in --fa genome.fa --ref-from-fa --make-pgen";
+        folder.plink2(&format!("{options} --export {export} id-paste=iid --out out"));
+    }
+    for name in ["out.pgen", "out.vcf.gz", "out.bcf"] {
+        check(&folder, &[name], &list, &[ABSENT; 2], "mirrored indels");
+    }
+    // The remedy takes REF from the site's own VCF.
+    folder.plink2("--bfile in --set-all-var-ids @:# --make-bed --out named");
+    folder.run("bcftools query -f '%CHROM:%POS %REF\\n' in.vcf > ref.txt");
+    folder
+        .plink2("--bfile named --ref-allele force ref.txt 2 1 --make-pgen --export vcf --out out");
+    for name in ["out.pgen", "out.vcf"] {
+        check(&folder, &[name], &list, &["1 2 2 2", ABSENT], "");
+    }
+}
+
+#[test]
+fn a_converted_bed_with_ref_first_keeps_its_mirrored_indels() {
+    let folder = Folder::new();
+    let records = [format!("1 2 A AT {MAJOR}"), format!("1 2 AT A {RARE}")];
+    // Nothing goes against the list, or the frequencies show that the list is at fault.
+    for (major, mistakes) in [(0, 0), (100, 3)] {
+        write(&folder, "in", &[&records[0], &records[1]], 1000, major);
+        convert(&folder, "in", "");
+        for format in FORMATS {
+            let (name, list) = (format!("in.{format}"), list_with(&PAIR, 1000, mistakes));
+            check(&folder, &[&name], &list, &["1 2 2 2", "1 0 0 0"], "");
+        }
+    }
+}
