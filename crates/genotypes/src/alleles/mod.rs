@@ -199,7 +199,12 @@ impl AlleleMatch {
 
     /// Returns a listed variant that matches in some orientation, to name in messages.
     pub(crate) fn any(&self) -> Option<u32> {
-        self.forward.into_iter().chain(self.complemented).flatten().next()
+        self.all().next()
+    }
+
+    /// Returns the listed variants that match in some orientation.
+    pub(crate) fn all(&self) -> impl Iterator<Item = u32> {
+        self.forward.into_iter().chain(self.complemented).flatten()
     }
 
     /// Returns the listed variant that has the record's alleles in the other order.

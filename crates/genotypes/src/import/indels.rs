@@ -96,6 +96,7 @@ pub(super) fn check(
     let mirrors = matches.left_out.get(Reason::MirrorListed).map_or(0, |found| found.count);
     if mirrors >= MIN_VOTES && mirrors > matched as u64 {
         matches.leave_out(list, Reason::MirroredPair, is_indel);
+        matches.in_doubt.append(&mut matches.mirrors);
         let verdict = "its indels were left out, because most have REF and ALT in the opposite \
                        order to its SNPs; the site should export all variants with the reference \
                        genome's allele first, and import them again";

@@ -8,6 +8,7 @@ use rayon::prelude::*;
 use super::frequency_order::{may_be_by_frequency, sample};
 use super::indels::left_aligned_form;
 use super::report::{OmittedRecords, Reason};
+use super::samples::SampleUnion;
 use super::third_alleles::{ThirdAlleleFinder, ThirdAlleles};
 use super::warnings::MAX_OTHER_STRAND_THOUSANDTHS;
 use crate::alleles::{ListMatcher, MIN_VOTES, is_unknown};
@@ -21,6 +22,8 @@ use crate::{
 /// The number of a `.bed`'s SNPs that must go against the list's order before the file is taken to
 /// be ordered by frequency, and not to have a few mistakes. The value was not tuned.
 const MIN_DISSENT_OF_FREQUENCY_ORDER: u64 = 10;
+/// The share of the indels in a file without SNPs, in percent, of which only the mirrors may be listed.
+const MAX_MIRRORS_PERCENT: u64 = 5;
 
 /// A record of a site's files that supplies dosages for one variant of the list.
 #[derive(Clone, Copy)]
@@ -51,6 +54,12 @@ pub(super) struct FileMatches {
     has_indels: bool,
     pub third_alleles: ThirdAlleles,
     pub left_out: OmittedRecords,
+    /// The listed variants that a record which was left out may be.
+    pub in_doubt: BTreeSet<u32>,
+    /// The listed indels whose mirrors the file seems to have.
+    pub mirrors: BTreeSet<u32>,
+    /// The listed variants that are supplied by a record which knows only one allele.
+    pub monomorphic: BTreeSet<u32>,
     /// The number of the file's records on each chromosome, with each ALT allele counted.
     pub records: BTreeMap<ChromosomeKey, u64>,
     /// The chromosome and position of the file's last record.
@@ -98,6 +107,26 @@ pub(super) fn match_files(
         }
     });
     again.collect::<Vec<_>>().into_iter().collect()
+}
+
+/// Withdraws what records with one allele supply, where the same people have a record with both that was
+/// left out. The one with one allele is then probably another variant's.
+pub(super) fn withdraw_monomorphic(
+    list: &VariantList,
+    samples: &SampleUnion,
+    files: &mut [FileMatches],
+) {
+    for own in 0..files.len() {
+        let mut withdrawn = BTreeSet::new();
+        for (other, found) in files.iter().enumerate() {
+            let both =
+                Vec::from_iter(files[own].monomorphic.intersection(&found.in_doubt).copied());
+            if !both.is_empty() && samples.share_people(own as u32, other as u32) {
+                withdrawn.extend(both);
+            }
+        }
+        files[own].leave_out(list, Reason::Monomorphic, |variant| withdrawn.contains(&variant));
+    }
 }
 
 /// Reads the variants of file number `file`, finds its orientation, and matches them. `elsewhere` is
@@ -188,6 +217,13 @@ fn match_file(
             Err(AlleleMismatch::OtherStrand) => Reason::OtherStrand,
         };
         matches.left_out.add(reason, list.get(example));
+        match reason {
+            Reason::MirrorListed => matches.mirrors.extend(found.all()),
+            _ => matches.in_doubt.extend(found.all()),
+        }
+    }
+    if matches.doubts_mirrors() {
+        matches.in_doubt.append(&mut matches.mirrors);
     }
     matches.sources.sort_by_key(|source| source.variant);
     matches.keep_one_order(list, orientation);
@@ -211,7 +247,25 @@ impl FileMatches {
     ) {
         for source in self.sources.extract_if(.., |source| test(source.variant)) {
             self.left_out.add(reason, list.get(source.variant));
+            if reason != Reason::OtherBuild && !self.monomorphic.contains(&source.variant) {
+                self.in_doubt.insert(source.variant);
+            }
         }
+    }
+
+    /// Returns whether the indels that were taken for mirrors of listed ones may be the listed ones.
+    ///
+    /// If as many SNPs go against the file's order, they may only do the same. In a file without SNPs,
+    /// they may if they are many, or if no other file shows the order.
+    pub(super) fn doubts_mirrors(&self) -> bool {
+        let (against, indels) = (self.indel_votes.dissent(), self.indel_votes.total());
+        let are_many = against >= MIN_VOTES && 100 * against > MAX_MIRRORS_PERCENT * indels;
+        self.left_out.get(Reason::MirrorListed).is_some_and(|found| {
+            self.votes.dissent() >= found.count
+                || are_many
+                || self.is_order_assumed
+                || self.is_order_in_doubt
+        })
     }
 
     /// Returns whether the file has too few SNPs to show its order of alleles.
@@ -298,6 +352,7 @@ impl FileMatches {
                 let variant = || list.get(record.variant);
                 if has_both_orders && variant().trimmed().kind() == AlleleKind::Indel {
                     self.left_out.add(Reason::MirroredPair, variant());
+                    self.in_doubt.insert(record.variant);
                 } else if has_both_orders && record.swapped != expected {
                     self.left_out.add(Reason::Duplicate, variant());
                 } else {
@@ -350,6 +405,7 @@ impl FileMatches {
                     .for_each(|_| self.left_out.add(Reason::Monomorphic, neighbour));
             }
         }
+        self.monomorphic = added.iter().map(|source| source.variant).collect();
         self.sources.extend(added);
         self.sources.sort_by_key(|source| source.variant);
     }

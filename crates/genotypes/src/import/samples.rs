@@ -60,6 +60,14 @@ impl SampleUnion {
         held
     }
 
+    /// Returns whether most people of the smaller of two files are in the other too.
+    pub(super) fn share_people(&self, one: u32, other: u32) -> bool {
+        let [one, other] = [one, other].map(|file| self.held_by([file].into_iter()));
+        let size = |held: &[bool]| held.iter().filter(|&&is_held| is_held).count();
+        let shared = one.iter().zip(&other).filter(|&(&one, &other)| one && other).count();
+        2 * shared > size(&one).min(size(&other))
+    }
+
     /// Returns whether a file has every sample.
     pub(super) fn is_whole_in(&self, file: u32) -> bool {
         self.places[file as usize].as_ref().is_none_or(|places| places.len() == self.ids.len())

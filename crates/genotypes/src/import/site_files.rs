@@ -10,7 +10,7 @@ use rayon::prelude::*;
 
 use super::batch_strands::{files_on_different_strands, is_palindromic};
 use super::halved_males::are_males_halved;
-use super::matching::{FileMatches, SourceRecord, match_files};
+use super::matching::{FileMatches, SourceRecord, match_files, withdraw_monomorphic};
 use super::report::{OmittedRecords, Reason};
 use super::samples::SampleUnion;
 use super::third_alleles::ThirdAlleles;
@@ -57,6 +57,7 @@ impl SiteFiles {
         for (file, matches) in files.iter().zip(&mut matches) {
             indels::check(import, file, matches, &mut warnings)?;
         }
+        withdraw_monomorphic(list, &samples, &mut matches);
         let (mut sources, mut halved) = (Vec::new(), Vec::new());
         for (file, matches) in files.iter_mut().zip(&matches) {
             warnings.check_file(file, matches);

@@ -9,7 +9,6 @@ use cofit_core::SiteWarning;
 
 use super::matching::{FileMatches, SourceRecord};
 use super::report::{OmittedRecords, Reason};
-use crate::alleles::MIN_VOTES;
 use crate::formats::PloidyDoubt;
 use crate::{ChromosomeKey, GenotypeFile, VariantList};
 
@@ -23,8 +22,6 @@ pub(super) const MAX_ABSENT_SAMPLES_PERCENT: usize = 2;
 /// The share of a file's variants, in thousandths, that may be on the other strand before its A/T
 /// and C/G SNPs are in doubt.
 pub(super) const MAX_OTHER_STRAND_THOUSANDTHS: u64 = 5;
-/// The share of the indels in a file without SNPs, in percent, of which only the mirrors may be listed.
-const MAX_MIRRORS_PERCENT: u64 = 5;
 
 /// For each reason that can be a warning: the check, the share of the records that may be left out
 /// without one, in thousandths, and the verdict.
@@ -154,15 +151,8 @@ impl<'a> ImportWarnings<'a> {
                            the file on the forward strand, and import it again";
             self.add(SiteWarning::new("flipped file", verdict, &detail), records.keys());
         }
-        // If as many SNPs go against the file's order, these indels may only do the same. In a file
-        // without SNPs, they may if they are many, or if no other file shows the order.
-        let (against, indels) = (matches.indel_votes.dissent(), matches.indel_votes.total());
-        let are_many = against >= MIN_VOTES && 100 * against > MAX_MIRRORS_PERCENT * indels;
         if let Some(found) = left_out.get(Reason::MirrorListed)
-            && (votes.dissent() >= found.count
-                || are_many
-                || matches.is_order_assumed
-                || matches.is_order_in_doubt)
+            && matches.doubts_mirrors()
         {
             let verdict = "indels were taken for the mirror images of listed ones and left out, \
                            although its files do not always show which allele is REF; the site \

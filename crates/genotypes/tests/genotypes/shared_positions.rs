@@ -121,3 +121,49 @@ fn a_converted_bed_with_ref_first_keeps_its_mirrored_indels() {
         }
     }
 }
+
+/// A record at the position of [`PAIR`] whose ALT nobody has.
+const NO_ALT: &str = "1 2 A . GT 0/0 0/0 0/0 0/0";
+
+#[test]
+fn a_record_without_alt_does_not_fill_a_variant_that_was_left_out() {
+    let folder = Folder::new();
+    let [insertion, deletion] = [format!("1 2 A AT {MAJOR}"), format!("1 2 AT A {RARE}")];
+    let (turned, flipped) = (format!("1 2 A AT {RARE}"), format!("1 2 T C {RARE}"));
+    for (listed, records, major, warnings) in [
+        (&PAIR[..], &[&insertion[..]][..], 30, "mirrored indels"),
+        (&PAIR[..1], &[&turned, &deletion], 30, "mirrored indels"),
+        (&PAIR[..1], &[&insertion], 1, "allele order"),
+        (&["1 2 v A G"], &[&flipped], 0, "strand"),
+    ] {
+        let list = list_with(listed, 100, 0);
+        write(&folder, "both", &[records, &[NO_ALT]].concat(), 100, major);
+        write(&folder, "one", records, 100, major);
+        write(&folder, "other", &[NO_ALT], 100, major);
+        for name in ["both", "one", "other"] {
+            convert(&folder, name, MAJOR_FIRST);
+        }
+        for files in [&["both.bed"][..], &["both.vcf.gz"], &["other.bed", "one.bed"]] {
+            check(&folder, files, &list, &[ABSENT], warnings);
+        }
+    }
+}
+
+#[test]
+fn a_record_without_alt_supplies_an_indel_beside_its_mirror_and_in_another_batch() {
+    let folder = Folder::new();
+    write(&folder, "in", &[&format!("1 2 AT A {RARE}"), NO_ALT], 100, 30);
+    check(&folder, &["in.vcf"], &list_with(&PAIR[..1], 100, 0), &["0 0 0 0"], "");
+    let list = list_with(&PAIR, 100, 0);
+    check(&folder, &["in.vcf"], &list, &["0 0 0 0", "1 0 0 0"], "");
+    convert(&folder, "in", MAJOR_FIRST);
+    let vcf = String::from_utf8(folder.read("in.vcf")).unwrap();
+    folder.write("batch.vcf", vcf.replace("a\tb\tc\td", "e\tf\tg\th"));
+    check(
+        &folder,
+        &["in.bed", "batch.vcf"],
+        &list,
+        &[". . . . 0 0 0 0"],
+        "mirrored indels, people",
+    );
+}
