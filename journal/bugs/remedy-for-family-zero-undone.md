@@ -14,5 +14,5 @@ withdrawn.
 
 **Cost.** None.
 
-**Test.** None in the project, since it needs a record that an earlier commit wrote. The outside test's script, with the
-bare IID, leaves out that person alone.
+**Test.** `the_remedy_for_family_0_frees_the_others_and_never_the_one_who_withdrew` in
+`crates/phenotypes/tests/withdrawals.rs`. It edits a record to be like the one that an earlier commit wrote.

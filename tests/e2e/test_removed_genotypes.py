@@ -7,7 +7,7 @@ from oracle import read_results
 from .cluster import NO_ADMISSION, Cluster, Failed
 
 
-def test_a_local_cluster_starts_unless_a_new_list_needs_the_removed_files(tmp_path):
+def test_local_up_succeeds_unless_a_new_list_needs_the_removed_files(tmp_path):
     study = Study(tmp_path, sites=3)
     study.write()
     with Cluster(study.data, tmp_path / "state", NO_ADMISSION) as cluster:

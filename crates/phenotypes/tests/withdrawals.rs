@@ -4,6 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use cofit_core::Digest;
+use cofit_core::format::Stored;
 use cofit_phenotypes::{GenotypedSamples, WithdrawalCopy, WithdrawalList};
 use tempfile::TempDir;
 
@@ -229,6 +230,34 @@ fn plinks_family_0_is_not_the_end_of_an_id() {
     assert_eq!(left_out("0 a_0\n"), Some((vec![0], false)));
     assert_eq!(left_out("b 0\n"), Some((vec![2], false)));
     assert_eq!(left_out("0\n"), None);
+}
+
+#[test]
+fn the_remedy_for_family_0_frees_the_others_and_never_the_one_who_withdrew() {
+    let step = |site: &Site, text, copy: &mut WithdrawalCopy, was_away| {
+        fs::write(site.path("data/withdrawn.txt"), text).unwrap();
+        site.list.restore(copy, was_away).unwrap();
+        let (left_out, _) = site.read(&["a_0", "a_1", "c"], &[]).unwrap();
+        site.list.lacking_in(copy).into_iter().for_each(|part| copy.merge(part));
+        left_out
+    };
+    // An earlier release remembered that the entry had named `a_0`. This one does so for `0_c`.
+    let earlier = Site::new();
+    step(&earlier, "0 c\n", &mut WithdrawalCopy::default(), true);
+    assert_eq!(earlier.read(&["0_c", "a_1", "c"], &[]).unwrap().0, [0, 2]);
+    let mut bytes = earlier.list.lacking_in(&WithdrawalCopy::default()).unwrap().to_stored();
+    let at = bytes.windows(3).position(|id| id == b"0_c").unwrap();
+    bytes[at..at + 3].copy_from_slice(b"a_0");
+    let (site, copy) = (Site::new(), &mut WithdrawalCopy::from_stored(&bytes).unwrap());
+    assert_eq!(step(&site, "0 c\n", copy, true), [0, 2]);
+
+    assert_eq!(step(&site, "0 c\nc\n", copy, false), [0, 2]);
+    assert_eq!(step(&site, "c\n", copy, false), [0, 2]);
+    site.list.forget("0 c").unwrap();
+    assert_eq!(step(&site, "c\n", copy, false), [2]);
+    // It holds on a new link, and on an empty disk.
+    assert_eq!(step(&site, "c\n", copy, true), [2]);
+    assert_eq!(step(&Site::new(), "", copy, true), [2]);
 }
 
 #[test]
