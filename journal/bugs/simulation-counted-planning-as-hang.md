@@ -13,9 +13,9 @@ for 8 s. It was lost 30.6 s after the first batch was sent, and the rerun then w
 the beginning of the fault.
 
 **Fix.** For a site whose reads hang, the checker counts from the scan's first batch, but at most 10 s later than
-before. A second reader asked for that cap, without which a stalled plan would have passed. The timeout and the
-allowance are unchanged.
+before. A second reader asked for that cap, without which a stalled plan would have passed. Another had it apply only to a
+scan whose rerun has begun by the former deadline. The timeout and the allowance are unchanged.
 
-**Cost.** For a hung site the check is up to 10 s looser than it was.
+**Cost.** A scan must give up on a hung site as soon as before. Its rerun has up to 10 s more to finish in.
 
 **Test.** Those seeds pass, and `each_checker_catches_an_injected_bug` still catches a timeout that is too long.

@@ -15,7 +15,7 @@ use crate::trace::{ClientObservation, ObservedScan, Trace};
 /// How long after its timeout a scan may still be seen to run. It covers a rerun from its admission
 /// on, the takeover of a lease, and the client's pause between two looks.
 const MAX_TIME_TO_END: Duration = Duration::from_secs(30);
-/// The most time for an admission and a plan that is not counted as a hung site's.
+/// The most time for an admission and a plan that is added to a rerun's, if a site hangs.
 const MAX_TIME_TO_PLAN: Duration = Duration::from_secs(10);
 
 /// Checks that every site that a scan gave up on had been at fault for the timeout.
@@ -86,6 +86,13 @@ fn first_batch_while_hung(trace: &Trace, outage: &SiteOutage, scan: &ScanId) -> 
     batches.filter_map(|job| job.started).min().filter(|at| outage.period.contains(at))
 }
 
+/// Returns when `scan` first ran a batch without `site`.
+fn first_batch_without(trace: &Trace, site: &SiteName, scan: &ScanId) -> Option<Instant> {
+    let jobs = trace.jobs.values().filter(|job| !job.sites.contains(site));
+    let batches = jobs.filter(|job| job.batch.iter().any(|(of, _)| of == scan));
+    batches.filter_map(|job| job.started).min()
+}
+
 /// Checks that no scan waited much longer than its timeout for a site that stayed at fault.
 pub(super) fn lost_sites_time_out(trace: &Trace) -> CheckResult {
     let Some(outage) = &trace.outage else { return Ok(()) };
@@ -102,10 +109,14 @@ pub(super) fn lost_sites_time_out(trace: &Trace) -> CheckResult {
         let starts = [outage.period.start, scan.submitted].into_iter().chain(outage.last_restart);
         let planned_by = outage.period.start.max(scan.submitted) + MAX_TIME_TO_PLAN;
         let first_batch = first_batch_while_hung(trace, outage, id);
-        let starts = starts.chain(first_batch.map(|at| at.min(planned_by)));
-        let since =
+        let mut since =
             starts.chain(answers).chain(commits.map(|commit| commit.at)).max().expect("it has two");
-        let deadline = since + request.site_timeout + MAX_TIME_TO_END;
+        let allowed = request.site_timeout + MAX_TIME_TO_END;
+        // Only a scan that has by then given up on the site gets the time of its plan to finish in.
+        if first_batch_without(trace, &outage.site, id).is_some_and(|at| at <= since + allowed) {
+            since = first_batch.map_or(since, |at| since.max(at.min(planned_by)));
+        }
+        let deadline = since + allowed;
         let mut until_ended = observations.iter().take_while(|seen| !seen.status.state.has_ended());
         let late = until_ended.find(|seen| (deadline..outage.period.end).contains(&seen.at));
         require!(
