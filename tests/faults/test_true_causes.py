@@ -7,7 +7,7 @@ import shutil
 import signal
 import subprocess
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import pytest
@@ -136,6 +136,20 @@ def test_a_coordinator_that_restarts_on_a_full_disk_serves_results(new_rig, tmp_
         for name in rig.nodes:
             rig.cluster.start(name)
         assert rig.cluster.results(scan, tmp_path / "again.tsv").read_bytes() == rows
+
+
+def test_a_second_coordinator_that_is_behind_on_a_full_disk_serves_results(new_rig, tmp_path):
+    rig = new_rig(small_disks=["ledger"], old_disks=False, coordinators=2)
+    cluster, again = rig.cluster, tmp_path / "again.tsv"
+    with ExitStack() as undo:
+        with rig.paused(SECOND):
+            cluster.wait(scan := cluster.submit(*HEIGHT))
+            rows = cluster.results(scan).read_bytes()
+            cluster.kill(FIRST)
+            undo.enter_context(rig.full("ledger"))
+        export = ("scan", "results", scan, "--out", again)
+        until(lambda: not cluster.run(*export, check=False).returncode, "the other's answer")
+    assert again.read_bytes() == rows
 
 
 def test_a_status_does_not_name_a_fault_of_the_ledger_that_has_passed(new_rig):

@@ -259,7 +259,8 @@ impl LedgerView {
 
     /// Raises the watermark to at least `witnessed`, and reads any new events.
     ///
-    /// It always commits a write, so a database primary that has been replaced cannot answer.
+    /// It commits a write, so a database primary that has been replaced cannot answer. Only an
+    /// embedded ledger on a full disk is read without one.
     pub(crate) async fn confirm(&self, witnessed: u64) -> Result<(), LedgerError> {
         let _guard = self.reading.lock().await;
         let read = self.read_new_events(witnessed).await;
@@ -288,10 +289,10 @@ impl LedgerView {
     async fn read_new_events(&self, witnessed: u64) -> Result<(), LedgerError> {
         let known = *self.head.borrow();
         let confirmed = match self.ledger.confirm(witnessed).await {
-            // A coordinator that starts on a full disk still serves the rows up to the watermark. The
-            // embedded ledger has no other primary that a write would have to rule out.
+            // A coordinator that starts or is behind on a full disk still serves the rows up to the
+            // watermark. The embedded ledger has no other primary that a write would have to rule out.
             Err(LedgerError::DiskFull(_))
-                if known.sequence == 0 && !self.ledger.can_be_replaced() =>
+                if (known.sequence == 0 || witnessed == 0) && !self.ledger.can_be_replaced() =>
             {
                 let witnessed = self.ledger.witnessed().await?;
                 Confirmed { head: self.ledger.head().await?, witnessed }

@@ -37,7 +37,14 @@ impl SqliteCopy {
             return Err(LedgerError::Absent(directory.display().to_string()));
         }
         super::database::require_contents(&path)?;
-        let connection = Self::connect(&path, &log, &file("-shm")).map(Mutex::new);
+        let connect = |access| Self::connect(&path, &log, &file("-shm"), access);
+        // The first process to open the ledger makes the log's index anew, which takes room. Where it
+        // may not write that file, SQLite keeps the index in memory, and still takes its locks.
+        let connection = match connect("") {
+            Err(LedgerError::DiskFull(_)) => connect("?readonly_shm=1"),
+            connection => connection,
+        };
+        let connection = connection.map(Mutex::new);
         let copy = Self { connection, path, log, pages: OnceLock::new() };
         match &copy.connection {
             Err(LedgerError::Corrupt(_)) if copy.pages()?.last_sequence() > 0 => Ok(copy),
@@ -46,14 +53,19 @@ impl SqliteCopy {
         }
     }
 
-    fn connect(path: &Path, log: &Path, log_index: &Path) -> Result<Connection> {
+    fn connect(
+        path: &Path,
+        log: &Path,
+        log_index: &Path,
+        index_access: &str,
+    ) -> Result<Connection> {
         let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_URI;
         let escaped = path.to_string_lossy().replace('%', "%25");
         let uri = format!("file:{}", escaped.replace('?', "%3f").replace('#', "%23"));
         // SQLite would create the log and its index if they were missing. No process has the ledger
         // open then, so it is read without them, and without locks.
         let connection = match (log.exists(), log_index.exists()) {
-            (true, true) => Connection::open_with_flags(uri, flags)?,
+            (true, true) => Connection::open_with_flags(uri + index_access, flags)?,
             (true, false) => {
                 let connection = Connection::open_with_flags(uri + "?vfs=unix-none", flags)?;
                 connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE")?;

@@ -324,7 +324,11 @@ fn with_a_full_disk_a_coordinator_serves_no_less_than_another_has() {
             (&witnessing.ledger, Entry::Document { key: "new".into(), body: vec![] });
         ledger.confirm(ledger.append(None, vec![entry]).await.unwrap().sequence).await.unwrap();
         ledger.set_disk_full(true);
+        witnessing.stalling.can_be_replaced.store(true, Relaxed);
         assert!(matches!(witnessing.serves().await, Err(Error::Unavailable(_))));
+        // An embedded ledger can be read without a write.
+        witnessing.stalling.can_be_replaced.store(false, Relaxed);
+        assert!(witnessing.serves().await.is_ok());
     });
 }
 
