@@ -9,6 +9,7 @@ import pytest
 from e2e.cluster import until
 from faults.plain_postgres import BINARIES, Server
 from faults.test_export_files import mounted
+from faults.test_reserved_blocks import disk_with_reserve, fill_with_reserve, without_reserve
 from operating.support import names, restart
 from operating.test_charter import is_accepted, profile
 
@@ -83,4 +84,15 @@ def test_a_coordinator_that_restarts_on_a_full_postgres_serves_results(start, un
     published(cluster, scan)
     cluster.kill(COORDINATOR)
     cluster.run("local", "start", "--state", cluster.state, COORDINATOR, check=False)
+    require_served(cluster, scan)
+
+
+@known_issue("SQLite frees the index of its log when it opens it, and cannot get that room back")
+def test_a_coordinator_serves_results_after_root_has_filled_its_disk(start, undo, tmp_path):
+    disk = undo.enter_context(disk_with_reserve(tmp_path))
+    cluster = start(ledger=disk / "ledger")
+    scan = finish(cluster, *HEIGHT)
+    cluster.kill(COORDINATOR)
+    fill_with_reserve(disk)
+    without_reserve("local", "start", "--state", cluster.state, COORDINATOR, check=False)
     require_served(cluster, scan)

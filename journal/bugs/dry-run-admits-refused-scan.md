@@ -1,0 +1,18 @@
+# A dry run admits a scan that is then refused
+
+**Status.** Open.
+
+**Found by.** An outside test of the clients.
+
+**How it showed.** `scan submit --dry-run` said that the sites would admit a scan, and exited with 0. The scan itself was
+refused, because a covariate was "not shared". The same check refuses a trait, an intercept or offsets. No row is
+published.
+
+**Cause.** That check is part of the null fit, and a dry run stops before it.
+
+**Fix.** None yet. A dry run leaves nothing in the history, so the null fit's exact sums from two of them could be
+subtracted unchecked. The check would need a form that reveals only its verdict.
+
+**Cost.** None so far.
+
+**Test.** `tests/known_issues/test_dry_runs.py::test_a_dry_run_does_not_admit_a_scan_that_is_refused`.
