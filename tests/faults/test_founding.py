@@ -1,10 +1,14 @@
 """A crash while the replicated ledger is first made leaves no dead end."""
 
+import os
+
 import pytest
 from e2e.cluster import until
 from e2e.ports import free_port
 
 from .postgres import MEMBERS, SCRIPT, Postgres
+
+BEFORE_INITDB = "*--data-checksums*"
 
 
 class HalfFounded(Postgres):
@@ -31,13 +35,23 @@ class HalfFounded(Postgres):
         until(held.exists, "the founder to get that far")
         self.crash(*MEMBERS)
         held.unlink()
+        if self.pattern == BEFORE_INITDB:
+            self.leave_drafts()
         self.script = SCRIPT
+
+    def leave_drafts(self):
+        """A crash within `initdb` differs only by a half-made folder at the founder."""
+        for disk in map(self.disk, MEMBERS):
+            (draft := disk / "postgres.guard/copy.halfmade").mkdir(parents=True)
+            (draft / "PG_VERSION").touch()
+            for folder in (draft.parent, draft):
+                os.chown(folder, disk.stat().st_uid, disk.stat().st_gid)
 
 
 @pytest.mark.parametrize(
     "pattern, is_set_aside",
-    [("*--data-checksums*", False), ("-D*", True), ("keep-log", False)],
-    ids=["before initdb", "before the roles", "before the first copy"],
+    [(BEFORE_INITDB, False), ("-D*", True), ("keep-log", False)],
+    ids=["in initdb", "before the roles", "before the first copy"],
 )
 def test_a_crash_while_the_ledger_is_founded_is_overcome(pattern, is_set_aside):
     with HalfFounded(pattern) as ledger:
