@@ -9,6 +9,7 @@ mod origin;
 mod paths;
 mod pgen;
 mod plink_text;
+mod rivals;
 mod sample_ids;
 mod vcf;
 
@@ -145,12 +146,16 @@ impl GenotypeFile {
     /// # Errors
     ///
     /// Fails if the file or a sidecar file that it needs is missing or malformed, or if there are
-    /// no samples or duplicate IDs.
+    /// no samples or duplicate IDs, or if two sidecar files of one kind disagree.
     pub fn open(path: &Path) -> Result<Self, InputError> {
         let format = GenotypeFormat::of(path)?;
         let main = InputFile::open(path)?;
+        rivals::check(path, format)?;
         let open_sidecar = |suffixes| {
-            paths::sidecar_file(path, suffixes).as_deref().map(InputFile::open).transpose()
+            paths::sidecar_files(path, suffixes)
+                .first()
+                .map(|path| InputFile::open(path))
+                .transpose()
         };
         Self::of_inputs(
             format,

@@ -70,24 +70,36 @@ fn split_name(path: &Path) -> Option<(&str, GenotypeFormat)> {
     SUFFIXES.iter().find_map(|&(suffix, format)| Some((name.strip_suffix(suffix)?, format)))
 }
 
-/// Finds the file that has the same stem as `path` and one of the `suffixes`.
+/// Finds the files that have the same stem as `path` and one of the `suffixes`. The first is the one
+/// to read. The others leave out the `.bim` and `.fam` of a `.bed` that lies beside a `.pgen`.
 ///
 /// Per-chromosome files may instead share one sample file, such as `genotypes.sample`.
-pub(super) fn sidecar_file(path: &Path, suffixes: &[&str]) -> Option<PathBuf> {
-    let (stem, format) = split_name(path)?;
+pub(super) fn sidecar_files(path: &Path, suffixes: &[&str]) -> Vec<PathBuf> {
+    let Some((stem, format)) = split_name(path) else { return Vec::new() };
     let shared =
         (stem.starts_with(FILE_STEM) && suffixes == format.sample_suffixes()).then_some(FILE_STEM);
-    let names = [stem]
-        .into_iter()
-        .chain(shared)
-        .flat_map(|stem| suffixes.iter().map(move |s| [stem, s].concat()));
-    names.map(|name| path.with_file_name(name)).find(|path| path.exists())
+    let named = |stem: &str, suffix: &str| path.with_file_name([stem, suffix].concat());
+    let mut found = Vec::new();
+    for stem in [stem].into_iter().chain(shared) {
+        for suffix in suffixes.iter().filter(|suffix| named(stem, suffix).exists()) {
+            let is_of_bed = format == GenotypeFormat::Pgen
+                && matches!(*suffix, ".bim" | ".fam")
+                && named(stem, ".bed").exists();
+            if found.is_empty() || !is_of_bed {
+                found.push(named(stem, suffix));
+            }
+        }
+        if !found.is_empty() {
+            break;
+        }
+    }
+    found
 }
 
 /// Returns `path`, followed by the existing sidecar files that list its variants and samples.
 pub fn with_sidecar_files(path: &Path) -> Vec<PathBuf> {
     let suffixes = split_name(path).map(|(_, f)| [f.variant_suffixes(), f.sample_suffixes()]);
-    let sidecars = suffixes.into_iter().flatten().filter_map(|kind| sidecar_file(path, kind));
+    let sidecars = suffixes.into_iter().flatten().flat_map(|kind| sidecar_files(path, kind));
     std::iter::once(path.to_owned()).chain(sidecars).collect()
 }
 

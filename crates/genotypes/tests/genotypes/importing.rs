@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use cofit_genotypes::{Import, Shard, Store, StoreError, find_genotype_files};
+use cofit_genotypes::{Import, Shard, Store, StoreError, find_genotype_files, with_sidecar_files};
 
 use crate::support::*;
 
@@ -53,6 +53,53 @@ fn files_that_do_not_belong_together_are_refused() {
     assert_says(run(&[other]), &["no variant of the list", "genome build"]);
     folder.write("genotypes.bcf", "");
     assert_says(find_genotype_files(&folder.path("")).unwrap_err(), &["keep only one"]);
+}
+
+#[test]
+fn a_stale_sidecar_file_is_not_preferred_to_the_new_one() {
+    let folder = Folder::new();
+    folder.write(
+        "old.vcf",
+        small_vcf("a b c", &["1 1 A C GT 0/0 0/1 1/1", "X 2 G . GT 0/0 0/0 0/0"]),
+    );
+    folder.write(
+        "new.vcf",
+        small_vcf("a b c", &["1 1 C A GT 1/1 0/1 0/0", "X 2 G . GT 0/0 0/0 0/0"]),
+    );
+    folder.write(
+        "turned.vcf",
+        small_vcf("c b a", &["1 1 A C GT 1/1 0/1 0/0", "X 2 G . GT 0/0 0/0 0/0"]),
+    );
+    folder.write("short.vcf", small_vcf("a b", &["1 1 A C GT 0/0 0/1"]));
+    let list = list_of(&["1 1 v A C"]);
+    let export = |stem: &str, steps: [&str; 2]| {
+        steps.iter().for_each(|step| folder.plink2(&format!("--vcf {step} --out {stem}")));
+    };
+    for (name, steps, stale, fresh) in [
+        ("a.pgen", ["old.vcf --make-pgen", "new.vcf --make-pgen vzs"], "a.pvar", "a.pvar.zst"),
+        ("b.pgen", ["old.vcf --make-pgen vzs", "new.vcf --make-pgen"], "b.pvar.zst", "b.pvar"),
+        ("c.bed", ["old.vcf --make-bed", "new.vcf --make-bed vzs"], "c.bim", "c.bim.zst"),
+        ("d.pgen", ["old.vcf --make-pgen", "new.vcf --make-bpgen"], "d.pvar", "d.bim"),
+        ("e.pgen", ["turned.vcf --make-pgen", "old.vcf --make-bpgen"], "e.psam", "e.fam"),
+    ] {
+        export(&name[..1], steps);
+        let error = import(&[folder.path(name)], &list, &folder.path("store")).run().unwrap_err();
+        assert_says(error, &[stale, fresh, "two different lists"]);
+        std::fs::remove_file(folder.path(stale)).unwrap();
+        assert_same(&folder.imported(name, &list), &rows(&["0 1 2"]), name);
+    }
+    // These lists agree, or belong to a `.bed`, or cannot fit the `.pgen`.
+    for (stem, steps) in [
+        ("f", ["old.vcf --make-pgen", "old.vcf --make-pgen vzs"]),
+        ("g", ["old.vcf --make-pgen", "old.vcf --make-bpgen --output-chr 26"]),
+        ("h", ["old.vcf --make-pgen", "new.vcf --make-bed"]),
+        ("i", ["short.vcf --make-bpgen", "old.vcf --make-pgen"]),
+    ] {
+        export(stem, steps);
+        assert_same(&folder.imported(&format!("{stem}.pgen"), &list), &rows(&["0 1 2"]), stem);
+    }
+    // A list that appears later is one of the inputs, so that a site imports again.
+    assert!(with_sidecar_files(&folder.path("f.pgen")).contains(&folder.path("f.pvar.zst")));
 }
 
 #[test]
