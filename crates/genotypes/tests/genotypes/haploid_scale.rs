@@ -117,6 +117,19 @@ fn dosages_without_calls_on_y_and_mt_must_show_their_scale() {
 }
 
 #[test]
+fn males_whom_plink2_wrote_just_above_1_do_not_pass_for_females() {
+    let source = Source::uncertain();
+    source.folder.plink2("--pfile in --export vcf vcf-dosage=DS-force --out out");
+    source.folder.run("bcftools annotate -x FORMAT/GT -o bare.vcf out.vcf");
+    assert_eq!(source.kept_regions("bare.vcf").0, [true, false, false, false, false]);
+    // Here every male has such a value.
+    let source = Source::new(&[0.0, 0.25, 0.46875, 0.46875, 0.53125, 0.53125]);
+    source.folder.plink2("--pfile in --export vcf vcf-dosage=DS-force --out out");
+    source.folder.run("bcftools annotate -x FORMAT/GT -o bare.vcf out.vcf");
+    assert_eq!(source.kept_regions("bare.vcf").0, [true, false, false, false, false]);
+}
+
+#[test]
 fn other_samples_hds_in_a_bcf_from_plink2_is_not_used() {
     // With the second errors, all that plink2 writes as HDS is between 0 and 1.
     for source in [Source::uncertain(), Source::new(&[0.0, 0.0, 0.0, 0.125, 0.25])] {

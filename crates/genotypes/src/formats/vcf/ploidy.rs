@@ -23,6 +23,8 @@ const MIN_INBREEDING_OF_DOUBLED: f64 = 0.2;
 const MAX_TELLING_SHARE: f64 = 0.3;
 /// The number of calls of one kind from which a person counts as often having them. Not tuned.
 const MIN_TELLING_CALLS: u32 = 10;
+/// The highest DS that plink2 writes by default for a haploid sample, which it then calls `0/1`.
+const MAX_DS_OF_HAPLOID: f64 = 1.101;
 /// The DS from which a sample counts as having one whole copy.
 const MIN_DS_OF_ONE_COPY: f64 = 0.9;
 /// The number of such values, with none above 1, that show a haploid scale on Y or the
@@ -52,6 +54,8 @@ struct PersonEvidence {
     ds_near_1: u32,
     has_ds_without_ploidy: bool,
     has_ds_above_1: bool,
+    /// Whether a DS is above [`MAX_DS_OF_HAPLOID`].
+    has_diploid_ds: bool,
     has_homozygous_ds: bool,
     has_homozygous_gt: bool,
     heterozygous_calls: u32,
@@ -173,6 +177,7 @@ impl PloidySurvey {
             person.has_ds_above_0 |= ds > 0.0;
             person.ds_near_1 += u32::from((MIN_DS_OF_ONE_COPY..=1.0).contains(&ds));
             person.has_ds_above_1 |= ds > 1.0;
+            person.has_diploid_ds |= ds > MAX_DS_OF_HAPLOID;
             person.has_homozygous_ds |= ds > 1.5;
             self.homozygous_ds[0] += f64::from(ds > 1.5);
             self.record_ds = (self.record_ds.0 + ds, self.record_ds.1 + 1.0);
@@ -297,7 +302,7 @@ impl PloidySurvey {
         let looks_halved = |person: &PersonEvidence| {
             let is_diploid = person.has_diploid_call || has_other_gts && person.has_double_dot;
             person.has_ds_without_ploidy
-                && !(person.has_ds_above_1 || is_diploid || person.is_haploid)
+                && !(person.has_diploid_ds || is_diploid || person.is_haploid)
         };
         // With few records, many females never exceed 1 either. Males who are coded 0 or 2 then
         // show as more people with a homozygous DS than diploid samples would give.
