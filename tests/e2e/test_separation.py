@@ -190,8 +190,9 @@ def assert_analyses_the_unseparated(tmp_path, drawn):
     data = write_sites(tmp_path / "data", drawn.site, table, np.zeros((1, len(table))))
     model = Model("y", list(drawn.covar), site_covar=list(drawn.site_covar), site_intercepts=True)
     with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
-        people = outcome(cluster, *model.arguments())["people"]
-    assert people == (~exactly_separated(drawn.design(), drawn.trait)).sum()
+        status = outcome(cluster, *model.arguments())
+    assert status["state"] == "complete", status["reason"]
+    assert status["people"] == (~exactly_separated(drawn.design(), drawn.trait)).sum()
 
 
 @pytest.mark.parametrize("name", SITE_CODES)
