@@ -21,4 +21,4 @@ A PGEN whose flags mark no REF as provisional, as after `plink2 --ref-allele`, n
 first lost none before or after, in any format, also under a list with a dozen SNPs the wrong way round. Files with the major allele first lost the same 3.
 A file is still believed if it states REF falsely, or if nothing in it or beside it goes against the list, as in a BED made after `--ref-from-fa`.
 
-**Test.** The first four tests in `crates/genotypes/tests/genotypes/shared_positions.rs`.
+**Test.** The first four tests in `crates/genotypes/tests/genotypes/shared_positions.rs`, and `tests/e2e/test_shared_positions.py`.

@@ -14,4 +14,4 @@ file whose order is not in doubt, does not prevent it.
 
 **Cost.** Real files lost nothing more.
 
-**Test.** `a_record_without_alt_does_not_fill_a_variant_that_was_left_out` in `crates/genotypes/tests/genotypes/shared_positions.rs`.
+**Test.** `a_record_without_alt_does_not_fill_a_variant_that_was_left_out` in `crates/genotypes/tests/genotypes/shared_positions.rs`, and `tests/e2e/test_shared_positions.py`.

@@ -1,6 +1,6 @@
 //! Reads the records of a chunk's variants, merges those that share a variant, and encodes them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
 use cofit_core::CHUNK_VARIANTS;
@@ -8,7 +8,8 @@ use cofit_core::CHUNK_VARIANTS;
 use super::matching::SourceRecord;
 use super::report::{OmittedRecords, Reason};
 use super::site_files::SiteFiles;
-use super::third_alleles::{SplitAllele, ThirdAllele};
+use super::subtraction::without_alleles;
+use super::third_alleles::ThirdAllele;
 use super::warnings::within;
 use crate::formats::{DosageReader, Locator, OddRecord};
 use crate::store::EncodedChunk;
@@ -17,15 +18,7 @@ use crate::{Dosages, InputError, VariantList};
 /// Two records contradict each other if they differ by more than half an allele for over this share,
 /// in percent, of the people who carry the minor allele in either. Two probes for one SNP agree far
 /// better, and two different variants hardly at all. The value was not tuned.
-const MAX_DISCORDANT_PERCENT: usize = 25;
-/// A third allele is counted as having at least this many carriers, so that one wrong call among its
-/// few carriers does not cost a common SNP. The value was not tuned.
-const MIN_THIRD_CARRIERS: usize = 20;
-/// One reading of split indels is taken if this many times more people contradict the others, and
-/// they are at least one in this many of those whose dosages depend on it. The value was not tuned.
-const MIN_INDEL_EVIDENCE: usize = 10;
-/// Up to this many people who contradict a reading may be wrong calls.
-const MAX_WRONG_INDEL_CALLS: usize = 4;
+pub(super) const MAX_DISCORDANT_PERCENT: usize = 25;
 
 /// Encodes chunks from a site's files, on any number of threads.
 pub(super) struct ChunkEncoder<'a> {
@@ -137,20 +130,15 @@ impl RecordReader<'_> {
         if record.swapped {
             dosages.swap_alleles();
         }
-        let third_alleles = self.site.third_alleles[file].of(record);
-        if !third_alleles.is_empty() {
-            match without_alleles(
-                dosages,
-                record.swapped,
-                self.site.files[file].states_ref(),
-                third_alleles,
-                reader.as_mut(),
-            )? {
+        self.site.samples.arrange(file, dosages);
+        let alleles = read_third_alleles(self.site, &mut self.readers, record)?;
+        if !alleles.is_empty() {
+            let states_ref = self.site.files[file].states_ref();
+            match without_alleles(dosages, record.swapped, states_ref, alleles) {
                 Ok(rest) => *dosages = rest,
                 Err(reason) => return Ok(Err(reason)),
             }
         }
-        self.site.samples.arrange(file, dosages);
         Ok(Ok(dosages))
     }
 
@@ -187,207 +175,41 @@ impl RecordReader<'_> {
     }
 }
 
-/// Subtracts the copies of other alleles from `dosages`, where the file gives them. The inner error
-/// says why the records cannot be taken for parts of one.
-///
-/// `bcftools norm --atomize` gives each record a `*` that also covers the other records' alleles.
-/// Only what every `*` has is therefore a further allele.
-fn without_alleles(
-    dosages: &Dosages,
-    swapped: bool,
-    states_ref: bool,
-    alleles: &[ThirdAllele<Locator>],
-    reader: &mut dyn DosageReader,
-) -> Result<Result<Dosages, Reason>, InputError> {
-    let (mut rest, mut other, mut copies) = (Vec::new(), Dosages::default(), Vec::new());
-    dosages.to_f64(&mut rest);
-    let whole = rest.clone();
-    let mut overlapping = vec![f64::NAN; rest.len()];
-    let subtract = |rest: &mut [f64], copies: &[f64]| {
-        for (rest, copies) in rest.iter_mut().zip(copies).filter(|pair| *pair.1 > 0.0) {
-            // Rounded dosages can add up to a little more than 2. A missing one stays missing.
-            *rest = (*rest - copies).clamp(0.0, 2.0);
-        }
-    };
-    for allele in alleles {
-        if reader.read(allele.at, &mut other)? == Some(OddRecord::NoGenotypes) {
+/// A third allele, with its copies in each of the site's samples.
+pub(super) type ThirdCopies = (ThirdAllele<Locator>, Vec<f64>);
+
+/// Reads a record's third alleles. Of one that is in several other files, each sample's copies are taken
+/// from the first that has them.
+fn read_third_alleles<'a>(
+    site: &'a SiteFiles,
+    readers: &mut [Option<Box<dyn DosageReader + 'a>>],
+    record: &SourceRecord,
+) -> Result<Vec<ThirdCopies>, InputError> {
+    let own = site.third_alleles[record.file as usize].of(record).iter();
+    let others = site.neighbours.of(record).iter().map(|it| (&it.allele, Some(it)));
+    let (mut found, mut places) = (Vec::<ThirdCopies>::new(), BTreeMap::new());
+    for (&allele, neighbour) in own.map(|allele| (allele, None)).chain(others) {
+        let file = neighbour.map_or(record.file, |it| it.file) as usize;
+        let reader = readers[file].get_or_insert_with(|| site.files[file].reader());
+        let (mut dosages, mut copies) = (Dosages::default(), Vec::new());
+        if reader.read(allele.at, &mut dosages)? == Some(OddRecord::NoGenotypes) {
             continue;
-        } else if allele.is_first {
-            other.swap_alleles();
+        } else if allele.is_first != neighbour.is_some_and(|it| it.is_turned) {
+            dosages.swap_alleles();
         }
-        other.to_f64(&mut copies);
-        match allele.split {
-            Some(SplitAllele::Indel { has_same_order, has_same_first_allele }) => {
-                let found = includes_indel(&whole, &copies, has_same_order, states_ref);
-                match found {
-                    Some(true) => {}
-                    None if has_same_order || has_same_first_allele => {
-                        return Ok(Err(Reason::DoubtfulThirdAllele));
-                    }
-                    _ if has_same_order => continue,
-                    _ => {
-                        // The other record may be the one that has REF last.
-                        copies = other_allele(&copies);
-                        if includes_indel(&whole, &copies, false, states_ref) != Some(true) {
-                            if found.is_none() || disputes_list(&whole, &copies, false) {
-                                return Ok(Err(Reason::DoubtfulThirdAllele));
-                            }
-                            continue;
-                        }
-                    }
-                }
+        site.samples.arrange(file, &mut dosages);
+        dosages.to_f64(&mut copies);
+        if let Some(neighbour) = neighbour.filter(|_| !allele.is_overlap) {
+            let earlier: &mut Vec<(usize, usize)> = places.entry(&neighbour.key).or_default();
+            for &(_, place) in earlier.iter().filter(|it| it.0 != file) {
+                let taken = copies.iter_mut().zip(&found[place].1).filter(|it| !it.1.is_nan());
+                taken.for_each(|(copies, _)| *copies = f64::NAN);
             }
-            Some(SplitAllele::IndelBesideSecond { has_same_order }) => {
-                // Both records may have REF last. Only this one may, if the major allele is first.
-                if disputes_list(&whole, &other_allele(&copies), has_same_order)
-                    || (!states_ref && disputes_list(&whole, &copies, false))
-                {
-                    return Ok(Err(Reason::DoubtfulThirdAllele));
-                }
-                continue;
-            }
-            Some(SplitAllele::SnpWithoutOrder) if may_include_snp(&whole, &copies) => {
-                return Ok(Err(Reason::DoubtfulThirdAllele));
-            }
-            Some(SplitAllele::SnpWithoutOrder) => continue,
-            Some(SplitAllele::Snp) => match shares_haplotypes(&whole, &copies) {
-                Some(true) => {
-                    let pairs = copies.iter_mut().zip(&whole);
-                    pairs.for_each(|(snp, counted)| *snp -= 2.0 - counted);
-                }
-                Some(false) => {}
-                None => return Ok(Err(Reason::DoubtfulThirdAllele)),
-            },
-            None => {}
+            earlier.push((file, found.len()));
         }
-        if allele.is_overlap {
-            overlapping.iter_mut().zip(&copies).for_each(|(least, &own)| *least = least.min(own));
-        } else if can_subtract(&rest, &copies, swapped && !allele.is_first) {
-            subtract(&mut rest, &copies);
-        } else if allele.split.is_some() || !rest.iter().any(|&counted| counted < 1.5) {
-            return Ok(Err(Reason::DoubtfulThirdAllele));
-        } else {
-            return Ok(Err(Reason::Conflicting));
-        }
+        found.push((allele, copies));
     }
-    subtract(&mut rest, &overlapping);
-    Ok(Ok(Dosages::quantise(&rest).unwrap_or(Dosages::Float(rest))))
-}
-
-/// Returns whether `counted`, the copies of an indel's first allele, includes `third`, the copies of
-/// the second allele of another indel at that position. Returns `None` if the dosages leave it open.
-///
-/// Nobody has more than two alleles, so each place of the genome's REF rules out some pairs of dosages.
-/// It can be first in both records, last in both, or in a file without one order, last in only the
-/// counted one.
-///
-/// The list says that the counted allele is not REF. Unless the file `states_ref`, nothing but the
-/// dosages can dispute that, and it stands until they do.
-fn includes_indel(
-    counted: &[f64],
-    third: &[f64],
-    has_same_order: bool,
-    states_ref: bool,
-) -> Option<bool> {
-    let [against_first, against_last, at_stake] = indel_evidence(counted, third, has_same_order);
-    if outweighs(against_last, against_first, at_stake)
-        && (states_ref || against_last > MAX_WRONG_INDEL_CALLS)
-    {
-        Some(true)
-    } else if !states_ref {
-        (!disputes_list(counted, third, has_same_order)).then_some(false)
-    } else if at_stake == 0
-        || outweighs(against_first, against_last, at_stake)
-        // The records were never one, as with mirrored indels that were called separately.
-        || (against_first > MAX_WRONG_INDEL_CALLS.max(against_last) && outweighs(against_first, 0, at_stake))
-    {
-        Some(false)
-    } else {
-        None
-    }
-}
-
-/// Counts the people who rule out that `counted` includes `third`, those who rule out that the counted
-/// allele is not REF, and those who have both alleles.
-fn indel_evidence(counted: &[f64], third: &[f64], has_same_order: bool) -> [usize; 3] {
-    let pairs = counted.iter().zip(third).filter(|(a, b)| !a.is_nan() && !b.is_nan());
-    let count = |test: fn(f64, f64) -> bool| pairs.clone().filter(|&(&a, &b)| test(a, b)).count();
-    let mut against_list = count(|counted, third| counted - third > 0.5);
-    if !has_same_order {
-        against_list = against_list.min(count(|counted, third| counted + third > 2.5));
-    }
-    let at_stake = count(|counted, third| counted.min(third) > 0.5);
-    [count(|counted, third| third - counted > 0.5), against_list, at_stake]
-}
-
-/// Returns whether more than one wrong call says that the counted allele is REF and includes the indel
-/// `third`, and hardly anything says otherwise.
-fn disputes_list(counted: &[f64], third: &[f64], has_same_order: bool) -> bool {
-    let [against_ref, against_list, at_stake] = indel_evidence(counted, third, has_same_order);
-    at_stake > 0 && against_list > (MIN_INDEL_EVIDENCE * against_ref).max(1)
-}
-
-fn other_allele(copies: &[f64]) -> Vec<f64> {
-    copies.iter().map(|copies| 2.0 - copies).collect()
-}
-
-/// Returns whether a SNP can be on haplotypes that are `counted` for an indel. If it is only on the
-/// others, the dosages are the same whichever allele is REF.
-fn may_include_snp(counted: &[f64], snp: &[f64]) -> bool {
-    let pairs = counted.iter().zip(snp).filter(|(a, b)| !a.is_nan() && !b.is_nan());
-    let count = |test: fn(f64, f64) -> bool| pairs.clone().filter(|&(&a, &b)| test(a, b)).count();
-    let outside = count(|counted, snp| snp - counted > 0.5);
-    let inside = count(|counted, snp| counted + snp > 2.5);
-    let at_stake = count(|counted, snp| counted.min(snp) > 0.5);
-    // If the SNP were on counted haplotypes, this many carriers would show it by having a second one.
-    let frequency = pairs.clone().map(|pair| pair.0).sum::<f64>() / (2 * pairs.count()) as f64;
-    let expected = frequency * at_stake as f64;
-    let is_outside = outweighs(outside, inside, at_stake)
-        || (inside == 0 && expected > MAX_WRONG_INDEL_CALLS as f64);
-    at_stake > 0 && !is_outside
-}
-
-/// Returns whether the people who speak for one reading decide against those who speak for the
-/// `other`, when the dosages of `at_stake` people depend on it.
-fn outweighs(one: usize, other: usize, at_stake: usize) -> bool {
-    one > MIN_INDEL_EVIDENCE * other && MIN_INDEL_EVIDENCE * one >= at_stake
-}
-
-/// Returns whether the rarer of an indel and a SNP at its first base is on haplotypes of the other.
-/// If not, they exclude each other, as two alleles of one record do. `counted` is the copies of the
-/// indel's REF. Returns `None` if the dosages leave it open and it matters, as it does for anyone who
-/// has one copy of each.
-fn shares_haplotypes(counted: &[f64], snp: &[f64]) -> Option<bool> {
-    let pairs = counted.iter().zip(snp).filter(|(a, b)| !a.is_nan() && !b.is_nan());
-    let count =
-        |test: fn(f64, f64) -> bool| pairs.clone().filter(|&(a, &b)| test(2.0 - a, b)).count();
-    let against_apart = count(|indel, snp| indel + snp > 2.5);
-    let against_shared =
-        count(|indel, snp| snp - indel > 0.5).min(count(|indel, snp| indel - snp > 0.5));
-    let at_stake = count(|indel, snp| (indel - 1.0).abs().max((snp - 1.0).abs()) < 0.5);
-    if outweighs(against_shared, against_apart, at_stake) {
-        Some(false)
-    } else if at_stake == 0 || outweighs(against_apart, against_shared, at_stake) {
-        Some(true)
-    } else {
-        None
-    }
-}
-
-/// Returns whether `third` can be the copies of an allele that `counted` includes.
-///
-/// It cannot if many people would have more than two alleles, as with a second probe that is on the
-/// other strand. If nobody has the record's other allele, the counts cannot show that. Most of the
-/// copies are then subtracted only if both records have the shared base first.
-fn can_subtract(counted: &[f64], third: &[f64], is_in_order: bool) -> bool {
-    let pairs = counted.iter().zip(third).filter(|(a, b)| !a.is_nan() && !b.is_nan());
-    let count = |test: fn(f64, f64) -> bool| pairs.clone().filter(|&(&a, &b)| test(a, b)).count();
-    let other_carriers = count(|counted, _| counted < 1.5);
-    if other_carriers == 0 {
-        return is_in_order || count(|_, third| third > 1.5) <= count(|_, third| third < 0.5);
-    }
-    let carriers = other_carriers.min(count(|_, third| third > 0.5).max(MIN_THIRD_CARRIERS));
-    100 * count(|counted, third| third - counted > 0.5) <= MAX_DISCORDANT_PERCENT * carriers
+    Ok(found)
 }
 
 /// Returns whether two records disagree too often about the people who have a dosage in both.

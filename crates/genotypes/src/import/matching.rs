@@ -58,8 +58,13 @@ pub(super) struct FileMatches {
     pub in_doubt: BTreeSet<u32>,
     /// The listed indels whose mirrors the file seems to have.
     pub mirrors: BTreeSet<u32>,
-    /// The listed variants that are supplied by a record which knows only one allele.
-    pub monomorphic: BTreeSet<u32>,
+    /// The listed variants that are supplied by a record which knows only one allele, each with whether
+    /// that is the allele to count.
+    pub monomorphic: BTreeMap<u32, bool>,
+    /// The listed variants at whose positions the file has a record of another variant.
+    pub crowded: BTreeSet<u32>,
+    /// Whether the records of one position may be apart.
+    pub is_unsorted: bool,
     /// The number of the file's records on each chromosome, with each ALT allele counted.
     pub records: BTreeMap<ChromosomeKey, u64>,
     /// The chromosome and position of the file's last record.
@@ -117,10 +122,13 @@ pub(super) fn withdraw_monomorphic(
     files: &mut [FileMatches],
 ) {
     for own in 0..files.len() {
-        let mut withdrawn = BTreeSet::new();
+        let (supplied, mut withdrawn) = (&files[own].monomorphic, BTreeSet::new());
+        let Some((&first, &last)) = supplied.keys().next().zip(supplied.keys().next_back()) else {
+            continue;
+        };
         for (other, found) in files.iter().enumerate() {
-            let both =
-                Vec::from_iter(files[own].monomorphic.intersection(&found.in_doubt).copied());
+            let doubtful = found.in_doubt.range(first..=last).copied();
+            let both = Vec::from_iter(doubtful.filter(|variant| supplied.contains_key(variant)));
             if !both.is_empty() && samples.share_people(own as u32, other as u32) {
                 withdrawn.extend(both);
             }
@@ -148,6 +156,10 @@ fn match_file(
             current = (Some(variant.chromosome.into()), key.clone(), matcher.chromosome(&key));
         }
         let (_, key, chromosome) = &current;
+        matches.is_unsorted |= match &matches.last {
+            Some((last, position)) if last == key => variant.position < *position,
+            _ => matches.records.contains_key(key),
+        };
         *matches.records.entry(key.clone()).or_default() += 1;
         matches.last = Some((key.clone(), variant.position));
         matches.shifted.extend(left_aligned_form(variant, list, chromosome));
@@ -166,7 +178,10 @@ fn match_file(
             let place = (chromosome.start, chromosome.end, variant.position, known.into());
             return monomorphic.entry(place).or_default().push((at, is_alternate));
         }
-        let found = AlleleMatch::find(variant, matcher.at(chromosome, variant.trimmed().position));
+        let listed = || matcher.at(chromosome, variant.trimmed().position);
+        let found = AlleleMatch::find(variant, listed());
+        let others = listed().map(|(index, _)| index).filter(|&index| Some(index) != found.any());
+        matches.crowded.extend(others);
         matches.votes.add(&found);
         third_alleles.add(variant, at, !found.is_empty());
         match found.any() {
@@ -199,6 +214,9 @@ fn match_file(
         && !genotypes.states_ref()
         && matches.may_have_major_first(genotypes, &candidates, mirrors, is_suspect)?;
     for (found, at, example) in candidates {
+        if found.resolve(orientation).map(|it| it.index) != Ok(example) {
+            matches.crowded.insert(example);
+        }
         let reason = match found.resolve(orientation) {
             Ok(_) if matches.is_order_in_doubt && found.is_mirrored_pair() => Reason::MirroredPair,
             // A BGEN that has REF last has some ALT first, and so pairs its alleles wrongly.
@@ -230,10 +248,7 @@ fn match_file(
     matches.order = orientation.order;
     matches.add_monomorphic(monomorphic, file, matcher);
     matches.leave_out_doubtful_strand(list);
-    if matches.is_order_in_doubt {
-        orientation.order = AlleleOrder::Mixed;
-    }
-    matches.third_alleles = third_alleles.finish(&matches.sources, orientation);
+    matches.third_alleles = third_alleles.finish(&matches.sources, matches.orientation());
     Ok(matches)
 }
 
@@ -247,7 +262,7 @@ impl FileMatches {
     ) {
         for source in self.sources.extract_if(.., |source| test(source.variant)) {
             self.left_out.add(reason, list.get(source.variant));
-            if reason != Reason::OtherBuild && !self.monomorphic.contains(&source.variant) {
+            if reason != Reason::OtherBuild && !self.monomorphic.contains_key(&source.variant) {
                 self.in_doubt.insert(source.variant);
             }
         }
@@ -268,8 +283,14 @@ impl FileMatches {
         })
     }
 
+    /// Returns the orientation by which the file's third alleles are judged.
+    pub(super) fn orientation(&self) -> Orientation {
+        let order = if self.is_order_in_doubt { AlleleOrder::Mixed } else { self.order };
+        Orientation { order, ..self.votes.orientation() }
+    }
+
     /// Returns whether the file has too few SNPs to show its order of alleles.
-    fn lacks_an_order(&self) -> bool {
+    pub(super) fn lacks_an_order(&self) -> bool {
         self.votes.total() < MIN_VOTES && self.votes.orientation().order == AlleleOrder::Mixed
     }
 
@@ -399,13 +420,13 @@ impl FileMatches {
             {
                 let swapped = is_alternate != is_listed_alternate;
                 added.push(SourceRecord { variant, file, at, swapped });
+                self.monomorphic.insert(variant, is_listed_alternate);
             }
             if let Some((_, neighbour)) = matcher.at(&chromosome, position).next() {
                 (wanted.len()..records.len())
                     .for_each(|_| self.left_out.add(Reason::Monomorphic, neighbour));
             }
         }
-        self.monomorphic = added.iter().map(|source| source.variant).collect();
         self.sources.extend(added);
         self.sources.sort_by_key(|source| source.variant);
     }

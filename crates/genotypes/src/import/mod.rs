@@ -11,9 +11,11 @@ mod frequency_order;
 mod halved_males;
 mod indels;
 mod matching;
+mod neighbours;
 mod report;
 mod samples;
 mod site_files;
+mod subtraction;
 mod third_alleles;
 mod warnings;
 

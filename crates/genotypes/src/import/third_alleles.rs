@@ -60,6 +60,12 @@ impl<At> ThirdAllele<At> {
     fn new(at: At) -> Self {
         Self { at, is_first: false, is_overlap: false, split: None, needs_other_strand: None }
     }
+
+    /// Returns the same allele, with another way to say where its record is.
+    pub(super) fn with_place<To>(self, at: To) -> ThirdAllele<To> {
+        let Self { is_first, is_overlap, split, .. } = self;
+        ThirdAllele { is_first, is_overlap, split, ..ThirdAllele::new(at) }
+    }
 }
 
 /// Returns the third alleles of record number `own`, among the numbered `records` of one position,
@@ -70,17 +76,25 @@ pub fn third_alleles_among(
     swapped: bool,
     orientation: Orientation,
 ) -> Vec<ThirdAllele<u32>> {
-    let mut finder = ThirdAlleleFinder::default();
     let locate = |number| Locator { offset: 0, number, allele: 1, alternates: 1 };
-    for &(number, variant) in records {
-        finder.add(variant.trimmed(), locate(number), number == own);
+    let records = Vec::from_iter(records.iter().map(|&(number, it)| (locate(number), it)));
+    let thirds = third_alleles_at(&records, locate(own), swapped, orientation);
+    thirds.into_iter().map(|third| third.with_place(third.at.number)).collect()
+}
+
+/// Does the same for records that may have several ALT alleles.
+pub(super) fn third_alleles_at(
+    records: &[(Locator, Variant)],
+    own: Locator,
+    swapped: bool,
+    orientation: Orientation,
+) -> Vec<ThirdAllele<Locator>> {
+    let mut finder = ThirdAlleleFinder::default();
+    for &(at, variant) in records {
+        finder.add(variant.trimmed(), at, (at.number, at.allele) == (own.number, own.allele));
     }
-    let source = SourceRecord { variant: 0, file: 0, at: locate(own), swapped };
-    let found = finder.finish(&[source], orientation);
-    let numbered = |&ThirdAllele { at, is_first, is_overlap, split, .. }: &ThirdAllele<Locator>| {
-        ThirdAllele { is_first, is_overlap, split, ..ThirdAllele::new(at.number) }
-    };
-    found.of(&source).iter().map(numbered).collect()
+    let source = SourceRecord { variant: 0, file: 0, at: own, swapped };
+    finder.finish(&[source], orientation).of(&source).to_vec()
 }
 
 /// The third alleles of each record, ALT allele and value of [`SourceRecord::swapped`] that has any.

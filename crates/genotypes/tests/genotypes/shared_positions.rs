@@ -167,3 +167,78 @@ fn a_record_without_alt_supplies_an_indel_beside_its_mirror_and_in_another_batch
         "mirrored indels, people",
     );
 }
+
+/// The people are A/T, T/T, A/A and A/A, or have G for the last A.
+const THIRD: &str = "1 2 A T GT 0/1 1/1 0/0 0/0";
+const OWN: &str = "1 2 A G GT 0/0 0/0 0/0 0/1";
+
+#[test]
+fn a_third_allele_is_subtracted_beside_a_record_without_alt() {
+    let folder = Folder::new();
+    for records in [[NO_ALT, THIRD], [THIRD, NO_ALT]] {
+        write(&folder, "in", &records, 100, 30);
+        convert(&folder, "in", "");
+        for name in ["in.vcf", "in.bed", "in.pgen", "in.bcf", "in.bgen"] {
+            let list = list_with(&["1 2 v G A", "1 2 v C A"], 100, 100);
+            check(&folder, &[name], &list, &["1 0 2 2"; 2], "");
+            let list = list_with(&["1 2 v A G", "1 2 v A T"], 100, 0);
+            check(&folder, &[name], &list, &["0 0 0 0", "1 2 0 0"], "");
+        }
+    }
+    for third in [THIRD, &THIRD.replace(" T ", " ATT ")] {
+        write(&folder, "in", &[NO_ALT, third], 100, 30);
+        check(&folder, &["in.vcf"], &list_with(&["1 2 v AT A"], 100, 100), &["1 0 2 2"], "");
+    }
+}
+
+#[test]
+fn a_third_allele_is_subtracted_from_another_file_of_the_same_people() {
+    let folder = Folder::new();
+    write(&folder, "third", &[THIRD], 100, 30);
+    convert(&folder, "third", "");
+    // This copy has the people in another order.
+    folder.run("bcftools view -s d,c,b,a -o again.vcf third.vcf");
+    for (listed, own, expected) in [
+        ("1 2 v G A", OWN, "1 0 2 1"),
+        ("1 2 v G A", NO_ALT, "1 0 2 2"),
+        ("1 2 v AT A", "1 2 A AT GT 0/1 0/0 0/0 0/1", "0 0 2 1"),
+    ] {
+        write(&folder, "own", &[own], 100, 30);
+        let list = list_with(&[listed], 100, 100);
+        for others in [&["third.vcf"][..], &["third.bgen"], &["again.vcf", "third.pgen"]] {
+            check(&folder, &[&["own.vcf"], others].concat(), &list, &[expected], "");
+            check(
+                &folder,
+                &[others, &["own.vcf"]].concat()[others.len() - 1..],
+                &list,
+                &[expected],
+                "",
+            );
+        }
+        // The records are apart in one file.
+        write(&folder, "unsorted", &[own, &format!("1 9 A C {RARE}"), THIRD], 100, 30);
+        check(&folder, &["unsorted.vcf"], &list, &[expected], "");
+    }
+}
+
+#[test]
+fn a_third_allele_is_subtracted_once_and_only_from_ref_in_its_own_people() {
+    let folder = Folder::new();
+    write(&folder, "own", &[OWN], 100, 30);
+    write(&folder, "both", &[OWN, THIRD], 100, 30);
+    write(&folder, "third", &[THIRD], 100, 30);
+    convert(&folder, "both", MAJOR_FIRST);
+    let list = list_with(&["1 2 v G A"], 100, 100);
+    for files in [["both.vcf", "third.vcf"], ["both.vcf", "both.bed"], ["own.vcf", "both.bgen"]] {
+        check(&folder, &files, &list, &["1 0 2 1"], "");
+    }
+    folder.run(
+        "bcftools view -s a,c -o one.vcf third.vcf; bcftools view -s b,d -o two.vcf third.vcf",
+    );
+    check(&folder, &["own.vcf", "one.vcf", "two.vcf"], &list, &["1 0 2 1"], "");
+    let vcf = String::from_utf8(folder.read("both.vcf")).unwrap();
+    folder.write("batch.vcf", vcf.replace("a\tb\tc\td", "e\tf\tg\th"));
+    check(&folder, &["own.vcf", "batch.vcf"], &list, &["2 2 2 1 1 0 2 1"], "");
+    let list = list_with(&["1 2 v A G", "1 2 v A T"], 100, 0);
+    check(&folder, &["own.vcf", "third.vcf"], &list, &["0 0 0 1", "1 2 0 0"], "");
+}

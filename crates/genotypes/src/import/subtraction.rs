@@ -1,0 +1,211 @@
+//! Decides from the dosages whether a record includes its third alleles, and subtracts them.
+
+use super::encoder::{MAX_DISCORDANT_PERCENT, ThirdCopies};
+use super::report::Reason;
+use super::third_alleles::SplitAllele;
+use crate::Dosages;
+
+/// A third allele is counted as having at least this many carriers, so that one wrong call among its
+/// few carriers does not cost a common SNP. The value was not tuned.
+const MIN_THIRD_CARRIERS: usize = 20;
+/// One reading of split indels is taken if this many times more people contradict the others, and
+/// they are at least one in this many of those whose dosages depend on it. The value was not tuned.
+const MIN_INDEL_EVIDENCE: usize = 10;
+/// Up to this many people who contradict a reading may be wrong calls.
+const MAX_WRONG_INDEL_CALLS: usize = 4;
+
+/// Subtracts the copies of other alleles from `dosages`, where the files give them. The error
+/// says why the records cannot be taken for parts of one.
+///
+/// `bcftools norm --atomize` gives each record a `*` that also covers the other records' alleles.
+/// Only what every `*` has is therefore a further allele.
+pub(super) fn without_alleles(
+    dosages: &Dosages,
+    swapped: bool,
+    states_ref: bool,
+    alleles: Vec<ThirdCopies>,
+) -> Result<Dosages, Reason> {
+    let mut rest = Vec::new();
+    dosages.to_f64(&mut rest);
+    let whole = rest.clone();
+    let mut overlapping = vec![f64::NAN; rest.len()];
+    let subtract = |rest: &mut [f64], copies: &[f64]| {
+        for (rest, copies) in rest.iter_mut().zip(copies).filter(|pair| *pair.1 > 0.0) {
+            // Rounded dosages can add up to a little more than 2. A missing one stays missing.
+            *rest = (*rest - copies).clamp(0.0, 2.0);
+        }
+    };
+    for (allele, mut copies) in alleles {
+        match allele.split {
+            Some(SplitAllele::Indel { has_same_order, has_same_first_allele }) => {
+                let found = includes_indel(&whole, &copies, has_same_order, states_ref);
+                match found {
+                    Some(true) => {}
+                    None if has_same_order || has_same_first_allele => {
+                        return Err(Reason::DoubtfulThirdAllele);
+                    }
+                    _ if has_same_order => continue,
+                    _ => {
+                        // The other record may be the one that has REF last.
+                        copies = other_allele(&copies);
+                        if includes_indel(&whole, &copies, false, states_ref) != Some(true) {
+                            if found.is_none() || disputes_list(&whole, &copies, false) {
+                                return Err(Reason::DoubtfulThirdAllele);
+                            }
+                            continue;
+                        }
+                    }
+                }
+            }
+            Some(SplitAllele::IndelBesideSecond { has_same_order }) => {
+                // Both records may have REF last. Only this one may, if the major allele is first.
+                if disputes_list(&whole, &other_allele(&copies), has_same_order)
+                    || (!states_ref && disputes_list(&whole, &copies, false))
+                {
+                    return Err(Reason::DoubtfulThirdAllele);
+                }
+                continue;
+            }
+            Some(SplitAllele::SnpWithoutOrder) if may_include_snp(&whole, &copies) => {
+                return Err(Reason::DoubtfulThirdAllele);
+            }
+            Some(SplitAllele::SnpWithoutOrder) => continue,
+            Some(SplitAllele::Snp) => match shares_haplotypes(&whole, &copies) {
+                Some(true) => {
+                    let pairs = copies.iter_mut().zip(&whole);
+                    pairs.for_each(|(snp, counted)| *snp -= 2.0 - counted);
+                }
+                Some(false) => {}
+                None => return Err(Reason::DoubtfulThirdAllele),
+            },
+            None => {}
+        }
+        if allele.is_overlap {
+            overlapping.iter_mut().zip(&copies).for_each(|(least, &own)| *least = least.min(own));
+        } else if can_subtract(&rest, &copies, swapped && !allele.is_first) {
+            subtract(&mut rest, &copies);
+        } else if allele.split.is_some() || !rest.iter().any(|&counted| counted < 1.5) {
+            return Err(Reason::DoubtfulThirdAllele);
+        } else {
+            return Err(Reason::Conflicting);
+        }
+    }
+    subtract(&mut rest, &overlapping);
+    Ok(Dosages::quantise(&rest).unwrap_or(Dosages::Float(rest)))
+}
+
+/// Returns whether `counted`, the copies of an indel's first allele, includes `third`, the copies of
+/// the second allele of another indel at that position. Returns `None` if the dosages leave it open.
+///
+/// Nobody has more than two alleles, so each place of the genome's REF rules out some pairs of dosages.
+/// It can be first in both records, last in both, or in a file without one order, last in only the
+/// counted one.
+///
+/// The list says that the counted allele is not REF. Unless the file `states_ref`, nothing but the
+/// dosages can dispute that, and it stands until they do.
+fn includes_indel(
+    counted: &[f64],
+    third: &[f64],
+    has_same_order: bool,
+    states_ref: bool,
+) -> Option<bool> {
+    let [against_first, against_last, at_stake] = indel_evidence(counted, third, has_same_order);
+    if outweighs(against_last, against_first, at_stake)
+        && (states_ref || against_last > MAX_WRONG_INDEL_CALLS)
+    {
+        Some(true)
+    } else if !states_ref {
+        (!disputes_list(counted, third, has_same_order)).then_some(false)
+    } else if at_stake == 0
+        || outweighs(against_first, against_last, at_stake)
+        // The records were never one, as with mirrored indels that were called separately.
+        || (against_first > MAX_WRONG_INDEL_CALLS.max(against_last) && outweighs(against_first, 0, at_stake))
+    {
+        Some(false)
+    } else {
+        None
+    }
+}
+
+/// Counts the people who rule out that `counted` includes `third`, those who rule out that the counted
+/// allele is not REF, and those who have both alleles.
+fn indel_evidence(counted: &[f64], third: &[f64], has_same_order: bool) -> [usize; 3] {
+    let pairs = counted.iter().zip(third).filter(|(a, b)| !a.is_nan() && !b.is_nan());
+    let count = |test: fn(f64, f64) -> bool| pairs.clone().filter(|&(&a, &b)| test(a, b)).count();
+    let mut against_list = count(|counted, third| counted - third > 0.5);
+    if !has_same_order {
+        against_list = against_list.min(count(|counted, third| counted + third > 2.5));
+    }
+    let at_stake = count(|counted, third| counted.min(third) > 0.5);
+    [count(|counted, third| third - counted > 0.5), against_list, at_stake]
+}
+
+/// Returns whether more than one wrong call says that the counted allele is REF and includes the indel
+/// `third`, and hardly anything says otherwise.
+fn disputes_list(counted: &[f64], third: &[f64], has_same_order: bool) -> bool {
+    let [against_ref, against_list, at_stake] = indel_evidence(counted, third, has_same_order);
+    at_stake > 0 && against_list > (MIN_INDEL_EVIDENCE * against_ref).max(1)
+}
+
+fn other_allele(copies: &[f64]) -> Vec<f64> {
+    copies.iter().map(|copies| 2.0 - copies).collect()
+}
+
+/// Returns whether a SNP can be on haplotypes that are `counted` for an indel. If it is only on the
+/// others, the dosages are the same whichever allele is REF.
+fn may_include_snp(counted: &[f64], snp: &[f64]) -> bool {
+    let pairs = counted.iter().zip(snp).filter(|(a, b)| !a.is_nan() && !b.is_nan());
+    let count = |test: fn(f64, f64) -> bool| pairs.clone().filter(|&(&a, &b)| test(a, b)).count();
+    let outside = count(|counted, snp| snp - counted > 0.5);
+    let inside = count(|counted, snp| counted + snp > 2.5);
+    let at_stake = count(|counted, snp| counted.min(snp) > 0.5);
+    // If the SNP were on counted haplotypes, this many carriers would show it by having a second one.
+    let frequency = pairs.clone().map(|pair| pair.0).sum::<f64>() / (2 * pairs.count()) as f64;
+    let expected = frequency * at_stake as f64;
+    let is_outside = outweighs(outside, inside, at_stake)
+        || (inside == 0 && expected > MAX_WRONG_INDEL_CALLS as f64);
+    at_stake > 0 && !is_outside
+}
+
+/// Returns whether the people who speak for one reading decide against those who speak for the
+/// `other`, when the dosages of `at_stake` people depend on it.
+fn outweighs(one: usize, other: usize, at_stake: usize) -> bool {
+    one > MIN_INDEL_EVIDENCE * other && MIN_INDEL_EVIDENCE * one >= at_stake
+}
+
+/// Returns whether the rarer of an indel and a SNP at its first base is on haplotypes of the other.
+/// If not, they exclude each other, as two alleles of one record do. `counted` is the copies of the
+/// indel's REF. Returns `None` if the dosages leave it open and it matters, as it does for anyone who
+/// has one copy of each.
+fn shares_haplotypes(counted: &[f64], snp: &[f64]) -> Option<bool> {
+    let pairs = counted.iter().zip(snp).filter(|(a, b)| !a.is_nan() && !b.is_nan());
+    let count =
+        |test: fn(f64, f64) -> bool| pairs.clone().filter(|&(a, &b)| test(2.0 - a, b)).count();
+    let against_apart = count(|indel, snp| indel + snp > 2.5);
+    let against_shared =
+        count(|indel, snp| snp - indel > 0.5).min(count(|indel, snp| indel - snp > 0.5));
+    let at_stake = count(|indel, snp| (indel - 1.0).abs().max((snp - 1.0).abs()) < 0.5);
+    if outweighs(against_shared, against_apart, at_stake) {
+        Some(false)
+    } else if at_stake == 0 || outweighs(against_apart, against_shared, at_stake) {
+        Some(true)
+    } else {
+        None
+    }
+}
+
+/// Returns whether `third` can be the copies of an allele that `counted` includes.
+///
+/// It cannot if many people would have more than two alleles, as with a second probe that is on the
+/// other strand. If nobody has the record's other allele, the counts cannot show that. Most of the
+/// copies are then subtracted only if both records have the shared base first.
+fn can_subtract(counted: &[f64], third: &[f64], is_in_order: bool) -> bool {
+    let pairs = counted.iter().zip(third).filter(|(a, b)| !a.is_nan() && !b.is_nan());
+    let count = |test: fn(f64, f64) -> bool| pairs.clone().filter(|&(&a, &b)| test(a, b)).count();
+    let other_carriers = count(|counted, _| counted < 1.5);
+    if other_carriers == 0 {
+        return is_in_order || count(|_, third| third > 1.5) <= count(|_, third| third < 0.5);
+    }
+    let carriers = other_carriers.min(count(|_, third| third > 0.5).max(MIN_THIRD_CARRIERS));
+    100 * count(|counted, third| third - counted > 0.5) <= MAX_DISCORDANT_PERCENT * carriers
+}
