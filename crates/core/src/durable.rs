@@ -39,6 +39,17 @@ pub fn is_stream(path: &Path) -> bool {
         || fs::metadata(path).is_ok_and(|file| !file.is_file())
 }
 
+/// Returns whether the system failed a call for a reason that may pass, such as `EIO` or `ESTALE`.
+/// Such an error does not show that a file is missing, forbidden or malformed.
+pub fn is_disk_fault(error: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidFilename, IsADirectory, NotADirectory, NotFound, PermissionDenied};
+    error.raw_os_error().is_some()
+        && !matches!(
+            error.kind(),
+            NotFound | NotADirectory | IsADirectory | InvalidFilename | PermissionDenied
+        )
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

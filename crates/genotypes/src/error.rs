@@ -112,6 +112,9 @@ pub enum ImportError {
     Threads(#[from] rayon::ThreadPoolBuildError),
 }
 
+/// The start of a [`ParseError`] that the system's failure to read has caused.
+const FAILED_READ: &str = "cannot be read";
+
 /// Describes what is wrong with some bytes, and what to do about it.
 ///
 /// Parsers do not know which file they are reading. Their callers add the file and the place, which
@@ -123,6 +126,11 @@ impl ParseError {
     /// Makes an error for bytes that no correct writer produces.
     pub(crate) fn damaged(what: impl std::fmt::Display) -> Self {
         Self(format!("{what}; the file is damaged or cut short, so copy or export it again"))
+    }
+
+    /// Returns whether the system failed a read, which says nothing about the bytes.
+    pub(crate) fn is_failed_read(&self) -> bool {
+        self.0.starts_with(FAILED_READ)
     }
 
     pub(crate) fn in_file(self, file: &Path) -> InputError {
@@ -140,7 +148,7 @@ impl From<io::Error> for ParseError {
         match error.kind() {
             io::ErrorKind::UnexpectedEof => Self::damaged("it ends too soon"),
             _ if error.raw_os_error().is_none() => Self::damaged(error),
-            _ => Self(format!("cannot be read ({error}); check the disk and the permissions")),
+            _ => Self(format!("{FAILED_READ} ({error}); check the disk and the permissions")),
         }
     }
 }

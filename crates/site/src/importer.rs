@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
+use cofit_core::durable::is_disk_fault;
 use cofit_core::{Digest, SiteWarning};
 use cofit_genotypes::{
     Exclusions, HAPLOID_X, IMPORTER_VERSION, Import, ImportReport, Inventory, Shard, Store,
@@ -180,9 +181,9 @@ impl StoreImporter {
         self.import(&list, &self.exclusions(&list)?).differing_chromosomes().map_err(failed)
     }
 
-    /// Returns an input file that does not exist, if there is one.
+    /// Returns an input file that does not exist, if there is one. A fault of its disk does not count.
     pub fn missing_input(&self) -> Option<PathBuf> {
-        self.inputs().find(|path| !path.exists())
+        self.inputs().find(|path| !path.try_exists().unwrap_or_else(|e| is_disk_fault(&e)))
     }
 
     /// Checks that a store which is kept because an input is missing has no excluded variant.
@@ -301,7 +302,7 @@ impl StoreImporter {
     pub fn is_current(&self) -> bool {
         let Ok(store) = Store::open(&self.store) else { return false };
         let Some(fingerprint) = self.input_fingerprint(self.panel_model().as_deref()) else {
-            return self.imputing.is_none();
+            return self.imputing.is_none() && self.missing_input().is_some();
         };
         let Some(source) = StoreSource::read(&self.store, store.inventory()) else {
             return store_source::has_earlier_fingerprint(&self.store, fingerprint);

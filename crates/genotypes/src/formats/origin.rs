@@ -76,7 +76,9 @@ impl ImputationOrigin {
             Ok(())
         };
         // The format's own reader says better what is wrong with a damaged header.
-        read().ok();
+        if let Some(error) = read().err().filter(ParseError::is_failed_read) {
+            return Err(error.in_file(&input.path));
+        }
         if !origin.models.is_empty() && !is_checked {
             let verdict = "an earlier release imputed its genotypes, and may have used calls that \
                            were not phased, or the wrong one of two probes; the site should run \

@@ -2,6 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
+use cofit_core::durable::is_disk_fault;
+
 use crate::InputError;
 
 /// The format of a genotype file.
@@ -78,10 +80,12 @@ pub(super) fn sidecar_files(path: &Path, suffixes: &[&str]) -> Vec<PathBuf> {
     let Some((stem, format)) = split_name(path) else { return Vec::new() };
     let shared =
         (stem.starts_with(FILE_STEM) && suffixes == format.sample_suffixes()).then_some(FILE_STEM);
+    // A file that the disk fails to describe may be there, so no other may stand in for it.
+    let may_exist = |path: PathBuf| path.try_exists().unwrap_or_else(|e| is_disk_fault(&e));
     let named = |stem: &str, suffix: &str| path.with_file_name([stem, suffix].concat());
     let mut found = Vec::new();
     for stem in [stem].into_iter().chain(shared) {
-        for suffix in suffixes.iter().filter(|suffix| named(stem, suffix).exists()) {
+        for suffix in suffixes.iter().filter(|suffix| may_exist(named(stem, suffix))) {
             let is_of_bed = format == GenotypeFormat::Pgen
                 && matches!(*suffix, ".bim" | ".fam")
                 && named(stem, ".bed").exists();
@@ -104,11 +108,17 @@ pub fn with_sidecar_files(path: &Path) -> Vec<PathBuf> {
 }
 
 /// Returns the genotype files that a shell pattern such as `chr*.pgen` matches, with chromosome 2
-/// before 10. A path that exists or matches no genotype file is returned as it is.
+/// before 10. A path that exists or matches no genotype file is returned as it is, and so is one whose
+/// matches a disk fails to list.
 pub fn expand_pattern(path: &Path) -> Vec<PathBuf> {
     let pattern = path.to_str().filter(|_| !path.exists());
     let matches = pattern.and_then(|pattern| glob::glob(pattern).ok()).into_iter().flatten();
-    let mut found: Vec<_> = matches.flatten().filter(|path| split_name(path).is_some()).collect();
+    let matches: Vec<_> = matches.collect();
+    if matches.iter().any(|found| found.as_ref().is_err_and(|e| is_disk_fault(e.error()))) {
+        return vec![path.into()];
+    }
+    let mut found: Vec<_> =
+        matches.into_iter().flatten().filter(|path| split_name(path).is_some()).collect();
     found.sort_by_key(|path| path.as_os_str().len());
     if found.is_empty() { vec![path.into()] } else { found }
 }

@@ -43,7 +43,10 @@ pub(super) fn open(
         (Some(sample_file), _) => {
             let samples = plink_text::read_sample(sample_file)?;
             // Anonymised files may repeat one placeholder, so ids that cannot be read are ignored.
-            let own = ids_offset.and_then(|offset| file.read_ids(offset).ok());
+            let own = match ids_offset.map(|offset| file.read_ids(offset)) {
+                Some(Err(error)) if error.is_failed_read() => return Err(error.in_file(&path)),
+                own => own.and_then(Result::ok),
+            };
             if own.is_some_and(|own| samples.are_reordered_in(&own.ids)) {
                 let problem = format!(
                     "has its samples in another order than {}; use the .sample file that was written with it, or remove that file",
