@@ -6,7 +6,8 @@ use cofit_core::SiteName;
 
 use crate::limits::{MAX_LEVELS, MIN_SAMPLES};
 
-/// The reason why an analysis cannot be resolved into a model. Every site reaches the same one.
+/// The reason why an analysis cannot be resolved into a model. Every site reaches the same one, except
+/// for [`Self::FailedRead`].
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum ModelError {
     /// One site could not read its phenotype file or its offsets.
@@ -17,6 +18,9 @@ pub enum ModelError {
         /// The text of that site's [`TableError`](crate::TableError).
         error: String,
     },
+    /// This site's disk failed a read. The other sites have not been told, so it must leave the job.
+    #[error("{0}")]
+    FailedRead(crate::TableError),
     /// No site's phenotype file has a column that the analysis names.
     #[error("unknown column {name}: no site's phenotype file has it. {}", suggest(.name, .near))]
     UnknownColumn {

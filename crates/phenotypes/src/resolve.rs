@@ -70,6 +70,7 @@ async fn resolve(
     let samples = &matches.samples[..];
     let (mine, private) = match ColumnReport::new(table, samples, analysis) {
         Ok((report, private)) => (Ok(report), private),
+        Err(error) if error.is_failed_read() => return Err(ModelError::FailedRead(error)),
         Err(error) => (Err(error.to_string()), PrivateCounts::default()),
     };
     let mine = postcard::to_stdvec(&(site, mine)).expect("our own types serialise");

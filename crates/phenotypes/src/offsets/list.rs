@@ -3,11 +3,10 @@
 //! REGENIE writes absolute paths into its working folder. They go stale when the files are copied
 //! beside the phenotypes, and a later run in that folder reuses the same file names for other traits.
 
+use std::fs::Metadata;
 use std::path::{Path, PathBuf};
 
-use cofit_core::Digest;
-
-use super::LIST_SUFFIX;
+use super::{LIST_SUFFIX, file_digest, if_usable, unreadable};
 use crate::table::TableErrorKind;
 use crate::{TableError, text};
 
@@ -20,8 +19,7 @@ pub(super) struct PredictionList {
 impl PredictionList {
     pub(super) fn read(path: &Path) -> Result<Self, TableError> {
         let text = text::read_bytes(path).and_then(text::decode);
-        let text =
-            text.map_err(|e| TableError::new(path, TableErrorKind::NoOffsets(e.to_string())))?;
+        let text = text.map_err(|e| TableError::new(path, unreadable(e)))?;
         let entries = text.lines().filter_map(|line| line.trim().split_once(char::is_whitespace));
         let entries = entries.map(|(name, file)| (name.into(), file.trim().into())).collect();
         Ok(Self { path: path.into(), entries })
@@ -40,35 +38,39 @@ impl PredictionList {
         let (_, listed) = entry.ok_or_else(|| fail(TableErrorKind::Unlisted(phenotype.into())))?;
         let as_listed = self.path.with_file_name("").join(listed);
         let beside = self.path.with_file_name(listed.file_name().unwrap_or_default());
-        if as_listed == beside || (listed.is_relative() && as_listed.exists()) {
+        if as_listed == beside || (listed.is_relative() && metadata(&as_listed)?.is_some()) {
             return Ok(as_listed);
         }
         // One file beside the list cannot stand for several that have its name.
         let is_namesake =
             |other: &PathBuf| other != listed && other.file_name() == listed.file_name();
-        let has_copy =
-            beside.is_file() && !self.entries.iter().any(|(_, other)| is_namesake(other));
-        if !as_listed.exists() {
+        let has_copy = metadata(&beside)?.is_some_and(|file| file.is_file())
+            && !self.entries.iter().any(|(_, other)| is_namesake(other));
+        if metadata(&as_listed)?.is_none() {
             return Ok(if has_copy { beside } else { as_listed });
         }
-        match (has_copy, self.is_listed_at_origin(phenotype, listed)) {
+        match (has_copy, self.is_listed_at_origin(phenotype, listed)?) {
             (false, Some(false)) => {
                 doubt("REGENIE's list in that folder gives the file to another trait")
             }
             (false, _) => Ok(as_listed),
             (true, Some(false)) if self.is_named_after_run(listed) => Ok(beside),
-            (true, _) if have_same_bytes(&as_listed, &beside) => Ok(beside),
+            (true, _) if have_same_bytes(&as_listed, &beside)? => Ok(beside),
             (true, _) => doubt("that file differs from the one of the same name beside the list"),
         }
     }
 
     /// Returns whether the list of the same name in `file`'s own folder gives it to this trait, or
     /// `None` if no such list names the file.
-    fn is_listed_at_origin(&self, phenotype: &str, file: &Path) -> Option<bool> {
-        let origin = Self::read(&file.with_file_name(self.path.file_name()?)).ok()?;
-        let owner =
-            origin.entries.iter().find(|(_, other)| other.file_name() == file.file_name())?;
-        Some(owner.0 == phenotype)
+    fn is_listed_at_origin(
+        &self,
+        phenotype: &str,
+        file: &Path,
+    ) -> Result<Option<bool>, TableError> {
+        let path = file.with_file_name(self.path.file_name().unwrap_or_default());
+        let Some(origin) = if_usable(Self::read(&path))? else { return Ok(None) };
+        let owner = origin.entries.iter().find(|(_, other)| other.file_name() == file.file_name());
+        Ok(owner.map(|owner| owner.0 == phenotype))
     }
 
     /// Returns whether `file` is named as those of this list's run are, such as `step1_2.loco`.
@@ -80,9 +82,13 @@ impl PredictionList {
     }
 }
 
-fn have_same_bytes(one: &Path, other: &Path) -> bool {
-    let digest = |path| text::open(path).and_then(|file| Digest::of_reader("cofit offsets", file));
-    digest(one).is_ok_and(|one| digest(other).is_ok_and(|other| one == other))
+/// Describes what is at `path`, or returns `None` if that is missing or forbidden.
+fn metadata(path: &Path) -> Result<Option<Metadata>, TableError> {
+    if_usable(path.metadata().map_err(|error| TableError::new(path, unreadable(error))))
+}
+
+fn have_same_bytes(one: &Path, other: &Path) -> Result<bool, TableError> {
+    Ok(file_digest(one)?.zip(file_digest(other)?).is_some_and(|(one, other)| one == other))
 }
 
 #[cfg(test)]

@@ -52,11 +52,33 @@ pub(crate) fn read(
             name = column;
         }
         let path = list.find(name)?;
-        let file = open(&path).map_err(|error| TableErrorKind::NoOffsets(error.to_string()));
+        let file = open(&path).map_err(unreadable);
         let filled = file.and_then(|file| fill(file, samples, table.families(), &mut offsets));
         filled.map_err(|kind| TableError::new(&path, kind))?;
     }
     Ok(offsets)
+}
+
+/// Tells a fault of the disk, which may pass, from a file that is missing, forbidden or malformed.
+fn unreadable(error: io::Error) -> TableErrorKind {
+    match cofit_core::durable::is_disk_fault(&error) {
+        true => TableErrorKind::FailedRead(error.to_string()),
+        false => TableErrorKind::NoOffsets(error.to_string()),
+    }
+}
+
+/// Turns an error into `None`, unless it is a fault of the disk.
+fn if_usable<T>(read: Result<T, TableError>) -> Result<Option<T>, TableError> {
+    match read {
+        Err(error) if error.is_failed_read() => Err(error),
+        read => Ok(read.ok()),
+    }
+}
+
+/// Returns a digest of a file's contents, or `None` if it is missing or forbidden.
+fn file_digest(path: &Path) -> Result<Option<Digest>, TableError> {
+    let digest = text::open(path).and_then(|file| Digest::of_reader("cofit offsets", file));
+    if_usable(digest.map_err(|error| TableError::new(path, unreadable(error))))
 }
 
 /// Returns `y` if `phenotype` is `rint(y)`. REGENIE lists a trait that it ranked under its own name.
@@ -73,18 +95,18 @@ pub(crate) fn is_plain_name(run: &str) -> bool {
 }
 
 /// Returns a digest of every list in `folder`, and of the offsets that each gives for each trait. A
-/// file that cannot be read yields no offsets, and counts as absent.
+/// file that is forbidden or malformed yields no offsets, and counts as absent.
 pub(crate) fn digest(folder: &Path) -> Result<Digest, TableError> {
     let unlisted = |error| TableError::io(folder, &error);
     let mut digests = BTreeMap::new();
     for file in std::fs::read_dir(folder).map_err(unlisted)? {
         let list = file.map_err(unlisted)?.path();
         let name = list.file_name().unwrap_or_default().to_string_lossy().into_owned();
-        let list = name.ends_with(LIST_SUFFIX).then(|| PredictionList::read(&list).ok()).flatten();
-        let Some(list) = list else { continue };
+        let list = name.ends_with(LIST_SUFFIX).then(|| if_usable(PredictionList::read(&list)));
+        let Some(list) = list.transpose()?.flatten() else { continue };
         for phenotype in list.traits() {
-            let file = list.find(phenotype).ok().and_then(|path| text::open(&path).ok());
-            let digest = file.and_then(|file| Digest::of_reader("cofit offsets", file).ok());
+            let file = if_usable(list.find(phenotype))?;
+            let digest = file.as_deref().map(file_digest).transpose()?.flatten();
             digests.insert((name.clone(), phenotype.to_owned()), digest);
         }
     }
@@ -115,7 +137,7 @@ fn fill(
     Offsets { by_chromosome: offsets, notices }: &mut Offsets,
 ) -> Result<(), TableErrorKind> {
     let mut lines = lines_within(file.chain(END_MARK.as_bytes()), MAX_LINE_BYTES)
-        .map(|line| line.map_err(|e| TableErrorKind::NoOffsets(e.to_string())));
+        .map(|line| line.map_err(unreadable));
     let header = lines.next().transpose()?.unwrap_or_default();
     let (places, has_other_family) = match_samples(&header, samples, families)?;
     if has_other_family {

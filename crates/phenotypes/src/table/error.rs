@@ -18,6 +18,11 @@ impl TableError {
     pub fn is_doubtful_withdrawal(&self) -> bool {
         matches!(self.kind, TableErrorKind::DoubtfulWithdrawal(_))
     }
+
+    /// Returns whether a disk failed to read offsets, which says nothing about the files themselves.
+    pub fn is_failed_read(&self) -> bool {
+        matches!(self.kind, TableErrorKind::FailedRead(_))
+    }
 }
 
 /// What is wrong with the file. Each message continues a sentence that starts with the file's name.
@@ -108,6 +113,8 @@ pub(crate) enum TableErrorKind {
     Expression(String),
     #[error("cannot be read: {0}. Put the output of REGENIE's step 1 beside the phenotype file")]
     NoOffsets(String),
+    #[error("cannot be read: {0}. If that lasts, check its disk")]
+    FailedRead(String),
     #[error("does not list the trait {0}. Run REGENIE's step 1 for it")]
     Unlisted(String),
     #[error("line 1 does not start with FID_IID. Use a .loco file as REGENIE's step 1 wrote it")]

@@ -22,6 +22,7 @@ mod accepted;
 mod audit;
 mod context_cache;
 mod decline;
+mod failed_read;
 mod history_lock;
 mod inputs;
 mod jobs;

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use super::audit::AuditedSender;
 use super::decline::DeclineReason;
+use super::failed_read::FailedRead;
 use super::inputs::last_withdrawal;
 use super::ledger_withdrawals::LedgerWithdrawals;
 
@@ -116,9 +117,9 @@ impl RemoteSum {
     ///
     /// If the check fails, this tells the coordinator and never returns. The job then does nothing
     /// more until the session drops it, so no code ever sees a wrong total. The same happens, before
-    /// anything is uploaded, if the withdrawals have changed.
+    /// anything is uploaded, if the withdrawals have changed or a read has failed.
     async fn sum(&mut self, mine: Contribution) -> Contribution {
-        if let Err(reason) = self.check_withdrawals().await {
+        if let Err(reason) = FailedRead::of_job().check().and(self.check_withdrawals().await) {
             self.decline(reason);
             return std::future::pending().await;
         }

@@ -13,6 +13,7 @@ use cofit_regression::leave_out_separated;
 use cofit_transport::{Reservation, Sender};
 
 use super::{DeclineReason, GatewayState, VerifiedScan};
+use crate::gateway::failed_read::FailedRead;
 use crate::gateway::inputs::Inputs;
 use crate::gateway::worker_pool::SiteManifest;
 use crate::gateway::{kept_columns, kept_tables, withdrawn_scans};
@@ -21,6 +22,7 @@ use crate::gateway::{kept_columns, kept_tables, withdrawn_scans};
 pub(super) struct SiteData {
     pub manifest: Arc<SiteManifest>,
     pub inputs: Inputs,
+    pub failed_read: FailedRead,
     registered: Vec<String>,
     /// The dosages of the conditioning variants that have been fetched, with NaN for missing calls.
     dosages: BTreeMap<VariantIndex, Vec<f64>>,
@@ -58,7 +60,8 @@ impl SiteData {
 
     fn new(site: &GatewayState, inputs: Inputs, manifest: Arc<SiteManifest>) -> Self {
         let registered = site.charter().registered.clone();
-        Self { manifest, inputs, registered, dosages: BTreeMap::new() }
+        let failed_read = FailedRead::of_job();
+        Self { manifest, inputs, failed_read, registered, dosages: BTreeMap::new() }
     }
 
     /// Keeps a plan's `columns`, whose digest is `pinned`, and also the phenotypes if the scan may
@@ -130,7 +133,7 @@ impl SiteData {
         }
         let columns =
             cofit_phenotypes::columns(&self.inputs.table, self.people(), &recipe.model, left_out);
-        columns.map_err(|e| e.to_string())
+        columns.inspect_err(|error| self.failed_read.note(error)).map_err(|e| e.to_string())
     }
 
     /// Leaves the people whose case status the covariates predict exactly out of the result of
@@ -224,6 +227,7 @@ impl ColumnSource for SiteData {
         let (table, people) = (&self.inputs.table, self.people());
         let counts =
             cofit_phenotypes::count_left_out(table, people, &recipe.model, self.withdrawn());
+        let counts = counts.inspect_err(|error| self.failed_read.note(error));
         counts.into_iter().flatten().find(|it| it.0 == OF_ONE_CLASS).map_or(0, |it| it.1)
     }
 

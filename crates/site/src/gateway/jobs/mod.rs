@@ -39,6 +39,7 @@ use super::GatewayState;
 use super::audit::AuditedSender;
 use super::context_cache::{ContextCache, VerifiedFreeze, VerifiedPlan, VerifiedScan, take_up};
 use super::decline::DeclineReason;
+use super::failed_read::watch_reads;
 use super::rounds::RemoteSum;
 use crate::blocking::block_in_place_future;
 use crate::gateway::worker_pool::SiteManifest;
@@ -235,19 +236,13 @@ impl ResolvedJob {
                 let handle = &sum.handle();
                 let sender = &handle.sender;
                 let run = HistoryRun { site: &site, sender, handle, sites: &sites, job };
-                let record = block_in_place_future(run.run(scans, &mut sum)).await;
+                let record = block_in_place_future(watch_reads(run.run(scans, &mut sum))).await;
                 finish(&sum, record).await;
             }
             Self::Plan(scan, admission, earlier_plans) => {
-                let record = block_in_place_future(plan::make(
-                    &site,
-                    scan,
-                    admission.clone(),
-                    earlier_plans,
-                    sites,
-                    &mut sum,
-                ))
-                .await;
+                let plan =
+                    plan::make(&site, scan, admission.clone(), earlier_plans, sites, &mut sum);
+                let record = block_in_place_future(watch_reads(plan)).await;
                 if let Ok(Plan { verdict, .. }) = &record {
                     sum.sender.audit(&format!("verdict on {}: {verdict}", scan.request.id()));
                 }

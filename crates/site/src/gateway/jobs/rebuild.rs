@@ -11,6 +11,7 @@ use cofit_protocol::{Certified, Plan, ScanRequest, Signed};
 use super::carry_over;
 use super::columns::SiteData;
 use super::history::{HistoryJobResult, HistoryRun, Interruption, unusable};
+use crate::gateway::failed_read::FailedRead;
 
 /// Recomputes the history from this site's present files, and enters the `earlier` scans that
 /// release 0.1.0 admitted.
@@ -35,9 +36,11 @@ pub(super) async fn run(
         "rebuild {:.12} of the history, requested by {approver}",
         request.digest()
     ))?;
+    let failed_read = FailedRead::of_job();
     // The consent must hold both before and after the files are read, or they may be others.
-    let (delegates, present) =
-        (site.settings.delegates_consent, || site.settings.data_digest().ok());
+    let (delegates, present) = (site.settings.delegates_consent, || {
+        site.settings.data_digest().inspect_err(|error| failed_read.note(error)).ok()
+    });
     let consented = (!delegates).then(present).flatten().filter(|&data| site.consents_to(data));
     let mut data = SiteData::read(site, site.pool.manifest().await)?;
     // Only the scans that are carried over get new entries. The lock is taken after this round, once

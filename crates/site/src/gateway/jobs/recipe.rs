@@ -67,6 +67,9 @@ pub(super) async fn resolve(
     } else {
         cofit_phenotypes::resolve_model_again(table, name, samples, analysis, sum).await
     };
+    if let Err(ModelError::FailedRead(error)) = &model {
+        data.failed_read.note(error);
+    }
     if matches!(model, Err(ModelError::RareDoubtfulLabel(_)))
         && let Err(error) = table.check_own_labels(samples, analysis)
     {
