@@ -8,6 +8,7 @@ use super::walk::{Walk, WalkedEntry};
 use super::{ClaimSum, Extent, LedgerCopy, StoredEntry, note_damage};
 use crate::error::unless_damaged;
 use crate::record::BATCH;
+use crate::sqlite::{READ_FAILED, failed_read_count};
 use crate::{LedgerError, Result};
 
 /// The most damaged entries that a message lists.
@@ -28,6 +29,8 @@ pub struct CheckReport {
     /// Whether a body cannot be read at all, as when PostgreSQL's index of large values is damaged.
     pub(super) has_unreadable_bodies: bool,
     pub(super) structural_damage: Vec<String>,
+    /// Whether the disk failed a read, so that what seems damaged may be sound.
+    has_failed_reads: bool,
     /// A position that the sites have witnessed and the ledger lacks.
     pub missing_position: Option<LedgerPosition>,
 }
@@ -54,6 +57,10 @@ impl CheckReport {
         }
         problems.extend(self.structural_damage.iter().map(|what| describe_structural_damage(what)));
         problems.extend(self.missing_position.map(rolled_back));
+        if self.has_failed_reads && !problems.is_empty() {
+            let doubt = "so run the command again first, since what follows may not be true";
+            problems.insert(0, format!("{READ_FAILED}, {doubt}"));
+        }
         problems
     }
 
@@ -92,11 +99,12 @@ pub(super) fn rolled_back(missing: LedgerPosition) -> String {
 ///
 /// Fails only if the database cannot be reached. Damage is described in the report.
 pub async fn check(copy: &LedgerCopy) -> Result<CheckReport> {
-    let mut report = CheckReport::default();
+    let (mut report, failed_before) = (CheckReport::default(), failed_read_count());
     match fill(&mut report, copy).await {
         Err(LedgerError::Corrupt(damage)) => report.structural_damage.push(damage),
         result => result?,
     }
+    report.has_failed_reads = failed_read_count() != failed_before;
     Ok(report)
 }
 

@@ -1,6 +1,6 @@
 //! Opens the SQLite database, runs each request in one transaction, and detects replaced files.
 
-use cofit_core::LedgerPosition;
+use cofit_core::{Digest, LedgerPosition};
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io;
@@ -12,6 +12,7 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior, ffi};
 use serde::Serialize;
 
+use super::failed_reads::{self, PartialAnswers, READ_FAILED, failed_read_count};
 use super::pages::PAGE_BYTES;
 use super::{SqliteRequest, corrections, encode, queries, reads, wal};
 use crate::{LedgerError, Result};
@@ -29,6 +30,7 @@ const MAX_LOCK_ATTEMPTS: i32 = 10_000;
 pub(super) struct SqliteDatabase {
     directory: PathBuf,
     open: Option<(Connection, FileIdentities)>,
+    partial_answers: PartialAnswers,
 }
 
 /// The device and inode of the database, of its write-ahead log and of that log's index.
@@ -36,7 +38,7 @@ type FileIdentities = [Option<(u64, u64)>; 3];
 
 impl SqliteDatabase {
     pub(super) fn new(directory: PathBuf) -> Self {
-        Self { directory, open: None }
+        Self { directory, open: None, partial_answers: PartialAnswers::default() }
     }
 
     /// Runs a request if the ledger still contains `acknowledged`, and returns the encoded
@@ -46,10 +48,25 @@ impl SqliteDatabase {
         acknowledged: LedgerPosition,
         request: SqliteRequest,
     ) -> Vec<u8> {
-        let result = match request {
+        let read = (!request.writes()).then(|| Digest::of("cofit ledger request", &request));
+        let failed_before = failed_read_count();
+        failed_reads::forget_system_error();
+        let mut result = match request {
             SqliteRequest::Create => self.create().map(|()| encode_ok(())),
             request => self.transact(acknowledged, request),
         };
+        let has_failed = failed_read_count() != failed_before;
+        let is_believed = match (read, &result) {
+            (Some(read), Ok(answer)) if has_failed => self.partial_answers.has_lasted(read, answer),
+            (read, result) => {
+                read.inspect(|&read| self.partial_answers.forget(read));
+                !has_failed || !matches!(result, Err(LedgerError::Corrupt(_)))
+            }
+        };
+        if !is_believed {
+            let remedy = "if that lasts, see \"Damage\" in docs/ledger.md";
+            result = Err(LedgerError::Unavailable(format!("{READ_FAILED}; {remedy}")));
+        }
         result.unwrap_or_else(|mut error| {
             use LedgerError::*;
             if let DiskFull(reason) | Unavailable(reason) | Corrupt(reason) = &mut error {
@@ -62,16 +79,18 @@ impl SqliteDatabase {
         })
     }
 
-    fn files(&self) -> FileIdentities {
-        ["", "-wal", "-shm"].map(|suffix| {
-            let file =
-                fs::metadata(self.directory.join(format!("{DATABASE_FILE}{suffix}"))).ok()?;
-            Some((file.dev(), file.ino()))
-        })
+    fn files(&self) -> Result<FileIdentities> {
+        use io::ErrorKind::{NotADirectory, NotFound};
+        let identity =
+            |suffix| match fs::metadata(self.directory.join(format!("{DATABASE_FILE}{suffix}"))) {
+                Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(None),
+                file => file.map(|file| Some((file.dev(), file.ino()))),
+            };
+        Ok([identity("")?, identity("-wal")?, identity("-shm")?])
     }
 
     fn connection(&mut self) -> Result<&mut Connection> {
-        let files = self.files();
+        let files = self.files()?;
         if files[0].is_none() {
             return Err(LedgerError::Corrupt(format!("{DATABASE_FILE} has vanished; put it back")));
         }
@@ -80,7 +99,7 @@ impl SqliteDatabase {
             Some(open) => open,
             None => {
                 let connection = connect(&self.directory.join(DATABASE_FILE))?;
-                let [_, log, index] = self.files();
+                let [_, log, index] = self.files()?;
                 (connection, [files[0], log, index])
             }
         };
@@ -115,7 +134,8 @@ impl SqliteDatabase {
         if must_last {
             wal::seal(connection)?;
         }
-        if self.open.as_ref().is_none_or(|(_, opened)| *opened != self.files()) {
+        let files = self.files()?;
+        if self.open.as_ref().is_none_or(|(_, opened)| *opened != files) {
             return Err(LedgerError::Unavailable("its files were replaced during a call".into()));
         }
         if let Some((connection, _)) = self.open.as_ref().filter(|_| is_milestone) {
@@ -129,15 +149,15 @@ impl SqliteDatabase {
     /// renamed, so that `ledger.sqlite` is never incomplete.
     fn create(&mut self) -> Result<()> {
         let path = self.directory.join(DATABASE_FILE);
-        if !path.exists() {
+        if !path.try_exists()? {
             fs::create_dir_all(&self.directory)?;
             let directory = File::open(&self.directory)?;
             directory.lock()?;
-            if !path.exists() {
+            if !path.try_exists()? {
                 // The log may have the only copy of the newest entries. Even an empty one shows that
                 // the file is only away, and a new ledger's log would corrupt it when it came back.
                 let log = self.directory.join("ledger.sqlite-wal");
-                if log.exists() {
+                if log.try_exists()? {
                     return Err(LedgerError::Unavailable(format!(
                         "{} is missing, but its log is there; put the file back while no coordinator runs, or move {} away \
                          too if that file is lost",
@@ -173,7 +193,7 @@ impl SqliteDatabase {
 
 /// Fails if the database file is empty, as at the start of a copy. SQLite would delete its log.
 pub(super) fn require_contents(path: &Path) -> Result<()> {
-    if fs::metadata(path).is_ok_and(|file| file.len() == 0) {
+    if path.try_exists()? && fs::metadata(path)?.len() == 0 {
         let remedy = "put the whole file back, by copying it under another name and renaming it";
         return Err(LedgerError::Unavailable(format!("{} is empty; {remedy}", path.display())));
     }
@@ -267,17 +287,20 @@ impl From<rusqlite::Error> for LedgerError {
         let reason = error.to_string();
         // An error that is not SQLite's own means that a column does not hold what was written.
         let Some(failure) = error.sqlite_error() else { return Self::damaged(reason) };
+        // A failed read stays damage here, so that a backup can get round a bad sector.
+        let damaged = || match failed_reads::take_failed_read() {
+            true => Self::damaged(READ_FAILED),
+            false => Self::damaged(&reason),
+        };
         match failure.code {
             ErrorCode::ConstraintViolation if reason == "already published" => {
                 Self::AlreadyPublished
             }
             ErrorCode::DiskFull => Self::DiskFull(reason),
             _ if failure.extended_code == ffi::SQLITE_IOERR_SHMSIZE => Self::DiskFull(reason),
-            ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase | ErrorCode::TooBig => {
-                Self::damaged(reason)
-            }
+            ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase | ErrorCode::TooBig => damaged(),
             // The statements are fixed, so one that is invalid has met a damaged schema.
-            _ if failure.extended_code == ffi::SQLITE_ERROR => Self::damaged(reason),
+            _ if failure.extended_code == ffi::SQLITE_ERROR => damaged(),
             _ => Self::Unavailable(reason),
         }
     }

@@ -33,7 +33,7 @@ impl SqliteCopy {
     pub(crate) fn open(directory: &Path) -> Result<Self> {
         let file = |suffix| directory.join(format!("{DATABASE_FILE}{suffix}"));
         let (path, log) = (file(""), file("-wal"));
-        if !path.exists() {
+        if !path.try_exists()? {
             return Err(LedgerError::Absent(directory.display().to_string()));
         }
         super::database::require_contents(&path)?;
@@ -64,7 +64,7 @@ impl SqliteCopy {
         let uri = format!("file:{}", escaped.replace('?', "%3f").replace('#', "%23"));
         // SQLite would create the log and its index if they were missing. No process has the ledger
         // open then, so it is read without them, and without locks.
-        let connection = match (log.exists(), log_index.exists()) {
+        let connection = match (log.try_exists()?, log_index.try_exists()?) {
             (true, true) => Connection::open_with_flags(uri + index_access, flags)?,
             (true, false) => {
                 let connection = Connection::open_with_flags(uri + "?vfs=unix-none", flags)?;
@@ -104,6 +104,9 @@ impl SqliteCopy {
 pub(super) fn integrity_problems(db: &Connection) -> Result<Vec<String>> {
     let mut check = db.prepare("PRAGMA integrity_check(3)")?;
     let lines: Vec<String> = check.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?;
+    if lines != ["ok"] && super::failed_reads::take_failed_read() {
+        return Ok(vec![super::READ_FAILED.into()]);
+    }
     Ok(lines.into_iter().filter(|line| line != "ok").map(|line| line.replace('\n', " ")).collect())
 }
 

@@ -5,6 +5,7 @@
 
 mod corrections;
 mod database;
+mod failed_reads;
 mod helper;
 mod maintenance;
 mod pages;
@@ -28,6 +29,7 @@ use crate::{
     Result,
 };
 pub(crate) use corrections::{add_copies, correct, set_aside};
+pub(crate) use failed_reads::{READ_FAILED, failed_read_count};
 use helper::RequestQueue;
 pub use helper::run_helper_if_asked;
 pub(crate) use maintenance::SqliteCopy;

@@ -101,7 +101,7 @@ fn damaged_frame(path: &Path) -> io::Result<Option<u64>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         file => BufReader::new(file?),
     };
-    if log.read_exact(&mut header).is_err() {
+    if !read_whole(&mut log, &mut header)? {
         return Ok(None);
     }
     if header == [0; HEADER_BYTES] {
@@ -120,7 +120,7 @@ fn damaged_frame(path: &Path) -> io::Result<Option<u64>> {
     // A transaction writes each page once, so a repeated page shows that another has begun, even
     // if the damage has taken the frame that committed the first.
     let (mut pages, mut is_page_repeated) = (HashSet::new(), false);
-    while log.read_exact(&mut frame).is_ok() {
+    while read_whole(&mut log, &mut frame)? {
         number += 1;
         // Frames with other salts are left over from before the log was last restarted.
         let is_current = frame[8..16] == header[16..24];
@@ -141,6 +141,14 @@ fn damaged_frame(path: &Path) -> io::Result<Option<u64>> {
         }
     }
     Ok(None)
+}
+
+/// Fills `bytes`, and returns false if the log ends first.
+fn read_whole(log: &mut impl Read, bytes: &mut [u8]) -> io::Result<bool> {
+    match log.read_exact(bytes) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
+        read => read.map(|()| true),
+    }
 }
 
 /// Returns whether a frame's checksum follows from `previous`, which it replaces by its own.

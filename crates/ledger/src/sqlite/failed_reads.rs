@@ -1,0 +1,67 @@
+//! Tells a read that the disk failed from damage to what it holds.
+//!
+//! SQLite reports `EIO` from a read as a malformed database, and `sqlite3_system_errno` does not
+//! record it. The cause is still in the thread's `errno` when the call returns.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use cofit_core::Digest;
+use errno::{Errno, errno, set_errno};
+
+/// Describes a failed read, in words that follow the ledger's name.
+pub(crate) const READ_FAILED: &str = "its disk failed a read (Input/output error)";
+/// `EIO` and `ENXIO`, which SQLite takes for damage.
+const DISK_ERRORS: [Errno; 2] = [Errno(5), Errno(6)];
+/// How long the same parts must stay unreadable before they count as damaged. The value is a
+/// choice: it is well within the time for which a client keeps trying.
+const BAD_SECTOR_TIME: Duration = Duration::from_secs(10);
+/// How many requests with failed reads are remembered.
+const MAX_REMEMBERED_REQUESTS: usize = 1024;
+
+static FAILED_READS: AtomicU64 = AtomicU64::new(0);
+
+/// Returns how many of this process's SQLite errors a failed read has caused.
+pub(crate) fn failed_read_count() -> u64 {
+    FAILED_READS.load(Ordering::Relaxed)
+}
+
+/// Keeps an earlier failure on this thread from being taken for the cause of the next error.
+pub(super) fn forget_system_error() {
+    set_errno(Errno(0));
+}
+
+/// Returns whether a failed read caused the error that SQLite has just returned, and counts it.
+pub(super) fn take_failed_read() -> bool {
+    let has_failed = DISK_ERRORS.contains(&errno());
+    forget_system_error();
+    FAILED_READS.fetch_add(has_failed.into(), Ordering::Relaxed);
+    has_failed
+}
+
+/// The answers that were given without the parts that could not be read, and since when, by request.
+///
+/// While a whole disk fails there is no answer, and while it fails now and then the answers differ.
+#[derive(Default)]
+pub(super) struct PartialAnswers(HashMap<[u8; 32], (Digest, Instant)>);
+
+impl PartialAnswers {
+    /// Returns whether a request has had just this answer for so long that the cause is a bad sector.
+    pub(super) fn has_lasted(&mut self, request: Digest, answer: &[u8]) -> bool {
+        if self.0.len() > MAX_REMEMBERED_REQUESTS {
+            self.0.clear();
+        }
+        let now = (Digest::of_bytes("cofit partial answer", answer), Instant::now());
+        let first = self.0.entry(request.0).or_insert(now);
+        if first.0 != now.0 {
+            *first = now;
+        }
+        first.1.elapsed() >= BAD_SECTOR_TIME
+    }
+
+    /// Forgets a request that has had another outcome.
+    pub(super) fn forget(&mut self, request: Digest) {
+        self.0.remove(&request.0);
+    }
+}
