@@ -41,7 +41,7 @@ impl CoordinatorApi for Analyst {
 
     async fn ask(&mut self, request: Request) -> Result<Reply, Error> {
         let began = Instant::now();
-        self.failovers = 0;
+        (self.failovers, self.is_in_doubt) = (0, false);
         loop {
             let before = self.failovers;
             let answer = self.ask_once(&request).await;
@@ -151,10 +151,18 @@ impl Analyst {
                 self.link = Some(link);
                 return Ok(reply);
             }
-            Ok(Err(RequestError::Rejected(reason))) => return Err(Error::Rejected(reason)),
+            Ok(Err(RequestError::LedgerFault(reason))) if self.is_in_doubt => {
+                let doubt = "an earlier try of this request may have reached the ledger";
+                return Err(Error::InDoubt(format!("{doubt}, but now {reason}")));
+            }
+            Ok(Err(RequestError::Rejected(reason) | RequestError::LedgerFault(reason))) => {
+                return Err(Error::Rejected(reason));
+            }
+            Ok(Err(RequestError::Unconfirmed(reason))) => return Err(Error::InDoubt(reason)),
             Ok(Err(RequestError::Unavailable(reason))) => reason,
             Err(error) => error.to_string(),
         };
+        self.is_in_doubt |= request.has_effect();
         self.preferred += 1;
         self.failovers += 1;
         Err(Error::Unavailable(reason))

@@ -86,10 +86,12 @@ pub struct Analyst {
     preferred: usize,
     /// How often a coordinator has failed to answer the present request.
     failovers: usize,
+    /// Whether a try of the present request may have taken effect without an answer that says so.
+    is_in_doubt: bool,
 }
 
 /// The reason that a request failed. Every method that contacts a coordinator can return
-/// `Unavailable`, `Rejected` or `Untrusted`.
+/// `Unavailable`, `Rejected` or `Untrusted`, and one that changes something also `InDoubt`.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// No coordinator answered within [`Analyst::retry_timeout`]. A later retry may succeed.
@@ -98,6 +100,9 @@ pub enum Error {
     /// A coordinator rejected the request or the analyst, for the given reason.
     #[error("{0}")]
     Rejected(String),
+    /// The request has or may have taken effect, and a fault of the ledger prevents a confirmation.
+    #[error("{0}")]
+    InDoubt(String),
     /// The request needs a freeze, and the consortium has not made one.
     #[error(
         "the consortium has made no freeze under its present charter and this release of cofit; run `cofit freeze`"
@@ -176,6 +181,7 @@ impl Analyst {
             is_position_checked: false,
             preferred: 0,
             failovers: 0,
+            is_in_doubt: false,
             request_lifetime: None,
             retry_timeout: Duration::from_secs(60),
         }

@@ -19,7 +19,8 @@ use cofit_protocol::{
 };
 
 use crate::Coordinator;
-use crate::ledger_view::{LedgerEvent, LedgerStatus, RegisteredScan};
+use crate::ledger_view::{BEING_REREAD, LedgerEvent, LedgerStatus, RegisteredScan};
+use crate::recording::after_recording;
 use crate::request_key::event_key;
 use crate::request_limits::{SiteFault, SiteRequest};
 use crate::scan::{ProgressStats, SiteWait, WaitCause, duplicate_gateway_notice};
@@ -53,6 +54,7 @@ pub(crate) async fn answer(
         Request::Charter => return Ok(Reply::Charter(Box::new((*charter).clone()))),
         request => request,
     };
+    let has_effect = request.has_effect();
     let answer = async {
         handler.check_ledger_status()?;
         let view = &coordinator.view;
@@ -72,7 +74,12 @@ pub(crate) async fn answer(
     };
     let answer = answer.await;
     // The status is checked again, because serving the request may have revealed a rollback.
-    handler.check_ledger_status().and(answer)
+    match (handler.check_ledger_status(), answer) {
+        (Err(error), Ok(_)) if has_effect => Err(after_recording(error)),
+        (_, answer @ Err(RequestError::Unconfirmed(_))) => answer,
+        (Err(_), answer @ Err(RequestError::Unavailable(_))) if has_effect => answer,
+        (status, answer) => status.and(answer),
+    }
 }
 
 /// Serves requests on behalf of one authenticated analyst.
@@ -90,7 +97,10 @@ impl RequestHandler<'_> {
     fn check_ledger_status(&self) -> Result<(), RequestError> {
         match &*self.coordinator.view.status.borrow() {
             LedgerStatus::Verified => Ok(()),
-            LedgerStatus::Invalid(reason) => Err(rejected(reason)),
+            LedgerStatus::Invalid(reason) if reason == BEING_REREAD => {
+                Err(RequestError::Unavailable(reason.clone()))
+            }
+            LedgerStatus::Invalid(reason) => Err(RequestError::LedgerFault(reason.clone())),
             LedgerStatus::Unverified => Err(RequestError::Unavailable(format!(
                 "the coordinator {}",
                 self.coordinator.witnesses.obstacle()
@@ -193,10 +203,9 @@ impl RequestHandler<'_> {
 
     /// Appends entries to the ledger, and waits briefly for the sites to witness them.
     async fn record_entries(&self, entries: Vec<Entry>) -> Response {
-        let view = &self.coordinator.view;
         self.coordinator.record_charter().await.map_err(request_error)?;
-        let position = view.append(None, entries).await.map_err(request_error)?;
-        view.wait_until_witnessed(position.sequence).await.map_err(request_error)?;
+        self.coordinator.record_request(entries).await?;
+        self.coordinator.confirm_request().await?;
         Ok(Reply::Done)
     }
 
@@ -328,8 +337,7 @@ impl RequestHandler<'_> {
         request.labels.check().map_err(rejected)?;
         let request = request.clone();
         if let Some(earlier) = self.same_key(&request)? {
-            let sequence = view.head.borrow().sequence;
-            view.wait_until_witnessed(sequence).await.map_err(request_error)?;
+            self.coordinator.confirm_request().await?;
             return Ok(Reply::Submitted(earlier));
         } else if view.scan(&id).is_none() {
             self.check_memory_limit(signed.size_bytes())?;
@@ -342,8 +350,7 @@ impl RequestHandler<'_> {
             }
         }
         let id = self.record_submission(signed).await?;
-        let sequence = view.head.borrow().sequence;
-        view.wait_until_witnessed(sequence).await.map_err(request_error)?;
+        self.coordinator.confirm_request().await?;
         Ok(Reply::Submitted(id))
     }
 
@@ -367,8 +374,7 @@ impl RequestHandler<'_> {
             }
             let key = event_key(request, place).unwrap_or_else(|| format!("scan/{id}"));
             let entry = LedgerEvent::Submitted(signed.clone()).entry(Some(key));
-            view.append(None, vec![entry]).await.map_err(request_error)?;
-            view.catch_up().await.map_err(request_error)?;
+            self.coordinator.record_request(vec![entry]).await?;
             place += 1;
         }
         Err(RequestError::Unavailable(
@@ -482,6 +488,7 @@ impl RequestHandler<'_> {
         let mut notices = scan.notices.clone();
         notices.extend(note.counts.notices().into_iter().filter(|_| state.has_ended()));
         notices.extend(view.doubt("the scan's state and notices may be out of date"));
+        notices.extend(view.unread_notice().filter(|_| state != ScanState::Complete));
         let why_waiting = || {
             let causes = waits.iter().map(SiteWait::to_string);
             let causes: Vec<_> = self.lack_of_witnesses().into_iter().chain(causes).collect();
@@ -567,7 +574,7 @@ impl RequestHandler<'_> {
 pub(crate) fn request_error(error: LedgerError) -> RequestError {
     match error {
         LedgerError::DiskFull(_) | LedgerError::Corrupt(_) => {
-            RequestError::Rejected(error.to_string())
+            RequestError::LedgerFault(error.to_string())
         }
         _ => RequestError::Unavailable(error.to_string()),
     }

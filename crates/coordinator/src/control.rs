@@ -16,6 +16,7 @@ use cofit_transport::Sender;
 use crate::Coordinator;
 use crate::api::{rejected, request_error};
 use crate::ledger_view::{LedgerEvent, RegisteredScan, TerminalStatus};
+use crate::recording::unconfirmed;
 use crate::supervisor::lease_name;
 
 /// A site is shown no further cancel while this much is waiting to be sent to it.
@@ -44,17 +45,6 @@ impl ScanControls {
     }
 }
 
-/// Reports an error that came after the request was written, and so does not mean that it failed.
-fn unconfirmed(error: cofit_ledger::LedgerError) -> RequestError {
-    match request_error(error) {
-        RequestError::Rejected(why) => RequestError::Rejected(format!(
-            "the request is in the ledger, but could not be confirmed, so look at the scan's \
-             status: {why}"
-        )),
-        other => other,
-    }
-}
-
 /// Returns a digest of a request and its signer.
 fn identify(request: &Signed<ControlRequest>) -> Digest {
     Digest::of("cofit applied control", &(request.digest(), request.signer))
@@ -75,8 +65,7 @@ impl Coordinator {
             self.record_charter().await.map_err(request_error)?;
             let key = format!("control/{}/{number}", scan.id);
             let entry = LedgerEvent::SignedControl(Box::new(request.clone())).entry(Some(key));
-            view.append(None, vec![entry]).await.map_err(request_error)?;
-            view.catch_up().await.map_err(unconfirmed)?;
+            self.record_request(vec![entry]).await?;
             scan = view.scan(&scan.id).unwrap_or(scan);
         }
         if !scan.controls.has(&request) {

@@ -38,6 +38,9 @@ const WITNESS_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a failed write is reported although later ones succeed. Writes are retried more often.
 const WRITE_ERROR_MEMORY: Duration = Duration::from_secs(3);
 
+/// The reason of a [`LedgerStatus::Invalid`] that ends by itself, so that clients try again.
+pub(crate) const BEING_REREAD: &str = "the ledger has been repaired, and is being read again";
+
 /// A change to the [`ScanRegistry`]. The ledger stores variants by index, so add new ones only at
 /// the end.
 #[derive(Serialize, Deserialize)]
@@ -176,6 +179,8 @@ pub(crate) struct LedgerView {
     reading: tokio::sync::Mutex<()>,
     /// Why the last write failed, and when. Analysts see it in the status of a scan that makes no progress.
     write_error: Mutex<Option<(String, Instant)>>,
+    /// The newest entry that was in the ledger when a full disk last kept the view from catching up.
+    unread: Mutex<u64>,
 }
 
 impl LedgerView {
@@ -196,6 +201,7 @@ impl LedgerView {
             witnessed: watch::Sender::default(),
             reading: tokio::sync::Mutex::default(),
             write_error: Mutex::default(),
+            unread: Mutex::default(),
         }
     }
 
@@ -282,8 +288,18 @@ impl LedgerView {
         if witnessed > self.head.borrow().sequence {
             return Err(LedgerError::Unavailable(full.to_string()));
         }
+        let head = self.ledger.head().await?;
+        *lock(&self.unread) = head.sequence;
         self.witnessed.send_replace(witnessed);
         Ok(())
+    }
+
+    /// Returns a notice for a scan's status while a full disk keeps the view behind the ledger.
+    pub(crate) fn unread_notice(&self) -> Option<String> {
+        let notice = "the ledger's disk is full, so this status may lack a recent change, such as a \
+                      cancel, that takes effect once there is room";
+        let unread = *lock(&self.unread);
+        (unread > self.head.borrow().sequence).then(|| notice.into())
     }
 
     async fn read_new_events(&self, witnessed: u64) -> Result<(), LedgerError> {
@@ -376,6 +392,7 @@ impl LedgerView {
             self.head.send_replace(LedgerPosition::default());
             self.registry.send_replace(ScanRegistry::default());
             *lock(&self.recorded_charter) = RecordedCharter::default();
+            *lock(&self.unread) = 0;
             *lock(&self.damaged_event) = None;
             *lock(&self.skipped_event) = None;
             lock(&self.skipped_events).clear();
@@ -399,7 +416,7 @@ impl LedgerView {
     /// Marks the ledger as invalid if `error` says that it cannot be trusted, and returns `error`.
     pub(crate) fn invalidate_if_corrupt(&self, error: LedgerError) -> LedgerError {
         if matches!(error, LedgerError::Corrupt(_))
-            && !matches!(*self.status.borrow(), LedgerStatus::Invalid(_))
+            && !matches!(&*self.status.borrow(), LedgerStatus::Invalid(why) if why != BEING_REREAD)
         {
             let reason = format!(
                 "{error}. Nothing is served from it: put back the newest copy of the ledger or, \

@@ -44,6 +44,7 @@ mod lease;
 mod ledger_view;
 mod loss;
 mod queued_scans;
+mod recording;
 mod request_key;
 mod request_limits;
 mod scan;

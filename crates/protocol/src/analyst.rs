@@ -132,6 +132,43 @@ pub enum RequestError {
     /// The request was refused, and sending it again will not help until the cause is fixed.
     #[error("{0}")]
     Rejected(String),
+    /// The ledger is full or cannot be trusted, so this try had no effect. An earlier try that got no
+    /// answer may have had one.
+    #[error("{0}")]
+    LedgerFault(String),
+    /// The request has had an effect, which such a fault kept the coordinator from confirming.
+    #[error("{0}")]
+    Unconfirmed(String),
+}
+
+impl Request {
+    /// Returns whether the request changes what later requests see.
+    pub fn has_effect(&self) -> bool {
+        match self {
+            Self::Freeze(_)
+            | Self::Submit(_)
+            | Self::ScanControl(_)
+            | Self::Approve(..)
+            | Self::Rebuild(_)
+            | Self::AcceptLoss(_) => true,
+            // A part of a list is stored, but nothing uses it until a freeze names it.
+            Self::PutListPart(_)
+            | Self::Overview
+            | Self::Traits(_)
+            | Self::Status(_)
+            | Self::List
+            | Self::ControlNumber(_)
+            | Self::Snapshot(_)
+            | Self::Batches { .. }
+            | Self::Document(_)
+            | Self::WebLogin
+            | Self::Charter
+            | Self::Remembered(_)
+            | Self::WithKey(_)
+            | Self::Freezes
+            | Self::Variants(..) => false,
+        }
+    }
 }
 
 /// The state of the consortium, as one coordinator sees it.

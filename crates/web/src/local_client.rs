@@ -32,7 +32,10 @@ impl CoordinatorApi for LocalClient {
         // Spawn a task, so that a browser that disconnects cannot cancel a ledger call midway.
         match tokio::spawn(async move { coordinator.answer(&analyst, request).await }).await {
             Ok(Ok(reply)) => Ok(reply),
-            Ok(Err(RequestError::Rejected(reason))) => Err(Error::Rejected(reason)),
+            Ok(Err(RequestError::Rejected(reason) | RequestError::LedgerFault(reason))) => {
+                Err(Error::Rejected(reason))
+            }
+            Ok(Err(RequestError::Unconfirmed(reason))) => Err(Error::InDoubt(reason)),
             Ok(Err(RequestError::Unavailable(reason))) => Err(Error::Unavailable(reason)),
             Err(stopped) => Err(Error::Unavailable(stopped.to_string())),
         }

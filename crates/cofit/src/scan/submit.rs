@@ -179,7 +179,7 @@ async fn is_replaced(analyst: &mut Analyst, freeze: FreezeSummary) -> Result<boo
 /// Adds to a failed submission's error which scans exist all the same, and how to submit the others
 /// without running any twice.
 fn stopped(error: Error, accepted: &[(String, ScanId)], key: &str) -> anyhow::Error {
-    let is_in_doubt = matches!(error, Error::Unavailable(_));
+    let is_in_doubt = matches!(error, Error::Unavailable(_) | Error::InDoubt(_));
     if accepted.is_empty() && !is_in_doubt {
         return error.into();
     }

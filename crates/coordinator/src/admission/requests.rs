@@ -83,7 +83,15 @@ impl Coordinator {
         let HistoryOutcome::Rebuilt(report) = &output.record.outcome else {
             return Err(rejected("the sites did not rebuild their histories"));
         };
-        self.record(entries(&output, [AdmissionEvent::Rebuilt])).await?;
+        self.record(entries(&output, [AdmissionEvent::Rebuilt])).await.map_err(
+            |error| match error {
+                RequestError::LedgerFault(why) => RequestError::Unconfirmed(format!(
+                    "the sites may have rebuilt their histories, but the ledger has no record of \
+                     it, so run the command again once this is fixed: {why}"
+                )),
+                other => other,
+            },
+        )?;
         Ok(Reply::Rebuilt(report.clone()))
     }
 
@@ -100,7 +108,12 @@ impl Coordinator {
         let purpose = (SiteRequest::Freeze, request.digest());
         let output = self.run_for_client(purpose, &self.charter().site_set(), task).await?;
         match &output.record.outcome {
-            HistoryOutcome::Freeze(Ok(())) => self.record(entries(&output, [])).await,
+            // This is only the first step of a freeze, which has no effect without the others.
+            HistoryOutcome::Freeze(Ok(())) => {
+                let position = self.view.append(None, entries(&output, [])).await;
+                let sequence = position.map_err(request_error)?.sequence;
+                self.view.wait_until_witnessed(sequence).await.map_err(request_error)
+            }
             HistoryOutcome::Freeze(Err(reason)) => Err(rejected(reason)),
             _ => Err(rejected("the sites did not decide on the freeze")),
         }
@@ -144,8 +157,8 @@ impl Coordinator {
     }
 
     async fn record(&self, entries: Vec<Entry>) -> Result<(), RequestError> {
-        let position = self.view.append(None, entries).await.map_err(request_error)?;
-        self.view.wait_until_witnessed(position.sequence).await.map_err(request_error)
+        self.record_request(entries).await?;
+        self.confirm_request().await
     }
 }
 

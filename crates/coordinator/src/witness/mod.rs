@@ -28,7 +28,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use self::reports::CheckedReport;
-use crate::ledger_view::{LedgerEvent, LedgerStatus};
+use crate::ledger_view::{BEING_REREAD, LedgerEvent, LedgerStatus};
 use crate::loss::PossibleLoss;
 use crate::{Coordinator, lock};
 
@@ -103,10 +103,16 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
     let mut last_error = String::new();
     loop {
         if view.is_event_repaired().await {
-            view.status.send_replace(LedgerStatus::Invalid("it is being read again".into()));
+            view.status.send_replace(LedgerStatus::Invalid(BEING_REREAD.into()));
         }
         if matches!(*view.status.borrow(), LedgerStatus::Invalid(_)) {
-            while view.recover().await != Ok(true) {
+            loop {
+                // A lasting fault must replace a reason that tells clients to try again.
+                view.invalidate_if_corrupt(match view.recover().await {
+                    Ok(true) => break,
+                    Ok(false) => LedgerError::Corrupt("it was rolled back".into()),
+                    Err(error) => error,
+                });
                 sleep(RECOVERY_INTERVAL).await;
             }
             quorum.start_again();
