@@ -56,12 +56,20 @@ impl SqliteDatabase {
             request => self.transact(acknowledged, request),
         };
         let has_failed = failed_read_count() != failed_before;
-        let is_believed = match (read, &result) {
-            (Some(read), Ok(answer)) if has_failed => self.partial_answers.has_lasted(read, answer),
-            (read, result) => {
-                read.inspect(|&read| self.partial_answers.forget(read));
-                !has_failed || !matches!(result, Err(LedgerError::Corrupt(_)))
+        let is_doubtful = has_failed && matches!(result, Ok(_) | Err(LedgerError::Corrupt(_)));
+        let is_believed = match read {
+            // While not even the newest entry can be read, the whole disk may be failing.
+            Some(read)
+                if is_doubtful && self.transact(acknowledged, SqliteRequest::Head).is_ok() =>
+            {
+                self.partial_answers.has_lasted(read, &encode(&result))
             }
+            Some(read) => {
+                self.partial_answers.forget(read);
+                !is_doubtful
+            }
+            // A write that has committed must not be denied.
+            None => !is_doubtful || result.is_ok(),
         };
         if !is_believed {
             let remedy = "if that lasts, see \"Damage\" in docs/ledger.md";

@@ -17,6 +17,8 @@ const DISK_ERRORS: [Errno; 2] = [Errno(5), Errno(6)];
 /// How long the same parts must stay unreadable before they count as damaged. The value is a
 /// choice: it is well within the time for which a client keeps trying.
 const BAD_SECTOR_TIME: Duration = Duration::from_secs(10);
+/// How often in a row a request must also have met those parts.
+const MIN_BAD_SECTOR_TRIES: u32 = 5;
 /// How many requests with failed reads are remembered.
 const MAX_REMEMBERED_REQUESTS: usize = 1024;
 
@@ -40,28 +42,42 @@ pub(super) fn take_failed_read() -> bool {
     has_failed
 }
 
-/// The answers that were given without the parts that could not be read, and since when, by request.
+/// What requests were answered with while parts of the file could not be read.
 ///
-/// While a whole disk fails there is no answer, and while it fails now and then the answers differ.
+/// A bad sector gives a request the same answer every time, unlike a disk that fails now and then.
 #[derive(Default)]
-pub(super) struct PartialAnswers(HashMap<[u8; 32], (Digest, Instant)>);
+pub(super) struct PartialAnswers {
+    /// For each request, a digest of its answer, and since when and how often it has had that.
+    by_request: HashMap<[u8; 32], (Digest, Instant, u32)>,
+    /// When an answer was last put down to a bad sector.
+    last_bad_sector: Option<Instant>,
+}
 
 impl PartialAnswers {
     /// Returns whether a request has had just this answer for so long that the cause is a bad sector.
     pub(super) fn has_lasted(&mut self, request: Digest, answer: &[u8]) -> bool {
-        if self.0.len() > MAX_REMEMBERED_REQUESTS {
-            self.0.clear();
+        if self.by_request.len() > MAX_REMEMBERED_REQUESTS {
+            self.by_request.clear();
         }
-        let now = (Digest::of_bytes("cofit partial answer", answer), Instant::now());
-        let first = self.0.entry(request.0).or_insert(now);
-        if first.0 != now.0 {
-            *first = now;
+        let new = (Digest::of_bytes("cofit partial answer", answer), Instant::now(), 0);
+        let known = self.by_request.entry(request.0).or_insert(new);
+        if known.0 != new.0 {
+            *known = new;
         }
-        first.1.elapsed() >= BAD_SECTOR_TIME
+        let (_, since, tries) = known;
+        *tries = tries.saturating_add(1);
+        // One command can meet a sector in many requests, and must not wait anew for each.
+        let is_known = self.last_bad_sector.is_some_and(|at| at.elapsed() < BAD_SECTOR_TIME);
+        let has_lasted =
+            *tries >= MIN_BAD_SECTOR_TRIES && (is_known || since.elapsed() >= BAD_SECTOR_TIME);
+        if has_lasted {
+            self.last_bad_sector = Some(Instant::now());
+        }
+        has_lasted
     }
 
     /// Forgets a request that has had another outcome.
     pub(super) fn forget(&mut self, request: Digest) {
-        self.0.remove(&request.0);
+        self.by_request.remove(&request.0);
     }
 }
