@@ -5,7 +5,7 @@
 // size of the file FAILING_DISK.calls. CALL is one of these:
 //
 //   read, stat   calls FIRST to LAST fail with EIO
-//   bytes        reads that start at offsets FIRST to LAST fail with EIO
+//   bytes        reads that start at offsets FIRST to LAST fail with EIO, if the path ends in NAME
 //   sync         each fsync takes FIRST milliseconds longer
 //   hang         a write whose bytes contain NAME never returns
 
@@ -47,8 +47,9 @@ static int applies(const char *call, int fd, const char *path, long offset) {
     snprintf(link, sizeof link, "/proc/self/fd/%d", fd);
     if (!path && readlink(link, target, sizeof target - 1) < 0) return 0;
     if (!strstr(path ? path : target, name)) return 0;
-    if (!strcmp(wanted, "bytes"))
-        return first <= offset && offset <= last && count_call() >= 0;
+    if (!strcmp(wanted, "bytes") && !path)
+        return !strcmp(target + strlen(target) - strlen(name), name) && first <= offset &&
+               offset <= last && count_call() >= 0;
     if (strcmp(wanted, call)) return 0;
     long number = count_call();
     if (!strcmp(call, "sync")) return usleep(first * 1000), 0;
