@@ -240,7 +240,11 @@ impl CopyReader for PostgresCopy {
                 "too few of the replicas in `synchronous_standby_names` are connected, so nothing \
                  can be written; start them",
             ),
-            (self.is_primary, "no host is the primary, so nothing can be written; promote one"),
+            (
+                self.is_primary,
+                "no host is the primary, so nothing can be written; start every member that is \
+                 down, and never promote a replica by hand, since it may lack commits",
+            ),
         ];
         Ok(settings
             .into_iter()
