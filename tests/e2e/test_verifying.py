@@ -218,6 +218,13 @@ def test_a_true_file_verifies_after_a_wider_scan_of_its_model(study, tmp_path):
     assert f"1 of scan {scan} were removed" in cluster.run("verify", trial, check=False).stderr
 
 
+def test_a_file_that_is_cut_after_its_header_matches_no_scan(study, tmp_path):
+    cut = tmp_path / "cut.tsv"
+    cut.write_text(study.tsv.read_text().splitlines(True)[0])
+    done = study.cluster.run("verify", cut, check=False)
+    assert done.returncode == 1 and "has no rows" in done.stderr
+
+
 def test_an_early_ssf_export_verifies_online_although_it_leaves_out_some_alleles(tmp_path):
     data = synth(tmp_path / "data", sites=3, people=900, variants=40_000, format="bed")
     listed = [line.split("\t") for line in (data / "variants.tsv").read_text().splitlines()]

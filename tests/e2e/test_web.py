@@ -184,6 +184,15 @@ def download(address, secret, scan_id):
     return gzip.decompress(body)
 
 
+def test_a_scan_that_never_ran_has_no_download(cluster):
+    scan = cluster.submit("--pheno", "misspelt")
+    assert cluster.outcome(scan)["state"] == "failed"
+    address, secret = sign_in(cluster)
+    for file in ("results.tsv.gz", "report.html"):
+        ticket = fetch(f"{address}/api/ticket", secret, "POST")[1].decode()
+        assert fetch(f"{address}/download/{scan}/{file}?ticket={ticket}")[0] == 404
+
+
 def test_refused_rows_show_until_the_scan_is_resumed(browser, cluster):
     gateway = cluster.node(role="gateway", site="site02")["pid"]
     os.kill(gateway, signal.SIGSTOP)

@@ -159,6 +159,7 @@ async fn against_ledger(
 ) -> Result<()> {
     let mut analyst = profile.analyst()?;
     let named = args.scan.or_else(|| Some(read_provenance(&args.file)?.scan));
+    let is_named = named.is_some();
     let candidates: Vec<ScanId> = match named {
         Some(scan) => vec![crate::scan::full_id(&mut analyst, &scan).await?],
         None => analyst.list().await?.into_iter().rev().map(|status| status.id).collect(),
@@ -179,6 +180,11 @@ async fn against_ledger(
         };
         match compare(&results, &args.file) {
             Ok(checked) => {
+                ensure!(
+                    is_named || checked.rows + checked.refused > 0,
+                    "{} has no rows, so nothing shows which scan it is from; export it again",
+                    args.file.display()
+                );
                 let mixture = results.provenance.mixture().map(String::from);
                 if checked.lacking == 0 || args.filtered {
                     return print_match(&id, checked, mixture, output);

@@ -304,6 +304,23 @@ pub struct ScanStatus {
     pub seconds_left: Option<u64>,
 }
 
+impl ScanStatus {
+    /// Says why the scan must not be exported, if it has no rows and is not about to get any. An empty
+    /// file or report could be taken for a scan that found nothing.
+    pub fn why_not_exportable(&self) -> Option<String> {
+        let Self { id, state, published, refused, variants, reason, .. } = self;
+        if *variants == 0 {
+            return Some(format!("scan {id} is a dry run, so it has no results"));
+        }
+        let has_rows =
+            published + refused > 0 || matches!(state, ScanState::Queued | ScanState::Running);
+        let reason = reason.as_ref().map_or_else(String::new, |reason| format!(": {reason}"));
+        (!has_rows).then(|| {
+            format!("scan {id} never ran, so it has no results; its state is {state}{reason}")
+        })
+    }
+}
+
 /// A consistent view of a scan at one ledger position, from which an export is made.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Snapshot {

@@ -82,6 +82,9 @@ async fn wait_for_rows(
     mut client: LocalClient,
 ) -> Result<OwnedRwLockReadGuard<ReplicaContents>, HttpError> {
     let status = client.status(&id).await?;
+    if let Some(why) = status.why_not_exportable() {
+        return Err(HttpError::not_found(why));
+    }
     loop {
         let replica = state.cache.get_or_load(id.clone(), client.clone()).await?;
         if let Some(contents) = replica.contents.get() {

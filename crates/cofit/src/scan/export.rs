@@ -8,7 +8,7 @@ use anyhow::{Result, bail, ensure};
 use cofit_client::Analyst;
 use cofit_core::RowCounts;
 use cofit_protocol::ScanId;
-use cofit_protocol::analyst::{ScanState, ScanStatus};
+use cofit_protocol::analyst::ScanState;
 use cofit_report::{Format, Report, Results, safe_destination, write_export};
 use serde_json::json;
 
@@ -57,17 +57,9 @@ fn extension(path: &Path) -> &str {
     path.extension().and_then(|extension| extension.to_str()).unwrap_or_default()
 }
 
-/// Fails if the scan has no rows and is not about to get any, because an empty file or report could
-/// be taken for a scan that found nothing.
+/// Fails if the scan has no rows and is not about to get any.
 async fn require_rows(analyst: &mut Analyst, id: &ScanId) -> Result<()> {
-    let ScanStatus { state, published, refused, variants, reason, .. } = analyst.status(id).await?;
-    ensure!(variants > 0, "scan {id} is a dry run, so it has no results");
-    ensure!(
-        published + refused > 0 || matches!(state, ScanState::Queued | ScanState::Running),
-        "scan {id} never ran, so it has no results; its state is {state}{}",
-        reason.map_or_else(String::new, |reason| format!(": {reason}"))
-    );
-    Ok(())
+    analyst.status(id).await?.why_not_exportable().map_or(Ok(()), |why| Err(anyhow::anyhow!(why)))
 }
 
 /// Prints the scan's notices, and one more if it is not complete, because missing rows are easy to
