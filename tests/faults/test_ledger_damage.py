@@ -9,6 +9,9 @@ import pytest
 from e2e.browser import fetch, sign_in
 from e2e.cluster import Cluster, cofit, paused, processes_under, synth, until
 from e2e.ports import free_port
+from e2e.settings import amend
+from operating.support import restart
+from operating.test_charter import is_accepted, new_analyst
 
 from .plain_postgres import Server
 
@@ -367,3 +370,33 @@ def test_a_missing_document_is_called_damage(study, tmp_path):
         assert db.execute("DELETE FROM entries WHERE name LIKE 'freeze/%'").rowcount
     study.start()
     assert "ledger repair" in failure(study.export(study.newer, tmp_path / "newer.tsv"))
+
+
+def test_a_damaged_edition_of_the_charter_lets_no_revoked_analyst_read(tmp_path):
+    """The coordinator returns with an old charter file, and no site has accepted the revocation."""
+    data = synth(tmp_path / "data", sites=3, people=900, variants=30)
+    with Cluster(data, tmp_path / "state", policy="none") as cluster:
+        url, file = cluster.state / "ledger", cluster.state / "charter.toml"
+        cluster.wait(scan := cluster.submit("--pheno", "height"))
+        ben = new_analyst(cluster, "ben", file)
+        until(lambda: is_accepted(ben), "the new analyst to be accepted")
+        stop_coordinator(cluster)
+        own = shutil.copy(file, tmp_path / "own.toml")
+        amend(cluster.config(COORDINATOR), charter=own)
+        for site in ["site01", "site02", "site03"]:
+            amend(cluster.config(f"{site}-gateway"), accept_approved_amendments=False)
+            restart(cluster, f"{site}-gateway")
+        cofit("charter", "remove", own, "--analyst", "ben")
+        cluster.start(COORDINATOR)
+        cluster.wait(cluster.submit("--pheno", "height"))
+        stop_coordinator(cluster)
+        ledger(url, "backup", tmp_path / "backup")
+        entry = damage(url, "name = 'charter/2'", mask=255)
+        amend(cluster.config(COORDINATOR), charter=shutil.copy(file, tmp_path / "old.toml"))
+        cluster.start(COORDINATOR)
+
+        export = ("scan", "results", scan, "--out", tmp_path / "rows.tsv")
+        assert entry in failure(cofit(*export, "--profile", ben, check=False))
+        ledger(url, "repair", tmp_path / "backup")
+        until(lambda: is_accepted(cluster.profile), "the repaired ledger to be read")
+        assert not is_accepted(ben)

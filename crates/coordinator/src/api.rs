@@ -70,6 +70,17 @@ pub(crate) async fn answer(
             _ => view.catch_up().await,
         };
         view.tolerate_full_disk(read).await.map_err(request_error)?;
+        if let Some(doubt) = view.doubt_of_charter(&coordinator.charter()) {
+            return Err(rejected(doubt));
+        }
+        if let Request::Freeze(_)
+        | Request::Traits(_)
+        | Request::ScanControl(_)
+        | Request::Approve(..)
+        | Request::Rebuild(_) = request
+        {
+            view.require_every_event().map_err(request_error)?;
+        }
         handler.serve(request).await
     };
     let answer = answer.await;

@@ -26,6 +26,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 pub(crate) struct RecordedCharter {
     editions: Vec<String>,
     endorsements: BTreeMap<(u32, PublicKey), Endorsement>,
+    /// The highest index of an edition that any event names, even if that edition was skipped.
+    pub newest_named: usize,
 }
 
 impl RecordedCharter {
@@ -43,6 +45,11 @@ impl RecordedCharter {
     ) -> Result<(), String> {
         let before = (self.editions.len(), self.endorsements.len());
         for (_, event) in events {
+            if let LedgerEvent::CharterEdition(edition, _)
+            | LedgerEvent::CharterEndorsed(Endorsement { edition, .. }) = event
+            {
+                self.newest_named = self.newest_named.max(*edition as usize);
+            }
             match event {
                 LedgerEvent::CharterEdition(index, text)
                     if *index == self.editions.len() as u32 =>

@@ -46,6 +46,24 @@ impl LedgerView {
         self.ledger.events(sequence - 1, sequence).await.is_ok()
     }
 
+    /// Returns whether the registry lacks no event. The answer holds for a registry that was
+    /// borrowed before the call.
+    pub(crate) fn has_every_event(&self) -> bool {
+        lock(&self.skipped_event).is_none()
+    }
+
+    /// Fails if an event was skipped. It guards the requests that would have the sites act, or be
+    /// confirmed, on a registry that may be wrong.
+    pub(crate) fn require_every_event(&self) -> Result<(), LedgerError> {
+        lock(&self.skipped_event).map_or(Ok(()), |sequence| Err(damaged_event(sequence)))
+    }
+
+    /// Says why `charter` may lack a revocation, if the ledger has a later edition that is unreadable.
+    pub(crate) fn doubt_of_charter(&self, charter: &CharterChain) -> Option<String> {
+        let is_behind = lock(&self.recorded_charter).newest_named >= charter.editions().len();
+        self.doubt("the coordinator lacks the newest edition of the charter").filter(|_| is_behind)
+    }
+
     /// Says that `what` may be wrong, if an event was skipped.
     pub(crate) fn doubt(&self, what: &str) -> Option<String> {
         let sequence = (*lock(&self.skipped_event))?;

@@ -81,7 +81,12 @@ impl Coordinator {
                 let registry = changes.borrow_and_update();
                 let parts = || registry.withdrawals_of(site, &label);
                 let is_verified = *status.borrow_and_update() == LedgerStatus::Verified;
-                if is_verified && shown_parts.as_ref().is_none_or(|shown| parts().ne(shown)) {
+                // A site takes the first parts that it is shown for the whole copy.
+                let is_whole = self.view.has_every_event();
+                if is_verified
+                    && is_whole
+                    && shown_parts.as_ref().is_none_or(|shown| parts().ne(shown))
+                {
                     link.send(&ToSite::Withdrawals(
                         shown_parts.insert(parts().cloned().collect()).clone(),
                     ));
@@ -90,7 +95,9 @@ impl Coordinator {
                 for scan in registry.scans.values() {
                     // A scan that is resumed can end again.
                     let end = (scan.id.clone(), scan.controls.next_number());
+                    let may_be_resumed = !is_whole && scan.state() == ScanState::Cancelled;
                     if scan.needs_no_columns()
+                        && !may_be_resumed
                         && scan.request.body.sites.contains(site)
                         && shown_ends.insert(end)
                     {
@@ -115,7 +122,8 @@ impl Coordinator {
             let mut unshown = Vec::new();
             for scan in registry.borrow_and_update().scans.values() {
                 let all = &scan.admission.signed_approvals;
-                if !all.is_empty() {
+                // A repair would insert a skipped approval among those that are counted as shown.
+                if !all.is_empty() && self.view.has_every_event() {
                     let before = shown.insert(scan.id.clone(), all.len()).unwrap_or(0);
                     unshown.extend(all.iter().skip(before).cloned());
                 }

@@ -50,6 +50,7 @@ impl Coordinator {
     /// Has the approved scans that wait for a site's consent checked again.
     pub(crate) async fn note_consent(&self) -> Response {
         self.view.catch_up().await.map_err(request_error)?;
+        self.view.require_every_event().map_err(request_error)?;
         let is_needed =
             self.view.registry.borrow().scans.values().any(|scan| {
                 scan.admission.approval.is_some() && scan.state() != ScanState::Cancelled
