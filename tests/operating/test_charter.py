@@ -277,3 +277,17 @@ def test_a_site_with_variants_of_its_own_joins_a_stopped_cluster(tmp_path):
         cluster.wait(held)
         after = cluster.results(held)
         assert len(rows(after)) > len(rows(before)) and "late," in after.read_text()
+
+
+def test_a_revocation_through_a_link_reaches_the_coordinator(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=900, variants=30)
+    with Cluster(data, tmp_path / "state", NO_ADMISSION, workers=1) as cluster:
+        file, link = cluster.state / "charter.toml", tmp_path / "link.toml"
+        ben = new_analyst(cluster, "ben", file)
+        until(lambda: is_accepted(ben), "the new analyst to be accepted")
+        link.symlink_to(file)
+        file.chmod(0o660)
+        charter("revoke", link, cofit("key", "show", settings_of(ben)["key"]).stdout.strip())
+        assert link.is_symlink() and file.stat().st_mode & 0o777 == 0o660
+        assert "fail" not in doctor(cluster.config(COORDINATOR))["charter"]
+        assert not is_accepted(ben)

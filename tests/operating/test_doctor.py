@@ -191,3 +191,22 @@ def test_a_worker_with_another_sites_store(cluster, examine):
 def test_a_pid_file_can_be_used_in_a_path(cluster):
     script = 'test -d "/proc/$(cat "$0")"'
     subprocess.run(["sh", "-c", script, cluster.state / "run" / f"{GATEWAY}.pid"], check=True)
+
+
+def test_an_edition_that_the_running_coordinator_has_not_taken(cluster, examine, tmp_path):
+    file = shutil.copy(cluster.state / "charter.toml", tmp_path / "charter.toml")
+    key = cofit("key", "new", tmp_path / "ben.key").stdout.strip()
+    cofit("charter", "add", file, "--analyst", f"ben,{key}")
+    assert "has not taken this edition" in examine(COORDINATOR, charter=file)["charter"]
+
+
+def test_a_folder_of_consents_that_the_gateway_cannot_write(cluster, tmp_path):
+    # Root can write anywhere unless it gives up that right.
+    as_user = ["setpriv", "--bounding-set=-dac_override"] if os.geteuid() == 0 else []
+    (tmp_path / "history/consent").mkdir(0o555, parents=True)
+    if subprocess.run([*as_user, "test", "!", "-w", tmp_path / "history/consent"]).returncode:
+        pytest.skip("root may not give up its right to write anywhere here")
+    config = Path(shutil.copy(cluster.config(GATEWAY), tmp_path))
+    amend(config, history_dir=tmp_path / "history")
+    done = subprocess.run([*as_user, COFIT, "doctor", config], capture_output=True, text=True)
+    assert done.returncode and f"chown -R USER {tmp_path}/history/consent" in done.stdout

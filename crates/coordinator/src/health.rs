@@ -56,6 +56,7 @@ impl Coordinator {
             sites_on_another_branch: shown.clone().filter(has_diverged).cloned().collect(),
             reported_genotypes: ready_site
                 .and_then(|site| Some(self.stopped_scans.borrow().get(site)?.genotypes)),
+            editions: charter.editions().iter().map(|edition| edition.digest).collect(),
             frozen_genotypes: None,
             freeze_error: None,
             clock: SystemTime::now(),

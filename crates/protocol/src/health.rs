@@ -31,4 +31,6 @@ pub struct HealthReport {
     pub ledger_error: Option<String>,
     /// Whether that error means that the ledger is damaged or was rolled back.
     pub is_ledger_invalid: bool,
+    /// The fingerprint of each edition of the charter that the coordinator uses, oldest first.
+    pub editions: Vec<Digest>,
 }

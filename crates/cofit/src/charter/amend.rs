@@ -1,6 +1,6 @@
 //! Amends a charter by adding an edition, in which members, keys, groups or rules have changed.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use cofit_core::{SiteName, SiteSet};
@@ -149,7 +149,17 @@ impl AmendOptions {
     /// Adds the endorsements that a coordinator has kept beside the file, so that whoever is sent
     /// the new edition knows which keys have retired. Fails if the file has fallen behind.
     fn with_latest_endorsements(&self, on_disk: &CharterChain) -> Result<CharterChain> {
-        let Some(latest) = file::latest(&self.file) else { return Ok(on_disk.clone()) };
+        // A coordinator may know the file by the name of a link, or by that of its target.
+        let on_disk = self.with_endorsements_beside(&self.file, on_disk)?;
+        self.with_endorsements_beside(&cofit_core::durable::follow_links(&self.file)?, &on_disk)
+    }
+
+    fn with_endorsements_beside(
+        &self,
+        name: &Path,
+        on_disk: &CharterChain,
+    ) -> Result<CharterChain> {
+        let Some(latest) = file::latest(name) else { return Ok(on_disk.clone()) };
         ensure!(
             !latest.extends(on_disk),
             "{} is an old copy, at edition {}, and {} has edition {}; start the coordinator, which \
@@ -157,7 +167,7 @@ impl AmendOptions {
              editions any more, delete the second file",
             self.file.display(),
             on_disk.editions().len(),
-            file::latest_path(&self.file).display(),
+            file::latest_path(name).display(),
             latest.editions().len()
         );
         Ok(on_disk.with_endorsements_of(&latest))

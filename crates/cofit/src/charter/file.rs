@@ -20,12 +20,14 @@ const MAX_UPDATE_WAIT: Duration = Duration::from_secs(60);
 /// The same for [`remember`], which the next command or change repeats.
 const MAX_REMEMBER_WAIT: Duration = Duration::from_secs(5);
 
-/// Waits until no other process is changing a file in the folder of `path`. Several nodes and
-/// commands may share a charter, and none may overwrite a change that it has not read.
+/// Waits until no other process is changing a file in the folder of `path`, or of its target if it is
+/// a link. Several nodes and commands may share a charter, and none may overwrite a change that it
+/// has not read.
 ///
 /// The wait has a `limit`, since `flock FOLDER cofit` holds this lock until the command has ended.
 fn lock(path: &Path, limit: Duration) -> Result<Option<File>> {
-    let (name, began) = (durable::folder_of(path), Instant::now());
+    let target = durable::follow_links(path).unwrap_or_else(|_| path.into());
+    let (name, began) = (durable::folder_of(&target), Instant::now());
     let Ok(folder) = File::open(name) else { return Ok(None) };
     while matches!(folder.try_lock(), Err(TryLockError::WouldBlock)) {
         ensure!(

@@ -7,6 +7,7 @@ pub(crate) mod policy;
 mod review;
 pub(crate) mod watch;
 
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -117,6 +118,9 @@ pub(crate) fn run_key(command: KeyCommand, output: &Printer) -> Result<()> {
         KeyCommand::Rotate { old, new } => {
             let identity = Identity::load(&old)?.rotated();
             identity.save(&new)?;
+            // The node must be able to read a key that root has rotated for it.
+            let owner = std::fs::metadata(&old)?.uid();
+            std::os::unix::fs::lchown(&new, Some(owner), None).ok();
             identity
         }
     };

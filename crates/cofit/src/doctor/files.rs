@@ -1,7 +1,7 @@
 //! The doctor's checks of key files, directories, free disk space and the ledger.
 
 use std::fs::File;
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::Duration;
@@ -69,6 +69,34 @@ pub(crate) fn writable(
             findings.warn(setting, finding, remedy)
         }
         _ => findings.ok(setting, finding),
+    }
+}
+
+/// Checks the folders of a gateway's `directory` in which an operator's commands also write, since
+/// another user may have run those. It reports only what fails.
+pub(crate) fn shared_with_commands(
+    setting: &'static str,
+    directory: &Path,
+    findings: &mut Findings,
+) {
+    for folder in ["consent", "inputs"].map(|name| directory.join(name)) {
+        let remedy =
+            format!("make the user who runs cofit its owner: chown -R USER {}", folder.display());
+        let try_out = || {
+            for entry in folder.read_dir()? {
+                match File::open(entry?.path()) {
+                    Err(error) if error.kind() == ErrorKind::PermissionDenied => return Err(error),
+                    _ => {}
+                }
+            }
+            tempfile::tempfile_in(&folder).map(drop)
+        };
+        if try_out().is_err_and(|error| error.kind() == ErrorKind::PermissionDenied)
+            && folder.exists()
+        {
+            let problem = format!("this user cannot read and write all of {}", folder.display());
+            findings.fail(setting, problem, remedy);
+        }
     }
 }
 

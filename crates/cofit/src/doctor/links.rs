@@ -19,6 +19,10 @@ use super::{CharterMember, Findings};
 /// The clock difference above which the doctor warns. No result depends on a clock, but requests
 /// expire by it, and audit logs from different machines are compared by their timestamps.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(5);
+/// How often, and at which interval, a coordinator is asked whether it has taken its charter file.
+/// It reads that file five times a second.
+const MAX_EDITION_TRIES: usize = 10;
+const EDITION_RETRY_PAUSE: Duration = Duration::from_millis(500);
 
 /// A node to connect to.
 struct DialTarget<'a> {
@@ -150,7 +154,7 @@ pub(crate) async fn coordinators(
 
 /// Fetches one coordinator's health report, and records what it says.
 async fn check_coordinator(
-    CharterMember { charter, identity }: &CharterMember,
+    member @ CharterMember { charter, identity }: &CharterMember,
     coordinator @ Coordinator { name, address, .. }: &Coordinator,
     findings: &mut Findings,
 ) -> Option<HealthReport> {
@@ -181,7 +185,34 @@ async fn check_coordinator(
     }
     report.sites.iter().for_each(|health| site(name, health, findings));
     branches(name, &report, charter.user_of(&identity.public()), findings);
+    let is_own = charter.user_of(&identity.public()) == Some(("coordinator", name.as_str()));
+    if is_own && !report.editions.contains(&charter.fingerprint()) {
+        require_edition(member, &peer, findings).await;
+    }
     Some(report)
+}
+
+/// Fails unless a running coordinator soon uses the edition in its own charter file.
+async fn require_edition(
+    CharterMember { charter, identity }: &CharterMember,
+    peer: &DialTarget<'_>,
+    findings: &mut Findings,
+) -> Option<()> {
+    for _ in 0..MAX_EDITION_TRIES {
+        tokio::time::sleep(EDITION_RETRY_PAUSE).await;
+        let mut link = peer.dial(identity, findings).await?;
+        let report: HealthReport =
+            peer.require_handshake(request_health(&mut link, charter.root()).await, findings)?;
+        if report.editions.contains(&charter.fingerprint()) {
+            return Some(());
+        }
+    }
+    findings.fail(
+        "charter",
+        "the running coordinator has not taken this edition, so its revocations have no effect",
+        "let the coordinator's user read the file, and see the coordinator's log",
+    );
+    None
 }
 
 /// Names the sites that have accepted another branch of the charter. A coordinator fails once they

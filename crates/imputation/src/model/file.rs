@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use cofit_core::durable::{folder_of, is_stream};
+use cofit_core::durable::{folder_of, follow_links, is_stream, keep_access};
 use cofit_genotypes::{Variant, VariantList, VariantListBuilder};
 use tempfile::{NamedTempFile, TempPath};
 
@@ -184,6 +184,7 @@ impl ModelWriter {
         if is_stream(path) {
             return Err(Error::input(path, "is not a regular file; give the model another name"));
         }
+        let path = &follow_links(path).map_err(Error::io(path))?;
         // The name is fixed, so that repeated crashes leave at most one temporary file.
         let name = TempPath::try_from_path(format!("{}.partial", path.display()))
             .map_err(Error::io(path))?;
@@ -213,6 +214,7 @@ impl ModelWriter {
         let publish = || -> io::Result<()> {
             partial.write_all(&bytes)?;
             partial.write_all(&(bytes.len() as u64).to_le_bytes())?;
+            keep_access(partial.as_file(), &path);
             partial.as_file().sync_all()?;
             partial.persist(&path)?;
             File::open(folder_of(&path))?.sync_all()

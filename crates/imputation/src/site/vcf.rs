@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use cofit_core::durable::{folder_of, is_stream};
+use cofit_core::durable::{folder_of, follow_links, is_stream, keep_access};
 use cofit_genotypes::ImputationOrigin;
 use rayon::prelude::*;
 
@@ -29,9 +29,11 @@ pub fn impute_into_vcf(model: &Model, array: &ArrayGenotypes, out: &Path) -> Res
     if is_stream(out) {
         return write(model, array, out);
     }
+    let out = &follow_links(out).map_err(Error::io(out))?;
     let partial = PathBuf::from(format!("{}.partial", out.display()));
     let written = write(model, array, &partial).and_then(|variants| {
-        let synced = File::open(&partial).and_then(|file| file.sync_all());
+        let synced = File::open(&partial).inspect(|file| keep_access(file, out));
+        let synced = synced.and_then(|file| file.sync_all());
         let renamed = synced.and_then(|()| fs::rename(&partial, out));
         renamed.and_then(|()| File::open(folder_of(out))?.sync_all()).map_err(Error::io(out))?;
         Ok(variants)
