@@ -10,7 +10,7 @@
 In the first the copies of G belong to the counted allele, and in the second they do not. Beside another indel, a panel's model can also be too coarse to show on which haplotypes a rare allele is.
 
 **Fix.** None is possible without the genome. Keeping the indel gave wrong rows for the split record, and subtracting would give wrong rows for the deletion.
-Writing the file or the panel with the genome's REF first, as in the list, avoids the loss.
+Writing the file or the panel with the genome's REF first, as in the list, avoids the loss. For a file, so does [a `##reference` line](wrong-calls-cost-major-indel.md) in the list.
 
 **Cost.** None.
 

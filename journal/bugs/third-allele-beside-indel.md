@@ -25,6 +25,7 @@ so only the genome could tell. Leaving them out would give a notice to consortia
 - The list and the file both have a major indel first, and the neighbour has REF first. `AT>A` beside `A>G` is then exactly a deletion with a SNP on its haplotypes. A neighbouring
   indel does show it, unless the file states REF.
 - At most one person contradicts the list, in a file that does not state REF or that has the list's order. That is what one wrong call gives. It takes a very rare REF or third allele.
+  Each wrong call against the other reading [allows two more people](one-wrong-call-keeps-third-allele.md).
 
 **Cost.** The importer's revision is 5, so stores are imported again. [Some sound indels are lost](major-first-loses-indels.md). Of 1,320 real indels in 300 people,
 a list with REF first lost none from a VCF, a BED with REF first or a BGEN with REF last, and 3 from a BED with the major allele first. A list with REF last lost up to 10.

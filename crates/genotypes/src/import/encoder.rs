@@ -8,7 +8,7 @@ use cofit_core::CHUNK_VARIANTS;
 use super::matching::SourceRecord;
 use super::report::{OmittedRecords, Reason};
 use super::site_files::SiteFiles;
-use super::subtraction::without_alleles;
+use super::subtraction::{StatesRef, without_alleles};
 use super::third_alleles::ThirdAllele;
 use super::warnings::within;
 use crate::formats::{DosageReader, Locator, OddRecord};
@@ -68,7 +68,8 @@ impl<'a> ChunkEncoder<'a> {
         let sources = within(&self.site.sources, &variants);
         let readers = self.site.files.iter().map(|_| None).collect();
         let (buffers, partial_losses) = Default::default();
-        let mut reader = RecordReader { site: self.site, readers, buffers, partial_losses };
+        let mut reader =
+            RecordReader { site: self.site, list: self.list, readers, buffers, partial_losses };
         for variant in variants {
             let records = within(sources, &(variant..variant + 1));
             let merged;
@@ -106,6 +107,7 @@ impl<'a> ChunkEncoder<'a> {
 /// Reads records from any of a site's files, for one thread.
 struct RecordReader<'a> {
     site: &'a SiteFiles,
+    list: &'a VariantList,
     readers: Vec<Option<Box<dyn DosageReader + 'a>>>,
     /// The dosages as they were read, and in quantised form if they were floats that have one.
     buffers: (Dosages, Option<Dosages>),
@@ -133,8 +135,11 @@ impl RecordReader<'_> {
         self.site.samples.arrange(file, dosages);
         let alleles = read_third_alleles(self.site, &mut self.readers, record)?;
         if !alleles.is_empty() {
-            let states_ref = self.site.files[file].states_ref();
-            match without_alleles(dosages, record.swapped, states_ref, alleles) {
+            let states_ref = StatesRef {
+                list: self.list.is_reference_aligned(),
+                file: self.site.files[file].states_ref(),
+            };
+            match without_alleles(dosages, record.swapped, states_ref, &alleles) {
                 Ok(rest) => *dosages = rest,
                 Err(reason) => return Ok(Err(reason)),
             }

@@ -1,6 +1,6 @@
 //! Decides from the dosages whether a record includes its third alleles, and subtracts them.
 
-use super::encoder::{MAX_DISCORDANT_PERCENT, ThirdCopies};
+use super::encoder::{MAX_DISCORDANT_PERCENT, ThirdCopies, records_contradict};
 use super::report::Reason;
 use super::third_alleles::SplitAllele;
 use crate::Dosages;
@@ -13,6 +13,17 @@ const MIN_THIRD_CARRIERS: usize = 20;
 const MIN_INDEL_EVIDENCE: usize = 10;
 /// Up to this many people who contradict a reading may be wrong calls.
 const MAX_WRONG_INDEL_CALLS: usize = 4;
+/// So may one in this many people, at a larger site. The value was not tuned.
+const PEOPLE_PER_WRONG_INDEL_CALL: usize = 200;
+/// A reading that more people contradict, in percent, does not put the list in doubt for that alone.
+const MAX_WRONG_CALL_PERCENT: usize = 1;
+
+/// Says who claims to have the genome's REF first.
+#[derive(Clone, Copy)]
+pub(super) struct StatesRef {
+    pub list: bool,
+    pub file: bool,
+}
 
 /// Subtracts the copies of other alleles from `dosages`, where the files give them. The error
 /// says why the records cannot be taken for parts of one.
@@ -22,8 +33,8 @@ const MAX_WRONG_INDEL_CALLS: usize = 4;
 pub(super) fn without_alleles(
     dosages: &Dosages,
     swapped: bool,
-    states_ref: bool,
-    alleles: Vec<ThirdCopies>,
+    states_ref: StatesRef,
+    alleles: &[ThirdCopies],
 ) -> Result<Dosages, Reason> {
     let mut rest = Vec::new();
     dosages.to_f64(&mut rest);
@@ -35,32 +46,43 @@ pub(super) fn without_alleles(
             *rest = (*rest - copies).clamp(0.0, 2.0);
         }
     };
-    for (allele, mut copies) in alleles {
+    for (place, (allele, copies)) in alleles.iter().enumerate() {
+        let agrees = |earlier: &ThirdCopies| !records_contradict(&earlier.1, copies);
+        if allele.is_repeat && alleles[..place].iter().any(agrees) {
+            continue;
+        }
+        let mut copies = copies.clone();
         match allele.split {
-            Some(SplitAllele::Indel { has_same_order, has_same_first_allele }) => {
-                let found = includes_indel(&whole, &copies, has_same_order, states_ref);
-                match found {
-                    Some(true) => {}
-                    None if has_same_order || has_same_first_allele => {
-                        return Err(Reason::DoubtfulThirdAllele);
-                    }
-                    _ if has_same_order => continue,
-                    _ => {
-                        // The other record may be the one that has REF last.
-                        copies = other_allele(&copies);
-                        if includes_indel(&whole, &copies, false, states_ref) != Some(true) {
-                            if found.is_none() || disputes_list(&whole, &copies, false) {
-                                return Err(Reason::DoubtfulThirdAllele);
-                            }
-                            continue;
-                        }
-                    }
+            // The counted allele is not REF, and so includes no other, unless the list is plainly wrong.
+            Some(split) if states_ref.list => {
+                let is_refuted = match split {
+                    SplitAllele::Snp => true,
+                    SplitAllele::SnpWithoutOrder => false,
+                    _ => [&copies, &other_allele(&copies)]
+                        .iter()
+                        .any(|third| includes_indel(&whole, third, false, false) == Some(true)),
+                };
+                if is_refuted {
+                    return Err(Reason::DoubtfulThirdAllele);
+                }
+                continue;
+            }
+            Some(SplitAllele::Indel { has_same_order: true, .. }) => {
+                let found = includes_indel(&whole, &copies, true, states_ref.file);
+                if !found.ok_or(Reason::DoubtfulThirdAllele)? {
+                    continue;
+                }
+            }
+            Some(SplitAllele::Indel { has_same_first_allele, .. }) => {
+                match included_allele(&whole, copies, has_same_first_allele, states_ref.file)? {
+                    Some(included) => copies = included,
+                    None => continue,
                 }
             }
             Some(SplitAllele::IndelBesideSecond { has_same_order }) => {
                 // Both records may have REF last. Only this one may, if the major allele is first.
                 if disputes_list(&whole, &other_allele(&copies), has_same_order)
-                    || (!states_ref && disputes_list(&whole, &copies, false))
+                    || (!states_ref.file && disputes_list(&whole, &copies, false))
                 {
                     return Err(Reason::DoubtfulThirdAllele);
                 }
@@ -94,6 +116,35 @@ pub(super) fn without_alleles(
     Ok(Dosages::quantise(&rest).unwrap_or(Dosages::Float(rest)))
 }
 
+/// Returns the copies of the allele that `counted` includes, of an indel that may have either first.
+/// `second` is the copies of its second allele.
+fn included_allele(
+    counted: &[f64],
+    second: Vec<f64>,
+    has_same_first_allele: bool,
+    states_ref: bool,
+) -> Result<Option<Vec<f64>>, Reason> {
+    let first = other_allele(&second);
+    let readings = [second, first];
+    let found = readings.each_ref().map(|it| includes_indel(counted, it, false, states_ref));
+    let against = readings.each_ref().map(|it| indel_evidence(counted, it, false)[0]);
+    if found[0].is_none() && has_same_first_allele {
+        return Err(Reason::DoubtfulThirdAllele);
+    } else if !found.contains(&Some(true)) {
+        let is_doubtful = found[0].is_none() || disputes_list(counted, &readings[1], false);
+        return if is_doubtful { Err(Reason::DoubtfulThirdAllele) } else { Ok(None) };
+    }
+    // Only carriers of the allele that is not counted tell the two readings apart.
+    let best = usize::from(against[1] < against[0] || found[0] != Some(true));
+    let is_clear = against[1 - best] > 2 * against[best] + 1;
+    if found[best] == Some(true) && (is_clear || (states_ref && against[best] <= against[1 - best]))
+    {
+        Ok(readings.into_iter().nth(best))
+    } else {
+        Err(Reason::DoubtfulThirdAllele)
+    }
+}
+
 /// Returns whether `counted`, the copies of an indel's first allele, includes `third`, the copies of
 /// the second allele of another indel at that position. Returns `None` if the dosages leave it open.
 ///
@@ -111,7 +162,7 @@ fn includes_indel(
 ) -> Option<bool> {
     let [against_first, against_last, at_stake] = indel_evidence(counted, third, has_same_order);
     if outweighs(against_last, against_first, at_stake)
-        && (states_ref || against_last > MAX_WRONG_INDEL_CALLS)
+        && (states_ref || against_last > max_wrong_calls(counted, third))
     {
         Some(true)
     } else if !states_ref {
@@ -140,11 +191,26 @@ fn indel_evidence(counted: &[f64], third: &[f64], has_same_order: bool) -> [usiz
     [count(|counted, third| third - counted > 0.5), against_list, at_stake]
 }
 
+/// Returns the number of people whose dosages may contradict a reading only because they are wrong.
+fn max_wrong_calls(counted: &[f64], third: &[f64]) -> usize {
+    MAX_WRONG_INDEL_CALLS.max(called(counted, third) / PEOPLE_PER_WRONG_INDEL_CALL)
+}
+
+/// Counts the people who have a dosage in both records.
+fn called(counted: &[f64], third: &[f64]) -> usize {
+    counted.iter().zip(third).filter(|(a, b)| !a.is_nan() && !b.is_nan()).count()
+}
+
 /// Returns whether more than one wrong call says that the counted allele is REF and includes the indel
-/// `third`, and hardly anything says otherwise.
+/// `third`, and those who say otherwise are far fewer, or are fewer and may be wrong calls.
 fn disputes_list(counted: &[f64], third: &[f64], has_same_order: bool) -> bool {
     let [against_ref, against_list, at_stake] = indel_evidence(counted, third, has_same_order);
-    at_stake > 0 && against_list > (MIN_INDEL_EVIDENCE * against_ref).max(1)
+    // At a small site, a few people are all that two indels on the same haplotypes give.
+    let may_be_wrong_calls = against_ref <= max_wrong_calls(counted, third)
+        && 100 * against_ref <= MAX_WRONG_CALL_PERCENT * called(counted, third);
+    let least =
+        if may_be_wrong_calls { 2 * against_ref + 1 } else { MIN_INDEL_EVIDENCE * against_ref };
+    at_stake > 0 && against_list > least
 }
 
 fn other_allele(copies: &[f64]) -> Vec<f64> {

@@ -30,6 +30,8 @@ pub struct ThirdAllele<At> {
     pub is_overlap: bool,
     /// What it is if the counted allele is another record's indel, which may not include it.
     pub split: Option<SplitAllele>,
+    /// Whether an earlier record has the same alleles. With the major allele first, mirrored indels do.
+    pub(super) is_repeat: bool,
     /// Whether the file must be on the other strand, or must not be, for this to be a third allele.
     needs_other_strand: Option<bool>,
 }
@@ -58,13 +60,20 @@ pub enum SplitAllele {
 
 impl<At> ThirdAllele<At> {
     fn new(at: At) -> Self {
-        Self { at, is_first: false, is_overlap: false, split: None, needs_other_strand: None }
+        Self {
+            at,
+            is_first: false,
+            is_overlap: false,
+            split: None,
+            is_repeat: false,
+            needs_other_strand: None,
+        }
     }
 
     /// Returns the same allele, with another way to say where its record is.
     pub(super) fn with_place<To>(self, at: To) -> ThirdAllele<To> {
-        let Self { is_first, is_overlap, split, .. } = self;
-        ThirdAllele { is_first, is_overlap, split, ..ThirdAllele::new(at) }
+        let Self { is_first, is_overlap, split, is_repeat, .. } = self;
+        ThirdAllele { is_first, is_overlap, split, is_repeat, ..ThirdAllele::new(at) }
     }
 }
 
@@ -79,7 +88,11 @@ pub fn third_alleles_among(
     let locate = |number| Locator { offset: 0, number, allele: 1, alternates: 1 };
     let records = Vec::from_iter(records.iter().map(|&(number, it)| (locate(number), it)));
     let thirds = third_alleles_at(&records, locate(own), swapped, orientation);
-    thirds.into_iter().map(|third| third.with_place(third.at.number)).collect()
+    thirds
+        .into_iter()
+        .filter(|third| !third.is_repeat)
+        .map(|third| third.with_place(third.at.number))
+        .collect()
 }
 
 /// Does the same for records that may have several ALT alleles.
@@ -192,20 +205,21 @@ impl ThirdAlleleFinder {
         thirds
     }
 
-    /// Returns the indels and SNPs that other records have at the position of `own`, each of them
-    /// once.
+    /// Returns the indels and SNPs that other records have at the position of `own`, with repeated
+    /// indels marked as such.
     fn split_alleles(&self, own: &SeenAllele, swapped: bool) -> Vec<ThirdAllele<Locator>> {
         let Some((position, alleles)) = &own.indel else { return Vec::new() };
         let (joined, split): (Vec<_>, Vec<_>) =
             self.here.iter().partition(|other| other.at.number == own.at.number);
         let mut seen = Vec::from_iter(joined.iter().filter_map(|other| other.indel.as_ref()));
         let mut bases = Vec::from_iter(joined.iter().filter_map(|other| other.base));
-        let mut thirds = Vec::new();
+        let (mut thirds, own_count) = (Vec::new(), seen.len());
         for other in split {
             let third = ThirdAllele::new(other.at);
             if let Some(theirs) = other.indel.as_ref().filter(|it| it.0 == *position)
-                && !seen.contains(&theirs)
+                && !seen[..own_count].contains(&theirs)
             {
+                let third = ThirdAllele { is_repeat: seen.contains(&theirs), ..third };
                 seen.push(theirs);
                 let (has_same_order, has_same_first_allele) = (false, theirs.1[0] == alleles[0]);
                 let split = if swapped {
@@ -243,6 +257,7 @@ impl ThirdAlleleFinder {
         let has_one_order = file.order != AlleleOrder::Mixed;
         for (&(.., swapped), thirds) in &mut self.found.0 {
             thirds.retain(|it| it.needs_other_strand != Some(!file.is_on_other_strand));
+            thirds.retain(|it| !(it.is_repeat && has_one_order));
             thirds.retain_mut(|third| match &mut third.split {
                 Some(
                     SplitAllele::Indel { has_same_order, .. }

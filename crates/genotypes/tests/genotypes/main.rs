@@ -12,6 +12,7 @@ mod importing;
 mod lists;
 mod ploidy;
 mod shared_positions;
+mod split_indels;
 mod storing;
 mod support;
 mod written_by_others;
