@@ -73,6 +73,8 @@ struct Account {
     since_setback: Option<Duration>,
     /// Whether the site has disconnected after an earlier setback.
     is_flapping: bool,
+    /// How long the site has been ready since it last disconnected, while the scan was held up.
+    idle: Duration,
     /// The site's last decline.
     declined: Option<WaitCause>,
     /// What is left of the pause after that decline.
@@ -159,7 +161,14 @@ impl FailureDetector {
         } else {
             ScanActivity::Working
         };
+        let is_held_up = activity == ScanActivity::Blocked
+            || in_use().any(|(name, _)| !self.sites[name].account.pause.is_zero());
         for ((name, site), now) in self.sites.iter_mut().zip(sites.into_values()) {
+            if site.has_disconnected(&now) || !now.health.is_ready() {
+                site.account.idle = Duration::ZERO;
+            } else if is_held_up {
+                site.account.idle += TICK;
+            }
             let activity = if running.contains(name) { activity } else { ScanActivity::Blocked };
             site.tick(now, activity, self.timeout);
         }
@@ -212,6 +221,9 @@ impl FailureDetector {
                 }
                 (None, cause) => (cause, account.lost_time),
             };
+            // The scan cannot advance to show that the site has settled, while it waits for another.
+            let has_settled = site.loss.is_none() && account.idle > MAX_UNREPORTED_SILENCE;
+            let cause = cause.filter(|cause| !(has_settled && *cause == WaitCause::Reconnecting));
             let declined = account.declined.clone().filter(|last| Some(last) != cause.as_ref());
             let wait = |cause| SiteWait { site: name.clone(), cause, waited };
             waits.extend(cause.into_iter().chain(declined).map(wait));

@@ -92,6 +92,28 @@ fn the_site_that_keeps_restarting_is_lost_and_the_slow_one_is_not() {
 }
 
 #[test]
+fn a_site_that_has_settled_is_not_blamed_while_the_scan_waits_for_another() {
+    let mut fixture = Fixture::new(&[]);
+    let is_b_blamed = |fixture: &Fixture| {
+        fixture.detector.waits().iter().any(|wait| wait.site == SiteName::from("b"))
+    };
+    fixture.a.health.reachable = false;
+    for restarts in [2, 1] {
+        (0..restarts).for_each(|_| fixture.interrupt_b(1));
+        fixture.wait(50);
+        assert!(is_b_blamed(&fixture));
+        fixture.wait(60);
+        assert!(!is_b_blamed(&fixture));
+    }
+
+    let mut fixture = Fixture::new(&[]);
+    fixture.detector.timeout *= 100;
+    (0..2).for_each(|_| fixture.interrupt_b(1));
+    assert!((0..20).all(|_| fixture.decline_a()));
+    assert!(!is_b_blamed(&fixture));
+}
+
+#[test]
 fn one_short_absence_during_a_slow_round_loses_nobody() {
     let mut fixture = Fixture::new(&[]);
     fixture.ask_a();
