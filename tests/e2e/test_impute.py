@@ -88,6 +88,23 @@ def test_the_command_offered_for_unphased_input_works(site, tmp_path, name):
     assert np.corrcoef(dosages.ravel(), expected.ravel())[0, 1] > 0.98
 
 
+@pytest.mark.parametrize("command", ["impute", "panel build", "variants list"])
+def test_a_command_does_not_replace_its_input(site, tmp_path, command):
+    model, array, _ = site
+    panel = model.parent / "panel"
+    before = (panel / "haplotypes.vcf.gz" if command == "panel build" else array).read_bytes()
+    (given := tmp_path / "given.vcf.gz").write_bytes(before)
+    options = {
+        "impute": ["--model", model, "--target"],
+        "panel build": ["--map", panel / "genetic.map"],
+        "variants list": [],
+    }
+    out = tmp_path / ".." / tmp_path.name / given.name
+    done = cofit(*command.split(), *options[command], given, "--out", out, check=False)
+    assert given.read_bytes() == before
+    assert done.returncode == 1 and "also an input" in done.stderr
+
+
 def test_bcf_gives_the_same_model_and_dosages(site, tmp_path):
     model, array, expected = site
     panel = model.parent / "panel"

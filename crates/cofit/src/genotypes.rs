@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::Subcommand;
+use cofit_core::durable::require_not_input;
 use cofit_genotypes::{VariantList, expand_pattern};
 use serde_json::json;
 
@@ -68,6 +69,8 @@ pub(crate) fn variants(command: VariantsCommand, output: &Printer) -> Result<()>
     let (list, out) = match command {
         VariantsCommand::List(args) => {
             let files: Vec<_> = args.files.iter().flat_map(|file| expand_pattern(file)).collect();
+            require_not_input(&args.out, &files)
+                .with_context(|| format!("cannot write {}", args.out.display()))?;
             (VariantList::of_files(&files)?, args.out)
         }
         VariantsCommand::Union(args) => {

@@ -106,6 +106,23 @@ pub fn is_stream(path: &Path) -> bool {
         || fs::metadata(path).is_ok_and(|file| !file.is_file())
 }
 
+/// Checks that writing a command's output to `out` would destroy none of its `inputs`.
+///
+/// # Errors
+///
+/// Fails if `out` is one of those files, under any of its names.
+pub fn require_not_input(out: &Path, inputs: &[impl AsRef<Path>]) -> io::Result<()> {
+    use std::os::unix::fs::MetadataExt;
+    let id = |path: &Path| {
+        fs::metadata(path).ok().filter(fs::Metadata::is_file).map(|file| (file.dev(), file.ino()))
+    };
+    if id(out).is_some_and(|out| inputs.iter().any(|input| id(input.as_ref()) == Some(out))) {
+        let problem = "it is also an input of this command; pass another file as --out";
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, problem));
+    }
+    Ok(())
+}
+
 /// Returns whether the system failed a call for a reason that may pass, such as `EIO` or `ESTALE`.
 /// Such an error does not show that a file is missing, forbidden or malformed.
 pub fn is_disk_fault(error: &io::Error) -> bool {

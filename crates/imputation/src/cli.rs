@@ -3,7 +3,7 @@
 use std::fmt;
 use std::path::{Path, PathBuf};
 
-use cofit_core::durable::{folder_of, is_stream};
+use cofit_core::durable::{folder_of, is_stream, require_not_input};
 use cofit_masking::Identity;
 use serde::Serialize;
 
@@ -110,6 +110,8 @@ impl BuildArgs {
     /// Builds the model, and audits what was written.
     fn run(&self) -> Result<AuditReport, Error> {
         std::fs::metadata(&self.panel).map_err(Error::io(&self.panel))?;
+        let inputs = Vec::from_iter([&self.panel, &self.map].into_iter().chain(&self.key));
+        require_not_input(&self.out, &inputs).map_err(Error::io(&self.out))?;
         // clap allows one variable for each flag, so the former name is read here.
         let former = || std::env::var_os("COFIT_CUSTODY").map(PathBuf::from);
         let folder = self.release_log.clone().or_else(former);
@@ -199,6 +201,7 @@ impl ImputeArgs {
     }
 
     fn impute(&self) -> Result<ImputationSummary, Error> {
+        require_not_input(&self.out, &[&self.model, &self.target]).map_err(Error::io(&self.out))?;
         let model = Model::open(&self.model)?;
         let beside = || match is_stream(&self.out) {
             true => std::env::temp_dir(),

@@ -1,0 +1,16 @@
+# A command could replace its own input
+
+**Status.** Fixed.
+
+**Found by.** An outside test of the clients.
+
+**How it showed.** `impute` and `panel build` exited 0 when `--out` named their input, and the array or the panel was gone. So did `variants list`.
+
+**Cause.** Nothing compared the two files.
+
+**Fix.** The three commands first compare `--out` with each file that they were given, by device and inode. They do not compare it with companions such as a `.bim`.
+`variants union` may still add to a list in place, which loses nothing.
+
+**Cost.** None.
+
+**Test.** `test_a_command_does_not_replace_its_input` in `tests/e2e/test_impute.py`.
