@@ -24,7 +24,7 @@ The failures that we traced come after the search has proved a maximum, when the
 
 **Cost.** A fit that does not prove itself takes one more round, which reveals how many sites have extreme values in each shared covariate. If any has, it takes
 one more search, or up to one more for each such covariate beyond that. People may be left out in more stages, each of which is checked and may be held.
-The protocol's version is 7. An unfinished scan whose people change with the upgrade must be submitted again.
+The protocol's version is 7. An unfinished scan [must be submitted again](earlier-plan-keeps-wrong-people.md).
 
 **Test.** `test_a_trace_of_a_coded_covariate_separates_nobody` in `tests/e2e/test_separation.py`. The null fit alone was compared with exact arithmetic on 5,600
 cohorts that were drawn after the last change, 700 of them without codes. Those with the wrong people fell from 61 to 3, of which two had a dropped covariate,

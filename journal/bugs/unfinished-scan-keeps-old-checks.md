@@ -1,6 +1,6 @@
 # A scan that is unfinished at the upgrade is not checked again
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the rules for one site's sums.
 
@@ -13,10 +13,10 @@ carrying sites belong to the batches, and apply from the upgrade on.
 **Fix.** Under `standard` and `strict`, a plan of 0.2.0 gets no more rows. The coordinator ends the scan as `incomplete`, keeps its rows and says to
 submit it again, and each site declines such a plan's batches itself. A scan that is admitted and planned anew, on other sites, goes on.
 
-One case is open. A scan that 0.2.0 admitted, and had not yet planned when it stopped, gets today's plan and today's rules for each variant, but
-misses the new checks of the admission, such as the share check. The coordinator reuses a stored admission without asking which release made it.
+That first fix missed a scan that 0.2.0 had admitted and not yet planned, since a stored admission did not show which release made it.
+[It now does](earlier-plan-keeps-wrong-people.md), and the sites send such a scan back to be checked again. Plans now end under every policy.
 
 **Cost.** Every unfinished scan that needs a plan of 0.2.0 must be submitted again, even if it would pass. Before, only logistic ones had to be.
 
-**Test.** `test_its_linear_plans_give_no_more_rows_without_todays_checks` in `tests/upgrade/test_stored_formats.py`. The open case has none, since it
-needs such a scan in the stored consortium of 0.2.0.
+**Test.** `test_its_linear_plans_give_no_more_rows_without_todays_checks` in `tests/upgrade/test_stored_formats.py`.
+For an admission, `an_earlier_admission_is_checked_again` in `testing/attacks/tests/protocol/earlier_releases.rs`.

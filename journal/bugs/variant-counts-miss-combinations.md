@@ -11,7 +11,7 @@ the sites can combine its totals into a sum over that one site.
 [The counts for each variant](absent-sites-hold-variant.md) cover the trait and each shared covariate singly, and no offset.
 
 **Fix.** Offsets in one unit are fixed. The plan of each segment counts the sites at which its offset is left by their own columns, and those at which it varies.
-If only some sites are in such a set, a variant needs carriers at three of them. Plans that were made earlier [keep their sets](earlier-plan-lacks-offset-rule.md).
+If only some sites are in such a set, a variant needs carriers at three of them. Plans that were made earlier [give no more rows](earlier-plan-lacks-offset-rule.md).
 A set of [one or two sites](offset-varies-at-one-site.md) refuses the scan.
 
 Combinations are open. A full test needs a matrix of the carrying sites' shares for each variant, which is a new total to open and a new cost for every

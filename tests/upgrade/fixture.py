@@ -20,6 +20,8 @@ from e2e.cluster import Cluster
 from e2e.ports import free_port
 
 RELEASES = Path(__file__).parent / "releases"
+# Fixtures of builds between the releases, which hold only what one test needs.
+BUILDS = Path(__file__).parent / "builds"
 
 # A store records the size and modification time of its input files. Git keeps no times, so the
 # inputs get this arbitrary one both before they are imported and whenever they are restored.

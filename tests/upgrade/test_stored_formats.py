@@ -182,6 +182,15 @@ class TestSecondRelease:
             until(is_complete, "the scan to complete")
             check_finishes(cluster, release, "reduced", scan["id"])
 
+    def test_its_holds_are_decided_again_before_an_approval_counts(self, cluster, scans):
+        scan_id = scans["stopped"]["held"]["id"]
+        with cluster:
+            cluster.approve(scan_id)
+            status = cluster.outcome(scan_id)
+            assert status["state"] == "held" and "an earlier release held" in status["reason"]
+            cluster.approve(scan_id)
+            assert "no longer applies" not in (cluster.outcome(scan_id)["reason"] or "")
+
     def test_its_history_still_holds_scans(self, cluster, release, scans):
         with cluster:
             check_finishes(cluster, release, "new", cluster.submit(*scans["new"]))

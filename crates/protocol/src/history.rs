@@ -1,7 +1,7 @@
 //! Defines the jobs that read and extend the sites' history of scans: admissions, rebuilds and the
 //! acceptance of a freeze. All three end in a [`HistoryUpdate`].
 
-use cofit_core::format::Stored;
+use cofit_core::format::{FormatError, Stored, decode};
 use cofit_core::{ContextId, Digest, SiteSet};
 pub use cofit_disclosure::checks::CoveredColumn;
 use cofit_disclosure::checks::{Fingerprints, HistoryRecord, Voters};
@@ -266,8 +266,9 @@ pub enum Ruling {
     Waiting(String),
     /// The scan must be checked again: its outcome depended on another that was held.
     Deferred,
-    /// The scan must be checked again without its approval, because a site's data have changed, or
-    /// because the approver's key was replaced before any site had seen the approval.
+    /// The scan must be checked again without its approval, because a site's data have changed,
+    /// because the approver's key was replaced before any site had seen the approval, or because an
+    /// earlier release held the scan.
     ApprovalLapsed,
     /// The scan asks for what no approval allows, for this reason.
     Refused(String),
@@ -282,9 +283,10 @@ impl std::fmt::Display for Ruling {
             Self::Held(reason, _) => f.write_str(reason),
             Self::Waiting(reason) => write!(f, "held: {reason}"),
             Self::Deferred => f.write_str("it is checked again"),
-            Self::ApprovalLapsed => {
-                f.write_str("its approval lapsed, because the data or the approver's key changed")
-            }
+            Self::ApprovalLapsed => f.write_str(
+                "its approval lapsed, because the data or the approver's key changed, or an earlier \
+                 release held it",
+            ),
             Self::Refused(reason) => write!(f, "refused: {reason}"),
             Self::Failed(reason) => write!(f, "failed: {reason}"),
         }
@@ -330,7 +332,16 @@ impl Stored for Recipe {
 
 impl Stored for HistoryUpdate {
     const NAME: &'static str = "an update of the history of scans";
-    const FORMAT: u8 = 2;
+    /// A scan that was admitted or held in an earlier format is checked again from its request. So raise
+    /// this, even if the layout stays the same, with any fix of the checks or of a [`Recipe`].
+    const FORMAT: u8 = 3;
+
+    fn from_earlier(format: u8, body: &[u8]) -> Result<Self, FormatError> {
+        match format {
+            2 => decode(Self::NAME, body),
+            _ => Err(FormatError::Retired(Self::NAME, format)),
+        }
+    }
 }
 
 impl Signable for HistoryUpdate {

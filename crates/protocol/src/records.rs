@@ -44,21 +44,6 @@ pub struct Plan {
     pub verdict: Verdict,
 }
 
-impl Plan {
-    /// Returns whether release 0.2.0 made this plan. That release lacked some of the disclosure checks,
-    /// so further rows from the plan could be one site's own.
-    pub fn has_earlier_checks(&self) -> bool {
-        matches!(&self.verdict, Verdict::Admitted(admitted) if admitted.inputs.is_empty())
-    }
-
-    /// Returns whether release 0.2.0 made this plan for a logistic model. That release did not check
-    /// that the null fit has a maximum, so further rows from the plan could be wrong.
-    pub fn has_unchecked_null_fit(&self) -> bool {
-        let Verdict::Admitted(admitted) = &self.verdict else { return false };
-        admitted.inputs.is_empty() && admitted.recipe.model.family() == cofit_core::Family::Logistic
-    }
-}
-
 /// The possible decisions on a scan request.
 #[derive(Serialize, Deserialize)]
 pub enum Verdict {
@@ -75,7 +60,8 @@ pub enum Verdict {
     Failed(String),
     /// The null fit leaves out more people, so the scan must be checked again with this recipe.
     Separated(Box<CheckedScan>),
-    /// A site's columns are no longer those that were checked, so the scan must be checked again.
+    /// A site's columns are no longer those that were checked, or an earlier release checked them. The
+    /// scan must be checked again.
     Outdated,
 }
 
@@ -156,12 +142,15 @@ impl Stored for Freeze {
 
 impl Stored for Plan {
     const NAME: &'static str = "a scan's plan";
-    const FORMAT: u8 = 3;
+    /// A plan in an earlier format gives no more rows. So raise this, even if the layout stays the same,
+    /// with any fix that can change a plan's people, columns, null fit or disclosure checks.
+    const FORMAT: u8 = 4;
 
     fn from_earlier(format: u8, body: &[u8]) -> Result<Self, FormatError> {
         match format {
             // Format 2 lacks only the pins at the end of an admitting plan. A zero is an empty list.
             2 => decode(Self::NAME, &[body, &[0]].concat()).or_else(|_| decode(Self::NAME, body)),
+            3 => decode(Self::NAME, body),
             _ => Err(FormatError::Retired(Self::NAME, format)),
         }
     }

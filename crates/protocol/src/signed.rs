@@ -313,6 +313,12 @@ impl<T: JobRecord> Certified<T> {
         format::encode(self.format, &(serde_bytes::Bytes::new(&self.record), &self.signatures))
     }
 
+    /// Returns whether the record is in a format that this release no longer writes. The signatures
+    /// cover the format.
+    pub fn is_from_earlier_release(&self) -> bool {
+        self.format < T::FORMAT
+    }
+
     /// Returns the record's digest, which is what the sites signed.
     pub fn digest(&self) -> Digest {
         T::digest_of(self.format, &self.record)

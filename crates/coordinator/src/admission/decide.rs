@@ -317,8 +317,8 @@ fn effect(scan: &RegisteredScan, ruling: &Ruling, update: Digest) -> Option<Deci
                 }
                 false => {
                     " The earlier approval no longer applies, because the columns have changed, \
-                     because its signer is no longer an approver, or because no site saw it before \
-                     the approver's key was replaced."
+                     because an earlier release held the scan, because its signer is no longer an \
+                     approver, or because no site saw it before the approver's key was replaced."
                 }
             };
             let (reason, id) = (reason.trim_end_matches('.'), &scan.id);

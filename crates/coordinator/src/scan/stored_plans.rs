@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use cofit_core::SiteSet;
+use cofit_core::{Family, SiteSet};
 use cofit_protocol::{Certified, Disagreement, Plan, ScanId, ScanPins, keys};
 
 use super::RunError;
@@ -16,6 +16,8 @@ pub(crate) struct StoredPlans {
     pub binding: Vec<Certified<Plan>>,
     /// Their site sets.
     site_sets: Vec<SiteSet>,
+    /// The site set and the kind of regression of each that an earlier release made.
+    of_earlier_release: Vec<(SiteSet, Family)>,
     pins: ScanPins,
     /// The site sets whose plan contradicts an older one. That happens only if the older one reached
     /// the ledger while the sites were making the newer.
@@ -30,6 +32,13 @@ impl StoredPlans {
             None => format!("more rows would put the scan on {}", self.contradicting.get(sites)?),
         };
         Some(format!("{cause}. Its published rows remain, and it gets no more; submit it again"))
+    }
+
+    /// Returns the kind of regression of an earlier release's plan that has all of `sites`, if there is
+    /// one. A rerun on them would use the copies of the phenotypes that the sites kept for that plan.
+    pub(super) fn earlier_release_covers(&self, sites: &SiteSet) -> Option<Family> {
+        let covering = self.of_earlier_release.iter().find(|(earlier, _)| sites.is_subset(earlier));
+        covering.map(|&(_, family)| family)
     }
 
     /// Returns the reason why the scan must get no new plan on `sites`, if there is one. A site joins
@@ -54,9 +63,13 @@ impl Coordinator {
         for sites in self.view.scan(scan).map(|scan| scan.site_sets).unwrap_or_default() {
             let bytes = self.document(&keys::plan(scan, &sites)).await?;
             let read = Certified::<Plan>::from_bytes(&bytes)
-                .and_then(|plan| Ok((plan.verify_outline(&self.charter())?.pins, plan)));
-            let (pins, plan) = read.map_err(|error| JobFailure::CheckFailed(error.to_string()))?;
-            match pins.map(|pins| plans.pins.accept(pins)) {
+                .and_then(|plan| Ok((plan.verify_outline(&self.charter())?, plan)));
+            let (outline, plan) =
+                read.map_err(|error| JobFailure::CheckFailed(error.to_string()))?;
+            if let Some(cohort) = outline.cohort.filter(|_| plan.is_from_earlier_release()) {
+                plans.of_earlier_release.push((sites.clone(), cohort.family()));
+            }
+            match outline.pins.map(|pins| plans.pins.accept(pins)) {
                 None => {}
                 Some(Ok(())) => {
                     plans.binding.push(plan);

@@ -2,10 +2,10 @@
 //! data.
 
 mod cohort;
-mod earlier_plans;
 mod firth;
 mod fused;
 mod groups;
+mod offsets;
 mod oracle;
 mod site_covariates;
 mod sites;

@@ -92,6 +92,8 @@ pub(super) struct VerifiedPlan {
     pub scan: Arc<VerifiedScan>,
     pub sites: SiteSet,
     pub admitted: Admitted,
+    /// Whether an earlier release made the plan, which then gives no more rows.
+    pub is_from_earlier_release: bool,
     pub models: ModelCache,
     _reservation: Reservation,
 }
@@ -233,6 +235,7 @@ impl ContextCache {
                     scan,
                     sites: plan.sites,
                     admitted: *admitted,
+                    is_from_earlier_release: certified.is_from_earlier_release(),
                     models: ModelCache::default(),
                     _reservation: reservation,
                 };

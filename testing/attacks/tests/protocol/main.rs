@@ -10,6 +10,7 @@ mod access;
 mod cancels;
 mod changes;
 mod coefficients;
+mod earlier_releases;
 mod exhaustion;
 mod false_freezes;
 mod forgeries;

@@ -29,7 +29,8 @@ struct VerifiedCandidate<'a> {
     /// What an earlier job established, if the recipe comes from one.
     earlier: Option<CheckedScan>,
     is_approved: bool,
-    /// Whether it came with an approval that no site accepted while its key was current.
+    /// Whether it came with an approval that no site accepted while its key was current, or with one of
+    /// an earlier release's hold, whose recipe may leave out the wrong people.
     has_lapsed: bool,
 }
 
@@ -154,6 +155,9 @@ fn verify<'a>(
     run.site.check_not_cancelled(scan.digest)?;
     let (sites, earlier) = match &candidate.basis {
         Basis::Request => (run.sites.clone(), None),
+        Basis::Separation(plan) if plan.is_from_earlier_release() => {
+            return Err("an earlier release of cofit found this separation".into());
+        }
         Basis::Separation(plan) => {
             let plan = plan.verify(charter).map_err(|e| e.to_string())?;
             match plan.verdict {
@@ -192,7 +196,8 @@ fn verify<'a>(
     let earlier_plans = EarlierPlans::verify(run.site, scan, &candidate.earlier_plans)?;
     run.sender.audit(&format!("admission of {}", scan.description));
     let is_approved = matches!(candidate.basis, Basis::Approval(..));
-    let has_lapsed = is_approved && !is_accepted;
+    let has_lapsed = matches!(&candidate.basis, Basis::Approval(_, hold)
+        if !is_accepted || hold.is_from_earlier_release());
     Ok(VerifiedCandidate { scan, earlier_plans, sites, earlier, is_approved, has_lapsed })
 }
 

@@ -191,8 +191,8 @@ impl Member {
         if !refusal.is_empty() && Defence::AllowedColumns.is_enabled() {
             return Err(refusal.into());
         }
-        if plan.admitted.inputs.is_empty() && site.charter().rules.policy.has_checks() {
-            return Err("release 0.2.0 checked this scan; submit it again".into());
+        if plan.is_from_earlier_release {
+            return Err("an earlier release of cofit planned this scan; submit it again".into());
         }
         let census = &freeze.eligibility;
         let must_wait =

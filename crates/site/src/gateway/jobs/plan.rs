@@ -40,6 +40,7 @@ pub(super) async fn make(
     }
     site.check_not_cancelled(scan.digest)?;
     let has_checks = site.charter().rules.policy.has_checks() && Defence::Admission.is_enabled();
+    let is_earlier_admission = admission.as_ref().is_some_and(Certified::is_from_earlier_release);
     let admitted = has_checks.then(|| admitted_scan(site, scan, admission, &sites)).transpose()?;
     let earlier = EarlierPlans::verify(site, scan, earlier)?;
     let manifest = frozen_genotypes(site, &scan.freeze).await?;
@@ -47,6 +48,8 @@ pub(super) async fn make(
     let (mut data, pinned) = earlier.read_data(site, manifest, scan, &sites).await?;
     notices::check_males_by_sex(site, scan, &data).await?;
     let verdict = match admitted {
+        // That release may have lacked a check, or have found the wrong people separated.
+        Some(_) if is_earlier_admission => Verdict::Outdated,
         // The scan was admitted on these sites before it began on others.
         Some(checked) if !earlier.allows(&checked.recipe) => Verdict::Outdated,
         Some(checked) => fit(site, scan, &mut data, pinned, checked, &sites, sum).await?,

@@ -1,4 +1,4 @@
-//! Checks batches whose null model was planned before a disclosure rule existed.
+//! Checks batches whose offsets only some sites supply.
 
 use cofit_core::sum::local_sums;
 use cofit_core::{Covariate, DisclosureThresholds, Outcome, Segment};
@@ -11,8 +11,8 @@ use crate::cohort::{CohortShape, PooledCohort, normal};
 use crate::rng;
 use crate::sites::{LocalWorker, columns_of, store_of, wire};
 
-/// Returns whether a variant is withheld that only one of an offset's three suppliers carries.
-fn is_withheld(plan_counts_suppliers: bool) -> bool {
+#[test]
+fn a_variant_is_withheld_that_only_one_of_an_offsets_three_suppliers_carries() {
     let rng = &mut rng();
     let shape =
         CohortShape { sizes: &[300; 6], covariates: 1, case_rate: None, site_intercepts: true };
@@ -28,10 +28,7 @@ fn is_withheld(plan_counts_suppliers: bool) -> bool {
         columns.offsets.insert(1, Covariate { name: "offset".into(), values });
         let whole = fit_null_if_shared(&columns, &rules, &mut sum).await.unwrap();
         let segment = Segment { variants: 0..1, chromosome: 1, hemizygous: false };
-        let null = match plan_counts_suppliers {
-            true => whole.for_segment_if_shared(&segment, &columns, &mut sum).await,
-            false => whole.for_segment(&segment, &columns, &mut sum).await,
-        };
+        let null = whole.for_segment_if_shared(&segment, &columns, &mut sum).await;
         let model = SiteModel::new(&null.unwrap(), &columns).with_weighed_calls(true);
         let (_folder, store) = store_of(&cohort, &samples);
         let design = postcard::from_bytes(&wire(model.design())).unwrap();
@@ -42,13 +39,5 @@ fn is_withheld(plan_counts_suppliers: bool) -> bool {
         fit_batch(&model, &rules, &[0], budget, &mut sum, &mut worker).await.unwrap()
     };
     let rows = block_on(join_all(local_sums(6).into_iter().enumerate().map(job)));
-    rows[0][0].outcome == Outcome::Withheld
-}
-
-/// A known issue.
-#[test]
-#[should_panic(expected = "the row is published")]
-fn a_plan_from_before_the_rule_for_offsets_withholds_what_a_new_one_does() {
-    assert!(is_withheld(true));
-    assert!(is_withheld(false), "the row is published");
+    assert_eq!(rows[0][0].outcome, Outcome::Withheld);
 }

@@ -1,0 +1,30 @@
+"""A plan of a build since 0.2.0 gives no more rows. `make_unfinished.py` wrote the fixture."""
+
+import json
+
+from oracle import read_results
+
+from .fixture import BUILDS, fixed_port_of, restore
+
+FIXTURE = BUILDS / "a648cea"
+
+
+def test_unfinished_scans_end_and_finished_ones_stay(tmp_path):
+    scans = json.loads((FIXTURE / "scans.json").read_text())
+    with fixed_port_of(FIXTURE), restore(FIXTURE, tmp_path) as cluster:
+        for name in ("running", "linear", "cancelled"):
+            if name == "cancelled":
+                cluster.run("scan", "resume", scans[name])
+            status = cluster.outcome(scans[name])
+            assert (status["state"], status["published"]) == ("incomplete", 0), name
+            assert "an earlier release of cofit planned" in status["reason"], name
+            assert "submit it again" in status["reason"], name
+
+        export = cluster.results(scans["complete"])
+        cluster.run("verify", export)
+        assert export.read_text() == (FIXTURE / "complete.tsv").read_text()
+        assert cluster.scan_status(scans["complete"])["state"] == "complete"
+
+        assert cluster.scan_status(scans["running"])["people"] < scans["people"]
+        rows = read_results(cluster.scan(*scans["logistic"]))
+        assert [int(row["N"]) for row in rows] == [scans["people"]] * 2
