@@ -218,6 +218,25 @@ def test_a_separation_that_needs_the_coded_covariate_is_fitted(tmp_path):
     assert_analyses_the_unseparated(tmp_path, separations.Drawn(site, trait, True, covar, copy))
 
 
+def test_a_coded_covariate_is_not_left_to_two_sites_if_it_separates_all_who_have_it(tmp_path):
+    """Only cases take the drug. Outside the series, only two sites know of any."""
+    site, random = np.repeat(range(5), 1200), np.random.default_rng(1)
+
+    def some(share):
+        return random.random(len(site)) < share
+
+    age, trait, series = np.round(random.normal(55, 8, len(site)), 1), some(0.2), some(0.15)
+    trait |= series
+    treated = (series & some(0.8)) | ((site < 2) & trait & some(0.3))
+    drug = np.where(treated & some(0.1), 9999, treated)
+    table = pd.DataFrame({"y": trait * 1, "age": age, "series": series * 1, "drug": drug})
+    data = write_sites(tmp_path / "data", site, table, random.binomial(2, 0.3, (1, len(site))))
+    with Cluster(data, tmp_path / "state") as guarded:
+        status = outcome(guarded, "--pheno", "y", "--covar", "age,series,drug", "--site-intercepts")
+    assert status["state"] == "complete", status["reason"]
+    assert status["people"] == (~series & ~treated).sum()
+
+
 def test_a_hold_says_that_separation_can_be_its_cause(data, tmp_path):
     with Cluster(data.folder, tmp_path / "state", SMALL_GROUPS) as guarded:
         assert outcome(guarded, "--pheno", "common", "--site-intercepts")["state"] == "complete"

@@ -5,6 +5,8 @@
 //! times the length of the whitened columns, so nearly every fit proves itself. The others need the
 //! search.
 
+use std::borrow::Cow;
+
 use cofit_core::{Columns, SecureSum};
 
 use super::basis::Basis;
@@ -13,6 +15,7 @@ use super::leverage::LeverageMoments;
 use super::newton::{self, MAX_SQUARED_LENGTH, Steps};
 use super::null_columns::NullColumns;
 use super::search::{Effort, Finding, search};
+use super::sharing::{are_too_few, votes};
 use super::{AnalysedData, NullFitError, NullModel, add, separation};
 use crate::linalg::{PackedTriangle, dot, total};
 use crate::logistic::LogisticTerms;
@@ -76,15 +79,59 @@ async fn separation_without_codes(
 ) -> Option<NullFitError> {
     let mut fewest = FewestCodes::of_shared(all, data, sum).await;
     while let Some(left_out) = fewest.next_trial() {
-        let finding = search(data, all.without(&left_out), rate, Effort::Careful, sum).await;
-        if let Finding::Separated(direction) = finding {
-            match separation::explain(direction, columns, sum).await {
-                NullFitError::Inaccurate => {}
-                explained => fewest.found(explained, left_out),
-            }
+        if let Some(explained) = explained(all.without(&left_out), rate, data, columns, sum).await {
+            fewest.found(explained, left_out);
         }
     }
-    fewest.best()
+    let (partial, mut left_out) = fewest.best()?;
+    // The next fit is refused if this leaves a covariate to one or two sites, even if that covariate
+    // would then separate everybody who has it. So such covariates are put back. If they then vary at
+    // no site, a trace of them has moved nobody who stays, and the direction is as sound as the first.
+    let voters = voters_after(&partial, &left_out, columns, sum).await;
+    let few = left_out.iter().zip(voters).filter(|&(_, voters)| are_too_few(voters));
+    let few = Vec::from_iter(few.map(|(&place, _)| place));
+    left_out.retain(|place| !few.contains(place));
+    if !few.is_empty()
+        && let Some(whole @ NullFitError::Separated(_)) =
+            explained(all.without(&left_out), rate, data, columns, sum).await
+        && voters_after(&whole, &few, columns, sum).await.iter().all(|&voters| voters == 0.0)
+    {
+        return Some(whole);
+    }
+    Some(partial)
+}
+
+/// Returns the separation that a careful search finds in `basis`, if every site confirms it.
+async fn explained(
+    basis: Basis,
+    rate: f64,
+    data: &AnalysedData<'_>,
+    columns: &Columns,
+    sum: &mut impl SecureSum,
+) -> Option<NullFitError> {
+    let Finding::Separated(direction) = search(data, basis, rate, Effort::Careful, sum).await
+    else {
+        return None;
+    };
+    Some(separation::explain(direction, columns, sum).await)
+        .filter(|explained| *explained != NullFitError::Inaccurate)
+}
+
+/// Counts the voters of the covariates at `places`, among the people whom `explained` leaves. The list
+/// is empty if it leaves nobody.
+async fn voters_after(
+    explained: &NullFitError,
+    places: &[usize],
+    columns: &Columns,
+    sum: &mut impl SecureSum,
+) -> Vec<f64> {
+    let NullFitError::Separated(separation) = explained else { return Vec::new() };
+    let mut rest = columns.clone();
+    separation.leave_out(&mut rest);
+    let covariates = places.iter().map(|&place| Cow::Borrowed(&rest.covariates[place]));
+    let mine = votes(&rest, &Vec::from_iter(covariates)).into_iter().map(f64::from).collect();
+    drop(rest);
+    add(sum, mine).await
 }
 
 /// Fits `null`, and checks the design that each site computes from it. After [`Steps::Whole`], the

@@ -55,9 +55,10 @@ impl<T> FewestCodes<T> {
         self.best = Some((result, left_out));
     }
 
-    /// Returns the best result. There is none if no trial had one, or if no covariate is coded.
-    pub(super) fn best(self) -> Option<T> {
-        self.best.map(|(result, _)| result)
+    /// Returns the best result, and the covariates that it does without. There is none if no trial had
+    /// one, or if no covariate is coded.
+    pub(super) fn best(self) -> Option<(T, Vec<usize>)> {
+        self.best
     }
 }
 
@@ -77,7 +78,7 @@ pub(super) fn with_fewest_site_codes<T>(
             fewest.found(result, left_out);
         }
     }
-    fewest.best()
+    fewest.best().map(|(result, _)| result)
 }
 
 /// Returns `columns` without the site covariates at these `places`, which must be in ascending order.

@@ -54,8 +54,8 @@ pub async fn fit_null_if_shared(
     mine.push(f64::from(columns.analysed_count() > 0));
     let mut voters = add(sum, mine).await;
     let sites = voters.pop().unwrap_or(0.0);
-    let too_few = |&count: &f64| 0.0 < count && count < f64::from(MIN_VOTERS);
-    refuse(candidates.into_iter().map(|column| column.name.clone()), voters.iter().map(too_few))?;
+    let too_few = voters.iter().copied().map(are_too_few);
+    refuse(candidates.into_iter().map(|column| column.name.clone()), too_few)?;
 
     let (mut null, share) = fit_with(columns, None, sum).await?;
     let mut mine = vec![0.0; 1 + columns.covariates.len()];
@@ -114,6 +114,11 @@ pub(crate) fn offset_votes(chromosome: Option<u8>, columns: &Columns) -> [bool; 
     [votes(columns, &[Cow::Borrowed(offset)])[0], varies]
 }
 
+/// Says whether a column with this many `voters` fails the first part of the test.
+pub(super) fn are_too_few(voters: f64) -> bool {
+    0.0 < voters && voters < f64::from(MIN_VOTERS)
+}
+
 fn refuse(
     names: impl Iterator<Item = String>,
     fails: impl Iterator<Item = bool>,
@@ -167,7 +172,7 @@ fn further_votes(null: &NullModel, columns: &Columns) -> Vec<bool> {
 }
 
 /// Says for each of the `candidates` whether this site's own columns leave some of it.
-fn votes(columns: &Columns, candidates: &[Cow<Covariate>]) -> Vec<bool> {
+pub(super) fn votes(columns: &Columns, candidates: &[Cow<Covariate>]) -> Vec<bool> {
     let own = OwnColumns::of(columns);
     let regression = own.unweighted();
     let vote = |candidate: &Cow<Covariate>| {
