@@ -6,6 +6,7 @@ without a replica, so a log that still has the file has none.
 
 import functools
 import os
+import re
 import subprocess
 import tempfile
 import time
@@ -83,11 +84,20 @@ def claim(member):
         raise Refusal(f"Patroni's etcd does not say if the ledger is founded: {error}") from None
 
 
+def identifier_of_log(member):
+    options = {"capture_output": True, "text": True, "env": {**os.environ, "LC_ALL": "C"}}
+    control = subprocess.run([member.bin / "pg_controldata", member.data], **options)
+    if found := re.search(r"Database system identifier: +(\d+)", control.stdout):
+        return found[1]
+    why = control.stderr.partition("\n")[0]
+    raise Refusal(f"{member.data} has no commit and cannot be read ({why}); move it away")
+
+
 def set_unfinished_log_aside(member):
     """Before Patroni starts. Such a log may lack the roles, which only a founding creates."""
     if member.is_empty() or not (member.data / UNCOPIED).exists():
         return
-    if claim(member):
+    if (founded := claim(member)) and founded == identifier_of_log(member):
         keep_log(member)
         return
     with member.lock():
@@ -98,6 +108,17 @@ def set_unfinished_log_aside(member):
             exchange(aside, member.data)
             sync(member.data.parent)
             end_processes_in(aside)
+
+
+def forget_term_of_deleted_log(member):
+    """Before Patroni starts. The member is then as it would be on a new disk.
+
+    An empty member's term counts in no election, and may be that of an earlier ledger.
+    """
+    if member.is_empty() and any(member.state.glob("term.*")):
+        with member.lock():
+            if member.is_empty():
+                member.forget("voted", "term")
 
 
 def is_nobody_founding(member):

@@ -1,6 +1,7 @@
 """A crash while the replicated ledger is first made leaves no dead end."""
 
 import os
+import shutil
 
 import pytest
 from e2e.cluster import until
@@ -40,10 +41,14 @@ class HalfFounded(Postgres):
         self.script = SCRIPT
 
     def leave_drafts(self):
-        """A crash within `initdb` differs only by a half-made folder at the founder."""
+        """A crash within `initdb` differs only by a half-made folder at the founder.
+
+        Each member also has the term of an earlier ledger, whose data directories were deleted.
+        """
         for disk in map(self.disk, MEMBERS):
             (draft := disk / "postgres.guard/copy.halfmade").mkdir(parents=True)
             (draft / "PG_VERSION").touch()
+            (draft.parent / "term.7").touch()
             for folder in (draft.parent, draft):
                 os.chown(folder, disk.stat().st_uid, disk.stat().st_gid)
 
@@ -61,3 +66,19 @@ def test_a_crash_while_the_ledger_is_founded_is_overcome(pattern, is_set_aside):
         assert ledger.sql(ledger.primary(), "CREATE TABLE acknowledged (n int)") == ""
         assert any(ledger.folder.glob("member?/postgres.guard/unfinished.*")) == is_set_aside
         assert not any(ledger.folder.glob("member?/postgres/cofit-uncopied"))
+        if is_set_aside:
+            return_with_unfinished_log(ledger)
+
+
+def return_with_unfinished_log(ledger):
+    """The first founder comes back on its old disk, whose log is not the one that etcd names."""
+    unfinished = next(ledger.folder.glob("member?/postgres.guard/unfinished.*"))
+    data = unfinished.parent.with_name("postgres")
+    member = int(data.parent.name[-1])
+    ledger.crash(member)
+    shutil.rmtree(data)
+    unfinished.rename(data)
+    ledger.run("start", member)
+
+    until(lambda: not (data / "cofit-uncopied").exists(), "the guard to judge the log")
+    assert any(unfinished.parent.glob("unfinished.*/cofit-uncopied"))
