@@ -13,6 +13,6 @@ form of one of the list's IDs. The other lists need no such rule. The withdrawal
 `recode.txt`. A quoted variant list is refused, and a quoted trait in `--traits` or in REGENIE's list fails its scan.
 
 **Cost.** A file whose only names are of another kind, such as an array's own probe ids, stops the import even if none of those variants is listed. Single names that match nothing are
-still ignored, and so are places on another build.
+[still ignored](unmatched-name-in-exclude.md), and so are places on another build.
 
 **Test.** `tests/e2e/test_variant_names.py`, and the unit tests in `crates/core/src/name_list.rs` and `crates/genotypes/src/import/exclusions.rs`.

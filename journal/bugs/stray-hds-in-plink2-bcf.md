@@ -13,7 +13,7 @@ took the ploidy from the length of `HDS`, and where `DS` was missing too, the do
 **Fix.** Beside a `DS`, an `HDS` counts only if its sum agrees. A pair that agrees by chance does not outweigh the record's haploid calls.
 In a file whose header names plink2 and no merge, a sample with neither a call nor a `DS` is missing in a record that has `DS`.
 
-**Cost.** None was measured. If such a BCF has been merged, or has lost its header, a missing person's `HDS` is still believed.
+**Cost.** None was measured. If such a BCF has been merged, or has lost its header, a missing person's `HDS` [is still believed](faulty-bcf-of-plink2.md).
 
 **Test.** `other_samples_hds_in_a_bcf_from_plink2_is_not_used` and `an_hds_shows_the_ploidy_only_if_it_agrees_with_ds` in
 `crates/genotypes/tests/genotypes/haploid_scale.rs`.

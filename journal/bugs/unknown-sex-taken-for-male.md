@@ -14,7 +14,8 @@ We tried to clear such a group by its homozygotes, since halved males have none.
 halved males [0.12](sexes-compared-wrongly.md), so a limit that clears the women also clears those males, and it did in a trial. A test of Hardy-Weinberg equilibrium
 fails too: simulated halved males had 0.4 to 1.5 times the expected homozygotes when 2% to 11% of their calls were made homozygous, and the women had 0.8.
 
-The decline used to give only the remedies for halved males. It now also says to declare the code, as with `sex 0=NA` in `recode.txt`, after which the scan goes on by itself.
+The decline used to give only the remedies for halved males. It now also says to declare the code, as with `sex 0=NA` in `recode.txt`, after which the scan goes on by itself,
+unless sex is one of its covariates: then [it is held](declared-sex-holds-scan.md).
 
 **Cost.** None.
 

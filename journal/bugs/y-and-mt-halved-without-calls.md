@@ -15,7 +15,7 @@ scale. If the file shows neither, or many people are on each, or `1/1` has a `DS
 On X without calls, a `DS` up to 1.1 no longer shows that a person is diploid, since plink2 writes such values for males.
 
 **Cost.** A file without calls that has hardly any carriers loses the chromosome, even if its scale was the diploid one. Halved
-males on X can still be missed if plink2 wrote them with a `--hard-call-threshold` above its default, and the calls were then removed.
+males on X [can still be missed](halved-males-after-calls-are-lost.md) if plink2 wrote them with a `--hard-call-threshold` above its default, and the calls were then removed.
 
 **Test.** `dosages_without_calls_on_y_and_mt_are_doubled_if_carriers_have_1` and
 `dosages_without_calls_on_y_and_mt_must_show_their_scale` in

@@ -1,0 +1,54 @@
+"""A site's phenotypes, `recode.txt` and `exclude.txt` have the effect that it means."""
+
+import numpy as np
+from e2e.cluster import until
+
+from .marker import known_issue, require
+from .study import Study, snps, variant_id
+
+
+@known_issue("a code among the true values could be one more value that the second file adds")
+def test_a_code_among_true_values_does_not_fill_a_missing_value(start, tmp_path):
+    study = Study(tmp_path, sites=3)
+    study.table["age"] = study.random.integers(60, 110, 900).astype(float)
+    second = study.table[study.at("a")][["IID", "age"]].copy()
+    # The second file knows the ages of ten of these people, and has 99 for the others.
+    second.loc[:19, "age"] = 99
+    study.table.loc[:29, "age"] = np.nan
+    study.write()
+    second.to_csv(study.file("covariates.tsv"), sep="\t", index=False)
+    study.table.loc[20:29, "age"] = second.age
+    study.start_and_check(start)
+
+
+@known_issue("a name that matches nothing may be that of a variant which is not listed")
+def test_a_variant_that_is_excluded_by_an_unmatched_name_is_not_used(start, tmp_path):
+    study, (first, second) = Study(tmp_path, sites=4), snps(2)
+    study.write()
+    study.file("exclude.txt").write_text(f"{variant_id(first)}\n1:{second.position}\n")
+    for variant in (first, second):
+        study.dosages[variant][study.at("a")] = np.nan
+    study.start_and_check(start)
+
+
+@known_issue("the scan entered the history before the site declined it")
+def test_declaring_an_unknown_sex_does_not_hold_the_declined_scan(start, tmp_path):
+    on_x = snps(60, "X", 5_000_000)
+    study = Study(tmp_path, snps(30) + on_x)
+    is_unknown = np.arange(1500) < 60
+    study.table["sex"] = np.where(study.at("a"), 1 - is_unknown, 1 + np.arange(1500) % 2)
+    for variant in on_x:
+        dosages = 1.0 * study.random.binomial(2, np.where(is_unknown, 0.08, 0.2))
+        dosages[300::2] = 2 * (study.random.random(600) < 0.2)
+        study.dosages[variant] = dosages
+    cluster = start(study.write(), rules=())
+    scan = cluster.submit("--pheno", "y", "--covar", "age,sex")
+    until(lambda: "`sex 0=NA`" in str(cluster.scan_status(scan)), "a decline")
+    study.file("recode.txt").write_text("sex 0=NA\n")
+
+    def is_complete():
+        state = cluster.scan_status(scan)["state"]
+        require(state != "held", "the scan is held")
+        return state == "complete"
+
+    until(is_complete, "the scan's end")
