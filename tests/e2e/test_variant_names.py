@@ -28,3 +28,15 @@ def test_an_exclude_file_that_cannot_name_a_listed_variant_stops_the_import(tmp_
     with pytest.raises(Failed) as failure, Cluster(study.data, tmp_path / "state", NO_ADMISSION):
         pass
     assert "would exclude none" in failure.value.stderr
+
+
+def test_an_id_with_an_apostrophe_is_extracted(tmp_path):
+    study = Study(tmp_path, sites=3)
+    study.write()
+    first, second = map(variant_id, snps(2))
+    listed = study.data / "variants.tsv"
+    listed.write_text(listed.read_text().replace(first, "APOA5_3'UTR"))
+    (tmp_path / "wanted").write_text(f"APOA5_3'UTR\n{second}\n")
+    with Cluster(study.data, tmp_path / "state", NO_ADMISSION) as cluster:
+        chosen = cluster.scan(*MODEL.arguments(), "--extract", tmp_path / "wanted")
+        assert len(read_results(chosen)) == 2

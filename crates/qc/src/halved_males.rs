@@ -148,10 +148,14 @@ impl Group {
         };
         let both_ways = |[a, b]: [_; 2]| [[a, b], [b, a]];
         let pairs = Vec::from_iter(pairs.into_iter().flat_map(both_ways));
-        let others = commonest.first_chunk::<2>().filter(|pair| !pairs.contains(pair));
-        let others = others.copied().into_iter().flat_map(both_ways).filter_map(group);
+        // Where the labels do not say which are the sexes, any of three may be a word for unknown.
+        let are_named = count("1") >= MIN_PEOPLE || count("f") >= MIN_PEOPLE;
+        let places = [[0, 1], [0, 2], [1, 2]].into_iter().take(if are_named { 1 } else { 3 });
+        let others = places.filter_map(|[a, b]| Some([*commonest.get(a)?, *commonest.get(b)?]));
+        let others = others.filter(|pair| !pairs.contains(pair));
+        let others = others.flat_map(both_ways).filter_map(group);
         let others = others.map(|group| Self { may_be_no_sex: true, ..group });
-        pairs.into_iter().filter_map(group).chain(others).collect()
+        pairs.iter().copied().filter_map(group).chain(others).collect()
     }
 
     fn new(column: &str, has_label: Vec<f64>) -> Option<Self> {
@@ -279,6 +283,15 @@ mod tests {
                 let is_flagged = is_flagged_with(|p, u| (labels[p % 2], dosages(u)[p % 2]));
                 assert_eq!(is_flagged, is_halved, "{labels:?}");
             }
+        }
+    }
+
+    #[test]
+    fn a_common_word_for_unknown_does_not_hide_halved_males() {
+        for (copies, is_halved) in [(1.0, true), (2.0, false)] {
+            let label = |p: usize| if p < 360 { ["Man", "Kvinna"][p % 2] } else { "Okänd" };
+            let dosages = |u| [copies * f64::from(u < 0.3), female(u)];
+            assert_eq!(is_flagged_with(|p, u| (label(p), dosages(u)[p % 2])), is_halved);
         }
     }
 

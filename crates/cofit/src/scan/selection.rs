@@ -126,7 +126,7 @@ impl SelectionArgs {
         if let Some(file) = &self.extract {
             let (path, text) = (&file.path, file.text()?);
             let ids = LazyCell::new(|| BTreeSet::from_iter(list.iter().map(|variant| variant.id)));
-            let names = names_by_line(text, |word| word.contains(',') && ids.contains(word));
+            let names = names_by_line(text, |word| ids.contains(word));
             let wanted = BTreeSet::from_iter(names.concat());
             let mut unmatched = wanted.clone();
             chosen.retain(|&index| {

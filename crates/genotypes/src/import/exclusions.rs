@@ -34,7 +34,7 @@ impl Exclusions {
     ///
     /// # Errors
     ///
-    /// Fails if the file cannot be read.
+    /// Fails if the file cannot be read, or if its `X` may be a header.
     pub fn read(file: Option<&Path>, palindromic: bool) -> Result<Self, InputError> {
         let read =
             |path| std::fs::read_to_string(path).map_err(|e| InputError::unreadable(path, e));
@@ -48,8 +48,18 @@ impl Exclusions {
         // A number could be a variant's ID, so no other chromosome can be named.
         // The case matters, because R gives a vector the header `x`.
         exclusions.whole_x = lines.iter().any(|line| matches!(line[..], ["X" | "chrX"]));
-        // Headers have no digits, but for the one that R gives a column without a name.
-        let entries = lines.iter().filter(|line| !line[0].starts_with('#')).flatten();
+        if let Some(path) = file
+            && text.trim_start_matches('\u{feff}').starts_with("\"X\"")
+            && lines.first().is_some_and(|line| line[..] == ["X"])
+        {
+            let problem = "starts with \"X\", which may be a header from R; remove that line, or \
+                           write chrX to exclude the whole chromosome";
+            return Err(InputError::new(path, problem));
+        }
+        let rows = lines.iter().enumerate().filter(|(_, line)| !line[0].starts_with('#'));
+        let entries = rows.flat_map(|(number, line)| {
+            line.iter().filter(move |name| number > 0 || !is_column_name(name))
+        });
         let entries = entries.filter(|name| name.contains(char::is_numeric) && **name != "V1");
         exclusions.forms = entries.map(|name| form_of(name).collect()).collect();
         for name in lines.concat() {
@@ -98,6 +108,11 @@ impl Exclusions {
     }
 }
 
+/// Returns whether a word with digits is a usual header, such as pandas' `0`, R's `V2` or PLINK's `A1`.
+fn is_column_name(word: &str) -> bool {
+    matches!(word.as_bytes(), b"0" | [b'A'..=b'Z' | b'a'..=b'z', b'0'..=b'9'])
+}
+
 /// Returns what IDs of one kind share: their first letters, such as `rs`, and their punctuation.
 fn form_of(id: &str) -> impl Iterator<Item = char> {
     let (start, rest) = id.split_at(id.find(|c: char| !c.is_alphabetic()).unwrap_or(id.len()));
@@ -132,8 +147,17 @@ mod tests {
         assert_eq!(excluded("rs2\nX\r\n"), [false, true]);
         assert_eq!(excluded("x\nrs2\n"), [false, false]);
         assert_eq!(excluded("X rs2\n1\n"), [false, false]);
-        assert_eq!(excluded("\"X\"\n"), [false, true]);
+        assert_eq!(excluded("\"rs2\"\n\"X\"\n"), [false, true]);
         assert_eq!(excluded("\"X\"\n\"1\" \"rs2\"\n"), [false, false]);
+    }
+
+    #[test]
+    fn an_x_that_may_be_a_header_is_refused() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for text in ["\"X\"\n", "\"X\"\n\"rs2\"\n"] {
+            std::fs::write(&file, text).unwrap();
+            assert!(Exclusions::read(Some(file.path()), false).is_err(), "{text:?}");
+        }
     }
 
     #[test]
@@ -148,6 +172,9 @@ mod tests {
         };
         for text in ["", "X", "\"V1\"", "# none in 2026", "rs77", "2:9:A:C", "AX-1\nrs1"] {
             assert!(is_accepted(text), "{text:?}");
+        }
+        for header in [",0\n", "\"V2\"\n", "CHR SNP A1 A2\n"] {
+            assert!(is_accepted(header), "{header:?}");
         }
         for text in ["1:5", "1 5", "1_5_A_C", "X\nAX-1", "r\0s\x001\0"] {
             assert!(!is_accepted(text), "{text:?}");

@@ -14,6 +14,10 @@ const MIN_SHARED_VALUES: usize = 10;
 const MAX_CHANCE: f64 = 0.01;
 /// The fewest people with an unusual code. One or two may be the end of a long tail.
 const MIN_UNUSUAL_CODES: usize = 3;
+/// The lowest positive number that can be an unusual code. Lower ones often name a batch or a centre.
+const MIN_UNUSUAL_CODE: f64 = 88.0;
+/// The most codes that may lie side by side, as for "refused", "unknown" and "not asked".
+const MAX_NEIGHBOURING_CODES: usize = 3;
 
 /// A column's values in the order of the samples.
 pub(super) struct Joined<T> {
@@ -96,19 +100,29 @@ fn codes_among(unmatched: &[f64], shared: &[f64]) -> Vec<f64> {
     if shared.len() < MIN_SHARED_VALUES {
         return Vec::new();
     }
-    let mut counts = BTreeMap::<i64, usize>::new();
-    let whole = unmatched.iter().filter(|number| number.fract() == 0.0);
-    whole.for_each(|&number| *counts.entry(number as i64).or_default() += 1);
-    counts.retain(|&number, count| is_common_code(number as f64) || *count >= MIN_UNUSUAL_CODES);
-    let mut codes = Vec::from_iter(counts.into_keys().map(|number| number as f64));
+    let mut counts = BTreeMap::<u64, usize>::new();
+    let numbers = unmatched.iter().filter(|number| !number.is_nan());
+    numbers.for_each(|number| *counts.entry(number.to_bits()).or_default() += 1);
+    let codes = counts.into_iter().map(|(bits, count)| (f64::from_bits(bits), count));
+    let codes = codes.filter(|&(number, count)| {
+        is_common_code(number)
+            || (count >= MIN_UNUSUAL_CODES && !(0.0..MIN_UNUSUAL_CODE).contains(&number))
+    });
+    let mut codes = Vec::from_iter(codes.map(|(number, _)| number));
     // A file that adds nothing but common codes knows no more than the other.
     let as_often = shared.iter().filter(|number| codes.contains(number)).count();
     let chance = ((as_often + 1) as f64 / (shared.len() + 1) as f64).powf(unmatched.len() as f64);
-    if chance < MAX_CHANCE && unmatched.iter().all(|&number| is_common_code(number)) {
+    // Batch 9 follows batch 8.
+    let is_code =
+        |&number: &f64| is_common_code(number) && (number != 9.0 || !shared.contains(&8.0));
+    if chance < MAX_CHANCE && unmatched.iter().all(is_code) {
         return codes;
     }
     codes.retain(|code| !shared.contains(code));
-    let others = [shared, unmatched].concat();
+    let mut others = [shared, unmatched].concat();
+    if codes.len() <= MAX_NEIGHBOURING_CODES {
+        others.retain(|number| !codes.contains(number));
+    }
     let is_text = shared.iter().all(|number| number.is_nan());
     codes.retain(
         |&code| if is_text { is_common_code(code) } else { is_far_from_others(code, &others) },
@@ -161,6 +175,8 @@ mod tests {
             (age, &[["-999", "NA"], ["NA", "50"]], "NA 50"),
             (age, &[["NA", "99"]; 2], "NA NA"),
             (age, &[["NA", "7777777"]; 3], "NA NA NA"),
+            (age, &[["NA", "999.9"]; 3], "NA NA NA"),
+            (age, &[["NA", "997"], ["NA", "998"]].repeat(3), "NA NA NA NA NA NA"),
             (age, &[["NA", "-9"], ["NA", "50"]], "NA 50"),
             (change, &[["NA", "-9"]; 2], "NA NA"),
             (centre, &[["NA", "-999"], ["NA", "centre1"]], "NA centre1"),
@@ -173,6 +189,7 @@ mod tests {
 
     #[test]
     fn either_file_may_still_give_a_true_value() {
+        let batch = |person: i32| (person % 8 + 1).to_string();
         let sign = |person: i32| (person % 2 * 2 - 1).to_string();
         for (usual, pairs, recode, expected) in [
             (age as fn(i32) -> String, &[["NA", "99"], ["NA", "50"]][..], "", "99 50"),
@@ -180,6 +197,8 @@ mod tests {
             (age, &[["NA", "50"]; 3], "", "50 50 50"),
             (age, &[["NA", "-999"]], "x -999=-999", "-999"),
             (change, &[["NA", "-9"], ["NA", "4"]], "", "-9 4"),
+            (batch, &[["NA", "9"]; 3], "", "9 9 9"),
+            (batch, &[["NA", "20"]; 3], "", "20 20 20"),
             (sign, &[["NA", "-1"]; 3], "", "-1 -1 -1"),
         ] {
             assert_eq!(read(usual, pairs, recode), (expected.into(), String::new()));
