@@ -11,7 +11,7 @@ After one failed read of a BGEN's own ids, it accepted a `.sample` file in anoth
 panel model, and for a folder that a pattern matches.
 
 **Fix.** Each of these stops the import. One failed read or `stat`, at every call in turn, then gave an error or the same store in all five formats.
-The `glob` crate still hides a failed `stat` in a pattern with a wildcard in a folder's name.
+A failed `stat` under a wildcard in a folder's name [was fixed later](pattern-hides-failed-stat.md).
 
 **Cost.** A site whose genotype files are on a failing disk must unmount it, or repair it, before it can start on its store.
 

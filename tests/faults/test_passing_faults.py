@@ -12,7 +12,9 @@ from contextlib import closing, contextmanager, suppress
 
 import pytest
 from e2e.cluster import COFIT, NO_ADMISSION, Cluster, cofit, processes_under, synth, until
+from e2e.settings import amend
 from e2e.test_models import write_predictions
+from known_issues.study import Study, write_records
 
 from .failing_disk import FailingDisk
 from .rig import signal_all
@@ -230,3 +232,22 @@ def test_no_failed_read_lets_an_import_take_other_samples(disk, tmp_path, call):
         if disk.calls() <= number:
             break
     assert "another order" in done.stderr
+
+
+@pytest.mark.parametrize("pattern", ["batch*/calls/part.vcf.gz", "batch*/calls/*.vcf.gz"])
+def test_no_failed_stat_hides_a_file_that_a_pattern_matches(disk, tmp_path, pattern):
+    study = Study(tmp_path, sites=3)
+    with Cluster(study.write(), tmp_path / "state", NO_ADMISSION) as cluster:
+        settings = cluster.config("a-gateway")
+    for batch, people in [("batch1", slice(100)), ("batch2", slice(100, None))]:
+        records = {variant: calls[people] for variant, calls in study.calls().items()}
+        write_records(tmp_path / batch / "calls/part.vcf.gz", study.ids()[people], records)
+    amend(settings, files=[tmp_path / pattern])
+    for number in itertools.count():
+        amend(settings, store=tmp_path / f"store{number}")
+        with disk.fault("stat", "batch2", number, number + 2):
+            done = cofit("import", "--gateway", settings, env=disk.env, check=False)
+        assert done.returncode or "300 samples" in done.stdout, (number, done.stdout)
+        if disk.calls() <= number:
+            break
+    assert number > 0 and done.returncode == 0

@@ -1,5 +1,6 @@
 //! Finds a site's genotype files and their sidecar files by name.
 
+use std::io;
 use std::path::{Path, PathBuf};
 
 use cofit_core::durable::is_disk_fault;
@@ -112,15 +113,55 @@ pub fn with_sidecar_files(path: &Path) -> Vec<PathBuf> {
 /// matches a disk fails to list.
 pub fn expand_pattern(path: &Path) -> Vec<PathBuf> {
     let pattern = path.to_str().filter(|_| !path.exists());
-    let matches = pattern.and_then(|pattern| glob::glob(pattern).ok()).into_iter().flatten();
-    let matches: Vec<_> = matches.collect();
-    if matches.iter().any(|found| found.as_ref().is_err_and(|e| is_disk_fault(e.error()))) {
+    let Some(pattern) = pattern.filter(|pattern| glob::Pattern::new(pattern).is_ok()) else {
+        return vec![path.into()];
+    };
+    let parts = Path::new(pattern).iter().filter_map(|part| part.to_str());
+    let (parts, mut found) = (Vec::from_iter(parts.filter(|&part| part != ".")), Vec::new());
+    if find_matches(Path::new(""), &parts, &mut found).is_err() {
         return vec![path.into()];
     }
-    let mut found: Vec<_> =
-        matches.into_iter().flatten().filter(|path| split_name(path).is_some()).collect();
+    found.retain(|path| split_name(path).is_some());
+    found.sort();
+    found.dedup();
     found.sort_by_key(|path| path.as_os_str().len());
     if found.is_empty() { vec![path.into()] } else { found }
+}
+
+/// Adds the paths below `folder` that match the remaining `parts` of a pattern to `found`. It fails on
+/// a fault of the disk, which `glob::glob` takes for a file or folder that is not there.
+fn find_matches(folder: &Path, parts: &[&str], found: &mut Vec<PathBuf>) -> io::Result<()> {
+    let Some((&part, rest)) = parts.split_first() else {
+        found.push(folder.into());
+        return Ok(());
+    };
+    if !part.contains(['*', '?', '[']) {
+        let path = folder.join(part);
+        let is_absent = rest.is_empty() && unless_absent(path.symlink_metadata())?.is_none();
+        return if is_absent { Ok(()) } else { find_matches(&path, rest, found) };
+    }
+    let Some(entries) = unless_absent(folder.join(".").read_dir())? else { return Ok(()) };
+    let names = entries.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>()?;
+    if part == "**" {
+        if !rest.is_empty() {
+            find_matches(folder, rest, found)?;
+        }
+        return names.iter().try_for_each(|name| find_matches(&folder.join(name), parts, found));
+    }
+    let pattern = glob::Pattern::new(part).map_err(io::Error::other)?;
+    let mut names =
+        names.iter().filter(|name| name.to_str().is_some_and(|name| pattern.matches(name)));
+    names.try_for_each(|name| find_matches(&folder.join(name), rest, found))
+}
+
+/// Turns an error into `None` if it shows that a path is missing, forbidden or a loop of links.
+fn unless_absent<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
+    /// Linux's error number for a loop of links, which has no stable [`io::ErrorKind`].
+    const ELOOP: i32 = 40;
+    match outcome {
+        Err(error) if is_disk_fault(&error) && error.raw_os_error() != Some(ELOOP) => Err(error),
+        outcome => Ok(outcome.ok()),
+    }
 }
 
 /// Returns whether `pattern` would match a file at `path`.
@@ -170,4 +211,36 @@ pub fn find_genotype_files(dir: &Path) -> Result<Vec<PathBuf>, InputError> {
         ));
     }
     Ok(found.into_iter().map(|(_, _, path)| path).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    #[test]
+    fn a_sound_disk_gives_the_matches_of_the_glob_crate() {
+        let folder = tempfile::tempdir().unwrap();
+        let at = |name: &str| folder.path().join(name);
+        for name in "1.vcf 2.vcf 10.vcf .3.vcf notes a/1.vcf a/c/2.vcf b/1.vcf b/c/1.bed".split(' ')
+        {
+            std::fs::create_dir_all(at(name).parent().unwrap()).unwrap();
+            std::fs::write(at(name), "").unwrap();
+        }
+        for (link, target) in [("link", "a"), ("loop", "loop"), ("b/gone.vcf", "nowhere")] {
+            symlink(target, at(link)).unwrap();
+        }
+        let patterns = "* *.vcf ?.vcf [!1].vcf */1.vcf */gone.vcf */c/* */*/2.vcf a/../*.vcf \
+                        ./*.vcf */../1.vcf ** **/*.vcf **/**/1.vcf a/**/2.vcf none/*.vcf [.vcf 4.vcf";
+        for pattern in patterns.split(' ').map(at) {
+            let matches = glob::glob(pattern.to_str().unwrap()).into_iter().flatten().flatten();
+            let mut expected = Vec::from_iter(matches.filter(|path| split_name(path).is_some()));
+            expected.sort_by_key(|path| path.as_os_str().len());
+            if expected.is_empty() {
+                expected.push(pattern.clone());
+            }
+            assert_eq!(expand_pattern(&pattern), expected, "{}", pattern.display());
+        }
+    }
 }
