@@ -12,6 +12,7 @@ from .cluster import NO_ADMISSION, Cluster, Failed, cofit, synth, until
 from .test_site_errors import assert_only, own_report, verdicts
 
 PALINDROMIC = [Variant("1", 2_000_000 + 1000 * k, *("AT", "CG")[k % 2]) for k in range(40)]
+GENOTYPES_TABLE = r"(?s)\[genotypes\]\n.*?(?=\n\[\w|\Z)"
 EARLIER = {"sites": 5, "people": 1500, "variants": 20000, "preset": "diverse"}
 
 
@@ -93,15 +94,19 @@ def test_snps_that_are_flipped_in_one_of_a_sites_files_are_left_out(cluster, tmp
     assert not notices_of_a_scan(study)
 
 
+def move_genotypes_to_workers(cluster, sites):
+    for site in sites:
+        gateway, worker = (cluster.config(f"{site}-{node}") for node in ("gateway", "worker-1"))
+        table = re.search(GENOTYPES_TABLE, gateway.read_text())[0]
+        gateway.write_text(gateway.read_text().replace(table, ""))
+        worker.write_text(worker.read_text() + "\n" + table)
+
+
 def test_a_worker_knows_the_list_if_no_gateway_does(cluster, tmp_path):
     study = Study(tmp_path, snps(200) + PALINDROMIC, sites=3)
     write_flipped(study, "c")
     refusal(cluster)
-    for site in study.sites:
-        gateway, worker = (cluster.config(f"{site}-{node}") for node in ("gateway", "worker-1"))
-        table = re.search(r"(?s)\[genotypes\]\n.*?(?=\n\[\w|\Z)", gateway.read_text())[0]
-        gateway.write_text(gateway.read_text().replace(table, ""))
-        worker.write_text(worker.read_text() + "\n" + table)
+    move_genotypes_to_workers(cluster, study.sites)
     for node in cluster.nodes():
         cluster.start(node["name"])
     until(lambda: cluster.run("doctor", check=False).returncode == 0, "the sites are ready")
@@ -121,16 +126,41 @@ def test_a_flipped_site_is_told_from_distant_ancestries(cluster, tmp_path):
 
 
 def freeze_without_comparing(cluster):
-    """Takes a freeze as an earlier release did. The sites cannot compare without the list's file."""
+    """Takes a freeze as an earlier release did. Nothing is compared if no node names the list."""
     refusal(cluster)
+    gateways = [node["name"] for node in cluster.nodes() if node["name"].endswith("gateway")]
+    settings = {path: path.read_text() for path in map(cluster.config, gateways)}
+    for path, text in settings.items():
+        path.write_text(re.sub(GENOTYPES_TABLE, "", text))
     for node in cluster.nodes():
         cluster.start(node["name"])
-    until(lambda: "a freeze needs" not in freeze(cluster).stderr, "the sites to be ready")
+    done = freeze_once_ready(cluster)
+    for path, text in settings.items():
+        path.write_text(text)
+    assert done.returncode == 0, done.stderr
+
+
+def freeze_once_ready(cluster):
+    until(lambda: cluster.run("doctor", check=False).returncode == 0, "the sites are ready")
+    return freeze(cluster)
+
+
+@pytest.mark.parametrize("holder", ["gateway", "worker"])
+def test_no_freeze_is_taken_while_no_site_can_read_the_list(cluster, tmp_path, holder):
+    study = Study(tmp_path, snps(200) + PALINDROMIC, sites=3)
+    write_flipped(study, "c")
+    refusal(cluster)
+    if holder == "worker":
+        move_genotypes_to_workers(cluster, study.sites)
+    for node in cluster.nodes():
+        cluster.start(node["name"])
+    assert "SNPs of site c are" in freeze_once_ready(cluster).stderr
     listed = cluster.state / "variants.tsv"
     aside = listed.rename(listed.with_suffix(".aside"))
     done = freeze(cluster)
+    assert done.returncode != 0 and "no site can read this freeze's variant list" in done.stderr
     aside.rename(listed)
-    assert done.returncode == 0, done.stderr
+    assert "SNPs of site c are" in freeze(cluster).stderr
 
 
 def freeze(cluster):

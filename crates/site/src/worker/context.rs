@@ -127,9 +127,8 @@ impl WorkerContext {
             RequestKind::Describe(ChunkQuery::Frequencies) => self.frequencies(chunk.number).await,
             RequestKind::Describe(ChunkQuery::Palindromes(list)) => {
                 let importer = self.importer.clone();
-                Ok(vec![TaskOutput::Palindromes(
-                    run_blocking(move || importer?.palindromes(list)).await,
-                )])
+                let read = move || importer.map(|it| it.palindromes(list).unwrap_or_default());
+                Ok(vec![TaskOutput::Palindromes(run_blocking(read).await)])
             }
             RequestKind::Describe(ChunkQuery::HaploidX(list)) => {
                 let importer = self.importer.clone();

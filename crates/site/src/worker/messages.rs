@@ -157,7 +157,8 @@ pub enum TaskOutput {
     /// The answer to [`ChunkQuery::Frequencies`], with `None` for a variant with too few calls.
     Frequencies(Vec<Option<cofit_genotypes::RoughFrequency>>),
     /// The answer to [`ChunkQuery::Palindromes`], with one bit for each variant, if the worker has
-    /// that list.
+    /// that list. It is empty if the worker's file is unreadable or has another list, and `None` if its
+    /// settings name no file.
     Palindromes(Option<Vec<u8>>),
     /// The answer to [`ChunkQuery::HaploidX`], if the worker has that list.
     HaploidX(Option<std::ops::Range<VariantIndex>>),

@@ -14,6 +14,9 @@ const REMEDY: &str = "should put its genotype files on the forward strand, or se
     `exclude_palindromic = true` under `[genotypes]` (if it imputes, name those SNPs in its \
     `exclude` file), and run `cofit import`; then run `cofit freeze` \
     again";
+const NO_LIST: &str = "no site can read this freeze's variant list, so the strands of the sites' \
+    SNPs cannot be compared. At least one site should put that list back where `variants` in its \
+    settings names it; then run `cofit freeze` again";
 
 /// Declines if this site's A/T and C/G SNPs are on another strand than the others'. It asks only
 /// about the variants that the `census` found at enough sites.
@@ -25,7 +28,7 @@ pub(super) async fn check(
     autosomes: Range<VariantIndex>,
     sum: &mut impl SecureSum,
 ) -> Result<(), DeclineReason> {
-    let palindromes = agree_on_palindromes(site, manifest, sum).await;
+    let palindromes = agree_on_palindromes(site, manifest, sum).await?;
     if palindromes.iter().all(|&byte| byte == 0) {
         return Ok(());
     }
@@ -69,20 +72,27 @@ pub(super) async fn check(
 
 /// Returns one bit for each variant of the list, which is set for an A/T or C/G SNP. A store knows only
 /// the list's digest, so the bits come from the first site that has the list's file.
+///
+/// If no site has it, those whose settings name one decline. With no such site, there are no bits.
 async fn agree_on_palindromes(
     site: &GatewayState,
     manifest: &SiteManifest,
     sum: &mut impl SecureSum,
-) -> Vec<u8> {
+) -> Result<Vec<u8>, DeclineReason> {
     let (importer, list) = (site.settings.importer.clone(), manifest.list);
     let own = match run_blocking(move || importer?.palindromes(list)).await {
         Some(own) => Some(own),
         None => site.pool.palindromes(manifest).await,
     };
+    let names_list = site.settings.importer.is_some() || own.is_some();
+    let own = own.filter(|bits| !bits.is_empty());
     let Some(sender) = gather(own.is_some(), sum).await.iter().position(|&has| has) else {
+        if names_list && manifest.variants > 0 {
+            return Err(NO_LIST.into());
+        }
         tracing::warn!("no site can read the variant list, so the strands were not compared");
-        return Vec::new();
+        return Ok(Vec::new());
     };
     let mine = own.filter(|_| sender == sum.site_index()).unwrap_or_default();
-    sum.all_gather(mine).await.swap_remove(sender)
+    Ok(sum.all_gather(mine).await.swap_remove(sender))
 }

@@ -263,7 +263,7 @@ impl WorkerPool {
         frequencies
     }
 
-    /// Asks one worker which variants are A/T or C/G SNPs. It knows if it has the list's file.
+    /// Asks one worker which variants are A/T or C/G SNPs: see [`TaskOutput::Palindromes`].
     pub(super) async fn palindromes(&self, manifest: &SiteManifest) -> Option<Vec<u8>> {
         let task = (
             *manifest.chunks().first()?,
