@@ -1,6 +1,6 @@
 # A PGEN, VCF or BGEN that was made from a BED had mirrored indels exchanged
 
-**Status.** Fixed.
+**Status.** Fixed. [Files in which nothing shows it](false-ref-exchanges-mirrors.md) remain.
 
 **Found by.** An outside test of the clients.
 

@@ -1,5 +1,5 @@
-"""Logistic scans with codes for missing values in covariates. No test is strict, because the
-rounding errors that cause these bugs depend on the processor."""
+"""Scans with codes for missing values in covariates. No test of a logistic scan is strict, because
+the rounding errors that cause those bugs depend on the processor."""
 
 import numpy as np
 import pandas as pd
@@ -9,7 +9,7 @@ from oracle import Model
 from oracle.separation import exactly_separated
 
 from .marker import known_issue, require
-from .support import completes_soon
+from .support import completes_soon, published
 
 
 def submit(start, folder, drawn, people, sites):
@@ -40,3 +40,23 @@ def test_one_variant_does_not_keep_a_small_scan_running(start, tmp_path):
     people, sites = np.r_[:900, :450], np.r_[drawn.site, [3] * 450]
     cluster, scan = submit(start, tmp_path / "data", drawn, people, sites)
     require(completes_soon(cluster, scan), "a scan of four variants is still running")
+
+
+@known_issue("columns that share a large code count as collinear")
+def test_a_code_in_all_principal_components_does_not_cost_their_adjustment(start, tmp_path):
+    site, random = np.repeat(range(3), 200), np.random.default_rng(7)
+    components = np.round(random.normal(0, 0.01, (2, 600)), 5)
+    trait = np.round(random.normal(size=600) + 100 * components[1], 4)
+    components[:, :200:20] = -9999
+    table = pd.DataFrame({"y": trait, "PC1": components[0], "PC2": components[1]})
+    dosages = random.binomial(2, 0.3, (1, 600))
+    cluster = start(write_sites(tmp_path / "data", site, table, dosages))
+    scan = cluster.submit(*Model("y", [], site_covar=["PC1", "PC2"]).arguments())
+    if cluster.outcome(scan)["state"] == "failed":
+        return
+    (row,) = published(cluster, scan)
+    # The difference of the components has no code, so this fit loses no digits.
+    columns = [1, components[0], components[1] - components[0]]
+    design = np.array([*dosages, *((site == s) * c for s in range(3) for c in columns)], float)
+    beta = np.linalg.lstsq(design.T, trait, rcond=None)[0][0]
+    require(abs(float(row["BETA"]) - beta) < 1e-6, "the first site was not adjusted for PC2")

@@ -1,8 +1,9 @@
 """An estimate counts the right allele in the right people, or leaves a doubtful record out."""
 
 import numpy as np
+import pytest
 from e2e.cluster import until
-from e2e.cohorts import export
+from e2e.cohorts import export, plink2
 from e2e.faulty_arrays import short_x
 from e2e.test_faulty_arrays import Imputation
 from oracle import Variant
@@ -64,6 +65,29 @@ def test_a_snp_whose_third_allele_is_the_major_one_is_kept(start, tmp_path):
     third = list(map(call, study.dosages[listed][study.at("a")]))
     own = {listed.swapped(): ["0/0"] * 300, listed._replace(ref="T"): third}
     write_with(study, {v: calls for v, calls in study.calls().items() if v != listed} | own)
+    study.start_and_check(start)
+
+
+@pytest.mark.parametrize("format_", ["bed", "vcf"])
+@known_issue("a sound file of a common deletion has the same records")
+def test_an_insertion_with_a_false_ref_is_not_taken_for_the_deletion(start, tmp_path, format_):
+    insertion, deletion = Variant("1", 2, "A", "AT"), Variant("1", 2, "AT", "A")
+    others = [Variant("2", position, "A", "C") for position in range(1, 101)]
+    study = Study(tmp_path, [insertion, deletion, *others])
+    for major in [insertion, *others[:30]]:
+        study.dosages[major] = 2 - study.dosages[major]
+    study.dosages[deletion][study.at("a")] = np.nan
+    study.write(own_genotypes="a")
+    (genome := tmp_path / "genome.fa").write_text(f">1\nCATTTG\n>2\n{'A' * 100}\n")
+    major_first = tmp_path / "major-first"
+    plink2("--vcf", sound_vcf(study), "--maj-ref", "force", "--make-bed", "--out", major_first)
+    # The genome corrects the SNPs, but fits both alleles of the insertion.
+    export(["--bfile", major_first, "--fa", genome, "--ref-from-fa"], study.file(""), "bed")
+    if format_ == "vcf":
+        # With this option plink2 states every REF as a fact.
+        export(["--bfile", study.file("genotypes"), "--real-ref-alleles"], study.file(""), "vcf")
+        study.file("genotypes.bed").unlink()
+    study.accept_without([insertion])
     study.start_and_check(start)
 
 
