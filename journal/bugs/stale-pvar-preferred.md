@@ -11,6 +11,7 @@ dosages were reversed, with no notice. The same happened with a `.bim` beside a 
 
 **Fix.** The import stops if two such files have the same length and differ in positions, alleles or ids. Dates do not decide, since copies
 do not keep them. A `.bim` or `.fam` that belongs to a `.bed` is no rival of a `.pgen`'s own. A rival that appears later causes a new import.
+A second outside test found that the `.bim.zst` of `--make-bpgen vzs` was still overlooked. It is now one of a `.pgen`'s lists too.
 
 **Cost.** Both lists are read once more where there are two. A site must remove the stale one even if the right one would have been read.
 

@@ -3,9 +3,10 @@
 import subprocess
 
 import numpy as np
+import pytest
 
 from .marker import known_issue
-from .study import FIELDS, Study, snps, write_records
+from .study import FIELDS, Study, call, snps, write_records
 
 ON_X = snps(40, "X", 5_000_000)
 EXPORT = "plink2 --threads 1 --memory 700 --pfile in --out out --export"
@@ -78,3 +79,62 @@ def test_missing_people_in_a_merged_bcf_from_plink2_stay_missing(start, tmp_path
 def test_reversed_probabilities_of_uncalled_males_are_not_used(start, tmp_path):
     commands = [f"{EXPORT} bcf vcf-dosage=GP", "mv out.bcf site.bcf"]
     study_of(tmp_path, commands, errors=[0, 0, 0.25]).start_and_check(start)
+
+
+@known_issue("only people who carry ten variants show a second scale")
+def test_batches_on_two_scales_of_mt_are_not_used(start, tmp_path):
+    on_mt = snps(40, "MT", 100)
+    study, records = Study(tmp_path, snps(10) + on_mt, sites=4), {}
+    for variant, dosages in study.dosages.items():
+        scale = np.ones(300)
+        if variant in on_mt:
+            dosages[:], scale[:150] = 2 * (study.random.random(1200) < 0.1), 0.5
+        records[variant] = [f"{it:g}" for it in scale * dosages[:300]]
+    study.write(own_genotypes="a")
+    write_records(study.file("genotypes.vcf.gz"), study.ids(), records, {"DS": FIELDS["DS"]})
+    study.accept_without(on_mt)
+    study.start_and_check(start)
+
+
+@known_issue("plink2 also writes a DS just above 1 for males")
+def test_women_whom_plink2_wrote_keep_a_short_x_without_calls(start, tmp_path):
+    study = Study(tmp_path, snps(10) + ON_X, sites=4)
+    for place, variant in enumerate(ON_X):
+        study.dosages[variant] = study.dosages[ON_X[place - place % 10]].copy()
+    study.write(own_genotypes="a")
+    for variant in ON_X:
+        here = study.dosages[variant][:300]
+        here += (here == 1) * study.random.choice([-0.0625, 0, 0.0625], 300)
+    records = {v: [f"{call(round(d))}:{d:g}" for d in it[:300]] for v, it in study.dosages.items()}
+    write_records(tmp_path / "in.vcf.gz", study.ids(), records, FIELDS)
+    (tmp_path / "sex.psam").write_text("#IID SEX\n" + "".join(f"{it} 2\n" for it in study.ids()))
+    for command in [
+        "plink2 --threads 1 --memory 700 --vcf in.vcf.gz dosage=DS --psam sex.psam"
+        " --make-pgen --out in",
+        f"{EXPORT} vcf vcf-dosage=DS-force",
+        f"bcftools annotate -x FORMAT/GT -Ob -o {study.file('genotypes.bcf')} out.vcf",
+    ]:
+        subprocess.run(command, shell=True, cwd=tmp_path, check=True)
+    study.check(start(study.data))
+
+
+@pytest.mark.parametrize(
+    "haploid, cells",
+    [
+        (ON_X[:4], {"0:0": 0, "1:1": 2, "./.:0.25": 0.5}),
+        (snps(20, "MT", 100), {"0:0": 0, "1:1": 2, "./.:0.25": 0.5, "./.:0.9375": 0.9375}),
+    ],
+    ids=["short X", "heterozygous calls removed"],
+)
+@known_issue("nothing in the file shows the scale of those values")
+def test_a_haploid_ds_beside_a_double_dot_keeps_its_scale(start, tmp_path, haploid, cells):
+    study, records = Study(tmp_path, snps(10) + haploid, sites=4), {}
+    for variant, dosages in study.dosages.items():
+        records[variant] = [f"{call(it)}:{it:g}" for it in dosages[:300]]
+        if variant in haploid:
+            records[variant] = list(study.random.choice(list(cells), 300))
+            dosages[:300] = [cells[cell] for cell in records[variant]]
+    study.write(own_genotypes="a")
+    write_records(study.file("genotypes.vcf.gz"), study.ids(), records, FIELDS)
+    study.accept_without(haploid)
+    study.start_and_check(start)

@@ -52,7 +52,7 @@ impl GenotypeFormat {
 
     pub(super) fn variant_suffixes(self) -> &'static [&'static str] {
         match self {
-            Self::Pgen => &[".pvar", ".pvar.zst", ".pvar.gz", ".bim"],
+            Self::Pgen => &[".pvar", ".pvar.zst", ".pvar.gz", ".bim", ".bim.zst", ".bim.gz"],
             Self::Bed => &[".bim", ".bim.zst", ".bim.gz"],
             Self::Bgen | Self::Vcf | Self::Bcf => &[],
         }
@@ -88,7 +88,7 @@ pub(super) fn sidecar_files(path: &Path, suffixes: &[&str]) -> Vec<PathBuf> {
     for stem in [stem].into_iter().chain(shared) {
         for suffix in suffixes.iter().filter(|suffix| may_exist(named(stem, suffix))) {
             let is_of_bed = format == GenotypeFormat::Pgen
-                && matches!(*suffix, ".bim" | ".fam")
+                && (suffix.starts_with(".bim") || *suffix == ".fam")
                 && named(stem, ".bed").exists();
             if found.is_empty() || !is_of_bed {
                 found.push(named(stem, suffix));

@@ -231,3 +231,92 @@ fn diploid_calls_over_haploid_dosages_cost_their_chromosomes() {
         assert_eq!(checks, "ploidy, ploidy on Y, ploidy on MT");
     }
 }
+
+#[test]
+fn haploid_people_without_alt_are_not_taken_for_diploid() {
+    let folder = Folder::new();
+    // The first two people have a `0/1` of plink2's, or a `0/0` of a merge, beside `./.`.
+    for (chromosome, last, dosages) in
+        [("X", "0/0 ./.:0.25 0/0", "0 0.25 0"), ("MT", "0 1 0", "0 2 0")]
+    {
+        let last = Vec::from_iter(last.split(' ').zip(dosages.split(' ')));
+        for (written, read) in [("0/1:1.0625", "1.0625"), ("0/1:1.25", "1.25"), ("0/0", "0")] {
+            let cells = ["0 0 0 1", "./.:0.25 ./.:0.125 1 1", &format!("{written} {written} 1 1")];
+            let records = Vec::from_iter((0..3).map(|n| {
+                format!("{chromosome} {} A C GT:DS {} {}", 5_000_000 + n, cells[n], last[n].0)
+            }));
+            let records = Vec::from_iter(records.iter().map(String::as_str));
+            folder.write("in.vcf", small_vcf("a b c d e", &records));
+            let expected = rows(&[
+                &format!("0 0 0 2 {}", last[0].1),
+                &format!("0.5 0.25 2 2 {}", last[1].1),
+                &format!("{read} {read} 2 2 {}", last[2].1),
+            ]);
+            assert_same(&folder.imported("in.vcf", &folder.list("in.vcf")), &expected, written);
+        }
+    }
+}
+
+#[test]
+fn a_female_without_alt_is_not_doubled_for_the_call_that_a_merge_gives_her() {
+    let folder = Folder::new();
+    let records = [
+        "X 5000000 A C GT:DS 1 0 0",
+        "X 5000001 A C GT:DS 1 0 0/0",
+        "X 5000002 A C GT:DS 1 ./.:0.25 ./.:0.25",
+    ];
+    folder.write("in.vcf", small_vcf("a b female", &records));
+    let expected = rows(&["2 0 0", "2 0 0", "2 0.5 0.25"]);
+    assert_same(&folder.imported("in.vcf", &folder.list("in.vcf")), &expected, "X");
+}
+
+#[test]
+fn women_without_calls_keep_a_short_linked_x() {
+    let (folder, mut random) = (Folder::new(), Random(5));
+    let (mut records, mut dosages) = (Vec::new(), Vec::new());
+    for block in 0..8 {
+        let copies = Vec::from_iter((0..PEOPLE).map(|_| random.pick(&[0.0, 0.0, 1.0, 1.0, 2.0])));
+        for marker in 0..10 {
+            let row = Vec::from_iter(copies.iter().map(|&copies: &f64| {
+                let error = random.pick(&[-0.03125, 0.0, 0.03125]);
+                (copies + error).clamp(0.0, 2.0)
+            }));
+            let cells = Vec::from_iter(row.iter().map(f64::to_string)).join(" ");
+            records.push(format!("X {} A C DS {cells}", 5_000_000 + 10 * block + marker));
+            dosages.push(Row::from_iter(row.into_iter().map(Some)));
+        }
+    }
+    let people = Vec::from_iter((0..PEOPLE).map(|person| format!("p{person}"))).join(" ");
+    folder.write("in.vcf", small_vcf(&people, &Vec::from_iter(records.iter().map(String::as_str))));
+    assert_eq!(outcome(&folder, &["in.vcf"], &folder.list("in.vcf")), (dosages, String::new()));
+}
+
+#[test]
+fn a_merge_before_plink2_does_not_make_its_hds_count() {
+    let source = Source::new(&[0.0, 0.0, 0.0, 0.125, 0.25]);
+    let Source { folder, .. } = &source;
+    for (batch, people) in [(0, "p0"), (1, "^p0")] {
+        folder.run(&format!(
+            "bcftools view -s {people} in.vcf | bcftools sort -Ob -o {batch}.bcf; \
+             bcftools index {batch}.bcf"
+        ));
+    }
+    folder.run("bcftools merge -o m.vcf ?.bcf");
+    folder.plink2("--vcf m.vcf dosage=DS --psam sex.psam --split-par b38 --make-pgen --out m");
+    folder.plink2("--pfile m --export bcf vcf-dosage=HDS-force --out out");
+    folder.run("bcftools view -o out.vcf out.bcf");
+    for name in ["out.bcf", "out.vcf"] {
+        assert_eq!(source.compare(name, |_, _| true), "");
+    }
+}
+
+#[test]
+fn a_merge_after_plink2_keeps_the_hds_of_another_batch() {
+    let folder = Folder::new();
+    folder.write("a.vcf", small_vcf("a", &["1 1 A C GT:DS 0/0:0.25"]));
+    folder.write("b.vcf", small_vcf("b", &["1 1 A C GT:HDS ./.:0.25,0.5"]));
+    folder.plink2("--vcf a.vcf dosage=DS --export vcf vcf-dosage=DS-force --out p");
+    folder.run("for f in p b; do bcftools view -Ob -o $f.bcf $f.vcf; bcftools index $f.bcf; done");
+    folder.run("bcftools merge -o m.vcf p.bcf b.bcf");
+    assert_same(&folder.imported("m.vcf", &folder.list("a.vcf")), &rows(&["0.25 0.75"]), "merged");
+}

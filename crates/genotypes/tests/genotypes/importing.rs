@@ -81,6 +81,8 @@ fn a_stale_sidecar_file_is_not_preferred_to_the_new_one() {
         ("c.bed", ["old.vcf --make-bed", "new.vcf --make-bed vzs"], "c.bim", "c.bim.zst"),
         ("d.pgen", ["old.vcf --make-pgen", "new.vcf --make-bpgen"], "d.pvar", "d.bim"),
         ("e.pgen", ["turned.vcf --make-pgen", "old.vcf --make-bpgen"], "e.psam", "e.fam"),
+        ("j.pgen", ["old.vcf --make-pgen", "new.vcf --make-bpgen vzs"], "j.pvar", "j.bim.zst"),
+        ("k.pgen", ["old.vcf --make-bpgen", "new.vcf --make-bpgen vzs"], "k.bim", "k.bim.zst"),
     ] {
         export(&name[..1], steps);
         let error = import(&[folder.path(name)], &list, &folder.path("store")).run().unwrap_err();
@@ -94,6 +96,7 @@ fn a_stale_sidecar_file_is_not_preferred_to_the_new_one() {
         ("g", ["old.vcf --make-pgen", "old.vcf --make-bpgen --output-chr 26"]),
         ("h", ["old.vcf --make-pgen", "new.vcf --make-bed"]),
         ("i", ["short.vcf --make-bpgen", "old.vcf --make-pgen"]),
+        ("l", ["old.vcf --make-pgen", "new.vcf --make-bed vzs"]),
     ] {
         export(stem, steps);
         assert_same(&folder.imported(&format!("{stem}.pgen"), &list), &rows(&["0 1 2"]), stem);

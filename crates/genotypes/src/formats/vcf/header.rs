@@ -18,6 +18,10 @@ pub(super) struct VcfHeader {
     pub has_provisional_ref: bool,
     /// Whether plink2 wrote all the samples. It gives a DS or a call to each who has a dosage.
     pub is_from_plink2: bool,
+    /// Whether plink2 may have written some of the samples. A merge keeps only one `##source`.
+    pub may_be_from_plink2: bool,
+    /// Whether a `##FORMAT` line has been read.
+    has_format: bool,
     pub lines: u32,
     pub sample_count: usize,
     /// The chromosomes' names, by the numbers that BCF records use.
@@ -64,7 +68,11 @@ impl VcfHeader {
         let line = without_byte_order_mark(line).trim_ascii_end();
         self.has_provisional_ref |= line.starts_with(b"##INFO=<ID=PR,Number=0,");
         self.is_from_plink2 |= line.starts_with(b"##source=PLINKv2");
-        self.is_from_plink2 &= !line.starts_with(b"##bcftools_merge");
+        self.has_format |= line.starts_with(b"##FORMAT=");
+        // plink2 copies the lines of an earlier merge above its FORMAT lines. A later merge appends its own.
+        let is_merged = self.has_format && line.starts_with(b"##bcftools_merge");
+        self.is_from_plink2 &= !is_merged;
+        self.may_be_from_plink2 |= self.is_from_plink2 || is_merged;
         if line.starts_with(b"#CHROM") {
             let mut samples = SampleIds::default();
             for (column, id) in (1..).zip(text(line)?.split('\t')).skip(FIXED_COLUMNS) {

@@ -131,7 +131,7 @@ impl VariantSource for Vcf {
         is_x: bool,
     ) -> Result<Option<PloidyDoubt>, InputError> {
         let people = if surveyed.is_empty() { 0 } else { self.header.sample_count };
-        let mut survey = PloidySurvey::new(people, is_x);
+        let mut survey = PloidySurvey::new(people, is_x, self.header.may_be_from_plink2);
         let mut reader = VcfReader::new(self);
         for &at in surveyed {
             reader.for_each_sample(at, |sample, fields| {

@@ -25,6 +25,9 @@ const MAX_TELLING_SHARE: f64 = 0.3;
 const MIN_TELLING_CALLS: u32 = 10;
 /// The highest DS that plink2 writes by default for a haploid sample, which it then calls `0/1`.
 const MAX_DS_OF_HAPLOID: f64 = 1.101;
+/// The most records of a short X, on which many females may have no higher DS than that. On a longer
+/// one, the survey has more records than this.
+const MAX_RECORDS_OF_SHORT_X: usize = 500;
 /// The DS from which a sample counts as having one whole copy.
 const MIN_DS_OF_ONE_COPY: f64 = 0.9;
 /// The number of such values, with none above 1, that show a haploid scale on Y or the
@@ -39,6 +42,10 @@ struct PersonEvidence {
     /// Whether there is a call of `0` without a dosage. `bcftools merge -0` writes that for anybody
     /// who is absent from a record of males.
     has_bare_call: bool,
+    /// Whether one is in a record with a diploid call, where a merge would have written `0/0`.
+    has_own_bare_call: bool,
+    /// Whether there is a call of `1/1`, or of `0/0` with a DS. A merge writes neither.
+    has_own_diploid_call: bool,
     /// Whether there is a call of `0/0` or `1/1`.
     has_diploid_call: bool,
     /// Whether there is a diploid GT that neither a merge nor plink2 gives to a haploid sample.
@@ -79,6 +86,8 @@ struct DiploidGtEvidence {
 /// Collects evidence on each sample's ploidy from records of one sex chromosome.
 pub(super) struct PloidySurvey {
     is_x: bool,
+    may_be_from_plink2: bool,
+    records: usize,
     people: Vec<PersonEvidence>,
     /// Whether the file writes `./.`, so that a lone `.` means a haploid sample.
     has_double_dot: bool,
@@ -86,6 +95,10 @@ pub(super) struct PloidySurvey {
     has_diploid_lone_dot: bool,
     /// Whether the current record has a sample that is written as haploid.
     record_has_haploid: bool,
+    /// Whether the current record has a diploid call.
+    record_has_diploid_call: bool,
+    /// The current record's samples with a call of `0` and no dosage.
+    record_bare_calls: Vec<usize>,
     /// The current record's samples with a diploid GT, their DS, and whether that GT is called.
     record_diploid_gts: Vec<(usize, f64, bool)>,
     /// The calls `1/1` that have a DS, and those of them whose DS is at most 1.
@@ -103,14 +116,18 @@ pub(super) struct PloidySurvey {
 }
 
 impl PloidySurvey {
-    pub(super) fn new(sample_count: usize, is_x: bool) -> Self {
+    pub(super) fn new(sample_count: usize, is_x: bool, may_be_from_plink2: bool) -> Self {
         let people = vec![PersonEvidence::default(); sample_count];
         Self {
             is_x,
+            may_be_from_plink2,
+            records: 0,
             people,
             has_double_dot: false,
             has_diploid_lone_dot: false,
             record_has_haploid: false,
+            record_has_diploid_call: false,
+            record_bare_calls: Vec::new(),
             record_diploid_gts: Vec::new(),
             homozygous_calls: [0; 2],
             haploid_calls: [0; 2],
@@ -127,6 +144,11 @@ impl PloidySurvey {
         self.chance_of_no_homozygote *= 1.0 - chance;
         self.homozygous_ds[1] += chance * count;
         self.homozygous_ds[2] += sum / 2.0;
+        self.records += 1;
+        let has_diploid_call = std::mem::take(&mut self.record_has_diploid_call);
+        for sample in self.record_bare_calls.drain(..) {
+            self.people[sample].has_own_bare_call |= has_diploid_call;
+        }
         let has_haploid = std::mem::take(&mut self.record_has_haploid);
         for (sample, ds, is_called) in self.record_diploid_gts.drain(..) {
             let seen = &mut self.people[sample].beside_diploid_gt;
@@ -145,12 +167,15 @@ impl PloidySurvey {
         if fields.ploidy() == Some(1) {
             let is_bare = gt.copies == 0 && fields.ds.is_none() && fields.expected.is_none();
             *(if is_bare { &mut person.has_bare_call } else { &mut person.is_haploid }) = true;
+            self.record_bare_calls.extend(is_bare.then_some(sample));
         }
         self.record_has_haploid |= fields.ploidy() == Some(1);
         self.has_double_dot |= gt.ploidy == 2 && gt.has_missing_allele;
         if gt.ploidy == 2 && gt.is_called() {
             person.has_diploid_call |= gt.copies != 1;
-            person.has_diploid_dosage |= gt.copies == 2 || gt.copies == 0 && fields.ds.is_some();
+            person.has_own_diploid_call |= gt.copies == 2 || gt.copies == 0 && fields.ds.is_some();
+            person.has_diploid_dosage |= person.has_own_diploid_call;
+            self.record_has_diploid_call = true;
             person.has_homozygous_gt |= gt.copies == 2;
             person.heterozygous_calls += u32::from(gt.copies == 1);
         } else if gt.ploidy == 2 && fields.ds.is_none() && fields.expected.is_none() {
@@ -215,8 +240,13 @@ impl PloidySurvey {
     /// Returns each sample's ploidy, and any sign that dosages will still be on the wrong scale.
     pub(super) fn finish(mut self) -> (Vec<SamplePloidy>, Option<PloidyDoubt>) {
         for person in &mut self.people {
+            // These signs are weak. A haploid sample can have `./.` where missing calls are
+            // written so, `0/0` from a merge, and a high DS beside plink2's `0/1`.
+            let may_be_female = self.is_x && (person.has_diploid_call || person.has_diploid_ds);
+            let seems_diploid =
+                person.has_diploid_dosage && (may_be_female || person.has_homozygous_ds);
             let is_diploid =
-                person.has_diploid_dosage && (person.has_diploid_call || person.has_ds_above_1);
+                person.has_own_diploid_call || seems_diploid && !person.has_own_bare_call;
             person.is_haploid |= person.has_bare_call && !is_diploid;
         }
         // On Y and the mitochondrion, one person's haploid call shows the ploidy of all.
@@ -299,8 +329,13 @@ impl PloidySurvey {
         // A `./.` shows nothing in a file that has no other GT.
         let has_other_gts =
             self.people.iter().any(|p| p.has_lone_dot || p.has_diploid_call || p.is_haploid);
+        // A DS just above 1 is a heterozygous female's, unless plink2 wrote it. A header can be lost,
+        // so that is believed only on a short X, where females may have nothing else to show.
+        let trusts_ds_above_1 = !self.may_be_from_plink2 && self.records <= MAX_RECORDS_OF_SHORT_X;
         let looks_halved = |person: &PersonEvidence| {
-            let is_diploid = person.has_diploid_call || has_other_gts && person.has_double_dot;
+            let is_diploid = person.has_diploid_call
+                || has_other_gts && person.has_double_dot
+                || trusts_ds_above_1 && person.has_ds_above_1;
             person.has_ds_without_ploidy
                 && !(person.has_diploid_ds || is_diploid || person.is_haploid)
         };
