@@ -19,7 +19,8 @@ An admission or a hold can also have a separation, which the plan takes over.
 - The sites answer an earlier admission with the verdict that the scan must be checked again from its request.
 - The approval of an earlier hold lapses, so that this scan is checked again from its request too.
 
-The rule has no exceptions, since the reading of phenotype files has been fixed as well. A later fix only has to raise the formats again.
+The rule covers linear plans too, since the reading of phenotype files has been fixed as well. A linear scan that began on only some of its sites
+may still get a new plan for all of them. A later fix only has to raise the formats again.
 
 **Cost.** Every scan that is planned and unfinished at the upgrade must be submitted again, although most are sound. A scan that is held at the upgrade
 needs two approvals. Earlier builds cannot read the new plans.

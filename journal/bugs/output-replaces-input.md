@@ -9,7 +9,7 @@
 **Cause.** Nothing compared the two files.
 
 **Fix.** The three commands first compare `--out` with each file that they were given, by device and inode. They do not compare it with companions such as a `.bim`.
-`variants union` may still add to a list in place, which loses nothing.
+`variants union` can read a VCF as a list, so it adds to one in place only if the name ends in `.tsv`.
 
 **Cost.** None.
 

@@ -88,7 +88,7 @@ def test_the_command_offered_for_unphased_input_works(site, tmp_path, name):
     assert np.corrcoef(dosages.ravel(), expected.ravel())[0, 1] > 0.98
 
 
-@pytest.mark.parametrize("command", ["impute", "panel build", "variants list"])
+@pytest.mark.parametrize("command", ["impute", "panel build", "variants list", "variants union"])
 def test_a_command_does_not_replace_its_input(site, tmp_path, command):
     model, array, _ = site
     panel = model.parent / "panel"
@@ -98,6 +98,7 @@ def test_a_command_does_not_replace_its_input(site, tmp_path, command):
         "impute": ["--model", model, "--target"],
         "panel build": ["--map", panel / "genetic.map"],
         "variants list": [],
+        "variants union": [],
     }
     out = tmp_path / ".." / tmp_path.name / given.name
     done = cofit(*command.split(), *options[command], given, "--out", out, check=False)

@@ -237,6 +237,28 @@ def test_a_coded_covariate_is_not_left_to_two_sites_if_it_separates_all_who_have
     assert status["people"] == (~series & ~treated).sum()
 
 
+def test_a_second_coded_covariate_is_not_left_to_two_sites_by_the_first(tmp_path):
+    """Only cases take either drug. At the first site, b is taken only together with a."""
+    site, random = np.repeat(range(5), 1200), np.random.default_rng(1)
+
+    def some(share):
+        return random.random(len(site)) < share
+
+    trait, series = some(0.2), some(0.15)
+    trait |= series
+    a = (series & some(0.6)) | ((site < 2) & trait & some(0.3))
+    b = (series & some(0.6)) | ((site == 0) & a & some(0.5))
+    b |= np.isin(site, [2, 3]) & trait & some(0.3)
+    table = pd.DataFrame({"y": trait * 1, "series": series * 1})
+    table["a"], table["b"] = (np.where(drug & some(0.1), 9999, drug) for drug in (a, b))
+    table["age"] = np.round(random.normal(55, 8, len(site)), 1)
+    data = write_sites(tmp_path / "data", site, table, random.binomial(2, 0.3, (1, len(site))))
+    with Cluster(data, tmp_path / "state") as guarded:
+        status = outcome(guarded, "--pheno", "y", "--covar", "age,series,a,b", "--site-intercepts")
+    assert status["state"] == "complete", status["reason"]
+    assert status["people"] == (~series & ~a & ~b).sum()
+
+
 def test_a_hold_says_that_separation_can_be_its_cause(data, tmp_path):
     with Cluster(data.folder, tmp_path / "state", SMALL_GROUPS) as guarded:
         assert outcome(guarded, "--pheno", "common", "--site-intercepts")["state"] == "complete"

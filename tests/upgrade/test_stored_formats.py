@@ -146,6 +146,13 @@ class TestSecondRelease:
             status = resume_until(cluster, scan["id"], lambda now: "separation" in now["reason"])
         assert scan["status"].items() <= status.items()
 
+    def test_its_logistic_rows_are_not_completed_on_more_sites(self, cluster, scans):
+        scan = scans["stopped"]["binary"]
+        with cluster:
+            cluster.wait(scans["in_flight"])
+            status = resume_until(cluster, scan["id"], lambda now: "separation" in (now["reason"] or ""))
+        assert scan["status"].items() <= status.items()
+
     def test_its_linear_plans_give_no_more_rows_without_todays_checks(self, cluster, scans):
         scan = scans["stopped"]["reduced"]
         with cluster:

@@ -74,6 +74,11 @@ pub(crate) fn variants(command: VariantsCommand, output: &Printer) -> Result<()>
             (VariantList::of_files(&files)?, args.out)
         }
         VariantsCommand::Union(args) => {
+            // A list may grow in place, but a VCF or a .pvar can be read as one too.
+            if args.out.extension().is_none_or(|extension| extension != "tsv") {
+                require_not_input(&args.out, &args.files)
+                    .with_context(|| format!("cannot write {}", args.out.display()))?;
+            }
             let lists: Result<Vec<_>, _> =
                 args.files.iter().map(|f| VariantList::read_tsv(f)).collect();
             (VariantList::union(&lists?), args.out)

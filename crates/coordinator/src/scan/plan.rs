@@ -85,7 +85,7 @@ impl ScanDriver {
         };
         let reason = format!(
             "an earlier release of cofit planned this scan, and {flaw}. Its published rows remain, \
-             and it gets no more; submit it again"
+             and it gets no more; submit it again, with a new request key if it has one"
         );
         ended(ScanState::Incomplete, reason)
     }

@@ -36,8 +36,12 @@ impl StoredPlans {
 
     /// Returns the kind of regression of an earlier release's plan that has all of `sites`, if there is
     /// one. A rerun on them would use the copies of the phenotypes that the sites kept for that plan.
+    /// A logistic plan covers any sites, since its rows may be on other people than a new plan's.
     pub(super) fn earlier_release_covers(&self, sites: &SiteSet) -> Option<Family> {
-        let covering = self.of_earlier_release.iter().find(|(earlier, _)| sites.is_subset(earlier));
+        let covering = self
+            .of_earlier_release
+            .iter()
+            .find(|(earlier, family)| *family == Family::Logistic || sites.is_subset(earlier));
         covering.map(|&(_, family)| family)
     }
 

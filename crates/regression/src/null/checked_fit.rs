@@ -83,22 +83,31 @@ async fn separation_without_codes(
             fewest.found(explained, left_out);
         }
     }
-    let (partial, mut left_out) = fewest.best()?;
+    let (mut best, mut left_out) = fewest.best()?;
     // The next fit is refused if this leaves a covariate to one or two sites, even if that covariate
     // would then separate everybody who has it. So such covariates are put back. If they then vary at
     // no site, a trace of them has moved nobody who stays, and the direction is as sound as the first.
-    let voters = voters_after(&partial, &left_out, columns, sum).await;
-    let few = left_out.iter().zip(voters).filter(|&(_, voters)| are_too_few(voters));
-    let few = Vec::from_iter(few.map(|(&place, _)| place));
-    left_out.retain(|place| !few.contains(place));
-    if !few.is_empty()
-        && let Some(whole @ NullFitError::Separated(_)) =
-            explained(all.without(&left_out), rate, data, columns, sum).await
-        && voters_after(&whole, &few, columns, sum).await.iter().all(|&voters| voters == 0.0)
-    {
-        return Some(whole);
+    let mut put_back = Vec::new();
+    while !left_out.is_empty() {
+        let voters = voters_after(&best, &left_out, columns, sum).await;
+        let few = left_out.iter().zip(voters).filter(|&(_, voters)| are_too_few(voters));
+        let few = Vec::from_iter(few.map(|(&place, _)| place));
+        left_out.retain(|place| !few.contains(place));
+        put_back.extend(&few);
+        if !few.is_empty()
+            && let Some(wider @ NullFitError::Separated(_)) =
+                explained(all.without(&left_out), rate, data, columns, sum).await
+            && voters_after(&wider, &put_back, columns, sum)
+                .await
+                .iter()
+                .all(|&voters| voters == 0.0)
+        {
+            best = wider;
+        } else {
+            break;
+        }
     }
-    Some(partial)
+    Some(best)
 }
 
 /// Returns the separation that a careful search finds in `basis`, if every site confirms it.
