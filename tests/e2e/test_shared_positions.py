@@ -9,11 +9,11 @@ from .cohorts import plink2
 
 INSERTION, DELETION = Variant("1", 2_000_000, "A", "AT"), Variant("1", 2_000_000, "AT", "A")
 # The list has the genome's REF last.
-BESIDE_NO_ALT, IN_TWO_FILES = (Variant("1", 3_000_000 + k, "G", "A") for k in (0, 100))
+BESIDE_NO_ALT = Variant("1", 3_000_000, "G", "A")
 
 
 def test_records_that_share_a_position_give_the_pooled_fit(tmp_path):
-    variants = [*snps(100), INSERTION, DELETION, BESIDE_NO_ALT, IN_TWO_FILES]
+    variants = [*snps(100), INSERTION, DELETION, BESIDE_NO_ALT]
     study = Study(tmp_path, variants, sites=6)
     for major in [variants[0], INSERTION]:
         study.dosages[major] = 2 - study.dosages[major]
@@ -27,18 +27,13 @@ def test_records_that_share_a_position_give_the_pooled_fit(tmp_path):
     plink2("--bfile", tmp_path / "a", "--make-pgen", "--out", study.file("genotypes"))
     study.dosages[INSERTION][study.at("a")] = np.nan
 
-    # Site b has T in the place of G, at one position in every second person and in a second file.
+    # Site b has T in the place of G.
     records = study.calls("b")
-    del records[BESIDE_NO_ALT], records[IN_TWO_FILES]
+    del records[BESIDE_NO_ALT]
     copies = 2 - study.dosages[BESIDE_NO_ALT][study.at("b")]
     records[BESIDE_NO_ALT._replace(ref="A", alt=".")] = ["0/0"] * 300
     records[BESIDE_NO_ALT._replace(ref="A", alt="T")] = list(map(call, copies))
-    copies = 2 - study.dosages[IN_TWO_FILES][study.at("b")]
-    third = copies * (np.arange(300) % 2)
-    records[IN_TWO_FILES.swapped()] = list(map(call, copies - third))
-    write_records(study.file("genotypes.1.vcf.gz", "b"), study.ids("b"), records)
-    records = {IN_TWO_FILES._replace(ref="A", alt="T"): list(map(call, third))}
-    write_records(study.file("genotypes.2.vcf.gz", "b"), study.ids("b"), records)
+    write_records(study.file("genotypes.vcf.gz", "b"), study.ids("b"), records)
 
     with Cluster(study.data, tmp_path / "state", NO_ADMISSION) as cluster:
         cluster.wait(scan := cluster.submit(*MODEL.arguments()))

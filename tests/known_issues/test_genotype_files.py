@@ -91,6 +91,23 @@ def test_an_insertion_with_a_false_ref_is_not_taken_for_the_deletion(start, tmp_
     study.start_and_check(start)
 
 
+@known_issue("third alleles are sought only in a record's own file")
+def test_a_third_allele_in_another_file_is_not_counted_with_ref(start, tmp_path):
+    listed = Variant("1", 3_000_000, "G", "A")
+    study = Study(tmp_path, [*snps(100), listed])
+    study.write(own_genotypes="a")
+    # The genome has A, and every second person has T in the place of G.
+    records, copies = study.calls("a"), 2 - study.dosages[listed][study.at("a")]
+    third = copies * (np.arange(len(copies)) % 2)
+    del records[listed]
+    records[listed.swapped()] = list(map(call, copies - third))
+    write_records(study.file("genotypes.1.vcf.gz"), study.ids("a"), records)
+    records = {listed._replace(ref="A", alt="T"): list(map(call, third))}
+    write_records(study.file("genotypes.2.vcf.gz"), study.ids("a"), records)
+    study.accept_without([listed])
+    study.start_and_check(start)
+
+
 # Files that are cut
 
 

@@ -1,6 +1,6 @@
 //! Reads the records of a chunk's variants, merges those that share a variant, and encodes them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Mutex;
 
 use cofit_core::CHUNK_VARIANTS;
@@ -133,7 +133,7 @@ impl RecordReader<'_> {
             dosages.swap_alleles();
         }
         self.site.samples.arrange(file, dosages);
-        let alleles = read_third_alleles(self.site, &mut self.readers, record)?;
+        let alleles = read_third_alleles(self.site, reader.as_mut(), record)?;
         if !alleles.is_empty() {
             let states_ref = StatesRef {
                 list: self.list.is_reference_aligned(),
@@ -183,35 +183,22 @@ impl RecordReader<'_> {
 /// A third allele, with its copies in each of the site's samples.
 pub(super) type ThirdCopies = (ThirdAllele<Locator>, Vec<f64>);
 
-/// Reads a record's third alleles. Of one that is in several other files, each sample's copies are taken
-/// from the first that has them.
-fn read_third_alleles<'a>(
-    site: &'a SiteFiles,
-    readers: &mut [Option<Box<dyn DosageReader + 'a>>],
+/// Reads a record's third alleles.
+fn read_third_alleles(
+    site: &SiteFiles,
+    reader: &mut dyn DosageReader,
     record: &SourceRecord,
 ) -> Result<Vec<ThirdCopies>, InputError> {
-    let own = site.third_alleles[record.file as usize].of(record).iter();
-    let others = site.neighbours.of(record).iter().map(|it| (&it.allele, Some(it)));
-    let (mut found, mut places) = (Vec::<ThirdCopies>::new(), BTreeMap::new());
-    for (&allele, neighbour) in own.map(|allele| (allele, None)).chain(others) {
-        let file = neighbour.map_or(record.file, |it| it.file) as usize;
-        let reader = readers[file].get_or_insert_with(|| site.files[file].reader());
+    let (file, mut found) = (record.file as usize, Vec::new());
+    for &allele in site.third_alleles[file].of(record).iter().chain(site.distant[file].of(record)) {
         let (mut dosages, mut copies) = (Dosages::default(), Vec::new());
         if reader.read(allele.at, &mut dosages)? == Some(OddRecord::NoGenotypes) {
             continue;
-        } else if allele.is_first != neighbour.is_some_and(|it| it.is_turned) {
+        } else if allele.is_first {
             dosages.swap_alleles();
         }
         site.samples.arrange(file, &mut dosages);
         dosages.to_f64(&mut copies);
-        if let Some(neighbour) = neighbour.filter(|_| !allele.is_overlap) {
-            let earlier: &mut Vec<(usize, usize)> = places.entry(&neighbour.key).or_default();
-            for &(_, place) in earlier.iter().filter(|it| it.0 != file) {
-                let taken = copies.iter_mut().zip(&found[place].1).filter(|it| !it.1.is_nan());
-                taken.for_each(|(copies, _)| *copies = f64::NAN);
-            }
-            earlier.push((file, found.len()));
-        }
         found.push((allele, copies));
     }
     Ok(found)

@@ -290,7 +290,7 @@ impl FileMatches {
     }
 
     /// Returns whether the file has too few SNPs to show its order of alleles.
-    pub(super) fn lacks_an_order(&self) -> bool {
+    fn lacks_an_order(&self) -> bool {
         self.votes.total() < MIN_VOTES && self.votes.orientation().order == AlleleOrder::Mixed
     }
 

@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use super::batch_strands::{files_on_different_strands, is_palindromic};
 use super::halved_males::are_males_halved;
 use super::matching::{FileMatches, SourceRecord, match_files, withdraw_monomorphic};
-use super::neighbours::Neighbours;
+use super::neighbours::{DistantAlleles, distant_alleles};
 use super::report::{OmittedRecords, Reason};
 use super::samples::SampleUnion;
 use super::third_alleles::ThirdAlleles;
@@ -36,8 +36,8 @@ pub(super) struct SiteFiles {
     pub sources: Vec<SourceRecord>,
     /// Each file's third alleles.
     pub third_alleles: Vec<ThirdAlleles>,
-    /// The third alleles that are not in a record's own run of lines.
-    pub neighbours: Neighbours,
+    /// Each file's third alleles that are not in a record's own run of lines.
+    pub distant: Vec<DistantAlleles>,
     pub report: ImportReport,
     pub warnings: Vec<SiteWarning>,
 }
@@ -61,12 +61,13 @@ impl SiteFiles {
             indels::check(import, file, matches, &mut warnings)?;
         }
         withdraw_monomorphic(list, &samples, &mut matches);
-        let neighbours = Neighbours::find(&files, &matches, &samples, list, &matcher)?;
+        let pairs = files.par_iter().zip(&matches);
+        let distant = pairs.map(|(file, matches)| distant_alleles(file, matches, list, &matcher));
+        let distant = distant.collect::<Vec<_>>().into_iter().collect::<Result<Vec<_>, _>>()?;
         let (mut sources, mut halved) = (Vec::new(), Vec::new());
-        for ((file, matches), number) in files.iter_mut().zip(&matches).zip(0..) {
+        for ((file, matches), distant) in files.iter_mut().zip(&matches).zip(&distant) {
             warnings.check_file(file, matches);
-            let thirds = neighbours.read_in(number);
-            for (chromosome, doubt) in infer_ploidy(file, matches, &thirds, list, &matcher)? {
+            for (chromosome, doubt) in infer_ploidy(file, matches, distant, list, &matcher)? {
                 warnings.add_ploidy(file, &chromosome, doubt);
                 halved
                     .extend(doubt.costs_chromosome().then(|| (chromosome, file.paths[0].clone())));
@@ -85,7 +86,7 @@ impl SiteFiles {
             samples,
             sources,
             third_alleles,
-            neighbours,
+            distant,
             report,
             warnings: Vec::new(),
         };
@@ -212,7 +213,7 @@ impl SiteFiles {
 fn infer_ploidy(
     file: &mut GenotypeFile,
     matches: &FileMatches,
-    neighbours: &[SourceRecord],
+    distant: &DistantAlleles,
     list: &VariantList,
     matcher: &ListMatcher,
 ) -> Result<Vec<(ChromosomeKey, PloidyDoubt)>, InputError> {
@@ -234,9 +235,10 @@ fn infer_ploidy(
         };
         let surveyed: Vec<_> = sample(MAX_PLOIDY_RECORDS).iter().map(|source| source.at).collect();
         let numbers_where = |test: &dyn Fn(&SourceRecord) -> bool| {
-            let neighbours = within(neighbours, &matcher.chromosome(&key));
-            let records = records.iter().chain(neighbours).filter(|source| test(source));
-            let third = records.clone().flat_map(|source| matches.third_alleles.of(source));
+            let records = records.iter().filter(|source| test(source));
+            let third = records
+                .clone()
+                .flat_map(|it| matches.third_alleles.of(it).iter().chain(distant.of(it)));
             let places = records.map(|source| source.at).chain(third.map(|third| third.at));
             let mut numbers = Vec::from_iter(places.map(|at| at.number));
             numbers.sort_unstable();

@@ -71,7 +71,7 @@ impl<At> ThirdAllele<At> {
     }
 
     /// Returns the same allele, with another way to say where its record is.
-    pub(super) fn with_place<To>(self, at: To) -> ThirdAllele<To> {
+    fn with_place<To>(self, at: To) -> ThirdAllele<To> {
         let Self { is_first, is_overlap, split, is_repeat, .. } = self;
         ThirdAllele { is_first, is_overlap, split, is_repeat, ..ThirdAllele::new(at) }
     }

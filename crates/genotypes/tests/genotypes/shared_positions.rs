@@ -192,32 +192,15 @@ fn a_third_allele_is_subtracted_beside_a_record_without_alt() {
 }
 
 #[test]
-fn a_third_allele_is_subtracted_from_another_file_of_the_same_people() {
+fn a_third_allele_is_subtracted_from_elsewhere_in_an_unsorted_file() {
     let folder = Folder::new();
-    write(&folder, "third", &[THIRD], 100, 30);
-    convert(&folder, "third", "");
-    // This copy has the people in another order.
-    folder.run("bcftools view -s d,c,b,a -o again.vcf third.vcf");
     for (listed, own, expected) in [
         ("1 2 v G A", OWN, "1 0 2 1"),
         ("1 2 v G A", NO_ALT, "1 0 2 2"),
         ("1 2 v AT A", "1 2 A AT GT 0/1 0/0 0/0 0/1", "0 0 2 1"),
     ] {
-        write(&folder, "own", &[own], 100, 30);
-        let list = list_with(&[listed], 100, 100);
-        for others in [&["third.vcf"][..], &["third.bgen"], &["again.vcf", "third.pgen"]] {
-            check(&folder, &[&["own.vcf"], others].concat(), &list, &[expected], "");
-            check(
-                &folder,
-                &[others, &["own.vcf"]].concat()[others.len() - 1..],
-                &list,
-                &[expected],
-                "",
-            );
-        }
-        // The records are apart in one file.
         write(&folder, "unsorted", &[own, &format!("1 9 A C {RARE}"), THIRD], 100, 30);
-        check(&folder, &["unsorted.vcf"], &list, &[expected], "");
+        check(&folder, &["unsorted.vcf"], &list_with(&[listed], 100, 100), &[expected], "");
     }
 }
 
@@ -229,16 +212,39 @@ fn a_third_allele_is_subtracted_once_and_only_from_ref_in_its_own_people() {
     write(&folder, "third", &[THIRD], 100, 30);
     convert(&folder, "both", MAJOR_FIRST);
     let list = list_with(&["1 2 v G A"], 100, 100);
-    for files in [["both.vcf", "third.vcf"], ["both.vcf", "both.bed"], ["own.vcf", "both.bgen"]] {
+    for files in [["both.vcf", "third.vcf"], ["both.vcf", "both.bed"]] {
         check(&folder, &files, &list, &["1 0 2 1"], "");
     }
-    folder.run(
-        "bcftools view -s a,c -o one.vcf third.vcf; bcftools view -s b,d -o two.vcf third.vcf",
-    );
-    check(&folder, &["own.vcf", "one.vcf", "two.vcf"], &list, &["1 0 2 1"], "");
     let vcf = String::from_utf8(folder.read("both.vcf")).unwrap();
     folder.write("batch.vcf", vcf.replace("a\tb\tc\td", "e\tf\tg\th"));
     check(&folder, &["own.vcf", "batch.vcf"], &list, &["2 2 2 1 1 0 2 1"], "");
     let list = list_with(&["1 2 v A G", "1 2 v A T"], 100, 0);
     check(&folder, &["own.vcf", "third.vcf"], &list, &["0 0 0 1", "1 2 0 0"], "");
+}
+
+#[test]
+fn a_record_in_another_file_changes_no_sound_variant() {
+    let folder = Folder::new();
+    // An array has a probe for the two alleles that people have.
+    write(&folder, "own", &["1 2 A G GT 0/1 1/1 1/1 1/1"], 100, 30);
+    write(&folder, "array", &[&format!("1 2 G T {RARE}")], 100, 30);
+    check(&folder, &["own.vcf", "array.vcf"], &list_with(&["1 2 v A G"], 100, 0), &["1 2 2 2"], "");
+    // The second file has no listed variant on X.
+    write(&folder, "own", &[&format!("X 5000000 A AT {RARE}")], 100, 30);
+    write(&folder, "rare", &["X 5000000 A ATT GT 0/0 0/0 0/0 0/0"], 100, 30);
+    let list = list_with(&["X 5000000 v A AT"], 100, 0);
+    let [alone, both] =
+        [&["own.vcf"][..], &["own.vcf", "rare.vcf"]].map(|it| outcome(&folder, it, &list).0);
+    assert_same(&both, &alone, "a neighbour on X");
+}
+
+#[test]
+fn a_third_allele_that_only_some_people_have_a_record_of_gives_no_wrong_dosage() {
+    let folder = Folder::new();
+    write(&folder, "own", &[OWN], 100, 30);
+    write(&folder, "both", &[OWN, THIRD], 100, 30);
+    folder.run("bcftools view -s a,d -o some.vcf both.vcf");
+    let (dosages, _) =
+        outcome(&folder, &["own.vcf", "some.vcf"], &list_with(&["1 2 v G A"], 100, 100));
+    assert_same(&dosages[..1], &rows(&[ABSENT]), "a subset");
 }
