@@ -110,17 +110,6 @@ def set_unfinished_log_aside(member):
             end_processes_in(aside)
 
 
-def forget_term_of_deleted_log(member):
-    """Before Patroni starts. The member is then as it would be on a new disk.
-
-    An empty member's term counts in no election, and may be that of an earlier ledger.
-    """
-    if member.is_empty() and any(member.state.glob("term.*")):
-        with member.lock():
-            if member.is_empty():
-                member.forget("voted", "term")
-
-
 def is_nobody_founding(member):
     answers = ((name, ask_patroni(member, name) or {}) for name in member.members)
     return all(

@@ -8,7 +8,7 @@ import shlex
 import subprocess
 
 from emptiness import wait_for_port
-from founding import forget_term_of_deleted_log, set_unfinished_log_aside
+from founding import set_unfinished_log_aside
 from member import EMPTY_HEADER, PATRONI_VARIABLE, RUN_VARIABLE, SERVICE
 from reports import forks
 
@@ -21,7 +21,6 @@ def replace_process(member, program, words, **variables):
 def patroni(member, command):
     """Starts a run of Patroni, which tells the other members whether it began on an empty disk."""
     set_unfinished_log_aside(member)
-    forget_term_of_deleted_log(member)
     headers = member.settings.get("restapi", {}).get("http_extra_headers") or {}
     headers = {**headers, EMPTY_HEADER: "yes" if member.is_empty() else "no"}
     variables = {

@@ -9,7 +9,7 @@ The disk must be lost within a few seconds of the founding. No data exists at th
 
 **Cause.** etcd has the identifier of the lost log, and the guard ends only the claim of a founding that was not finished.
 
-**Fix.** None yet. The guard could delete the identifier too. But a ledger with commits looks the same if none of its three disks is mounted, and a new ledger
+**Fix.** None yet. The guard could delete the identifier too. But a ledger with commits looks the same if all three data directories are away, and a new ledger
 would then take its place. So that is left to the operator, who [deletes the key](../../docs/ledger.md#making-a-ledger-afresh). In a trial the ledger was ready 12 s later.
 
 **Cost.** None so far.

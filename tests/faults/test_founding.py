@@ -41,14 +41,10 @@ class HalfFounded(Postgres):
         self.script = SCRIPT
 
     def leave_drafts(self):
-        """A crash within `initdb` differs only by a half-made folder at the founder.
-
-        Each member also has the term of an earlier ledger, whose data directories were deleted.
-        """
+        """A crash within `initdb` differs only by a half-made folder at the founder."""
         for disk in map(self.disk, MEMBERS):
             (draft := disk / "postgres.guard/copy.halfmade").mkdir(parents=True)
             (draft / "PG_VERSION").touch()
-            (draft.parent / "term.7").touch()
             for folder in (draft.parent, draft):
                 os.chown(folder, disk.stat().st_uid, disk.stat().st_gid)
 

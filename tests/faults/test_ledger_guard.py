@@ -14,7 +14,7 @@ from e2e.cluster import until
 from e2e.ports import free_port
 
 FOLDER = Path(__file__).parents[2] / "deploy/ledger_guard"
-MODULES = ("member", "reports", "copies", "disk", "emptiness", "founding")
+MODULES = ("member", "reports", "copies", "disk", "emptiness", "founding", "programs")
 IDLE = {"role": "uninitialized", "state": "stopped"}
 
 
@@ -106,6 +106,14 @@ def test_a_guard_whose_disk_hangs_does_not_say_that_it_is_empty(guard, new_membe
     with socket.create_server(("127.0.0.1", 0)) as silent:
         member.members["b"] = {"host": "127.0.0.1", "port": silent.getsockname()[1]}
         assert not guard.emptiness.says_it_is_empty(member, "b")
+
+
+def test_a_member_whose_log_is_away_keeps_its_term(guard, new_member, monkeypatch):
+    member = new_member()
+    member.mark("term.2", "voted.2")
+    monkeypatch.setattr(guard.programs.os, "execvpe", lambda *_: None)
+    guard.programs.patroni(member, ["patroni"])
+    assert (member.state / "term.2").exists() and (member.state / "voted.2").exists()
 
 
 def test_a_disk_is_empty_only_if_it_can_be_listed(guard, new_member):

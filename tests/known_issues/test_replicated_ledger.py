@@ -5,11 +5,11 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from e2e.cluster import COFIT
+from e2e.cluster import COFIT, until
 from e2e.ports import free_port
 from e2e.settings import amend
 from faults.postgres import MEMBERS
-from faults.test_founding import HalfFounded
+from faults.test_founding import BEFORE_INITDB, HalfFounded
 
 from .marker import inconclusive, known_issue, require
 from .support import COORDINATOR, soon
@@ -26,6 +26,20 @@ def test_a_ledger_is_founded_again_if_the_founders_disk_is_lost():
             return any(ledger.folder.glob("member?/postgres/PG_VERSION"))
 
         require(soon(has_log, 15), "no ledger is founded")
+
+
+@known_issue("an empty member keeps its term, since its log may return", strict=False)
+def test_a_ledger_that_is_made_afresh_beside_old_terms_gets_a_replica():
+    with HalfFounded(BEFORE_INITDB) as ledger:
+        for member in MEMBERS:
+            (ledger.disk(member) / "postgres.guard/term.7").touch()
+        ledger.run_on(MEMBERS, "start")
+
+        def logs():
+            return len(list(ledger.folder.glob("member?/postgres/PG_VERSION")))
+
+        until(logs, "the ledger to be founded")
+        require(soon(lambda: logs() > 1, 20), "no member keeps a copy")
 
 
 @known_issue("the ledger is opened once, with a minute's patience", strict=False)
