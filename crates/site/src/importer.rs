@@ -183,7 +183,9 @@ impl StoreImporter {
 
     /// Returns an input file that does not exist, if there is one. A fault of its disk does not count.
     pub fn missing_input(&self) -> Option<PathBuf> {
-        self.inputs().find(|path| !path.try_exists().unwrap_or_else(|e| is_disk_fault(&e)))
+        // Sidecar files are found, not named. One that is absent was only supposed during a fault.
+        let mut named = self.files.iter().chain([&self.variant_list]).chain(&self.exclude);
+        named.find(|path| !path.try_exists().unwrap_or_else(|e| is_disk_fault(&e))).cloned()
     }
 
     /// Checks that a store which is kept because an input is missing has no excluded variant.
