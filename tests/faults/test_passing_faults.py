@@ -4,11 +4,14 @@ import itertools
 import json
 import os
 import re
+import shutil
 import signal
 import sqlite3
 import struct
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
+from pathlib import Path
 
 import pytest
 from e2e.cluster import COFIT, NO_ADMISSION, Cluster, cofit, processes_under, synth, until
@@ -162,6 +165,28 @@ def test_a_bad_sector_costs_only_the_rows_in_it(disk, tmp_path):
         assert len(cluster.results(scan).read_text().splitlines()) > 2000
 
 
+def test_a_bad_sector_does_not_stop_the_list_while_the_ledger_grows(disk, tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=600, variants=2000)
+    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+        cluster.wait(scan := cluster.submit(*HEIGHT))
+        cluster.wait(cluster.submit("--pheno", "disease"))
+        stop_coordinator(cluster)
+        path = cluster.state / "ledger/ledger.sqlite"
+        with closing(sqlite3.connect(path)) as db:
+            query = "SELECT body FROM entries WHERE kind = 'batch' AND name = ? ORDER BY sequence"
+            (body,) = db.execute(query, [scan]).fetchall()[-1]
+        middle = [body[at:][:100] for at in (len(body) * 2 // 3, len(body) * 2 // 3 + 200)]
+        page = max(map(path.read_bytes().find, middle)) // PAGE * PAGE
+        disk.restart(cluster, COORDINATOR)
+        cluster.run("scan", "list")
+        with disk.fault("bytes", "ledger.sqlite", page, page + PAGE - 1):
+            with ThreadPoolExecutor() as pool:
+                listed = pool.submit(cluster.run, "scan", "list")
+                while not listed.done():
+                    cluster.wait(cluster.submit(*HEIGHT, "--chr", "1"))
+        assert scan in listed.result().stdout
+
+
 def test_a_wait_outlasts_a_repair(small_data, disk, tmp_path):
     with Cluster(small_data, tmp_path / "state", NO_ADMISSION) as cluster:
         cluster.wait(cluster.submit(*HEIGHT))
@@ -232,6 +257,24 @@ def test_no_failed_read_lets_an_import_take_other_samples(disk, tmp_path, call):
         if disk.calls() <= number:
             break
     assert "another order" in done.stderr
+
+
+def test_no_burst_of_failed_stats_lets_an_import_keep_the_old_store(disk, tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=300, variants=20, format="pgen")
+    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+        settings = cluster.config("site01-gateway")
+        store = Path(cluster.node(name="site01-gateway")["state_dir"]) / "store"
+    old = shutil.copytree(store, tmp_path / "old")
+    samples = data / "sites/site01/genotypes.psam"
+    lines = samples.read_text().splitlines(keepends=True)
+    samples.write_text("".join(lines[:-2] + lines[:-3:-1]))
+    for last in range(40):
+        for first in (0, max(0, last - 4)):
+            shutil.rmtree(store)
+            shutil.copytree(old, store)
+            with disk.fault("stat", "genotypes.", first, last):
+                done = cofit("import", "--gateway", settings, env=disk.env, check=False)
+            assert done.returncode or "20 variants matched" in done.stdout, (first, last)
 
 
 @pytest.mark.parametrize("pattern", ["batch*/calls/part.vcf.gz", "batch*/calls/*.vcf.gz"])

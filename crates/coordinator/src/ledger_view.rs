@@ -10,7 +10,7 @@ use std::time::Duration;
 use cofit_core::format::Stored;
 use cofit_core::{LedgerPosition, SiteName, SiteSet};
 use cofit_ledger::maintenance::SeenPosition;
-use cofit_ledger::{Confirmed, Entry, Lease, Ledger, LedgerError};
+use cofit_ledger::{Entry, Lease, Ledger, LedgerError};
 use cofit_masking::PublicKey;
 use cofit_protocol::analyst::{FreezeSummary, ScanControl, ScanState};
 use cofit_protocol::site::SealedWithdrawals;
@@ -310,8 +310,7 @@ impl LedgerView {
             Err(LedgerError::DiskFull(_))
                 if (known.sequence == 0 || witnessed == 0) && !self.ledger.can_be_replaced() =>
             {
-                let witnessed = self.ledger.witnessed().await?;
-                Confirmed { head: self.ledger.head().await?, witnessed }
+                self.ledger.confirm_by_reading().await?
             }
             confirmed => confirmed?,
         };
@@ -351,7 +350,12 @@ impl LedgerView {
             return Ok(());
         }
         // A replaced database primary would also lack the position, but cannot commit a write.
-        let head = self.ledger.confirm(0).await?.head;
+        let head = match self.ledger.confirm(0).await {
+            Err(LedgerError::DiskFull(_)) if !self.ledger.can_be_replaced() => {
+                self.ledger.head().await?
+            }
+            confirmed => confirmed?.head,
+        };
         if self.ledger.contains(position).await? {
             return Ok(());
         }

@@ -208,6 +208,13 @@ pub trait Ledger: Send + Sync {
         false
     }
 
+    /// Stands in for `confirm(0)` on a full disk, and writes nothing. It proves nothing about a
+    /// ledger that [can be replaced](Ledger::can_be_replaced).
+    async fn confirm_by_reading(&self) -> Result<Confirmed> {
+        let witnessed = self.witnessed().await?;
+        Ok(Confirmed { head: self.head().await?, witnessed })
+    }
+
     /// Forgets the newest position that this handle has seen, so that it can be used on a ledger
     /// that was rolled back. The caller must then keep track of the missing position itself.
     fn forget_position(&self) {}

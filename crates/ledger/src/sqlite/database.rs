@@ -1,6 +1,6 @@
 //! Opens the SQLite database, runs each request in one transaction, and detects replaced files.
 
-use cofit_core::{Digest, LedgerPosition};
+use cofit_core::LedgerPosition;
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io;
@@ -12,10 +12,10 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior, ffi};
 use serde::Serialize;
 
-use super::failed_reads::{self, PartialAnswers, READ_FAILED, failed_read_count};
+use super::failed_reads::{self, PartialAnswers, READ_FAILED, RepeatedRead, failed_read_count};
 use super::pages::PAGE_BYTES;
 use super::{SqliteRequest, corrections, encode, queries, reads, wal};
-use crate::{LedgerError, Result};
+use crate::{Confirmed, LedgerError, Result};
 
 pub(super) const DATABASE_FILE: &str = "ledger.sqlite";
 const SCHEMA_VERSION: i64 = 1;
@@ -48,7 +48,7 @@ impl SqliteDatabase {
         acknowledged: LedgerPosition,
         request: SqliteRequest,
     ) -> Vec<u8> {
-        let read = (!request.writes()).then(|| Digest::of("cofit ledger request", &request));
+        let read = (!request.writes()).then(|| RepeatedRead::of(&request));
         let failed_before = failed_read_count();
         failed_reads::forget_system_error();
         let mut result = match request {
@@ -62,7 +62,7 @@ impl SqliteDatabase {
             Some(read)
                 if is_doubtful && self.transact(acknowledged, SqliteRequest::Head).is_ok() =>
             {
-                self.partial_answers.has_lasted(read, &encode(&result))
+                self.partial_answers.has_lasted(read, &result)
             }
             Some(read) => {
                 self.partial_answers.forget(read);
@@ -121,6 +121,7 @@ impl SqliteDatabase {
     ) -> Result<Vec<u8>> {
         let (writes, is_milestone) = (request.writes(), request.is_milestone());
         let must_last = request.must_last();
+        let confirms_by_reading = matches!(request, SqliteRequest::ConfirmByReading);
         let connection = self.connection()?;
         // Cached pages would hide a file that was overwritten in place.
         connection.execute_batch("PRAGMA shrink_memory")?;
@@ -141,6 +142,9 @@ impl SqliteDatabase {
         }
         if must_last {
             wal::seal(connection)?;
+        }
+        if confirms_by_reading {
+            wal::synchronise(&self.directory.join(format!("{DATABASE_FILE}-wal")))?;
         }
         let files = self.files()?;
         if self.open.as_ref().is_none_or(|(_, opened)| *opened != files) {
@@ -270,6 +274,9 @@ fn run(db: &Connection, request: SqliteRequest) -> Result<Vec<u8>> {
             encode_ok(queries::lease(db, name, &holder, ttl)?)
         }
         SqliteRequest::Release(lease) => queries::release(db, &lease).map(encode_ok)?,
+        SqliteRequest::ConfirmByReading => {
+            encode_ok(Confirmed { head: queries::head(db)?, witnessed: queries::witnessed(db)? })
+        }
         SqliteRequest::Head => encode_ok(queries::head(db)?),
         SqliteRequest::Witnessed => encode_ok(queries::witnessed(db)?),
         SqliteRequest::Contains(position) => encode_ok(queries::contains(db, position)?),

@@ -10,6 +10,9 @@ use std::time::{Duration, Instant};
 use cofit_core::Digest;
 use errno::{Errno, errno, set_errno};
 
+use super::{SqliteRequest, decode};
+use crate::{LedgerRecord, Result};
+
 /// Describes a failed read, in words that follow the ledger's name.
 pub(crate) const READ_FAILED: &str = "its disk failed a read (Input/output error)";
 /// `EIO` and `ENXIO`, which SQLite takes for damage.
@@ -42,6 +45,38 @@ pub(super) fn take_failed_read() -> bool {
     has_failed
 }
 
+/// A read, without what changes from one try to the next while the ledger grows.
+#[derive(Clone, Copy)]
+pub(super) struct RepeatedRead {
+    key: [u8; 32],
+    is_of_records: bool,
+}
+
+impl RepeatedRead {
+    pub(super) fn of(request: &SqliteRequest) -> Self {
+        let key = match request {
+            SqliteRequest::Records { selection, after, max_bytes, upto: _ } => {
+                Digest::of("cofit read of records", &(selection, after, max_bytes))
+            }
+            SqliteRequest::NewestLists { scan, upto: _ } => Digest::of("cofit read of lists", scan),
+            request => Digest::of("cofit ledger request", request),
+        };
+        Self { key: key.0, is_of_records: matches!(request, SqliteRequest::Records { .. }) }
+    }
+
+    /// Returns a digest of an answer, less its sound records, of which each try may find more.
+    fn outcome(self, answer: &Result<Vec<u8>>) -> Digest {
+        let encoded = answer.as_ref().ok().filter(|_| self.is_of_records);
+        match encoded.map(|encoded| decode::<Result<Vec<LedgerRecord>>>(encoded)) {
+            Some(Ok(Ok(mut records))) => {
+                records.retain(|record| !record.is_sound());
+                Digest::of("cofit unread records", &records)
+            }
+            _ => Digest::of("cofit partial answer", answer),
+        }
+    }
+}
+
 /// What requests were answered with while parts of the file could not be read.
 ///
 /// A bad sector gives a request the same answer every time, unlike a disk that fails now and then.
@@ -55,12 +90,12 @@ pub(super) struct PartialAnswers {
 
 impl PartialAnswers {
     /// Returns whether a request has had just this answer for so long that the cause is a bad sector.
-    pub(super) fn has_lasted(&mut self, request: Digest, answer: &[u8]) -> bool {
+    pub(super) fn has_lasted(&mut self, read: RepeatedRead, answer: &Result<Vec<u8>>) -> bool {
         if self.by_request.len() > MAX_REMEMBERED_REQUESTS {
             self.by_request.clear();
         }
-        let new = (Digest::of_bytes("cofit partial answer", answer), Instant::now(), 0);
-        let known = self.by_request.entry(request.0).or_insert(new);
+        let new = (read.outcome(answer), Instant::now(), 0);
+        let known = self.by_request.entry(read.key).or_insert(new);
         if known.0 != new.0 {
             *known = new;
         }
@@ -77,7 +112,45 @@ impl PartialAnswers {
     }
 
     /// Forgets a request that has had another outcome.
-    pub(super) fn forget(&mut self, request: Digest) {
-        self.by_request.remove(&request.0);
+    pub(super) fn forget(&mut self, read: RepeatedRead) {
+        self.by_request.remove(&read.key);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cofit_core::LedgerPosition;
+
+    use super::*;
+    use crate::RecordFilter;
+    use crate::record::{EntryColumns, HashChain};
+    use crate::sqlite::encode;
+
+    /// Returns what is remembered of a read of `upto` events, of which one cannot be read.
+    fn remembered(upto: u64, unreadable: u64) -> ([u8; 32], Digest) {
+        let record = |sequence| {
+            let (kind, variants) = ("event".into(), String::new());
+            let content = EntryColumns { kind, name: None, variants, note: vec![], body: vec![] };
+            let before = LedgerPosition { sequence: sequence - 1, ..LedgerPosition::default() };
+            match sequence == unreadable {
+                true => LedgerRecord::unreadable(sequence),
+                false => LedgerRecord::from_row(
+                    before.followed_by(content.digest()),
+                    before.hash,
+                    content,
+                ),
+            }
+        };
+        let records: Result<Vec<_>> = Ok((1..=upto).map(record).collect());
+        let selection = RecordFilter::Events;
+        let request = SqliteRequest::Records { selection, after: 0, upto, max_bytes: usize::MAX };
+        let read = RepeatedRead::of(&request);
+        (read.key, read.outcome(&Ok(encode(&records))))
+    }
+
+    #[test]
+    fn a_read_of_a_growing_ledger_is_the_same_while_it_lacks_the_same_entries() {
+        assert_eq!(remembered(3, 2), remembered(5, 2));
+        assert_ne!(remembered(5, 2), remembered(5, 4));
     }
 }

@@ -49,6 +49,7 @@ enum SqliteRequest {
     NewestLists { scan: String, upto: u64 },
     ClaimsAndLists { scan: String },
     Leases,
+    ConfirmByReading,
 }
 
 impl SqliteRequest {
@@ -127,6 +128,12 @@ impl Ledger for SqliteLedger {
 
     async fn confirm(&self, witnessed: u64) -> Result<Confirmed> {
         let confirmed: Confirmed = self.call(SqliteRequest::Confirm { witnessed }).await?;
+        self.acknowledged.raise(confirmed.head);
+        Ok(confirmed)
+    }
+
+    async fn confirm_by_reading(&self) -> Result<Confirmed> {
+        let confirmed: Confirmed = self.call(SqliteRequest::ConfirmByReading).await?;
         self.acknowledged.raise(confirmed.head);
         Ok(confirmed)
     }

@@ -32,6 +32,12 @@ pub(super) fn seal(connection: &Connection) -> Result<(), LedgerError> {
     }
 }
 
+/// Makes the log durable, as a commit would. SQLite takes up a commit whose writer was killed before
+/// it could synchronise, and a power cut would still lose that one.
+pub(super) fn synchronise(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
 /// Moves the log into the database file and empties it, if no reader is in the way for long. This
 /// replaces the connection's busy handler.
 pub(super) fn checkpoint(connection: &Connection) {

@@ -319,16 +319,35 @@ fn a_coordinator_that_was_paused_serves_nothing_until_it_has_asked_the_sites_aga
 fn with_a_full_disk_a_coordinator_serves_no_less_than_another_has() {
     run(None, async {
         let mut witnessing = Witnessing::new();
-        witnessing.connect(&SITES, caught_up(), Disk::Saves).await;
+        let sites = witnessing.connect(&SITES, caught_up(), Disk::Saves).await;
+        // The coordinator shows the sites how far it has read.
+        let shown = || sites.lock().unwrap().position.as_ref().unwrap().body.position;
         let (ledger, entry) =
             (&witnessing.ledger, Entry::Document { key: "new".into(), body: vec![] });
-        ledger.confirm(ledger.append(None, vec![entry]).await.unwrap().sequence).await.unwrap();
+        let watermark = ledger.append(None, vec![entry]).await.unwrap();
+        ledger.confirm(watermark.sequence).await.unwrap();
         ledger.set_disk_full(true);
         witnessing.stalling.can_be_replaced.store(true, Relaxed);
         assert!(matches!(witnessing.serves().await, Err(Error::Unavailable(_))));
+        sleep(SETTLING_TIME).await;
+        assert!(shown().sequence < watermark.sequence);
         // An embedded ledger can be read without a write.
         witnessing.stalling.can_be_replaced.store(false, Relaxed);
         assert!(witnessing.serves().await.is_ok());
+        sleep(SETTLING_TIME).await;
+        assert_eq!(shown(), watermark);
+    });
+}
+
+#[test]
+fn a_site_reveals_the_rollback_of_an_embedded_ledger_on_a_full_disk() {
+    run(None, async {
+        let mut witnessing = Witnessing::new();
+        witnessing.connect(&SITES[1..], caught_up(), Disk::Saves).await;
+        witnessing.ledger.set_disk_full(true);
+        assert!(witnessing.serves().await.is_ok());
+        witnessing.connect(&SITES[..1], remembering("coordinator"), Disk::Hangs).await;
+        assert!(witnessing.reports_a_rollback().await);
     });
 }
 

@@ -1,0 +1,60 @@
+"""A coordinator that can only read its full embedded ledger keeps the promises of a write."""
+
+import sqlite3
+from contextlib import ExitStack, closing, suppress
+
+import pytest
+from e2e.cluster import NO_ADMISSION, Cluster, cofit, synth
+
+from .failing_disk import FailingDisk
+from .test_export_files import mounted
+from .test_ledger_damage import COORDINATOR, stop_coordinator
+
+GATEWAY = "site02-gateway"
+
+
+@pytest.fixture
+def full(tmp_path):
+    """Gives a cluster whose coordinator is down, a complete scan, and the full disk.
+
+    That has the ledger in `ledger`, and in `old` a copy from before the scan's rows.
+    """
+    data = synth(tmp_path / "data", sites=3, people=600, variants=300)
+    with ExitStack() as stack:
+        disk = stack.enter_context(mounted(tmp_path / "disk", "-t", "tmpfs", "-o", "size=32m", "tmpfs"))
+        cluster = Cluster(data, tmp_path / "state", NO_ADMISSION, ledger=disk / "ledger")
+        stack.enter_context(cluster)
+        cluster.wait(cluster.submit("--pheno", "disease"))
+        cluster.kill(GATEWAY)
+        scan = cluster.submit("--pheno", "height")
+        cofit("ledger", "backup", tmp_path / "backup", "--ledger", disk / "ledger")
+        cofit("ledger", "restore", tmp_path / "backup", "--ledger", disk / "old")
+        cluster.start(GATEWAY)
+        cluster.wait(scan)
+        stop_coordinator(cluster)
+        for folder in ("ledger", "old"):
+            # An empty log has no room for a write, and a reader keeps the log's index.
+            db = stack.enter_context(closing(sqlite3.connect(disk / folder / "ledger.sqlite")))
+            db.executescript("PRAGMA wal_checkpoint(TRUNCATE); SELECT count(*) FROM entries")
+        with suppress(OSError), open(disk / "filler", "ab", buffering=0) as file:
+            while file.write(bytes(1 << 16)):
+                pass
+        yield cluster, scan, disk
+
+
+def test_a_rollback_on_a_full_disk_is_not_served(full):
+    cluster, scan, disk = full
+    cluster.start(COORDINATOR)
+    assert cluster.scan_status(scan)["state"] == "complete"
+    (disk / "ledger").rename(disk / "away")
+    (disk / "old").rename(disk / "ledger")
+    done = cluster.run("scan", "status", scan, check=False)
+    assert done.returncode and "cannot be trusted" in done.stderr, done.stdout
+
+
+def test_a_ledger_that_is_only_read_is_synchronised(full, tmp_path):
+    (cluster, scan, _), disk = full, FailingDisk(tmp_path)
+    with disk.fault("sync", "ledger.sqlite-wal", 0):
+        disk.restart(cluster, COORDINATOR)
+        assert cluster.scan_status(scan)["state"] == "complete"
+        assert disk.calls()
