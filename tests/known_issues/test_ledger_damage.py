@@ -3,6 +3,8 @@
 import sqlite3
 from contextlib import closing
 
+from e2e.cluster import cofit
+from faults.failing_disk import FailingDisk
 from faults.test_ledger_damage import PAGE, damage, flip_hash, stop_coordinator, tables
 
 from .marker import known_issue, require
@@ -48,3 +50,22 @@ def test_scans_run_after_another_scans_event_is_lost(start):
     damage(cluster.state / "ledger", "kind = 'event' AND name LIKE 'submission/%'", mask=255)
     cluster.start(COORDINATOR)
     require(answers_soon(cluster, "scan", "submit", *HEIGHT), "no scan is taken")
+
+
+@known_issue("a backup keeps what it could read of an entry, and later copies only newer ones")
+def test_a_backup_succeeds_once_a_sector_can_be_read_again(start, tmp_path):
+    cluster, disk = start(variants=2000), FailingDisk(tmp_path)
+    scan = finish(cluster, *HEIGHT)
+    finish(cluster, *DISEASE)
+    stop_coordinator(cluster)
+    path = cluster.state / "ledger/ledger.sqlite"
+    with closing(sqlite3.connect(path)) as db:
+        query = "SELECT body FROM entries WHERE kind = 'batch' AND name = ?"
+        body = max((body for (body,) in db.execute(query, [scan])), key=len)
+    middle = [body[at:][:100] for at in (len(body) // 2, len(body) // 2 + 200)]
+    page = max(map(path.read_bytes().find, middle)) // PAGE * PAGE
+    command = ("ledger", "backup", tmp_path / "backup", "--ledger", path.parent)
+    with disk.fault("bytes", "ledger/ledger.sqlite", page, page + PAGE - 1):
+        assert cofit(*command, check=False, env=disk.env).returncode
+    done = cofit(*command, check=False)
+    require(done.returncode == 0, done.stderr)
