@@ -94,7 +94,7 @@ and only what reaches the ledger is an advance: an admission, a plan or rows. An
 | the site | is charged | why |
 |---|---|---|
 | is not ready, or has just declined | all of that time | No job can run. |
-| owes the scan a reply | until it sends that reply or one that is ahead of it, which cancels the charge | A slow site answers, and a hung one does not. Only work that began earlier is ahead, so other requests cannot hide a hang for ever. Another site's disconnection or decline cancels the charge too, since it discards the work. A job that is merely abandoned does not, or each scan that gave up would restart the clocks of those behind it. |
+| owes the scan a reply | until it sends that reply or one that is ahead of it, which cancels the charge | A slow site answers, and a hung one does not. Only work that began earlier is ahead, so other requests cannot hide a hang for ever. Nor can [a later job's repeated rounds](bugs/repeated-rounds-hide-hang.md). Another site's disconnection or decline cancels the charge too, since it discards the work. A job that is merely abandoned does not, or each scan that gave up would restart the clocks of those behind it. |
 | disconnects or declines again | the time since it last did, up to a quarter of the timeout, or its own silence if that is more | The work in between is discarded. But the scan may have been waiting for somebody else, so a few restarts must not suffice. |
 
 The coordinator lists every awaited reply with the scans that it is for. A scan that has no job of its own is owed what the head of its

@@ -21,6 +21,16 @@ fn the_first_schedules_keep_every_promise() {
     });
 }
 
+#[test]
+fn a_declining_site_times_out_while_the_pass_waits_for_admissions() {
+    keeps_every_promise(&Dataset::new(), 9_004_720..9_004_721);
+}
+
+#[test]
+fn a_hung_site_times_out_although_it_repeats_rounds_from_kept_sums() {
+    keeps_every_promise(&Dataset::new(), 9_005_736..9_005_737);
+}
+
 #[cfg(tokio_unstable)]
 #[test]
 fn a_seed_replays_exactly() {

@@ -52,8 +52,12 @@ impl ScanDriver {
         if sites.values().any(|site| !site.debts.is_empty()) {
             return Observation { sites, is_queued: false };
         }
-        let is_queued = self.is_planned.load(Relaxed);
-        let queue = if is_queued { Queue::Batches(running.clone()) } else { Queue::History };
-        Observation { sites: observe_all(Some(&queue)), is_queued }
+        let is_planned = self.is_planned.load(Relaxed);
+        let queue = if is_planned { Queue::Batches(running.clone()) } else { Queue::History };
+        let sites = observe_all(Some(&queue));
+        // With no batch in flight, the scan's pass is waiting for admissions, which a site that
+        // declines them can keep going.
+        let is_queued = is_planned && sites.values().any(|site| !site.debts.is_empty());
+        Observation { sites, is_queued }
     }
 }

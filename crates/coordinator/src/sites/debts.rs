@@ -38,6 +38,8 @@ struct Debt {
     id: DebtId,
     exchange: AnyId,
     purpose: Arc<Purpose>,
+    /// Whether the site answered this round in an earlier attempt at the job.
+    is_repeat: bool,
     receipt: Receipt,
 }
 
@@ -56,8 +58,14 @@ impl Receipt {
 }
 
 impl Debts {
-    pub(super) fn insert(&mut self, id: DebtId, exchange: AnyId, purpose: Arc<Purpose>) {
-        self.0.insert(id, Debt { id, exchange, purpose, receipt: Receipt::default() });
+    pub(super) fn insert(
+        &mut self,
+        id: DebtId,
+        exchange: AnyId,
+        purpose: Arc<Purpose>,
+        is_repeat: bool,
+    ) {
+        self.0.insert(id, Debt { id, exchange, purpose, is_repeat, receipt: Receipt::default() });
     }
 
     pub(super) fn remove(&mut self, id: DebtId) -> Option<Receipt> {
@@ -69,13 +77,15 @@ impl Debts {
     }
 
     /// Returns the replies that are owed to `scan` on `sites`, and those ahead of the oldest of them.
+    /// A repeated round counts only if it is ahead, since a gateway whose workers hang can still
+    /// answer it from the sums that it has kept.
     pub(crate) fn to_scan(&self, scan: Digest, sites: &SiteSet) -> Vec<Receipt> {
         let is_own = |debt: &Debt| match &*debt.purpose {
             Purpose::Keys(of) => of == sites,
             Purpose::Job { scans, .. } => scans.contains(&scan),
         };
         let Some(oldest) = self.0.values().find(|debt| is_own(debt)) else { return Vec::new() };
-        self.receipts(|debt| debt.is_ahead_of(oldest) || is_own(debt))
+        self.receipts(|debt| debt.is_ahead_of(oldest) || (is_own(debt) && !debt.is_repeat))
     }
 
     /// Returns the oldest reply that is owed to a job in `wanted`, and those that are ahead of it.
@@ -109,16 +119,33 @@ mod tests {
         let (mut debts, sites) = (Debts::default(), SiteSet::default());
         let (scan, queue) = (Digest::of("a scan", &()), Queue::Batches(sites.clone()));
         let job = |scans, queue| Arc::new(Purpose::Job { scans, queue });
-        debts.insert(DebtId(11), AnyId(2), job(Vec::new(), Some(queue.clone())));
+        debts.insert(DebtId(11), AnyId(2), job(Vec::new(), Some(queue.clone())), false);
         assert!(debts.to_scan(scan, &sites).is_empty());
-        debts.insert(DebtId(12), AnyId(3), job(vec![scan], Some(queue.clone())));
-        debts.insert(DebtId(13), AnyId(4), job(Vec::new(), None));
-        debts.insert(DebtId(14), AnyId(1), job(Vec::new(), None));
-        debts.insert(DebtId(15), AnyId(5), job(vec![scan], Some(queue.clone())));
+        debts.insert(DebtId(12), AnyId(3), job(vec![scan], Some(queue.clone())), false);
+        debts.insert(DebtId(13), AnyId(4), job(Vec::new(), None), false);
+        debts.insert(DebtId(14), AnyId(1), job(Vec::new(), None), false);
+        debts.insert(DebtId(15), AnyId(5), job(vec![scan], Some(queue.clone())), false);
         assert!(debts.to_queue(&Queue::History).is_empty());
         let (of_scan, of_queue) = (debts.to_scan(scan, &sites), debts.to_queue(&queue));
         assert_eq!((of_scan.len(), of_queue.len()), (4, 2));
         debts.remove(DebtId(13)).unwrap().mark_answered();
         assert!(!of_scan.iter().chain(&of_queue).any(Receipt::is_answered));
+    }
+
+    #[test]
+    fn a_repeated_round_counts_only_if_it_is_ahead() {
+        let (scan, sites) = (Digest::of("a scan", &()), SiteSet::default());
+        let job = Arc::new(Purpose::Job { scans: vec![scan], queue: None });
+        // The first is the oldest, the second is of an earlier job, and the last is no repeat.
+        let owed = [(2, true), (1, true), (3, true), (4, false)];
+        for (answered, counts) in (0..).zip([true, true, false, true]) {
+            let mut debts = Debts::default();
+            for (id, (exchange, is_repeat)) in (0..).zip(owed) {
+                debts.insert(DebtId(id), AnyId(exchange), job.clone(), is_repeat);
+            }
+            let receipts = debts.to_scan(scan, &sites);
+            debts.remove(DebtId(answered)).unwrap().mark_answered();
+            assert_eq!(receipts.iter().any(Receipt::is_answered), counts, "{answered}");
+        }
     }
 }

@@ -349,6 +349,8 @@ impl RoundReplies {
         let mut round = Self::default();
         let (connections, id) = (exchange.connections.clone(), JobId::from(exchange.id));
         let record_count = attempts.job.record_count();
+        let completed = attempts.history.rounds_completed.iter();
+        exchange.repeats = completed.map(|&rounds| number < rounds).collect();
         let accept = |site_index: usize, reply, bytes| {
             match (reply, &mut round.total) {
                 (Reply::Upload { round, masked }, Some(total)) if round == number => {

@@ -16,6 +16,8 @@ use crate::lock;
 pub(crate) struct Exchange {
     pub id: AnyId,
     pub connections: Arc<[Arc<SiteConnection>]>,
+    /// Whether each site has answered the coming round in an earlier attempt, in site order.
+    pub repeats: Vec<bool>,
     site_connections: Arc<SiteConnections>,
     replies: mpsc::UnboundedReceiver<RoutedReply>,
     /// Whether each site's reply is outstanding, in site order.
@@ -50,7 +52,8 @@ impl Exchange {
         let (replies, awaited) =
             (site_connections.register_replies(id), vec![false; connections.len()]);
         let (site_connections, debts) = (site_connections.clone(), vec![None; connections.len()]);
-        Self { id, connections, site_connections, replies, awaited, debts, purpose }
+        let repeats = vec![false; connections.len()];
+        Self { id, connections, repeats, site_connections, replies, awaited, debts, purpose }
     }
 
     pub(crate) fn broadcast(&self, message: &ToSite) {
@@ -142,7 +145,7 @@ impl Exchange {
             debts.remove(id).inspect(Receipt::mark_answered);
         } else if is_owed && debt.is_none() {
             let id = *debt.insert(self.site_connections.next_debt_id());
-            debts.insert(id, self.id, self.purpose.clone());
+            debts.insert(id, self.id, self.purpose.clone(), self.repeats[site_index]);
         }
     }
 }
