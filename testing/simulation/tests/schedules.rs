@@ -31,6 +31,11 @@ fn a_hung_site_times_out_although_it_repeats_rounds_from_kept_sums() {
     keeps_every_promise(&Dataset::new(), 9_005_736..9_005_737);
 }
 
+#[test]
+fn an_admission_without_a_site_gives_it_no_new_timeout() {
+    keeps_every_promise(&Dataset::new(), 9_101_063..9_101_064);
+}
+
 #[cfg(tokio_unstable)]
 #[test]
 fn a_seed_replays_exactly() {

@@ -252,7 +252,7 @@ impl ScanDriver {
                 return self.conclude(self.describe_losses(&detector)).await;
             };
             self.is_planned.store(false, Relaxed);
-            let mut advances = self.advances();
+            let mut advances = self.advances(&sites);
             let attempt = async {
                 let was_declined = retry_pause.is_some();
                 if let Some(pause) = retry_pause.take() {
@@ -265,7 +265,7 @@ impl ScanDriver {
                 while self.site_set(&detector).as_ref() == Some(&sites) {
                     tokio::time::sleep(TICK).await;
                     let newest = self.coordinator.charter();
-                    detector.note_advances(&sites, &mut advances, self.advances());
+                    detector.note_advances(&sites, &mut advances, self.advances(&sites));
                     detector.tick(&sites, self.observe(&sites));
                     if std::mem::replace(&mut charter, newest) != charter {
                         detector.excuse_disconnections();
@@ -279,7 +279,7 @@ impl ScanDriver {
                 outcome = attempt => outcome,
                 () = site_set_changes => continue,
             };
-            detector.note_advances(&sites, &mut advances, self.advances());
+            detector.note_advances(&sites, &mut advances, self.advances(&sites));
             match outcome {
                 // A site has just returned, and may be able to do what the others could not.
                 Ok(_) if self.site_set(&detector).is_some_and(|now| !now.is_subset(&sites)) => {}

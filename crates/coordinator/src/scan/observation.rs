@@ -27,11 +27,16 @@ pub(super) struct Observation {
 }
 
 impl ScanDriver {
-    pub(super) fn advances(&self) -> Advances {
+    /// Counts the scan's steps while it runs on `running`. An admission that lacks some of these sites
+    /// does not count. It may reach the ledger after they have rejoined, and shows nothing about them.
+    pub(super) fn advances(&self, running: &SiteSet) -> Advances {
         let Advances { own, in_queue } = *lock(&self.advances);
         let registry = self.coordinator.view.registry.borrow();
         let scan = registry.scans.get(&self.scan.id);
-        let steps = scan.map_or(0, |scan| scan.admission.admitted.len() + scan.site_sets.len());
+        let steps = scan.map_or(0, |scan| {
+            let site_sets = scan.admission.admitted.keys().chain(&scan.site_sets);
+            site_sets.filter(|sites| running.is_subset(sites)).count()
+        });
         Advances { own: own + steps, in_queue }
     }
 
