@@ -138,10 +138,19 @@ def freeze_without_comparing(cluster):
     for path, text in settings.items():
         path.write_text(text)
     assert done.returncode == 0, done.stderr
+    # After an upgrade, the gateways do know the list.
+    for name in gateways:
+        cluster.kill(name)
+        cluster.start(name)
+    wait_until_ready(cluster)
+
+
+def wait_until_ready(cluster):
+    until(lambda: cluster.run("doctor", check=False).returncode == 0, "the sites are ready")
 
 
 def freeze_once_ready(cluster):
-    until(lambda: cluster.run("doctor", check=False).returncode == 0, "the sites are ready")
+    wait_until_ready(cluster)
     return freeze(cluster)
 
 

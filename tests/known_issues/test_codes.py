@@ -42,6 +42,32 @@ def test_one_variant_does_not_keep_a_small_scan_running(start, tmp_path):
     require(completes_soon(cluster, scan), "a scan of four variants is still running")
 
 
+@known_issue("only coded covariates are counted after a partial separation", strict=False)
+def test_a_covariate_that_goes_with_a_coded_one_is_not_left_to_two_sites(start, tmp_path):
+    """Only cases take the drug. Outside the series, only two sites know the response to it."""
+    site, random = np.repeat(range(5), 1200), np.random.default_rng(1)
+
+    def some(share):
+        return random.random(len(site)) < share
+
+    trait, series = some(0.2), some(0.15)
+    trait |= series
+    treated = (series & some(0.6)) | (trait & some(0.3))
+    table = pd.DataFrame({"y": trait * 1, "series": series * 1})
+    table["drug"] = np.where(treated & some(0.1), 9999, treated)
+    table["response"] = (treated & (series | (site < 2))) * random.integers(-9, 10, len(site))
+    table["age"] = np.round(random.normal(55, 8, len(site)), 1)
+    dosages = random.binomial(2, 0.3, (1, len(site)))
+    cluster = start(write_sites(tmp_path / "data", site, table, dosages), rules={})
+    model = Model("y", ["age", "series", "drug", "response"], site_intercepts=True)
+    scan = cluster.submit(*model.arguments())
+    if cluster.outcome(scan)["state"] == "held":
+        cluster.approve(scan)
+    status = cluster.outcome(scan)
+    require("is not shared" not in (status["reason"] or ""), status["reason"])
+    assert (status["state"], status["people"]) == ("complete", (~series & ~treated).sum())
+
+
 @known_issue("columns that share a large code count as collinear")
 def test_a_code_in_all_principal_components_does_not_cost_their_adjustment(start, tmp_path):
     site, random = np.repeat(range(3), 200), np.random.default_rng(7)

@@ -1,16 +1,18 @@
-"""Scans that release 0.2.0 left behave like new ones. make_earlier_ledger.py wrote their ledger."""
+"""Scans that release 0.2.0 or a later build left behave like new ones. make_earlier_ledger.py and
+make_earlier_scans.py wrote them."""
 
 import json
 import lzma
 from pathlib import Path
 
 import pytest
-from upgrade.fixture import RELEASES, fixed_port_of, restore
+from upgrade.fixture import BUILDS, RELEASES, fixed_port_of, restore
 
 from .marker import known_issue, require
 from .support import published, try_export
 
 RELEASE, LEDGER = RELEASES / "0.2.0", Path(__file__).with_name("earlier-ledger.sqlite.xz")
+BUILD = BUILDS / "a648cea-two-groups"
 KEYED = ("--pheno", "albumin", "--covar", "age", "--site-intercepts", "--request-key", "study")
 
 
@@ -44,3 +46,31 @@ def test_the_request_key_of_an_earlier_scan_rejects_a_wider_command(stopped):
         assert published(cluster, earlier)
         done = cluster.run("scan", "submit", *KEYED, "--chr", "2-22", check=False)
     require(earlier not in done.stdout, "the key gives the scan that lacks chromosome 22")
+
+
+@pytest.fixture
+def unfinished(tmp_path):
+    """The later build's stopped cluster, and the ids of its scans."""
+    with fixed_port_of(BUILD):
+        yield restore(BUILD, tmp_path), json.loads((BUILD / "scans.json").read_text())
+
+
+@known_issue("it is checked again from its request, which has no approval")
+def test_a_scan_that_was_approved_before_the_upgrade_says_so(unfinished):
+    cluster, scans = unfinished
+    with cluster:
+        status = cluster.outcome(scans["approved"])
+    assert status["state"] in ("complete", "held"), status["reason"]
+    says_so = any("was approved by" in notice for notice in status["notices"])
+    require(status["state"] == "held" or says_so, "no notice names the hold and its approval")
+
+
+@known_issue("the earlier plan pins the columns as that build misread them", strict=False)
+def test_a_reduced_scan_of_an_earlier_build_blames_no_site_that_edited_nothing(unfinished):
+    """Not strict, because a busy machine can lose a site within this scan's five seconds."""
+    cluster, scans = unfinished
+    with cluster:
+        cluster.outcome(scans["approved"])
+        cluster.run("scan", "resume", scans["reduced"])
+        reason = cluster.outcome(scans["reduced"])["reason"] or ""
+    require("have changed" not in reason, reason)

@@ -11,8 +11,8 @@ use crate::cohort::{CohortShape, PooledCohort, normal};
 use crate::rng;
 use crate::sites::{LocalWorker, columns_of, store_of, wire};
 
-#[test]
-fn a_variant_is_withheld_that_only_one_of_an_offsets_three_suppliers_carries() {
+/// Returns the outcome of a variant that only one of an offset's three suppliers carries.
+fn outcome(counts_suppliers: bool) -> Outcome {
     let rng = &mut rng();
     let shape =
         CohortShape { sizes: &[300; 6], covariates: 1, case_rate: None, site_intercepts: true };
@@ -28,7 +28,10 @@ fn a_variant_is_withheld_that_only_one_of_an_offsets_three_suppliers_carries() {
         columns.offsets.insert(1, Covariate { name: "offset".into(), values });
         let whole = fit_null_if_shared(&columns, &rules, &mut sum).await.unwrap();
         let segment = Segment { variants: 0..1, chromosome: 1, hemizygous: false };
-        let null = whole.for_segment_if_shared(&segment, &columns, &mut sum).await;
+        let null = match counts_suppliers {
+            true => whole.for_segment_if_shared(&segment, &columns, &mut sum).await,
+            false => whole.for_segment(&segment, &columns, &mut sum).await,
+        };
         let model = SiteModel::new(&null.unwrap(), &columns).with_weighed_calls(true);
         let (_folder, store) = store_of(&cohort, &samples);
         let design = postcard::from_bytes(&wire(model.design())).unwrap();
@@ -39,5 +42,11 @@ fn a_variant_is_withheld_that_only_one_of_an_offsets_three_suppliers_carries() {
         fit_batch(&model, &rules, &[0], budget, &mut sum, &mut worker).await.unwrap()
     };
     let rows = block_on(join_all(local_sums(6).into_iter().enumerate().map(job)));
-    assert_eq!(rows[0][0].outcome, Outcome::Withheld);
+    rows[0][0].outcome
+}
+
+#[test]
+fn a_variant_is_withheld_that_only_one_of_an_offsets_three_suppliers_carries() {
+    assert_eq!(outcome(true), Outcome::Withheld);
+    assert_ne!(outcome(false), Outcome::Withheld, "another rule withholds it");
 }
