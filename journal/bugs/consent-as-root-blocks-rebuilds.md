@@ -9,8 +9,8 @@ to its `history_dir`", while `cofit doctor` said that the folder could be writte
 
 **Cause.** The command created `history_dir/consent` as root. `doctor` tried only the top folder.
 
-**Fix.** The records that root writes in another user's folder, and the folders that it makes for them, are given to that user. That
-covers the decisions of `cofit withdrawals` too. `doctor` fails if its user cannot read and write `consent` or `inputs`, as after
+**Fix.** A consent that root writes in another user's folder, and the folders that it makes for it, are given to that user. So are
+the decisions of `cofit withdrawals` and `cofit phenotypes confirm`. `doctor` fails if its user cannot read and write `consent` or `inputs`, as after
 an earlier release's command, and gives the `chown` that mends it.
 
 **Cost.** None.

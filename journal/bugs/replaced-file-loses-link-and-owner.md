@@ -11,15 +11,15 @@ another user. In the second case the coordinator logged one warning.
 **Cause.** A file was replaced by renaming a new one over it. That replaced the link and not its target, and gave the file the
 command's owner and umask. `doctor` read the file, and did not ask which edition the coordinator used.
 
-**Fix.** Every command and node that replaces a file follows symbolic links, and keeps the file's mode, and its owner and group if it
-may. That includes `cofit impute` and the panel's model. Exports already followed links and kept the mode. A change of the charter locks
+**Fix.** A charter, a variant list, the output of `cofit impute` and the panel's model are replaced behind their symbolic links.
+They keep their mode, and their owner and group if the user may set them. Exports already followed links and kept the mode. A change of the charter locks
 the target's folder, and looks for `FILE.latest` beside both names. A key that root rotates belongs to the old key's owner.
 `doctor` on a coordinator's settings fails if that coordinator has not taken the file's edition within five seconds.
 
-A hard link is still a separate name once the file is replaced, which backups that use hard links rely on. Access control lists are
-not copied.
+A hard link is still a separate name once the file is replaced, which backups that use hard links rely on. The first version of this fix
+[had faults of its own](replacing-files-locked-nodes-out.md).
 
-**Cost.** A node or a command now needs the right to write in the folder of a link's target. The coordinator's health report has one
+**Cost.** A coordinator or a command now needs the right to write in the folder of a link's target. The coordinator's health report has one
 more field.
 
 **Test.** `test_a_revocation_through_a_link_reaches_the_coordinator` in `tests/operating/test_charter.py`,

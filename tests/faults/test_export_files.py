@@ -7,6 +7,7 @@ from contextlib import contextmanager
 
 import pytest
 from e2e.cluster import COFIT, HANG_TIMEOUT_S, NO_ADMISSION, Cluster, cofit, synth
+from operating.test_file_access import STRANGER, give_away
 
 FORMATS = {"scan.tsv": "tsv", "scan.tsv.gz": "tsv", "scan.ssf.gz": "ssf", "scan.parquet": "parquet"}
 
@@ -112,3 +113,11 @@ def test_standard_output_gets_only_the_export(cluster, tmp_path, name, options):
         run(file)
     expected = (tmp_path / name).read_bytes()
     assert (tmp_path / "redirected").read_bytes() == expected == run(subprocess.PIPE).stdout
+
+
+def test_an_export_keeps_the_owner_and_group_of_the_file_that_it_replaces(cluster, tmp_path):
+    out = tmp_path / "scan.tsv.gz"
+    out.touch(0o640)
+    give_away(out)
+    export(cluster, cluster.later, out)
+    assert {(path.stat().st_uid, path.stat().st_gid) for path in tmp_path.iterdir()} == {STRANGER}

@@ -318,7 +318,9 @@ impl Loaded<CoordinatorConfig> {
 ///
 /// Fails if the value has no TOML form or the file cannot be written.
 pub fn write(path: &Path, settings: &impl Serialize) -> Result<()> {
-    cofit_core::durable::write(path, toml::to_string(settings)?.as_bytes())
+    let text = toml::to_string(settings)?;
+    cofit_core::durable::follow_links(path)
+        .and_then(|target| cofit_core::durable::write(&target, text.as_bytes()))
         .with_context(|| format!("cannot write {}", path.display()))
 }
 

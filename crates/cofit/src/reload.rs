@@ -250,7 +250,7 @@ impl NodeFiles {
             proposed.fingerprint()
         );
         // The next poll reads the file, so an edition is on disk before it is endorsed.
-        file::update(&self.charter_path, |now| Ok(now.merged_with(&approved)))
+        file::update_at_site(&self.charter_path, |now| Ok(now.merged_with(&approved)))
     }
 
     fn follow_key(&mut self) -> Result<()> {

@@ -5,92 +5,164 @@ use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown, lchown};
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, getxattr};
+
 /// The most symbolic links that are followed in a row, which is Linux's own limit.
 const MAX_LINKS: usize = 40;
+/// The extended attribute that holds a file's POSIX access control list.
+const ACL_ATTRIBUTE: &str = "system.posix_acl_access";
+/// Linux's limit on the size of an extended attribute.
+const MAX_ATTRIBUTE_BYTES: usize = 1 << 16;
 
 /// Replaces the file at `path` with `bytes`, and returns once they are on the disk.
 ///
 /// The bytes go to a temporary file, which is synced and then renamed. Missing parent directories
 /// are created. If `path` [is a stream](is_stream), the bytes are simply appended to it.
 ///
-/// A symbolic link stays, and its target is replaced. The file [keeps its owner and
-/// mode](keep_access). What root creates in another user's directory becomes that user's, so that
-/// an operator's command locks no node out of its own files.
+/// The file [keeps its owner and permissions](keep_access). A symbolic link is replaced itself, so
+/// pass a name that a user has chosen through [`follow_links`] first.
 ///
 /// # Errors
 ///
 /// Returns the first I/O error. The file then has either its old contents or its new ones.
 pub fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    append_or_replace(path, bytes, |file| {
+        keep_access(file, path);
+    })
+}
+
+/// Like [`write()`], for a file without secrets whose readers must not be locked out. It becomes
+/// readable by all if the owner or the permissions of the old file cannot be kept.
+///
+/// # Errors
+///
+/// As for [`write()`].
+pub fn write_public(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    append_or_replace(path, bytes, |file| {
+        if !keep_access(file, path)
+            && fs::symlink_metadata(path).is_ok()
+            && let Ok(new) = file.metadata()
+        {
+            file.set_permissions(Permissions::from_mode(new.mode() & 0o777 | 0o444)).ok();
+        }
+    })
+}
+
+/// Like [`write()`], for a record that an operator's command leaves in a node's directory. What root
+/// creates there belongs to that directory's owner, so that the node can use it. A node must not
+/// write its own records with this.
+///
+/// # Errors
+///
+/// As for [`write()`].
+pub fn write_for_node(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let is_missing = |folder: &&Path| !folder.as_os_str().is_empty() && !folder.exists();
+    let missing: Vec<_> = folder_of(path).ancestors().take_while(is_missing).collect();
+    fs::create_dir_all(folder_of(path))?;
+    let owner_for = |path: &Path| {
+        let folder = fs::metadata(folder_of(path)).ok();
+        folder.filter(|folder| is_root() && folder.uid() != 0).map(|it| (it.uid(), it.gid()))
+    };
+    for folder in missing.into_iter().rev() {
+        if let Some((user, group)) = owner_for(folder) {
+            lchown(folder, Some(user), Some(group)).ok();
+        }
+    }
+    replace(path, bytes, |file| {
+        if let Some((user, group)) = owner_for(path) {
+            fchown(file, Some(user), Some(group)).ok();
+        }
+        keep_access(file, path);
+    })
+}
+
+fn append_or_replace(path: &Path, bytes: &[u8], set_access: impl FnOnce(&File)) -> io::Result<()> {
     if is_stream(path) {
         return File::options().append(true).open(path)?.write_all(bytes);
     }
-    create_folder(folder_of(path))?;
-    let path = follow_links(path)?;
+    fs::create_dir_all(folder_of(path))?;
+    replace(path, bytes, set_access)
+}
+
+fn replace(path: &Path, bytes: &[u8], set_access: impl FnOnce(&File)) -> io::Result<()> {
     let partial = path.with_added_extension("partial");
     // A file that a crash has left may be another user's, or have another mode.
     fs::remove_file(&partial).ok();
     let mut file = File::create_new(&partial)?;
-    hand_over_from_root(&partial);
-    keep_access(&file, &path);
+    set_access(&file);
     file.write_all(bytes)?;
     file.sync_all()?;
-    fs::rename(&partial, &path)?;
-    File::open(folder_of(&path))?.sync_all()
+    fs::rename(&partial, path)?;
+    File::open(folder_of(path))?.sync_all()
+}
+
+fn is_root() -> bool {
+    rustix::process::geteuid().is_root()
 }
 
 /// Returns the name that must be replaced to change the file at `path`, which need not exist. That
-/// is `path` itself, unless it is a symbolic link.
+/// is `path` itself, unless it is a symbolic link to something other than [a stream](is_stream).
 ///
 /// # Errors
 ///
-/// Fails if the links form a loop, or the system does not let this user follow them.
+/// Fails if the links form a loop, or the system does not let this user follow them. For root it
+/// also fails if a link belongs to another user who owns neither the target nor its directory.
 pub fn follow_links(path: &Path) -> io::Result<PathBuf> {
-    let mut path = path.to_owned();
+    let (mut target, mut link_owners) = (path.to_owned(), Vec::new());
+    if is_stream(path) {
+        return Ok(target);
+    }
     for _ in 0..MAX_LINKS {
-        let Ok(target) = fs::read_link(&path) else { break };
-        match fs::metadata(&path) {
+        let Ok(next) = fs::read_link(&target) else { break };
+        link_owners.push(fs::symlink_metadata(&target)?.uid());
+        match fs::metadata(&target) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-            _ => path = folder_of(&path).join(target),
+            _ => target = folder_of(&target).join(next),
         }
     }
-    Ok(path)
+    let owns = |user, path: &Path| fs::metadata(path).is_ok_and(|it| it.uid() == user);
+    let is_trusted =
+        |&user: &u32| user == 0 || owns(user, &target) || owns(user, folder_of(&target));
+    if is_root() && !link_owners.iter().all(is_trusted) {
+        let problem = format!(
+            "{} leads through another user's link to {}, which is not that user's; name that file \
+             itself if it is meant",
+            path.display(),
+            target.display()
+        );
+        return Err(io::Error::new(io::ErrorKind::PermissionDenied, problem));
+    }
+    Ok(target)
 }
 
-/// Gives `file` the owner, group and mode of the file at `path`, if there is one, as far as this
-/// user and the file system allow.
+/// Gives `file` the owner, group, mode and POSIX access control list of the regular file at `path`,
+/// as far as this user and the file system allow. Returns whether it could, which is false if there
+/// is no such file.
 ///
-/// Where the owner or the group cannot be kept, the old mode could lock them out. The file then also
-/// keeps the permissions that it was created with.
-pub fn keep_access(file: &File, path: &Path) {
-    let (Ok(old), Ok(new)) = (fs::metadata(path), file.metadata()) else { return };
-    let is_kept = (old.uid(), old.gid()) == (new.uid(), new.gid())
+/// Where it could not, the old mode might lock somebody out. The file then also keeps the
+/// permissions that it was created with.
+pub fn keep_access(file: &File, path: &Path) -> bool {
+    let old = fs::symlink_metadata(path).ok().filter(fs::Metadata::is_file);
+    let (Some(old), Ok(new)) = (old, file.metadata()) else { return false };
+    let mut is_kept = (old.uid(), old.gid()) == (new.uid(), new.gid())
         || fchown(file, Some(old.uid()), Some(old.gid())).is_ok();
     if !is_kept {
         fchown(file, None, Some(old.gid())).ok();
     }
+    let mut acl = vec![0; MAX_ATTRIBUTE_BYTES];
+    match getxattr(path, ACL_ATTRIBUTE, &mut acl[..]) {
+        Ok(size) => {
+            is_kept &= fsetxattr(file, ACL_ATTRIBUTE, &acl[..size], XattrFlags::empty()).is_ok();
+        }
+        // The new file may have inherited a list that the old one did not have.
+        Err(rustix::io::Errno::NODATA) if is_kept => _ = fremovexattr(file, ACL_ATTRIBUTE),
+        Err(_) => {}
+    }
     let mode = if is_kept { old.mode() } else { old.mode() | new.mode() };
-    if (mode ^ new.mode()) & 0o777 != 0 {
+    if file.metadata().is_ok_and(|now| (mode ^ now.mode()) & 0o777 != 0) {
         file.set_permissions(Permissions::from_mode(mode & 0o777)).ok();
     }
-}
-
-/// Creates a directory and its missing parents.
-fn create_folder(folder: &Path) -> io::Result<()> {
-    let is_missing = |folder: &&Path| !folder.as_os_str().is_empty() && !folder.exists();
-    let missing: Vec<_> = folder.ancestors().take_while(is_missing).collect();
-    fs::create_dir_all(folder)?;
-    missing.into_iter().rev().for_each(hand_over_from_root);
-    Ok(())
-}
-
-/// Gives what root has just created at `path` to the owner of its directory.
-fn hand_over_from_root(path: &Path) {
-    if let (Ok(new), Ok(folder)) = (fs::symlink_metadata(path), fs::metadata(folder_of(path)))
-        && new.uid() == 0
-        && folder.uid() != 0
-    {
-        lchown(path, Some(folder.uid()), Some(folder.gid())).ok();
-    }
+    is_kept
 }
 
 /// Returns the directory that holds `path`, which is `.` for a bare file name.
@@ -159,11 +231,11 @@ mod tests {
             std::os::unix::fs::symlink(target, path(link)).unwrap();
         }
         for text in ["created", "replaced"] {
-            write(&path("first"), text.as_bytes()).unwrap();
+            write(&follow_links(&path("first")).unwrap(), text.as_bytes()).unwrap();
             assert_eq!(fs::read_to_string(path("file")).unwrap(), text);
         }
         assert!(path("first").is_symlink() && path("other/second").is_symlink());
-        assert!(write(&path("loop"), b"").is_err());
+        assert!(follow_links(&path("loop")).is_err());
     }
 
     #[test]
@@ -188,7 +260,33 @@ mod tests {
         let owner = |name| fs::metadata(folder.path().join(name)).unwrap().uid();
         // Only root can give a folder away.
         lchown(folder.path(), Some(1234), Some(5678)).ok();
-        write(&folder.path().join("a/b/file"), b"").unwrap();
+        write_for_node(&folder.path().join("a/b/file"), b"").unwrap();
         assert_eq!(["a", "a/b", "a/b/file"].map(owner), [owner("."); 3]);
+    }
+
+    #[test]
+    fn a_nodes_own_records_are_not_given_away() {
+        let folder = tempfile::tempdir().unwrap();
+        let owner = |name| fs::metadata(folder.path().join(name)).unwrap().uid();
+        let user = owner(".");
+        lchown(folder.path(), Some(1234), Some(5678)).ok();
+        write(&folder.path().join("a/file"), b"").unwrap();
+        assert_eq!(["a", "a/file"].map(owner), [user; 2]);
+    }
+
+    #[test]
+    fn a_planted_link_does_not_lead_a_write_elsewhere() {
+        let folder = tempfile::tempdir().unwrap();
+        let (link, target) = (folder.path().join("link"), folder.path().join("target"));
+        fs::write(&target, "precious").unwrap();
+        for write in [write, write_public, write_for_node] {
+            std::os::unix::fs::symlink(&target, &link).unwrap();
+            if is_root() && lchown(&link, Some(1234), None).is_ok() {
+                assert!(follow_links(&link).is_err());
+            }
+            write(&link, b"new").unwrap();
+            assert_eq!(fs::read_to_string(&target).unwrap(), "precious");
+            fs::remove_file(&link).unwrap();
+        }
     }
 }

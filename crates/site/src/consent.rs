@@ -82,7 +82,7 @@ impl Consents {
                 remove(&path)?;
             }
         }
-        durable::write(&self.answer(subject), name.as_bytes())
+        durable::write_for_node(&self.answer(subject), name.as_bytes())
     }
 
     /// Returns whether the operator consents to `subject`. Release 0.2.0 wrote empty answers and kept

@@ -6,6 +6,7 @@
 //! old edition.
 
 use std::fs::{File, TryLockError};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -41,22 +42,56 @@ fn lock(path: &Path, limit: Duration) -> Result<Option<File>> {
     Ok(Some(folder))
 }
 
-/// Replaces the file at `path` atomically. Use [`update`] for a file that others may change.
+/// Replaces the file at `path` atomically. A symbolic link is replaced itself. Use [`update`] for a
+/// file that others may change.
 pub(crate) fn write(path: &Path, charter: &CharterChain) -> Result<()> {
-    durable::write(path, charter.to_toml().as_bytes())
+    durable::write_public(path, charter.to_toml().as_bytes())
         .with_context(|| format!("cannot write the charter {}", path.display()))
 }
 
 /// Replaces the charter at `path` with what `change` makes of it, if that is different. No other
-/// process changes the file in between.
+/// process changes the file in between. A symbolic link stays, and its target is replaced.
 pub(crate) fn update(
+    path: &Path,
+    change: impl FnOnce(&CharterChain) -> Result<CharterChain>,
+) -> Result<()> {
+    update_with(write_target, path, change)
+}
+
+/// Like [`update`], for the name in a gateway's settings. If that is a link whose target this user
+/// may not replace, the link itself is replaced, since the gateway reads its charter by that name.
+pub(crate) fn update_at_site(
+    path: &Path,
+    change: impl FnOnce(&CharterChain) -> Result<CharterChain>,
+) -> Result<()> {
+    let is_denied = |error: &anyhow::Error| {
+        let kind = error.downcast_ref().map(std::io::Error::kind);
+        matches!(kind, Some(ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem))
+    };
+    let save = |path: &Path, charter: &CharterChain| match write_target(path, charter) {
+        Err(error) if path.is_symlink() && is_denied(&error) => {
+            write(path, charter).inspect(|()| {
+                tracing::warn!("{} is now a file in place of a link: {error:#}", path.display());
+            })
+        }
+        written => written,
+    };
+    update_with(save, path, change)
+}
+
+fn update_with(
+    save: impl FnOnce(&Path, &CharterChain) -> Result<()>,
     path: &Path,
     change: impl FnOnce(&CharterChain) -> Result<CharterChain>,
 ) -> Result<()> {
     let _guard = lock(path, MAX_UPDATE_WAIT)?;
     let old = read_charter(path)?;
     let new = change(&old)?;
-    if new == old { Ok(()) } else { write(path, &new) }
+    if new == old { Ok(()) } else { save(path, &new) }
+}
+
+fn write_target(path: &Path, charter: &CharterChain) -> Result<()> {
+    write(&durable::follow_links(path)?, charter)
 }
 
 fn beside(path: &Path, ending: &str) -> PathBuf {

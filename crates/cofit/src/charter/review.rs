@@ -172,7 +172,7 @@ pub(crate) fn accept(args: &AcceptArgs, output: &Printer) -> Result<()> {
     let found = proposed.fingerprint().to_string();
     if let Some(wanted) = &args.fingerprint {
         ensure!(*wanted == found, "the amended charter's fingerprint is {found}; read it again");
-        file::update(&path, |accepted| {
+        file::update_at_site(&path, |accepted| {
             // A site that delegates may have accepted a later edition meanwhile.
             if accepted.extends(&proposed) {
                 return Ok(accepted.clone());

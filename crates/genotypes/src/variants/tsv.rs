@@ -71,6 +71,7 @@ impl VariantList {
         for Variant { chromosome, position, id, reference, alternate } in self.iter() {
             writeln!(text, "{chromosome}\t{position}\t{id}\t{reference}\t{alternate}")?;
         }
-        cofit_core::durable::write(path, &text)
+        cofit_core::durable::follow_links(path)
+            .and_then(|target| cofit_core::durable::write(&target, &text))
     }
 }

@@ -32,7 +32,7 @@ pub fn impute_into_vcf(model: &Model, array: &ArrayGenotypes, out: &Path) -> Res
     let out = &follow_links(out).map_err(Error::io(out))?;
     let partial = PathBuf::from(format!("{}.partial", out.display()));
     let written = write(model, array, &partial).and_then(|variants| {
-        let synced = File::open(&partial).inspect(|file| keep_access(file, out));
+        let synced = File::open(&partial).inspect(|file| _ = keep_access(file, out));
         let synced = synced.and_then(|file| file.sync_all());
         let renamed = synced.and_then(|()| fs::rename(&partial, out));
         renamed.and_then(|()| File::open(folder_of(out))?.sync_all()).map_err(Error::io(out))?;

@@ -34,8 +34,21 @@ pub(super) fn load<T: Stored>(path: &Path) -> Result<Option<T>, TableError> {
 
 /// Replaces the value at `path`, and returns once it is on the disk.
 pub(super) fn save<T: Stored>(path: &Path, value: &T) -> Result<(), TableError> {
+    save_with(durable::write, path, value)
+}
+
+/// Like [`save`], for what an operator's command leaves for the gateway.
+pub(super) fn save_decision<T: Stored>(path: &Path, value: &T) -> Result<(), TableError> {
+    save_with(durable::write_for_node, path, value)
+}
+
+fn save_with<T: Stored>(
+    write: fn(&Path, &[u8]) -> io::Result<()>,
+    path: &Path,
+    value: &T,
+) -> Result<(), TableError> {
     let mut bytes = value.to_stored();
     bytes.extend(Digest::of_bytes(CHECKSUM_DOMAIN, &bytes).0);
     let unwritable = |error: io::Error| TableErrorKind::RecordUnwritable(error.to_string());
-    durable::write(path, &bytes).map_err(|error| TableError::new(path, unwritable(error)))
+    write(path, &bytes).map_err(|error| TableError::new(path, unwritable(error)))
 }

@@ -259,5 +259,5 @@ pub(super) fn remember(memory_dir: &Path, seen: &Seen) -> Result<(), TableError>
 
 /// Records that the files with this `digest` are whole.
 pub(super) fn confirm(memory_dir: &Path, digest: Digest) -> Result<(), TableError> {
-    remembered::save(&memory_dir.join(CONFIRMATION_FILE), &Confirmation(digest))
+    remembered::save_decision(&memory_dir.join(CONFIRMATION_FILE), &Confirmation(digest))
 }

@@ -216,7 +216,7 @@ impl WithdrawalList {
         let doubt = doubt.ok_or_else(|| self.wrong_entry("the gateway has no doubt about it"))?;
         let mut decisions = self.load_decisions();
         decisions.confirmed.insert(entry.into(), doubt);
-        remembered::save(&self.decisions_path, &decisions)
+        remembered::save_decision(&self.decisions_path, &decisions)
     }
 
     /// Records the operator's word that an entry was a mistake, so that it withdraws nobody unless it
@@ -234,7 +234,7 @@ impl WithdrawalList {
         let known = state.record.and_then(|record| record.entries.get(entry).cloned());
         let known = known.ok_or_else(|| self.wrong_entry("it was never on the list"))?;
         state.decisions.forgotten.insert(entry.into(), known.edit);
-        remembered::save(&self.decisions_path, &state.decisions)
+        remembered::save_decision(&self.decisions_path, &state.decisions)
     }
 
     fn wrong_entry(&self, problem: &'static str) -> TableError {

@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use cofit_core::durable::{folder_of, is_stream};
+use cofit_core::durable::{folder_of, is_stream, keep_access};
 use tempfile::NamedTempFile;
 
 /// The suffixes of the files that may accompany an export.
@@ -61,8 +61,8 @@ impl<'a> OutputFiles<'a> {
         self.draft(self.path, write)
     }
 
-    /// Writes a draft with the permissions of the file that it will replace, and no more open than
-    /// the main file.
+    /// Writes a draft with the owner and permissions of the file that it will replace, and no more
+    /// open than the main file.
     fn draft<T>(
         &mut self,
         path: &Path,
@@ -85,6 +85,8 @@ impl<'a> OutputFiles<'a> {
                 .permissions(Permissions::from_mode(mode.unwrap_or(0o666)))
                 .tempfile_in(folder_of(&path))?;
             if let Some(mode) = mode {
+                let old = if path.exists() { path.clone() } else { resolve(self.path)? };
+                keep_access(file.as_file(), &old);
                 // This undoes the umask. Some file systems have no permissions to set.
                 file.as_file().set_permissions(Permissions::from_mode(mode)).ok();
             }
