@@ -17,7 +17,7 @@ alleles are judged as in a file without one order. Nothing is matched that was n
 
 A PGEN whose flags mark no REF as provisional, as after `plink2 --ref-allele`, now states REF. The documents no longer advise `--ref-from-fa` for indels.
 
-**Cost.** Up to 1,000 SNPs and 1,000 indels of such a file are read once more. Of 24,990 real variants in 300 people, with 1,320 indels, files with REF
+**Cost.** [Up to 100,000 SNPs](fixes-to-indels-harmed-sound-files.md) and 1,000 indels of such a file are read once more. Of 24,990 real variants in 300 people, with 1,320 indels, files with REF
 first lost none before or after, in any format, also under a list with a dozen SNPs the wrong way round. Files with the major allele first lost the same 3.
 A file is still believed if it states REF falsely, or if nothing in it or beside it goes against the list, as in a BED made after `--ref-from-fa`.
 

@@ -13,6 +13,6 @@ With one wrong call of its neighbour it was kept, and the third allele counted a
 They must be at most 1% of the people. Without that limit, sound sites of about 100 people lost indels that share haplotypes.
 
 **Cost.** Of 1,400 simulated split indels with 0.2% of wrong calls, such a site loses about 20 more, and has 7 to 9 wrong instead of 26.
-[Those remain](third-allele-beside-indel.md). Lists with REF first lost nothing more.
+[Those remain](third-allele-beside-indel.md). Under a list with REF first and no `##reference` line, an outside test lost 2 more of 900 in 3,000 people.
 
 **Test.** `one_wrong_call_does_not_end_the_doubt_about_a_third_allele` in `crates/genotypes/tests/genotypes/split_indels.rs`.

@@ -15,6 +15,7 @@ loses the indel, with a notice. Two records with the same alleles are one only i
 
 **Cost.** Under a list with REF last, such a file loses a very rare indel beside another. Of 1,400 simulated split indels it lost about 620 before and after.
 The wrong ones fell from about 115 to about 60, nearly all of them [a major indel beside a SNP](third-allele-beside-indel.md).
+In an outside test with 5,000 people and such a list, 42 of 900 indels that had been right were left out.
 
 **Test.** `of_a_major_neighbour_the_allele_is_subtracted_that_nobody_contradicts` and `mirrored_neighbours_that_are_written_alike_are_both_subtracted` in
 `crates/genotypes/tests/genotypes/split_indels.rs`.

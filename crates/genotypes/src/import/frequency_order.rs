@@ -9,7 +9,9 @@ use crate::formats::Locator;
 use crate::{Dosages, GenotypeFile, InputError};
 
 /// The number of a file's records whose frequencies are read.
-const MAX_SAMPLED_RECORDS: usize = 1000;
+pub(super) const MAX_SAMPLED_RECORDS: usize = 1000;
+/// The number of SNPs that are read if those do not end the doubt. Few sequenced ones have a major ALT.
+pub(super) const MAX_SAMPLED_SNPS: usize = 100_000;
 /// An allele of at most this frequency was not the major one when the file was ordered, even if
 /// people have been removed since. The value was not tuned.
 const MAX_MINOR_FREQUENCY: f64 = 0.25;
@@ -19,19 +21,25 @@ const MIN_EVIDENCE: u64 = 4;
 
 /// Returns evenly spaced records, and how many each of them stands for.
 pub(super) fn sample(records: &[Locator]) -> (Vec<Locator>, u64) {
-    let step = records.len().div_ceil(MAX_SAMPLED_RECORDS).max(1);
+    sample_up_to(MAX_SAMPLED_RECORDS, records)
+}
+
+fn sample_up_to(limit: usize, records: &[Locator]) -> (Vec<Locator>, u64) {
+    let step = records.len().div_ceil(limit).max(1);
     (records.iter().copied().step_by(step).collect(), step as u64)
 }
 
 /// Returns whether the alleles of `records` may be ordered by frequency, given that `dissent` of them
-/// go against the list. They are not if the minor allele is often first, and often last.
+/// go against the list. They are not if the minor allele is often first, and often last, in a sample of
+/// up to `limit`.
 pub(super) fn may_be_by_frequency(
     file: &GenotypeFile,
     records: &[Locator],
     dissent: u64,
+    limit: usize,
 ) -> Result<bool, InputError> {
     let (mut reader, mut dosages, mut values) = (file.reader(), Dosages::default(), Vec::new());
-    let ((sampled, step), mut minor_at) = (sample(records), [0, 0]);
+    let ((sampled, step), mut minor_at) = (sample_up_to(limit, records), [0, 0]);
     for at in sampled {
         if reader.read(at, &mut dosages)?.is_none() {
             dosages.to_f64(&mut values);

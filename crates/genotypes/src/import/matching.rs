@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use rayon::prelude::*;
 
-use super::frequency_order::{may_be_by_frequency, sample};
+use super::frequency_order::{MAX_SAMPLED_RECORDS, MAX_SAMPLED_SNPS, may_be_by_frequency, sample};
 use super::indels::left_aligned_form;
 use super::report::{OmittedRecords, Reason};
 use super::samples::SampleUnion;
@@ -129,7 +129,7 @@ pub(super) fn withdraw_monomorphic(
         for (other, found) in files.iter().enumerate() {
             let doubtful = found.in_doubt.range(first..=last).copied();
             let both = Vec::from_iter(doubtful.filter(|variant| supplied.contains_key(variant)));
-            if !both.is_empty() && samples.share_people(own as u32, other as u32) {
+            if !both.is_empty() && samples.is_mostly_in(own as u32, other as u32) {
                 withdrawn.extend(both);
             }
         }
@@ -187,6 +187,8 @@ fn match_file(
         match found.any() {
             Some(example) => candidates.push((found, at, example)),
             None if variant.has_coded_allele() => {
+                let indels = listed().filter(|it| it.1.trimmed().kind() == AlleleKind::Indel);
+                matches.in_doubt.extend(indels.map(|(index, _)| index));
                 matches.left_out.add(Reason::CodedAlleles, variant)
             }
             None => matches.left_out.add(Reason::NotListed, variant),
@@ -309,7 +311,10 @@ impl FileMatches {
         let dissent = self.votes.dissent();
         if !self.lacks_an_order()
             && (dissent > 0 || is_suspect)
-            && may_be_by_frequency(file, &snps, dissent)?
+            && may_be_by_frequency(file, &snps, dissent, MAX_SAMPLED_RECORDS)?
+            && (snps.len() <= MAX_SAMPLED_RECORDS
+                || !self.has_indels
+                || may_be_by_frequency(file, &snps, dissent, MAX_SAMPLED_SNPS)?)
         {
             return Ok(true);
         }
@@ -324,7 +329,7 @@ impl FileMatches {
                 && file.count_provisional(&of_all)? < of_all.len())
         };
         Ok((is_indel_order_doubted || is_corrected_in_part()?)
-            && may_be_by_frequency(file, &indels, mirrors)?)
+            && may_be_by_frequency(file, &indels, mirrors, MAX_SAMPLED_RECORDS)?)
     }
 
     /// Chooses the order of a file that lacks one. Its indels say less than SNPs would, since one that goes

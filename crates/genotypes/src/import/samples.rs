@@ -60,12 +60,12 @@ impl SampleUnion {
         held
     }
 
-    /// Returns whether most people of the smaller of two files are in the other too.
-    pub(super) fn share_people(&self, one: u32, other: u32) -> bool {
+    /// Returns whether most people of `one` file are in the `other` too.
+    pub(super) fn is_mostly_in(&self, one: u32, other: u32) -> bool {
         let [one, other] = [one, other].map(|file| self.held_by([file].into_iter()));
         let size = |held: &[bool]| held.iter().filter(|&&is_held| is_held).count();
         let shared = one.iter().zip(&other).filter(|&(&one, &other)| one && other).count();
-        2 * shared > size(&one).min(size(&other))
+        2 * shared > size(&one)
     }
 
     /// Returns whether a file has every sample.

@@ -40,6 +40,7 @@ pub(super) fn without_alleles(
     dosages.to_f64(&mut rest);
     let whole = rest.clone();
     let mut overlapping = vec![f64::NAN; rest.len()];
+    let mut is_side_taken = [false; 2];
     let subtract = |rest: &mut [f64], copies: &[f64]| {
         for (rest, copies) in rest.iter_mut().zip(copies).filter(|pair| *pair.1 > 0.0) {
             // Rounded dosages can add up to a little more than 2. A missing one stays missing.
@@ -58,9 +59,15 @@ pub(super) fn without_alleles(
                 let is_refuted = match split {
                     SplitAllele::Snp => true,
                     SplitAllele::SnpWithoutOrder => false,
-                    _ => [&copies, &other_allele(&copies)]
-                        .iter()
-                        .any(|third| includes_indel(&whole, third, false, false) == Some(true)),
+                    SplitAllele::Indel { has_same_order, .. } => {
+                        refutes_list(&whole, &copies, has_same_order)
+                            || (!has_same_order
+                                && refutes_list(&whole, &other_allele(&copies), false))
+                    }
+                    SplitAllele::IndelBesideSecond { has_same_order } => {
+                        refutes_list(&whole, &other_allele(&copies), has_same_order)
+                            || (!states_ref.file && refutes_list(&whole, &copies, false))
+                    }
                 };
                 if is_refuted {
                     return Err(Reason::DoubtfulThirdAllele);
@@ -74,10 +81,14 @@ pub(super) fn without_alleles(
                 }
             }
             Some(SplitAllele::Indel { has_same_first_allele, .. }) => {
-                match included_allele(&whole, copies, has_same_first_allele, states_ref.file)? {
-                    Some(included) => copies = included,
-                    None => continue,
+                let found =
+                    included_allele(&whole, copies, has_same_first_allele, states_ref.file)?;
+                let Some((side, included)) = found else { continue };
+                // Mirrored indels that are written alike have REF on opposite sides. Two probes do not.
+                if std::mem::replace(&mut is_side_taken[side], true) && allele.is_repeat {
+                    return Err(Reason::DoubtfulThirdAllele);
                 }
+                copies = included;
             }
             Some(SplitAllele::IndelBesideSecond { has_same_order }) => {
                 // Both records may have REF last. Only this one may, if the major allele is first.
@@ -100,6 +111,19 @@ pub(super) fn without_alleles(
                 Some(false) => {}
                 None => return Err(Reason::DoubtfulThirdAllele),
             },
+            // Another record shares a base with the SNP, which need not be REF.
+            None if !allele.is_joined && !allele.is_overlap => {
+                let [outside, inside] = snp_evidence(&whole, &copies);
+                let is_outside = outside > MIN_INDEL_EVIDENCE * inside;
+                if states_ref.list && (inside == 0 || is_outside) {
+                    continue;
+                } else if is_outside
+                    && outside > max_wrong_calls(&whole, &copies)
+                    && can_subtract(&rest, &copies, swapped && !allele.is_first)
+                {
+                    return Err(Reason::DoubtfulThirdAllele);
+                }
+            }
             None => {}
         }
         if allele.is_overlap {
@@ -117,13 +141,13 @@ pub(super) fn without_alleles(
 }
 
 /// Returns the copies of the allele that `counted` includes, of an indel that may have either first.
-/// `second` is the copies of its second allele.
+/// `second` is the copies of its second allele. They come with 0 if it is that one, and else with 1.
 fn included_allele(
     counted: &[f64],
     second: Vec<f64>,
     has_same_first_allele: bool,
     states_ref: bool,
-) -> Result<Option<Vec<f64>>, Reason> {
+) -> Result<Option<(usize, Vec<f64>)>, Reason> {
     let first = other_allele(&second);
     let readings = [second, first];
     let found = readings.each_ref().map(|it| includes_indel(counted, it, false, states_ref));
@@ -139,7 +163,7 @@ fn included_allele(
     let is_clear = against[1 - best] > 2 * against[best] + 1;
     if found[best] == Some(true) && (is_clear || (states_ref && against[best] <= against[1 - best]))
     {
-        Ok(readings.into_iter().nth(best))
+        Ok(readings.into_iter().enumerate().nth(best))
     } else {
         Err(Reason::DoubtfulThirdAllele)
     }
@@ -213,6 +237,20 @@ fn disputes_list(counted: &[f64], third: &[f64], has_same_order: bool) -> bool {
     at_stake > 0 && against_list > least
 }
 
+/// Returns whether more people than wrong calls explain say so.
+fn refutes_list(counted: &[f64], third: &[f64], has_same_order: bool) -> bool {
+    includes_indel(counted, third, has_same_order, false) == Some(true)
+        && disputes_list(counted, third, has_same_order)
+}
+
+/// Counts the people who rule out that `counted` includes the allele `snp`, and those who would have
+/// more than two alleles if it did not.
+fn snp_evidence(counted: &[f64], snp: &[f64]) -> [usize; 2] {
+    let pairs = counted.iter().zip(snp);
+    let count = |test: fn(f64, f64) -> bool| pairs.clone().filter(|&(&a, &b)| test(a, b)).count();
+    [count(|counted, snp| snp - counted > 0.5), count(|counted, snp| counted + snp > 2.5)]
+}
+
 fn other_allele(copies: &[f64]) -> Vec<f64> {
     copies.iter().map(|copies| 2.0 - copies).collect()
 }
@@ -222,8 +260,7 @@ fn other_allele(copies: &[f64]) -> Vec<f64> {
 fn may_include_snp(counted: &[f64], snp: &[f64]) -> bool {
     let pairs = counted.iter().zip(snp).filter(|(a, b)| !a.is_nan() && !b.is_nan());
     let count = |test: fn(f64, f64) -> bool| pairs.clone().filter(|&(&a, &b)| test(a, b)).count();
-    let outside = count(|counted, snp| snp - counted > 0.5);
-    let inside = count(|counted, snp| counted + snp > 2.5);
+    let [outside, inside] = snp_evidence(counted, snp);
     let at_stake = count(|counted, snp| counted.min(snp) > 0.5);
     // If the SNP were on counted haplotypes, this many carriers would show it by having a second one.
     let frequency = pairs.clone().map(|pair| pair.0).sum::<f64>() / (2 * pairs.count()) as f64;

@@ -32,6 +32,8 @@ pub struct ThirdAllele<At> {
     pub split: Option<SplitAllele>,
     /// Whether an earlier record has the same alleles. With the major allele first, mirrored indels do.
     pub(super) is_repeat: bool,
+    /// Whether it is another ALT of the counted allele's own record.
+    pub(super) is_joined: bool,
     /// Whether the file must be on the other strand, or must not be, for this to be a third allele.
     needs_other_strand: Option<bool>,
 }
@@ -66,14 +68,15 @@ impl<At> ThirdAllele<At> {
             is_overlap: false,
             split: None,
             is_repeat: false,
+            is_joined: false,
             needs_other_strand: None,
         }
     }
 
     /// Returns the same allele, with another way to say where its record is.
     fn with_place<To>(self, at: To) -> ThirdAllele<To> {
-        let Self { is_first, is_overlap, split, is_repeat, .. } = self;
-        ThirdAllele { is_first, is_overlap, split, is_repeat, ..ThirdAllele::new(at) }
+        let Self { is_first, is_overlap, split, is_repeat, is_joined, .. } = self;
+        ThirdAllele { is_first, is_overlap, split, is_repeat, is_joined, ..ThirdAllele::new(at) }
     }
 }
 
@@ -177,7 +180,7 @@ impl ThirdAlleleFinder {
             let others = self.here.iter().map(|other| other.at);
             return others
                 .filter(|at| swapped && at.number == own.at.number && at.allele != own.at.allele)
-                .map(ThirdAllele::new)
+                .map(|at| ThirdAllele { is_joined: true, ..ThirdAllele::new(at) })
                 .chain(self.split_alleles(own, swapped))
                 .collect();
         };
@@ -198,8 +201,13 @@ impl ThirdAlleleFinder {
             // A repeated record of one base is subtracted once.
             if is_third && counted != OVERLAP && !seen.contains(&third) {
                 seen.extend((third != OVERLAP).then_some(third));
-                let is_overlap = third == OVERLAP;
-                thirds.push(ThirdAllele { is_first, is_overlap, ..ThirdAllele::new(at) });
+                let (is_overlap, is_joined) = (third == OVERLAP, at.number == own.at.number);
+                thirds.push(ThirdAllele {
+                    is_first,
+                    is_overlap,
+                    is_joined,
+                    ..ThirdAllele::new(at)
+                });
             }
         }
         thirds

@@ -248,3 +248,46 @@ fn a_third_allele_that_only_some_people_have_a_record_of_gives_no_wrong_dosage()
         outcome(&folder, &["own.vcf", "some.vcf"], &list_with(&["1 2 v G A"], 100, 100));
     assert_same(&dosages[..1], &rows(&[ABSENT]), "a subset");
 }
+
+#[test]
+fn one_reversed_snp_costs_a_file_of_rare_variants_no_mirrored_indels() {
+    let folder = Folder::new();
+    write(&folder, "in", &[&format!("1 2 A AT {MAJOR}"), &format!("1 2 AT A {RARE}")], 5000, 12);
+    convert(&folder, "in", "");
+    check(&folder, &["in.bgen"], &list_with(&PAIR, 5000, 1), &["1 2 2 2", "1 0 0 0"], "");
+}
+
+#[test]
+fn a_record_without_alt_does_not_fill_an_indel_whose_record_is_coded() {
+    let folder = Folder::new();
+    write(&folder, "in", &[NO_ALT, &format!("1 2 D I {RARE}")], 100, 30);
+    let (dosages, _) = outcome(&folder, &["in.vcf"], &list_with(&PAIR[..1], 100, 0));
+    assert_same(&dosages[..1], &rows(&[ABSENT]), "a coded indel");
+}
+
+#[test]
+fn a_doubtful_record_of_a_few_people_does_not_withdraw_a_record_without_alt() {
+    let folder = Folder::new();
+    write(&folder, "all", &[NO_ALT], 100, 30);
+    write(&folder, "again", &["1 2 T C GT 0/0 0/0 0/0 0/0"], 100, 30);
+    folder.run("bcftools view -s a -o few.vcf again.vcf");
+    let (dosages, _) =
+        outcome(&folder, &["all.vcf", "few.vcf"], &list_with(&["1 2 v A G"], 100, 0));
+    assert_same(&dosages[..1], &rows(&["0 0 0 0"]), "a replicate");
+}
+
+#[test]
+#[should_panic(expected = "the deletion has the insertion's dosages")]
+fn insertions_that_the_genome_corrected_do_not_end_the_doubt_about_the_others() {
+    let folder = Folder::new();
+    let others = (10..22).map(|at| format!("1 {at} G GC {}", if at < 16 { MAJOR } else { RARE }));
+    let records = Vec::from_iter([format!("1 2 A AT {MAJOR}")].into_iter().chain(others));
+    write(&folder, "in", &Vec::from_iter(records.iter().map(String::as_str)), 100, 30);
+    convert(&folder, "in", MAJOR_FIRST);
+    folder.write("genome.fa", format!(">1\nCATTT{}\n>2\n{}\n", "G".repeat(30), "A".repeat(100)));
+    folder.plink2("--bfile in --fa genome.fa --ref-from-fa --make-pgen --out out");
+    let others = Vec::from_iter((10..22).map(|at| format!("1 {at} v G GC")));
+    let listed = Vec::from_iter(PAIR.into_iter().chain(others.iter().map(String::as_str)));
+    let (dosages, _) = outcome(&folder, &["out.pgen"], &list_with(&listed, 100, 0));
+    assert!(dosages[1].iter().all(Option::is_none), "the deletion has the insertion's dosages");
+}

@@ -246,3 +246,29 @@ fn a_panel_with_the_major_allele_first_keeps_its_indels() {
     assert_ne!(found, Some(false));
     assert!(found.is_some(), "a sound indel was left out");
 }
+
+#[test]
+#[should_panic(expected = "the deletion has the insertion's dosages")]
+fn a_panel_with_the_major_allele_first_does_not_exchange_mirrored_indels() {
+    let (folder, mut everyone) = (TestFolder::new(), population(8, 270, 300, 4000));
+    for record in &mut everyone {
+        if record.calls.iter().flatten().filter(|&&allele| allele == 1).count() > 270 {
+            *record = swapped(record);
+        }
+    }
+    // This is a major insertion. Three SNPs have a major ALT too, and so go against the list.
+    everyone[150].alleles = ["AT", "A"];
+    folder.build(&people(&everyone, 0..200), 5).unwrap();
+    let array = read(&folder, &vcf_text(&people(&everyone, 200..270))).unwrap();
+    let listed = |record: &TestVariant, first: usize| {
+        let [reference, alternate] = [first, 1 - first].map(|allele| record.alleles[allele]);
+        Variant { chromosome: "1", position: record.position, id: ".", reference, alternate }
+    };
+    let records = everyone.iter().enumerate();
+    let mut list = Vec::from_iter(records.map(|(at, it)| listed(it, usize::from(at % 100 == 0))));
+    list.insert(151, listed(&everyone[150], 1));
+    let list: VariantList = list.into_iter().collect();
+    let mut imputer = Imputer::new(folder.model(), array, &list).unwrap();
+    let found = imputer.chunks(&[1], |_, variants| Ok(variants)).unwrap()[0][150 - 128].take();
+    assert!(found.is_none(), "the deletion has the insertion's dosages");
+}
