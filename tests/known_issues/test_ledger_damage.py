@@ -5,6 +5,7 @@ from contextlib import closing
 
 from e2e.cluster import cofit
 from faults.failing_disk import FailingDisk
+from faults.test_damaged_events import consortium, damage_an_accepted_loss
 from faults.test_ledger_damage import PAGE, damage, flip_hash, stop_coordinator, tables
 
 from .marker import known_issue, require
@@ -69,3 +70,11 @@ def test_a_backup_succeeds_once_a_sector_can_be_read_again(start, tmp_path):
         assert cofit(*command, check=False, env=disk.env).returncode
     done = cofit(*command, check=False)
     require(done.returncode == 0, done.stderr)
+
+
+@known_issue("without the acceptance, the positions that it settled look like a rollback", strict=False)
+def test_a_damaged_acceptance_of_a_loss_is_not_called_a_rollback(undo, tmp_path):
+    cluster = undo.enter_context(consortium(tmp_path))
+    damage_an_accepted_loss(cluster)
+    said = cluster.refusal()
+    require("ledger repair" in said, said)

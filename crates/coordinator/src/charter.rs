@@ -27,7 +27,7 @@ pub(crate) struct RecordedCharter {
     editions: Vec<String>,
     endorsements: BTreeMap<(u32, PublicKey), Endorsement>,
     /// The highest index of an edition that any event names, even if that edition was skipped.
-    pub newest_named: usize,
+    newest_named: usize,
 }
 
 impl RecordedCharter {
@@ -62,7 +62,8 @@ impl RecordedCharter {
                 _ => {}
             }
         }
-        if before == (self.editions.len(), self.endorsements.len()) {
+        // There are endorsements but no editions if the first edition's event was skipped.
+        if self.editions.is_empty() || before == (self.editions.len(), self.endorsements.len()) {
             return Ok(());
         }
         let endorsements: Vec<_> = self.endorsements.values().cloned().collect();
@@ -81,6 +82,13 @@ impl RecordedCharter {
             logged(&merged, merged.with_revocations_of(own))
         });
         Ok(())
+    }
+
+    /// Returns whether an event names an edition that `charter` lacks, even if that was skipped.
+    pub(crate) fn is_ahead_of(&self, charter: &CharterChain) -> bool {
+        let newest = self.endorsements.values().next_back();
+        self.newest_named >= charter.editions().len()
+            || newest.is_some_and(|signed| charter.lacks_edition_of(signed))
     }
 
     /// Returns the entries that would add the next part of `charter`. Editions are added one by one,

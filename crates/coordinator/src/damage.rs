@@ -60,8 +60,8 @@ impl LedgerView {
 
     /// Says why `charter` may lack a revocation, if the ledger has a later edition that is unreadable.
     pub(crate) fn doubt_of_charter(&self, charter: &CharterChain) -> Option<String> {
-        let is_behind = lock(&self.recorded_charter).newest_named >= charter.editions().len();
-        self.doubt("the coordinator lacks the newest edition of the charter").filter(|_| is_behind)
+        let doubt = self.doubt("the coordinator lacks the newest edition of the charter")?;
+        lock(&self.recorded_charter).is_ahead_of(charter).then_some(doubt)
     }
 
     /// Says that `what` may be wrong, if an event was skipped.

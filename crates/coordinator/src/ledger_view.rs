@@ -392,7 +392,7 @@ impl LedgerView {
             self.require(seen(self.witnessed_form(head), None));
         }
         self.ledger.forget_position();
-        if !was_read || self.ledger.head().await? != head {
+        if !was_read || self.ledger.head().await? != head || self.is_event_repaired().await {
             self.head.send_replace(LedgerPosition::default());
             self.registry.send_replace(ScanRegistry::default());
             *lock(&self.recorded_charter) = RecordedCharter::default();

@@ -74,6 +74,9 @@ pub(crate) async fn accept(coordinator: &Coordinator, signed: Signed<LossAccepta
             )),
         });
     };
+    if let Some(doubt) = view.doubt_of_charter(&charter) {
+        return Err(rejected(doubt));
+    }
     if generation.0 <= lost_generation.max(view.registry.borrow().generation.0) {
         return Err(rejected("your clock is behind the last accepted loss; set it, and try again"));
     }

@@ -328,6 +328,13 @@ impl CharterChain {
         }
     }
 
+    /// Returns whether `signed` is for an amendment that this chain lacks, as on another branch.
+    pub fn lacks_edition_of(&self, signed: &Endorsement) -> bool {
+        let own = self.editions.get(signed.edition as usize);
+        signed.edition > 0
+            && !own.is_some_and(|own| signed.key.verify(&own.digest, &signed.signature))
+    }
+
     /// Returns whether `key` has endorsed the edition with this index, or a later one.
     pub fn is_endorsed_by(&self, edition: usize, key: &PublicKey) -> bool {
         (edition..self.editions.len()).any(|at| self.endorsements.contains_key(&(at as u32, *key)))

@@ -32,6 +32,9 @@ const SETTINGS: &str = "
     SET idle_in_transaction_session_timeout = '5s';
     SET tcp_keepalives_idle = 30;
     SET enable_seqscan = off; -- or a plan made while the tables were tiny outlives them
+    -- Such a database would fail a whole statement to avoid sending damaged text as UTF-8.
+    SELECT set_config('client_encoding', 'SQL_ASCII', false)
+        WHERE current_setting('server_encoding') = 'SQL_ASCII';
     SET jit = off";
 
 /// Terminates sessions that hold the writers' lock while waiting for their client. A client can

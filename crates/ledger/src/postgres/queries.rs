@@ -295,9 +295,14 @@ impl Queries<'_> {
         bytes: usize,
     ) -> Result<Vec<Row>> {
         let (kind, name) = selection.filter();
+        // An entry whose kind is damaged may have been an event, and no index need show that.
+        let is_of_kind = match selection {
+            RecordFilter::Events => "coalesce(kind, $1) NOT IN ('batch', 'document')",
+            _ => "($1 IS NULL OR kind = $1)",
+        };
         let sql = format!(
             "SELECT {columns} FROM cofit.entries
-             WHERE ($1 IS NULL OR kind = $1) AND ($2 IS NULL OR name = $2)
+             WHERE {is_of_kind} AND ($2 IS NULL OR name = $2)
                 AND sequence > $3 AND sequence <= $4 ORDER BY sequence LIMIT {MAX_PAGE_ROWS}"
         );
         let parameters: [SqlParameter; 4] = [

@@ -495,3 +495,32 @@ async fn the_remains_of_failed_commits_are_not_called_damage() {
     let (crashed, _) = with_remains_of_failed_commits().await;
     assert!(is_sound(crashed.path()).await, "a sound ledger fails the check");
 }
+
+/// Returns the numbers of the damaged records among the events, after `kind` has become the second's.
+async fn damaged_events_with_kind(encoding: &str, kind: &str) -> Vec<u64> {
+    let server = Server::start_with(&format!("-E {encoding}"));
+    let ledger = cofit_ledger::open(&server.url()).await.unwrap();
+    let entries =
+        vec![event(None, "1"), event(Some("k"), ""), batch("a", [0], ""), event(None, "")];
+    ledger.append(None, entries).await.unwrap();
+    let sql = format!(
+        "DROP TRIGGER insert_only ON cofit.entries;
+         ALTER TABLE cofit.entries DROP CONSTRAINT entries_kind_check;
+         UPDATE cofit.entries SET kind = {kind} WHERE sequence = 2"
+    );
+    server.client().await.batch_execute(&sql).await.unwrap();
+    let records = ledger.records(RecordFilter::Events, 0, ALL, usize::MAX).await.unwrap();
+    assert_eq!(records.len(), 3);
+    records.iter().filter(|r| !r.is_sound()).map(|r| r.position.sequence).collect()
+}
+
+#[tokio::test]
+async fn an_event_with_a_damaged_kind_is_not_left_out_on_postgres() {
+    assert_eq!(damaged_events_with_kind("UTF8", "'xxxxx'").await, [2]);
+}
+
+#[tokio::test]
+async fn text_that_is_not_utf8_costs_only_its_entry_on_postgres() {
+    let kind = r"convert_from('even\364'::bytea, 'SQL_ASCII')";
+    assert_eq!(damaged_events_with_kind("SQL_ASCII", kind).await, [2]);
+}
