@@ -7,34 +7,47 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 
 - [An analyst's position has no effect once its signer's key is revoked](analysts-position-of-revoked-key.md)
 - [A backup can fail for a while after a failover](backup-fails-after-failover.md)
+- [A sector that fails during one backup leaves that backup damaged](backup-keeps-failed-read.md)
 - [Some amendments of an old copy are not repeated](branch-changes-not-repeated.md)
 - [The carrier filter's total can show one site's number of carriers](carrier-total-shows-one-site.md)
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
 - [Some sets of people that have changed are not compared with all others](changed-sets-not-all-compared.md)
+- [A code among the true values of a second file fills a missing value](code-among-values-in-second-file.md)
 - [A code for missing values can leave out people who are not separated](coded-people-left-out.md)
 - [After a rebuild, a consented scan of women can hold the repeat of men](consented-stratum-holds-other.md)
+- [A coordinator exits if the replicated ledger has no primary within a minute of its start](coordinator-exits-without-primary.md)
+- [Insertions that plink2 corrected end the doubt about those that it did not](corrected-insertions-end-doubt.md)
+- [A file that lacks some `REFUSED` rows verifies against the ledger](cut-refused-rows-verify.md)
 - [A damaged hash in the newest entries stops the whole ledger](damaged-newest-entry-stops-ledger.md)
 - [Some damage to a database's own structures stops more than it has hit](damaged-structures-stop-reads.md)
+- [Declaring an unknown sex holds the scan that asked for it](declared-sex-holds-scan.md)
 - [The carriers by whom two scans differ can all be at one site](difference-carried-at-one-site.md)
 - [Dishonest or faulty parties are outside the protocol](dishonest-parties.md)
 - [A group that one site dominates can go unnoticed](dominated-group-unnoticed.md)
 - [A dominated row that is withheld is the difference of two published ones](dominated-row-by-subtraction.md)
-- [An unfinished scan of the build 46b0dc8 goes on without the rule for offsets](earlier-plan-lacks-offset-rule.md)
+- [A dry run admits a scan that is then refused](dry-run-admits-refused-scan.md)
+- [A reduced scan of an earlier build blames a site that edited nothing](earlier-reduced-scan-blames-site.md)
 - [The request key of an earlier release's scan accepts options that select more on a new freeze](earlier-request-key-accepts-wider-options.md)
 - [Exact results reveal counts, membership and withdrawals](exact-results-reveal.md)
 - [`ledger check` calls the remains of failed commits damage](failed-commits-called-damage.md)
+- [A file with a false REF gives an indel's dosages to its mirror](false-ref-exchanges-mirrors.md)
 - [Some faults leave no trace in a file](faults-without-trace.md)
+- [Some wrong values that plink2 writes into a BCF are still used](faulty-bcf-of-plink2.md)
 - [A few A/T and C/G SNPs on the other strand are used](few-palindromic-snps-flipped.md)
 - [Under `standard`, some differences of scans still isolate a few people](few-people-in-other-differences.md)
 - [With three or four sites, one can solve for the others](few-sites-solve.md)
 - [R's brglm2 can end at another maximum than a Firth row](firth-differs-from-long-steps.md)
 - [A scan on a former group is not recognised under another trait's name](former-group-under-another-name.md)
 - [Scans with a site that left under 0.1.0 do not export at first](former-sites-scans-need-old-charter.md)
+- [The replicated ledger is never founded if the founder's disk is lost before the first copy](founders-disk-lost.md)
 - [A frozen coordinator blocks the others of an embedded ledger](frozen-coordinator-blocks-others.md)
 - [The ledger and half of the sites can go back together](half-of-sites-rolled-back.md)
+- [Males' dosages on X can be halved once a file's calls are overwritten or removed](halved-males-after-calls-are-lost.md)
 - [Halved males on a few variants are missed at a site that records no sex](halved-males-without-sex.md)
 - [A site's hang during another coordinator's admission goes unseen](hang-in-other-admission.md)
+- [A haploid DS beside ./. can get the wrong scale](haploid-ds-beside-double-dot.md)
 - [The history of scans can be lost](history-can-be-lost.md)
+- [Imputation misreads indels of a panel or an array that has the major allele first](imputation-misreads-major-indels.md)
 - [A job never finishes while sites keep restarting](jobs-outlast-epochs.md)
 - [Sites that have yet to start block results](joining-sites-block-results.md)
 - [A key that is installed while its node is stopped is used at once](key-installed-while-stopped.md)
@@ -43,7 +56,10 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A file or panel with the major allele first loses some sound indels](major-first-loses-indels.md)
 - [A site loses a sound SNP whose third allele is the major one](major-third-allele-costs-snp.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
+- [Batches on two scales of Y or MT are not noticed in a file without calls](mt-batches-on-two-scales.md)
+- [`ledger check` passes on a rolled-back ledger whose disk is full](no-room-for-note-of-rollback.md)
 - [A site on an old disk may not recover its charter](old-disk-cannot-connect.md)
+- [One call that differs between two batches costs a site the variant](one-discordant-call-costs-variant.md)
 - [One variant can keep a scan running for minutes](one-variant-takes-minutes.md)
 - [A scan can fail as "cannot be fitted accurately" if a site's only case has a code for missing values](only-case-has-a-code.md)
 - [The week's scans may no longer return overnight on the same machines](overnight-not-measured-again.md)
@@ -54,15 +70,19 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [Readers cannot follow some changes of the charter](readers-need-new-charter.md)
 - [The first rebuild takes the present files for those of 0.1.0](rebuild-trusts-present-files.md)
 - [A reduced scan's `COLLINEAR` and `NO_CONVERGENCE` rows are final](reduced-rows-stay-final.md)
+- [A replicated ledger that is made afresh never gets a replica](refounded-ledger-keeps-term.md)
 - [A site that is removed takes its position with it](removed-site-takes-position.md)
 - [A scan without a group shows that group's sum](rerun-shows-group.md)
 - [After most nodes restart, one lost site blocks all results](restart-needs-every-site.md)
+- [A coordinator cannot restart if root has filled the ledger's disk](restart-on-disk-filled-by-root.md)
 - [A site that restarts often is lost instead of one that hangs](restarts-hide-hung-site.md)
 - [A replaced key can work for longer than it should](retired-keys-linger.md)
 - [A retry on another kind of processor shows one site's rounding errors](retry-on-other-processor.md)
+- [Root follows some links that another user has planted](root-follows-planted-links.md)
 - [A row can be nearly one site's own where the other large sites lack the variant](row-dominated-where-sites-lack-variant.md)
 - [Some scans cannot finish, and some variants get no estimate](scans-without-estimate.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
+- [A code that several covariates share makes them count as collinear](shared-code-drops-covariates.md)
 - [A compressed VCF that lacks under a tenth of a chromosome gives no notice](short-gap-unnoticed.md)
 - [Imputation can take women on a short X for halved males](short-x-taken-for-halved.md)
 - [Three sites that leave are not counted at each variant](sites-that-leave-together.md)
@@ -70,12 +90,16 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
 - [Some tests check less than they seem to](tests-that-check-too-little.md)
 - [A third allele beside an indel is counted where nothing shows which allele is REF](third-allele-beside-indel.md)
-- [A scan that is unfinished at the upgrade is not checked again](unfinished-scan-keeps-old-checks.md)
+- [A third allele in another file is counted with REF](third-allele-in-another-file.md)
+- [A sound scan is refused for a covariate that goes with a coded one](uncoded-covariate-refuses-scan.md)
 - [A site of women can decline its sound X if unknown sex is coded 0 or -1 beside 1](unknown-sex-taken-for-male.md)
+- [A name in `exclude` that matches nothing is ignored](unmatched-name-in-exclude.md)
+- [A scan that was approved just before an upgrade loses the notice of its approval](upgrade-loses-approval-notice.md)
 - [A variant's carrying sites are not counted for combinations of columns, or for offsets](variant-counts-miss-combinations.md)
 - [A scan in which 0.2.0 published a variant twice does not export](variant-published-twice-earlier.md)
 - [A verdict answers a question about the person at the edge of a filter](verdict-answers-filter.md)
 - [A restored site forgets a withdrawal of which the ledger has no usable copy](withdrawal-lost-with-disk.md)
+- [A site of women loses a short X that has DS and no calls](women-lose-short-x-without-calls.md)
 
 ## Fixed
 
@@ -103,25 +127,32 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [`audit check` can reject a true log after a full disk](audit-check-after-full-disk.md)
 - [A power cut can lose the last second of the audit log](audit-log-lost-in-power-cut.md)
 - [Backups drop the note of a rollback](backup-drops-rollback-note.md)
+- [A backup fails if root has filled the ledger's disk](backup-on-disk-filled-by-root.md)
 - [A backup of a damaged ledger gave up the only good copy of some rows](backup-sets-aside-only-copy.md)
 - [A damaged list of variants stops every backup](backup-stops-at-damaged-list.md)
 - [A backup during a partition can take an entry that was never acknowledged](backup-takes-unacknowledged-entry.md)
 - [`ledger backup` to a URL writes a local folder](backup-to-url-writes-folder.md)
 - [A coordinator with a bad link to one site keeps its scans](bad-link-keeps-scan.md)
 - [One unreadable page costs a whole scan and the backup](bad-page-fails-many-entries.md)
+- [A bad sector stopped commands for as long as the ledger grew](bad-sector-in-growing-ledger.md)
 - [A batch of people can add nothing unnoticed](batch-coverage-unchecked.md)
 - [A batch whose FID is a plate loses its people](batch-fid-drops-people.md)
 - [One triploid call or an empty record drops a batch's dosages](batch-records-dropped-uncounted.md)
+- [A true batch was taken for a code, and two neighbouring codes for values](batch-taken-for-code.md)
 - [A BCF whose GP or HDS is text gives hard calls](bcf-text-probabilities-skipped.md)
 - [Two links could overwrite a site's note of a cancel](cancel-note-overwritten.md)
 - [A confirmed cancel or resume was undone](cancel-or-resume-undone.md)
 - [A cancel under a new key never reached the sites](cancel-under-new-key-lost.md)
+- [A code in one file took the place of the other file's missing value](code-fills-missing-value.md)
 - [Separated people with a code for missing values stayed in `N`](coded-people-stay-in-n.md)
 - [A column's name was taken for an expression](column-named-like-expression.md)
 - [Participants' values stay on a site's disk](columns-kept-after-scan.md)
 - [A command hung if its caller had locked the charter's folder](command-hangs-in-locked-folder.md)
+- [A common word for an unknown sex hid halved males](common-unknown-sex-hides-males.md)
 - [`--condition` accepts a variant that one site dominates](conditioning-on-withheld-variant.md)
+- [One consent as root blocked every rebuild](consent-as-root-blocks-rebuilds.md)
 - [`history consent` says that nothing waits, after a rebuild has asked for it](consent-says-nothing-waits.md)
+- [A PGEN, VCF or BGEN that was made from a BED had mirrored indels exchanged](converted-bed-exchanges-mirrors.md)
 - [A PGEN or VCF that was made from a BED lost or misread an indel](converted-bed-taken-to-state-ref.md)
 - [A coordinator's wrong clock fails scans for good](coordinator-clock-fails-scans.md)
 - [The coordinator's `doctor` passes while most sites are on another branch](coordinator-doctor-misses-branch.md)
@@ -139,30 +170,38 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [Damage where an analyst last read rows is taken for a rollback](damage-taken-for-rollback.md)
 - [A damaged claim publishes a variant twice](damaged-claim-publishes-twice.md)
 - [A damaged count empties an export](damaged-count-empties-export.md)
+- [A damaged event could cancel a withdrawal or a revocation](damaged-event-cancels-withdrawal.md)
 - [A damaged event hides a finished scan](damaged-event-hides-scan.md)
 - [A site declines every scan if its only copy of a history record is damaged](damaged-history-record.md)
 - [A damaged write-ahead log drops later commits, and a backup passes](damaged-log-drops-commits.md)
 - [Recovering a damaged log drops the note of a rollback](damaged-log-drops-note.md)
+- [A declining site's timeout stood still while the pass waited for admissions](decline-uncounted-while-pass-waits.md)
 - [An approval of the distance check outlived its data](distance-approval-outlives-data.md)
 - [A coordinator's `doctor` hangs while the ledger's primary has a hung disk](doctor-hangs-with-primary.md)
 - [`doctor` passes PostgreSQL's settings when it cannot read them](doctor-ignores-unread-settings.md)
 - [`doctor` checks settings that the running node has not read](doctor-misses-edited-settings.md)
 - [`doctor` passes a node that cannot work](doctor-passes-dead-node.md)
+- [`doctor` advised a promotion that loses published rows](doctor-says-promote.md)
 - [Some documents contradict each other](documents-contradict.md)
 - [A dry run of several traits admitted what the same command then held](dry-run-of-several-traits.md)
 - [Two lines for one person dropped that person](duplicate-person-with-other-fid.md)
 - [Of two probes that disagree, the first is used](duplicate-probes-first-wins.md)
 - [Approvals of the distance check that 0.2.0 recorded outlive their data](earlier-distance-approvals.md)
 - [A logistic scan that 0.2.0 planned went on from an unchecked null fit](earlier-logistic-plan-goes-on.md)
+- [A scan went on with the wrong people after an upgrade](earlier-plan-keeps-wrong-people.md)
+- [An unfinished scan of the build 46b0dc8 goes on without the rule for offsets](earlier-plan-lacks-offset-rule.md)
+- [A reduced scan on the wrong people completed after an upgrade](earlier-reduced-scan-completes.md)
 - [An earlier store's X is published although its males are known to be halved](earlier-store-keeps-halved-males.md)
 - [A store of 0.2.0 whose files are gone was scanned without a notice](earlier-store-scanned-unnoticed.md)
 - [One refusal of a key made a later rotation switch too early](early-refusal-spoils-rotation.md)
 - [A gateway with an emptied `state_dir` trusted a coordinator's retired key](emptied-gateway-trusts-retired-key.md)
 - [An emptied `recode.txt` is obeyed](emptied-recode-file.md)
 - [Emptying `state_dir` expires a held scan](emptied-state-expires-scan.md)
+- [A file without rows verified, and the web server sent such files](empty-file-verifies.md)
 - [Copying `ledger.sqlite` back could delete its log](empty-ledger-file-deletes-log.md)
 - [Every plan of a scan of X waited for the site's workers](every-plan-needs-workers.md)
 - [`exclude.txt` is ignored at a site that imputes](exclude-ignored-when-imputing.md)
+- [A new `exclude` was ignored once the genotype files were gone](exclude-ignored-without-files.md)
 - [An export's files were replaced one by one](export-files-replaced-one-by-one.md)
 - [The first fix for exports missed links, and could hang](export-guard-gaps.md)
 - [An export reads the whole ledger](export-reads-whole-ledger.md)
@@ -170,6 +209,8 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [An export through a symbolic link kept the old index and sidecar](export-through-link.md)
 - [The summary corrupted an export to standard output](export-to-standard-output.md)
 - [The remains of failed commits were recovered as a damaged entry](failed-commits-recovered.md)
+- [A passing read error was called damage to the ledger](failed-read-called-damage.md)
+- [A passing read error on offsets failed a scan for good](failed-read-of-offsets-ends-scan.md)
 - [Shuffled phase, or an unphased X, is used for imputation](false-phase-unnoticed.md)
 - [A header in a `.fam` shifts everyone's genotypes](fam-header-shifts-people.md)
 - [The withdrawal `0 IID` also withdraws ids that end in `_0`](family-zero-withdraws-others.md)
@@ -183,6 +224,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A Firth row had an estimate although the reference fit climbs to another](firth-depends-on-step-length.md)
 - [Firth's fit could end at another maximum](firth-other-maximum.md)
 - [A scan could fail as "cannot be fitted accurately" although a fit exists](fit-called-inaccurate.md)
+- [Three fixes to shared positions harmed sound files](fixes-to-indels-harmed-sound-files.md)
 - [A flat penalised likelihood magnified the rounding in Firth's fit](flat-firth-magnifies-rounding.md)
 - [The first visit did not count float32's error in terms that cancel](float32-terms-that-cancel.md)
 - [Float32 rounded an outlier's weight to zero](float32-weight-of-an-outlier.md)
@@ -191,20 +233,25 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [After a site leaves, a repeated scan gives its own sums](former-site-exposed.md)
 - [After a site leaves, scans of its group are held for good](former-site-holds-group.md)
 - [A freeze with false parts made its scans unreadable](freeze-with-false-parts.md)
+- [A freeze skipped the comparison of strands if no site could read the variant list](freeze-without-list-skips-strands.md)
 - [A site's full disk is named for only a few seconds](full-disk-called-unreachable.md)
 - [A scan was refused for a full disk, but was recorded and ran](full-disk-refuses-recorded-scan.md)
+- [A coordinator on a full disk could show the sites a commit that was not durable](full-ledger-read-unsynchronised.md)
 - [Garbage in the log's first sector loses every commit in the log](garbage-in-first-sector-of-log.md)
 - [All sites less two groups can be one site](groups-leave-one-site.md)
 - [Halved males were imputed from an array that has the major allele first](halved-males-in-major-first-array.md)
 - [Halved males are missed where the major allele is first](halved-males-major-first.md)
 - [Halved males are missed on a few variants](halved-males-on-few-variants.md)
 - [Halved males on X are published](halved-males-published.md)
+- [Haploid dosages are halved or doubled after bcftools has changed the calls](haploid-scale-after-bcftools.md)
 - [The header of an `exclude` file left out all of X](header-x-excluded-chromosome.md)
 - [A changed stratum that is held lets the same stratum of another trait pass](held-stratum-excuses-another.md)
 - [A hold on `rint(PC1)` advises `rint()`](hold-advises-ranks-again.md)
 - [The largest `--site-timeout` crashes the coordinator](huge-timeout-crashes-coordinator.md)
 - [A coordinator whose ledger reads hang keeps its scans for two minutes](hung-reader-keeps-lease.md)
 - [An id that R wrote as `1e+05` drops its person](id-in-scientific-notation.md)
+- [An import took a failed read for something that is absent](import-ignores-failed-read.md)
+- [An import kept the old store after several failed calls of `stat`](import-keeps-store-after-failed-stats.md)
 - [Warnings of an import get lost](import-warnings-lost.md)
 - [A site that imputes on another build adds nothing](imputing-on-another-build.md)
 - [A file of indels alone has mirrored indels exchanged](indel-file-mirrored.md)
@@ -232,11 +279,13 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A replica never streamed again](ledger-replica-never-streams.md)
 - [A member that could not read its disk voted as empty](ledger-unreadable-disk-counts-as-empty.md)
 - [Upgrading one member left the primary without a synchronous replica](ledger-upgrade-ends-replication.md)
+- [An indel that was said to be left out was filled with zeros](left-out-indel-filled.md)
 - [The variant list dropped a whole file's variants](list-drops-a-file.md)
 - [One site's file of XY renamed all of X](list-names-x-as-xy.md)
 - [A SNP in both orders became two rows](list-splits-swapped-snp.md)
 - [A SNP that a hand-written list has in both orders gives two rows](list-with-both-orders.md)
 - [`--traits` and `--extract` failed on a pipe](lists-from-a-pipe.md)
+- [Three kinds of variant list were misread after the fix for quotes](lists-of-names-misread.md)
 - [A copy of a local cluster writes to the original](local-copy-writes-original.md)
 - [`local up --ledger URL` is ignored for an existing cluster](local-up-ignores-ledger.md)
 - [`cofit local up` kept a freeze that had not compared the strands](local-up-keeps-unchecked-freeze.md)
@@ -258,6 +307,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A record without ALT is lost where the list has two ALTs](no-alt-lost-at-two-alts.md)
 - [A record without ALT is read as a deletion](no-alt-read-as-deletion.md)
 - [Most commands do not fail over from a coordinator without a ledger](no-failover-for-list.md)
+- [Haploid people without ALT are taken for diploid](noncarrier-taken-for-diploid.md)
 - [The note of a rollback is ignored while the clock is set back](note-ignored-after-clock-set-back.md)
 - [A notice gives one person's value](notice-gives-value.md)
 - [An offset that varies at one or two sites shows their own sums](offset-varies-at-one-site.md)
@@ -271,9 +321,11 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [One halved male costs an imputing site all of X](one-male-costs-array-x.md)
 - [One site may have nearly all the analysed people](one-site-has-the-people.md)
 - [A trait of 1 and 2 runs as a quantity](one-two-trait-as-quantity.md)
+- [One wrong call ended the doubt about a third allele](one-wrong-call-keeps-third-allele.md)
 - [A person gets another family's line](other-familys-phenotype.md)
 - [After an outage, a sound site was accused of mismatched people](outage-accuses-sound-site.md)
 - [An outage withheld variants for good](outage-withholds-variants.md)
+- [A command could replace its own input](output-replaces-input.md)
 - [Padding inside quotes makes another label](padded-quoted-labels.md)
 - [The web page freezes when a scan's first viewer is revoked](page-follows-first-viewer.md)
 - [A/T and C/G SNPs on the other strand are used](palindromic-snps-flipped.md)
@@ -282,7 +334,9 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [`verify` did not check the statistics in a Parquet page's header](parquet-page-statistics-unchecked.md)
 - [A `ledger.sqlite` that is part copied is not recognised](part-copied-ledger-opened.md)
 - [A partial repair makes the mended scan worse](partial-repair-breaks-counts.md)
+- [A sound scan was refused halfway through its separation](partial-separation-refuses-scan.md)
 - [The documented Patroni settings cannot fail over in the C locale](patroni-settings-cannot-fail-over.md)
+- [A pattern skipped a file whose folder the disk failed to describe](pattern-hides-failed-stat.md)
 - [A store shrinks when one file of a pattern is away](pattern-shrinks-store.md)
 - [A store shrinks if its settings are named another way](pattern-under-other-spelling.md)
 - [The series can lead Firth's null model to another maximum](penalised-null-uses-series.md)
@@ -290,11 +344,13 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [plink2's missing category becomes a level](plink-none-is-a-level.md)
 - [A damaged PostgreSQL page defeats export, check, backup and repair](postgres-damaged-page.md)
 - [Three GP values on a record with two ALTs are read as haploid](probabilities-read-as-haploid.md)
+- [Another allele was subtracted from a SNP's ALT](probe-subtracted-from-alt.md)
 - [`--chr PAR1` scanned all of X](pseudoautosomal-name-selects-all-of-x.md)
 - [Python reads no result while an event is damaged](python-needs-list-of-scans.md)
 - [Python showed a notice only for the first scan of a loop](python-warns-once.md)
 - [A queued scan inherits an old loss, and loses a sound site early](queued-scan-inherits-old-loss.md)
 - [Scans beyond the running slots wait several timeouts](queued-scans-have-no-timeout.md)
+- [An `exclude` list from R excluded nothing](quoted-exclude-list.md)
 - [R's `<NA>` becomes a level](r-missing-level-is-a-level.md)
 - [An error names the site at which one person has a rare label](rare-label-names-site.md)
 - [A coordinator removed an analyst who had been added again](readded-analyst-removed-again.md)
@@ -302,7 +358,9 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [After a rebuild, strata that leave one person pass as repeats](rebuild-skips-distance-check.md)
 - [A line of `recode.txt` for an unknown column is ignored](recode-unknown-column.md)
 - [A cancel that was recorded was reported as rejected](recorded-cancel-called-failed.md)
+- [A submission that was rejected on a full disk ran all the same](recorded-request-called-rejected.md)
 - [A reduced scan can show whether one site has a carrier](recount-shows-carrier.md)
+- [A rerun's admission gave a lost site a second timeout](reduced-admission-clears-lost-time.md)
 - [A scan that was reduced to under half of the sites never ended](reduced-scan-never-ends.md)
 - [A reduced scan's metadata gave a sample that no row has](reduced-scan-states-full-size.md)
 - [A reduced scan did not say that it was reduced, or why it refused rows](reduction-not-shown.md)
@@ -322,7 +380,10 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A repair damaged a sound entry for good](repair-breaks-repeated-key.md)
 - [A repair of the newest hash was taken for a rollback](repaired-hash-called-rollback.md)
 - [A repeat of an earlier release's scan did not note its dominated group](repeat-keeps-old-group-counts.md)
+- [Repeated rounds hid a hung site after another site's restart](repeated-rounds-hide-hang.md)
+- [A revocation through a link, or as root, had no effect](replaced-file-loses-link-and-owner.md)
 - [A key that had been replaced still approved scans](replaced-key-approves.md)
+- [Keeping links and owners locked nodes out, and gave records away](replacing-files-locked-nodes-out.md)
 - [The report named another allele than the lead's](report-cuts-alleles.md)
 - [One request key was accepted for two traits at once](request-key-accepted-for-two-traits.md)
 - [A request key gave a scan of something else](request-key-gives-another-scan.md)
@@ -355,6 +416,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [`--pheno 'rint(y)'` with `--offsets` fails](rint-with-offsets-fails.md)
 - [A starting coordinator ignores the note of a rollback](rollback-note-ignored-at-start.md)
 - [The note of a rollback can outlive its acceptance](rollback-note-outlives-acceptance.md)
+- [A rolled-back embedded ledger was served while its disk was full](rollback-served-on-full-disk.md)
 - [An analyst who rotates their key is locked out](rotated-analyst-locked-out.md)
 - [An array site that had rotated its key never recovered from an emptied disk](rotated-array-site-never-imputes.md)
 - [A rotation on an old copy of the charter was ignored if the member had rotated since](rotation-on-old-copy-ignored.md)
@@ -366,13 +428,17 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A small `peer_memory_mb` or a saturated link restarts scans for ever](scans-restart-for-ever.md)
 - [The web page's search found the mirrored indel](search-finds-mirrored-indel.md)
 - [The page's search showed only the first variant of an ID or a position](search-hides-second-allele.md)
+- [A sound scan with two coded covariates was refused](second-coded-covariate-refuses-scan.md)
+- [A second coordinator serves nothing on a full embedded ledger](second-coordinator-on-full-disk.md)
 - [`covariates.csv` beside `covariates.tsv` is ignored](second-covariate-file-ignored.md)
 - [A second probe on the other strand is subtracted as a third allele](second-probe-spoils-snp.md)
 - [A second record in one file does not fill the first one's missing calls](second-record-calls-lost.md)
 - [A region of a panel can be released twice](second-release-of-region.md)
 - [The null fit missed separation](separation-missed.md)
 - [A scan fails if its separation needs a site covariate's code](separation-needs-coded-covariate.md)
+- [A site that had settled was said to keep reconnecting](settled-site-called-reconnecting.md)
 - [The comparison of the sexes declined a sound X, and missed halved males](sexes-compared-wrongly.md)
+- [Halved males passed where the sexes were labelled `Man` and `Kvinna`](sexes-in-another-language.md)
 - [The shared pass shows a site more than the pooled sum](shared-pass-shows-more.md)
 - [A short X with the major allele first was taken for halved](short-major-first-x-not-imputed.md)
 - [A site that hung in a freeze or a rebuild was named late](silent-site-in-freeze-named-late.md)
@@ -396,6 +462,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [Acceptances on different days did not add up](staggered-acceptances.md)
 - [A coordinator on an invalid ledger lets emptied sites vouch for an old one](stale-coordinator-vouches.md)
 - [A coordinator that runs no scan goes on reporting a past fault of the ledger](stale-ledger-error.md)
+- [A stale .pvar is preferred to the .pvar.zst beside it](stale-pvar-preferred.md)
 - [A spare shard with old genotypes was frozen in](stale-shard-frozen.md)
 - [A worker with older files makes the gateway delete a running scan's columns](stale-worker-deletes-columns.md)
 - [A worker with older files keeps a site if it lacks somebody who has withdrawn](stale-worker-doubts-withdrawal.md)
@@ -403,6 +470,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A worker with older files takes a site over](stale-worker-takes-over.md)
 - [A complete scan had no rows on the restored copy of a damaged ledger](stand-ins-count-as-no-rows.md)
 - [A start without `ledger.sqlite` deleted the ledger's log](start-deletes-ledger-log.md)
+- [After a cancel on a full disk, the status did not show it](status-lacks-recorded-cancel.md)
 - [A row's status could show one site's mean of the trait](status-shows-a-sites-mean.md)
 - [A damaged store is never repaired once its workers restart](store-never-repaired.md)
 - [A store was taken for that of other files](store-of-other-files.md)
@@ -411,12 +479,14 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [Everyone, less men, less women, is one person](strata-leave-one-person.md)
 - [Strata give the sums of a site that has left or joined](strata-show-changed-members.md)
 - [A stratum that equals an earlier covariate skips the distance check](stratum-equals-covariate.md)
+- [Other samples' HDS in a BCF from plink2 halves males](stray-hds-in-plink2-bcf.md)
 - [Participants' values stay in `history_dir` after `strict` is amended to `none`](strict-values-outlive-policy.md)
 - [A submission of several traits stopped halfway and named no scan](submit-stops-halfway.md)
 - [A test gave a freeze only four attempts](test-counted-freeze-attempts.md)
 - [Tests held a scan part done by timing](test-held-scan-by-time.md)
 - [A test failed for want of twelve free ports in a row](test-ports-run-out.md)
 - [A third allele is counted as the effect allele](third-allele-counted.md)
+- [A third allele was counted beside a record without ALT, or in an unsorted file](third-allele-elsewhere.md)
 - [Three analysing sites suffice, whatever the groups' size](three-analysing-sites.md)
 - [A `P` below 1e-308 misleads some readers of the text export](tiny-p-breaks-readers.md)
 - [A trait that varies at one site is published](trait-varies-at-one-site.md)
@@ -429,6 +499,8 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [The outlier check skips columns with two values](two-valued-outlier.md)
 - [A `!=` filter whose label nobody has left nobody out](unequal-filter-excludes-nobody.md)
 - [A `!=` filter stopped a reduced scan](unequal-filter-stops-rerun.md)
+- [A member that returns with an unfinished founding never starts](unfinished-log-returns.md)
+- [A scan that is unfinished at the upgrade is not checked again](unfinished-scan-keeps-old-checks.md)
 - [An unknown sex counts as female](unknown-sex-counts-as-female.md)
 - [Unphased calls that are written as phased are imputed](unphased-written-as-phased.md)
 - [A position among several damaged entries cannot be checked](unreadable-position.md)
@@ -446,6 +518,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [`verify` rejected a true copy that Polars wrote in several pages](verify-rejects-polars-page-index.md)
 - [`verify` called a true file without a sidecar altered](verify-rejects-true-file.md)
 - [On X, a site's vote on the strand could turn on one person](vote-on-x-turns-on-one-person.md)
+- [`scan wait` gave up during a repair of the ledger](wait-ends-during-repair.md)
 - [`scan wait` gives up](wait-gives-up.md)
 - [The web page refuses a stopped scan after the ledger is repaired](web-page-misses-repair.md)
 - [The web page serves rows after their loss was accepted](web-serves-lost-rows.md)
@@ -462,5 +535,8 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [Withdrawn people's values were still counted, and decided scans](withdrawn-values-still-used.md)
 - [The example workflow took study 1.10 for 1.1](workflow-reads-study-as-number.md)
 - [The example workflow scanned another trait](workflow-scans-other-trait.md)
+- [The wrong allele of a major neighbour was subtracted](wrong-allele-of-neighbour-subtracted.md)
+- [Wrong calls of a neighbour took copies from a major indel](wrong-calls-cost-major-indel.md)
 - [A start with a wrong clock deleted the running scans' columns](wrong-clock-deletes-columns.md)
+- [A DS without calls is halved on Y and MT](y-and-mt-halved-without-calls.md)
 - [A coordinator did not notice a zeroed page of a PostgreSQL ledger](zeroed-postgres-page-unnoticed.md)

@@ -8,7 +8,7 @@
 
 **Cause.** [That fix](quoted-exclude-list.md) took away quotes before it looked for `X`, took any word with a digit for a variant's name, and kept an ID whole only if it had a comma.
 
-**Fix.** A file that starts with `"X"` is in doubt, so the import stops and says how to write either meaning. A first line may have `0`, or a letter and a digit. Any listed ID is kept whole.
+**Fix.** A file that starts with `"X"` is in doubt, so the import stops and says how to write either meaning. A first line that has a plain word, or numbers its columns, is a header. Any listed ID is kept whole.
 
 **Cost.** An unquoted `X` on a line of its own still excludes the chromosome, even where it is a header.
 

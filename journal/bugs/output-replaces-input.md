@@ -9,8 +9,8 @@
 **Cause.** Nothing compared the two files.
 
 **Fix.** The three commands first compare `--out` with each file that they were given, by device and inode. They do not compare it with companions such as a `.bim`.
-`variants union` can read a VCF as a list, so it adds to one in place only if the name ends in `.tsv`.
+`variants union` can read a VCF as a list, so it adds to one in place only if the name ends in `.tsv` or `.txt`.
 
-**Cost.** None.
+**Cost.** A list with another name must be merged into a new file.
 
 **Test.** `test_a_command_does_not_replace_its_input` in `tests/e2e/test_impute.py`.

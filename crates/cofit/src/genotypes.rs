@@ -75,7 +75,8 @@ pub(crate) fn variants(command: VariantsCommand, output: &Printer) -> Result<()>
         }
         VariantsCommand::Union(args) => {
             // A list may grow in place, but a VCF or a .pvar can be read as one too.
-            if args.out.extension().is_none_or(|extension| extension != "tsv") {
+            if args.out.extension().is_none_or(|extension| extension != "tsv" && extension != "txt")
+            {
                 require_not_input(&args.out, &args.files)
                     .with_context(|| format!("cannot write {}", args.out.display()))?;
             }

@@ -56,10 +56,9 @@ impl Exclusions {
                            write chrX to exclude the whole chromosome";
             return Err(InputError::new(path, problem));
         }
-        let rows = lines.iter().enumerate().filter(|(_, line)| !line[0].starts_with('#'));
-        let entries = rows.flat_map(|(number, line)| {
-            line.iter().filter(move |name| number > 0 || !is_column_name(name))
-        });
+        let has_header = lines.first().is_some_and(|first| is_header(first));
+        let rows = lines.iter().skip(usize::from(has_header));
+        let entries = rows.filter(|line| !line[0].starts_with('#')).flatten();
         let entries = entries.filter(|name| name.contains(char::is_numeric) && **name != "V1");
         exclusions.forms = entries.map(|name| form_of(name).collect()).collect();
         for name in lines.concat() {
@@ -108,9 +107,12 @@ impl Exclusions {
     }
 }
 
-/// Returns whether a word with digits is a usual header, such as pandas' `0`, R's `V2` or PLINK's `A1`.
-fn is_column_name(word: &str) -> bool {
-    matches!(word.as_bytes(), b"0" | [b'A'..=b'Z' | b'a'..=b'z', b'0'..=b'9'])
+/// Returns whether a first line is a usual header: it has a word such as `SNP`, or only column
+/// numbers, such as pandas' `0` and R's `V2`.
+fn is_header(line: &[&str]) -> bool {
+    let is_word = |name: &&str| name.len() > 1 && name.chars().all(char::is_alphabetic);
+    let is_number = |name: &&str| matches!(name.as_bytes(), [b'0'..=b'9'] | [b'V', b'0'..=b'9']);
+    line.iter().any(is_word) || line[0] == "0" || (line.len() == 1 && is_number(&line[0]))
 }
 
 /// Returns what IDs of one kind share: their first letters, such as `rs`, and their punctuation.
@@ -173,7 +175,7 @@ mod tests {
         for text in ["", "X", "\"V1\"", "# none in 2026", "rs77", "2:9:A:C", "AX-1\nrs1"] {
             assert!(is_accepted(text), "{text:?}");
         }
-        for header in [",0\n", "\"V2\"\n", "CHR SNP A1 A2\n"] {
+        for header in [",0\n", "\"V2\"\n", "CHR SNP A1 A2\n", ",1\n", "0,1,2\n", "SNP BP_hg38\n"] {
             assert!(is_accepted(header), "{header:?}");
         }
         for text in ["1:5", "1 5", "1_5_A_C", "X\nAX-1", "r\0s\x001\0"] {

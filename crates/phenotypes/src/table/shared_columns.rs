@@ -15,9 +15,7 @@ const MAX_CHANCE: f64 = 0.01;
 /// The fewest people with an unusual code. One or two may be the end of a long tail.
 const MIN_UNUSUAL_CODES: usize = 3;
 /// The lowest positive number that can be an unusual code. Lower ones often name a batch or a centre.
-const MIN_UNUSUAL_CODE: f64 = 88.0;
-/// The most codes that may lie side by side, as for "refused", "unknown" and "not asked".
-const MAX_NEIGHBOURING_CODES: usize = 3;
+const MIN_UNUSUAL_CODE: f64 = 77.0;
 
 /// A column's values in the order of the samples.
 pub(super) struct Joined<T> {
@@ -120,9 +118,12 @@ fn codes_among(unmatched: &[f64], shared: &[f64]) -> Vec<f64> {
     }
     codes.retain(|code| !shared.contains(code));
     let mut others = [shared, unmatched].concat();
-    if codes.len() <= MAX_NEIGHBOURING_CODES {
-        others.retain(|number| !codes.contains(number));
-    }
+    // Codes for "refused" and "not asked" lie beside that for "unknown", and must not hide it.
+    let is_companion = |number: f64| {
+        number == MIN_UNUSUAL_CODE
+            || [1.0, 2.0].iter().any(|step| is_common_code(number.abs() + step))
+    };
+    others.retain(|&number| !(is_companion(number) && codes.contains(&number)));
     let is_text = shared.iter().all(|number| number.is_nan());
     codes.retain(
         |&code| if is_text { is_common_code(code) } else { is_far_from_others(code, &others) },
@@ -178,6 +179,7 @@ mod tests {
             (age, &[["NA", "999.9"]; 3], "NA NA NA"),
             (age, &[["NA", "997"], ["NA", "998"]].repeat(3), "NA NA NA NA NA NA"),
             (age, &[["NA", "-9"], ["NA", "50"]], "NA 50"),
+            (|p| (p % 2).to_string(), &[["NA", "77"], ["NA", "99"]].repeat(3), "NA NA NA NA NA NA"),
             (change, &[["NA", "-9"]; 2], "NA NA"),
             (centre, &[["NA", "-999"], ["NA", "centre1"]], "NA centre1"),
         ] {
@@ -190,6 +192,8 @@ mod tests {
     #[test]
     fn either_file_may_still_give_a_true_value() {
         let batch = |person: i32| (person % 8 + 1).to_string();
+        let plate = |person: i32| (person % 4 + 101).to_string();
+        let later = [["NA", "105"], ["NA", "106"], ["NA", "107"]].repeat(3);
         let sign = |person: i32| (person % 2 * 2 - 1).to_string();
         for (usual, pairs, recode, expected) in [
             (age as fn(i32) -> String, &[["NA", "99"], ["NA", "50"]][..], "", "99 50"),
@@ -199,6 +203,7 @@ mod tests {
             (change, &[["NA", "-9"], ["NA", "4"]], "", "-9 4"),
             (batch, &[["NA", "9"]; 3], "", "9 9 9"),
             (batch, &[["NA", "20"]; 3], "", "20 20 20"),
+            (plate, &later, "", "105 106 107 105 106 107 105 106 107"),
             (sign, &[["NA", "-1"]; 3], "", "-1 -1 -1"),
         ] {
             assert_eq!(read(usual, pairs, recode), (expected.into(), String::new()));
