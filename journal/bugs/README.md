@@ -18,6 +18,8 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A coordinator exits if the replicated ledger has no primary within a minute of its start](coordinator-exits-without-primary.md)
 - [Insertions that plink2 corrected end the doubt about those that it did not](corrected-insertions-end-doubt.md)
 - [A file that lacks some `REFUSED` rows verifies against the ledger](cut-refused-rows-verify.md)
+- [A revoked analyst can export rows while the ledger is damaged](damage-hides-revocation.md)
+- [A damaged acceptance of a loss is called a rollback](damaged-acceptance-called-rollback.md)
 - [A damaged hash in the newest entries stops the whole ledger](damaged-newest-entry-stops-ledger.md)
 - [Some damage to a database's own structures stops more than it has hit](damaged-structures-stop-reads.md)
 - [Declaring an unknown sex holds the scan that asked for it](declared-sex-holds-scan.md)
@@ -72,6 +74,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A reduced scan's `COLLINEAR` and `NO_CONVERGENCE` rows are final](reduced-rows-stay-final.md)
 - [A replicated ledger that is made afresh never gets a replica](refounded-ledger-keeps-term.md)
 - [A site that is removed takes its position with it](removed-site-takes-position.md)
+- [A repair undoes a `withdrawals forget` from the time of the damage](repair-undoes-forget.md)
 - [A scan without a group shows that group's sum](rerun-shows-group.md)
 - [After most nodes restart, one lost site blocks all results](restart-needs-every-site.md)
 - [A coordinator cannot restart if root has filled the ledger's disk](restart-on-disk-filled-by-root.md)
@@ -170,11 +173,15 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [Damage where an analyst last read rows is taken for a rollback](damage-taken-for-rollback.md)
 - [A damaged claim publishes a variant twice](damaged-claim-publishes-twice.md)
 - [A damaged count empties an export](damaged-count-empties-export.md)
+- [A damaged edition of the charter still admitted a revoked key in two ways](damaged-edition-admits-revoked-key.md)
 - [A damaged event could cancel a withdrawal or a revocation](damaged-event-cancels-withdrawal.md)
 - [A damaged event hides a finished scan](damaged-event-hides-scan.md)
+- [A damaged first edition of an amended charter stopped every export](damaged-first-edition-stops-exports.md)
 - [A site declines every scan if its only copy of a history record is damaged](damaged-history-record.md)
+- [PostgreSQL left out an event whose kind was damaged](damaged-kind-hides-event.md)
 - [A damaged write-ahead log drops later commits, and a backup passes](damaged-log-drops-commits.md)
 - [Recovering a damaged log drops the note of a rollback](damaged-log-drops-note.md)
+- [One bit stopped a PostgreSQL ledger with the encoding SQL_ASCII](damaged-text-stops-postgres.md)
 - [A declining site's timeout stood still while the pass waited for admissions](decline-uncounted-while-pass-waits.md)
 - [An approval of the distance check outlived its data](distance-approval-outlives-data.md)
 - [A coordinator's `doctor` hangs while the ledger's primary has a hung disk](doctor-hangs-with-primary.md)

@@ -23,7 +23,7 @@ decision aside.
   work before the write failed, and a request that seemed to change nothing was confirmed.
 - A coordinator serves no analyst if the ledger names a later edition of the charter than it has. Each edition is followed by the
   coordinator's endorsement, which names it. If the edition and all later events about the charter are lost together, nothing shows
-  that, and only the sites or the charter file bring the revocation back.
+  that, and only the sites or the charter file bring the revocation back. That case is [still open](damage-hides-revocation.md).
 
 **Cost.** `cofit traits` does not work until the repair, and a `withdrawals forget` in that time must be repeated. No format or message has changed.
 
