@@ -162,6 +162,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A coordinator kept a renamed site's link under its former name](coordinator-keeps-former-name.md)
 - [A coordinator went back to its retired key at every start](coordinator-returns-to-retired-key.md)
 - [The coordinator's operator could revive a cancelled scan](coordinator-revives-cancelled-scan.md)
+- [A copied access control list shut a file's former owner out](copied-acl-shuts-owner-out.md)
 - [A site went on declining a scan after its clock was set right](corrected-clock-still-declines.md)
 - [Correcting a mistaken rotation cut the site off](corrected-rotation-cuts-site-off.md)
 - [A crash in the first `initdb` leaves the replicated ledger without a primary](crash-while-founding-ledger.md)

@@ -49,14 +49,19 @@ def file(state, tmp_path):
     return tmp_path / "charter.toml"
 
 
-def test_an_amended_charter_keeps_its_access_control_list(file, tmp_path):
-    # This is the result of `chmod 600` and `setfacl -m u:1234:r`.
+def add_access_control_list(file):
+    """Gives the result of `chmod 600` and `setfacl -m u:1234:r`."""
     entries = [(1, 6, -1), (2, 4, 1234), (4, 0, -1), (16, 4, -1), (32, 0, -1)]
     acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
     try:
         os.setxattr(file, ACL, acl)
     except OSError:
         pytest.skip("this file system has no access control lists")
+    return acl
+
+
+def test_an_amended_charter_keeps_its_access_control_list(file, tmp_path):
+    acl = add_access_control_list(file)
     charter("add", file, *new_member(tmp_path))
     assert ACL in os.listxattr(file) and os.getxattr(file, ACL) == acl
 
@@ -67,6 +72,14 @@ def test_a_charter_whose_owner_cannot_be_kept_stays_readable(file, tmp_path):
     words = [*without("chown"), COFIT, "charter", "add", file, *new_member(tmp_path)]
     subprocess.run(words, check=True, umask=0o027)
     assert file.stat().st_mode & 0o777 == 0o664
+
+
+def test_no_access_control_list_shuts_a_former_owner_out(file, tmp_path):
+    add_access_control_list(file)
+    give_away(file)
+    words = [*without("chown"), COFIT, "charter", "add", file, *new_member(tmp_path)]
+    subprocess.run(words, check=True)
+    assert ACL not in os.listxattr(file) and file.stat().st_mode & 0o444 == 0o444
 
 
 def test_a_site_accepts_through_a_link_into_a_folder_that_it_cannot_write(state, file, tmp_path):

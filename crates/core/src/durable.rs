@@ -151,12 +151,13 @@ pub fn keep_access(file: &File, path: &Path) -> bool {
     }
     let mut acl = vec![0; MAX_ATTRIBUTE_BYTES];
     match getxattr(path, ACL_ATTRIBUTE, &mut acl[..]) {
-        Ok(size) => {
-            is_kept &= fsetxattr(file, ACL_ATTRIBUTE, &acl[..size], XattrFlags::empty()).is_ok();
+        // Under another owner, the list could shut the former one out whatever the mode says.
+        Ok(size) if is_kept => {
+            is_kept = fsetxattr(file, ACL_ATTRIBUTE, &acl[..size], XattrFlags::empty()).is_ok();
         }
         // The new file may have inherited a list that the old one did not have.
         Err(rustix::io::Errno::NODATA) if is_kept => _ = fremovexattr(file, ACL_ATTRIBUTE),
-        Err(_) => {}
+        _ => {}
     }
     let mode = if is_kept { old.mode() } else { old.mode() | new.mode() };
     if file.metadata().is_ok_and(|now| (mode ^ now.mode()) & 0o777 != 0) {
