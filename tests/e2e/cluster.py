@@ -94,11 +94,12 @@ def paused(pid):
 def processes_under(folder):
     """The ids of the live processes whose command lines name something in this folder."""
     found, wanted = [], os.fsencode(folder)
-    for path in Path("/proc").glob("[0-9]*/cmdline"):
+    # A pattern would examine each process, and fail on one that is just ending.
+    for pid in filter(str.isdigit, os.listdir("/proc")):
         with suppress(OSError):
-            words = path.read_bytes().split(b"\0")
+            words = Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0")
             if any(word == wanted or wanted + b"/" in word for word in words):
-                found.append(int(path.parent.name))
+                found.append(int(pid))
     return [pid for pid in found if pid != os.getpid()]
 
 

@@ -172,10 +172,11 @@ def test_a_coordinator_whose_reads_hang_gives_up_its_scan(data, tmp_path):
             return f"\nPPid:\t{parent}\n" in Path(f"/proc/{pid}/status").read_text()
 
     def written(pid):
-        counts = Path(f"/proc/{pid}/io")
-        if not counts.exists():
+        try:
+            counts = Path(f"/proc/{pid}/io").read_text()
+        except (FileNotFoundError, ProcessLookupError):
             return 0
-        return int(counts.read_text().split("write_bytes: ")[1].split()[0])
+        return int(counts.split("write_bytes: ")[1].split()[0])
 
     with Cluster(data, tmp_path / "state", NO_ADMISSION, coordinators=2) as cluster:
         cluster.kill(SECOND)
