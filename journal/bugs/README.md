@@ -292,6 +292,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [One site's file of XY renamed all of X](list-names-x-as-xy.md)
 - [A SNP in both orders became two rows](list-splits-swapped-snp.md)
 - [A SNP that a hand-written list has in both orders gives two rows](list-with-both-orders.md)
+- [A test failed by chance while it listed processes](listing-processes-failed-by-chance.md)
 - [`--traits` and `--extract` failed on a pipe](lists-from-a-pipe.md)
 - [Three kinds of variant list were misread after the fix for quotes](lists-of-names-misread.md)
 - [A copy of a local cluster writes to the original](local-copy-writes-original.md)

@@ -8,9 +8,9 @@
 
 **Cause.** [The rule for such codes](code-fills-missing-value.md) took 9 and any distant whole number for a code. It measured a code's distance from the other code too.
 
-**Fix.** 9 is a value if the column has 8, and an unusual code is negative or at least 77. It need not be whole. 77, and the two numbers before a common code, do not hide another code.
+**Fix.** 9 is a value if the column has 8, and an unusual code is negative or at least 77. It need not be whole. 77, and the two numbers before a common code, do not hide another code if they are far from the values that both files have.
 A first version measured any three suspected codes only against the other values, and an outside test then lost batch 107 after 101 to 106.
 
-**Cost.** A batch with a distant name, such as 2024 after 1 to 8, is still left out, with the notice. `recode.txt` keeps it. A code of 9 on a scale of 1 to 8 fills the missing value.
+**Cost.** A batch with a distant name, such as 2024 after 1 to 8 or 80 after 40, 50 and 60, is still left out, with the notice. `recode.txt` keeps it. A code of 9 on a scale of 1 to 8 fills the missing value.
 
 **Test.** `a_code_does_not_replace_the_other_files_missing_value` and `either_file_may_still_give_a_true_value` in `crates/phenotypes`.

@@ -111,8 +111,9 @@ impl Exclusions {
 /// numbers, such as pandas' `0` and R's `V2`.
 fn is_header(line: &[&str]) -> bool {
     let is_word = |name: &&str| name.len() > 1 && name.chars().all(char::is_alphabetic);
-    let is_number = |name: &&str| matches!(name.as_bytes(), [b'0'..=b'9'] | [b'V', b'0'..=b'9']);
-    line.iter().any(is_word) || line[0] == "0" || (line.len() == 1 && is_number(&line[0]))
+    let is_numbered = |name: &&str| matches!(name.as_bytes(), [b'A'..=b'Z', b'0'..=b'9']);
+    let is_digit = matches!(line, [only] if only.len() == 1);
+    line.iter().any(is_word) || line.iter().all(is_numbered) || line[0] == "0" || is_digit
 }
 
 /// Returns what IDs of one kind share: their first letters, such as `rs`, and their punctuation.
@@ -175,7 +176,9 @@ mod tests {
         for text in ["", "X", "\"V1\"", "# none in 2026", "rs77", "2:9:A:C", "AX-1\nrs1"] {
             assert!(is_accepted(text), "{text:?}");
         }
-        for header in [",0\n", "\"V2\"\n", "CHR SNP A1 A2\n", ",1\n", "0,1,2\n", "SNP BP_hg38\n"] {
+        for header in
+            [",0\n", "\"V2\"\n", "CHR SNP A1 A2\n", ",1\n", "0,1,2\n", "V1,V2\n", "SNP BP_hg38\n"]
+        {
             assert!(is_accepted(header), "{header:?}");
         }
         for text in ["1:5", "1 5", "1_5_A_C", "X\nAX-1", "r\0s\x001\0"] {

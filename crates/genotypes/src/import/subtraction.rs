@@ -115,7 +115,7 @@ pub(super) fn without_alleles(
             None if !allele.is_joined && !allele.is_overlap => {
                 let [outside, inside] = snp_evidence(&whole, &copies);
                 let is_outside = outside > MIN_INDEL_EVIDENCE * inside;
-                if states_ref.list && (inside == 0 || is_outside) {
+                if states_ref.list && is_outside {
                     continue;
                 } else if is_outside
                     && outside > max_wrong_calls(&whole, &copies)

@@ -142,6 +142,13 @@ fn two_probes_of_a_neighbour_are_not_both_subtracted() {
 }
 
 #[test]
+fn a_rare_third_allele_is_subtracted_where_the_file_has_the_lists_alt_as_ref() {
+    let genotypes = [("RR", 804), ("RG", 180), ("GG", 10), ("RT", 6)];
+    let site = Site::of(&genotypes, &[("1 1 G A", "R"), ("1 1 G T", "T")], MAJOR_FIRST);
+    assert_eq!(site.counts_in("in.vcf", "##reference=GRCh38\n1 1 v A G", false, "G"), Some(true));
+}
+
+#[test]
 fn a_probe_for_two_alt_alleles_is_not_subtracted_from_one_of_them() {
     let genotypes = [("RG", 31), ("RT", 8), ("GG", 609), ("GT", 312), ("TT", 40)];
     let site = Site::of(&genotypes, &[("1 1 A G", "G"), ("1 1 G T", "T")], MAJOR_FIRST);

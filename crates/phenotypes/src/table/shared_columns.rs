@@ -123,7 +123,9 @@ fn codes_among(unmatched: &[f64], shared: &[f64]) -> Vec<f64> {
         number == MIN_UNUSUAL_CODE
             || [1.0, 2.0].iter().any(|step| is_common_code(number.abs() + step))
     };
-    others.retain(|&number| !(is_companion(number) && codes.contains(&number)));
+    let mut companions = codes.clone();
+    companions.retain(|&code| is_companion(code) && is_far_from_others(code, shared));
+    others.retain(|&number| !companions.contains(&number));
     let is_text = shared.iter().all(|number| number.is_nan());
     codes.retain(
         |&code| if is_text { is_common_code(code) } else { is_far_from_others(code, &others) },
@@ -194,6 +196,7 @@ mod tests {
         let batch = |person: i32| (person % 8 + 1).to_string();
         let plate = |person: i32| (person % 4 + 101).to_string();
         let later = [["NA", "105"], ["NA", "106"], ["NA", "107"]].repeat(3);
+        let next = [["NA", "97"], ["NA", "98"], ["NA", "100"]].repeat(3);
         let sign = |person: i32| (person % 2 * 2 - 1).to_string();
         for (usual, pairs, recode, expected) in [
             (age as fn(i32) -> String, &[["NA", "99"], ["NA", "50"]][..], "", "99 50"),
@@ -204,6 +207,7 @@ mod tests {
             (batch, &[["NA", "9"]; 3], "", "9 9 9"),
             (batch, &[["NA", "20"]; 3], "", "20 20 20"),
             (plate, &later, "", "105 106 107 105 106 107 105 106 107"),
+            (|p| (p % 4 + 93).to_string(), &next, "", "97 98 100 97 98 100 97 98 100"),
             (sign, &[["NA", "-1"]; 3], "", "-1 -1 -1"),
         ] {
             assert_eq!(read(usual, pairs, recode), (expected.into(), String::new()));
