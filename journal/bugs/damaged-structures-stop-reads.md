@@ -9,6 +9,9 @@ cannot be repaired in place, and can stop the coordinators until a restore. With
 the index of large values damaged, PostgreSQL gives a backup few entries or none until `ledger repair` has
 run. A damaged schema version is refused like a later release's.
 
+With data checksums, one flipped bit in a batch makes its whole page unreadable. In 7 of 24 runs of an outside test of the ledger, that page also held entry 1 or 2,
+and the scan then exported no rows. That was 2 of 12 runs at `a648cea`, and 5 of 12 at `0383e34`. The command names the damage, and a repair from a backup succeeds. No test here has that case.
+
 **Cause.** The database fails before it reaches the sound rows. Without data checksums, PostgreSQL may leave a
 row out with no error, which only `ledger check` is sure to notice. That was not tested.
 
