@@ -164,12 +164,15 @@ def test_a_site_that_restarted_during_the_scan_is_still_checked(tmp_path):
 def test_a_check_that_cannot_be_made_does_not_hold_the_scan_up(tmp_path):
     data = synth(tmp_path / "data", sites=3, people=3000, variants=2000, seed=1)
     with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+        # Only an import on one thread stores the chunks in the order of the chromosomes.
+        cluster.down()
+        folder = cluster.state / "state/site02-gateway/store"
+        shutil.rmtree(folder)
+        cofit("import", "--gateway", cluster.config("site02-gateway"), "--threads", 1)
+        cluster.up()
         # The end of the store is lost for good. The scan does not read it, but the checks do.
         (data / "sites/site02/genotypes.pgen").unlink()
-        files = (path for path in cluster.state.glob("**/*") if "site02" in str(path))
-        store = max(
-            (path for path in files if "store" in path.parts), key=lambda p: p.stat().st_size
-        )
+        (store,) = folder.glob("chunks.*")
         with store.open("r+b") as file:
             file.seek(store.stat().st_size * 3 // 4)
             file.write(b"\xff" * (store.stat().st_size // 8))
