@@ -1,9 +1,11 @@
 //! Writes files atomically, so that a power cut leaves either the old contents or the new.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown, lchown};
 use std::path::{Path, PathBuf};
+use std::sync::{Condvar, Mutex, PoisonError};
 
 use rustix::fs::{XattrFlags, fremovexattr, fsetxattr, getxattr};
 
@@ -14,10 +16,34 @@ const ACL_ATTRIBUTE: &str = "system.posix_acl_access";
 /// Linux's limit on the size of an extended attribute.
 const MAX_ATTRIBUTE_BYTES: usize = 1 << 16;
 
+/// The files that this process is replacing.
+static BEING_REPLACED: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
+/// Is notified when a file leaves [`BEING_REPLACED`].
+static REPLACED: Condvar = Condvar::new();
+
+/// One thread's turn to replace a file. Two at once would share its temporary file.
+struct Turn<'a>(&'a Path);
+
+impl<'a> Turn<'a> {
+    fn wait_for(path: &'a Path) -> Self {
+        let files = BEING_REPLACED.lock().unwrap_or_else(PoisonError::into_inner);
+        drop(REPLACED.wait_while(files, |files| !files.insert(path.to_owned())));
+        Self(path)
+    }
+}
+
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        BEING_REPLACED.lock().unwrap_or_else(PoisonError::into_inner).remove(self.0);
+        REPLACED.notify_all();
+    }
+}
+
 /// Replaces the file at `path` with `bytes`, and returns once they are on the disk.
 ///
 /// The bytes go to a temporary file, which is synced and then renamed. Missing parent directories
-/// are created. If `path` [is a stream](is_stream), the bytes are simply appended to it.
+/// are created. If `path` [is a stream](is_stream), the bytes are simply appended to it. Threads
+/// that replace the same `path` take turns.
 ///
 /// The file [keeps its owner and permissions](keep_access). A symbolic link is replaced itself, so
 /// pass a name that a user has chosen through [`follow_links`] first.
@@ -85,6 +111,7 @@ fn append_or_replace(path: &Path, bytes: &[u8], set_access: impl FnOnce(&File)) 
 }
 
 fn replace(path: &Path, bytes: &[u8], set_access: impl FnOnce(&File)) -> io::Result<()> {
+    let _turn = Turn::wait_for(path);
     let partial = path.with_added_extension("partial");
     // A file that a crash has left may be another user's, or have another mode.
     fs::remove_file(&partial).ok();
@@ -219,6 +246,23 @@ mod tests {
         fs::create_dir(path("x.key.partial")).unwrap();
         assert!(write(&path("x.key"), b"").is_err());
         assert!(write(&path("x.toml"), b"").is_ok());
+    }
+
+    #[test]
+    fn threads_that_write_one_file_take_turns() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = &folder.path().join("file");
+        std::thread::scope(|scope| {
+            for writer in 0..8 {
+                scope.spawn(move || {
+                    for _ in 0..10 {
+                        write(path, &[writer; 10_000]).unwrap();
+                        let read = fs::read(path).unwrap();
+                        assert_eq!(read, [read[0]; 10_000]);
+                    }
+                });
+            }
+        });
     }
 
     #[test]

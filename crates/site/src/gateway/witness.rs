@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use cofit_core::durable;
 use cofit_core::format::Stored;
@@ -17,7 +18,7 @@ use crate::blocking::run_blocking;
 /// the ledger itself could show that.
 pub(super) struct LedgerWitness {
     path: PathBuf,
-    state: Mutex<WitnessState>,
+    state: Arc<Mutex<WitnessState>>,
     changes: watch::Sender<()>,
 }
 
@@ -42,7 +43,7 @@ impl LedgerWitness {
         });
         let position = position.filter(|position| position.past_coordinator(charter).is_some());
         let state = Mutex::new(WitnessState { position, has_caught_up: false });
-        Self { path, state, changes: watch::Sender::new(()) }
+        Self { path, state: Arc::new(state), changes: watch::Sender::new(()) }
     }
 
     /// Returns a receiver that is notified whenever a newer position has been saved.
@@ -71,7 +72,7 @@ impl LedgerWitness {
         checked: &[Option<WitnessedPosition>],
         charter: &CharterChain,
     ) -> io::Result<bool> {
-        let mut state = self.state.lock().await;
+        let mut state = Arc::clone(&self.state).lock_owned().await;
         let supersedes = |old: &Signed<WitnessedPosition>| {
             position.body.is_after(&old.body)
                 || (position.body != old.body
@@ -83,7 +84,9 @@ impl LedgerWitness {
             }
             let bytes = position.to_stored();
             let path = self.path.clone();
-            run_blocking(move || durable::write(&path, &bytes)).await?;
+            // The write goes on if its link ends, so it keeps the lock. Otherwise it could replace
+            // a newer position that another link has saved meanwhile.
+            state = run_blocking(move || durable::write(&path, &bytes).map(|()| state)).await?;
             state.position = Some(position.clone());
             self.changes.send_replace(());
         }
