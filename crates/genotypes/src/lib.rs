@@ -52,7 +52,7 @@ pub use formats::{
 };
 pub use import::{
     Exclusions, Import, ImportReport, MAX_GAP_PERCENT, SplitAllele, ThirdAllele, judged_for_gaps,
-    records_contradict, third_alleles_among,
+    records_contradict, snps_may_be_by_frequency, third_alleles_among,
 };
 pub use input::bgzf;
 pub use overlap::{Overlap, alleles_clash, unlikely_gap};

@@ -213,7 +213,7 @@ impl AlleleMatch {
     }
 
     /// Returns whether the record is an indel that is listed with its mirror.
-    pub(crate) fn is_mirrored_pair(&self) -> bool {
+    pub fn is_mirrored_pair(&self) -> bool {
         let is_pair = |found: [Option<u32>; 2]| found.iter().all(Option::is_some);
         self.kind == AlleleKind::Indel && (is_pair(self.forward) || is_pair(self.complemented))
     }

@@ -59,6 +59,8 @@ pub(crate) enum PloidyDoubt {
     CallsDisagree,
     /// Many haploid samples also have diploid GTs, beside a DS that may be on either scale.
     OverwrittenCalls,
+    /// Males on X have `./.` for a missing call, and somebody who has only such calls may be one.
+    DoubleDots,
     /// On Y or the mitochondrion there is no GT, and the range of DS does not show its scale.
     NoScale,
     /// Many samples often have calls such as `0|1`, and never `1|1`.
@@ -91,14 +93,21 @@ trait VariantSource: Send + Sync {
         false
     }
 
-    /// Counts those of `records` whose REF is only a guess, in a file that does not state every REF.
-    fn count_provisional(&self, records: &[Locator]) -> Result<usize, InputError> {
-        Ok(records.len())
+    /// Returns those of `records` whose REF is only a guess, in a file that does not state every REF.
+    fn provisional(&self, records: &[Locator]) -> Result<Vec<Locator>, InputError> {
+        Ok(records.to_vec())
     }
 
     /// Prepares the file for random access, if that would otherwise be slow. It may write a
     /// temporary copy in the given folder.
     fn prepare_to_seek(&mut self, _scratch: &Path) -> Result<(), InputError> {
+        Ok(())
+    }
+
+    /// Learns from the `surveyed` records which samples of a VCF or BCF may have other samples' HDS
+    /// where they are missing. They are those who have a DS elsewhere, if the file was merged or has an
+    /// HDS that disagrees with its DS.
+    fn find_stray_hds(&mut self, _surveyed: &[Locator]) -> Result<(), InputError> {
         Ok(())
     }
 
@@ -259,13 +268,17 @@ impl GenotypeFile {
         self.source.states_ref()
     }
 
-    /// Counts the provisional REFs among `records`. `plink2 --ref-from-fa` leaves them where both alleles fit the genome.
-    pub(crate) fn count_provisional(&self, records: &[Locator]) -> Result<usize, InputError> {
-        self.source.count_provisional(records)
+    /// Returns the `records` whose REF is provisional. `plink2 --ref-from-fa` leaves it so where both alleles fit the genome.
+    pub(crate) fn provisional(&self, records: &[Locator]) -> Result<Vec<Locator>, InputError> {
+        self.source.provisional(records)
     }
 
     pub(crate) fn reader(&self) -> Box<dyn DosageReader + '_> {
         self.source.reader()
+    }
+
+    pub(crate) fn find_stray_hds(&mut self, surveyed: &[Locator]) -> Result<(), InputError> {
+        self.source.find_stray_hds(surveyed)
     }
 
     pub(crate) fn infer_ploidy(

@@ -24,7 +24,7 @@ pub(super) fn sample(records: &[Locator]) -> (Vec<Locator>, u64) {
     sample_up_to(MAX_SAMPLED_RECORDS, records)
 }
 
-fn sample_up_to(limit: usize, records: &[Locator]) -> (Vec<Locator>, u64) {
+fn sample_up_to<At: Copy>(limit: usize, records: &[At]) -> (Vec<At>, u64) {
     let step = records.len().div_ceil(limit).max(1);
     (records.iter().copied().step_by(step).collect(), step as u64)
 }
@@ -39,15 +39,42 @@ pub(super) fn may_be_by_frequency(
     limit: usize,
 ) -> Result<bool, InputError> {
     let (mut reader, mut dosages, mut values) = (file.reader(), Dosages::default(), Vec::new());
+    sample_may_be_by_frequency(records, dissent, limit, |at| {
+        if reader.read(at, &mut dosages)?.is_some() {
+            return Ok(f64::NAN);
+        }
+        dosages.to_f64(&mut values);
+        values.retain(|dosage| !dosage.is_nan());
+        Ok(values.iter().sum::<f64>() / (2 * values.len()) as f64)
+    })
+}
+
+/// Returns whether `snps` that nearly have one order may still have the major allele first, given that
+/// `dissent` of them go against that order. `frequency` gives that of a SNP's second allele, or NaN.
+///
+/// # Errors
+///
+/// Fails if `frequency` does.
+pub fn snps_may_be_by_frequency<At: Copy, E>(
+    snps: &[At],
+    dissent: u64,
+    mut frequency: impl FnMut(At) -> Result<f64, E>,
+) -> Result<bool, E> {
+    let mut test = |limit| sample_may_be_by_frequency(snps, dissent, limit, &mut frequency);
+    Ok(dissent > 0 && test(MAX_SAMPLED_RECORDS)? && test(MAX_SAMPLED_SNPS)?)
+}
+
+fn sample_may_be_by_frequency<At: Copy, E>(
+    records: &[At],
+    dissent: u64,
+    limit: usize,
+    mut frequency: impl FnMut(At) -> Result<f64, E>,
+) -> Result<bool, E> {
     let ((sampled, step), mut minor_at) = (sample_up_to(limit, records), [0, 0]);
     for at in sampled {
-        if reader.read(at, &mut dosages)?.is_none() {
-            dosages.to_f64(&mut values);
-            values.retain(|dosage| !dosage.is_nan());
-            let second = values.iter().sum::<f64>() / (2 * values.len()) as f64;
-            minor_at[0] += u64::from(1.0 - second <= MAX_MINOR_FREQUENCY);
-            minor_at[1] += u64::from(second <= MAX_MINOR_FREQUENCY);
-        }
+        let second = frequency(at)?;
+        minor_at[0] += u64::from(1.0 - second <= MAX_MINOR_FREQUENCY);
+        minor_at[1] += u64::from(second <= MAX_MINOR_FREQUENCY);
         let evidence = minor_at[0].min(minor_at[1]);
         if evidence >= MIN_VOTES && evidence * step > MIN_EVIDENCE * dissent {
             return Ok(false);

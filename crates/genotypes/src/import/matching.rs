@@ -324,11 +324,14 @@ impl FileMatches {
             Vec::from_iter(candidates.iter().filter(|c| c.0.is_mirrored_pair()).map(|c| c.1));
         let of_indels = [sample(&indels).0, sample(&pairs).0].concat();
         let of_all = [sample(&snps).0, of_indels.clone()].concat();
-        let is_corrected_in_part = || -> Result<bool, InputError> {
-            Ok(file.count_provisional(&of_indels)? > 0
-                && file.count_provisional(&of_all)? < of_all.len())
-        };
-        Ok((is_indel_order_doubted || is_corrected_in_part()?)
+        if !file.provisional(&of_indels)?.is_empty()
+            && file.provisional(&of_all)?.len() < of_all.len()
+        {
+            // The indels that were corrected say nothing about the order of the others.
+            let provisional = file.provisional(&indels)?;
+            return may_be_by_frequency(file, &provisional, mirrors, MAX_SAMPLED_RECORDS);
+        }
+        Ok(is_indel_order_doubted
             && may_be_by_frequency(file, &indels, mirrors, MAX_SAMPLED_RECORDS)?)
     }
 

@@ -28,6 +28,7 @@ pub use coverage::{MAX_GAP_PERCENT, judged_for_gaps};
 pub use encoder::records_contradict;
 use encoder::{ChunkEncoder, ChunkFindings};
 pub use exclusions::Exclusions;
+pub use frequency_order::snps_may_be_by_frequency;
 pub use report::ImportReport;
 use site_files::{SiteFiles, fingerprint};
 pub use third_alleles::{SplitAllele, ThirdAllele, third_alleles_among};

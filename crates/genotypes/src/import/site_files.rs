@@ -24,6 +24,8 @@ use crate::{ChromosomeKey, GenotypeFile, HAPLOID_X, InputError, Variant, Variant
 /// The number of a file's records from which its samples' ploidy is inferred. Most variants may be
 /// rare, and only common ones show that a sample can have a dosage above 1.
 const MAX_PLOIDY_RECORDS: usize = 1000;
+/// The number from which it is learnt who has a DS, in a file that also has HDS.
+const MAX_HDS_RECORDS: usize = 1000;
 /// The number in which halved males are sought. Only common and independent ones help there.
 const MAX_HALVED_MALES_RECORDS: usize = 3000;
 
@@ -67,6 +69,10 @@ impl SiteFiles {
         let (mut sources, mut halved) = (Vec::new(), Vec::new());
         for ((file, matches), distant) in files.iter_mut().zip(&matches).zip(&distant) {
             warnings.check_file(file, matches);
+            let step = matches.sources.len().div_ceil(MAX_HDS_RECORDS).max(1);
+            file.find_stray_hds(&Vec::from_iter(
+                matches.sources.iter().step_by(step).map(|it| it.at),
+            ))?;
             for (chromosome, doubt) in infer_ploidy(file, matches, distant, list, &matcher)? {
                 warnings.add_ploidy(file, &chromosome, doubt);
                 halved

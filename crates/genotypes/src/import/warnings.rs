@@ -240,6 +240,11 @@ impl<'a> ImportWarnings<'a> {
                  diploid GT that does not show the scale of DS, as after `bcftools +setGT -n \
                  c:0/0`; the site should import the file with its original GT"
             ),
+            PloidyDoubt::DoubleDots => {
+                "males' dosages on chromosome X may be halved, so its X was left out: their missing \
+                 calls are written ./. like those of females, and some people have no call that \
+                 shows their ploidy; the site should import the file with its original GT"
+            }
             PloidyDoubt::NoCalls => {
                 "males' dosages on chromosome X may be halved, so its X was left out: many people's \
                  DS never exceeds 1, and no GT shows their ploidy; the site should export GT or HDS \

@@ -320,3 +320,116 @@ fn a_merge_after_plink2_keeps_the_hds_of_another_batch() {
     folder.run("bcftools merge -o m.vcf p.bcf b.bcf");
     assert_same(&folder.imported("m.vcf", &folder.list("a.vcf")), &rows(&["0.25 0.75"]), "merged");
 }
+
+#[test]
+fn other_samples_hds_is_not_used_after_a_merge_or_without_the_header() {
+    for source in [Source::uncertain(), Source::new(&[0.0, 0.0, 0.0, 0.125, 0.25])] {
+        let Source { folder, .. } = &source;
+        folder.plink2("--pfile in --export bcf vcf-dosage=HDS-force --out out");
+        for (batch, people) in [(0, "p0,p1"), (1, "^p0,p1")] {
+            folder.run(&format!(
+                "bcftools view -Ou -s {people} out.bcf | bcftools sort -Ob -o {batch}.bcf; \
+                 bcftools index {batch}.bcf"
+            ));
+        }
+        folder.run("bcftools merge -Ob -o merged.bcf ?.bcf");
+        folder.run("bcftools view merged.bcf | grep -v '^##source\\|^##bcftools' >bare.vcf");
+        for name in ["merged.bcf", "bare.vcf"] {
+            assert_eq!(source.compare(name, |_, _| true), "");
+        }
+    }
+}
+
+#[test]
+fn haploid_probabilities_from_plink2_need_a_call_or_a_vcf_to_show_their_order() {
+    // Every dosage is certain, or too uncertain for a call.
+    let source = Source::new(&[0.0, 0.0, 0.25]);
+    let Source { folder, .. } = &source;
+    for format in ["bcf", "vcf"] {
+        folder.plink2(&format!("--pfile in --export {format} vcf-dosage=GP --out out"));
+    }
+    folder.run("bcftools view -o faulty.vcf out.bcf; bcftools view -Ob -o sound.bcf out.vcf");
+    folder.run("bcftools view -Ob -o faulty.bcf faulty.vcf; bcftools view -o sound.vcf sound.bcf");
+    for name in ["out.bcf", "faulty.vcf", "faulty.bcf"] {
+        let (files, list) = ([folder.path(name)], folder.list("in.vcf"));
+        let error = import(&files, &list, &folder.path("refused")).run().unwrap_err();
+        assert_says(error, &[name, "may be reversed", "export a VCF"]);
+    }
+    for name in ["out.vcf", "sound.bcf", "sound.vcf"] {
+        assert_eq!(source.compare(name, |_, _| true), "");
+    }
+    let source = Source::new(&[0.0, 0.03125, 0.25]);
+    source.folder.plink2("--pfile in --export vcf vcf-dosage=GP --out out");
+    source.folder.run("bcftools view -Ob <out.vcf >piped.bcf");
+    assert_eq!(source.compare("piped.bcf", |_, _| true), "");
+}
+
+#[test]
+fn calls_that_are_all_overwritten_show_no_ploidy() {
+    let source = Source::uncertain();
+    source.folder.run("bcftools +setGT in.vcf -o set.vcf -- -t a -n c:0/0");
+    let (kept, checks) = source.kept_regions("set.vcf");
+    assert_eq!(kept, [true, false, false, false, false]);
+    assert_eq!(checks, "ploidy, ploidy on Y, ploidy on MT");
+    // These values are on the diploid scale.
+    let folder = Folder::new();
+    let cells = "A C GT:DS 0/0:2 0/0:0 0/0:2 0/0:2";
+    let records = [format!("X 5000000 {cells}"), format!("MT 1 {cells}")];
+    folder.write("in.vcf", small_vcf("a b c d", &[&records[0], &records[1]]));
+    let expected = (rows(&["2 0 2 2"; 2]), String::new());
+    assert_eq!(outcome(&folder, &["in.vcf"], &folder.list("in.vcf")), expected);
+}
+
+#[test]
+fn males_whom_plink2_wrote_under_another_threshold_do_not_pass_for_females() {
+    let source = Source::new(&[0.0, 0.375]);
+    source.folder.plink2("--pfile in --hard-call-threshold 0.4 --make-pgen --out wide");
+    source.folder.plink2("--pfile wide --export vcf vcf-dosage=DS-force --out out");
+    assert_eq!(source.compare("out.vcf", |_, _| true), "");
+    source.folder.run("bcftools annotate -x FORMAT/GT -o bare.vcf out.vcf");
+    assert_eq!(source.kept_regions("bare.vcf").0[..3], [true, false, false]);
+}
+
+#[test]
+fn somebody_who_has_only_double_dots_as_males_do_costs_x() {
+    let folder = Folder::new();
+    let list = list_of(&["1 1 v A C", "X 5000000 v A C", "X 5000001 v A C"]);
+    for (male, last, expected, check) in [
+        ("./.", "./.", [". . .", ". . ."], "ploidy"),
+        (".", "./.", ["2 0 0.25", "0.5 2 0.25"], ""),
+        ("./.", "0/1", ["2 0 0.25", "0.5 2 0.25"], ""),
+    ] {
+        let first = format!("X 5000000 A C GT:DS 1:1 0:0 {last}:0.25");
+        let second = format!("X 5000001 A C GT:DS {male}:0.25 1:1 ./.:0.25");
+        folder.write("in.vcf", small_vcf("a b c", &["1 1 A C DS 0 1 2", &first, &second]));
+        let (dosages, checks) = outcome(&folder, &["in.vcf"], &list);
+        assert_eq!(checks, check, "{male} {last}");
+        assert_same(&dosages[1..], &rows(&expected), last);
+    }
+}
+
+#[test]
+fn batches_on_two_scales_cost_mt_and_heteroplasmy_does_not() {
+    let folder = Folder::new();
+    let people = Vec::from_iter((0..PEOPLE).map(|person| format!("p{person}"))).join(" ");
+    for (halved, heteroplasmy, check) in [(PEOPLE / 2, 0, "ploidy on MT"), (0, 0, ""), (0, 20, "")]
+    {
+        let (mut random, mut records) = (Random(5), Vec::new());
+        records.push(format!("1 1 A C DS{}", " 1".repeat(PEOPLE)));
+        for position in 1..=20 {
+            let cell = |person| match random.chance(100) {
+                true if person >= halved => " 2",
+                is_carrier if is_carrier || random.chance(heteroplasmy) => " 1",
+                _ => " 0",
+            };
+            records
+                .push(format!("MT {position} A C DS{}", String::from_iter((0..PEOPLE).map(cell))));
+        }
+        folder.write(
+            "in.vcf",
+            small_vcf(&people, &Vec::from_iter(records.iter().map(String::as_str))),
+        );
+        let (dosages, checks) = outcome(&folder, &["in.vcf"], &folder.list("in.vcf"));
+        assert_eq!((&checks[..], dosages[1][0].is_some()), (check, check.is_empty()));
+    }
+}

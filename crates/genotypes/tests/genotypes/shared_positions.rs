@@ -277,7 +277,6 @@ fn a_doubtful_record_of_a_few_people_does_not_withdraw_a_record_without_alt() {
 }
 
 #[test]
-#[should_panic(expected = "the deletion has the insertion's dosages")]
 fn insertions_that_the_genome_corrected_do_not_end_the_doubt_about_the_others() {
     let folder = Folder::new();
     let others = (10..22).map(|at| format!("1 {at} G GC {}", if at < 16 { MAJOR } else { RARE }));
@@ -288,6 +287,22 @@ fn insertions_that_the_genome_corrected_do_not_end_the_doubt_about_the_others() 
     folder.plink2("--bfile in --fa genome.fa --ref-from-fa --make-pgen --out out");
     let others = Vec::from_iter((10..22).map(|at| format!("1 {at} v G GC")));
     let listed = Vec::from_iter(PAIR.into_iter().chain(others.iter().map(String::as_str)));
-    let (dosages, _) = outcome(&folder, &["out.pgen"], &list_with(&listed, 100, 0));
-    assert!(dosages[1].iter().all(Option::is_none), "the deletion has the insertion's dosages");
+    folder.plink2("--pfile out --export vcf id-paste=iid --out out");
+    for name in ["out.pgen", "out.vcf"] {
+        check(&folder, &[name], &list_with(&listed, 100, 0), &[ABSENT; 2], "mirrored indels");
+    }
+}
+
+#[test]
+fn provisional_indels_that_show_ref_first_keep_their_mirrors() {
+    let folder = Folder::new();
+    let others = (10..22).map(|at| format!("1 {at} GG G {}", if at < 16 { MAJOR } else { RARE }));
+    let records = Vec::from_iter([format!("1 2 A AT {MAJOR}")].into_iter().chain(others));
+    write(&folder, "in", &Vec::from_iter(records.iter().map(String::as_str)), 100, 30);
+    convert(&folder, "in", "");
+    folder.write("genome.fa", format!(">1\nCATTT{}\n>2\n{}\n", "G".repeat(30), "A".repeat(100)));
+    folder.plink2("--bfile in --fa genome.fa --ref-from-fa --make-pgen --out out");
+    let others = Vec::from_iter((10..22).map(|at| format!("1 {at} v GG G")));
+    let listed = Vec::from_iter(PAIR.into_iter().chain(others.iter().map(String::as_str)));
+    check(&folder, &["out.pgen"], &list_with(&listed, 100, 0), &["1 2 2 2", ABSENT], "");
 }

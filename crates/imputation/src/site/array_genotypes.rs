@@ -9,7 +9,7 @@ use cofit_core::SiteWarning;
 use cofit_genotypes::{
     AlleleKind, AlleleMatch, AlleleMismatch, ArrayWarning, ChromosomeKey, Counterpart,
     HaplotypeFile, Orientation, OrientationVotes, PhasedVariant, Variant, VariantList,
-    chromosome_key,
+    chromosome_key, snps_may_be_by_frequency,
 };
 
 use super::checks::{ArrayChecks, check_phase, flipped_stretches};
@@ -201,12 +201,16 @@ fn with_both_alleles<'a>(record: Variant<'a>, listed: &[(u32, Variant<'a>)]) -> 
 }
 
 /// Decides which variant each marker is, once the array's SNPs have voted on the order of its
-/// alleles. The SNPs of a stretch on the other strand are complemented.
+/// alleles. The SNPs of a stretch on the other strand are complemented. An indel that the model has with
+/// its mirror is not used if the array may have the major allele first.
 fn resolve(chromosomes: &mut [ChromosomeMarkers], finder: &mut VariantFinder) -> Result<(), Error> {
     let mut votes = OrientationVotes::default();
     let voters = chromosomes.iter().flat_map(|c| &c.markers).filter(|m| !m.lacks_an_allele);
-    voters.for_each(|marker| votes.add(&marker.found));
+    voters.clone().for_each(|marker| votes.add(&marker.found));
     let order = votes.orientation().order;
+    let snps = Vec::from_iter(voters.filter(|m| m.found.kind == AlleleKind::Snp));
+    let frequency = |m: &Marker| Ok::<_, Error>(f64::from(m.counts[1]) / f64::from(m.called()));
+    let may_have_major_first = snps_may_be_by_frequency(&snps, votes.dissent(), frequency)?;
     for ChromosomeMarkers { markers, .. } in chromosomes {
         let on = |marker: &Marker, is_on_other_strand| {
             marker.found.resolve(Orientation { order, is_on_other_strand })
@@ -216,6 +220,9 @@ fn resolve(chromosomes: &mut [ChromosomeMarkers], finder: &mut VariantFinder) ->
             .for_each(|m| m.is_flipped = on(m, false) == Err(AlleleMismatch::OtherStrand));
         let stretches = flipped_stretches(markers);
         for (index, marker) in markers.iter_mut().enumerate() {
+            if may_have_major_first && marker.found.is_mirrored_pair() {
+                continue;
+            }
             let is_in_stretch = stretches.binary_search(&index).is_ok();
             if let Ok(Counterpart { index: number, swapped }) = on(marker, is_in_stretch) {
                 let panel_frequency = finder.frequency(number)?.into();

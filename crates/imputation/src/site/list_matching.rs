@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cofit_core::SiteWarning;
 use cofit_genotypes::{
-    AlleleMatch, MAX_GAP_PERCENT, Overlap, VariantList, alleles_clash, chromosome_key,
-    judged_for_gaps, unlikely_gap,
+    AlleleMatch, ArrayWarning, MAX_GAP_PERCENT, Overlap, VariantList, alleles_clash,
+    chromosome_key, judged_for_gaps, unlikely_gap,
 };
 
 use super::ArrayGenotypes;
@@ -71,4 +71,20 @@ pub(super) fn match_list(
         matched.into_iter().for_each(|(index, found)| matches[index as usize] = Some(found));
     }
     Ok((matches, warnings))
+}
+
+/// Returns a warning about the `doubtful` variants of the list, if there are any.
+pub(super) fn warning_about(
+    list: &VariantList,
+    doubtful: &[u32],
+    check: &str,
+    verdict: &str,
+) -> Option<SiteWarning> {
+    let detail =
+        format!("{} variants, the first at {}", doubtful.len(), list.get(*doubtful.first()?));
+    let mut chromosomes: Vec<String> =
+        doubtful.iter().map(|&index| list.get(index).chromosome.into()).collect();
+    chromosomes.dedup();
+    let warning = SiteWarning::new(check, verdict, detail);
+    ArrayWarning { warning, chromosomes }.for_list(list)
 }

@@ -8,6 +8,7 @@ mod finder;
 mod list_matching;
 mod markers;
 mod matching;
+mod mirrors;
 mod store;
 mod third_alleles;
 mod vcf;

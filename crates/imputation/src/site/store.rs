@@ -12,6 +12,7 @@ use rayon::prelude::*;
 use super::ArrayGenotypes;
 use super::finder::VariantFinder;
 use super::list_matching::match_list;
+use super::mirrors::{doubtful_mirrors, mirror_warning};
 use super::third_alleles::{Subtraction, doubt_warning, subtractions};
 use super::window::{ImputationWindow, ImputedWindow, dosages, windows};
 use crate::Error;
@@ -63,7 +64,7 @@ impl Imputer {
         let cores: Vec<_> =
             windows.iter().map(|window| model.variants_of(window.core.clone())).collect();
         let mut finder = VariantFinder::new(&model)?;
-        let (matches, mut warnings) = match_list(&mut finder, &array, list)?;
+        let (mut matches, mut warnings) = match_list(&mut finder, &array, list)?;
         let mut votes = OrientationVotes::default();
         matches.iter().flatten().for_each(|found| votes.add(found));
         let orientation = votes.orientation();
@@ -75,15 +76,25 @@ impl Imputer {
         };
         let is_mirror =
             |found: &&AlleleMatch| found.resolve(orientation) == Err(AlleleMismatch::MirrorListed);
-        let mirrored_indels = matches.iter().flatten().filter(is_mirror).count();
+        let mirrors = doubtful_mirrors(&mut finder, &matches, &votes)?;
+        mirrors.iter().for_each(|&index| matches[index as usize] = None);
+        let mirrored_indels = mirrors.len() + matches.iter().flatten().filter(is_mirror).count();
+        warnings.extend(mirror_warning(list, &mirrors));
         let mut positions: Vec<_> = matches.iter().map(|found| found.and_then(position)).collect();
         let (mut found, mut doubtful) = (BTreeMap::new(), Vec::new());
         for (index, matched) in (0..).zip(matches) {
             let Some(Ok(own)) = matched.map(|matched| matched.resolve(orientation)) else {
                 continue;
             };
-            let min_pool = model.manifest().min_pool;
-            match subtractions(&mut finder, list.get(index), own, orientation, min_pool)? {
+            let (min_pool, states_ref) = (model.manifest().min_pool, list.is_reference_aligned());
+            match subtractions(
+                &mut finder,
+                list.get(index),
+                own,
+                orientation,
+                min_pool,
+                states_ref,
+            )? {
                 Some(thirds) if thirds.is_empty() => {}
                 Some(thirds) => _ = found.insert(index, thirds),
                 None => {
@@ -139,7 +150,7 @@ impl Imputer {
     }
 
     /// Returns the number of the list's indels that are not imputed because the model has only
-    /// their mirrors.
+    /// their mirrors, or does not show which is which.
     pub fn mirrored_indels(&self) -> usize {
         self.mirrored_indels
     }

@@ -5,10 +5,11 @@
 
 use cofit_core::SiteWarning;
 use cofit_genotypes::{
-    ArrayWarning, Counterpart, Orientation, SplitAllele, Variant, VariantList, third_alleles_among,
+    Counterpart, Orientation, SplitAllele, Variant, VariantList, third_alleles_among,
 };
 
 use super::finder::VariantFinder;
+use super::list_matching::warning_about;
 use super::window::{DOSAGE_DENOMINATOR, ImputedWindow};
 use crate::Error;
 
@@ -50,13 +51,14 @@ impl Subtraction {
 }
 
 /// Returns what to subtract from the `listed` variant, which is `own` in the model. Returns `None` if
-/// the model leaves that open.
+/// the model leaves that open, or if it disputes a list that `states_ref`.
 pub(super) fn subtractions(
     finder: &mut VariantFinder,
     listed: Variant,
     own: Counterpart,
     orientation: Orientation,
     min_pool: u32,
+    states_ref: bool,
 ) -> Result<Option<Vec<Subtraction>>, Error> {
     let records = finder.at(&listed)?.unwrap_or_default();
     let thirds = third_alleles_among(&records, own.index, own.swapped, orientation);
@@ -107,7 +109,7 @@ pub(super) fn subtractions(
             }
             Some(SplitAllele::Indel { has_same_order, .. })
                 if only_counted > outside + slack
-                    && (has_same_order || inside.min(neither) > outside) => {}
+                    && (has_same_order || inside.min(neither) > outside + slack) => {}
             // Both records have REF last.
             Some(SplitAllele::Indel { has_same_order: true, .. })
                 if outside > only_counted + slack =>
@@ -116,7 +118,7 @@ pub(super) fn subtractions(
             }
             Some(SplitAllele::Indel { has_same_order: false, .. }) => {
                 let against_ref_last = inside.min(only_counted);
-                if against_ref_last.min(outside) > MIN_EVIDENCE * neither {
+                if against_ref_last.min(outside) > slack + MIN_EVIDENCE * neither {
                     is_first = true;
                 } else if outside.min(neither) > MIN_EVIDENCE * against_ref_last {
                     continue;
@@ -125,6 +127,10 @@ pub(super) fn subtractions(
                 }
             }
             _ => return Ok(None),
+        }
+        // Such a list says that an indel's counted allele is not REF, and so includes no other.
+        if states_ref && third.split.is_some() {
+            return Ok(None);
         }
         found.push(Subtraction { number: third.at, is_first, is_shared });
     }
@@ -136,11 +142,5 @@ pub(super) fn doubt_warning(list: &VariantList, doubtful: &[u32]) -> Option<Site
     let verdict = "variants were left out because its panel has another record at their position, \
                    and does not show whether that record's allele is counted among theirs; the \
                    panel and the variant list should both have the reference genome's allele first";
-    let detail =
-        format!("{} variants, the first at {}", doubtful.len(), list.get(*doubtful.first()?));
-    let mut chromosomes: Vec<String> =
-        doubtful.iter().map(|&index| list.get(index).chromosome.into()).collect();
-    chromosomes.dedup();
-    let warning = SiteWarning::new("third alleles", verdict, detail);
-    ArrayWarning { warning, chromosomes }.for_list(list)
+    warning_about(list, doubtful, "third alleles", verdict)
 }

@@ -165,6 +165,16 @@ fn counts_kinds(
     step: usize,
     expected: &[u8],
 ) -> Option<bool> {
+    counts_kinds_under("", records, step, expected)
+}
+
+/// Does the same under a list whose file begins with `header`.
+fn counts_kinds_under(
+    header: &str,
+    records: [([&'static str; 2], &[u8]); 2],
+    step: usize,
+    expected: &[u8],
+) -> Option<bool> {
     let (folder, mut everyone) = (TestFolder::new(), population(8, 270, 300, 4000));
     let (mut random, own) = (Lcg(1), everyone[150].clone());
     let kinds: Vec<[u8; 2]> = (0..270).map(|_| [0; 2].map(|_| random.below(4) as u8)).collect();
@@ -179,9 +189,10 @@ fn counts_kinds(
     let listed = everyone.iter().enumerate().map(|(index, record)| {
         let first = usize::from(step > 0 && index % step == 0);
         let [reference, alternate] = [first, 1 - first].map(|allele| record.alleles[allele]);
-        Variant { chromosome: "1", position: record.position, id: ".", reference, alternate }
+        format!("1\t{}\t.\t{reference}\t{alternate}\n", record.position)
     });
-    let list: VariantList = listed.collect();
+    let text = format!("{header}#CHROM\tPOS\tID\tREF\tALT\n{}", String::from_iter(listed));
+    let list = VariantList::read_tsv(&folder.write("variants.tsv", &text)).unwrap();
     let mut imputer = Imputer::new(folder.model(), array, &list).unwrap();
     let warnings = imputer.store_warnings(&list, &folder.path("array.vcf")).unwrap();
     let found = imputer.chunks(&[1], |_, variants| Ok(variants)).unwrap()[0][150 - 128].take();
@@ -247,28 +258,88 @@ fn a_panel_with_the_major_allele_first_keeps_its_indels() {
     assert!(found.is_some(), "a sound indel was left out");
 }
 
-#[test]
-#[should_panic(expected = "the deletion has the insertion's dosages")]
-fn a_panel_with_the_major_allele_first_does_not_exchange_mirrored_indels() {
-    let (folder, mut everyone) = (TestFolder::new(), population(8, 270, 300, 4000));
+/// Returns 270 people with the major allele first, of whose variants number 150 has these alleles.
+fn with_major_first(alleles: [&'static str; 2]) -> Vec<TestVariant> {
+    let mut everyone = population(8, 270, 600, 4000);
     for record in &mut everyone {
         if record.calls.iter().flatten().filter(|&&allele| allele == 1).count() > 270 {
             *record = swapped(record);
         }
     }
-    // This is a major insertion. Three SNPs have a major ALT too, and so go against the list.
-    everyone[150].alleles = ["AT", "A"];
-    folder.build(&people(&everyone, 0..200), 5).unwrap();
-    let array = read(&folder, &vcf_text(&people(&everyone, 200..270))).unwrap();
+    everyone[150].alleles = alleles;
+    everyone
+}
+
+/// Makes ALT the major allele of every fourth SNP, as the genome's REF would.
+fn with_ref_first(mut records: Vec<TestVariant>) -> Vec<TestVariant> {
+    for record in records.iter_mut().skip(1).step_by(4) {
+        record.calls = swapped(record).calls;
+    }
+    records
+}
+
+/// Imputes under a list that has variant 150 in both orders, and every `step`th SNP the other way
+/// round. Returns whether each order has dosages, and whether there is a warning about mirrors.
+fn imputed_mirrors(everyone: &[TestVariant], step: usize) -> ([bool; 2], bool) {
+    let folder = TestFolder::new();
+    folder.build(&people(everyone, 0..200), 5).unwrap();
+    let array = read(&folder, &vcf_text(&people(everyone, 200..270))).unwrap();
     let listed = |record: &TestVariant, first: usize| {
         let [reference, alternate] = [first, 1 - first].map(|allele| record.alleles[allele]);
         Variant { chromosome: "1", position: record.position, id: ".", reference, alternate }
     };
     let records = everyone.iter().enumerate();
-    let mut list = Vec::from_iter(records.map(|(at, it)| listed(it, usize::from(at % 100 == 0))));
+    let mut list =
+        Vec::from_iter(records.map(|(at, it)| listed(it, usize::from((at + 1) % step == 0))));
     list.insert(151, listed(&everyone[150], 1));
     let list: VariantList = list.into_iter().collect();
     let mut imputer = Imputer::new(folder.model(), array, &list).unwrap();
-    let found = imputer.chunks(&[1], |_, variants| Ok(variants)).unwrap()[0][150 - 128].take();
-    assert!(found.is_none(), "the deletion has the insertion's dosages");
+    let warnings = imputer.store_warnings(&list, &folder.path("array.vcf")).unwrap();
+    let chunks = imputer.chunks(&[1], |_, variants| Ok(variants)).unwrap();
+    let found = [150, 151].map(|at| chunks[0][at - 128].is_some());
+    (found, warnings.iter().any(|w| w.check == "mirrored indels"))
+}
+
+#[test]
+fn a_panel_with_the_major_allele_first_does_not_exchange_mirrored_indels() {
+    // This is a major insertion. Some SNPs have a major ALT too, and so go against the list.
+    let everyone = with_major_first(["AT", "A"]);
+    for step in [100, 4] {
+        assert_eq!(imputed_mirrors(&everyone, step), ([false; 2], true), "{step}");
+    }
+}
+
+#[test]
+fn a_panel_with_ref_first_keeps_an_indel_whose_mirror_is_listed() {
+    // Nothing goes against the list, or the frequencies show that the list is at fault.
+    let everyone = with_major_first(["AT", "A"]);
+    assert_eq!(imputed_mirrors(&everyone, 1000), ([true, false], false));
+    assert_eq!(imputed_mirrors(&with_ref_first(everyone), 100), ([true, false], false));
+}
+
+#[test]
+fn an_array_with_the_major_allele_first_does_not_type_a_mirrored_indel() {
+    let left_out = |mut everyone: Vec<TestVariant>, step: usize| {
+        let folder = TestFolder::new();
+        let mut array = people(&everyone, 200..270);
+        for record in everyone.iter_mut().skip(step - 1).step_by(step) {
+            *record = swapped(record);
+        }
+        everyone.insert(151, swapped(&everyone[150]));
+        folder.build(&people(&everyone, 0..200), 5).unwrap();
+        array.truncate(500);
+        read(&folder, &vcf_text(&array)).unwrap().matching().mirrored_indels
+    };
+    let everyone = with_major_first(["AT", "A"]);
+    assert_eq!(left_out(everyone.clone(), 100), 1);
+    assert_eq!(left_out(everyone.clone(), 1000), 0);
+    assert_eq!(left_out(with_ref_first(everyone), 100), 0);
+}
+
+#[test]
+fn nothing_is_subtracted_from_an_indel_of_a_list_that_states_ref() {
+    let (own, third) = ((["A", "AT"], &[0][..]), (["A", "ATT"], &[1][..]));
+    assert_eq!(counts_kinds_under("##reference=GRCh38\n", [own, third], 2, &[]), None);
+    let (own, third) = ((["AT", "A"], &[0, 1][..]), (["ATT", "A"], &[2][..]));
+    assert_eq!(counts_kinds_under("##reference=GRCh38\n", [own, third], 4, &[0, 1]), Some(true));
 }

@@ -115,8 +115,8 @@ impl VariantSource for Pgen {
         !self.header.has_provisional_ref
     }
 
-    fn count_provisional(&self, records: &[Locator]) -> Result<usize, InputError> {
-        Ok(records.iter().filter(|at| self.header.is_provisional(at.number - 1)).count())
+    fn provisional(&self, records: &[Locator]) -> Result<Vec<Locator>, InputError> {
+        Ok(records.iter().copied().filter(|at| self.header.is_provisional(at.number - 1)).collect())
     }
 
     fn list(&self, visit: VariantVisitor) -> Result<(), InputError> {

@@ -230,14 +230,15 @@ pub(super) fn read_fields(
     if gt.or(ds).or(hds).or(gp).is_none() {
         return Ok(false);
     }
-    let (mut numbers, hds_may_stray) = (Vec::new(), header.is_from_plink2 && ds.is_some());
+    let mut numbers = Vec::new();
     let mut read = |sample| {
         let mut fields = SampleFields {
             gt: gt.map_or(Ok(GtField::default()), |block| block.call(sample, at))?,
             ds: ds.map_or(Ok(None), |block| block.ds_dosage(sample, at))?,
-            expected: None,
+            ..SampleFields::default()
         };
         if !fields.is_settled() {
+            let hds_may_stray = ds.is_some() && header.hds_may_stray(sample);
             if let Some(block) = hds.filter(|_| !(hds_may_stray && fields.is_blank())) {
                 let values = block.numbers(sample, &mut numbers);
                 fields.set_hds(values.and_then(|values| ExpectedCopies::of_hds(values, at)))?;

@@ -51,6 +51,8 @@ pub(super) struct ExpectedCopies {
     ploidy: u32,
     /// Whether it was read as haploid from a GP that is as long as a diploid one of fewer alleles.
     may_be_diploid: bool,
+    /// Whether it was read from a GP with one value for each allele.
+    is_haploid_gp: bool,
 }
 
 impl ExpectedCopies {
@@ -88,7 +90,8 @@ impl ExpectedCopies {
         let (alleles, wanted) = (usize::from(at.alternates) + 1, usize::from(at.allele));
         if values.len() == alleles {
             let may_be_diploid = (2..alleles).any(|fewer| fewer * (fewer + 1) / 2 == alleles);
-            let haploid = |copies| Self { may_be_diploid, ..Self::rounded(copies, 1) };
+            let haploid =
+                |copies| Self { may_be_diploid, is_haploid_gp: true, ..Self::rounded(copies, 1) };
             return Ok(values[wanted].map(haploid));
         } else if values.len() > alleles * (alleles + 1) / 2 {
             return Ok(Some(Self::rounded(0.0, 3)));
@@ -105,7 +108,7 @@ impl ExpectedCopies {
     /// as compactly as a DS.
     fn rounded(copies: f64, ploidy: u32) -> Self {
         let copies = ((copies * 1e9).round() / 1e9).min(ploidy.into()) + 0.0;
-        Self { copies, ploidy, may_be_diploid: false }
+        Self { copies, ploidy, may_be_diploid: false, is_haploid_gp: false }
     }
 }
 
@@ -145,6 +148,8 @@ pub(super) struct SampleFields {
     pub ds: Option<f64>,
     /// The sum of HDS, or else of GP.
     pub expected: Option<ExpectedCopies>,
+    /// Whether there is an HDS that disagrees with DS.
+    pub has_wrong_hds: bool,
 }
 
 impl SampleFields {
@@ -182,7 +187,7 @@ impl SampleFields {
             if hds.ploidy == 1 && HETEROZYGOUS_DS.contains(&ds) && is_ds(2.0 * hds.copies) {
                 self.expected = Some(ExpectedCopies::rounded(ds, 2));
             } else if hds.ploidy <= 2 && !is_ds(hds.copies) {
-                self.expected = None;
+                (self.expected, self.has_wrong_hds) = (None, true);
             }
         }
         Ok(())
@@ -204,6 +209,14 @@ impl SampleFields {
             self.expected.filter(|expected| expected.ploidy == 1 && self.ds.is_none())?;
         (self.gt.ploidy == 1 && self.gt.is_called())
             .then(|| (expected.copies - f64::from(self.gt.copies)).abs() > MIN_CONTRADICTION)
+    }
+
+    /// Returns whether the dosage depends on the order of a haploid GP, and no call confirms that order.
+    #[inline]
+    pub(super) fn has_unconfirmed_gp(&self) -> bool {
+        self.expected.is_some_and(|expected| expected.is_haploid_gp && expected.copies != 0.5)
+            && self.ds.is_none()
+            && self.contradicts_haploid_call() != Some(false)
     }
 
     /// Fails if GP has one value for each allele, but the sample is diploid. Three values are then

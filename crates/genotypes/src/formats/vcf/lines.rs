@@ -60,9 +60,9 @@ pub(super) fn read_fields(
     let [gt, ds, hds, gp] = ["GT", "DS", "HDS", "GP"]
         .map(|key| format.split(|&byte| byte == b':').position(|other| other == key.as_bytes()));
     let Some(last) = gt.max(ds).max(hds).max(gp) else { return Ok(false) };
-    let hds_may_stray = header.is_from_plink2 && ds.is_some();
-    let positions = FieldPositions { gt, ds, hds, gp, last, hds_may_stray };
+    let mut positions = FieldPositions { gt, ds, hds, gp, last, hds_may_stray: false };
     for_each_sample(sample_columns, header.sample_count, |sample, scanner| {
+        positions.hds_may_stray = hds.is_some() && ds.is_some() && header.hds_may_stray(sample);
         visit(sample, &scanner.sample(&positions, at)?)
     })?;
     Ok(true)

@@ -46,6 +46,8 @@ struct ChromosomePloidy {
     maybe_diploid: Vec<u32>,
     /// The numbers of the chromosome's records, in ascending order.
     records: Vec<u32>,
+    /// Whether a haploid call with probabilities shows that those are in the right order.
+    shows_gp_order: bool,
 }
 
 pub(super) fn open(input: InputFile) -> Result<OpenedFile, InputError> {
@@ -74,6 +76,27 @@ impl Vcf {
         problem.at(&self.input.path, if self.header.is_binary { "record" } else { "line" }, number)
     }
 
+    /// Collects what `records` show about ploidy, from DS alone unless it `uses_calls`.
+    fn survey(
+        &self,
+        records: &[Locator],
+        is_x: bool,
+        uses_calls: bool,
+    ) -> Result<PloidySurvey, InputError> {
+        let people = if records.is_empty() { 0 } else { self.header.sample_count };
+        let mut survey = PloidySurvey::new(people, is_x, &self.header);
+        let mut reader = VcfReader::new(self);
+        for &at in records {
+            reader.for_each_sample(at, |sample, fields| {
+                let bare = SampleFields { ds: fields.ds, ..SampleFields::default() };
+                survey.add(sample, if uses_calls { fields } else { &bare });
+                Ok(())
+            })?;
+            survey.end_record();
+        }
+        Ok(survey)
+    }
+
     fn list_from(
         &self,
         stream: &mut InputStream,
@@ -99,16 +122,16 @@ impl VariantSource for Vcf {
         !self.header.has_provisional_ref
     }
 
-    fn count_provisional(&self, records: &[Locator]) -> Result<usize, InputError> {
-        let (mut reader, mut count) = (VcfReader::new(self), 0);
+    fn provisional(&self, records: &[Locator]) -> Result<Vec<Locator>, InputError> {
+        let (mut reader, mut found) = (VcfReader::new(self), Vec::new());
         for &at in records {
             let is_provisional = reader.load(at).and_then(|()| match self.header.is_binary {
                 true => binary::is_provisional(&reader.record, &self.header),
                 false => lines::is_provisional(&reader.record),
             });
-            count += usize::from(is_provisional.map_err(|why| self.locate(why, at.number))?);
+            found.extend(is_provisional.map_err(|why| self.locate(why, at.number))?.then_some(at));
         }
-        Ok(count)
+        Ok(found)
     }
 
     fn list(&self, visit: VariantVisitor) -> Result<(), InputError> {
@@ -123,6 +146,28 @@ impl VariantSource for Vcf {
         Box::new(VcfReader::new(self))
     }
 
+    fn find_stray_hds(&mut self, surveyed: &[Locator]) -> Result<(), InputError> {
+        if self.header.is_from_plink2 || self.header.defines_dosages != [true; 2] {
+            return Ok(());
+        }
+        let mut has_ds = vec![false; self.header.sample_count];
+        let mut may_stray = self.header.may_be_from_plink2;
+        // A stray value can be out of range, and must not stop the survey.
+        self.header.has_stray_hds = vec![true; has_ds.len()];
+        let mut reader = VcfReader::new(self);
+        for &at in surveyed {
+            reader.for_each_sample(at, |sample, fields| {
+                has_ds[sample] |= fields.ds.is_some();
+                may_stray |= fields.has_wrong_hds;
+                Ok(())
+            })?;
+        }
+        drop(reader);
+        // Somebody who never has a DS is from a batch that has only HDS, which plink2 did not write.
+        self.header.has_stray_hds = if may_stray { has_ds } else { Vec::new() };
+        Ok(())
+    }
+
     fn infer_ploidy(
         &mut self,
         surveyed: &[Locator],
@@ -130,24 +175,28 @@ impl VariantSource for Vcf {
         maybe_diploid: Vec<u32>,
         is_x: bool,
     ) -> Result<Option<PloidyDoubt>, InputError> {
-        let people = if surveyed.is_empty() { 0 } else { self.header.sample_count };
-        let mut survey = PloidySurvey::new(people, is_x, self.header.may_be_from_plink2);
-        let mut reader = VcfReader::new(self);
-        for &at in surveyed {
-            reader.for_each_sample(at, |sample, fields| {
-                survey.add(sample, fields);
-                Ok(())
-            })?;
-            survey.end_record();
-        }
-        drop(reader);
+        let survey = self.survey(surveyed, is_x, true)?;
         if survey.has_reversed_probabilities() {
             let problem = "the GP of its haploid samples contradicts their GT, as in a BCF from plink2 \
                            with `vcf-dosage=GP`, which reverses the two values; export a VCF instead";
             return Err(InputError::new(&self.input.path, problem));
         }
-        let (samples, doubt) = survey.finish();
-        self.ploidies.push(ChromosomePloidy { samples, maybe_diploid, records: affected });
+        let shows_gp_order = survey.shows_order_of_probabilities();
+        let has_void_calls = survey.has_void_calls();
+        let (samples, mut doubt) = survey.finish();
+        if has_void_calls {
+            // DS is read on the diploid scale, which the file must then show as if it had no calls.
+            let (bare, sign) = self.survey(surveyed, is_x, false)?.finish();
+            if sign.is_some() || bare.iter().any(|&ploidy| ploidy != SamplePloidy::Diploid) {
+                doubt = Some(PloidyDoubt::OverwrittenCalls);
+            }
+        }
+        self.ploidies.push(ChromosomePloidy {
+            samples,
+            maybe_diploid,
+            records: affected,
+            shows_gp_order,
+        });
         Ok(doubt)
     }
 
@@ -176,7 +225,16 @@ impl DosageReader for VcfReader<'_> {
         let known = ploidies.iter().find(|known| known.records.binary_search(&at.number).is_ok());
         let is_autosome = known.is_none() && !ploidies.is_empty();
         let (mut ploidy, mut is_polyploid) = (RecordPloidy::default(), false);
+        let gp_may_be_reversed =
+            header.may_be_from_bcf_of_plink2() && !ploidies.iter().any(|it| it.shows_gp_order);
         let has_genotypes = self.for_each_sample(at, |sample, fields| {
+            if gp_may_be_reversed && fields.has_unconfirmed_gp() {
+                return Err(ParseError(
+                    "a haploid GP may be reversed, as in a BCF from plink2 with `vcf-dosage=GP`, \
+                     and no call shows its order; have plink2 export a VCF, and import that"
+                        .into(),
+                ));
+            }
             if fields.ploidy() > Some(2) {
                 (is_polyploid, values[sample]) = (true, f64::NAN);
                 return Ok(());

@@ -6,6 +6,7 @@
 //! On Y and the mitochondrion nobody is heterozygous, so the range of DS shows its scale.
 
 use super::fields::{HETEROZYGOUS_DS, SampleFields};
+use super::header::VcfHeader;
 use super::record_ploidy::SamplePloidy;
 use crate::formats::PloidyDoubt;
 
@@ -33,6 +34,9 @@ const MIN_DS_OF_ONE_COPY: f64 = 0.9;
 /// The number of such values, with none above 1, that show a haploid scale on Y or the
 /// mitochondrion. Fewer could be errors or heteroplasmy. Not tuned.
 const MIN_HAPLOID_CARRIERS: u32 = 3;
+/// On Y or the mitochondrion, one such value in each of many people shows a second scale if those people
+/// are this many times those who have higher values too. `journal/bugs/mt-batches-on-two-scales.md` has the trials.
+const MIN_RATIO_OF_SECOND_SCALE: usize = 10;
 
 /// What a sample of records shows about one person.
 #[derive(Clone, Default)]
@@ -87,6 +91,7 @@ struct DiploidGtEvidence {
 pub(super) struct PloidySurvey {
     is_x: bool,
     may_be_from_plink2: bool,
+    names_plink2: bool,
     records: usize,
     people: Vec<PersonEvidence>,
     /// Whether the file writes `./.`, so that a lone `.` means a haploid sample.
@@ -103,6 +108,8 @@ pub(super) struct PloidySurvey {
     record_diploid_gts: Vec<(usize, f64, bool)>,
     /// The calls `1/1` that have a DS, and those of them whose DS is at most 1.
     homozygous_calls: [usize; 2],
+    /// The calls `0/0` whose DS shows a whole copy of ALT.
+    carriers_without_alt: u64,
     /// The haploid calls that have a GP or HDS, and those of them that it contradicts.
     haploid_calls: [usize; 2],
     /// The number of DS values above 1.5, the number expected of diploid samples, and that of
@@ -116,11 +123,12 @@ pub(super) struct PloidySurvey {
 }
 
 impl PloidySurvey {
-    pub(super) fn new(sample_count: usize, is_x: bool, may_be_from_plink2: bool) -> Self {
+    pub(super) fn new(sample_count: usize, is_x: bool, header: &VcfHeader) -> Self {
         let people = vec![PersonEvidence::default(); sample_count];
         Self {
             is_x,
-            may_be_from_plink2,
+            may_be_from_plink2: header.may_be_from_plink2,
+            names_plink2: header.names_plink2,
             records: 0,
             people,
             has_double_dot: false,
@@ -130,6 +138,7 @@ impl PloidySurvey {
             record_bare_calls: Vec::new(),
             record_diploid_gts: Vec::new(),
             homozygous_calls: [0; 2],
+            carriers_without_alt: 0,
             haploid_calls: [0; 2],
             homozygous_ds: [0.0; 3],
             record_ds: (0.0, 0.0),
@@ -206,6 +215,9 @@ impl PloidySurvey {
             person.has_homozygous_ds |= ds > 1.5;
             self.homozygous_ds[0] += f64::from(ds > 1.5);
             self.record_ds = (self.record_ds.0 + ds, self.record_ds.1 + 1.0);
+            self.carriers_without_alt += u64::from(
+                gt.ploidy == 2 && gt.is_called() && gt.copies == 0 && ds >= MIN_DS_OF_ONE_COPY,
+            );
             if gt.ploidy == 2 && gt.copies == 2 {
                 self.homozygous_calls[0] += 1;
                 self.homozygous_calls[1] += usize::from(ds <= 1.0);
@@ -216,6 +228,20 @@ impl PloidySurvey {
     /// Returns whether most haploid samples' probabilities are in the opposite order to their calls.
     pub(super) fn has_reversed_probabilities(&self) -> bool {
         2 * self.haploid_calls[1] > self.haploid_calls[0]
+    }
+
+    /// Returns whether any haploid call shows the order of the probabilities.
+    pub(super) fn shows_order_of_probabilities(&self) -> bool {
+        self.haploid_calls[0] > 0
+    }
+
+    /// Returns whether every call is `0/0`, even those of carriers, so that the calls show no ploidy.
+    pub(super) fn has_void_calls(&self) -> bool {
+        let has_other_call = |p: &PersonEvidence| {
+            p.is_haploid || p.has_bare_call || p.has_homozygous_gt || p.heterozygous_calls > 0
+        };
+        self.carriers_without_alt >= MIN_HAPLOID_CARRIERS.into()
+            && !self.people.iter().any(has_other_call)
     }
 
     fn are_many(&self, has_sign: impl Fn(&PersonEvidence) -> bool) -> bool {
@@ -309,9 +335,14 @@ impl PloidySurvey {
         let carriers: u64 = unknown().map(|person| u64::from(person.ds_near_1)).sum();
         let is_in_doubt = if self.people.iter().any(|p| p.has_homozygous_ds || p.has_homozygous_gt)
         {
-            self.are_many(|p| {
-                is_unknown(p) && p.ds_near_1 >= MIN_TELLING_CALLS && !p.has_ds_above_1
-            })
+            let never_above_1 = |p: &PersonEvidence, least| {
+                is_unknown(p) && p.ds_near_1 >= least && !p.has_ds_above_1
+            };
+            let below = unknown().filter(|p| never_above_1(p, 1)).count();
+            let both = unknown().filter(|p| p.ds_near_1 > 0 && p.has_ds_above_1).count();
+            // On one scale, those who have higher values also have some near 1.
+            let are_apart = below > MIN_RATIO_OF_SECOND_SCALE * (both + 1);
+            self.are_many(|p| never_above_1(p, if are_apart { 1 } else { MIN_TELLING_CALLS }))
         } else if unknown().all(|person| !person.has_ds_above_1)
             && (carriers >= MIN_HAPLOID_CARRIERS.into() || self.people.iter().any(|p| p.is_haploid))
         {
@@ -322,6 +353,19 @@ impl PloidySurvey {
                 && unknown().any(|person| person.has_ds_above_0)
         };
         is_in_doubt.then_some(PloidyDoubt::NoScale)
+    }
+
+    /// Returns whether males have `./.` beside a haploid DS, and somebody has no other sign of a ploidy.
+    fn has_uncalled_person_of_either_sex(&self) -> bool {
+        let is_of_either_sex = |p: &PersonEvidence| {
+            // plink2 also calls males `0/1`.
+            let is_female = p.has_diploid_call
+                || p.has_diploid_ds
+                || !self.may_be_from_plink2 && (p.heterozygous_calls > 0 || p.has_ds_above_1);
+            p.beside_diploid_gt.uncalled > 0 && p.has_ds_above_0 && !p.is_haploid && !is_female
+        };
+        self.people.iter().any(|p| p.is_haploid && p.beside_diploid_gt.has_low)
+            && self.people.iter().any(is_of_either_sex)
     }
 
     /// Returns any sign that males who are not known to be haploid are misread on X.
@@ -336,8 +380,12 @@ impl PloidySurvey {
             let is_diploid = person.has_diploid_call
                 || has_other_gts && person.has_double_dot
                 || trusts_ds_above_1 && person.has_ds_above_1;
-            person.has_ds_without_ploidy
-                && !(person.has_diploid_ds || is_diploid || person.is_haploid)
+            // With a higher `--hard-call-threshold`, plink2 gives males a DS of up to 1.5.
+            let has_diploid_ds = match self.names_plink2 && !has_other_gts {
+                true => person.has_homozygous_ds,
+                false => person.has_diploid_ds,
+            };
+            person.has_ds_without_ploidy && !(has_diploid_ds || is_diploid || person.is_haploid)
         };
         // With few records, many females never exceed 1 either. Males who are coded 0 or 2 then
         // show as more people with a homozygous DS than diploid samples would give.
@@ -351,7 +399,9 @@ impl PloidySurvey {
         let people = self.people.len() as f64;
         let has_only_females = expected <= MAX_TELLING_SHARE * people
             && 100.0 * (never_homozygous - expected) <= MAX_ODD_PERCENT as f64 * people;
-        if self.are_many(|person| person.half_calls >= MIN_TELLING_CALLS) {
+        if self.has_uncalled_person_of_either_sex() {
+            Some(PloidyDoubt::DoubleDots)
+        } else if self.are_many(|person| person.half_calls >= MIN_TELLING_CALLS) {
             Some(PloidyDoubt::HalfCalls)
         } else if self.has_heterozygous_males() {
             Some(PloidyDoubt::FewHomozygotes)

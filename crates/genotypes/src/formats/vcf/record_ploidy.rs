@@ -31,7 +31,7 @@ pub(super) struct RecordPloidy {
 impl RecordPloidy {
     /// Counts a sample that is haploid elsewhere.
     pub(super) fn add(&mut self, sample: usize, ploidy: SamplePloidy, fields: &SampleFields) {
-        let SampleFields { gt, ds, expected } = fields;
+        let SampleFields { gt, ds, expected, .. } = fields;
         if fields.ploidy() == Some(1) {
             self.haploid_calls += 1;
         } else if gt.is_called() {
