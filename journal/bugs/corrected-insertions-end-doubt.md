@@ -1,6 +1,6 @@
 # Insertions that plink2 corrected end the doubt about those that it did not
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of indels.
 
@@ -9,8 +9,10 @@ gave their dosages to the listed deletions, without a notice. It takes five or m
 
 **Cause.** [The test for an order by frequency](converted-bed-exchanges-mirrors.md) also counts the indels whose REF is no longer provisional.
 
-**Fix.** None was tried. Import the original calls, or restore REF from them with `plink2 --ref-allele`.
+**Fix.** In a file that was corrected in part, only the indels whose REF is still provisional can end the doubt.
 
-**Cost.** None.
+**Cost.** Such a file with REF first now needs five major indels among the provisional ones, and else loses its mirrored indels, with a notice. If it is a VCF or BCF,
+each of its listed indels is read once more.
 
-**Test.** `insertions_that_the_genome_corrected_do_not_end_the_doubt_about_the_others` in `crates/genotypes/tests/genotypes/shared_positions.rs`, which is expected to fail.
+**Test.** `insertions_that_the_genome_corrected_do_not_end_the_doubt_about_the_others` and `provisional_indels_that_show_ref_first_keep_their_mirrors` in
+`crates/genotypes/tests/genotypes/shared_positions.rs`.

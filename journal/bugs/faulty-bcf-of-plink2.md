@@ -1,6 +1,6 @@
 # Some wrong values that plink2 writes into a BCF are still used
 
-**Status.** Open.
+**Status.** Open. It is fixed for files whose header still names plink2.
 
 **Found by.** A review of what the fixes to input files left.
 
@@ -11,9 +11,18 @@ reversed. It takes a file in which no haploid call has a `GP`, as when every dos
 **Cause.** That program writes [other samples' `HDS`](stray-hds-in-plink2-bcf.md), and [haploid probabilities in the wrong order](reversed-haploid-probabilities.md), into a BCF.
 Its VCF is right. In these two files, no call or `DS` contradicts the wrong value.
 
-**Fix.** None yet. A merged file can have a sound `HDS` from another program, and a BCF that bcftools made from plink2's VCF has a sound `GP` under the same `##source`.
+**Fix.** In part. Somebody who has a `DS` in any of 1,000 surveyed records is missing wherever he has neither a call nor a `DS` in a record with `DS`. That applies
+if the file was merged, or if an `HDS` disagrees with its `DS`. A batch that has only `HDS` keeps it.
 
-**Cost.** None so far.
+The import stops at a haploid `GP` if the header names plink2 and no haploid call shows the order of the values. It does not if the file is the VCF that plink2
+wrote, or if the first command of bcftools in its header read only VCFs.
 
-**Test.** `tests/known_issues/test_dosages.py::test_missing_people_in_a_merged_bcf_from_plink2_stay_missing` and
-`tests/known_issues/test_dosages.py::test_reversed_probabilities_of_uncalled_males_are_not_used`, which are expected to fail.
+A file that has lost its `##source`, also by a merge, can have the same bytes as a sound one with other dosages. Only refusing every haploid `GP` without a call would stop it.
+Reversed values are also missed in a batch that was merged with a sound one whose calls show the order.
+
+**Cost.** Up to 1,000 records of a file with both `DS` and `HDS` are read once more. A sound file from plink2 is refused if no surveyed haploid call has a `GP`, and it was
+piped into bcftools or written as a BCF by a version without the fault.
+
+**Test.** `other_samples_hds_is_not_used_after_a_merge_or_without_the_header` and `haploid_probabilities_from_plink2_need_a_call_or_a_vcf_to_show_their_order` in
+`crates/genotypes/tests/genotypes/haploid_scale.rs`, and
+`tests/known_issues/test_dosages.py::test_reversed_probabilities_of_uncalled_males_are_not_used`, which removes `##source` and is expected to fail.

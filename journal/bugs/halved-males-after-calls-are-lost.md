@@ -1,6 +1,6 @@
 # Males' dosages on X can be halved once a file's calls are overwritten or removed
 
-**Status.** Open.
+**Status.** Open. It is fixed for the two files above, but not once the second has lost its `##source`.
 
 **Found by.** A review of what the fixes to input files left.
 
@@ -10,10 +10,24 @@ In another, plink2 had written the dosages with `--hard-call-threshold 0.4`, and
 **Cause.** Only the calls said that those people's `DS` runs from 0 to 1. The first file looks diploid. In the second, plink2 had put males' dosages near one half
 on the diploid scale, and a `DS` above 1.1 is taken to show a female. [On a short X](women-lose-short-x-without-calls.md), so is one above 1, if the header no longer names plink2.
 
-**Fix.** None yet. The fixes for [changed calls](haploid-scale-after-bcftools.md) and [removed calls](y-and-mt-halved-without-calls.md) need some haploid calls to remain, or plink2's
-default threshold. A site that has a column for sex also compares the sexes, which [can miss such males](halved-males-without-sex.md).
+**Fix.** In part. If every call is `0/0`, and three of them have a `DS` of 0.9 or more, the chromosome is also judged as if it had no calls. It is left out unless that shows
+the diploid scale. In a file without calls whose header names plink2, only a `DS` above 1.5 shows a female.
 
-**Cost.** None so far.
+The second rule is not applied to other files, because it would cost [more sites of women](women-lose-short-x-without-calls.md) their X. A site that has a column for sex
+also compares the sexes, which [can miss such males](halved-males-without-sex.md).
 
-**Test.** `tests/known_issues/test_dosages.py::test_males_whose_calls_were_all_overwritten_are_not_halved` and
-`tests/known_issues/test_dosages.py::test_males_without_calls_are_not_halved_under_another_threshold`, which are expected to fail.
+**Cost.** Each row is for 120 files of 300 people, with 4 to 600 consecutive variants of 1000 Genomes taken for X, and three levels of uncertainty.
+The numbers are the files that lost X. No file of women with 600 variants did.
+
+| file | before | after |
+|---|---|---|
+| every call `0/0`, males halved | 8 | 120 |
+| every call `0/0`, males doubled | 0 | 1 |
+| every call `0/0`, only women | 0 | 53 |
+| from plink2 without calls, males halved | 94 | 120 |
+| from plink2 without calls, males doubled | 1 | 1 |
+| from plink2 without calls, only women | 53 | 61 |
+
+**Test.** `calls_that_are_all_overwritten_show_no_ploidy` and `males_whom_plink2_wrote_under_another_threshold_do_not_pass_for_females` in
+`crates/genotypes/tests/genotypes/haploid_scale.rs`, and
+`tests/known_issues/test_dosages.py::test_males_without_calls_are_not_halved_under_another_threshold`, which removes `##source` and is expected to fail.

@@ -1,6 +1,6 @@
 # A haploid DS beside ./. can get the wrong scale
 
-**Status.** Open.
+**Status.** Open. It is fixed for the first file.
 
 **Found by.** A comparison of the releases on edited files, while [a related bug](noncarrier-taken-for-diploid.md) was fixed.
 
@@ -10,8 +10,13 @@ Where plink2's calls of `0/1` had been removed as well, rows of rare variants on
 **Cause.** A male who has no haploid call at all looks like a female, and is halved. In the second file, `./.` stands beside both scales. Only a `DS` above 1 shows that,
 and too few people have one if the variants are rare, so the values on the diploid scale are doubled.
 
-**Fix.** None yet. Sound files have such cells too, from females and from haploid carriers. The first case needs the column for sex, which the import of genotypes does not know.
+**Fix.** In part. The site leaves X out, with a notice, if a male has `./.` beside a haploid `DS`, and somebody else has such cells and no sign of either sex.
 
-**Cost.** None so far.
+No rule can read the second file rightly. A haploid carrier with a `DS` of 0.9375 and no call is written `./.:0.9375`, and so is a haploid dosage of 0.46875 whose
+`0/1` was removed. If no value is above 1, a sound file has the same bytes, and leaving such values out would cost every file whose uncertain calls are spelt `./.`.
 
-**Test.** `tests/known_issues/test_dosages.py::test_a_haploid_ds_beside_a_double_dot_keeps_its_scale`, which is expected to fail.
+**Cost.** One such person costs the site its X. Of 120 files of 300 people with 4 to 600 real variants, none lost X with missing calls spelt as plink2 spells them.
+With `./.`, 15 did, all with 4 variants.
+
+**Test.** `somebody_who_has_only_double_dots_as_males_do_costs_x` in `crates/genotypes/tests/genotypes/haploid_scale.rs`, and
+`tests/known_issues/test_dosages.py::test_a_haploid_ds_beside_a_double_dot_keeps_its_scale`, which is expected to fail.

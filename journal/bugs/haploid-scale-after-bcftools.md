@@ -15,7 +15,7 @@ counted as evidence of the ploidy.
 outweighs those that have one. If many haploid people have both scales beside `./.`, or a low `DS` beside `0/0` where others are haploid, the
 site leaves that chromosome out, with a notice.
 
-**Cost.** None was measured. A file in which every call was overwritten with `0/0` looks diploid, and only the checks for halved males on X can find it, which is [an open bug](halved-males-after-calls-are-lost.md).
+**Cost.** None was measured. A file in which every call was overwritten with `0/0` looked diploid, until [a later fix](halved-males-after-calls-are-lost.md).
 
 **Test.** `removing_calls_changes_no_dosage`, `the_calls_that_a_merge_gives_to_absent_people_change_no_dosage` and
 `diploid_calls_over_haploid_dosages_cost_their_chromosomes` in

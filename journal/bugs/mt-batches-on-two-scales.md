@@ -1,6 +1,6 @@
 # Batches on two scales of Y or MT are not noticed in a file without calls
 
-**Status.** Open.
+**Status.** Open. It is fixed for the file above, but not for a small batch or very uncertain dosages.
 
 **Found by.** An outside test of [an earlier fix](y-and-mt-halved-without-calls.md).
 
@@ -9,9 +9,22 @@ in 40 rows with the status `OK` and with no notice. With 100 variants, the site 
 
 **Cause.** One `DS` above 1.5 shows the diploid scale for the whole file. It is doubted only if over 5% of the people have ten values near 1 and none above.
 
-**Fix.** None yet. A lower limit would cost sound files their chromosome, since heteroplasmy and uncertain imputation also give some values near 1 on the diploid scale.
-No such limit has been tried on real data.
+**Fix.** In part. One such value is now enough, if those people are over ten times the people who have both a value near 1 and a higher one. On one scale, heteroplasmy and
+uncertain imputation give values near 1 to the carriers of other variants too.
 
-**Cost.** None so far.
+A batch of under 5% of the people is still missed, and so are most files in which 30% of the dosages are uncertain. Sound files have such values too.
 
-**Test.** `tests/known_issues/test_dosages.py::test_batches_on_two_scales_of_mt_are_not_used`, which is expected to fail.
+**Cost.** Each row is for 120 simulated files of 300 people, with 4 to 100 variants, and up to 30% of uncertain dosages. The numbers are the files that lost MT.
+No real data were tried.
+
+| file | before | after |
+|---|---|---|
+| sound | 0 | 0 |
+| sound, with 0.3% of heteroplasmic values | 0 | 0 |
+| sound, with rare variants and 0.1% of such values | 0 | 0 |
+| sound, with one variant that is heteroplasmic in a tenth of the people | 0 | 2, both with 4 variants |
+| half of the people on the other scale | 28 | 93 |
+| a tenth on the other scale | 12 | 40 |
+
+**Test.** `batches_on_two_scales_cost_mt_and_heteroplasmy_does_not` in `crates/genotypes/tests/genotypes/haploid_scale.rs`, and
+`tests/known_issues/test_dosages.py::test_batches_on_two_scales_of_mt_are_not_used`, which has a batch of 4% and is expected to fail.

@@ -10,7 +10,7 @@ order. The rows on X were wrong, with no notice.
 **Cause.** `GP` was preferred to `GT` without comparing them.
 
 **Fix.** The import stops if most haploid calls that have probabilities are contradicted by them. The same program's VCF
-is right. A file in which no haploid sample has both a call and probabilities [shows nothing](faulty-bcf-of-plink2.md).
+is right. A file in which no haploid sample has both a call and probabilities [is judged by its header](faulty-bcf-of-plink2.md).
 
 **Cost.** None was measured.
 

@@ -14,7 +14,7 @@ took the ploidy from the length of `HDS`, and where `DS` was missing too, the do
 In a file whose header names plink2 and no later merge, a sample with neither a call nor a `DS` is missing in a record that has `DS`.
 A second outside test found that a merge before plink2 was taken for a later one. plink2 copies its lines above the `##FORMAT` lines, and those no longer count.
 
-**Cost.** None was measured. If such a BCF has been merged, or has lost its header, a missing person's `HDS` [is still believed](faulty-bcf-of-plink2.md).
+**Cost.** None was measured. Such a BCF that has been merged, or has lost its header, needed [a later fix](faulty-bcf-of-plink2.md).
 
 **Test.** `other_samples_hds_in_a_bcf_from_plink2_is_not_used`, `a_merge_before_plink2_does_not_make_its_hds_count`,
 `a_merge_after_plink2_keeps_the_hds_of_another_batch` and `an_hds_shows_the_ploidy_only_if_it_agrees_with_ds` in

@@ -16,7 +16,7 @@ On X without calls, a `DS` up to 1.1 no longer shows that a person is diploid, s
 That cost [some sites of women their X](women-lose-short-x-without-calls.md). Two scales [can be missed](mt-batches-on-two-scales.md) among few variants.
 
 **Cost.** A file without calls that has hardly any carriers loses the chromosome, even if its scale was the diploid one. Halved
-males on X [can still be missed](halved-males-after-calls-are-lost.md) if plink2 wrote them with a `--hard-call-threshold` above its default, and the calls were then removed.
+males on X [can still be missed](halved-males-after-calls-are-lost.md) if plink2 wrote them with a `--hard-call-threshold` above its default, and the calls and the `##source` line were then removed.
 
 **Test.** `dosages_without_calls_on_y_and_mt_are_doubled_if_carriers_have_1` and
 `dosages_without_calls_on_y_and_mt_must_show_their_scale` in

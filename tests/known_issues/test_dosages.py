@@ -3,7 +3,6 @@
 import subprocess
 
 import numpy as np
-import pytest
 
 from .marker import known_issue
 from .study import FIELDS, Study, call, snps, write_records
@@ -12,27 +11,22 @@ ON_X = snps(40, "X", 5_000_000)
 EXPORT = "plink2 --threads 1 --memory 700 --pfile in --out out --export"
 
 
-def study_of(tmp_path, commands, errors, missing=0, frequency=0.3):
+def study_of(tmp_path, commands, errors):
     """Site a has the `site.bcf` that the commands make of the PGEN `in`. Even rows are males.
 
-    Each haplotype's dosage is one of the `errors` away from 0 or 1, and the share `missing` of
-    those off X is missing.
+    Each haplotype's dosage is one of the `errors` away from 0 or 1.
     """
     study, records = Study(tmp_path, snps(10) + ON_X, sites=4), {}
     for variant, dosages in study.dosages.items():
-        has_alt = study.random.random((300, 2)) < frequency
+        has_alt = study.random.random((300, 2)) < 0.3
         pair = np.abs(has_alt - study.random.choice(errors, (300, 2)))
         if variant in ON_X:
             dosages[::2] = 2 * (study.random.random(600) < 0.3)
         records[variant] = []
         for row, both in enumerate(pair):
             own = both[:1] if variant in ON_X and row % 2 == 0 else both
-            if study.random.random() < missing and variant not in ON_X:
-                dosages[row], cell = np.nan, "./.:."
-            else:
-                dosages[row] = 2 * own.mean()
-                cell = "/".join(f"{it:.0f}" for it in own) + f":{own.sum():g}"
-            records[variant].append(cell)
+            dosages[row] = 2 * own.mean()
+            records[variant].append("/".join(f"{it:.0f}" for it in own) + f":{own.sum():g}")
     study.write(own_genotypes="a")
     write_records(tmp_path / "in.vcf.gz", study.ids(), records, FIELDS)
     sexes = [f"{person} {1 + row % 2}\n" for row, person in enumerate(study.ids())]
@@ -45,50 +39,34 @@ def study_of(tmp_path, commands, errors, missing=0, frequency=0.3):
     return study
 
 
-@known_issue("the file looks diploid")
-def test_males_whose_calls_were_all_overwritten_are_not_halved(start, tmp_path):
-    commands = ["bcftools +setGT in.vcf.gz -Ob -o site.bcf -- -t a -n c:0/0"]
-    study_of(tmp_path, commands, errors=[0, 0.125, 0.25]).start_and_check(start)
-
-
-@known_issue("a DS above 1.1 is taken to show a female")
+@known_issue("a DS above 1.1 is taken to show a female, unless the header names plink2")
 def test_males_without_calls_are_not_halved_under_another_threshold(start, tmp_path):
     commands = [
         "plink2 --threads 1 --memory 700 --pfile in --hard-call-threshold 0.4 --make-pgen --out in",
         f"{EXPORT} vcf vcf-dosage=DS-force",
-        "bcftools annotate -x FORMAT/GT -Ob -o site.bcf out.vcf",
+        "grep -v '^##source' out.vcf | bcftools annotate -x FORMAT/GT -Ob -o site.bcf",
     ]
     study_of(tmp_path, commands, errors=[0, 0.375]).start_and_check(start)
 
 
-@known_issue("in a merged file, an HDS without a call or a DS may be sound", strict=False)
-def test_missing_people_in_a_merged_bcf_from_plink2_stay_missing(start, tmp_path):
-    commands = [
-        f"{EXPORT} bcf vcf-dosage=HDS-force",
-        "bcftools query -l out.bcf | head -150 >some",
-        "bcftools view -S some -Ob -o 1.bcf out.bcf && bcftools index 1.bcf",
-        "bcftools view -S ^some -Ob -o 2.bcf out.bcf && bcftools index 2.bcf",
-        "bcftools merge -Ob -o site.bcf 1.bcf 2.bcf",
-    ]
-    # A stray HDS above 1 would stop the import, so the variants are rare.
-    study = study_of(tmp_path, commands, errors=[0, 0, 0.125], missing=0.03, frequency=0.02)
-    study.start_and_check(start)
-
-
-@known_issue("only a haploid call beside a GP shows that their order is reversed")
+@known_issue("without the header, only a haploid call beside a GP shows their order")
 def test_reversed_probabilities_of_uncalled_males_are_not_used(start, tmp_path):
-    commands = [f"{EXPORT} bcf vcf-dosage=GP", "mv out.bcf site.bcf"]
+    commands = [
+        f"{EXPORT} bcf vcf-dosage=GP",
+        "bcftools view -h out.bcf | grep -v '^##source' >header",
+        "bcftools reheader -h header -o site.bcf out.bcf",
+    ]
     study_of(tmp_path, commands, errors=[0, 0, 0.25]).start_and_check(start)
 
 
-@known_issue("only people who carry ten variants show a second scale")
+@known_issue("a batch of under 5% of the people shows no second scale")
 def test_batches_on_two_scales_of_mt_are_not_used(start, tmp_path):
     on_mt = snps(40, "MT", 100)
     study, records = Study(tmp_path, snps(10) + on_mt, sites=4), {}
     for variant, dosages in study.dosages.items():
         scale = np.ones(300)
         if variant in on_mt:
-            dosages[:], scale[:150] = 2 * (study.random.random(1200) < 0.1), 0.5
+            dosages[:], scale[:12] = 2 * (study.random.random(1200) < 0.1), 0.5
         records[variant] = [f"{it:g}" for it in scale * dosages[:300]]
     study.write(own_genotypes="a")
     write_records(study.file("genotypes.vcf.gz"), study.ids(), records, {"DS": FIELDS["DS"]})
@@ -118,16 +96,10 @@ def test_women_whom_plink2_wrote_keep_a_short_x_without_calls(start, tmp_path):
     study.check(start(study.data))
 
 
-@pytest.mark.parametrize(
-    "haploid, cells",
-    [
-        (ON_X[:4], {"0:0": 0, "1:1": 2, "./.:0.25": 0.5}),
-        (snps(20, "MT", 100), {"0:0": 0, "1:1": 2, "./.:0.25": 0.5, "./.:0.9375": 0.9375}),
-    ],
-    ids=["short X", "heterozygous calls removed"],
-)
 @known_issue("nothing in the file shows the scale of those values")
-def test_a_haploid_ds_beside_a_double_dot_keeps_its_scale(start, tmp_path, haploid, cells):
+def test_a_haploid_ds_beside_a_double_dot_keeps_its_scale(start, tmp_path):
+    haploid = snps(20, "MT", 100)
+    cells = {"0:0": 0, "1:1": 2, "./.:0.25": 0.5, "./.:0.9375": 0.9375}
     study, records = Study(tmp_path, snps(10) + haploid, sites=4), {}
     for variant, dosages in study.dosages.items():
         records[variant] = [f"{call(it)}:{it:g}" for it in dosages[:300]]
