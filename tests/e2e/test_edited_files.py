@@ -26,8 +26,12 @@ def cluster(tmp_path_factory):
     with Cluster(folder / "data", folder / "state", NO_ADMISSION, workers=1) as cluster:
         cluster.folder = cluster.data / "sites/site01"
         cluster.state_dir = Path(cluster.node(name=GATEWAY)["state_dir"])
-        table = read_phenotypes(cluster.folder).dropna()
-        cluster.complete_people = iter(table["IID"])
+        # An id that was listed without a line break is in doubt once another entry begins with it.
+        # None of the longest ids begins with another, whatever the order of the tests.
+        table = read_phenotypes(cluster.folder)
+        table = table[table["IID"].str.len() == table["IID"].str.len().max()]
+        cluster.complete_people = iter(table.dropna()["IID"])
+        cluster.unanalysed_person = table["IID"][table["disease"].isna()].iloc[0]
         yield cluster
 
 
@@ -192,10 +196,9 @@ def test_a_batch_in_flight_uploads_nothing_more(cluster, is_readable):
 
 
 def test_a_withdrawal_does_not_stop_a_scan_that_leaves_the_person_out(cluster):
-    table, undisturbed = read_phenotypes(cluster.folder), cluster.scan(*LONG).read_text()
+    undisturbed = cluster.scan(*LONG).read_text()
     with half_done(cluster) as scan:
-        left_out = table["IID"][table["disease"].isna()].iloc[0]
-        (cluster.folder / "withdrawn.txt").write_text(left_out)
+        (cluster.folder / "withdrawn.txt").write_text(cluster.unanalysed_person)
     cluster.wait(scan)
     assert cluster.results(scan).read_text() == undisturbed
 

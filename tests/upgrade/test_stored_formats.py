@@ -6,6 +6,8 @@ import json
 import shutil
 import sqlite3
 from contextlib import closing
+from datetime import date
+from pathlib import Path
 
 import pandas as pd
 import pytest
@@ -110,6 +112,18 @@ def test_the_releases_own_exports_verify(cluster, release, scans):
 
 @pytest.mark.parametrize("release", [RELEASES / "0.2.0"], ids=["0.2.0"], indirect=True)
 class TestSecondRelease:
+    # The fixture was made on 6 January 2027, and its queued scan's request lasts for 30 days.
+    LAST_DAY = date(2027, 2, 1)
+
+    @pytest.fixture(autouse=True)
+    def clock_before_the_expiry(self, monkeypatch):
+        if (days := (date.today() - self.LAST_DAY).days) > 0:
+            (library,) = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+            monkeypatch.setenv("LD_PRELOAD", str(library))
+            monkeypatch.setenv("FAKETIME", f"-{days}d")
+            monkeypatch.setenv("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+            monkeypatch.setenv("NO_FAKE_STAT", "1")
+
     @pytest.mark.parametrize("kind", ["tsv", "ssf", "parquet"])
     def test_its_exports_verify_without_the_consortium(self, cluster, release, kind):
         export = release / "standalone" / f"logistic.{kind}"
