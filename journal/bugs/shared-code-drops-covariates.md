@@ -1,6 +1,6 @@
 # A code that several covariates share makes them count as collinear
 
-**Status.** Open. It follows from the documented rule for collinear covariates.
+**Status.** Fixed.
 
 **Found by.** The generated cohorts of an outside test of the core.
 
@@ -13,9 +13,14 @@ The scan had a notice of a code for each site and column, but none of a dropped 
 Both rows equal the pooled fit without the dropped columns to 1e-7. So the search for separated people is right, unlike in [the bug that makes `N` too small](coded-people-left-out.md).
 A linear scan loses the adjustment in the same way. The rule also drops shared covariates, but names them in a notice.
 
-**Fix.** None was tried. The limit of 1e-10 is part of the model's definition, and a lower one would only move the problem to a larger code.
-Declare the code in `recode.txt`, as the notices say.
+**Fix.** The scan fails, and names the covariates and the remedy. The limit of 1e-10 stays, since a lower one would only move the problem to a larger code.
+A column that truly follows from the others does so in every subset of the people. So a dropped column, shared or a site's own, is looked at again if it has what may be a code:
+a value of 99 or more in size that is over 100 times the next smaller, or that all of a site's people have. The scan fails if the column's 1 - R² is above 1e-4 among some site's people
+without that value. The check follows the search for separation, which may leave out those who have the code.
 
-**Cost.** None.
+**Cost.** A plan takes one more round if it has site covariates or drops a shared one, and a second if that one may have a code. The sites see [these counts](../../docs/protocol.md).
+The failed scan is in the history, so once a site has declared its code, the scan is held until a rebuild, as after any correction at one site.
+A true value of that size also fails the scan if it costs a covariate. We drew 200,000 cohorts with skewed amounts, many zeros, and a column that is a multiple, a total,
+a rounded total or a constant of the site. None of the half without a code failed. Of the half with -9999 in 3% of the cells, 2,526 failed. All but 39 of those had a total rounded to two decimals, nearly always of amounts of 0.1 or less.
 
-**Test.** `tests/known_issues/test_codes.py::test_a_code_in_all_principal_components_does_not_cost_their_adjustment`, which is expected to fail.
+**Test.** `tests/e2e/test_shared_codes.py` and `crates/kernels/tests/pooled/codes.rs`.

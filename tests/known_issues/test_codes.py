@@ -66,23 +66,3 @@ def test_a_covariate_that_goes_with_a_coded_one_is_not_left_to_two_sites(start, 
     status = cluster.outcome(scan)
     require("is not shared" not in (status["reason"] or ""), status["reason"])
     assert (status["state"], status["people"]) == ("complete", (~series & ~treated).sum())
-
-
-@known_issue("columns that share a large code count as collinear")
-def test_a_code_in_all_principal_components_does_not_cost_their_adjustment(start, tmp_path):
-    site, random = np.repeat(range(3), 200), np.random.default_rng(7)
-    components = np.round(random.normal(0, 0.01, (2, 600)), 5)
-    trait = np.round(random.normal(size=600) + 100 * components[1], 4)
-    components[:, :200:20] = -9999
-    table = pd.DataFrame({"y": trait, "PC1": components[0], "PC2": components[1]})
-    dosages = random.binomial(2, 0.3, (1, 600))
-    cluster = start(write_sites(tmp_path / "data", site, table, dosages))
-    scan = cluster.submit(*Model("y", [], site_covar=["PC1", "PC2"]).arguments())
-    if cluster.outcome(scan)["state"] == "failed":
-        return
-    (row,) = published(cluster, scan)
-    # The difference of the components has no code, so this fit loses no digits.
-    columns = [1, components[0], components[1] - components[0]]
-    design = np.array([*dosages, *((site == s) * c for s in range(3) for c in columns)], float)
-    beta = np.linalg.lstsq(design.T, trait, rcond=None)[0][0]
-    require(abs(float(row["BETA"]) - beta) < 1e-6, "the first site was not adjusted for PC2")

@@ -38,6 +38,8 @@ pub(crate) struct OwnColumns {
     /// The largest raw value of each numeric covariate, in the unit of its column. The column's
     /// rounding error is in proportion to it.
     raw_sizes: Vec<f64>,
+    /// The places of the numeric site covariates that were dropped, in ascending order.
+    pub(super) dropped: Vec<usize>,
     samples: usize,
 }
 
@@ -67,9 +69,9 @@ impl OwnColumns {
             }
         }
         own.drop_aliased_levels();
-        for covariate in &columns.site_covariates {
+        for (place, covariate) in columns.site_covariates.iter().enumerate() {
             if let SiteValues::Numbers(values) = &covariate.values {
-                own.add_numeric(columns.of_analysed(values));
+                own.add_numeric(place, columns.of_analysed(values));
             }
         }
         own
@@ -99,7 +101,7 @@ impl OwnColumns {
         self.indicators = kept.start as usize;
     }
 
-    fn add_numeric(&mut self, mut values: Vec<f64>) {
+    fn add_numeric(&mut self, place: usize, mut values: Vec<f64>) {
         let spread = values.iter().map(|value| (value - values[0]).abs()).fold(0.0, f64::max);
         let raw_size = largest(&values) / spread;
         let variation = standardise(&mut values);
@@ -110,6 +112,8 @@ impl OwnColumns {
             values.iter_mut().for_each(|value| *value *= scale);
             self.numeric.push(values);
             self.raw_sizes.push(raw_size * scale);
+        } else {
+            self.dropped.push(place);
         }
     }
 
