@@ -1,6 +1,6 @@
 # A name in `exclude` that matches nothing is ignored
 
-**Status.** Open.
+**Status.** Open for a name that points to no listed variant. The other kinds are fixed.
 
 **Found by.** A review of what the fixes to input files left.
 
@@ -9,8 +9,14 @@ The same holds for a mistyped name, and for a place on another build.
 
 **Cause.** The import stops only if [no name at all](quoted-exclude-list.md) is of a kind that the list can have.
 
-**Fix.** None yet. A site may exclude variants that the consortium does not list, so a name that matches nothing is usual in a sound file.
+**Fix.** The import stops, and gives the name to write, if a name points to a listed variant at whose position nothing is excluded. It does so in two ways. It can be the ID of that variant's record
+in the site's own files. Or it has a line to itself, and gives the position alone, or with the variant's alleles in another spelling, such as `1_5_A_C`. A name of the same form as the list's IDs
+does not count as a position, since IDs often keep the positions of an earlier build.
 
-**Cost.** None so far.
+No fix is possible for a mistyped name or a place on another build. A site may exclude variants that the consortium does not list, so the same file is sound at a site that means such a variant.
+A site that imputes has its names compared with the list, but not with its array's IDs.
 
-**Test.** `tests/known_issues/test_site_lists.py::test_a_variant_that_is_excluded_by_an_unmatched_name_is_not_used`, which is expected to fail.
+**Cost.** A `CHROM:POS` that means an unlisted variant at a listed one's position stops the import until it has its alleles or is removed.
+
+**Test.** `test_a_name_that_means_a_listed_variant_in_vain_stops_the_import` in `tests/e2e/test_variant_names.py`, and the unit tests in `crates/genotypes/src/import/exclusions.rs`.
+`tests/known_issues/test_site_lists.py::test_a_variant_that_is_excluded_by_an_unmatched_name_is_not_used` has a mistyped position, and is expected to fail.

@@ -1,5 +1,8 @@
 """A file that names variants has its effect however it is written, or is refused."""
 
+import gzip
+import subprocess
+
 import pytest
 from known_issues.study import MODEL, Study, snps, variant_id
 from oracle import read_results
@@ -40,3 +43,21 @@ def test_an_id_with_an_apostrophe_is_extracted(tmp_path):
     with Cluster(study.data, tmp_path / "state", NO_ADMISSION) as cluster:
         chosen = cluster.scan(*MODEL.arguments(), "--extract", tmp_path / "wanted")
         assert len(read_results(chosen)) == 2
+
+
+@pytest.mark.parametrize("name", ["1:1001000", "chr1_1001000_C_T", "rs2"])
+def test_a_name_that_means_a_listed_variant_in_vain_stops_the_import(tmp_path, name):
+    """Only the site's own file calls the second variant rs2."""
+    study, (first, second) = Study(tmp_path, sites=4), map(variant_id, snps(2))
+    study.write()
+    genotypes = study.file("genotypes.vcf.gz")
+    text = gzip.decompress(genotypes.read_bytes()).replace(second.encode(), b"rs2")
+    genotypes.write_bytes(subprocess.check_output(["bgzip"], input=text))
+    study.file("exclude.txt").write_text(f"{first}\n{name}\n")
+    with pytest.raises(Failed) as failure, Cluster(study.data, tmp_path / "state", NO_ADMISSION):
+        pass
+    assert f"{name}, which seems to mean the listed variant {second}" in failure.value.stderr
+    study.file("exclude.txt").write_text(f"{first}\n{name}\n{second}\nrs3\n1:5\n")
+    with Cluster(study.data, tmp_path / "corrected", NO_ADMISSION) as cluster:
+        rows = read_results(cluster.scan(*MODEL.arguments()))
+    assert [int(row["N_CALLED"]) for row in rows[:3]] == [900, 900, 1200]

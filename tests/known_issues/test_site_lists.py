@@ -23,9 +23,10 @@ def test_a_code_among_true_values_does_not_fill_a_missing_value(start, tmp_path)
 
 @known_issue("a name that matches nothing may be that of a variant which is not listed")
 def test_a_variant_that_is_excluded_by_an_unmatched_name_is_not_used(start, tmp_path):
+    """The second name has a mistyped position."""
     study, (first, second) = Study(tmp_path, sites=4), snps(2)
     study.write()
-    study.file("exclude.txt").write_text(f"{variant_id(first)}\n1:{second.position}\n")
+    study.file("exclude.txt").write_text(f"{variant_id(first)}\n1:{second.position + 1}:C:T\n")
     for variant in (first, second):
         study.dosages[variant][study.at("a")] = np.nan
     study.start_and_check(start)

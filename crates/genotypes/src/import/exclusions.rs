@@ -1,6 +1,7 @@
 //! The variants that a site's operator has chosen not to import.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::Path;
 
 use cofit_core::names_by_line;
@@ -15,6 +16,8 @@ pub struct Exclusions {
     ids: BTreeSet<String>,
     /// The forms of the names that are meant to be variants: see [`form_of`].
     forms: BTreeSet<String>,
+    /// The names that have a line to themselves, and so cannot be a table's other columns.
+    lone: BTreeSet<String>,
     /// The variants that were named by place, trimmed.
     places: BTreeSet<(ChromosomeKey, u32, [String; 2])>,
 }
@@ -26,6 +29,7 @@ impl Exclusions {
         whole_x: false,
         ids: BTreeSet::new(),
         forms: BTreeSet::new(),
+        lone: BTreeSet::new(),
         places: BTreeSet::new(),
     };
 
@@ -61,6 +65,8 @@ impl Exclusions {
         let entries = rows.filter(|line| !line[0].starts_with('#')).flatten();
         let entries = entries.filter(|name| name.contains(char::is_numeric) && **name != "V1");
         exclusions.forms = entries.map(|name| form_of(name).collect()).collect();
+        let lone = lines.iter().filter(|line| line.len() == 1);
+        exclusions.lone = lone.map(|line| line[0].into()).collect();
         for name in lines.concat() {
             if let [chromosome, position, reference, alternate] =
                 name.split(':').collect::<Vec<_>>()[..]
@@ -79,7 +85,8 @@ impl Exclusions {
     /// # Errors
     ///
     /// Fails if none is a place or looks like any of the list's IDs. It is no error that they are
-    /// merely not listed, since a site may have more variants than the consortium.
+    /// merely not listed, since a site may have more variants than the consortium. It also fails
+    /// if a name such as `1:5` or `1_5_A_C` points to a listed variant without excluding it.
     pub fn check_names(&self, file: &Path, list: &VariantList) -> Result<(), InputError> {
         let is_alike = |variant: Variant| {
             variant.id != "."
@@ -87,11 +94,55 @@ impl Exclusions {
                     || self.forms.iter().any(|form| form.chars().eq(form_of(variant.id))))
         };
         if self.forms.is_empty() || !self.places.is_empty() || list.iter().any(is_alike) {
-            return Ok(());
+            return self.check_near_misses(file, list);
         }
         let problem = "names no variant as the variant list does, and so would exclude none; \
                        write one on each line, by the list's ID or as CHROM:POS:REF:ALT";
         Err(InputError::new(file, problem))
+    }
+
+    /// Fails if a name gives a listed variant's position, alone or with its alleles, in vain.
+    fn check_near_misses(&self, file: &Path, list: &VariantList) -> Result<(), InputError> {
+        let chromosomes = list.chromosomes_by_key();
+        let meant = |name: &str| {
+            let parts = Vec::from_iter(name.split([':', '_', '-', '/']));
+            let (chromosome, position) = (parts[0], parts.get(1)?.parse().ok()?);
+            let variants = chromosomes.get(&chromosome_key(chromosome))?;
+            let is_meant = |listed: &Variant| match parts[2..] {
+                [] => true,
+                [_] => false,
+                [reference, alternate, ..] => {
+                    place_of(Variant { reference, alternate, ..*listed }) == place_of(*listed)
+                }
+            };
+            let mut here = list.at_position(variants, position).map(|index| list.get(index));
+            here.find(is_meant).filter(|_| !self.has_any_at(list, variants, position))
+        };
+        let mut misses = Vec::from_iter(self.lone.iter().filter_map(|it| Some((it, meant(it)?))));
+        // A name of the list's own form is an ID, whose position can be that of another build.
+        let forms = misses.iter().map(|(name, _)| String::from_iter(form_of(name)));
+        let mut forms = BTreeSet::from_iter(forms);
+        forms.retain(|form| !list.iter().any(|listed| form.chars().eq(form_of(listed.id))));
+        misses.retain(|(name, _)| forms.contains(&String::from_iter(form_of(name))));
+        let Some(&(name, variant)) = misses.first() else { return Ok(()) };
+        Err(InputError::new(file, format!("has {}", in_vain(name, variant, misses.len()))))
+    }
+
+    /// Returns whether a listed variant at a `position` of a `chromosome` is excluded. A name that
+    /// points there may then mean that one.
+    pub(super) fn has_any_at(
+        &self,
+        list: &VariantList,
+        chromosome: &Range<u32>,
+        position: u32,
+    ) -> bool {
+        list.at_position(chromosome, position).any(|index| self.contains(list.get(index)))
+    }
+
+    /// Returns whether the file has `id`, which is a record's in the site's own files. A bare number
+    /// or word could be a table's other column or its header.
+    pub(super) fn has_own_id(&self, id: &str) -> bool {
+        self.ids.contains(id) && id.contains(char::is_numeric) && id.parse::<u64>().is_err()
     }
 
     /// Returns whether a variant of the list is excluded.
@@ -105,6 +156,17 @@ impl Exclusions {
     pub(super) fn is_empty(&self) -> bool {
         !self.palindromic && self.ids.is_empty()
     }
+}
+
+/// Describes a `name` that seems to mean `variant` but does not exclude it, as one of `count` such.
+pub(super) fn in_vain(name: &str, variant: Variant, count: usize) -> String {
+    let Variant { chromosome, position, reference, alternate, .. } = variant;
+    let others = if count > 1 { format!(" (and {} more)", count - 1) } else { String::new() };
+    format!(
+        "the name {name}{others}, which seems to mean the listed variant \
+         {chromosome}:{position}:{reference}:{alternate} but would not exclude it; write each name \
+         by the list's ID or as CHROM:POS:REF:ALT, or remove it if it means another variant"
+    )
 }
 
 /// Returns whether a first line is a usual header: it has a word such as `SNP`, or only column
@@ -184,5 +246,28 @@ mod tests {
         for text in ["1:5", "1 5", "1_5_A_C", "X\nAX-1", "r\0s\x001\0"] {
             assert!(!is_accepted(text), "{text:?}");
         }
+    }
+
+    #[test]
+    fn a_name_that_points_to_a_listed_variant_in_vain_is_refused() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("file");
+        let is_accepted = |ids: [&str; 3], text: &str| {
+            let [a, b, c] = ids;
+            std::fs::write(&path, format!("1 5 {a} A C\n1 6 {b} A C\n1 6 {c} A T\n")).unwrap();
+            let list = VariantList::read_tsv(&path).unwrap();
+            std::fs::write(&path, format!("{b}\n{text}\n")).unwrap();
+            Exclusions::read(Some(&path), false).unwrap().check_names(&path, &list).is_ok()
+        };
+        let ids = ["rs1", "rs2", "rs3"];
+        for text in ["1:5", "chr1:5", "1_5_A_C", "1-5-C-A", "chr1_5_A_C_b38", "1:5_A/C"] {
+            assert!(!is_accepted(ids, text), "{text:?}");
+        }
+        let others = ["1:7", "2:5", "1:5:A:T", "1_5_A_G", "1:5:A:<DEL>", "1:5::", "1:5:SV", "rs5"];
+        for text in others.into_iter().chain(["1:6", "1:5\nrs1", "rs9 1:5", "# 1:5", "#1:5"]) {
+            assert!(is_accepted(ids, text), "{text:?}");
+        }
+        // These IDs have the positions of another build.
+        assert!(is_accepted(["1:105", "1:106", "1:106b"], "1:5"));
     }
 }

@@ -16,7 +16,7 @@ use crate::formats::Locator;
 use crate::overlap::alleles_clash;
 use crate::{
     AlleleKind, AlleleMatch, AlleleMismatch, AlleleOrder, ChromosomeKey, Counterpart, GenotypeFile,
-    GenotypeFormat, InputError, Orientation, OrientationVotes, VariantList, chromosome_key,
+    GenotypeFormat, Import, InputError, Orientation, OrientationVotes, VariantList, chromosome_key,
 };
 
 /// The number of a `.bed`'s SNPs that must go against the list's order before the file is taken to
@@ -73,6 +73,8 @@ pub(super) struct FileMatches {
     pub clashes: BTreeSet<u32>,
     /// The listed indels that the file seems to have further to the right.
     pub shifted: BTreeSet<u32>,
+    /// The listed variants that are not excluded, although the exclusions have their record's own ID.
+    pub named_in_vain: BTreeMap<u32, String>,
 }
 
 /// The records that know only one of their alleles, by chromosome, position and that allele. Each
@@ -84,12 +86,12 @@ type Monomorphic = BTreeMap<(u32, u32, u32, String), Vec<(Locator, bool)>>;
 /// REF, if another of the same people and format may have the major allele first.
 pub(super) fn match_files(
     files: &[GenotypeFile],
-    list: &VariantList,
+    import: &Import,
     matcher: &ListMatcher,
 ) -> Result<Vec<FileMatches>, InputError> {
     let numbered = || files.par_iter().zip(0..files.len() as u32);
     let first: Vec<_> =
-        numbered().map(|file| match_file(file, None, false, list, matcher)).collect();
+        numbered().map(|file| match_file(file, None, false, import, matcher)).collect();
     let first = first.into_iter().collect::<Result<Vec<_>, _>>()?;
     let voted = files.iter().zip(&first).filter(|(_, found)| found.votes.total() >= MIN_VOTES);
     let orders: Vec<_> = voted.map(|(file, found)| (file.format, found.order)).collect();
@@ -106,7 +108,7 @@ pub(super) fn match_files(
         let is_believed = found.order != AlleleOrder::Mixed && !found.is_order_in_doubt;
         let takes_order = order.is_some() && found.lacks_an_order();
         if found.has_indels && (takes_order || (is_suspect && is_believed)) {
-            match_file(file, order, is_suspect, list, matcher)
+            match_file(file, order, is_suspect, import, matcher)
         } else {
             Ok(found)
         }
@@ -143,7 +145,7 @@ fn match_file(
     (genotypes, file): (&GenotypeFile, u32),
     elsewhere: Option<AlleleOrder>,
     is_suspect: bool,
-    list: &VariantList,
+    &Import { list, exclusions, .. }: &Import,
     matcher: &ListMatcher,
 ) -> Result<FileMatches, InputError> {
     let (mut matches, mut candidates) = (FileMatches::default(), Vec::new());
@@ -183,6 +185,12 @@ fn match_file(
         let others = listed().map(|(index, _)| index).filter(|&index| Some(index) != found.any());
         matches.crowded.extend(others);
         matches.votes.add(&found);
+        if exclusions.has_own_id(variant.id)
+            && let Some(index) = found.any()
+            && !exclusions.has_any_at(list, chromosome, list.position(index))
+        {
+            matches.named_in_vain.extend(found.all().map(|index| (index, variant.id.into())));
+        }
         third_alleles.add(variant, at, !found.is_empty());
         match found.any() {
             Some(example) => candidates.push((found, at, example)),

@@ -9,6 +9,7 @@ use cofit_core::{Digest, SiteWarning};
 use rayon::prelude::*;
 
 use super::batch_strands::{files_on_different_strands, is_palindromic};
+use super::exclusions::in_vain;
 use super::halved_males::are_males_halved;
 use super::matching::{FileMatches, SourceRecord, match_files, withdraw_monomorphic};
 use super::neighbours::{DistantAlleles, distant_alleles};
@@ -56,7 +57,17 @@ impl SiteFiles {
         files.par_iter_mut().try_for_each(|file| file.prepare_to_seek(store))?;
 
         let matcher = ListMatcher::new(list);
-        let mut matches = match_files(&files, list, &matcher)?;
+        let mut matches = match_files(&files, import, &matcher)?;
+        for (file, matches) in files.iter().zip(&matches) {
+            let named = |it: &SourceRecord| matches.named_in_vain.get_key_value(&it.variant);
+            let named = Vec::from_iter(matches.sources.iter().filter_map(named));
+            if let Some(&(&variant, id)) = named.first() {
+                let name = in_vain(id, list.get(variant), named.len());
+                let problem =
+                    format!("has an ID that the variant list lacks: `exclude` has {name}");
+                return Err(InputError::new(&file.paths[0], problem));
+            }
+        }
         let (mut warnings, mut report) = (ImportWarnings::new(list), ImportReport::default());
         coverage::leave_out_chance_matches(list, &files, &samples, &mut matches, &mut warnings)?;
         for (file, matches) in files.iter().zip(&mut matches) {
