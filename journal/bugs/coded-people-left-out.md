@@ -19,8 +19,7 @@ a covariate also does so with it, and the next fit looks for anybody else. A cod
 **What remains.** Each of the two cohorts that still lost people, of about 11,000, had a site with one case and codes of eight or nine digits.
 In one, the site's own search took a near separation for a real one. The code was over 1e11 times the others' spread, and moves below 1e-12 of the largest count as none.
 In the other, the direction without the codes had an error of 1.4e-8, where 1e-8 is allowed, so the site used the one with them. No fix for either was tried.
-A shared covariate that one whole site has coded can also be dropped as collinear, with the usual notice. People whom only it separates then stay in `N`.
-So can [covariates that share a code](shared-code-drops-covariates.md), and a site covariate is dropped without a notice.
+A code that makes a covariate count as collinear [now fails the scan](shared-code-drops-covariates.md).
 The failures that we traced come after the search has proved a maximum, when the fit cannot be confirmed. Declare the code in `recode.txt`.
 
 **Cost.** A fit that does not prove itself takes one more round, which reveals how many sites have extreme values in each shared covariate. If any has, it takes

@@ -1,8 +1,8 @@
-"""A code for missing values that several covariates share does not cost their adjustment."""
+"""An undeclared code for missing values costs no covariate, and fills no other file's gap."""
 
 import numpy as np
 import pytest
-from known_issues.study import Study
+from known_issues.study import MODEL, Study
 from oracle import Model, read_results
 
 from .cluster import NO_ADMISSION, Cluster
@@ -30,3 +30,18 @@ def test_a_code_in_all_principal_components_does_not_cost_their_adjustment(tmp_p
     with Cluster(study.data, tmp_path / "declared", NO_ADMISSION) as cluster:
         for model in models:
             assert not study.first_wrong(read_results(cluster.scan(*model.arguments())), model)
+
+
+def test_a_frequent_code_among_true_values_does_not_fill_a_missing_value(tmp_path):
+    study = Study(tmp_path, sites=3)
+    study.table["age"] = study.random.integers(60, 110, 900).astype(float)
+    study.table.loc[20:29, "age"] = range(61, 110, 5)
+    second = study.table[study.at("a")][["IID", "age"]].copy()
+    # The second file knows the ages of ten of these people, and has 99 for the others.
+    second.loc[:19, "age"] = 99
+    study.table.loc[:29, "age"] = np.nan
+    study.write()
+    second.to_csv(study.file("covariates.tsv"), sep="\t", index=False)
+    study.table.loc[20:29, "age"] = second.age
+    with Cluster(study.data, tmp_path / "state", NO_ADMISSION) as cluster:
+        assert not study.first_wrong(read_results(cluster.scan(*MODEL.arguments())))

@@ -12,12 +12,12 @@ def test_a_code_among_true_values_does_not_fill_a_missing_value(start, tmp_path)
     study = Study(tmp_path, sites=3)
     study.table["age"] = study.random.integers(60, 110, 900).astype(float)
     second = study.table[study.at("a")][["IID", "age"]].copy()
-    # The second file knows the ages of ten of these people, and has 99 for the others.
-    second.loc[:19, "age"] = 99
+    # The second file knows the ages of these people but three, for whom it has 99.
+    second.loc[:2, "age"] = 99
     study.table.loc[:29, "age"] = np.nan
     study.write()
     second.to_csv(study.file("covariates.tsv"), sep="\t", index=False)
-    study.table.loc[20:29, "age"] = second.age
+    study.table.loc[3:29, "age"] = second.age
     study.start_and_check(start)
 
 

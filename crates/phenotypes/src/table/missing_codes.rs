@@ -95,6 +95,16 @@ pub(super) fn is_far_from_others(code: f64, values: &[f64]) -> bool {
         && Others::of(&others, &[]).are_far_from(code)
 }
 
+/// Returns whether `code` is a spike among `some` values, and as much more frequent there than in `rest`.
+/// Some value must lie beyond it, since true values pile up at the end of a scale that was capped.
+pub(super) fn is_spike_only_in(code: f64, some: &[f64], rest: &[f64]) -> bool {
+    let (here, there) = (count(some, code), count(rest, code));
+    let is_beyond = |&value: &f64| value / code > 1.0 && !is_common_code(value);
+    here * rest.len() >= MIN_SPIKE_RATIO * there * some.len()
+        && some.iter().chain(rest).any(is_beyond)
+        && Others::of(some, &OTHER_CODES).have_spike(code, here)
+}
+
 fn count(values: &[f64], wanted: f64) -> usize {
     values.iter().filter(|&&value| value == wanted).count()
 }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use super::missing_codes::{is_common_code, is_far_from_others};
+use super::missing_codes::{is_common_code, is_far_from_others, is_spike_only_in};
 use super::{PhenotypeTable, TableError, TableErrorKind};
 
 /// The fewest people with a value in both files, from whom the column's true values are known.
@@ -116,6 +116,13 @@ fn codes_among(unmatched: &[f64], shared: &[f64]) -> Vec<f64> {
     if chance < MAX_CHANCE && unmatched.iter().all(is_code) {
         return codes;
     }
+    // A code among the true values shows only by its frequency. Small ones are often a scale's or a batch's.
+    let mut spikes = codes.clone();
+    spikes.retain(|&code| {
+        is_common_code(code)
+            && code.abs() >= MIN_UNUSUAL_CODE
+            && is_spike_only_in(code, unmatched, shared)
+    });
     codes.retain(|code| !shared.contains(code));
     let mut others = [shared, unmatched].concat();
     // Codes for "refused" and "not asked" lie beside that for "unknown", and must not hide it.
@@ -130,7 +137,7 @@ fn codes_among(unmatched: &[f64], shared: &[f64]) -> Vec<f64> {
     codes.retain(
         |&code| if is_text { is_common_code(code) } else { is_far_from_others(code, &others) },
     );
-    codes
+    [codes, spikes].concat()
 }
 
 #[cfg(test)]
@@ -211,6 +218,23 @@ mod tests {
             (sign, &[["NA", "-1"]; 3], "", "-1 -1 -1"),
         ] {
             assert_eq!(read(usual, pairs, recode), (expected.into(), String::new()));
+        }
+    }
+
+    #[test]
+    fn a_frequent_code_among_the_true_values_does_not_fill_a_missing_value() {
+        let old = |person: i32| (60 + person % 50).to_string();
+        let pairs = [&[["NA", "99"]; 10][..], &[["NA", "71"], ["NA", "100"]]].concat();
+        let (labels, notices) = read(old, &pairs, "");
+        assert_eq!(labels, "NA ".repeat(10) + "71 100");
+        assert!(notices.contains("in two files"), "{notices}");
+        assert_eq!(read(old, &pairs, "x 99=99").0, "99 ".repeat(10) + "71 100");
+
+        // Ages that end at 99 pile up there, and a plate is no larger than the next.
+        let capped = |person: i32| (60 + person % 50).min(99).to_string();
+        let plates = [["NA", "99"], ["NA", "103"]].repeat(20);
+        for (usual, pairs) in [(capped as fn(i32) -> String, &pairs), (old, &plates)] {
+            assert!(!read(usual, pairs, "").0.contains("NA"));
         }
     }
 }
