@@ -1,6 +1,6 @@
 # A file that lacks some `REFUSED` rows verifies against the ledger
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the fixes for failing and full disks.
 
@@ -9,8 +9,9 @@ Every published row is still checked and counted.
 
 **Cause.** Only the check against a sidecar counts `REFUSED` rows, and a download has none.
 
-**Fix.** None yet, and none was tried. A sound file from before a resume has other `REFUSED` rows than the ledger has now, so a plain count could reject it.
+**Fix.** Only an incomplete scan exports `REFUSED` rows, and then for every variant without a result. So a file that has one must have a row for each of the scan's variants,
+whatever a resume has published since. Otherwise it needs `--filtered`.
 
-**Cost.** None so far.
+**Cost.** None. The scans of 0.1.0 are exempt. A file that was cut before its first `REFUSED` row still passes if it equals an export from while the scan ran.
 
-**Test.** `tests/known_issues/test_serving.py::test_a_file_that_is_cut_among_its_refused_rows_does_not_verify`.
+**Test.** `test_a_file_that_is_cut_among_its_refused_rows_does_not_verify` in `tests/e2e/test_verifying.py`.

@@ -263,3 +263,22 @@ def test_a_new_analyst_exports_only_what_verifies_with_the_earlier_charter(tmp_p
             draft.replace(copy)
         until(lambda: cofit(*export, check=False).returncode == 0, "the sites to accept ben")
         cofit("verify", out, "--charter", earlier)
+
+
+def test_a_file_that_is_cut_among_its_refused_rows_does_not_verify(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=1500, variants=200)
+    exported, whole, cut = (tmp_path / f"{name}.tsv" for name in ("exported", "whole", "cut"))
+    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+        cluster.wait(cluster.submit(*HEIGHT))
+        cluster.kill("site02-gateway")
+        scan = cluster.submit(*HEIGHT, "--site-timeout", "1")
+        assert cluster.outcome(scan)["state"] == "incomplete"
+        cluster.run("scan", "results", scan, "--out", exported, check=False)
+        lines = exported.read_text().splitlines(keepends=True)
+        assert "REFUSED" in lines[1]
+        whole.write_text("".join(lines))
+        cut.write_text("".join(lines[:2]))
+        cluster.run("verify", whole)
+        cluster.run("verify", cut, "--filtered")
+        done = cluster.run("verify", cut, check=False)
+        assert done.returncode and f"{len(lines) - 2} of scan" in done.stderr

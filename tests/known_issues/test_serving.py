@@ -96,17 +96,3 @@ def test_a_coordinator_serves_results_after_root_has_filled_its_disk(start, undo
     fill_with_reserve(disk)
     without_reserve("local", "start", "--state", cluster.state, COORDINATOR, check=False)
     require_served(cluster, scan)
-
-
-@known_issue("only the check against a sidecar counts REFUSED rows")
-def test_a_file_that_is_cut_among_its_refused_rows_does_not_verify(start, tmp_path):
-    cluster, whole, cut = start(), tmp_path / "whole.tsv", tmp_path / "cut.tsv"
-    cluster.wait(cluster.submit(*HEIGHT))
-    cluster.kill("site02-gateway")
-    scan = cluster.submit(*HEIGHT, "--site-timeout", "1")
-    assert cluster.outcome(scan)["state"] == "incomplete"
-    cluster.run("scan", "results", scan, "--out", whole, check=False)
-    cut.write_text("".join(whole.read_text().splitlines(keepends=True)[:2]))
-    assert "REFUSED" in cut.read_text()
-    done = cluster.run("verify", cut, check=False)
-    require(done.returncode, done.stdout)

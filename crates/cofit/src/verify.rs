@@ -13,7 +13,8 @@ use cofit_core::{Outcome, Row};
 use cofit_genotypes::VariantList;
 use cofit_protocol::{CharterChain, ScanId};
 use cofit_report::{
-    Checked, Mismatch, Sidecar, compare, fits_ssf, read_provenance, read_sidecar, sidecar_path,
+    Checked, Mismatch, Results, Sidecar, VariantStatus, compare, fits_ssf, read_provenance,
+    read_sidecar, sidecar_path,
 };
 use serde_json::json;
 
@@ -167,7 +168,7 @@ async fn against_ledger(
     let mut nearest: Option<Mismatch> = None;
     let mut unreadable = None;
     // Several scans of one model can have the file's rows, and more besides.
-    let mut wider = Vec::new();
+    let (mut wider, mut cut) = (Vec::new(), None);
     for id in candidates {
         let results = match analyst.results(&id).await {
             Err(error @ cofit_client::Error::Unavailable(_)) => return Err(error.into()),
@@ -185,6 +186,12 @@ async fn against_ledger(
                     "{} has no rows, so nothing shows which scan it is from; export it again",
                     args.file.display()
                 );
+                if let lacking @ 1.. = lacking_beside_refusals(&results, &checked)
+                    && !args.filtered
+                {
+                    cut = cut.into_iter().chain([(lacking, id)]).min_by_key(|(rows, _)| *rows);
+                    continue;
+                }
                 let mixture = results.provenance.mixture().map(String::from);
                 if checked.lacking == 0 || args.filtered {
                     return print_match(&id, checked, mixture, output);
@@ -202,12 +209,26 @@ async fn against_ledger(
             return print_match(id, *checked, mixture.clone(), output);
         }
     }
-    if let Some((id, checked, _)) = wider.first() {
+    let wider = wider.into_iter().map(|(id, checked, _)| (checked.lacking, id));
+    if let Some((lacking, id)) = wider.chain(cut).min_by_key(|(rows, _)| *rows) {
         let doubt = unreadable.map_or_else(String::new, |error| format!("\n{error:#}"));
-        bail!("{}{doubt}", removed(&args.file, checked.lacking, id));
+        bail!("{}{doubt}", removed(&args.file, lacking, &id));
     }
     unreadable.map_or(Ok(()), Err)?;
     Err(nearest.context("the consortium has no scans to check this file against")?.into())
+}
+
+/// Returns how many of the scan's variants have no row in a file that has `REFUSED` rows.
+///
+/// Only an incomplete scan exports such rows, and then for every variant without a result. So the file
+/// had a row for each variant, whatever a resume has published since. Release 0.1.0's files are exempt.
+fn lacking_beside_refusals(results: &Results, checked: &Checked) -> u64 {
+    if checked.refused == 0 || results.has_earlier_exports {
+        return 0;
+    }
+    let is_asked = |&variant: &u32| results.get(variant) != VariantStatus::Unasked;
+    let asked = (0..results.list.len()).filter(is_asked).count() as u64;
+    asked.saturating_sub(checked.rows + checked.refused)
 }
 
 fn print_match(
