@@ -279,7 +279,7 @@ impl Queries<'_> {
             "SELECT count(length(hash)) FROM cofit.entries WHERE sequence > $1 AND sequence <= $2";
         let parameters: [SqlParameter; 2] =
             [(&to_sql_integer(after), Type::INT8), (&to_sql_integer(upto), Type::INT8)];
-        let bytes = ((upto - after) as usize).saturating_mul(TYPICAL_ROW_BYTES);
+        let bytes = range_bytes(after, upto);
         if count(&self.connection.row(sql, &parameters, bytes).await?, 0)? == upto - after {
             return Ok(());
         }
@@ -311,7 +311,9 @@ impl Queries<'_> {
             (&to_sql_integer(after), Type::INT8),
             (&to_sql_integer(upto), Type::INT8),
         ];
-        self.connection.rows(&sql, &parameters, bytes).await
+        // A search for events visits every row of its range, however few it returns.
+        let visited = if *selection == RecordFilter::Events { range_bytes(after, upto) } else { 0 };
+        self.connection.rows(&sql, &parameters, bytes.saturating_add(visited)).await
     }
 
     pub(super) async fn newest_lists(
@@ -365,6 +367,11 @@ impl Queries<'_> {
         let rows = self.connection.rows(sql, &[(&&NOTE_LEASES[..], Type::TEXT_ARRAY)], 0).await?;
         rows.iter().map(|row| Ok((column(row, 0)?, column(row, 1)?))).collect()
     }
+}
+
+/// Returns what the rows of a range are taken to weigh.
+fn range_bytes(after: u64, upto: u64) -> usize {
+    (upto.saturating_sub(after) as usize).saturating_mul(TYPICAL_ROW_BYTES)
 }
 
 async fn check_version(connection: &HostConnection) -> Result<()> {

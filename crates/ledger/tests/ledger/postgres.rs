@@ -133,3 +133,24 @@ async fn tls_is_used_and_checked_as_the_url_asks() {
         assert_eq!(error.is_none(), opens, "{url}: {error:?}");
     }
 }
+
+/// The table has 200,000 batches, and one pass over their kinds takes longer than a small
+/// statement may.
+#[tokio::test]
+async fn the_events_of_a_large_ledger_on_a_slow_disk_can_be_read() {
+    let (server, [ledger, _]) = fresh().await;
+    let client = server.client().await;
+    let fill = "DROP TRIGGER extend_the_chain ON cofit.entries;
+        INSERT INTO cofit.entries SELECT n, sha256(''), sha256(''), 'batch', 'a', 0, '[]', '', ''
+        FROM generate_series(1, 200000) AS n";
+    client.batch_execute(fill).await.unwrap();
+    ledger.append(None, vec![event(None, "ended")]).await.unwrap();
+    let slow_down = "ALTER TABLE cofit.entries RENAME TO stored;
+        CREATE SEQUENCE passes;
+        CREATE FUNCTION slowly(kind text) RETURNS text LANGUAGE plpgsql STABLE AS $$
+        BEGIN PERFORM pg_sleep(11) WHERE nextval('passes') = 1; RETURN kind; END $$;
+        CREATE VIEW cofit.entries AS SELECT sequence, hash, previous, name, variants, note, body,
+            CASE sequence WHEN 1 THEN slowly(kind) ELSE kind END AS kind FROM cofit.stored";
+    client.batch_execute(slow_down).await.unwrap();
+    assert_eq!(ledger.events(0, ALL).await, Ok(vec![(200_001, b"ended".to_vec())]));
+}
