@@ -1,6 +1,6 @@
-# A revoked analyst can export rows while the ledger is damaged
+# A revoked analyst could export rows while the ledger was damaged
 
-**Status.** Open.
+**Status.** Fixed. [A narrower case](damaged-backup-hides-revocation.md) is open.
 
 **Found by.** An outside test of the operator's tools.
 
@@ -12,15 +12,20 @@
    [used to stop every export](damaged-first-edition-stops-exports.md).
 2. Damage covered the edition with the revocation and the next entry, its endorsement. A coordinator with an old charter file served the analyst.
 
-**Cause.** From reading the code:
+**Cause.**
 
-1. A coordinator adds nothing to a ledger with a damaged event, so it cannot record the new edition for the others. It logs that only at debug level.
-2. The [guard against an old file](damaged-event-cancels-withdrawal.md) needs a readable entry that names the later edition.
+1. A coordinator adds nothing to a ledger with a damaged event, so it could not record the new edition for the others.
+2. The [guard against an old file](damaged-event-cancels-withdrawal.md) needed a readable entry that names the later edition.
 
-**Fix.** None has been tried yet. For the first, the log and `doctor` could at least warn while an edition is unrecorded. For the second, the
-damaged entries' names, such as `charter/2`, could show the later edition where they are intact.
+**Fix.** Two kinds of note are kept outside the chain, as leases, like the note of a rollback.
 
-**Cost.** None so far.
+1. A coordinator that cannot record an edition because of a damaged event stores the whole charter in a note, under its fingerprint. Every coordinator
+   reads the notes before it serves, and then each second. It takes the edition, or only its revocations if it is on another branch.
+   The note is removed once the chain has the edition.
+2. The fingerprint of each amendment that is recorded gets a note too. While an event is skipped, a coordinator that lacks such an edition serves nobody.
+   It does the same if a skipped entry's name, such as `charter/2`, shows a later edition than it has.
 
-**Test.** `test_a_revocation_reaches_the_other_coordinator_while_an_event_is_damaged` and
-`test_a_damaged_edition_and_endorsement_let_no_revoked_analyst_read` in `tests/known_issues/test_revocations.py` are expected to fail.
+**Cost.** One small write and one row of `leases` for each amendment. No table or message has changed, and earlier releases ignore the notes.
+A skipped entry whose name is damaged into that of a later edition stops exports until the repair.
+
+**Test.** `tests/faults/test_damage_and_revocations.py`.

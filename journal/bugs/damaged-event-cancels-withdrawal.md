@@ -22,10 +22,10 @@ decision aside.
 - `traits`, `freeze`, `history rebuild`, approvals, cancels and resumes fail at once and name the entry. Earlier, the sites could do the
   work before the write failed, and a request that seemed to change nothing was confirmed.
 - A coordinator serves no analyst if the ledger names a later edition of the charter than it has. Each edition is followed by the
-  coordinator's endorsement, which names it. If the edition and all later events about the charter are lost together, nothing shows
-  that, and only the sites or the charter file bring the revocation back. That case is [still open](damage-hides-revocation.md).
+  coordinator's endorsement, which names it. If the edition and all later events about the charter are lost together,
+  [a note outside the chain](damage-hides-revocation.md) shows it.
 
-**Cost.** `cofit traits` does not work until the repair, and a `withdrawals forget` in that time must be repeated. No format or message has changed.
+**Cost.** `cofit traits` does not work until the repair, and a `withdrawals forget` in that time [may have to be repeated](repair-undoes-forget.md). No format or message has changed.
 
 **Test.** `test_a_damaged_event_in_the_ledger_cancels_no_withdrawal` in `tests/disclosure/test_kept_records.py`, and
 `test_a_damaged_edition_of_the_charter_lets_no_revoked_analyst_read` in `tests/faults/test_ledger_damage.py`.

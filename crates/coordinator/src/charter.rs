@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cofit_core::SiteName;
+use cofit_core::{Digest, SiteName};
 use cofit_ledger::{Entry, LedgerError};
 use cofit_masking::PublicKey;
 use cofit_protocol::site::{FromSite, ToSite};
@@ -28,6 +28,8 @@ pub(crate) struct RecordedCharter {
     endorsements: BTreeMap<(u32, PublicKey), Endorsement>,
     /// The highest index of an edition that any event names, even if that edition was skipped.
     newest_named: usize,
+    /// The fingerprint of the newest of `editions`.
+    pub fingerprint: Option<Digest>,
 }
 
 impl RecordedCharter {
@@ -77,11 +79,19 @@ impl RecordedCharter {
                 recorded.root()
             ));
         }
+        self.fingerprint = Some(recorded.fingerprint());
         charter.update(|own| {
             let merged = recorded.merged_with(own);
             logged(&merged, merged.with_revocations_of(own))
         });
         Ok(())
+    }
+
+    /// Takes the index of an edition from the key of a skipped event, if that has one.
+    pub(crate) fn read_skipped_key(&mut self, key: &str) {
+        let index =
+            key.strip_prefix("charter/").and_then(|rest| rest.split('/').next()?.parse().ok());
+        self.newest_named = self.newest_named.max(index.unwrap_or(0));
     }
 
     /// Returns whether an event names an edition that `charter` lacks, even if that was skipped.
@@ -113,7 +123,7 @@ impl RecordedCharter {
 }
 
 /// Returns `after`, and logs it if it has an edition that repeats another branch's revocations.
-fn logged(before: &CharterChain, after: CharterChain) -> CharterChain {
+pub(crate) fn logged(before: &CharterChain, after: CharterChain) -> CharterChain {
     if after.extends(before) {
         tracing::error!(
             "an old edition of the charter was amended, so edition {} repeats the revocations of \
@@ -142,6 +152,11 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
             && let Err(error) = coordinator.record_charter().await
         {
             tracing::debug!("cannot record the charter: {error}");
+        }
+        if *coordinator.view.status.borrow() == LedgerStatus::Verified
+            && let Err(error) = coordinator.write_charter_notes().await
+        {
+            tracing::debug!("cannot write a note of the charter: {error}");
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }

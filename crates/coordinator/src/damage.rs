@@ -28,6 +28,7 @@ impl LedgerView {
         let sequence = record.position.sequence;
         tracing::error!("{}", damaged_event(sequence));
         lock(&self.damaged_event).get_or_insert(sequence);
+        let key = record.name().unwrap_or_default().to_owned();
         let corrected = tokio::task::spawn_blocking(move || record.corrected()).await;
         match corrected.ok().flatten().map(LedgerRecord::into_entry) {
             Some(Entry::Event { body, .. }) => return Some(body),
@@ -35,6 +36,7 @@ impl LedgerView {
             None => {
                 lock(&self.skipped_event).get_or_insert(sequence);
                 lock(&self.skipped_events).insert(sequence);
+                lock(&self.recorded_charter).read_skipped_key(&key);
             }
         }
         None
@@ -61,7 +63,8 @@ impl LedgerView {
     /// Says why `charter` may lack a revocation, if the ledger has a later edition that is unreadable.
     pub(crate) fn doubt_of_charter(&self, charter: &CharterChain) -> Option<String> {
         let doubt = self.doubt("the coordinator lacks the newest edition of the charter")?;
-        lock(&self.recorded_charter).is_ahead_of(charter).then_some(doubt)
+        let is_named = lock(&self.recorded_charter).is_ahead_of(charter);
+        (is_named || self.has_note_ahead_of(charter)).then_some(doubt)
     }
 
     /// Says that `what` may be wrong, if an event was skipped.

@@ -162,6 +162,8 @@ pub(crate) struct LedgerView {
     pub witnessed: watch::Sender<u64>,
     charter: Live<CharterChain>,
     pub recorded_charter: Mutex<RecordedCharter>,
+    /// The names and holders of the leases that hold notes of the charter, as they were last read.
+    pub charter_notes: Mutex<Vec<(String, String)>>,
     /// The positions that must be settled before an invalid ledger is used again.
     required: Mutex<Vec<SeenPosition>>,
     /// The newest of them that the ledger lacks, while it can be read.
@@ -189,6 +191,7 @@ impl LedgerView {
             ledger,
             charter,
             recorded_charter: Mutex::default(),
+            charter_notes: Mutex::default(),
             required: Mutex::default(),
             confirmed_loss: Mutex::default(),
             damaged_event: Mutex::default(),

@@ -35,6 +35,7 @@
 mod admission;
 mod api;
 mod charter;
+mod charter_notes;
 mod control;
 mod damage;
 mod evidence;

@@ -196,6 +196,11 @@ impl LedgerRecord {
         stored
     }
 
+    /// Returns the stored key of an event or a document, or the scan of a batch. It may be damaged.
+    pub fn name(&self) -> Option<&str> {
+        self.content.name.as_deref()
+    }
+
     /// Returns whether the record's hash matches its content and the preceding hash.
     pub fn is_sound(&self) -> bool {
         self.computed_position() == self.position

@@ -2,7 +2,7 @@
 
 use cofit_core::SiteName;
 use cofit_ledger::LedgerError;
-use cofit_ledger::maintenance::{SeenPosition, noted_positions};
+use cofit_ledger::maintenance::{SeenPosition, positions_in_leases};
 use cofit_protocol::{Signed, WitnessedPosition};
 use tokio::time::Instant;
 
@@ -34,16 +34,18 @@ impl WitnessQuorum<'_> {
     /// Checks the positions that a coordinator has noted in the ledger as missing, and removes the
     /// note once they are settled.
     pub(super) async fn check_note(&mut self) -> Result<(), LedgerError> {
-        let (view, charter) = (&self.coordinator.view, self.coordinator.charter());
+        let view = &self.coordinator.view;
         if self.has_quorum && Instant::now() < self.next_note_check {
             return Ok(());
         }
-        let noted = noted_positions(&*view.ledger).await?;
+        let leases = view.ledger.leases().await?;
+        let noted = positions_in_leases(&leases);
+        self.coordinator.read_charter_notes(leases);
         for seen in &noted {
             self.check(seen.clone(), "a note in the ledger").await?;
         }
         if !noted.is_empty() {
-            match view.update_note(Vec::new(), &charter).await {
+            match view.update_note(Vec::new(), &self.coordinator.charter()).await {
                 Ok(_) | Err(LedgerError::DiskFull(_)) => {}
                 Err(error) => return Err(error),
             }

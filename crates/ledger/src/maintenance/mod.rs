@@ -17,8 +17,8 @@ use cofit_core::LedgerPosition;
 
 pub use check::{CheckReport, check};
 pub use copy::{backup, replay, restore};
-pub(crate) use note::{CENTURY, NOTE_LEASES};
-pub use note::{SeenPosition, note_rollback, noted_positions};
+pub(crate) use note::NOTE_LEASES;
+pub use note::{CENTURY, SeenPosition, note_rollback, noted_positions, positions_in_leases};
 pub use repair::repair;
 pub(crate) use walk::best_version;
 

@@ -15,8 +15,8 @@ use crate::{Ledger, LedgerError, Result};
 /// The leases that hold the note. A new note is written to one before the old is removed from the
 /// other, so that a crash cannot lose both.
 pub(crate) const NOTE_LEASES: [&str; 2] = ["rolled back", "rolled back, too"];
-/// How long the leases of the note last.
-pub(crate) const CENTURY: Duration = Duration::from_secs(100 * 365 * 86_400);
+/// How long a lease lasts that holds a note.
+pub const CENTURY: Duration = Duration::from_secs(100 * 365 * 86_400);
 
 /// A position that somebody has seen in the ledger.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,9 +57,13 @@ async fn note_leases(ledger: &dyn Ledger) -> Result<Vec<(String, String)>> {
 ///
 /// Fails if the ledger cannot be read.
 pub async fn noted_positions(ledger: &dyn Ledger) -> Result<Vec<SeenPosition>> {
-    let leases = note_leases(ledger).await?;
-    let words = leases.iter().flat_map(|(_, holder)| holder.split(' '));
-    Ok(words.filter_map(SeenPosition::parse).collect())
+    Ok(positions_in_leases(&ledger.leases().await?))
+}
+
+/// Does what [`noted_positions`] does, with the result of [`Ledger::leases`].
+pub fn positions_in_leases(leases: &[(String, String)]) -> Vec<SeenPosition> {
+    let notes = leases.iter().filter(|(name, _)| NOTE_LEASES.contains(&name.as_str()));
+    notes.flat_map(|(_, holder)| holder.split(' ')).filter_map(SeenPosition::parse).collect()
 }
 
 /// Replaces the note in `ledger` by one of these positions, or removes it if there are none.
