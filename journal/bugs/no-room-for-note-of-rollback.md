@@ -1,15 +1,18 @@
-# `ledger check` passes on a rolled-back ledger whose disk is full
+# `ledger check` passed on a rolled-back ledger whose disk was full
 
-**Status.** Open.
+**Status.** Fixed for the embedded ledger.
 
 **Found by.** An outside test of the fixes for failing and full disks.
 
-**How it showed.** An older copy was moved into place on a full disk. [Coordinators now refuse it](rollback-served-on-full-disk.md), but `ledger check` exits with 0.
+**How it showed.** An older copy was moved into place on a full disk. [Coordinators now refuse it](rollback-served-on-full-disk.md), but `ledger check` exited with 0.
 
-**Cause.** A check or a backup learns of a rollback only from the note that a coordinator writes into the ledger, which needs room.
+**Cause.** A check or a backup learnt of a rollback only from the note that a coordinator writes into the ledger, which needs room.
 
-**Fix.** None yet. The coordinator tries again each second, so the note appears once there is room. Writing it earlier would take room that every copy keeps in reserve.
+**Fix.** When an embedded ledger has no room for the note, it makes an empty file for each missing position, whose name is the note. Checks and backups
+read those names. Each also has the ledger's head, and counts only at that head, so a file that is left behind cannot accuse a ledger that has been restored or
+has accepted the loss. The coordinator still tries each second, and the files are deleted once the note is in the database.
 
-**Cost.** None so far.
+**Cost.** None. By the code, the check still passes if the disk cannot even make an empty file, or if it is PostgreSQL's. Neither was tested.
 
-**Test.** `tests/known_issues/test_rollbacks.py::test_a_check_fails_on_a_rolled_back_ledger_whose_disk_is_full`.
+**Test.** `test_a_check_fails_on_a_rolled_back_ledger_whose_disk_is_full` in `tests/faults/test_full_ledger.py`, and
+`a_note_that_found_no_room_counts_only_until_the_ledger_grows` in `crates/ledger/tests/ledger/damage.rs`.

@@ -12,7 +12,7 @@ such a failure was tolerated. A position that was read without a write was also 
 
 **Fix.** An embedded ledger has no other primary, so the rollback is declared without the write. Every call checks the position that was read.
 
-**Cost.** The note of the rollback needs room. Until there is some, coordinators serve nothing, but [`ledger check` and backups pass](no-room-for-note-of-rollback.md).
+**Cost.** The note of the rollback needs room. Until there is some, coordinators serve nothing, and [`ledger check` and backups used to pass](no-room-for-note-of-rollback.md).
 
 **Test.** `tests/faults/test_full_ledger.py::test_a_rollback_on_a_full_disk_is_not_served`, and
 `a_site_reveals_the_rollback_of_an_embedded_ledger_on_a_full_disk` in `testing/attacks`.

@@ -4,11 +4,11 @@ import sqlite3
 from contextlib import ExitStack, closing, suppress
 
 import pytest
-from e2e.cluster import NO_ADMISSION, Cluster, cofit, synth
+from e2e.cluster import NO_ADMISSION, Cluster, cofit, synth, until
 
 from .failing_disk import FailingDisk
 from .test_export_files import mounted
-from .test_ledger_damage import COORDINATOR, stop_coordinator
+from .test_ledger_damage import COORDINATOR, failure, ledger, stop_coordinator
 
 GATEWAY = "site02-gateway"
 
@@ -50,6 +50,24 @@ def test_a_rollback_on_a_full_disk_is_not_served(full):
     (disk / "old").rename(disk / "ledger")
     done = cluster.run("scan", "status", scan, check=False)
     assert done.returncode and "cannot be trusted" in done.stderr, done.stdout
+
+
+def test_a_check_fails_on_a_rolled_back_ledger_whose_disk_is_full(full, tmp_path):
+    cluster, scan, disk = full
+    url = disk / "ledger"
+    cluster.start(COORDINATOR)
+    cluster.scan_status(scan)
+    ledger(url, "check")
+    url.rename(disk / "away")
+    (disk / "old").rename(url)
+    assert cluster.run("scan", "status", scan, check=False).returncode
+    until(lambda: "rolled back" in ledger(url, "check", check=False).stderr, "the check to fail")
+    assert "rolled back" in failure(ledger(url, "backup", tmp_path / "new", check=False))
+    assert "rolled back" in failure(ledger(tmp_path / "new", "check", check=False))
+
+    (disk / "filler").unlink()
+    until(lambda: not list(url.glob("rolled-back.*")), "the note to move into the database")
+    assert "rolled back" in failure(ledger(url, "check", check=False))
 
 
 def test_a_ledger_that_is_only_read_is_synchronised(full, tmp_path):

@@ -2,9 +2,8 @@
 
 import shutil
 
-from e2e.cluster import cofit, until
+from e2e.cluster import until
 from e2e.settings import amend, settings_of
-from faults.test_full_ledger import full  # noqa: F401
 from operating.support import names
 
 from .marker import known_issue, require
@@ -112,15 +111,3 @@ def test_the_history_outlives_every_sites_disk_and_a_rollback(start, tmp_path):
     assert "rolled back" in cluster.run("scan", "list", check=False).stderr
     cluster.as_approver("ledger", "accept-loss", "--reason", "a fire")
     require(not estimates(cluster, "--pheno", "nearly"), "the two scans differ by one person")
-
-
-@known_issue("the note of a rollback needs room in the ledger")
-def test_a_check_fails_on_a_rolled_back_ledger_whose_disk_is_full(full):  # noqa: F811
-    cluster, scan, disk = full
-    cluster.start(COORDINATOR)
-    cluster.scan_status(scan)
-    (disk / "ledger").rename(disk / "away")
-    (disk / "old").rename(disk / "ledger")
-    assert cluster.run("scan", "status", scan, check=False).returncode
-    done = cofit("ledger", "check", "--ledger", disk / "ledger", check=False)
-    require(done.returncode, done.stdout)

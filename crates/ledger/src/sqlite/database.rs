@@ -14,7 +14,8 @@ use serde::Serialize;
 
 use super::failed_reads::{self, PartialAnswers, READ_FAILED, RepeatedRead, failed_read_count};
 use super::pages::PAGE_BYTES;
-use super::{SqliteRequest, corrections, encode, queries, reads, wal};
+use super::{SqliteRequest, corrections, encode, pending_note, queries, reads, wal};
+use crate::maintenance::NOTE_LEASES;
 use crate::{Confirmed, LedgerError, Result};
 
 pub(super) const DATABASE_FILE: &str = "ledger.sqlite";
@@ -53,6 +54,9 @@ impl SqliteDatabase {
         failed_reads::forget_system_error();
         let mut result = match request {
             SqliteRequest::Create => self.create().map(|()| encode_ok(())),
+            SqliteRequest::Lease { ref name, ref holder, .. } if NOTE_LEASES.contains(&&**name) => {
+                self.write_note(acknowledged, holder.clone(), request)
+            }
             request => self.transact(acknowledged, request),
         };
         let has_failed = failed_read_count() != failed_before;
@@ -85,6 +89,25 @@ impl SqliteDatabase {
             }
             encode(&Err::<(), _>(error))
         })
+    }
+
+    /// Runs the request for the lease that holds `note`. On a full disk it still fails, so that it is
+    /// repeated, but leaves the note beside the database meanwhile.
+    fn write_note(
+        &mut self,
+        acknowledged: LedgerPosition,
+        note: String,
+        request: SqliteRequest,
+    ) -> Result<Vec<u8>> {
+        let result = self.transact(acknowledged, request);
+        if result.is_ok() {
+            pending_note::remove(&self.directory);
+        } else if matches!(result, Err(LedgerError::DiskFull(_)))
+            && let Ok(head) = self.connection().and_then(|db| queries::head(db))
+        {
+            let _ = pending_note::write(&self.directory, head, &note);
+        }
+        result
     }
 
     fn files(&self) -> Result<FileIdentities> {

@@ -13,9 +13,9 @@ use rusqlite::{Connection, OpenFlags, OptionalExtension};
 
 use super::database::{DATABASE_FILE, check_version};
 use super::pages::RawPages;
-use super::{queries, reads, wal};
+use super::{pending_note, queries, reads, wal};
 use crate::error::unless_damaged;
-use crate::maintenance::{ClaimSum, CopyReader, StoredEntry};
+use crate::maintenance::{ClaimSum, CopyReader, NOTE_LEASES, StoredEntry};
 use crate::record::to_sql_integer;
 use crate::{LedgerError, LedgerRecord, Location, Result};
 
@@ -185,6 +185,11 @@ impl CopyReader for SqliteCopy {
             select.query_map([name], |row| row.get(0))?.collect::<Result<_, _>>()?;
         if wal::lasting_damage(&self.log)?.is_some() {
             holders.extend(self.pages()?.lease_holder(name));
+        }
+        if let (Some(directory), Ok(head)) = (self.path.parent(), queries::head(&db))
+            && name == NOTE_LEASES[0]
+        {
+            holders.extend(pending_note::read(directory, head));
         }
         Ok(holders)
     }

@@ -9,6 +9,7 @@ mod failed_reads;
 mod helper;
 mod maintenance;
 mod pages;
+mod pending_note;
 mod queries;
 mod reads;
 mod wal;

@@ -524,3 +524,14 @@ async fn text_that_is_not_utf8_costs_only_its_entry_on_postgres() {
     let kind = r"convert_from('even\364'::bytea, 'SQL_ASCII')";
     assert_eq!(damaged_events_with_kind("SQL_ASCII", kind).await, [2]);
 }
+
+#[tokio::test]
+async fn a_note_that_found_no_room_counts_only_until_the_ledger_grows() {
+    let directory = tempfile::tempdir().unwrap();
+    let ledger = SqliteLedger::open(directory.path()).await.unwrap();
+    let head = ledger.append(None, vec![event(None, "1")]).await.unwrap().hash;
+    fs::write(directory.path().join(format!("rolled-back.{head:.16}.9.{head}.0.")), "").unwrap();
+    assert!(!is_sound(directory.path()).await);
+    ledger.append(None, vec![event(None, "the loss is accepted")]).await.unwrap();
+    assert!(is_sound(directory.path()).await);
+}
