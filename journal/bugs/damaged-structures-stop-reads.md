@@ -10,15 +10,18 @@ the index of large values damaged, PostgreSQL gives a backup few entries or none
 run. A damaged schema version is refused like a later release's.
 
 With data checksums, one flipped bit in a batch makes its whole page unreadable. In 7 of 24 runs of an outside test of the ledger, that page also held entry 1 or 2,
-and the scan then exported no rows. That was 2 of 12 runs at `a648cea`, and 5 of 12 at `0383e34`. The command names the damage, and a repair from a backup succeeds. No test here has that case.
+and the scan then exported no rows. That was 2 of 12 runs at `a648cea`, and 5 of 12 at `0383e34`. The command names the damage, and a repair from a backup succeeds.
+Entry 1 is a part of the variant list, which every export needs. PostgreSQL puts the start of the first batch in that value's last page.
 
 **Cause.** The database fails before it reaches the sound rows. Without data checksums, PostgreSQL may leave a
 row out with no error, which only `ledger check` is sure to notice. That was not tested.
 
 **Fix.** None yet. A backup and a restore into an empty place keep every entry that was not hit.
+None was tried for the page with a bad checksum. The server gives none of its bytes to an ordinary user, so the ledger would need a second copy of
+each document, or a page for each entry.
 
 **Cost.** None so far.
 
 **Test.** `crates/ledger/tests/ledger/random_damage.rs` requires that these commands fail and name the damage.
-`tests/known_issues/test_ledger_damage.py::test_a_repair_mends_a_zeroed_page_of_leases`
-is expected to fail.
+`test_a_repair_mends_a_zeroed_page_of_leases` and `test_a_flipped_bit_in_a_batch_on_postgres_does_not_stop_another_export`
+in `tests/known_issues/test_ledger_damage.py` are expected to fail.

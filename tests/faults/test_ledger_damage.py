@@ -13,6 +13,7 @@ from e2e.settings import amend
 from operating.support import restart
 from operating.test_charter import is_accepted, new_analyst
 
+from .failing_disk import FailingDisk
 from .plain_postgres import Server
 
 COORDINATOR, WORKER, PAGE = "coordinator-1", "site01-worker-1", 8192
@@ -239,6 +240,20 @@ class TestCopying:
 
         ledger(tmp_path / "new", "repair", study.backup)
         assert sound_entries(tmp_path / "new") == study.entries
+
+    def test_a_backup_succeeds_once_a_sector_can_be_read_again(self, study, tmp_path):
+        disk, path, new = FailingDisk(tmp_path), study.ledger / "ledger.sqlite", tmp_path / "new"
+        with closing(sqlite3.connect(path)) as db:
+            bodies = db.execute(f"SELECT body FROM entries WHERE {batch_of(study.older)}")
+            body = max((body for (body,) in bodies), key=len)
+        middle = [body[at:][:100] for at in (len(body) // 2, len(body) // 2 + 200)]
+        page = max(map(path.read_bytes().find, middle)) // PAGE * PAGE
+        with disk.fault("bytes", "ledger/ledger.sqlite", page, page + PAGE - 1):
+            for _ in range(2):
+                failure(ledger(study.ledger, "backup", new, check=False, env=disk.env))
+                assert sound_entries(new) < study.entries
+        ledger(study.ledger, "backup", new)
+        assert sound_entries(new) == study.entries
 
     def test_a_damaged_postgres_page_costs_only_its_entries(self, study, tmp_path):
         with Server() as server:

@@ -3,12 +3,11 @@
 import sqlite3
 from contextlib import closing
 
-from e2e.cluster import cofit
-from faults.failing_disk import FailingDisk
+from faults.plain_postgres import Server
 from faults.test_damaged_events import consortium, damage_an_accepted_loss
-from faults.test_ledger_damage import PAGE, damage, flip_hash, stop_coordinator, tables
+from faults.test_ledger_damage import PAGE, damage, flip, flip_hash, stop_coordinator, tables
 
-from .marker import known_issue, require
+from .marker import inconclusive, known_issue, require
 from .support import COORDINATOR, DISEASE, HEIGHT, answers_soon, backup, finish, ledger, try_export
 
 
@@ -42,6 +41,34 @@ def test_a_repair_mends_a_zeroed_page_of_leases(start):
     require(done.returncode == 0, done.stderr)
 
 
+@known_issue("one checksum covers a whole page, which can hold parts of several entries")
+def test_a_flipped_bit_in_a_batch_on_postgres_does_not_stop_another_export(start, undo):
+    """The variant list is the first large value, and the first batch begins in its last page."""
+    server = undo.enter_context(Server())
+    cluster = start(variants=2000, ledger=server.url())
+    finish(cluster, *HEIGHT)
+    other = finish(cluster, *DISEASE)
+    cluster.kill(COORDINATOR)
+    values = server.sql("SELECT reltoastrelid::regclass FROM pg_class WHERE oid = 'cofit.entries'::regclass")
+    chunks = f"(SELECT *, (ctid::text::point)[0] AS page FROM {values})"
+    shared = server.sql(
+        f"SELECT page, encode(batch.chunk_data, 'hex') FROM {chunks} AS list JOIN {chunks} AS batch USING (page) "
+        f"WHERE list.chunk_id = (SELECT min(chunk_id) FROM {values}) AND batch.chunk_id > list.chunk_id "
+        "ORDER BY batch.chunk_id, batch.chunk_seq LIMIT 1"
+    )
+    if not shared:
+        inconclusive("no batch shares a page with the variant list")
+    page, chunk = shared.split("|")
+    file = server.folder / "data" / server.sql(f"SELECT pg_relation_filepath('{values}')")
+    server.run("pg_ctl", "-D", "data", "stop")
+    server.run("pg_checksums", "--enable", "--no-sync", "-D", "data", check=False)
+    flip(file, file.read_bytes().index(bytes.fromhex(chunk), int(page) * PAGE))
+    server.run("pg_ctl", "-D", "data", "-l", "log", "-o", server.options, "start")
+    cluster.start(COORDINATOR)
+    done, rows = try_export(cluster, other)
+    require(done.returncode == 0 and rows, done.stderr)
+
+
 @known_issue("nothing says what a lost event changed, and no fix is known without a copy")
 def test_scans_run_after_another_scans_event_is_lost(start):
     cluster = start()
@@ -51,25 +78,6 @@ def test_scans_run_after_another_scans_event_is_lost(start):
     damage(cluster.state / "ledger", "kind = 'event' AND name LIKE 'submission/%'", mask=255)
     cluster.start(COORDINATOR)
     require(answers_soon(cluster, "scan", "submit", *HEIGHT), "no scan is taken")
-
-
-@known_issue("a backup keeps what it could read of an entry, and later copies only newer ones")
-def test_a_backup_succeeds_once_a_sector_can_be_read_again(start, tmp_path):
-    cluster, disk = start(variants=2000), FailingDisk(tmp_path)
-    scan = finish(cluster, *HEIGHT)
-    finish(cluster, *DISEASE)
-    stop_coordinator(cluster)
-    path = cluster.state / "ledger/ledger.sqlite"
-    with closing(sqlite3.connect(path)) as db:
-        query = "SELECT body FROM entries WHERE kind = 'batch' AND name = ?"
-        body = max((body for (body,) in db.execute(query, [scan])), key=len)
-    middle = [body[at:][:100] for at in (len(body) // 2, len(body) // 2 + 200)]
-    page = max(map(path.read_bytes().find, middle)) // PAGE * PAGE
-    command = ("ledger", "backup", tmp_path / "backup", "--ledger", path.parent)
-    with disk.fault("bytes", "ledger/ledger.sqlite", page, page + PAGE - 1):
-        assert cofit(*command, check=False, env=disk.env).returncode
-    done = cofit(*command, check=False)
-    require(done.returncode == 0, done.stderr)
 
 
 @known_issue("without the acceptance, the positions that it settled look like a rollback", strict=False)

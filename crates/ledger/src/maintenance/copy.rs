@@ -10,7 +10,7 @@ use std::path::Path;
 use cofit_core::LedgerPosition;
 
 use super::check::{describe_structural_damage, rolled_back};
-use super::repair::correct_derived_values;
+use super::repair::{complete_entries, correct_derived_values};
 use super::walk::Walk;
 use super::{Extent, LedgerCopy, StoredEntry};
 use crate::error::unless_damaged;
@@ -18,7 +18,8 @@ use crate::record::BATCH;
 use crate::{Ledger, LedgerError, LedgerRecord, Location, Result, SqliteLedger, postgres, sqlite};
 
 /// Copies a ledger into an embedded ledger in `directory`, reads the whole copy back, and returns
-/// its head. If the directory holds an earlier backup, only new entries are copied.
+/// its head. If the directory holds an earlier backup, only new entries are copied, and those that
+/// could then not be read to their end.
 ///
 /// # Errors
 ///
@@ -60,7 +61,14 @@ pub async fn backup(source: &LedgerCopy, directory: &Path) -> Result<LedgerPosit
     source.copy_note_to(&target).await?;
     copy_entries(source, shared, &mut extent, destination, &target).await?;
 
-    let report = correct_derived_values(destination).await?;
+    let mut report = correct_derived_values(destination).await?;
+    // The entries that were copied just now have had their chance.
+    let earlier = report.damaged_entries.iter().copied().filter(|&sequence| sequence <= shared);
+    let completed = complete_entries(destination, source, earlier.collect()).await?;
+    if completed > 0 {
+        tracing::warn!("{completed} entries that the backup had only in part were copied again");
+        report = correct_derived_values(destination).await?;
+    }
     let mut problems = Vec::new();
     if report.require_sound().is_err() {
         problems.push(format!(

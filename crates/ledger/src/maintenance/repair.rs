@@ -45,6 +45,45 @@ pub async fn repair(url: &str, source: &LedgerCopy) -> Result<(usize, CheckRepor
     Ok((replaced, correct_derived_values(location).await?))
 }
 
+/// Replaces those of a backup's `damaged` entries that a failed read has cut short, if `source` now
+/// has them whole, and returns their number. Other damage stays, since the backup's disk may be failing.
+pub(super) async fn complete_entries(
+    location: Location<'_>,
+    source: &LedgerCopy,
+    damaged: Vec<u64>,
+) -> Result<usize> {
+    if damaged.is_empty() {
+        return Ok(0);
+    }
+    let (backup, mut entries) = (LedgerCopy::open_at(location).await?, Vec::<StoredEntry>::new());
+    for sequence in damaged.into_iter().rev() {
+        let next = match entries.last().filter(|e| e.record.position.sequence == sequence + 1) {
+            Some(next) => next.record.clone(),
+            None => backup.entry(sequence + 1).await?.record,
+        };
+        let (held, offered) = (backup.entry(sequence).await?.record, source.entry(sequence).await?);
+        let (part, whole) = (&held.content.body, &offered.record.content.body);
+        let is_cut_short = part.len() < whole.len() && whole.starts_with(part);
+        if is_cut_short && belongs(&offered.record, &held, &next) {
+            entries.push(offered);
+        }
+    }
+    drop(backup);
+    if entries.is_empty() {
+        return Ok(0);
+    }
+    apply(location, Corrections { entries, ..Corrections::default() }).await
+}
+
+/// Returns whether `candidate` is sound, and is what the chain expects in the place of `stored`.
+fn belongs(candidate: &LedgerRecord, stored: &LedgerRecord, next: &LedgerRecord) -> bool {
+    let is_expected = next.previous == candidate.position.hash
+        || stored.position == candidate.position
+        || (stored.previous, stored.content.digest())
+            == (candidate.previous, candidate.content.digest());
+    candidate.is_sound() && is_expected
+}
+
 /// Finds the entry that belongs at `sequence`, in the source or in what is left of it in the ledger.
 async fn replacement(
     ledger: &LedgerCopy,
@@ -53,12 +92,7 @@ async fn replacement(
     next: &LedgerRecord,
 ) -> Result<Option<StoredEntry>> {
     let (own, offered) = (ledger.entry(sequence).await?, source.entry(sequence).await?);
-    let (stored, candidate) = (&own.record, &offered.record);
-    let is_expected = next.previous == candidate.position.hash
-        || stored.position == candidate.position
-        || (stored.previous, stored.content.digest())
-            == (candidate.previous, candidate.content.digest());
-    if candidate.is_sound() && is_expected {
+    if belongs(&offered.record, &own.record, next) {
         return Ok(Some(offered));
     }
     let Some(record) = own.record.corrected() else { return Ok(None) };
