@@ -41,32 +41,16 @@ def test_a_row_does_not_show_the_fractional_part_of_one_sites_sum(start, tmp_pat
     require(shown < len(own) / 2, f"{shown} rows give the fractional part of site a's sum")
 
 
-@known_issue("a variant's calls are weighed for one site, and not for two together")
-def test_a_row_is_not_two_sites_own_where_the_other_large_sites_lack_it(start, tmp_path):
-    study = Study(tmp_path, sites=6, people=1000)
-    row = study.table.groupby(study.home).cumcount()
-    study.table.loc[(row >= 950) | study.at("f") & (row >= 9), "y"] = np.nan
+@known_issue("three holders must weigh 0.5% each only if three of the scan's sites do")
+def test_a_row_is_not_two_sites_own_where_the_many_small_sites_lack_it(start, tmp_path):
+    study = Study(tmp_path, sites=7, people=[3000] * 2 + [25] * 4 + [15])
     lacking = list(study.dosages)[:10]
     for variant in lacking:
-        study.dosages[variant][study.at("abc")] = np.nan
+        study.dosages[variant][study.at("cdef")] = np.nan
     fitted = allele_counts(start(study.write(), STANDARD), *MODEL)
     shown = fitted.keys() & set(map(variant_id, lacking))
     assert fitted.keys() - shown
-    require(not shown, f"sites d and e have over 99.5% of the people of {len(shown)} rows")
-
-
-@known_issue("a variant's calls are weighed, and not its holders' cases")
-def test_a_row_is_not_one_sites_own_where_its_other_holders_have_few_cases(start, tmp_path):
-    study = Study(tmp_path, sites=6, people=2000)
-    row = study.table.groupby(study.home).cumcount()
-    study.table["y"] = np.where(study.at("ef"), row % 400 == 0, study.normal() > 0.25) * 1
-    lacking = list(study.dosages)[:10]
-    for variant in lacking:
-        study.dosages[variant][study.at("abc")] = np.nan
-    fitted = allele_counts(start(study.write(), STANDARD), *MODEL)
-    shown = fitted.keys() & set(map(variant_id, lacking))
-    assert fitted.keys() - shown
-    require(not shown, f"site d has over 98% of the cases of {len(shown)} rows")
+    require(not shown, f"sites a and b have over 99.5% of the people of {len(shown)} rows")
 
 
 @known_issue("a variant's calls are weighed in the whole scan, and not in each privacy group")

@@ -9,6 +9,7 @@ use super::{AnalysedData, NullModel};
 use crate::PrivacyGroups;
 use crate::design::{Design, DesignShape, MaleSamples};
 use crate::elimination::Elimination;
+use crate::holders::SitePart;
 use crate::linalg::{PackedTriangle, dot, total};
 use crate::logistic::LogisticTerms;
 use crate::task::CrossProducts;
@@ -26,8 +27,10 @@ pub struct SiteModel {
     pub(crate) votes: Vec<bool>,
     /// The privacy groups whose carrying sites are counted, if there are several.
     pub(crate) groups: Option<PrivacyGroups>,
-    /// Whether a variant is withheld if nearly all its calls are one site's.
+    /// Whether a variant is withheld if one or two sites dominate its calls.
     pub(crate) weighs_calls: bool,
+    /// What this site weighs in that rule.
+    pub(crate) part: SitePart,
     /// The cross products of a column of ones, weighted as in [`NullStats`](crate::NullStats).
     pub(crate) ones_products: CrossProducts,
     /// This site's part of the score at the null fit. All sites' parts add up to zero.
@@ -81,6 +84,7 @@ impl SiteModel {
             votes,
             groups: None,
             weighs_calls: false,
+            part: SitePart::of(columns),
             ones_products,
             null_score,
             dither_key: Digest::default(),
@@ -100,7 +104,7 @@ impl SiteModel {
         Self { groups, ..self }
     }
 
-    /// Says whether the model's batches withhold a variant whose calls are nearly all one site's.
+    /// Says whether the model's batches withhold a variant whose calls one or two sites dominate.
     pub fn with_weighed_calls(self, weighs_calls: bool) -> Self {
         Self { weighs_calls, ..self }
     }
