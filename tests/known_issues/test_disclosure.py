@@ -41,12 +41,12 @@ def test_a_row_does_not_show_the_fractional_part_of_one_sites_sum(start, tmp_pat
     require(shown < len(own) / 2, f"{shown} rows give the fractional part of site a's sum")
 
 
-@known_issue("three holders must weigh 0.5% each only if three of the scan's sites do")
+@known_issue("sites with under 0.25% of a scan have no weight, so the scan seems to be two sites' own")
 def test_a_row_is_not_two_sites_own_where_the_many_small_sites_lack_it(start, tmp_path):
-    study = Study(tmp_path, sites=7, people=[3000] * 2 + [25] * 4 + [15])
+    study = Study(tmp_path, sites=9, people=[3000] * 2 + [14] * 7)
     lacking = list(study.dosages)[:10]
     for variant in lacking:
-        study.dosages[variant][study.at("cdef")] = np.nan
+        study.dosages[variant][study.at("cdefgh")] = np.nan
     fitted = allele_counts(start(study.write(), STANDARD), *MODEL)
     shown = fitted.keys() & set(map(variant_id, lacking))
     assert fitted.keys() - shown

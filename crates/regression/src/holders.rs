@@ -13,12 +13,16 @@ use crate::null::{MIN_VOTERS, add, squares_about_mean};
 
 /// The largest sum of squares that is added. It is far inside the range of a secure sum.
 const MAX_SQUARES: f64 = 1e66;
-/// The largest weight of a site. Two totals of 32,767 such weights fit in one word.
-const MAX_WEIGHT: f64 = 32_767.0;
+/// A site's vote for a share of [`MIN_SITE_SHARE`] or more. Half that share gets half the vote.
+const FULL_VOTE: i64 = 2;
+/// A site rounds its share down to one part in this many. Its weight is half that, rounded up.
+const STEPS: i64 = (FULL_VOTE as f64 / MIN_SITE_SHARE) as i64;
+/// The most steps that a site can have. The weights of 32,767 such sites fit in [`WEIGHT_BITS`].
+const MAX_STEPS: f64 = 65_534.0;
 /// The bits of a total of weights.
 const WEIGHT_BITS: usize = 30;
-/// The bits of a count of sites.
-const COUNT_BITS: usize = 15;
+/// The bits of a total of votes.
+const VOTE_BITS: usize = 20;
 
 /// What this site has of a scan.
 #[derive(Clone, Copy)]
@@ -65,29 +69,29 @@ impl SitePart {
         let squares = add(sum, vec![self.squares]).await[0];
         let shares =
             [self.people / people, if squares > 0.0 { self.squares / squares } else { 0.0 }];
-        let weigh = |Calls { here, total }: Calls| {
+        let in_steps = |Calls { here, total }: Calls| {
             // Calls that all sites miss alike leave the weights as they are.
             let kept = rounded_part(here, self.people) / rounded_part(total.max(1.0), people);
-            shares.map(|share| (share * kept / MIN_SITE_SHARE).min(MAX_WEIGHT) as i64)
+            shares.map(|share| (share * kept * STEPS as f64).min(MAX_STEPS) as i64)
         };
         // The first entry is the whole scan, whose weights the admission has accepted.
         let whole = Calls { here: self.people, total: people };
-        let mine = Vec::from_iter([whole].iter().chain(variants).copied().map(weigh));
+        let steps = Vec::from_iter([whole].iter().chain(variants).copied().map(in_steps));
+        let mine = Vec::from_iter(steps.iter().map(|steps| steps.map(|steps| (steps + 1) / 2)));
         let totals = add_packed(&mine, WEIGHT_BITS, sum).await;
-        let max_odds = [0, 1].map(|k| max_odds_of_calls(mine[0][k] as f64, totals[0][k] as f64));
-        let vote = |(mine, totals): (&[i64; 2], &[i64; 2])| {
-            let (mine, totals) = (mine.map(|it| it as f64), totals.map(|it| it as f64));
-            let dominates =
-                |k: usize| max_odds[k].is_finite() && mine[k] > max_odds[k] * (totals[k] - mine[k]);
-            let counts = |k: usize| mine[k] > 0.0 && mine[k] >= MIN_SITE_SHARE * totals[k];
-            [dominates(0) || dominates(1), counts(0), counts(1)].map(i64::from)
+        let max_odds = max_odds_of_calls(mine[0][1] as f64, totals[0][1] as f64);
+        let vote = |at: usize| {
+            // One site's share of the people has been tested on the exact calls.
+            let (own, others) = (mine[at][1] as f64, (totals[at][1] - mine[at][1]) as f64);
+            let dominates = max_odds.is_finite() && own > max_odds * others;
+            let capped =
+                |k: usize| (steps[at][k] * STEPS / (2 * totals[at][k]).max(1)).min(FULL_VOTE);
+            [dominates.into(), capped(0), capped(1)]
         };
-        let votes = Vec::from_iter(mine.iter().zip(&totals).map(vote));
-        let votes = add_packed(&votes, COUNT_BITS, sum).await;
-        let has_enough = |sites: &[i64; 3], k: usize| sites[k] >= MIN_VOTERS.into();
-        let is_dominated = |sites: &[i64; 3]| {
-            sites[0] > 0
-                || [1, 2].iter().any(|&k| has_enough(&votes[0], k) && !has_enough(sites, k))
+        let votes = add_packed(&Vec::from_iter((0..mine.len()).map(vote)), VOTE_BITS, sum).await;
+        let are_enough = |votes: i64| votes >= FULL_VOTE * i64::from(MIN_VOTERS);
+        let is_dominated = |variant: &[i64; 3]| {
+            variant[0] > 0 || (1..3).any(|k| are_enough(votes[0][k]) && !are_enough(variant[k]))
         };
         votes[1..].iter().map(is_dominated).collect()
     }
@@ -136,7 +140,7 @@ mod tests {
     fn a_variant_is_dominated_by_the_trait_of_one_or_two_holders() {
         let (people, calls) = ([1000; 5], [0, 30, 1000, 1000, 1000]);
         assert!(is_dominated(people, [50, 50, 250, 5, 5], calls));
-        assert!(is_dominated(people, [250, 1, 250, 250, 1], calls));
+        assert!(is_dominated(people, [250, 1, 250, 250, 0], calls));
         assert!(!is_dominated(people, [250, 250, 250, 30, 30], calls));
     }
 
