@@ -43,7 +43,7 @@ def test_a_row_does_not_show_the_fractional_part_of_one_sites_sum(start, tmp_pat
 
 @known_issue("sites with under 0.25% of a scan have no weight, so the scan seems to be two sites' own")
 def test_a_row_is_not_two_sites_own_where_the_many_small_sites_lack_it(start, tmp_path):
-    study = Study(tmp_path, sites=9, people=[3000] * 2 + [14] * 7)
+    study = Study(tmp_path, sites=9, people=[6000] * 2 + [18] * 7)
     lacking = list(study.dosages)[:10]
     for variant in lacking:
         study.dosages[variant][study.at("cdefgh")] = np.nan
