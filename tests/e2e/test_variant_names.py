@@ -61,3 +61,15 @@ def test_a_name_that_means_a_listed_variant_in_vain_stops_the_import(tmp_path, n
     with Cluster(study.data, tmp_path / "corrected", NO_ADMISSION) as cluster:
         rows = read_results(cluster.scan(*MODEL.arguments()))
     assert [int(row["N_CALLED"]) for row in rows[:3]] == [900, 900, 1200]
+
+
+def test_a_dot_names_no_variant(tmp_path):
+    study, first = Study(tmp_path, snps(30) + snps(1, "X", 5_000_000), sites=3), snps(1)[0]
+    study.write()
+    study.file("exclude.txt").write_text("CHROM,ID\n1,1:5:A:C\nX,.\n")
+    listed = study.data / "variants.tsv"
+    listed.write_text(listed.read_text().replace(variant_id(snps(2)[1]), "."))
+    (tmp_path / "wanted").write_text(f"{variant_id(first)}\n.\nX:5000000:A:G\n")
+    with Cluster(study.data, tmp_path / "state", NO_ADMISSION) as cluster:
+        rows = read_results(cluster.scan(*MODEL.arguments(), "--extract", tmp_path / "wanted"))
+    assert [(row["CHROM"], row["N_CALLED"]) for row in rows] == [("1", "900"), ("X", "900")]

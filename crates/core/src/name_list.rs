@@ -9,7 +9,8 @@ pub fn names_by_line<'a>(
     let mut names_in = |word: &'a str| match word.contains(SEPARATORS) && !is_name(word) {
         true => {
             let parts = word.split(SEPARATORS).map(|part| part.trim_matches(';'));
-            parts.filter(|part| part.contains(char::is_alphanumeric)).collect()
+            // The cell of a variant without an ID must keep its place in a table's row.
+            parts.filter(|part| part.contains(char::is_alphanumeric) || *part == ".").collect()
         }
         false => vec![word],
     };

@@ -127,7 +127,9 @@ impl SelectionArgs {
             let (path, text) = (&file.path, file.text()?);
             let ids = LazyCell::new(|| BTreeSet::from_iter(list.iter().map(|variant| variant.id)));
             let names = names_by_line(text, |word| ids.contains(word));
-            let wanted = BTreeSet::from_iter(names.concat());
+            let mut wanted = BTreeSet::from_iter(names.concat());
+            // This stands for every variant that has no ID.
+            wanted.remove(".");
             let mut unmatched = wanted.clone();
             chosen.retain(|&index| {
                 let variant = list.get(index);

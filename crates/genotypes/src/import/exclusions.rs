@@ -38,7 +38,7 @@ impl Exclusions {
     ///
     /// # Errors
     ///
-    /// Fails if the file cannot be read, or if its `X` may be a header.
+    /// Fails if the file cannot be read, or if its `X` may be a header or a table's cell.
     pub fn read(file: Option<&Path>, palindromic: bool) -> Result<Self, InputError> {
         let read =
             |path| std::fs::read_to_string(path).map_err(|e| InputError::unreadable(path, e));
@@ -58,6 +58,17 @@ impl Exclusions {
         {
             let problem = "starts with \"X\", which may be a header from R; remove that line, or \
                            write chrX to exclude the whole chromosome";
+            return Err(InputError::new(path, problem));
+        }
+        let is_bare =
+            |line: &str| matches!(line.trim_matches([' ', '"', '\u{feff}']), "X" | "chrX");
+        if let Some(path) = file
+            && exclusions.whole_x
+            && lines.iter().any(|line| line.len() > 1 && !line[0].starts_with('#'))
+            && !text.split(['\n', '\r']).any(|line| is_bare(line) && !line.contains("\"\""))
+        {
+            let problem = "has a row with X and an empty cell, which names no variant; complete or \
+                           remove that row, or write X alone to exclude the whole chromosome";
             return Err(InputError::new(path, problem));
         }
         let has_header = lines.first().is_some_and(|first| is_header(first));
@@ -214,12 +225,26 @@ mod tests {
         assert_eq!(excluded("X rs2\n1\n"), [false, false]);
         assert_eq!(excluded("\"rs2\"\n\"X\"\n"), [false, true]);
         assert_eq!(excluded("\"X\"\n\"1\" \"rs2\"\n"), [false, false]);
+        for table in ["CHROM,ID\n1,rs2\nX,.\n", "\"X\" \".\"\n", ",CHROM,ID\n0,X,.\n", "X\t.\n"] {
+            assert_eq!(excluded(&format!("# a table\n{table}")), [false, false], "{table:?}");
+        }
+        assert_eq!(excluded("rs2,rs3\nX\n"), [false, true]);
+        assert_eq!(excluded("\"x\"\n\"1\" \"rs2\"\n\"2\" \"X\"\n"), [false, true]);
     }
 
     #[test]
     fn an_x_that_may_be_a_header_is_refused() {
         let file = tempfile::NamedTempFile::new().unwrap();
         for text in ["\"X\"\n", "\"X\"\n\"rs2\"\n"] {
+            std::fs::write(&file, text).unwrap();
+            assert!(Exclusions::read(Some(file.path()), false).is_err(), "{text:?}");
+        }
+    }
+
+    #[test]
+    fn an_x_beside_an_empty_cell_is_refused() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for text in ["CHROM,ID\nX,\n", "1\trs2\nX\t\n", "\"1\" \"rs2\"\n\"X\" \"\"\n"] {
             std::fs::write(&file, text).unwrap();
             assert!(Exclusions::read(Some(file.path()), false).is_err(), "{text:?}");
         }

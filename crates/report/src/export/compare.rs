@@ -271,7 +271,13 @@ fn cells_equal<L: Layout>(expected: &Cell, found: &Cell) -> bool {
         }
         (Cell::Count(count), Cell::Real(found)) => f64::from(*count) == *found,
         (Cell::Real(real), Cell::Real(found)) => equal(*real, *found),
-        (Cell::TinyP(_), Cell::Text(text)) => *text == cell_text::<L>(expected),
+        (Cell::TinyP(log10p), Cell::Text(text)) => {
+            // A copy of a Parquet export has the double. Other tiny numbers would be read as zero too.
+            let is_double = |found: f64| {
+                found == libm::exp10(-log10p) && (found > 0.0 || matches!(&**text, "0" | "0.0"))
+            };
+            *text == cell_text::<L>(expected) || number(text).is_some_and(is_double)
+        }
         (Cell::TinyP(log10p), Cell::Real(found)) => libm::exp10(-log10p) == *found,
         _ => expected == found,
     }
@@ -287,4 +293,17 @@ fn cell_text<L: Layout>(cell: &Cell) -> String {
     let mut bytes = Vec::new();
     text::print::<L>(cell, &mut bytes);
     String::from_utf8(bytes).expect("cells print as UTF-8")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tiny_p_may_be_written_as_its_double() {
+        let passes =
+            |log10p, text: &str| cells_equal::<NativeLayout>(&Cell::TinyP(log10p), &text.into());
+        assert!(passes(846.5, "0.0") && passes(305.5, &format!("{:e}", libm::exp10(-305.5))));
+        assert!(!passes(846.5, "1e-900") && !passes(305.5, "0.0") && !passes(305.5, "3e-306"));
+    }
 }
