@@ -7,7 +7,6 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 
 - [An analyst's position has no effect once its signer's key is revoked](analysts-position-of-revoked-key.md)
 - [A backup can fail for a while after a failover](backup-fails-after-failover.md)
-- [A sector that fails during one backup leaves that backup damaged](backup-keeps-failed-read.md)
 - [Some amendments of an old copy are not repeated](branch-changes-not-repeated.md)
 - [The carrier filter's total can show one site's number of carriers](carrier-total-shows-one-site.md)
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
@@ -16,10 +15,8 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A code for missing values can leave out people who are not separated](coded-people-left-out.md)
 - [After a rebuild, a consented scan of women can hold the repeat of men](consented-stratum-holds-other.md)
 - [A coordinator exits if the replicated ledger has no primary within a minute of its start](coordinator-exits-without-primary.md)
-- [Insertions that plink2 corrected end the doubt about those that it did not](corrected-insertions-end-doubt.md)
-- [A file that lacks some `REFUSED` rows verifies against the ledger](cut-refused-rows-verify.md)
-- [A revoked analyst can export rows while the ledger is damaged](damage-hides-revocation.md)
 - [A damaged acceptance of a loss is called a rollback](damaged-acceptance-called-rollback.md)
+- [A damaged backup can hide a revocation](damaged-backup-hides-revocation.md)
 - [A damaged hash in the newest entries stops the whole ledger](damaged-newest-entry-stops-ledger.md)
 - [Some damage to a database's own structures stops more than it has hit](damaged-structures-stop-reads.md)
 - [Declaring an unknown sex holds the scan that asked for it](declared-sex-holds-scan.md)
@@ -49,7 +46,6 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A site's hang during another coordinator's admission goes unseen](hang-in-other-admission.md)
 - [A haploid DS beside ./. can get the wrong scale](haploid-ds-beside-double-dot.md)
 - [The history of scans can be lost](history-can-be-lost.md)
-- [Imputation misreads indels of a panel or an array that has the major allele first](imputation-misreads-major-indels.md)
 - [A job never finishes while sites keep restarting](jobs-outlast-epochs.md)
 - [Sites that have yet to start block results](joining-sites-block-results.md)
 - [A key that is installed while its node is stopped is used at once](key-installed-while-stopped.md)
@@ -59,7 +55,6 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A site loses a sound SNP whose third allele is the major one](major-third-allele-costs-snp.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
 - [Batches on two scales of Y or MT are not noticed in a file without calls](mt-batches-on-two-scales.md)
-- [`ledger check` passes on a rolled-back ledger whose disk is full](no-room-for-note-of-rollback.md)
 - [A site on an old disk may not recover its charter](old-disk-cannot-connect.md)
 - [One call that differs between two batches costs a site the variant](one-discordant-call-costs-variant.md)
 - [One variant can keep a scan running for minutes](one-variant-takes-minutes.md)
@@ -74,7 +69,6 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A reduced scan's `COLLINEAR` and `NO_CONVERGENCE` rows are final](reduced-rows-stay-final.md)
 - [A replicated ledger that is made afresh never gets a replica](refounded-ledger-keeps-term.md)
 - [A site that is removed takes its position with it](removed-site-takes-position.md)
-- [A repair undoes a `withdrawals forget` from the time of the damage](repair-undoes-forget.md)
 - [A scan without a group shows that group's sum](rerun-shows-group.md)
 - [After most nodes restart, one lost site blocks all results](restart-needs-every-site.md)
 - [A coordinator cannot restart if root has filled the ledger's disk](restart-on-disk-filled-by-root.md)
@@ -85,7 +79,6 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A row can be nearly one site's own where the other large sites lack the variant](row-dominated-where-sites-lack-variant.md)
 - [Some scans cannot finish, and some variants get no estimate](scans-without-estimate.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
-- [A code that several covariates share makes them count as collinear](shared-code-drops-covariates.md)
 - [A compressed VCF that lacks under a tenth of a chromosome gives no notice](short-gap-unnoticed.md)
 - [Imputation can take women on a short X for halved males](short-x-taken-for-halved.md)
 - [Three sites that leave are not counted at each variant](sites-that-leave-together.md)
@@ -130,6 +123,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [`audit check` can reject a true log after a full disk](audit-check-after-full-disk.md)
 - [A power cut can lose the last second of the audit log](audit-log-lost-in-power-cut.md)
 - [Backups drop the note of a rollback](backup-drops-rollback-note.md)
+- [A sector that failed during one backup left that backup damaged](backup-keeps-failed-read.md)
 - [A backup fails if root has filled the ledger's disk](backup-on-disk-filled-by-root.md)
 - [A backup of a damaged ledger gave up the only good copy of some rows](backup-sets-aside-only-copy.md)
 - [A damaged list of variants stops every backup](backup-stops-at-damaged-list.md)
@@ -164,13 +158,16 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [The coordinator's operator could revive a cancelled scan](coordinator-revives-cancelled-scan.md)
 - [A copied access control list shut a file's former owner out](copied-acl-shuts-owner-out.md)
 - [A site went on declining a scan after its clock was set right](corrected-clock-still-declines.md)
+- [Insertions that plink2 corrected end the doubt about those that it did not](corrected-insertions-end-doubt.md)
 - [Correcting a mistaken rotation cut the site off](corrected-rotation-cuts-site-off.md)
 - [A crash in the first `initdb` leaves the replicated ledger without a primary](crash-while-founding-ledger.md)
 - [The custodian refused a renamed site](custodian-refuses-renamed-site.md)
 - [The custodian served a retired or revoked key](custodian-serves-retired-key.md)
+- [A file that lacks some `REFUSED` rows verifies against the ledger](cut-refused-rows-verify.md)
 - [A cut that leaves the last value its old length is missed](cut-value-of-the-old-length.md)
 - [Damage at the end of the embedded ledger's log loses its last commits](damage-at-end-of-log.md)
 - [A damaged scan fails `verify` and downloads of other scans](damage-blocks-other-scans.md)
+- [A revoked analyst could export rows while the ledger was damaged](damage-hides-revocation.md)
 - [Damage where an analyst last read rows is taken for a rollback](damage-taken-for-rollback.md)
 - [A damaged claim publishes a variant twice](damaged-claim-publishes-twice.md)
 - [A damaged count empties an export](damaged-count-empties-export.md)
@@ -191,6 +188,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [`doctor` passes a node that cannot work](doctor-passes-dead-node.md)
 - [`doctor` advised a promotion that loses published rows](doctor-says-promote.md)
 - [Some documents contradict each other](documents-contradict.md)
+- [A `.` in an `--extract` file selected every variant without an ID](dot-extracts-nameless-variants.md)
 - [A dry run of several traits admitted what the same command then held](dry-run-of-several-traits.md)
 - [Two lines for one person dropped that person](duplicate-person-with-other-fid.md)
 - [Of two probes that disagree, the first is used](duplicate-probes-first-wins.md)
@@ -210,6 +208,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [Every plan of a scan of X waited for the site's workers](every-plan-needs-workers.md)
 - [`exclude.txt` is ignored at a site that imputes](exclude-ignored-when-imputing.md)
 - [A new `exclude` was ignored once the genotype files were gone](exclude-ignored-without-files.md)
+- [A nameless variant in an `exclude` table cost the site all of X](exclude-table-drops-x.md)
 - [An export's files were replaced one by one](export-files-replaced-one-by-one.md)
 - [The first fix for exports missed links, and could hang](export-guard-gaps.md)
 - [An export reads the whole ledger](export-reads-whole-ledger.md)
@@ -261,6 +260,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [An import took a failed read for something that is absent](import-ignores-failed-read.md)
 - [An import kept the old store after several failed calls of `stat`](import-keeps-store-after-failed-stats.md)
 - [Warnings of an import get lost](import-warnings-lost.md)
+- [Imputation misreads indels of a panel or an array that has the major allele first](imputation-misreads-major-indels.md)
 - [A site that imputes on another build adds nothing](imputing-on-another-build.md)
 - [A file of indels alone has mirrored indels exchanged](indel-file-mirrored.md)
 - [A site can lose all its indels](indels-lost-unnoticed.md)
@@ -268,6 +268,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A scan from before the upgrade cannot be reduced if it has the label `NONE`](kept-copy-lacks-declaration.md)
 - [A label that nobody has changed the model unnoticed](label-matches-nobody.md)
 - [A non-answer was taken for a sex, and -1 never was](labels-of-sex-misjudged.md)
+- [A large, sound ledger on a slow PostgreSQL server could fail to load](large-ledger-fails-to-load.md)
 - [Traits in large units lost estimates that float64 can give](large-units-lose-estimates.md)
 - [The last digit of the fill for missing dosages moved huge estimates](last-digit-of-the-fill.md)
 - [One late answer a minute keeps a primary whose disk hangs](late-answer-keeps-hung-primary.md)
@@ -316,6 +317,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A record without ALT is lost where the list has two ALTs](no-alt-lost-at-two-alts.md)
 - [A record without ALT is read as a deletion](no-alt-read-as-deletion.md)
 - [Most commands do not fail over from a coordinator without a ledger](no-failover-for-list.md)
+- [`ledger check` passed on a rolled-back ledger whose disk was full](no-room-for-note-of-rollback.md)
 - [Haploid people without ALT are taken for diploid](noncarrier-taken-for-diploid.md)
 - [The note of a rollback is ignored while the clock is set back](note-ignored-after-clock-set-back.md)
 - [A notice gives one person's value](notice-gives-value.md)
@@ -387,6 +389,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [Renaming a site made its earlier results unreadable](renamed-site-hides-results.md)
 - [Renamed sites forget their history of scans](renamed-sites-forget-history.md)
 - [A repair damaged a sound entry for good](repair-breaks-repeated-key.md)
+- [A repair undid a `withdrawals forget` from the time of the damage](repair-undoes-forget.md)
 - [A repair of the newest hash was taken for a rollback](repaired-hash-called-rollback.md)
 - [A repeat of an earlier release's scan did not note its dominated group](repeat-keeps-old-group-counts.md)
 - [Repeated rounds hid a hung site after another site's restart](repeated-rounds-hide-hang.md)
@@ -448,6 +451,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A site that had settled was said to keep reconnecting](settled-site-called-reconnecting.md)
 - [The comparison of the sexes declined a sound X, and missed halved males](sexes-compared-wrongly.md)
 - [Halved males passed where the sexes were labelled `Man` and `Kvinna`](sexes-in-another-language.md)
+- [A code that several covariates share makes them count as collinear](shared-code-drops-covariates.md)
 - [The shared pass shows a site more than the pooled sum](shared-pass-shows-more.md)
 - [A short X with the major allele first was taken for halved](short-major-first-x-not-imputed.md)
 - [A site that hung in a freeze or a rebuild was named late](silent-site-in-freeze-named-late.md)
@@ -492,20 +496,25 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [Participants' values stay in `history_dir` after `strict` is amended to `none`](strict-values-outlive-policy.md)
 - [A submission of several traits stopped halfway and named no scan](submit-stops-halfway.md)
 - [A test gave a freeze only four attempts](test-counted-freeze-attempts.md)
+- [A test damaged a chunk that its scan needed](test-damaged-chunk-by-chance.md)
 - [Tests held a scan part done by timing](test-held-scan-by-time.md)
 - [A test failed for want of twelve free ports in a row](test-ports-run-out.md)
+- [One test depended on the order of tests, and six on the date](tests-depended-on-order-and-date.md)
 - [A third allele is counted as the effect allele](third-allele-counted.md)
 - [A third allele was counted beside a record without ALT, or in an unsorted file](third-allele-elsewhere.md)
 - [Three analysing sites suffice, whatever the groups' size](three-analysing-sites.md)
 - [A `P` below 1e-308 misleads some readers of the text export](tiny-p-breaks-readers.md)
+- [A text copy of a Parquet export did not verify if a `P` was under 1e-300](tiny-p-in-a-copy.md)
 - [A trait that varies at one site is published](trait-varies-at-one-site.md)
 - [`cofit traits` hangs on one site's hung file system](traits-hangs.md)
 - [`cofit traits` always fails for a site with a wide phenotype file](traits-of-wide-file.md)
+- [A true label that both files have was dropped as a code](true-label-dropped-as-code.md)
 - [Two tests of input files checked too little](two-input-tests-too-weak.md)
 - [A scan of two sites was lost once a third had joined under 0.1.0](two-site-scan-dropped-after-join.md)
 - [A charter of two sites lost its disclosure checks unasked](two-sites-lose-checks-unasked.md)
 - [Two sites may supply nearly all of a covariate](two-sites-share-covariate.md)
 - [The outlier check skips columns with two values](two-valued-outlier.md)
+- [A sound site said that its disk was full when a coordinator died](two-writes-share-temporary-file.md)
 - [A `!=` filter whose label nobody has left nobody out](unequal-filter-excludes-nobody.md)
 - [A `!=` filter stopped a reduced scan](unequal-filter-stops-rerun.md)
 - [A member that returns with an unfinished founding never starts](unfinished-log-returns.md)
