@@ -48,6 +48,8 @@ pub(crate) enum OddRecord {
     Polyploid,
     /// FORMAT has none of DS, HDS, GP and GT.
     NoGenotypes,
+    /// The calls count one allele and the dosages the other.
+    StaleDosages,
 }
 
 /// A sign that males' dosages on a sex chromosome will be halved or lost.
@@ -131,6 +133,15 @@ pub(crate) trait DosageReader {
     /// Reads one variant as `Dense` or `Float` dosages between 0 and 2, in the file's order of
     /// samples. If the record is odd, it returns the reason. Without genotypes, `into` means nothing.
     fn read(&mut self, at: Locator, into: &mut Dosages) -> Result<Option<OddRecord>, InputError>;
+
+    /// Returns whether a record has the dosages of another at its position, although their calls differ.
+    fn has_copied_dosages(
+        &mut self,
+        _at: Locator,
+        _others: &[Locator],
+    ) -> Result<bool, InputError> {
+        Ok(false)
+    }
 }
 
 /// An open genotype file, with the sidecar files that list its variants and samples.
@@ -240,7 +251,8 @@ impl GenotypeFile {
     }
 
     /// Visits every variant with its dosages, in the file's order. It skips records that are
-    /// polyploid or hold no genotypes, and unlike an import takes no ploidy from other records.
+    /// polyploid, hold no genotypes or have dosages opposite to their calls, and unlike an import takes
+    /// no ploidy from other records.
     ///
     /// # Errors
     ///

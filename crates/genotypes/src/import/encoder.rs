@@ -123,7 +123,11 @@ impl RecordReader<'_> {
         match reader.read(record.at, raw)? {
             Some(OddRecord::Polyploid) => _ = self.partial_losses.insert(Reason::Polyploid),
             Some(OddRecord::NoGenotypes) => return Ok(Err(Reason::NoGenotypes)),
+            Some(OddRecord::StaleDosages) => return Ok(Err(Reason::StaleDosages)),
             None => {}
+        }
+        if has_copied_dosages(self.site, reader.as_mut(), file, record.at)? {
+            return Ok(Err(Reason::StaleDosages));
         }
         // Dosages are quantised before the alleles are swapped, because 2 - d is exact for codes.
         *quantised =
@@ -132,8 +136,18 @@ impl RecordReader<'_> {
         if record.swapped {
             dosages.swap_alleles();
         }
+        if let Some(&is_counted) = self.site.monomorphic[file].get(&record.variant) {
+            // Any other dosage is that of an allele which the record no longer names.
+            let (only, mut values) = (if is_counted { 2.0 } else { 0.0 }, Vec::new());
+            dosages.to_f64(&mut values);
+            if values.iter().any(|&value| value != only && !value.is_nan()) {
+                return Ok(Err(Reason::StaleDosages));
+            }
+        }
         self.site.samples.arrange(file, dosages);
-        let alleles = read_third_alleles(self.site, reader.as_mut(), record)?;
+        let Some(alleles) = read_third_alleles(self.site, reader.as_mut(), record)? else {
+            return Ok(Err(Reason::StaleDosages));
+        };
         if !alleles.is_empty() {
             let states_ref = StatesRef {
                 list: self.list.is_reference_aligned(),
@@ -183,17 +197,37 @@ impl RecordReader<'_> {
 /// A third allele, with its copies in each of the site's samples.
 pub(super) type ThirdCopies = (ThirdAllele<Locator>, Vec<f64>);
 
-/// Reads a record's third alleles.
+/// Returns whether a record has the dosages of another at its position, as after a split that copied them.
+fn has_copied_dosages(
+    site: &SiteFiles,
+    reader: &mut dyn DosageReader,
+    file: usize,
+    at: Locator,
+) -> Result<bool, InputError> {
+    let runs = &site.runs[file];
+    let begun = &runs[..runs.partition_point(|run| run[0].number <= at.number)];
+    match begun.last().filter(|run| run.iter().any(|other| other.number == at.number)) {
+        Some(run) => reader.has_copied_dosages(at, run),
+        None => Ok(false),
+    }
+}
+
+/// Reads a record's third alleles. Returns `None` if the dosages of one are stale.
 fn read_third_alleles(
     site: &SiteFiles,
     reader: &mut dyn DosageReader,
     record: &SourceRecord,
-) -> Result<Vec<ThirdCopies>, InputError> {
+) -> Result<Option<Vec<ThirdCopies>>, InputError> {
     let (file, mut found) = (record.file as usize, Vec::new());
     for &allele in site.third_alleles[file].of(record).iter().chain(site.distant[file].of(record)) {
         let (mut dosages, mut copies) = (Dosages::default(), Vec::new());
-        if reader.read(allele.at, &mut dosages)? == Some(OddRecord::NoGenotypes) {
+        let odd = reader.read(allele.at, &mut dosages)?;
+        if odd == Some(OddRecord::NoGenotypes) {
             continue;
+        } else if odd == Some(OddRecord::StaleDosages)
+            || has_copied_dosages(site, reader, file, allele.at)?
+        {
+            return Ok(None);
         } else if allele.is_first {
             dosages.swap_alleles();
         }
@@ -201,7 +235,7 @@ fn read_third_alleles(
         dosages.to_f64(&mut copies);
         found.push((allele, copies));
     }
-    Ok(found)
+    Ok(Some(found))
 }
 
 /// Returns whether two records disagree too often about the people who have a dosage in both.

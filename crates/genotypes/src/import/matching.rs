@@ -63,6 +63,8 @@ pub(super) struct FileMatches {
     pub monomorphic: BTreeMap<u32, bool>,
     /// The listed variants at whose positions the file has a record of another variant.
     pub crowded: BTreeSet<u32>,
+    /// The runs of two or more biallelic records at one position of a VCF or BCF, in the file's order.
+    pub runs: Vec<Vec<Locator>>,
     /// Whether the records of one position may be apart.
     pub is_unsorted: bool,
     /// The number of the file's records on each chromosome, with each ALT allele counted.
@@ -151,6 +153,8 @@ fn match_file(
     let (mut matches, mut candidates) = (FileMatches::default(), Vec::new());
     let (mut monomorphic, mut third_alleles) = (Monomorphic::new(), ThirdAlleleFinder::default());
     let mut current = (None::<String>, ChromosomeKey::X, 0..0);
+    let is_vcf = matches!(genotypes.format, GenotypeFormat::Vcf | GenotypeFormat::Bcf);
+    let mut run = Vec::new();
     genotypes.list(&mut |variant, at| {
         if current.0.as_deref() != Some(variant.chromosome) {
             let key = chromosome_key(variant.chromosome);
@@ -163,7 +167,12 @@ fn match_file(
             _ => matches.records.contains_key(key),
         };
         *matches.records.entry(key.clone()).or_default() += 1;
-        matches.last = Some((key.clone(), variant.position));
+        let place = Some((key.clone(), variant.position));
+        if std::mem::replace(&mut matches.last, place) != matches.last {
+            matches.runs.extend((run.len() > 1).then(|| run.clone()));
+            run.clear();
+        }
+        run.extend((is_vcf && at.alternates == 1 && variant.is_placed()).then_some(at));
         matches.shifted.extend(left_aligned_form(variant, list, chromosome));
         let here = list.at_position(chromosome, variant.position);
         if alleles_clash(variant, here.clone().map(|index| list.get(index))) {
@@ -202,6 +211,7 @@ fn match_file(
             None => matches.left_out.add(Reason::NotListed, variant),
         }
     })?;
+    matches.runs.extend((run.len() > 1).then_some(run));
 
     let mut orientation = matches.votes.orientation();
     matches.has_indels = candidates.iter().any(|candidate| candidate.0.kind == AlleleKind::Indel);

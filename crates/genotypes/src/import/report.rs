@@ -31,6 +31,7 @@ pub(super) enum Reason {
     DoubtfulStrand,
     HalvedMales,
     DoubtfulThirdAllele,
+    StaleDosages,
 }
 
 impl Reason {
@@ -53,6 +54,7 @@ impl Reason {
             Self::CodedAlleles => "left out as their alleles are codes, such as I and D",
             Self::DoubtfulStrand => "left out as A/T or C/G SNPs of doubtful strand",
             Self::DoubtfulThirdAllele => "left out as they may include a third allele",
+            Self::StaleDosages => "left out as their dosages contradict their calls or alleles",
             Self::HalvedMales => "left out as haploid dosages seem to be halved",
         }
     }

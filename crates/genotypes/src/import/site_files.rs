@@ -1,6 +1,6 @@
 //! Opens all of a site's genotype files, and works out which records supply each variant.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
@@ -19,7 +19,7 @@ use super::third_alleles::ThirdAlleles;
 use super::warnings::{ImportWarnings, within};
 use super::{Import, ImportReport, coverage, indels};
 use crate::alleles::ListMatcher;
-use crate::formats::PloidyDoubt;
+use crate::formats::{Locator, PloidyDoubt};
 use crate::{ChromosomeKey, GenotypeFile, HAPLOID_X, InputError, Variant, VariantList};
 
 /// The number of a file's records from which its samples' ploidy is inferred. Most variants may be
@@ -41,6 +41,10 @@ pub(super) struct SiteFiles {
     pub third_alleles: Vec<ThirdAlleles>,
     /// Each file's third alleles that are not in a record's own run of lines.
     pub distant: Vec<DistantAlleles>,
+    /// Each file's [`FileMatches::runs`].
+    pub runs: Vec<Vec<Vec<Locator>>>,
+    /// Each file's [`FileMatches::monomorphic`].
+    pub monomorphic: Vec<BTreeMap<u32, bool>>,
     pub report: ImportReport,
     pub warnings: Vec<SiteWarning>,
 }
@@ -97,6 +101,7 @@ impl SiteFiles {
         coverage::check_gaps(import, &files, &samples, &matches, &sources, &mut warnings)?;
 
         let third_alleles = matches.iter().map(|found| found.third_alleles.clone()).collect();
+        let (runs, monomorphic) = matches.into_iter().map(|it| (it.runs, it.monomorphic)).unzip();
         let mut site = Self {
             files,
             fingerprint,
@@ -104,6 +109,8 @@ impl SiteFiles {
             sources,
             third_alleles,
             distant,
+            runs,
+            monomorphic,
             report,
             warnings: Vec::new(),
         };

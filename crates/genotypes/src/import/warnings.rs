@@ -25,7 +25,7 @@ pub(super) const MAX_OTHER_STRAND_THOUSANDTHS: u64 = 5;
 
 /// For each reason that can be a warning: the check, the share of the records that may be left out
 /// without one, in thousandths, and the verdict.
-const LEFT_OUT_CHECKS: [(Reason, &str, u64, &str); 9] = [
+const LEFT_OUT_CHECKS: [(Reason, &str, u64, &str); 10] = [
     (
         Reason::OtherStrand,
         "strand",
@@ -72,7 +72,17 @@ const LEFT_OUT_CHECKS: [(Reason, &str, u64, &str); 9] = [
          show whether that record's allele is counted among theirs; the site should import a \
          VCF or PGEN that has the reference genome's allele first, and the variant list should \
          have it first too, or else the site should join the records that were split from one \
-         (`bcftools norm -m+any`); remove a record only if it is a probe on the other strand",
+         (`bcftools norm -m+any`) if they have only GT or declare DS as Number=A; remove a \
+         record only if it is a probe on the other strand",
+    ),
+    (
+        Reason::StaleDosages,
+        "stale dosages",
+        0,
+        "variants were left out because their dosages contradict their calls or alleles, as after \
+         `bcftools norm -c s`, `+fixref`, `norm -m-` or `view -a`, which can change the alleles and \
+         leave DS, HDS and GP as they were; the site should import its files as they were before \
+         that step, and merge batches only with `bcftools merge -m none`",
     ),
     (
         Reason::CodedAlleles,

@@ -13,6 +13,7 @@ mod lists;
 mod ploidy;
 mod shared_positions;
 mod split_indels;
+mod stale_dosages;
 mod storing;
 mod support;
 mod written_by_others;

@@ -47,7 +47,7 @@ impl GtField {
 /// An expected number of copies of the ALT allele, from a field whose length shows the ploidy.
 #[derive(Clone, Copy)]
 pub(super) struct ExpectedCopies {
-    copies: f64,
+    pub copies: f64,
     ploidy: u32,
     /// Whether it was read as haploid from a GP that is as long as a diploid one of fewer alleles.
     may_be_diploid: bool,
@@ -62,7 +62,8 @@ impl ExpectedCopies {
             [] | [None, ..] => return Ok(None),
             _ if at.alternates > 1 => {
                 return Err(ParseError(
-                    "HDS has no agreed order for several ALT alleles; add DS, or split the record"
+                    "HDS has no agreed order for several ALT alleles; add DS, or import the records \
+                     as they were before they were joined, since splitting only copies HDS"
                         .into(),
                 ));
             }
@@ -134,7 +135,10 @@ impl DsField {
     pub(super) fn dosage(self, at: Locator) -> Result<Option<f64>, ParseError> {
         if self.has_value && self.count != usize::from(at.alternates) {
             return Err(ParseError(
-                "DS does not have one value per ALT allele; fix or split the record".into(),
+                "DS does not have one value per ALT allele; import the records as they were before \
+                 they were joined, or merge batches with `bcftools merge -m none`. Do not split the \
+                 record, which would give each allele the same DS"
+                    .into(),
             ));
         }
         Ok(self.wanted)

@@ -11,6 +11,7 @@ mod header;
 mod lines;
 mod ploidy;
 mod record_ploidy;
+mod stale;
 mod typed;
 
 use std::io::BufRead;
@@ -22,6 +23,7 @@ pub use haplotypes::{HaplotypeFile, PhasedVariant};
 use header::VcfHeader;
 use ploidy::PloidySurvey;
 use record_ploidy::{RecordPloidy, SamplePloidy};
+use stale::CallAgreement;
 
 use super::{
     DosageReader, Locator, OddRecord, OpenedFile, PloidyDoubt, SampleIds, VariantSource,
@@ -227,6 +229,7 @@ impl DosageReader for VcfReader<'_> {
         let (mut ploidy, mut is_polyploid) = (RecordPloidy::default(), false);
         let gp_may_be_reversed =
             header.may_be_from_bcf_of_plink2() && !ploidies.iter().any(|it| it.shows_gp_order);
+        let mut agreement = CallAgreement::default();
         let has_genotypes = self.for_each_sample(at, |sample, fields| {
             if gp_may_be_reversed && fields.has_unconfirmed_gp() {
                 return Err(ParseError(
@@ -245,6 +248,7 @@ impl DosageReader for VcfReader<'_> {
             }
             fields.check_gp_length(is_autosome)?;
             values[sample] = fields.dosage()?;
+            agreement.add(fields, values[sample]);
             Ok(())
         })?;
         if let Some(known) = known {
@@ -252,9 +256,14 @@ impl DosageReader for VcfReader<'_> {
         }
         *into = Dosages::Float(values);
         Ok(match has_genotypes {
+            true if agreement.is_turned_round() => Some(OddRecord::StaleDosages),
             true => is_polyploid.then_some(OddRecord::Polyploid),
             false => Some(OddRecord::NoGenotypes),
         })
+    }
+
+    fn has_copied_dosages(&mut self, at: Locator, others: &[Locator]) -> Result<bool, InputError> {
+        self.has_twin(at, others)
     }
 }
 
