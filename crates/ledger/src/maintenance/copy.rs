@@ -208,7 +208,9 @@ async fn copy_entries(
             disown_doubtful_batch(source, record, &mut names).await?;
         }
         match destination {
-            Location::Directory(directory) => sqlite::add_copies(directory, &page)?,
+            Location::Directory(directory) => {
+                sqlite::add_copies(directory, &page, extent.witnessed.min(reached))?
+            }
             Location::Postgres(url) => postgres::add_copies(url, &page).await?,
         }
     }

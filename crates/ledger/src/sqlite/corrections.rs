@@ -26,8 +26,15 @@ const TRIGGERS: [&str; 6] = [
 ];
 
 /// Adds entries to the ledger in `directory`, even if they are damaged.
-pub(crate) fn add_copies(directory: &Path, entries: &[StoredEntry]) -> Result<()> {
-    without_triggers(directory, |db| entries.iter().try_for_each(|entry| insert(db, entry)))
+///
+/// The same commit raises the watermark to `witnessed`. A backup that is interrupted would otherwise
+/// take these entries for unwitnessed ones, and might later set them aside.
+pub(crate) fn add_copies(directory: &Path, entries: &[StoredEntry], witnessed: u64) -> Result<()> {
+    without_triggers(directory, |db| {
+        entries.iter().try_for_each(|entry| insert(db, entry))?;
+        let sql = "UPDATE watermark SET witnessed = max(witnessed, ?1)";
+        Ok(db.execute(sql, [to_sql_integer(witnessed)]).map(drop)?)
+    })
 }
 
 /// Applies a repair's corrections to the ledger in `directory`.

@@ -319,6 +319,42 @@ async fn a_backup_gives_up_entries_only_if_they_were_never_witnessed_and_others_
 }
 
 #[tokio::test]
+async fn an_interrupted_backup_does_not_give_up_the_witnessed_entries_that_it_took() {
+    let [former, rolled_back, spare] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let back_up = async |source: &Path| {
+        backup(&LedgerCopy::open_directory(source).unwrap(), spare.path()).await
+    };
+    let add = async |directory: &Path, bodies: &[&str]| {
+        let ledger = SqliteLedger::open(directory).await.unwrap();
+        let head = ledger.append(None, bodies.iter().map(|body| event(None, body)).collect()).await;
+        ledger.confirm(head.unwrap().sequence).await.unwrap();
+    };
+    add(former.path(), &["first"]).await;
+    back_up(former.path()).await.unwrap();
+
+    // The large entries fill the first commit, and the trigger stops the backup at a later one.
+    let large = "x".repeat(9 << 20);
+    add(former.path(), &[&large, &large, &large]).await;
+    let database = rusqlite::Connection::open(spare.path().join("ledger.sqlite")).unwrap();
+    let interruption = "CREATE TRIGGER interruption BEFORE INSERT ON entries WHEN NEW.sequence = 4
+        BEGIN SELECT RAISE(ABORT, 'interrupted'); END";
+    database.execute_batch(interruption).unwrap();
+    assert!(back_up(former.path()).await.is_err());
+    database.execute_batch("DROP TRIGGER interruption").unwrap();
+    let newest = || -> u32 {
+        database.query_row("SELECT max(sequence) FROM entries", [], |row| row.get(0)).unwrap()
+    };
+    let taken = newest();
+    assert!((2..4).contains(&taken));
+
+    add(rolled_back.path(), &["first", "2", "3", "4", "5"]).await;
+    let error = back_up(rolled_back.path()).await.unwrap_err().to_string();
+    assert!(error.contains("is not in the source"), "{error}");
+    assert_eq!(newest(), taken);
+    assert_eq!(back_up(former.path()).await.unwrap().sequence, 4);
+}
+
+#[tokio::test]
 async fn an_entry_that_lost_its_link_does_not_renumber_the_later_ones() {
     let (_directory, copy) =
         altered("UPDATE main.entries SET previous = zeroblob(32) WHERE sequence = 2").await;
