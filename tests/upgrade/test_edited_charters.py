@@ -48,7 +48,7 @@ def test_scans_go_on_and_earlier_ones_export(tmp_path, groups):
         cluster.down()
         present = shutil.copy(file, tmp_path / "present.toml")
         for edition in (former, present):
-            cofit("charter", "amend", file, "--from", edition)
+            cofit("charter", "amend", file, "--from", edition, "--allow-old-copy")
         cluster.up()
         for name in ("logistic", "one_group", "reduced"):
             check_export(cluster, name)

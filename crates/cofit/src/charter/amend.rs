@@ -89,6 +89,9 @@ pub(crate) struct AmendArgs {
     /// Take the new edition from this edited copy of the charter
     #[arg(long, value_name = "FILE")]
     from: Option<PathBuf>,
+    /// Take that copy even if it undoes later editions and their revocations
+    #[arg(long, requires = "from")]
+    allow_old_copy: bool,
     /// Replace all privacy groups. Give the option once for each
     #[arg(long, value_name = "A,B,C")]
     group: Vec<String>,
@@ -133,10 +136,20 @@ impl AmendOptions {
         output: &Printer,
         change: impl FnOnce(&mut Charter) -> Result<()>,
     ) -> Result<()> {
+        self.amend_knowing_history(reimputing, output, |_, charter| change(charter))
+    }
+
+    /// Like [`Self::amend`], for a change that is also shown all the editions so far.
+    pub(crate) fn amend_knowing_history(
+        &self,
+        reimputing: &[String],
+        output: &Printer,
+        change: impl FnOnce(&CharterChain, &mut Charter) -> Result<()>,
+    ) -> Result<()> {
         let mut chains = None;
         file::update(&self.file, |on_disk| {
             let old = self.with_latest_endorsements(on_disk)?;
-            let new = self.amended(&old, change)?;
+            let new = self.amended(&old, |charter| change(&old, charter))?;
             let kept = if new == old || self.dry_run { on_disk.clone() } else { new.clone() };
             chains = Some((old, new));
             Ok(kept)
@@ -237,9 +250,13 @@ pub(crate) fn remove(args: &RemoveArgs, charter: &mut Charter) -> Result<()> {
 }
 
 /// Replaces the groups, the rules or the whole edition.
-pub(crate) fn replace(args: &AmendArgs, charter: &mut Charter) -> Result<()> {
-    if let Some(edited) = &args.from {
-        *charter = Charter::clone(&*read_charter(edited)?);
+pub(crate) fn replace(args: &AmendArgs, old: &CharterChain, charter: &mut Charter) -> Result<()> {
+    if let Some(path) = &args.from {
+        let edited = read_charter(path)?;
+        if !args.allow_old_copy {
+            super::old_copy::refuse(path, &edited, old)?;
+        }
+        *charter = Charter::clone(&edited);
     }
     if !args.group.is_empty() {
         let group = |names: &String| names.split(',').map(SiteName::from).collect();

@@ -3,6 +3,7 @@
 mod amend;
 pub(crate) mod file;
 pub(crate) mod groups;
+mod old_copy;
 pub(crate) mod policy;
 mod review;
 pub(crate) mod watch;
@@ -142,7 +143,9 @@ pub(crate) fn run(command: CharterCommand, output: &Printer) -> Result<()> {
         CharterCommand::Remove(args) => args.target.amend(&[], output, |c| amend::remove(&args, c)),
         CharterCommand::Rotate(args) => args.target.amend(&[], output, |c| amend::rotate(&args, c)),
         CharterCommand::Revoke(args) => args.target.amend(&[], output, |c| amend::revoke(&args, c)),
-        CharterCommand::Amend(args) => args.target.amend(&[], output, |c| amend::replace(&args, c)),
+        CharterCommand::Amend(args) => {
+            args.target.amend_knowing_history(&[], output, |old, c| amend::replace(&args, old, c))
+        }
         CharterCommand::Reimpute(args) => {
             args.target.amend(&args.site, output, |c| amend::reimpute(&args, c))
         }

@@ -1,0 +1,61 @@
+//! Keeps `cofit charter amend --from` from undoing what was amended after the copy was made.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Result, bail, ensure};
+use cofit_masking::PublicKey;
+use cofit_protocol::{Charter, CharterChain};
+
+const REMEDY: &str = "make the edit in a new copy of the charter, or, if you mean to go back, add \
+    --allow-old-copy";
+
+/// A right that an edition gives to a key.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Right {
+    Listed,
+    Current,
+    Approver,
+}
+
+/// Returns the rights of each key, with the role and the name of its holder.
+fn rights(charter: &Charter) -> BTreeMap<(PublicKey, Right), String> {
+    let (mut rights, mut editable) = (BTreeMap::new(), charter.clone());
+    for holder in super::amend::holders(&mut editable) {
+        let who = format!("{} {}", holder.role, holder.name);
+        let listed = holder.former_keys.iter().chain([&*holder.key]);
+        rights.extend(listed.map(|&key| ((key, Right::Listed), who.clone())));
+        if holder.role == "analyst" && charter.is_approver(holder.name) {
+            rights.insert((*holder.key, Right::Approver), format!("approver {}", holder.name));
+        }
+        rights.insert((*holder.key, Right::Current), who);
+    }
+    if let Some(custodian) = &charter.custodian {
+        rights.insert((custodian.key, Right::Current), format!("custodian {}", custodian.name));
+    }
+    rights
+}
+
+/// Fails if `copy` has fewer editions than `charter`, or gives a key a right that it has lost.
+///
+/// Fingerprints cannot tell, since an edit such as a new name may also change the copy's earlier
+/// editions. Nor can their number alone, since the copy may have been amended by commands.
+pub(super) fn refuse(path: &Path, copy: &CharterChain, charter: &CharterChain) -> Result<()> {
+    if **copy == **charter {
+        return Ok(());
+    }
+    let (path, copied, newest) = (path.display(), copy.editions().len(), charter.editions().len());
+    ensure!(
+        copied >= newest,
+        "{path} is a copy of edition {copied}, and would undo the amendments up to edition \
+         {newest}; {REMEDY}"
+    );
+    let (present, mut gained) = (rights(charter), rights(copy));
+    gained.retain(|right, _| !present.contains_key(right));
+    for edition in charter.editions() {
+        if let Some(who) = rights(&edition.charter).keys().find_map(|right| gained.get(right)) {
+            bail!("{path} would undo the removal or replacement of a key of {who}; {REMEDY}");
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,18 @@
+# An edited copy of the charter undid a later revocation
+
+**Status.** Fixed.
+
+**Found by.** An outside test of the operator's tools.
+
+**How it showed.** The organiser copied the charter, revoked an analyst, changed one rule in the copy and ran `cofit charter amend --from` with it.
+The coordinator served that analyst again at once.
+
+**Cause.** The command took the copy's newest edition, and ignored its history.
+
+**Fix.** It refuses a copy with fewer editions. It also refuses one that gives a key a right that an edition has taken away: to be listed, to be
+current or to approve. That covers an old copy which was amended by commands. Fingerprints are not compared, since a new name is often put in throughout a copy.
+
+**Cost.** A new option, `--allow-old-copy`. The steps that enter a former charter of 0.1.0 need it, because that file cannot be told from an edited copy of the first edition.
+An old copy that was amended until it has as many editions can still undo other changes, such as a new member or rule. The command prints those.
+
+**Test.** `tests/operating/test_old_copies.py`.

@@ -1,0 +1,73 @@
+"""`cofit charter amend --from` undoes no amendment that was made after the copy."""
+
+import shutil
+
+import pytest
+from e2e.cluster import cofit
+
+from .test_charter import charter
+
+
+@pytest.fixture
+def new_key(tmp_path):
+    return lambda name: cofit("key", "new", tmp_path / f"{name}.key").stdout.strip()
+
+
+@pytest.fixture
+def ben(new_key):
+    return new_key("ben")
+
+
+@pytest.fixture
+def file(tmp_path, new_key, ben):
+    words = ["--out", tmp_path / "charter.toml", "--name", "trial", "--policy", "standard"]
+    for site in ("north", "south", "west"):
+        words += ["--site", f"{site},{new_key(site)},5000"]
+    words += ["--analyst", f"ada,{new_key('ada')}", "--approver", "ada"]
+    cofit("charter", "init", *words, "--coordinator", f"hub,{new_key('hub')},127.0.0.1:7400")
+    charter("add", tmp_path / "charter.toml", "--approver", f"ben,{ben}")
+    return tmp_path / "charter.toml"
+
+
+def edited_copy(file, old="min_carriers = 20", new="min_carriers = 25"):
+    assert old in file.read_text()
+    (copy := file.with_name("copy.toml")).write_text(file.read_text().replace(old, new))
+    return copy
+
+
+def refusal(file, copy):
+    before = file.read_text()
+    done = cofit("charter", "amend", file, "--from", copy, check=False)
+    assert done.returncode and file.read_text() == before
+    return done.stderr
+
+
+def test_a_copy_from_before_a_revocation_is_refused(file, ben):
+    copy = edited_copy(file)
+    charter("revoke", file, ben)
+    assert "a copy of edition 2" in refusal(file, copy)
+    charter("amend", file, "--from", copy, "--allow-old-copy")
+    charter("revoke", file, ben)
+
+
+@pytest.mark.parametrize("change", ["revoke", "rotate", "remove"])
+def test_an_old_copy_is_refused_although_it_has_as_many_editions(file, ben, new_key, change):
+    copy = shutil.copy(file, file.with_name("copy.toml"))
+    charter("add", copy, "--register", "age")
+    words = {
+        "revoke": [ben],
+        "rotate": ["--analyst", f"ben,{new_key('next')}"],
+        "remove": ["--approver", "ben"],
+    }
+    charter(change, file, *words[change])
+    assert " ben; make the edit in a new copy" in refusal(file, copy)
+
+
+def test_a_new_copy_is_taken_even_if_the_edit_changes_its_history(file, ben, new_key):
+    charter("rotate", file, "--site", f"south,{new_key('next')}")
+    charter("revoke", file, ben)
+    charter("amend", file, "--from", copy := edited_copy(file, '"north"', '"east"'))
+    # To repeat the command changes nothing.
+    before = file.read_text()
+    charter("amend", file, "--from", copy)
+    assert file.read_text() == before and '"east"' in before
