@@ -389,9 +389,19 @@ mend() {
   done
 }
 
+# Members talk to each other directly, and etcd and etcdctl refuse a variable that repeats an option.
+# The one that lets etcd run on other processors repeats none.
+clear_environment() {
+  local name
+  for name in {http,https,all}_proxy {HTTP,HTTPS,ALL}_PROXY "${!ETCD_@}" "${!ETCDCTL_@}"; do
+    [[ $name == ETCD_UNSUPPORTED_ARCH ]] || unset "$name"
+  done
+}
+
 # Leaves a member that already runs alone.
 start_member() (
   local n=$1 other
+  clear_environment
   mkdir -p "$dir"/{run,logs} && chmod 700 "$dir"/{run,logs}
   exec 9>>"$dir/run/start$n.lock"
   flock 9
@@ -460,6 +470,7 @@ case $command in
 esac
 case $command in
   start | mend | status | url | primary) [[ -e $dir/settings ]] || die "no ledger in $dir; run 'up', or pass --dir" ;;
+  stop | kill | down) [[ -e $dir/settings || -d $dir/run ]] || die "no ledger in $dir, so nothing was stopped; pass --dir" ;;
 esac
 case $command in
   up) up ;;
