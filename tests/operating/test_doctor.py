@@ -11,6 +11,7 @@ from e2e.ports import free_port
 from e2e.settings import amend, settings_of
 
 from .support import doctor
+from .test_file_access import without
 
 GATEWAY, WORKER, COORDINATOR = "site01-gateway", "site01-worker-1", "coordinator-1"
 
@@ -210,3 +211,28 @@ def test_a_folder_of_consents_that_the_gateway_cannot_write(cluster, tmp_path):
     amend(config, history_dir=tmp_path / "history")
     done = subprocess.run([*as_user, COFIT, "doctor", config], capture_output=True, text=True)
     assert done.returncode and f"chown -R USER {tmp_path}/history/consent" in done.stdout
+
+
+@pytest.mark.parametrize(
+    "node, setting, path",
+    [
+        (GATEWAY, "history_dir", "checks/records"),
+        (GATEWAY, "state_dir", "audit"),
+        (GATEWAY, "state_dir", "columns"),
+        (COORDINATOR, "ledger", "ledger.sqlite"),
+    ],
+)
+def test_what_another_user_has_put_back(cluster, tmp_path, node, setting, path):
+    as_user, folder = without("dac_override"), tmp_path / "restored"
+    config = Path(shutil.copy(cluster.config(node), tmp_path))
+    if setting == "ledger":
+        ledger = settings_of(config)["ledger"]
+        cofit("ledger", "backup", folder, "--ledger", ledger)
+    else:
+        (folder / path).mkdir(parents=True)
+    amend(config, **{setting: folder})
+    for mode, is_wrong in [(0o755, False), (0o555, True)]:
+        (folder / path).chmod(mode)
+        done = subprocess.run([*as_user, COFIT, "doctor", config], capture_output=True, text=True)
+        assert (f"chown -R USER {folder}" in done.stdout) == is_wrong, done.stdout
+    assert done.returncode

@@ -1,7 +1,7 @@
 //! The doctor's checks of key files, directories, free disk space and the ledger.
 
-use std::fs::File;
-use std::io::{ErrorKind, Write};
+use std::fs::{DirEntry, File};
+use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::time::Duration;
@@ -10,6 +10,8 @@ use cofit_ledger::LedgerError;
 use cofit_ledger::maintenance::{self, LedgerCopy};
 use cofit_masking::Identity;
 use indicatif::DecimalBytes;
+use rustix::fs::{Access, AtFlags, CWD};
+use rustix::io::Errno;
 
 use super::Findings;
 
@@ -18,6 +20,10 @@ use super::Findings;
 const MIN_SPARE_BYTES: u64 = 2_000_000_000;
 /// How often the ledger's server is tried with a small write, while the ledger is being checked.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// The folders that a gateway writes in its `state_dir` or its `history_dir`, apart from the store.
+const GATEWAY_FOLDERS: [&str; 8] =
+    ["accepted", "audit", "checks", "columns", "consent", "inputs", "logged-approvals", "requests"];
+const USE_FOLDER: Access = Access::READ_OK.union(Access::WRITE_OK).union(Access::EXEC_OK);
 
 /// Loads a secret key, and warns if other users have access to its file.
 pub(crate) fn key(path: &Path, findings: &mut Findings) -> Option<Identity> {
@@ -72,32 +78,50 @@ pub(crate) fn writable(
     }
 }
 
-/// Checks the folders of a gateway's `directory` in which an operator's commands also write, since
-/// another user may have run those. It reports only what fails.
-pub(crate) fn shared_with_commands(
-    setting: &'static str,
-    directory: &Path,
-    findings: &mut Findings,
-) {
-    for folder in ["consent", "inputs"].map(|name| directory.join(name)) {
-        let remedy =
-            format!("make the user who runs cofit its owner: chown -R USER {}", folder.display());
-        let try_out = || {
-            for entry in folder.read_dir()? {
-                match File::open(entry?.path()) {
-                    Err(error) if error.kind() == ErrorKind::PermissionDenied => return Err(error),
-                    _ => {}
-                }
+/// Checks the folders that a gateway keeps in `directory`, since another user may have run an
+/// operator's command there, or put a backup back. It reports only what fails.
+pub(crate) fn gateway_folders(setting: &'static str, directory: &Path, findings: &mut Findings) {
+    for name in GATEWAY_FOLDERS {
+        let folder = directory.join(name);
+        let is_usable = match name {
+            // Only the day's file of the log is written, and the others may have been archived.
+            "audit" => {
+                let today = folder.join(format!("{:.10}.log", jiff::Timestamp::now().to_string()));
+                !is_denied(&folder, USE_FOLDER) && !is_denied(&today, Access::WRITE_OK)
             }
-            tempfile::tempfile_in(&folder).map(drop)
+            _ => is_usable_throughout(&folder),
         };
-        if try_out().is_err_and(|error| error.kind() == ErrorKind::PermissionDenied)
-            && folder.exists()
-        {
-            let problem = format!("this user cannot read and write all of {}", folder.display());
-            findings.fail(setting, problem, remedy);
+        if !is_usable && folder.exists() {
+            not_owned(setting, &folder, findings);
         }
     }
+}
+
+/// Returns whether this user may read every file below `folder`, and write in every folder.
+fn is_usable_throughout(folder: &Path) -> bool {
+    !is_denied(folder, USE_FOLDER)
+        && entries(folder).all(|entry| match entry.file_type() {
+            Ok(kind) if kind.is_dir() => is_usable_throughout(&entry.path()),
+            _ => !is_denied(&entry.path(), Access::READ_OK),
+        })
+}
+
+fn entries(folder: &Path) -> impl Iterator<Item = DirEntry> + use<> {
+    folder.read_dir().into_iter().flatten().flatten()
+}
+
+/// Returns whether the permissions deny `access`. The file is not opened, so no lock is disturbed.
+fn is_denied(path: &Path, access: Access) -> bool {
+    rustix::fs::accessat(CWD, path, access, AtFlags::EACCESS) == Err(Errno::ACCESS)
+}
+
+fn not_owned(setting: &'static str, folder: &Path, findings: &mut Findings) {
+    let folder = folder.display();
+    findings.fail(
+        setting,
+        format!("this user cannot read and write all of {folder}"),
+        format!("make the user who runs cofit its owner: chown -R USER {folder}"),
+    );
 }
 
 /// Checks every entry of the ledger and its database's settings, without creating anything.
@@ -107,6 +131,11 @@ pub(crate) async fn ledger(url: &str, findings: &mut Findings) {
         if Path::new(url).read_dir().ok().and_then(|mut entries| entries.next()).is_none() {
             let remedy = "that is right for a new consortium; otherwise run `cofit ledger restore`";
             return findings.warn("ledger", "it is empty", remedy);
+        }
+        let files =
+            ["", "-wal", "-shm"].map(|end| Path::new(url).join(format!("ledger.sqlite{end}")));
+        if files.iter().any(|file| is_denied(file, Access::READ_OK | Access::WRITE_OK)) {
+            not_owned("ledger", Path::new(url), findings);
         }
     }
     let remedy =

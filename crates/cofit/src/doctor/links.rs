@@ -5,8 +5,10 @@
 
 use std::io::ErrorKind;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use cofit_client::{Analyst, CoordinatorApi};
 use cofit_genotypes::Store;
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::analyst::{FreezeSummary, SiteHealth};
@@ -23,6 +25,8 @@ const MAX_CLOCK_SKEW: Duration = Duration::from_secs(5);
 /// It reads that file five times a second.
 const MAX_EDITION_TRIES: usize = 10;
 const EDITION_RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// How long an analyst's doctor waits for later editions of the charter. The value is a choice.
+const CHARTER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A node to connect to.
 struct DialTarget<'a> {
@@ -185,17 +189,20 @@ async fn check_coordinator(
     }
     report.sites.iter().for_each(|health| site(name, health, findings));
     branches(name, &report, charter.user_of(&identity.public()), findings);
-    let is_own = charter.user_of(&identity.public()) == Some(("coordinator", name.as_str()));
-    if is_own && !report.editions.contains(&charter.fingerprint()) {
-        require_edition(member, &peer, findings).await;
+    if let Some(("coordinator", asker)) = charter.user_of(&identity.public())
+        && !report.editions.contains(&charter.fingerprint())
+    {
+        require_edition(member, &peer, (asker != name).then_some(name), findings).await;
     }
     Some(report)
 }
 
-/// Fails unless a running coordinator soon uses the edition in its own charter file.
+/// Fails unless a running coordinator soon uses the edition in this coordinator's charter file.
+/// `other` is its name, unless it is this coordinator itself.
 async fn require_edition(
     CharterMember { charter, identity }: &CharterMember,
     peer: &DialTarget<'_>,
+    other: Option<&String>,
     findings: &mut Findings,
 ) -> Option<()> {
     for _ in 0..MAX_EDITION_TRIES {
@@ -207,12 +214,30 @@ async fn require_edition(
             return Some(());
         }
     }
-    findings.fail(
-        "charter",
-        "the running coordinator has not taken this edition, so its revocations have no effect",
-        "let the coordinator's user read the file, and see the coordinator's log",
-    );
+    match other {
+        Some(name) => findings.fail(
+            "charter",
+            format!("{name} lacks this edition, so its revocations have no effect there"),
+            format!("copy this charter file over that of {name}"),
+        ),
+        None => findings.fail(
+            "charter",
+            "the running coordinator has not taken this edition, so its revocations have no effect",
+            "let the coordinator's user read the file, and see the coordinator's log",
+        ),
+    }
     None
+}
+
+/// Takes in the later editions that an analyst's commands would trust, such as one with a
+/// coordinator's new key. If no coordinator shows any, the checks that follow say why.
+pub(crate) async fn follow_editions(CharterMember { charter, identity }: &mut CharterMember) {
+    let dialer = Arc::new(TlsDialer::new(identity.clone()));
+    let mut analyst = Analyst::new(charter.clone().into(), identity.clone(), dialer);
+    analyst.retry_timeout = Duration::ZERO;
+    if let Ok(Ok(())) = tokio::time::timeout(CHARTER_TIMEOUT, analyst.update_charter()).await {
+        *charter = analyst.charter().clone();
+    }
 }
 
 /// Names the sites that have accepted another branch of the charter. A coordinator fails once they

@@ -129,7 +129,8 @@ fn membership(
 
 async fn analyst(config: &Loaded<AnalystConfig>, findings: &mut Findings) -> Option<()> {
     let AnalystConfig { charter, key } = &config.settings;
-    let member = membership("analyst", &config.path(charter), &config.path(key), findings)?;
+    let mut member = membership("analyst", &config.path(charter), &config.path(key), findings)?;
+    links::follow_editions(&mut member).await;
     links::coordinators(&member, findings).await;
     Some(())
 }

@@ -67,8 +67,8 @@ pub(crate) fn gateway(config: &Loaded<GatewayConfig>, findings: &mut Findings) -
         (config.path(&settings.state_dir), config.path(&settings.history_dir));
     files::writable("state_dir", &state_dir, 0, findings);
     files::writable("history_dir", &history_dir, 0, findings);
-    files::shared_with_commands("state_dir", &state_dir, findings);
-    files::shared_with_commands("history_dir", &history_dir, findings);
+    files::gateway_folders("state_dir", &state_dir, findings);
+    files::gateway_folders("history_dir", &history_dir, findings);
     if history_dir.starts_with(&state_dir) {
         let finding = "it is inside `state_dir`, but unlike the rest of that it cannot be rebuilt";
         findings.warn("history_dir", finding, "move it elsewhere, and back it up");
