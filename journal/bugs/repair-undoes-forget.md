@@ -1,6 +1,6 @@
-# A repair undid a `withdrawals forget` from the time of the damage
+# A repair undoes a `withdrawals forget` from the time of the damage
 
-**Status.** Fixed.
+**Status.** Open.
 
 **Found by.** An outside test of the operator's tools.
 
@@ -8,13 +8,15 @@
 left out again, and only the gateway's log said so. Nobody who has withdrawn is analysed.
 
 **Cause.** Since [the fix for damaged events](damaged-event-cancels-withdrawal.md), a site is not shown the ledger's copy of its withdrawals until
-the repair. It then could not tell its operator's new decision from one on a disk that has returned, and obeyed the withdrawal.
+the repair. It then cannot tell its operator's new decision from one on a disk that has returned, and obeys the withdrawal.
 
-**Fix.** A gateway reads its operator's decisions when it opens a link, before it asks for the copy. Only those are in doubt. A later one holds, as it
-does on a link that has shown the copy. If the decisions cannot be read at that moment, all are in doubt, as before.
+**Fix.** None yet. Showing the site an incomplete copy would bring back the worse bug.
 
-**Cost.** One more small read for each link. If the gateway or a coordinator restarts between the command and the repair, the decision is again older than a
-link, and [the withdrawal is obeyed](returning-disk-cancels-withdrawal.md). The command therefore says to run `withdrawals review` after a repair.
+One fix was built and then undone. A gateway read its operator's decisions when it opened a link, and doubted only those, so that a later one held.
+That passed the test below. But an outside test mounted [a returning disk](returning-disk-cancels-withdrawal.md) five seconds after the gateway's start.
+The missing file was read as no decisions, so the disk's stale one counted as new and reached the ledger. A person who had withdrawn was analysed
+(1,800 people instead of 1,799), without a warning and also after a restart. That is worse than this bug.
 
-**Test.** `test_a_repair_does_not_undo_the_forgetting_of_a_withdrawal` in `tests/disclosure/test_kept_records.py`, and
-`only_the_decisions_since_a_link_was_opened_hold_against_its_first_copy` in `crates/phenotypes/tests/withdrawals.rs`.
+**Cost.** None so far.
+
+**Test.** `tests/known_issues/test_withdrawals.py::test_a_repair_does_not_undo_the_forgetting_of_a_withdrawal` is expected to fail.

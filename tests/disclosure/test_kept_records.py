@@ -223,26 +223,6 @@ def test_a_damaged_event_in_the_ledger_cancels_no_withdrawal(data, tmp_path):
         assert traits.returncode and entry in traits.stderr
 
 
-def test_a_repair_does_not_undo_the_forgetting_of_a_withdrawal(data, tmp_path):
-    listed, backup = data / "sites/a/withdrawn.txt", tmp_path / "backup"
-    listed.write_text("a123\n")
-    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
-        without, url = passes(cluster, "y")["people"], cluster.state / "ledger"
-        stop_coordinator(cluster)
-        ledger(url, "backup", backup)
-        entry = damage(url, "name LIKE 'submission/%'", mask=255)
-        links = lambda: audit_log(cluster, "a").count("the label of its withdrawals")
-        before = until(links, "the audit log")
-        cluster.start(COORDINATOR)
-        until(lambda: links() > before, "the site to connect")
-        until(lambda: entry in cluster.run("scan", "list", check=False).stderr, "the ledger's check")
-        listed.write_text("")
-        cofit("withdrawals", "forget", "a123", "--gateway", cluster.config("a-gateway"))
-        ledger(url, "repair", backup)
-        until(lambda: is_accepted(cluster.profile), "the repaired ledger to be read")
-        assert passes(cluster, "y")["people"] > without
-
-
 def test_the_values_that_strict_stored_are_deleted_under_the_policy_none(data, tmp_path):
     with Cluster(data, tmp_path / "state", SMALL_GROUPS, policy="strict") as cluster:
         values = folder(cluster, "a", "history_dir") / "checks/values"

@@ -65,8 +65,7 @@ pub(crate) fn run(command: WithdrawalsCommand, output: &Printer) -> Result<()> {
     }
     if matches!(command, Forget(_)) {
         text += "\nAn entry that the ledger has stays forgotten only if the gateway is now connected \
-                 to a coordinator. If it is not, repeat this command once it is. If the ledger is damaged, \
-                 run `cofit withdrawals review` after its repair.";
+                 to a coordinator. If it is not, repeat this command once it is.";
     }
     let doubts =
         doubts.iter().map(|(entry, doubt)| json!({ "entry": entry, "doubt": doubt.to_string() }));

@@ -49,8 +49,8 @@ mod traits;
 
 pub use error::ModelError;
 pub use files::{
-    ForgottenEntries, GenotypedSamples, PhenotypeFiles, WithdrawalCopy, WithdrawalDoubt,
-    WithdrawalList, Withdrawn, find_table,
+    GenotypedSamples, PhenotypeFiles, WithdrawalCopy, WithdrawalDoubt, WithdrawalList, Withdrawn,
+    find_table,
 };
 pub use input_digest::input_digest;
 pub use model::{

@@ -220,18 +220,6 @@ fn a_decision_that_the_copy_never_had_forgets_no_later_withdrawal() {
 }
 
 #[test]
-fn only_the_decisions_since_a_link_was_opened_hold_against_its_first_copy() {
-    let (mut copy, site) = (WithdrawalCopy::default(), Site::listing("a\na214\n"));
-    assert_eq!(site.agree(&mut copy), [0, 6]);
-    site.write("");
-    site.list.forget("a").unwrap();
-    let earlier = site.list.forgotten().unwrap();
-    site.list.forget("a214").unwrap();
-    assert_eq!(site.list.restore_since(&copy, &earlier).unwrap(), 1);
-    assert_eq!(site.agree(&mut copy), [0]);
-}
-
-#[test]
 fn plinks_family_0_is_not_the_end_of_an_id() {
     let left_out = |text| {
         let site = Site::new();

@@ -17,7 +17,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use cofit_core::{Digest, SiteWarning};
 
-pub use self::withdrawal_copy::{ForgottenEntries, WithdrawalCopy};
+pub use self::withdrawal_copy::WithdrawalCopy;
 pub use self::withdrawal_record::WithdrawalDoubt;
 pub use self::withdrawals::{WithdrawalList, Withdrawn};
 use crate::table::{FileContents, TableErrorKind, TableFile};

@@ -17,9 +17,6 @@ pub struct WithdrawalCopy {
     forgotten: BTreeMap<String, u32>,
 }
 
-/// The entries that the operator had called mistakes at one moment, each with the edit that added it.
-pub struct ForgottenEntries(pub(super) BTreeMap<String, u32>);
-
 impl Stored for WithdrawalCopy {
     const NAME: &'static str = "a copy of a site's withdrawals";
     const FORMAT: u8 = 1;
@@ -37,14 +34,14 @@ impl WithdrawalCopy {
 
     /// Adds what the site's `record` lacks, and returns how many entries it did not obey before.
     ///
-    /// It never makes the site forget an entry. Only the operator does that. If the site `was_away`
-    /// since its decision about an entry, another disk may have served it, and the person may have
+    /// It never makes the site forget an entry. Only the operator does that. If the site `was_away`,
+    /// another disk may have served it since any decision that this copy lacks, and the person may have
     /// withdrawn there. Such a decision no longer holds against an entry of this copy.
     pub(super) fn restore(
         &self,
         record: &mut RememberedWithdrawals,
         decisions: &WithdrawalDecisions,
-        was_away: impl Fn(&str) -> bool,
+        was_away: bool,
     ) -> usize {
         // An entry that returns counts as a new edit, so that running jobs notice it.
         let next = decisions.next_edit(record);
@@ -58,7 +55,7 @@ impl WithdrawalCopy {
                 (Some(ours), Some(edit)) if is_obeyed => ours.edit = ours.edit.max(edit + 1),
                 (_, Some(_)) => {}
                 (Some(ours), None) if is_obeyed => ours.absorb(theirs),
-                (Some(ours), None) if !was_away(text) && ours.edit >= theirs.edit => {}
+                (Some(ours), None) if !was_away && ours.edit >= theirs.edit => {}
                 (_, None) => {
                     let mut entry = theirs.clone();
                     entry.edit = entry.edit.max(next);

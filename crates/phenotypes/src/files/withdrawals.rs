@@ -15,7 +15,7 @@ use super::entries::{ListEntry, SampleIndex, entries};
 use super::withdrawal_record::{
     RememberedEntry, RememberedWithdrawals, WithdrawalDecisions, WithdrawalDoubt,
 };
-use super::{ForgottenEntries, GenotypedSamples, WithdrawalCopy, is_there, remembered};
+use super::{GenotypedSamples, WithdrawalCopy, is_there, remembered};
 use crate::table::TableErrorKind;
 use crate::{TableError, text};
 
@@ -112,39 +112,10 @@ impl WithdrawalList {
     ///
     /// Fails if the list or the record of earlier entries cannot be read.
     pub fn restore(&self, copy: &WithdrawalCopy, was_away: bool) -> Result<usize, TableError> {
-        self.restore_where(copy, |_, _| was_away)
-    }
-
-    /// Does what [`Self::restore`] does for a site that was away until it had forgotten `earlier`.
-    /// The operator's decisions since then hold.
-    ///
-    /// # Errors
-    ///
-    /// Fails as [`Self::restore`] does.
-    pub fn restore_since(
-        &self,
-        copy: &WithdrawalCopy,
-        earlier: &ForgottenEntries,
-    ) -> Result<usize, TableError> {
-        self.restore_where(copy, |text, now| earlier.0.get(text) == now.forgotten.get(text))
-    }
-
-    /// Returns what the operator has forgotten so far, unless that cannot be read.
-    pub fn forgotten(&self) -> Option<ForgottenEntries> {
-        let decisions = remembered::load::<WithdrawalDecisions>(&self.decisions_path).ok()?;
-        Some(ForgottenEntries(decisions.unwrap_or_default().forgotten))
-    }
-
-    fn restore_where(
-        &self,
-        copy: &WithdrawalCopy,
-        was_away: impl Fn(&str, &WithdrawalDecisions) -> bool,
-    ) -> Result<usize, TableError> {
         let state = &mut *self.state.lock().unwrap_or_else(PoisonError::into_inner);
         self.refresh_state(state)?;
         let mut record = state.record.clone().unwrap_or_default();
-        let restored =
-            copy.restore(&mut record, &state.decisions, |text| was_away(text, &state.decisions));
+        let restored = copy.restore(&mut record, &state.decisions, was_away);
         if state.record.as_ref() != Some(&record) {
             (state.record, state.resolved, state.saved) = (Some(record), None, [None; 2]);
         }

@@ -7,8 +7,8 @@ use std::time::Duration;
 use cofit_core::defence::Defence;
 use cofit_core::{Digest, SiteWarning};
 use cofit_phenotypes::{
-    ForgottenEntries, GenotypedSamples, PhenotypeFiles, PhenotypeTable, ResolvedModel, TableError,
-    WithdrawalCopy, WithdrawalList, Withdrawn,
+    GenotypedSamples, PhenotypeFiles, PhenotypeTable, ResolvedModel, TableError, WithdrawalCopy,
+    WithdrawalList, Withdrawn,
 };
 use cofit_protocol::ScanId;
 use cofit_protocol::site::StoppedScans;
@@ -98,28 +98,17 @@ impl GatewayState {
         }
     }
 
-    /// Returns the withdrawals that the operator has forgotten so far. This blocks the thread.
-    pub(super) fn forgotten_withdrawals(&self) -> Option<ForgottenEntries> {
-        self.input_files.withdrawals.forgotten()
-    }
-
     /// Takes in the ledger's `copy` of the withdrawals. Returns the result of [`last_withdrawal`], and
     /// what the copy lacks. This blocks the thread.
     ///
-    /// `is_following` says whether the link that showed `copy` has had one taken in before, and
-    /// `forgotten_before` what had been forgotten when that link was opened.
+    /// `is_following` says whether the link that showed `copy` has had one taken in before.
     pub(super) fn compare_withdrawals(
         &self,
         copy: &WithdrawalCopy,
         is_following: &AtomicBool,
-        forgotten_before: Option<&ForgottenEntries>,
     ) -> (Result<u32, DeclineReason>, Option<WithdrawalCopy>) {
         let list = &self.input_files.withdrawals;
-        let restored = match (is_following.load(Ordering::SeqCst), forgotten_before) {
-            (false, Some(earlier)) => list.restore_since(copy, earlier),
-            (is_following, _) => list.restore(copy, !is_following),
-        };
-        match restored {
+        match list.restore(copy, !is_following.load(Ordering::SeqCst)) {
             Err(error) => return (Err(unknown_withdrawals(error)), None),
             Ok(0) => {}
             Ok(restored) => tracing::warn!(

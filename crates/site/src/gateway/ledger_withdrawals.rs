@@ -4,15 +4,15 @@
 //! once the site has taken in the ledger's copy, and that copy has every withdrawal that the job obeys.
 //! The coordinator learns when a site's withdrawals change, and not whose they are.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use chacha20poly1305::aead::AeadInOut;
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
 use cofit_core::Digest;
 use cofit_core::format::Stored;
-use cofit_phenotypes::{ForgottenEntries, WithdrawalCopy};
+use cofit_phenotypes::WithdrawalCopy;
 use cofit_protocol::site::{FromSite, SealedWithdrawals};
 use tokio::sync::{Mutex, watch};
 
@@ -41,9 +41,6 @@ pub(super) struct LedgerWithdrawals {
     /// Whether the site has taken in the copy on this link. Until then, another disk may have served
     /// the site since the operator's decisions.
     is_following: Arc<AtomicBool>,
-    /// The decisions that are older than this link. Later ones are in no such doubt, however long a
-    /// damaged ledger keeps the copy from being shown.
-    forgotten_before: Arc<OnceLock<ForgottenEntries>>,
 }
 
 #[derive(Default)]
@@ -91,10 +88,9 @@ impl LedgerWithdrawals {
         let open = || (parts.clone(), open_all(&key, &parts).into());
         let copy = state.opened.get_or_insert_with(open).1.clone();
         drop(state);
-        let (is_following, before) = (self.is_following.clone(), self.forgotten_before.clone());
+        let is_following = self.is_following.clone();
         let (last_edit, lacking) =
-            run_blocking(move || site.compare_withdrawals(&copy, &is_following, before.get()))
-                .await;
+            run_blocking(move || site.compare_withdrawals(&copy, &is_following)).await;
         let Some(part) = lacking.map(|part| seal(&key, &part)) else { return last_edit.map(Some) };
         if self.state.lock().await.sent.replace(part.clone()).as_ref() != Some(&part) {
             sender.send(&FromSite::Withdrawals(part));
@@ -105,10 +101,6 @@ impl LedgerWithdrawals {
     /// Keeps the ledger's copy up to date while no job runs, and reports the scans that a withdrawal
     /// has stopped. It never returns.
     pub(super) async fn follow(self: Arc<Self>, sender: AuditedSender) {
-        let site = sender.site.clone();
-        if let Some(forgotten) = run_blocking(move || site.forgotten_withdrawals()).await {
-            self.forgotten_before.get_or_init(|| forgotten);
-        }
         sender.send(&FromSite::WithdrawalsLabel(label(&key(&sender.site))));
         let mut reported = None;
         loop {
