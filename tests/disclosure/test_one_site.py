@@ -161,38 +161,6 @@ def test_a_row_is_not_one_sites_own_where_the_other_large_sites_lack_it(tmp_path
             assert fitted(cluster, "y", *OWN, "--condition", variant_id(shared))
 
 
-def assert_withheld_where_three_sites_lack_them(study):
-    """Sites a, b and c lack the first six variants, and call the next six for 2 people each."""
-    row = study.table.groupby(study.home).cumcount()
-    for variant in VARIANTS[:6]:
-        study.dosages[variant][study.at("abc")] = np.nan
-    for variant in VARIANTS[6:12]:
-        study.dosages[variant][study.at("abc") & (row >= 2)] = np.nan
-    # Other large sites still have these, or all sites miss their calls alike.
-    for variant in VARIANTS[12:18]:
-        study.dosages[variant][study.at("ab")] = np.nan
-    for variant in VARIANTS[18:24]:
-        study.dosages[variant][row % 3 > 0] = np.nan
-    with Cluster(study.write(), study.folder / "state") as cluster:
-        assert_withheld(fitted(cluster, "y", *OWN), VARIANTS[:12])
-        assert_refused(cluster, "too few sites", *OWN, "--condition", variant_id(VARIANTS[0]))
-        assert fitted(cluster, "y", *OWN, "--condition", variant_id(VARIANTS[12]))
-
-
-def test_a_row_is_not_two_sites_own_where_the_other_large_sites_lack_it(tmp_path):
-    study = Study(tmp_path, VARIANTS, sites=6, people=1000)
-    row = study.table.groupby(study.home).cumcount()
-    study.table.loc[(row >= 950) | study.at("f") & (row >= 9), "y"] = np.nan
-    assert_withheld_where_three_sites_lack_them(study)
-
-
-def test_a_row_is_not_one_sites_own_where_its_other_holders_have_few_cases(tmp_path):
-    study = Study(tmp_path, VARIANTS, sites=6, people=2000)
-    row = study.table.groupby(study.home).cumcount()
-    study.table["y"] = np.where(study.at("ef"), row % 400 == 0, study.normal() > 0.25) * 1
-    assert_withheld_where_three_sites_lack_them(study)
-
-
 def write_offsets(study, offsets):
     for site in study.sites:
         names = " ".join(f"{name}_{name}" for name in study.ids(site))

@@ -1,6 +1,9 @@
 """No result or verdict is one person's or one site's own. Holding a scan is a right answer."""
 
 import os
+import sqlite3
+import struct
+from contextlib import closing
 
 import numpy as np
 from e2e.cluster import SMALL_GROUPS, cofit
@@ -41,16 +44,32 @@ def test_a_row_does_not_show_the_fractional_part_of_one_sites_sum(start, tmp_pat
     require(shown < len(own) / 2, f"{shown} rows give the fractional part of site a's sum")
 
 
-@known_issue("sites with under 0.25% of a scan have no weight, so the scan seems to be two sites' own")
-def test_a_row_is_not_two_sites_own_where_the_many_small_sites_lack_it(start, tmp_path):
-    study = Study(tmp_path, sites=9, people=[6000] * 2 + [18] * 7)
+@known_issue("a variant's calls are weighed for one site, and not for two together")
+def test_a_row_is_not_two_sites_own_where_the_other_large_sites_lack_it(start, tmp_path):
+    study = Study(tmp_path, sites=6, people=1000)
+    row = study.table.groupby(study.home).cumcount()
+    study.table.loc[(row >= 950) | study.at("f") & (row >= 9), "y"] = np.nan
     lacking = list(study.dosages)[:10]
     for variant in lacking:
-        study.dosages[variant][study.at("cdefgh")] = np.nan
+        study.dosages[variant][study.at("abc")] = np.nan
     fitted = allele_counts(start(study.write(), STANDARD), *MODEL)
     shown = fitted.keys() & set(map(variant_id, lacking))
     assert fitted.keys() - shown
-    require(not shown, f"sites a and b have over 99.5% of the people of {len(shown)} rows")
+    require(not shown, f"sites d and e have over 99.5% of the people of {len(shown)} rows")
+
+
+@known_issue("a variant's calls are weighed, and not its holders' cases")
+def test_a_row_is_not_one_sites_own_where_its_other_holders_have_few_cases(start, tmp_path):
+    study = Study(tmp_path, sites=6, people=2000)
+    row = study.table.groupby(study.home).cumcount()
+    study.table["y"] = np.where(study.at("ef"), row % 400 == 0, study.normal() > 0.25) * 1
+    lacking = list(study.dosages)[:10]
+    for variant in lacking:
+        study.dosages[variant][study.at("abc")] = np.nan
+    fitted = allele_counts(start(study.write(), STANDARD), *MODEL)
+    shown = fitted.keys() & set(map(variant_id, lacking))
+    assert fitted.keys() - shown
+    require(not shown, f"site d has over 98% of the cases of {len(shown)} rows")
 
 
 @known_issue("a variant's calls are weighed in the whole scan, and not in each privacy group")
@@ -135,6 +154,25 @@ def test_one_of_three_sites_cannot_solve_for_the_others_allele_counts(start, tmp
         guess = np.abs(b**2 / 337 + (total - own - b) ** 2 / 374 - between).argmin()
         solved += guess == true[study.at("b")].sum()
     require(solved < len(rows) / 2, f"{solved} rows give site a the allele count of site b")
+
+
+@known_issue("the null fit's total weight is exact, and each site's part follows from two counts")
+def test_the_plan_does_not_show_each_sites_number_of_cases(start, tmp_path):
+    sizes, cases = [1511, 1423, 1607, 1381, 1559, 1447], [21, 17, 24, 15, 19, 22]
+    study = Study(tmp_path, sites=6, people=sizes)
+    study.table["y"] = np.concatenate([np.arange(n) < k for n, k in zip(sizes, cases)]) * 1
+    cluster = start(study.write(), STANDARD)
+    assert estimates(cluster, *MODEL)
+    with closing(sqlite3.connect(cluster.state / "ledger/ledger.sqlite")) as ledger:
+        (stored,) = ledger.execute("SELECT body FROM entries WHERE name LIKE 'plan/%'").fetchone()
+    numbers = (struct.unpack_from("<d", stored, at)[0] for at in range(len(stored) - 7))
+    # Whoever knows the sites' sizes tries every way to divide the cases, whose total is public.
+    counts = np.meshgrid(*[np.arange(10, 30)] * 5, indexing="ij", sparse=True)
+    counts = np.broadcast_arrays(*counts, sum(cases) - sum(counts))
+    weights = sum(k * (n - k) / n for n, k in zip(sizes, counts))
+    best = [abs(weights - x).argmin() for x in numbers if 0.9 * sum(cases) < x < sum(cases)]
+    guesses = [[k.flat[at] for k in counts] for at in best]
+    require(cases not in guesses, "a number in the plan gives every site's cases")
 
 
 @known_issue("the kernels add in an order that depends on their vectors' width", strict=False)

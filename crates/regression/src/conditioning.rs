@@ -6,7 +6,6 @@
 use cofit_core::{Columns, DisclosureThresholds, SecureSum};
 
 use crate::batch::max_odds_of_calls;
-use crate::holders::{Calls, SitePart};
 use crate::null::{MIN_VOTERS, OwnColumns, add, offset_votes};
 use crate::{CarrierLimit, DosageCounts};
 
@@ -34,7 +33,7 @@ pub async fn dosage_if_no_carriers(
 ///
 /// `dosages` has one entry per sample in the store, with NaN for a missing value. If the males'
 /// dosages will be `halved`, each sex that has analysed samples must also pass the filter alone.
-/// If it `weighs_sites`, the batches' rules for offsets and for dominant sites apply too.
+/// If it `weighs_sites`, the batches' rules for offsets and for a dominant site apply too.
 ///
 /// # Cancel safety
 ///
@@ -71,7 +70,7 @@ pub async fn mean_if_enough_carriers(
             return None;
         }
     }
-    if weighs_sites && is_dominated(counts.called.into(), columns, sum).await {
+    if weighs_sites && is_dominated(counts.called.into(), analysed.len() as f64, sum).await {
         return None;
     }
     let totals = add(sum, vec![counts.dosage, counts.called.into()]).await;
@@ -96,15 +95,9 @@ async fn too_few_suppliers_carry(
     totals[1..].chunks(2).any(|set| (enough..totals[0]).contains(&set[0]) && set[1] < enough)
 }
 
-/// Returns whether one or two sites dominate the variant, of which this one has `called` calls.
-async fn is_dominated(called: f64, columns: &Columns, sum: &mut impl SecureSum) -> bool {
-    let (own, part) = (columns.analysed_count() as f64, SitePart::of(columns));
+/// Returns whether some site has nearly all the variant's calls. This one has `called` of its `own` people.
+async fn is_dominated(called: f64, own: f64, sum: &mut impl SecureSum) -> bool {
     let totals = add(sum, vec![called, own]).await;
-    let (calls, people) = (Calls { here: called, total: totals[0] }, totals[1]);
-    if calls.total >= people {
-        return false;
-    }
-    let dominates = called > max_odds_of_calls(own, people) * (calls.total - called);
-    let sites = sum.sum_i64(vec![dominates.into(), part.lacks(called).into()]).await;
-    sites[0] != 0 || sites[1] != 0 && part.find_dominated(people, &[calls], sum).await[0]
+    let dominates = called > max_odds_of_calls(own, totals[1]) * (totals[0] - called);
+    totals[0] < totals[1] && sum.sum_i64(vec![dominates.into()]).await != [0]
 }

@@ -40,7 +40,6 @@ mod design;
 mod elimination;
 mod fixed_point;
 mod group;
-mod holders;
 pub mod linalg;
 pub mod logistic;
 mod null;

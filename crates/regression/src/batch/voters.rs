@@ -11,7 +11,6 @@ use std::sync::Arc;
 use cofit_core::{Outcome, Row, SecureSum, VariantIndex};
 
 use super::context::{BatchContext, BatchError};
-use crate::holders::Calls;
 use crate::null::MIN_VOTERS;
 use crate::{DosageCounts, SiteModel, Workers};
 
@@ -87,11 +86,10 @@ pub(super) async fn filter<Counts>(
     Ok(passed)
 }
 
-/// Returns the variants that one or two sites do not dominate, and gives the others a withheld row.
+/// Returns the variants whose calls are not nearly all one site's, and gives the others a withheld row.
 ///
 /// One round adds the numbers of calls, which their rows would show anyway. If any are missing, each
-/// site says in a second round whether it dominates, and whether it lacks the variant. If one lacks it,
-/// `holders.rs` weighs the others. No sum of dosages is opened before that.
+/// site says in a second round whether it dominates. No sum of dosages is opened before that.
 pub(super) async fn filter_dominated(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
     mut passed: Vec<(VariantIndex, DosageCounts)>,
@@ -105,28 +103,13 @@ pub(super) async fn filter_dominated(
     let max_odds = max_odds_of_calls(own, people);
     let mine = Vec::from_iter(passed.iter().map(|(_, counts)| i64::from(counts.called)));
     let totals = context.add_words(mine.clone()).await?;
-    let calls = mine
-        .iter()
-        .zip(totals)
-        .map(|(&here, total)| Calls { here: here as f64, total: total as f64 });
-    let incomplete = Vec::from_iter(calls.enumerate().filter(|(_, calls)| calls.total < people));
-    let here = incomplete.iter().flat_map(|&(_, Calls { here, total })| {
-        let dominates = here > max_odds * (total - here);
-        [!dominates, !model.part.lacks(here)]
-    });
-    let everywhere = context.in_range_everywhere(here.collect()).await?;
-    let (mut is_dominated, mut lacked) = (vec![false; passed.len()], Vec::new());
-    for (&(index, calls), &[is_shared, is_held]) in incomplete.iter().zip(everywhere.as_chunks().0)
-    {
-        is_dominated[index] = !is_shared;
-        lacked.extend((is_shared && !is_held).then_some((index, calls)));
-    }
-    let (indices, lacked): (Vec<_>, Vec<_>) = lacked.into_iter().unzip();
-    let verdicts = model.part.find_dominated(people, &lacked, context.sum).await;
-    indices.into_iter().zip(verdicts).for_each(|(index, verdict)| is_dominated[index] = verdict);
-    let mut is_dominated = is_dominated.into_iter();
+    let is_incomplete = |total: i64| (total as f64) < people;
+    let incomplete = mine.iter().zip(&totals).filter(|&(_, &total)| is_incomplete(total));
+    let here = incomplete.map(|(&mine, &total)| mine as f64 > max_odds * (total - mine) as f64);
+    let is_shared = context.in_range_everywhere(here.map(|dominates| !dominates).collect()).await?;
+    let (mut totals, mut is_shared) = (totals.into_iter(), is_shared.into_iter());
     passed.retain(|&(variant, _)| {
-        let passes = is_dominated.next() == Some(false);
+        let passes = !totals.next().is_some_and(is_incomplete) || is_shared.next() == Some(true);
         rows.extend((!passes).then_some(Row { variant, outcome: Outcome::Withheld }));
         passes
     });

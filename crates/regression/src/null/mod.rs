@@ -24,7 +24,6 @@ use cofit_core::{Analysis, Columns, Family, Firth, SecureSum, Test};
 use serde::{Deserialize, Serialize};
 
 use self::basis::{Basis, ColumnScale, unweighted_gram};
-pub(crate) use self::combinations::squares_about_mean;
 use self::data::AnalysedData;
 pub use self::error::NullFitError;
 use self::leverage::LeverageMoments;

@@ -9,7 +9,6 @@ use super::{AnalysedData, NullModel};
 use crate::PrivacyGroups;
 use crate::design::{Design, DesignShape, MaleSamples};
 use crate::elimination::Elimination;
-use crate::holders::SitePart;
 use crate::linalg::{PackedTriangle, dot, total};
 use crate::logistic::LogisticTerms;
 use crate::task::CrossProducts;
@@ -27,10 +26,8 @@ pub struct SiteModel {
     pub(crate) votes: Vec<bool>,
     /// The privacy groups whose carrying sites are counted, if there are several.
     pub(crate) groups: Option<PrivacyGroups>,
-    /// Whether a variant is withheld if one or two sites dominate its calls.
+    /// Whether a variant is withheld if nearly all its calls are one site's.
     pub(crate) weighs_calls: bool,
-    /// What this site weighs in that rule.
-    pub(crate) part: SitePart,
     /// The cross products of a column of ones, weighted as in [`NullStats`](crate::NullStats).
     pub(crate) ones_products: CrossProducts,
     /// This site's part of the score at the null fit. All sites' parts add up to zero.
@@ -84,7 +81,6 @@ impl SiteModel {
             votes,
             groups: None,
             weighs_calls: false,
-            part: SitePart::of(columns),
             ones_products,
             null_score,
             dither_key: Digest::default(),
@@ -104,7 +100,7 @@ impl SiteModel {
         Self { groups, ..self }
     }
 
-    /// Says whether the model's batches withhold a variant whose calls one or two sites dominate.
+    /// Says whether the model's batches withhold a variant whose calls are nearly all one site's.
     pub fn with_weighed_calls(self, weighs_calls: bool) -> Self {
         Self { weighs_calls, ..self }
     }
