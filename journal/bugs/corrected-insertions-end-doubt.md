@@ -9,7 +9,7 @@ gave their dosages to the listed deletions, without a notice. It takes five or m
 
 **Cause.** [The test for an order by frequency](converted-bed-exchanges-mirrors.md) also counts the indels whose REF is no longer provisional.
 
-**Fix.** In a file that was corrected in part, only the indels whose REF is still provisional can end the doubt.
+**Fix.** In a file that was corrected in part, only the indels whose REF is still provisional can end the doubt, [if one of them has a listed mirror](provisional-indel-costs-mirrors.md).
 
 **Cost.** Such a file with REF first now needs five major indels among the provisional ones, and else loses its mirrored indels, with a notice. If it is a VCF or BCF,
 each of its listed indels is read once more.

@@ -12,7 +12,8 @@ reversed. It takes a file in which no haploid call has a `GP`, as when every dos
 Its VCF is right. In these two files, no call or `DS` contradicts the wrong value.
 
 **Fix.** In part. Somebody who has a `DS` in any of 1,000 surveyed records is missing wherever he has neither a call nor a `DS` in a record with `DS`. That applies
-if the file was merged, or if an `HDS` disagrees with its `DS`. A batch that has only `HDS` keeps it.
+if an `HDS` disagrees with its `DS`, and [not after every merge](merged-batch-loses-hds.md). A batch that has only `HDS` keeps it. In such a file, a batch that has `DS` in some
+records and only `HDS` in others is missing in the latter, with no notice.
 
 The import stops at a haploid `GP` if the header names plink2 and no haploid call shows the order of the values. It does not if the file is the VCF that plink2
 wrote, or if the first command of bcftools in its header read only VCFs.
@@ -20,7 +21,7 @@ wrote, or if the first command of bcftools in its header read only VCFs.
 A file that has lost its `##source`, also by a merge, can have the same bytes as a sound one with other dosages. Only refusing every haploid `GP` without a call would stop it.
 Reversed values are also missed in a batch that was merged with a sound one whose calls show the order.
 
-**Cost.** Up to 1,000 records of a file with both `DS` and `HDS` are read once more. A sound file from plink2 is refused if no surveyed haploid call has a `GP`, and it was
+**Cost.** Up to 1,000 records of a file with both `DS` and `HDS` are read once more. A sound file from plink2 [is refused](sound-haploid-gp-refused.md) if no surveyed haploid call has a `GP`, and it was
 piped into bcftools or written as a BCF by a version without the fault.
 
 **Test.** `other_samples_hds_is_not_used_after_a_merge_or_without_the_header` and `haploid_probabilities_from_plink2_need_a_call_or_a_vcf_to_show_their_order` in

@@ -17,7 +17,7 @@ The second rule is not applied to other files, because it would cost [more sites
 also compares the sexes, which [can miss such males](halved-males-without-sex.md).
 
 **Cost.** Each row is for 120 files of 300 people, with 4 to 600 consecutive variants of 1000 Genomes taken for X, and three levels of uncertainty.
-The numbers are the files that lost X. No file of women with 600 variants did.
+The numbers are the files that lost X. No file of women with 600 variants did, but a later test found [one with 1,000](women-lose-short-x-without-calls.md) that does.
 
 | file | before | after |
 |---|---|---|

@@ -17,7 +17,8 @@ an indel that the panel has with its mirror, which is then imputed.
 Under a list with `##reference`, an indel is left out where another record would have been subtracted from it. Under any list, a panel without one order must
 contradict the other readings by more haplotypes than its pooled counts can lack.
 
-**Cost.** A model does not record whether its panel stated REF. So a panel with REF first also loses its mirrored indels under a list with the major allele first.
+**Cost.** A model does not record whether its panel stated REF. So a panel with REF first also loses its mirrored indels under a list with the major allele first,
+and can under one with [a few turned SNPs](sound-panel-loses-mirrors.md).
 With little linkage, such a list lost 49 of 114 simulated split indels whose REF it counted, and 38 before. With 40 founders it lost 35 of 121, as before.
 With REF first in the panel and the list, none of 747 was lost. The three wrong indels are now left out, with or without `##reference`.
 

@@ -107,7 +107,7 @@ trait VariantSource: Send + Sync {
     }
 
     /// Learns from the `surveyed` records which samples of a VCF or BCF may have other samples' HDS
-    /// where they are missing. They are those who have a DS elsewhere, if the file was merged or has an
+    /// where they are missing. They are those who have a DS elsewhere, if the file has an
     /// HDS that disagrees with its DS.
     fn find_stray_hds(&mut self, _surveyed: &[Locator]) -> Result<(), InputError> {
         Ok(())

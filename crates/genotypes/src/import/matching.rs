@@ -232,7 +232,13 @@ fn match_file(
     }
     matches.is_order_in_doubt = orientation.order != AlleleOrder::Mixed
         && !genotypes.states_ref()
-        && matches.may_have_major_first(genotypes, &candidates, mirrors, is_suspect)?;
+        && matches.may_have_major_first(
+            genotypes,
+            &candidates,
+            orientation,
+            mirrors,
+            is_suspect,
+        )?;
     for (found, at, example) in candidates {
         if found.resolve(orientation).map(|it| it.index) != Ok(example) {
             matches.crowded.insert(example);
@@ -320,6 +326,7 @@ impl FileMatches {
         &self,
         file: &GenotypeFile,
         candidates: &[(AlleleMatch, Locator, u32)],
+        orientation: Orientation,
         mirrors: u64,
         is_suspect: bool,
     ) -> Result<bool, InputError> {
@@ -345,9 +352,18 @@ impl FileMatches {
         if !file.provisional(&of_indels)?.is_empty()
             && file.provisional(&of_all)?.len() < of_all.len()
         {
-            // The indels that were corrected say nothing about the order of the others.
-            let provisional = file.provisional(&indels)?;
-            return may_be_by_frequency(file, &provisional, mirrors, MAX_SAMPLED_RECORDS);
+            // The indels that were corrected say nothing about the order of the others. That matters
+            // only if one of those others has a listed mirror.
+            let with_mirror = candidates.iter().filter(|c| {
+                c.0.is_mirrored_pair()
+                    || c.0.resolve(orientation) == Err(AlleleMismatch::MirrorListed)
+            });
+            let with_mirror = Vec::from_iter(with_mirror.map(|c| c.1));
+            let witnesses = match file.provisional(&with_mirror)?.is_empty() {
+                true => indels,
+                false => file.provisional(&indels)?,
+            };
+            return may_be_by_frequency(file, &witnesses, mirrors, MAX_SAMPLED_RECORDS);
         }
         Ok(is_indel_order_doubted
             && may_be_by_frequency(file, &indels, mirrors, MAX_SAMPLED_RECORDS)?)

@@ -81,7 +81,8 @@ const LEFT_OUT_CHECKS: [(Reason, &str, u64, &str); 10] = [
         0,
         "variants were left out because their dosages contradict their calls or alleles, as after \
          `bcftools norm -c s`, `+fixref`, `norm -m-` or `view -a`, which can change the alleles and \
-         leave DS, HDS and GP as they were; the site should import its files as they were before \
+         leave DS, HDS and GP as they were, or after bcftools has read a VCF that it made of plink2's \
+         BCF, which turns an empty DS into 0; the site should import its files as they were before \
          that step, and merge batches only with `bcftools merge -m none`",
     ),
     (

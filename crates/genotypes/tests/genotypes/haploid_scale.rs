@@ -433,3 +433,119 @@ fn batches_on_two_scales_cost_mt_and_heteroplasmy_does_not() {
         assert_eq!((&checks[..], dosages[1][0].is_some()), (check, check.is_empty()));
     }
 }
+
+#[test]
+fn a_merged_batch_that_has_only_hds_in_some_records_keeps_it() {
+    let folder = Folder::new();
+    let hds = "##FORMAT=<ID=HDS,Number=.,Type=Float,Description=\"\">\n#CHROM";
+    let whole = "A C GT:DS:HDS 0|1:1:0,1 0|0:0.25:0,0.25";
+    for (name, people, second) in [("a", "a b", whole), ("b", "c d", "A C HDS 1,0.5 0,0.75")] {
+        let vcf = small_vcf(people, &[&format!("1 1 {whole}"), &format!("1 2 {second}")]);
+        folder.write("in.vcf", vcf.replace("#CHROM", hds));
+        folder.run(&format!("bcftools view -Ob -o {name}.bcf in.vcf; bcftools index {name}.bcf"));
+    }
+    folder.run("bcftools merge -o m.vcf a.bcf b.bcf; bcftools view -Ob -o m.bcf m.vcf");
+    for name in ["m.vcf", "m.bcf"] {
+        let expected = (rows(&["1 0.25 1 0.25", "1 0.25 1.5 0.75"]), String::new());
+        assert_eq!(outcome(&folder, &[name], &folder.list("in.vcf")), expected);
+    }
+}
+
+#[test]
+fn other_samples_hds_shows_beside_calls_in_a_merged_file() {
+    let folder = Folder::new();
+    let records =
+        ["1 1 A C GT:DS:HDS 0/0:0:0,0 0/1:1:0,1", "1 2 A C GT:DS:HDS 0/0:0.0625:0,0 ./.:.:0.5,0.5"];
+    let merged = "##FORMAT=<ID=HDS,Number=.,Type=Float>\n##bcftools_mergeVersion=1\n#CHROM";
+    folder.write("in.vcf", small_vcf("a b", &records).replace("#CHROM", merged));
+    folder.run("bcftools view -Ob -o in.bcf in.vcf");
+    for name in ["in.vcf", "in.bcf"] {
+        assert_same(&folder.imported(name, &folder.list(name)), &rows(&["0 1", "0.0625 ."]), name);
+    }
+}
+
+/// Imports plink2's sound VCF with GP after it has been piped into bcftools. A flag for provisional
+/// REFs and a SNP that goes against the list have the frequencies read first.
+fn import_piped_probabilities(errors: &[f64]) {
+    let source = Source::new(errors);
+    let Source { folder, .. } = &source;
+    folder.plink2("--pfile in --export vcf vcf-dosage=GP --out out");
+    folder.run(
+        r"sed '2i ##INFO=<ID=PR,Number=0,Type=Flag>' out.vcf | bcftools view -Ob >piped.bcf
+          sed 's/^\(1\t1000\t[^\t]*\t\)A\tC/\1C\tA/' in.vcf >list.vcf",
+    );
+    let (files, list) = ([folder.path("piped.bcf")], folder.list("list.vcf"));
+    assert!(import(&files, &list, &folder.path("s")).run().is_ok(), "a sound file was refused");
+}
+
+#[test]
+fn haploid_probabilities_are_not_refused_before_the_calls_are_surveyed() {
+    import_piped_probabilities(&[0.0, 0.03125, 0.25]);
+}
+
+#[test]
+#[should_panic(expected = "a sound file was refused")]
+fn sound_haploid_probabilities_without_calls_are_imported_after_a_pipe() {
+    import_piped_probabilities(&[0.0, 0.0, 0.25]);
+}
+
+#[test]
+fn an_empty_ds_of_plink2_that_became_0_is_not_used() {
+    let source = Source::uncertain();
+    let Source { folder, .. } = &source;
+    for (mode, kept) in [("DS", [false; 5]), ("DS-force", [true, true, true, false, true])] {
+        for format in ["vcf", "bcf"] {
+            folder.plink2(&format!("--pfile in --export {format} vcf-dosage={mode} --out out"));
+        }
+        folder.run(
+            "bcftools view -o once.vcf out.bcf; bcftools view -o sound.vcf out.vcf
+             bcftools view once.vcf | sed 's/^\\(1\\t1000\\t.*\\tGT\\):DS/\\1:XX/' >twice.vcf",
+        );
+        for name in ["once.vcf", "sound.vcf"] {
+            assert_eq!(source.compare(name, |_, _| true), "");
+        }
+        // One record keeps only its calls, so that something is left to import.
+        let (rows, checks) = outcome(folder, &["twice.vcf"], &folder.list("in.vcf"));
+        let has_dosage = |rows: &[Row]| rows[1..].iter().flatten().any(Option::is_some);
+        assert_eq!(Vec::from_iter(rows.chunks(RECORDS).map(has_dosage)), kept, "{mode}");
+        assert!(checks.contains("stale dosages"), "{mode}");
+    }
+}
+
+#[test]
+fn males_of_a_merged_batch_without_calls_do_not_pass_for_females() {
+    let source = Source::uncertain();
+    let people =
+        |numbers: Vec<usize>| String::from_iter(numbers.iter().map(|it| format!("p{it}\n")));
+    for (step, keeps_x) in [(1, false), (2, true)] {
+        // With every second person, the batch has only women.
+        source.folder.write("batch", people(Vec::from_iter((51..PEOPLE).step_by(step))));
+        source.folder.run(
+            "bcftools view -S ^batch -Ou in.vcf | bcftools sort -Ob -o 0.bcf
+             bcftools view -S batch -Ou in.vcf | bcftools annotate -x FORMAT/GT | bcftools sort -Ob -o 1.bcf
+             bcftools index -f 0.bcf; bcftools index -f 1.bcf; bcftools merge -Ob -o merged.bcf ?.bcf",
+        );
+        let (kept, checks) = source.kept_regions("merged.bcf");
+        assert_eq!((kept[2], &checks[..]), (keeps_x, if keeps_x { "" } else { "ploidy" }));
+    }
+}
+
+#[test]
+fn a_0_that_lost_its_call_when_records_were_joined_is_used() {
+    let folder = Folder::new();
+    let records = ["1 1 A C GT:DS ./.:0.75 0/0:0", "1 1 A G GT:DS 0/0:0 0/1:1"];
+    folder.write(
+        "in.vcf",
+        small_vcf("a b", &records).replace("##INFO", "##source=PLINKv2.00\n##INFO"),
+    );
+    folder.run(
+        "bcftools norm -m+any -o joined.vcf in.vcf; bcftools norm -m- -o split.vcf joined.vcf",
+    );
+    for name in ["joined.vcf", "split.vcf"] {
+        assert_same(
+            &folder.imported(name, &folder.list("in.vcf")),
+            &rows(&["0.75 0", "0 1"]),
+            name,
+        );
+    }
+}

@@ -306,3 +306,31 @@ fn provisional_indels_that_show_ref_first_keep_their_mirrors() {
     let listed = Vec::from_iter(PAIR.into_iter().chain(others.iter().map(String::as_str)));
     check(&folder, &["out.pgen"], &list_with(&listed, 100, 0), &["1 2 2 2", ABSENT], "");
 }
+
+/// Imports a VCF that states REF, but for the `provisional` indel. Returns the insertion's dosages.
+fn beside_a_provisional_indel(provisional: &str) -> Row {
+    let folder = Folder::new();
+    let others = Vec::from_iter(
+        (10..22).map(|at| format!("1 {at} G GC {}", if at < 16 { MAJOR } else { RARE })),
+    );
+    let pairs = [format!("1 2 A AT {RARE}"), format!("1 5 A AT {RARE}")];
+    write(&folder, "in", &Vec::from_iter(pairs.iter().chain(&others).map(String::as_str)), 100, 30);
+    folder.run(&format!(
+        r"sed -i -e '2i ##INFO=<ID=PR,Number=0,Type=Flag>' -e '/^1\t{provisional}\t/s/[^\t]*\tGT/PR\tGT/' in.vcf"
+    ));
+    let others = Vec::from_iter((10..22).map(|at| format!("1 {at} v G GC")));
+    let pairs = PAIR.into_iter().chain(["1 5 v A AT", "1 5 v AT A"]);
+    let listed = Vec::from_iter(pairs.chain(others.iter().map(String::as_str)));
+    outcome(&folder, &["in.vcf"], &list_with(&listed, 100, 0)).0.remove(0)
+}
+
+#[test]
+fn a_provisional_indel_without_a_mirror_costs_no_pair() {
+    assert_eq!(beside_a_provisional_indel("20"), rows(&["1 0 0 0"])[0]);
+}
+
+#[test]
+#[should_panic(expected = "a pair of stated REF was left out")]
+fn a_provisional_indel_with_a_mirror_costs_no_other_pair() {
+    assert!(beside_a_provisional_indel("5")[0].is_some(), "a pair of stated REF was left out");
+}

@@ -110,3 +110,12 @@ fn calls_that_merely_differ_from_their_dosages_cost_nothing() {
     folder.write("in.vcf", imputed("a b c d e f", &cases.map(|case| case.0)));
     check(&folder, "in.vcf", &folder.list("in.vcf"), &rows(&cases.map(|case| case.1)), "");
 }
+
+#[test]
+#[should_panic(expected = "the dosages differ")]
+fn an_empty_ds_that_became_0_is_not_used_once_the_header_is_lost() {
+    let folder = Folder::new();
+    folder.write("in.vcf", imputed("a b c", &["1 1 A C GT:DS 0/1:0 1/1:0 ./.:0.75"]));
+    let dosages = folder.imported("in.vcf", &folder.list("in.vcf"));
+    assert!(dosages[0][1] != Some(0.0), "the dosages differ from the calls");
+}

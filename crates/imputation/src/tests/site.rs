@@ -343,3 +343,18 @@ fn nothing_is_subtracted_from_an_indel_of_a_list_that_states_ref() {
     let (own, third) = ((["AT", "A"], &[0, 1][..]), (["ATT", "A"], &[2][..]));
     assert_eq!(counts_kinds_under("##reference=GRCh38\n", [own, third], 4, &[0, 1]), Some(true));
 }
+
+#[test]
+#[should_panic(expected = "a sound indel was left out")]
+fn a_panel_with_ref_first_and_few_major_alts_keeps_a_mirrored_indel() {
+    // REF is the minor allele at 1% of the SNPs, and the list has three others the wrong way round.
+    let mut everyone = with_major_first(["AT", "A"]);
+    for record in everyone.iter_mut().skip(1).step_by(100) {
+        record.calls = swapped(record).calls;
+    }
+    assert_eq!(
+        imputed_mirrors(&everyone, 200),
+        ([true, false], false),
+        "a sound indel was left out"
+    );
+}

@@ -237,7 +237,7 @@ pub(super) fn read_fields(
             ds: ds.map_or(Ok(None), |block| block.ds_dosage(sample, at))?,
             ..SampleFields::default()
         };
-        if !fields.is_settled() {
+        if !fields.is_settled() || header.compares_hds {
             let hds_may_stray = ds.is_some() && header.hds_may_stray(sample);
             if let Some(block) = hds.filter(|_| !(hds_may_stray && fields.is_blank())) {
                 let values = block.numbers(sample, &mut numbers);

@@ -24,11 +24,15 @@ pub(super) struct VcfHeader {
     pub names_plink2: bool,
     /// Whether the first command of bcftools after the `##FORMAT` lines read only VCFs, if there is one.
     was_read_as_text: Option<bool>,
+    /// Whether `bcftools norm -m+` has joined records, which gives a person one call for all their alleles.
+    pub has_joined_records: bool,
     /// Whether it defines DS, and whether HDS.
     pub defines_dosages: [bool; 2],
     /// Whether each sample of a file that is not all plink2's may have other samples' HDS. It is empty
     /// if none may.
     pub has_stray_hds: Vec<bool>,
+    /// Whether HDS is also read beside a DS and a call, to see if the two agree.
+    pub compares_hds: bool,
     /// Whether a `##FORMAT` line has been read.
     has_format: bool,
     pub lines: u32,
@@ -44,6 +48,11 @@ impl VcfHeader {
     #[inline]
     pub(super) fn hds_may_stray(&self, sample: usize) -> bool {
         self.is_from_plink2 || self.has_stray_hds.get(sample) == Some(&true)
+    }
+
+    /// Returns whether bcftools merged the file from batches, and plink2 has not written it since.
+    pub(super) fn is_merged(&self) -> bool {
+        self.may_be_from_plink2 && !self.is_from_plink2
     }
 
     /// Returns whether plink2 wrote the file, and nothing shows that it did so as a VCF.
@@ -95,6 +104,8 @@ impl VcfHeader {
             let line = String::from_utf8_lossy(line);
             self.was_read_as_text = line.split_once("Command=").map(|it| reads_only_vcfs(it.1));
         }
+        self.has_joined_records |=
+            self.has_format && line.starts_with(b"##bcftools_normCommand") && line.contains(&b'+');
         self.has_format |= line.starts_with(b"##FORMAT=");
         // plink2 copies the lines of an earlier merge above its FORMAT lines. A later merge appends its own.
         let is_merged = self.has_format && line.starts_with(b"##bcftools_merge");

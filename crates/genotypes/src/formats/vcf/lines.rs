@@ -60,7 +60,9 @@ pub(super) fn read_fields(
     let [gt, ds, hds, gp] = ["GT", "DS", "HDS", "GP"]
         .map(|key| format.split(|&byte| byte == b':').position(|other| other == key.as_bytes()));
     let Some(last) = gt.max(ds).max(hds).max(gp) else { return Ok(false) };
-    let mut positions = FieldPositions { gt, ds, hds, gp, last, hds_may_stray: false };
+    let compares_hds = header.compares_hds;
+    let mut positions =
+        FieldPositions { gt, ds, hds, gp, last, hds_may_stray: false, compares_hds };
     for_each_sample(sample_columns, header.sample_count, |sample, scanner| {
         positions.hds_may_stray = hds.is_some() && ds.is_some() && header.hds_may_stray(sample);
         visit(sample, &scanner.sample(&positions, at)?)
@@ -86,6 +88,7 @@ pub(super) fn read_calls(
         gp: None,
         last: gt,
         hds_may_stray: false,
+        compares_hds: false,
     };
     for_each_sample(sample_columns, calls.alleles.len(), |sample, scanner| {
         calls.set(sample, &scanner.sample(&positions, at)?.gt)
@@ -145,6 +148,8 @@ struct FieldPositions {
     last: usize,
     /// Whether a sample without a DS or a call may have another sample's HDS.
     hds_may_stray: bool,
+    /// Whether HDS is also read beside a DS and a call.
+    compares_hds: bool,
 }
 
 /// Parses the samples' columns of one line, byte by byte.
@@ -215,7 +220,7 @@ impl SampleScanner<'_> {
         }
         self.skip_to(|_| false);
         let end = self.next + 1;
-        if !fields.is_settled() {
+        if !fields.is_settled() || positions.compares_hds {
             if let Some(start) =
                 hds_start.filter(|_| !(positions.hds_may_stray && fields.is_blank()))
             {

@@ -153,7 +153,9 @@ impl VariantSource for Vcf {
             return Ok(());
         }
         let mut has_ds = vec![false; self.header.sample_count];
-        let mut may_stray = self.header.may_be_from_plink2;
+        let mut may_stray = false;
+        // A merge can hide that plink2 wrote a batch, so every HDS is then compared with its DS.
+        self.header.compares_hds = self.header.is_merged();
         // A stray value can be out of range, and must not stop the survey.
         self.header.has_stray_hds = vec![true; has_ds.len()];
         let mut reader = VcfReader::new(self);
@@ -165,6 +167,7 @@ impl VariantSource for Vcf {
             })?;
         }
         drop(reader);
+        self.header.compares_hds = false;
         // Somebody who never has a DS is from a batch that has only HDS, which plink2 did not write.
         self.header.has_stray_hds = if may_stray { has_ds } else { Vec::new() };
         Ok(())
@@ -227,8 +230,10 @@ impl DosageReader for VcfReader<'_> {
         let known = ploidies.iter().find(|known| known.records.binary_search(&at.number).is_ok());
         let is_autosome = known.is_none() && !ploidies.is_empty();
         let (mut ploidy, mut is_polyploid) = (RecordPloidy::default(), false);
-        let gp_may_be_reversed =
-            header.may_be_from_bcf_of_plink2() && !ploidies.iter().any(|it| it.shows_gp_order);
+        // Frequencies may be read before the survey, when no call has yet been seen.
+        let gp_may_be_reversed = !ploidies.is_empty()
+            && header.may_be_from_bcf_of_plink2()
+            && !ploidies.iter().any(|it| it.shows_gp_order);
         let mut agreement = CallAgreement::default();
         let has_genotypes = self.for_each_sample(at, |sample, fields| {
             if gp_may_be_reversed && fields.has_unconfirmed_gp() {
@@ -256,7 +261,9 @@ impl DosageReader for VcfReader<'_> {
         }
         *into = Dosages::Float(values);
         Ok(match has_genotypes {
-            true if agreement.is_turned_round() => Some(OddRecord::StaleDosages),
+            true if agreement.is_turned_round() || agreement.has_false_zeros(header) => {
+                Some(OddRecord::StaleDosages)
+            }
             true => is_polyploid.then_some(OddRecord::Polyploid),
             false => Some(OddRecord::NoGenotypes),
         })

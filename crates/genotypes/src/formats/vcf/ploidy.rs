@@ -92,6 +92,7 @@ pub(super) struct PloidySurvey {
     is_x: bool,
     may_be_from_plink2: bool,
     names_plink2: bool,
+    is_merged: bool,
     records: usize,
     people: Vec<PersonEvidence>,
     /// Whether the file writes `./.`, so that a lone `.` means a haploid sample.
@@ -129,6 +130,7 @@ impl PloidySurvey {
             is_x,
             may_be_from_plink2: header.may_be_from_plink2,
             names_plink2: header.names_plink2,
+            is_merged: header.is_merged(),
             records: 0,
             people,
             has_double_dot: false,
@@ -377,8 +379,12 @@ impl PloidySurvey {
         // so that is believed only on a short X, where females may have nothing else to show.
         let trusts_ds_above_1 = !self.may_be_from_plink2 && self.records <= MAX_RECORDS_OF_SHORT_X;
         let looks_halved = |person: &PersonEvidence| {
+            // A merge writes `./.` for everybody of a batch without GT.
+            let may_lack_gt = self.is_merged
+                && self.records >= MIN_TELLING_CALLS as usize
+                && person.heterozygous_calls == 0;
             let is_diploid = person.has_diploid_call
-                || has_other_gts && person.has_double_dot
+                || has_other_gts && person.has_double_dot && !may_lack_gt
                 || trusts_ds_above_1 && person.has_ds_above_1;
             // With a higher `--hard-call-threshold`, plink2 gives males a DS of up to 1.5.
             let has_diploid_ds = match self.names_plink2 && !has_other_gts {

@@ -1,9 +1,11 @@
-//! Finds dosages that were left as they were when a tool changed a record's alleles and calls.
+//! Finds dosages that were left as they were when a tool changed a record's alleles and calls,
+//! and empty ones that it turned into 0.
 //!
 //! `journal/bugs/stale-dosages-after-bcftools.md` says what the thresholds were tried on.
 
 use super::VcfReader;
 use super::fields::SampleFields;
+use super::header::VcfHeader;
 use crate::InputError;
 use crate::error::ParseError;
 use crate::formats::Locator;
@@ -30,12 +32,22 @@ pub(super) struct CallAgreement {
     unrelated: usize,
     /// Whether any call has the ALT allele. If none has, they may all have been overwritten.
     has_carrier: bool,
+    has_call: bool,
+    /// Whether a DS of exactly 0 stands beside a call that has the ALT allele.
+    has_carrier_at_0: bool,
+    /// Whether one stands beside no call.
+    has_uncalled_0: bool,
 }
 
 impl CallAgreement {
     /// Counts a sample, whose `dosage` is on the diploid scale.
     #[inline]
     pub(super) fn add(&mut self, fields: &SampleFields, dosage: f64) {
+        self.has_call |= fields.gt.is_called();
+        if fields.ds == Some(0.0) {
+            self.has_carrier_at_0 |= fields.gt.is_called() && fields.gt.copies > 0;
+            self.has_uncalled_0 |= !fields.gt.is_called();
+        }
         let (Some(_), Some(copies)) = stated(fields) else { return };
         self.has_carrier |= copies > 0;
         if copies == 0 || copies == fields.gt.ploidy {
@@ -51,9 +63,21 @@ impl CallAgreement {
         }
     }
 
+    /// Returns whether a DS is 0 where plink2 would have left it empty, which bcftools reads as 0 in a VCF.
+    ///
+    /// plink2 calls every dosage of 0 as REF. After a merge or a join, a 0 without a call may be sound.
+    pub(super) fn has_false_zeros(&self, header: &VcfHeader) -> bool {
+        header.names_plink2 && self.has_carrier_at_0
+            || header.is_from_plink2
+                && !header.has_joined_records
+                && self.has_uncalled_0
+                && self.has_call
+    }
+
     /// Returns whether the calls count one allele and the dosages the other, for everybody or for a batch.
     pub(super) fn is_turned_round(&self) -> bool {
-        let Self { fitting, opposite, certainly_opposite: certain, unrelated, has_carrier } = *self;
+        let Self { fitting, opposite, certainly_opposite: certain, unrelated, has_carrier, .. } =
+            *self;
         let is_whole = |(count, (_, least))| count >= least && count > MIN_RATIO * fitting;
         opposite.into_iter().zip(OPPOSITE).any(is_whole)
             || (has_carrier
