@@ -212,3 +212,16 @@ def test_a_resume_counts_although_a_site_cannot_note_it(cluster):
             until(lambda: subprocess.run(remount).returncode == 0, "the notes to be read-only")
             cluster.run("scan", "resume", scan)
         assert cluster.outcome(scan)["state"] == "complete"
+
+
+def test_a_scan_resumes_although_a_bit_has_flipped_in_a_sites_note(cluster):
+    scan_id = cancel_waiting_scan(cluster)
+    until(lambda: sites_with_a_note(cluster) == 3, "every site to note the cancel")
+    cluster.kill(GATEWAY)
+    (path,) = cluster.state.glob(f"archive/site02/accepted/{scan_id}*")
+    note = bytearray(path.read_bytes())
+    note[note.index(scan_id.encode()) + len(scan_id)] ^= 0x40  # This raises the cancel's number.
+    path.write_bytes(note)
+    cluster.start(GATEWAY)
+    cluster.run("scan", "resume", scan_id)
+    cluster.wait(scan_id)

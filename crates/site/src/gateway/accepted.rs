@@ -20,6 +20,8 @@ use super::GatewayState;
 use super::audit::AuditedSender;
 use super::decline::DeclineReason;
 
+const CHECKSUM_DOMAIN: &str = "cofit noted control";
+
 /// The cancels and resumes whose notes could not be written, as on a full disk, by their scans.
 pub(super) type UnwrittenControls = BTreeMap<Digest, ControlRequest>;
 
@@ -51,10 +53,27 @@ pub(super) fn accept_control(
     let (id, note) = (&request.body.scan, site.note(digest));
     sender.audit(&format!("scan {id} was {verb} by {signer}"));
     unwritten.remove(&digest);
-    if let Err(error) = durable::write(&note, &request.body.to_stored()) {
+    if let Err(error) = durable::write(&note, &encode_note(&request.body)) {
         unwritten.insert(digest, request.body.clone());
         tracing::error!("cannot note in {} that scan {id} was {verb}: {error}", note.display());
     }
+}
+
+/// Returns the note of a cancel or a resume, which is the request followed by its checksum.
+fn encode_note(request: &ControlRequest) -> Vec<u8> {
+    let mut note = request.to_stored();
+    note.extend(Digest::of_bytes(CHECKSUM_DOMAIN, &note).0);
+    note
+}
+
+/// Reads a note, which has no checksum if an earlier build wrote it.
+///
+/// A damaged note counts as none, so that the next request that a coordinator shows replaces it.
+fn decode_note(note: &[u8]) -> Option<ControlRequest> {
+    let checked = note
+        .split_last_chunk()
+        .filter(|(request, checksum)| Digest::of_bytes(CHECKSUM_DOMAIN, request).0 == **checksum);
+    ControlRequest::from_stored(checked.map_or(note, |(request, _)| request)).ok()
 }
 
 /// Writes an approval to the audit log, once, whether or not this site takes part in its scan.
@@ -121,11 +140,35 @@ impl GatewayState {
         scan: Digest,
         unwritten: &UnwrittenControls,
     ) -> Option<ControlRequest> {
-        let noted = || ControlRequest::from_stored(&std::fs::read(self.note(scan)).ok()?).ok();
+        let noted = || decode_note(&std::fs::read(self.note(scan)).ok()?);
         unwritten.get(&scan).cloned().or_else(noted)
     }
 
     fn note(&self, name: Digest) -> PathBuf {
         self.settings.history_dir.join("accepted").join(name.to_string())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_note_is_read_with_or_without_a_checksum_but_not_with_a_flipped_bit() {
+        let scan = ScanId::of(Digest::of("a scan", &0));
+        for number in [0, 1, 127, 128, u64::MAX] {
+            for control in [ScanControl::Cancel, ScanControl::Resume] {
+                let request = ControlRequest { scan: scan.clone(), number, control };
+                let (earlier, note) = (request.to_stored(), encode_note(&request));
+                for sound in [&earlier, &note] {
+                    assert_eq!(decode_note(sound).unwrap().to_stored(), earlier);
+                }
+                for bit in 0..8 * note.len() {
+                    let mut damaged = note.clone();
+                    damaged[bit / 8] ^= 1 << (bit % 8);
+                    assert!(decode_note(&damaged).is_none(), "bit {bit} of {request:?}");
+                }
+            }
+        }
     }
 }
