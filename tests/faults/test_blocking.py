@@ -87,6 +87,31 @@ def test_a_look_up_and_a_timeout_do_not_wait_for_a_slot(cluster):
     cluster.run("scan", "wait", queued)
 
 
+def test_a_scan_that_has_lost_its_slot_blames_only_the_sites_that_are_still_away(tmp_path):
+    def has_recorded_wait():
+        location = f"file:{cluster.state}/ledger/ledger.sqlite?mode=ro"
+        with closing(sqlite3.connect(location, uri=True, timeout=HANG_TIMEOUT_S)) as ledger:
+            query = "SELECT 1 FROM entries WHERE instr(body, ?) AND instr(body, ?)"
+            return ledger.execute(query, [scan.encode(), b"site02"]).fetchone()
+
+    def blamed():
+        return set(re.findall(r"site\d+", cluster.scan_status(scan)["reason"] or ""))
+
+    data = synth(tmp_path / "data", sites=3, people=1500, variants=200)
+    with Cluster(data, tmp_path / "state", NO_ADMISSION, workers=1) as cluster:
+        cluster.kill("site02-worker-1")
+        cluster.kill("site03-worker-1")
+        scan = cluster.submit(*HEIGHT)
+        until(has_recorded_wait, "the scan to record its wait")
+        cluster.run("scan", "prioritise", scan, "-1")
+        # These keep every slot for as long as site03 has no worker.
+        for _ in range(32):
+            cluster.submit(*HEIGHT)
+        until(lambda: blamed() == {"site02", "site03"}, "the status to name both sites")
+        cluster.start("site02-worker-1")
+        until(lambda: blamed() == {"site03"}, "the status to name only site03")
+
+
 def test_every_command_leaves_a_coordinator_that_cannot_read_the_ledger(tmp_path):
     def is_helper(pid):
         with suppress(OSError):

@@ -90,6 +90,29 @@ fn scans_to_run(registry: &ScanRegistry) -> Vec<ScanId> {
     running.into_iter().chain(look_ups).chain(declined).map(|scan| scan.id.clone()).collect()
 }
 
+/// Drops from the `waits` of a scan that has lost its slot those that no running scan shares.
+///
+/// Only a driver renews a scan's waits, so these may name a site that has long been back. A decline
+/// concerns only its own scan, and stays.
+pub(crate) fn drop_stale_waits(
+    registry: &ScanRegistry,
+    id: &ScanId,
+    waits: &mut Vec<scan::SiteWait>,
+) {
+    if waits.is_empty() {
+        return;
+    }
+    let running = scans_to_run(registry);
+    if running.contains(id) {
+        return;
+    }
+    let current = running.iter().filter_map(|id| registry.scans.get(id)).flat_map(|it| &it.waits);
+    waits.retain(|wait| {
+        wait.cause.is_decline()
+            || current.clone().any(|other| other.site == wait.site && other.cause == wait.cause)
+    });
+}
+
 /// Returns up to `slots` of the `open` scans: the first of each queue, then the second, and so on.
 fn take_in_turn<'a>(open: &[&'a RegisteredScan], slots: usize) -> Vec<&'a RegisteredScan> {
     let mut counts = BTreeMap::new();
