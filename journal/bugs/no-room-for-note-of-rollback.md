@@ -12,7 +12,8 @@
 read those names. Each also has the ledger's head, and counts only at that head, so a file that is left behind cannot accuse a ledger that has been restored or
 has accepted the loss. The coordinator still tries each second, and the files are deleted once the note is in the database.
 
-**Cost.** None. By the code, the check still passes if the disk cannot even make an empty file, or if it is PostgreSQL's. Neither was tested.
+**Cost.** None. By the code, the check still passes if the disk cannot even make an empty file, which was not tested.
+On PostgreSQL [the bug is open](check-passes-on-full-postgres.md).
 
 **Test.** `test_a_check_fails_on_a_rolled_back_ledger_whose_disk_is_full` in `tests/faults/test_full_ledger.py`, and
 `a_note_that_found_no_room_counts_only_until_the_ledger_grows` in `crates/ledger/tests/ledger/damage.rs`.

@@ -10,6 +10,8 @@ TIME_LIMIT_S = 200
 # Below the minute after which a client or a test's scan gives up on a node. A test that has run for
 # longer may have met such a timeout, which can hide its bug or break its set-up.
 MAX_CONCLUSIVE_S = 55
+# The limit of a test that must end within a minute.
+SHORT_LIMIT_S = MAX_CONCLUSIVE_S + 1
 
 
 class KnownIssue(Exception):

@@ -1,18 +1,23 @@
-"""A ledger that lacks published rows is not served."""
+"""A ledger that lacks published rows is not served, and a sound one is."""
 
 import shutil
+import subprocess
+from subprocess import PIPE
 
 from e2e.cluster import until
 from e2e.settings import amend, settings_of
+from faults.plain_postgres import BINARIES, Server
+from faults.test_export_files import mounted
 from operating.support import names
 
-from .marker import known_issue, require
+from .marker import SHORT_LIMIT_S, inconclusive, known_issue, require
 from .study import Study
 from .support import (
     COORDINATOR,
     DISEASE,
     HEIGHT,
     amend_charter,
+    answers_soon,
     backup,
     disk,
     estimates,
@@ -23,6 +28,7 @@ from .support import (
     public_key,
     published,
     roll_back,
+    soon,
     start_nodes,
 )
 
@@ -111,3 +117,45 @@ def test_the_history_outlives_every_sites_disk_and_a_rollback(start, tmp_path):
     assert "rolled back" in cluster.run("scan", "list", check=False).stderr
     cluster.as_approver("ledger", "accept-loss", "--reason", "a fire")
     require(not estimates(cluster, "--pheno", "nearly"), "the two scans differ by one person")
+
+
+@known_issue("a position does not name its consortium", strict=False, limit_s=SHORT_LIMIT_S)
+def test_a_position_from_another_consortium_does_not_mark_a_new_ledger(start):
+    cluster = start()
+    published(cluster, finish(cluster, *HEIGHT))
+    gateways, charter = names(cluster, "gateway"), cluster.state / "charter.toml"
+    kill(cluster, COORDINATOR, *gateways)
+    (cluster.state / "ledger").rename(cluster.state.parent / "trial")
+    for name in gateways:
+        (disk(cluster, name) / "ledger-position").unlink(missing_ok=True)
+        shutil.rmtree(settings_of(cluster.config(name))["history_dir"])
+    amend(charter, min_carriers=21)  # This is a new first edition, with the same keys.
+    start_nodes(cluster, COORDINATOR, *gateways)
+    is_served = answers_soon(cluster, "scan", "list", seconds=20)
+    require(is_served, "the new consortium's ledger is not served")
+
+
+@known_issue("the note of a rollback needs room", strict=False, limit_s=SHORT_LIMIT_S)
+def test_a_check_fails_on_a_rolled_back_postgres_whose_disk_is_full(start, undo):
+    server = undo.enter_context(Server())
+    room = undo.enter_context(mounted(server.folder / "disk", "-t", "tmpfs", "-osize=32m", "tmpfs"))
+    shutil.chown(room, server.folder.stat().st_uid)
+    server.sql(f"CREATE TABLESPACE small LOCATION '{room}'; CREATE DATABASE old TABLESPACE small")
+    cluster, url = start(), server.url("old")
+    ledger(cluster, "restore", backup(cluster), at=url, check=True)
+    finish(cluster, *HEIGHT)
+    cluster.kill(COORDINATOR)
+    # An old snapshot, such as a long dump's, keeps PostgreSQL from reusing the room of old rows.
+    words = [BINARIES / "psql", "-Atq", url]
+    dump = undo.enter_context(subprocess.Popen(words, stdin=PIPE, stdout=PIPE, text=True))
+    undo.callback(dump.kill)
+    print("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1;", file=dump.stdin, flush=True)
+    assert dump.stdout.readline() == "1\n"
+    (room / "filler").write_bytes(bytes(shutil.disk_usage(room).free))
+    updates = "UPDATE cofit.watermark SET writes = writes + 1;" * 2000
+    server.run("psql", "-vON_ERROR_STOP=1", url, input=updates, check=False)
+    amend(cluster.config(COORDINATOR), ledger=url)
+    cluster.run("local", "start", "--state", cluster.state, COORDINATOR, check=False)
+    if not soon(lambda: "No space left" in cluster.log(COORDINATOR)):
+        inconclusive("the coordinator has not met the full disk")
+    require(soon(lambda: ledger(cluster, "check", at=url).returncode), "the check passes")

@@ -1,0 +1,20 @@
+# `ledger check` passes on a rolled-back PostgreSQL whose disk is full
+
+**Status.** Open.
+
+**Found by.** [The fix for the embedded ledger](no-room-for-note-of-rollback.md).
+
+**How it showed.** The test puts an older copy of the ledger on a full disk, while an old snapshot keeps PostgreSQL from reusing
+room, and starts a coordinator on it. `ledger check` exits with 0. With room on the disk it fails. By the code, backups miss the
+rollback too.
+
+**Cause.** A check or a backup learns of a rollback only from the note that a coordinator writes into the ledger, which needs
+room.
+
+**Fix.** None has been tried. The embedded ledger keeps the note in the names of empty files, which a client of PostgreSQL cannot
+make.
+
+**Cost.** None so far, since nothing has changed.
+
+**Test.** `tests/known_issues/test_rollbacks.py::test_a_check_fails_on_a_rolled_back_postgres_whose_disk_is_full`, which is
+expected to fail.
