@@ -11,6 +11,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [The carrier filter's total can show one site's number of carriers](carrier-total-shows-one-site.md)
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
 - [Some sets of people that have changed are not compared with all others](changed-sets-not-all-compared.md)
+- [`ledger check` passes on a rolled-back PostgreSQL whose disk is full](check-passes-on-full-postgres.md)
 - [A code among the true values of a second file fills a missing value](code-among-values-in-second-file.md)
 - [A code for missing values can leave out people who are not separated](coded-people-left-out.md)
 - [After a rebuild, a consented scan of women can hold the repeat of men](consented-stratum-holds-other.md)
@@ -18,6 +19,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A damaged acceptance of a loss is called a rollback](damaged-acceptance-called-rollback.md)
 - [A damaged backup can hide a revocation](damaged-backup-hides-revocation.md)
 - [A damaged hash in the newest entries stops the whole ledger](damaged-newest-entry-stops-ledger.md)
+- [A damaged page on the primary keeps an emptied member from returning](damaged-page-blocks-copy.md)
 - [Some damage to a database's own structures stops more than it has hit](damaged-structures-stop-reads.md)
 - [Declaring an unknown sex holds the scan that asked for it](declared-sex-holds-scan.md)
 - [The carriers by whom two scans differ can all be at one site](difference-carried-at-one-site.md)
@@ -27,6 +29,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A dry run admits a scan that is then refused](dry-run-admits-refused-scan.md)
 - [A reduced scan of an earlier build blames a site that edited nothing](earlier-reduced-scan-blames-site.md)
 - [The request key of an earlier release's scan accepts options that select more on a new freeze](earlier-request-key-accepts-wider-options.md)
+- [An empty DS from plink2's BCF becomes 0 in bcftools](empty-ds-becomes-zero.md)
 - [Exact results reveal counts, membership and withdrawals](exact-results-reveal.md)
 - [`ledger check` calls the remains of failed commits damage](failed-commits-called-damage.md)
 - [A file with a false REF gives an indel's dosages to its mirror](false-ref-exchanges-mirrors.md)
@@ -62,31 +65,41 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [The week's scans may no longer return overnight on the same machines](overnight-not-measured-again.md)
 - [The panel's model leaks some haplotypes](panel-model-leaks.md)
 - [An exact total shows a part that only one site has](part-of-total-from-one-site.md)
+- [An analyst's position from another consortium marks a new ledger as rolled back](position-of-another-consortium.md)
 - [A coordinator that restarts while PostgreSQL's disk is full serves nothing](postgres-restart-on-full-disk.md)
+- [One provisional indel costs a file its mirrored indels](provisional-indel-costs-mirrors.md)
 - [Under `standard`, a rare trait may be analysed at only three or four sites](rare-trait-at-few-sites.md)
 - [Readers cannot follow some changes of the charter](readers-need-new-charter.md)
 - [The first rebuild takes the present files for those of 0.1.0](rebuild-trusts-present-files.md)
 - [A reduced scan's `COLLINEAR` and `NO_CONVERGENCE` rows are final](reduced-rows-stay-final.md)
 - [A replicated ledger that is made afresh never gets a replica](refounded-ledger-keeps-term.md)
 - [A site that is removed takes its position with it](removed-site-takes-position.md)
+- [A repair undoes a `withdrawals forget` from the time of the damage](repair-undoes-forget.md)
+- [A replaced coordinator that wakes ends its successor's scans](replaced-coordinator-ends-scans.md)
 - [A scan without a group shows that group's sum](rerun-shows-group.md)
 - [After most nodes restart, one lost site blocks all results](restart-needs-every-site.md)
 - [A coordinator cannot restart if root has filled the ledger's disk](restart-on-disk-filled-by-root.md)
 - [A site that restarts often is lost instead of one that hangs](restarts-hide-hung-site.md)
 - [A replaced key can work for longer than it should](retired-keys-linger.md)
 - [A retry on another kind of processor shows one site's rounding errors](retry-on-other-processor.md)
+- [A revocation does not reach the other coordinators while the amended one cannot write to the ledger](revocation-misses-other-coordinator.md)
 - [Root follows some links that another user has planted](root-follows-planted-links.md)
 - [A row can be nearly one site's own where the other large sites lack the variant](row-dominated-where-sites-lack-variant.md)
 - [Some scans cannot finish, and some variants get no estimate](scans-without-estimate.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
 - [A compressed VCF that lacks under a tenth of a chromosome gives no notice](short-gap-unnoticed.md)
+- [A short timeout does not end a scan that has no slot](short-timeout-waits-for-slot.md)
 - [Imputation can take women on a short X for halved males](short-x-taken-for-halved.md)
 - [Three sites that leave are not counted at each variant](sites-that-leave-together.md)
+- [A sound file with haploid GP from plink2 is refused](sound-haploid-gp-refused.md)
+- [A sound panel loses its mirrored indels under a list with a few turned SNPs](sound-panel-loses-mirrors.md)
 - [A coordinator on a former copy of the ledger shows its position to emptied sites](stale-coordinator-shows-old-position.md)
+- [Dosages that bcftools left behind are used if the file does not show it](stale-dosages-without-sign.md)
 - [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
 - [Some tests check less than they seem to](tests-that-check-too-little.md)
 - [A third allele beside an indel is counted where nothing shows which allele is REF](third-allele-beside-indel.md)
 - [A third allele in another file is counted with REF](third-allele-in-another-file.md)
+- [The null fit's total weight can give each site's number of cases](total-weight-shows-cases.md)
 - [A sound scan is refused for a covariate that goes with a coded one](uncoded-covariate-refuses-scan.md)
 - [A site of women can decline its sound X if unknown sex is coded 0 or -1 beside 1](unknown-sex-taken-for-male.md)
 - [A name in `exclude` that matches nothing is ignored](unmatched-name-in-exclude.md)
@@ -181,14 +194,18 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [Recovering a damaged log drops the note of a rollback](damaged-log-drops-note.md)
 - [One bit stopped a PostgreSQL ledger with the encoding SQL_ASCII](damaged-text-stops-postgres.md)
 - [A declining site's timeout stood still while the pass waited for admissions](decline-uncounted-while-pass-waits.md)
+- [A scan that had lost its slot blamed a site that was back](displaced-scan-blames-sound-site.md)
 - [An approval of the distance check outlived its data](distance-approval-outlives-data.md)
+- [An analyst's `doctor` failed after a coordinator's key was rotated](doctor-fails-analyst-after-rotation.md)
 - [A coordinator's `doctor` hangs while the ledger's primary has a hung disk](doctor-hangs-with-primary.md)
 - [`doctor` passes PostgreSQL's settings when it cannot read them](doctor-ignores-unread-settings.md)
 - [`doctor` checks settings that the running node has not read](doctor-misses-edited-settings.md)
 - [`doctor` passes a node that cannot work](doctor-passes-dead-node.md)
+- [`doctor` passed a node whose files root had put back](doctor-passes-files-of-another-user.md)
 - [`doctor` advised a promotion that loses published rows](doctor-says-promote.md)
 - [Some documents contradict each other](documents-contradict.md)
 - [A `.` in an `--extract` file selected every variant without an ID](dot-extracts-nameless-variants.md)
+- [`ledger.sh down` succeeded with a wrong `--dir`](down-with-wrong-folder.md)
 - [A dry run of several traits admitted what the same command then held](dry-run-of-several-traits.md)
 - [Two lines for one person dropped that person](duplicate-person-with-other-fid.md)
 - [Of two probes that disagree, the first is used](duplicate-probes-first-wins.md)
@@ -205,6 +222,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [Emptying `state_dir` expires a held scan](emptied-state-expires-scan.md)
 - [A file without rows verified, and the web server sent such files](empty-file-verifies.md)
 - [Copying `ledger.sqlite` back could delete its log](empty-ledger-file-deletes-log.md)
+- [A proxy or an etcd variable in the shell kept a member of the ledger from returning](environment-stops-member.md)
 - [Every plan of a scan of X waited for the site's workers](every-plan-needs-workers.md)
 - [`exclude.txt` is ignored at a site that imputes](exclude-ignored-when-imputing.md)
 - [A new `exclude` was ignored once the genotype files were gone](exclude-ignored-without-files.md)
@@ -233,6 +251,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A scan could fail as "cannot be fitted accurately" although a fit exists](fit-called-inaccurate.md)
 - [Three fixes to shared positions harmed sound files](fixes-to-indels-harmed-sound-files.md)
 - [A flat penalised likelihood magnified the rounding in Firth's fit](flat-firth-magnifies-rounding.md)
+- [A flipped bit in a site's note of a cancel stopped that scan for good](flipped-note-blocks-resume.md)
 - [The first visit did not count float32's error in terms that cancel](float32-terms-that-cancel.md)
 - [Float32 rounded an outlier's weight to zero](float32-weight-of-an-outlier.md)
 - [A forgotten `skip_witnesses` ended the unfinished scans at a restart](forgotten-skip-ends-scans.md)
@@ -264,6 +283,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A site that imputes on another build adds nothing](imputing-on-another-build.md)
 - [A file of indels alone has mirrored indels exchanged](indel-file-mirrored.md)
 - [A site can lose all its indels](indels-lost-unnoticed.md)
+- [An interrupted backup could later set witnessed entries aside](interrupted-backup-sets-aside-witnessed.md)
 - [After a site joined, every trait was held on the other group](joining-site-holds-group-scans.md)
 - [A scan from before the upgrade cannot be reduced if it has the label `NONE`](kept-copy-lacks-declaration.md)
 - [A label that nobody has changed the model unnoticed](label-matches-nobody.md)
@@ -306,6 +326,8 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A look-up waits for its analyst's long scans](look-up-waits.md)
 - [With three sites, a lost key can hold every later scan](lost-key-holds-every-scan.md)
 - [Lost lines go unnoticed after a new import](lost-lines-after-import.md)
+- [A merged batch that has only HDS in some records was missing there](merged-batch-loses-hds.md)
+- [Males of a merged batch without calls were halved on X](merged-batch-without-calls-halved.md)
 - [-9 in a categorical covariate drops people with no warning](minus-nine-level-unreported.md)
 - [Stores that an earlier release got wrong stayed in use](misread-stores-stay-in-use.md)
 - [A missing document was not called damage](missing-document-not-called-damage.md)
@@ -324,6 +346,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [An offset that varies at one or two sites shows their own sums](offset-varies-at-one-site.md)
 - [Offsets come from REGENIE's old folder](offsets-from-old-folder.md)
 - [An old consent let a rebuild accept other data](old-consent-accepts-new-data.md)
+- [An edited copy of the charter undid a later revocation](old-copy-undoes-revocation.md)
 - [An old disk's decision cancelled a later, true withdrawal](old-decision-forgets-later-withdrawal.md)
 - [A site on an old disk did not take up the editions that it had signed](old-disk-forgets-acceptance.md)
 - [A site on an old copy of its disk analyses somebody who has withdrawn](old-disk-forgets-withdrawal.md)
@@ -389,7 +412,6 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [Renaming a site made its earlier results unreadable](renamed-site-hides-results.md)
 - [Renamed sites forget their history of scans](renamed-sites-forget-history.md)
 - [A repair damaged a sound entry for good](repair-breaks-repeated-key.md)
-- [A repair undid a `withdrawals forget` from the time of the damage](repair-undoes-forget.md)
 - [A repair of the newest hash was taken for a rollback](repaired-hash-called-rollback.md)
 - [A repeat of an earlier release's scan did not note its dominated group](repeat-keeps-old-group-counts.md)
 - [Repeated rounds hid a hung site after another site's restart](repeated-rounds-hide-hang.md)
@@ -474,6 +496,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [GWAS-SSF metadata misstated the model](ssf-metadata-omits-model.md)
 - [Acceptances on different days did not add up](staggered-acceptances.md)
 - [A coordinator on an invalid ledger lets emptied sites vouch for an old one](stale-coordinator-vouches.md)
+- [Dosages that bcftools left behind are used](stale-dosages-after-bcftools.md)
 - [A coordinator that runs no scan goes on reporting a past fault of the ledger](stale-ledger-error.md)
 - [A stale .pvar is preferred to the .pvar.zst beside it](stale-pvar-preferred.md)
 - [A spare shard with old genotypes was frozen in](stale-shard-frozen.md)
@@ -497,6 +520,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A submission of several traits stopped halfway and named no scan](submit-stops-halfway.md)
 - [A test gave a freeze only four attempts](test-counted-freeze-attempts.md)
 - [A test damaged a chunk that its scan needed](test-damaged-chunk-by-chance.md)
+- [A test of elections waited for a member that had rightly lost](test-expected-one-successor.md)
 - [Tests held a scan part done by timing](test-held-scan-by-time.md)
 - [A test failed for want of twelve free ports in a row](test-ports-run-out.md)
 - [One test depended on the order of tests, and six on the date](tests-depended-on-order-and-date.md)
