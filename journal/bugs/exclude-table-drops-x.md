@@ -10,6 +10,6 @@
 
 **Fix.** A `.` keeps its place in the row. If a file has several names on some line, an `X` beside an empty cell stops the import.
 
-**Cost.** A list with several names on a line must have its `X` without a comma after it.
+**Cost.** A list with several names on a line must have its `X` without a comma after it, and without a tab beside it if the file has tabs between names.
 
 **Test.** `test_a_dot_names_no_variant` in `tests/e2e/test_variant_names.py`, and the unit tests in `crates/genotypes/src/import/exclusions.rs`.

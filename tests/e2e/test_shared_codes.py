@@ -45,3 +45,50 @@ def test_a_frequent_code_among_true_values_does_not_fill_a_missing_value(tmp_pat
     study.table.loc[20:29, "age"] = second.age
     with Cluster(study.data, tmp_path / "state", NO_ADMISSION) as cluster:
         assert not study.first_wrong(read_results(cluster.scan(*MODEL.arguments())))
+
+
+def with_a_later_wave(folder, values, known):
+    """Site a has these `values` of x in its covariate file, and the first `known` in both files."""
+    study = Study(folder, sites=3)
+    study.table["x"] = np.tile(values, 3).astype(float)
+    second = study.table[study.at("a")][["IID", "x"]].copy()
+    study.table.loc[known:299, "x"] = np.nan
+    study.write()
+    second.to_csv(study.file("covariates.tsv"), sep="\t", index=False)
+    return study
+
+
+@pytest.mark.parametrize(
+    "values, recode, people",
+    [
+        pytest.param([0, 1, 2] * 93 + [-1] * 21, "", 880, id="a code that both files have once"),
+        pytest.param([1, -1] * 140 + [-1] * 20, "x -1=-1\n", 900, id="a declared label"),
+        pytest.param([95, 96, 97, 98] * 70 + [99] * 18 + [100] * 2, "", 900, id="the last plates"),
+    ],
+)
+def test_only_a_true_value_of_a_later_wave_fills_its_gaps(tmp_path, values, recode, people):
+    study = with_a_later_wave(tmp_path, values, known=280)
+    study.file("recode.txt").write_text(recode)
+    with Cluster(study.data, tmp_path / "state", NO_ADMISSION) as cluster:
+        status = cluster.outcome(cluster.submit("--pheno", "y", "--covar", "x"))
+    assert (status["state"], status["people"]) == ("complete", people)
+    assert ("in two files" in str(status["notices"])) == (people < 900)
+
+
+def with_ancestries(folder, total):
+    """Three rounded shares add up to `total`. Site a has two groups that are hardly admixed."""
+    study = Study(folder, sites=3)
+    shares = study.random.dirichlet([2, 2, 2], 900)
+    shares[:300] = 1e-5 + 1e-5 * study.random.exponential(1, (300, 3))
+    shares[np.arange(300), np.arange(300) % 2 * 2] = 1
+    shares /= shares.sum(axis=1, keepdims=True)
+    study.table[["AFR", "EAS", "EUR"]] = total * shares.round(6)
+    study.write()
+    return study
+
+
+def test_percentages_that_add_up_are_dropped_as_collinear(tmp_path):
+    study = with_ancestries(tmp_path, 100)
+    with Cluster(study.data, tmp_path / "state", NO_ADMISSION) as cluster:
+        rows = read_results(cluster.scan("--pheno", "y", "--covar", "AFR,EAS,EUR"))
+    assert not study.first_wrong(rows, Model("y", ["AFR", "EAS"]))

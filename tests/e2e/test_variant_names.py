@@ -73,3 +73,20 @@ def test_a_dot_names_no_variant(tmp_path):
     with Cluster(study.data, tmp_path / "state", NO_ADMISSION) as cluster:
         rows = read_results(cluster.scan(*MODEL.arguments(), "--extract", tmp_path / "wanted"))
     assert [(row["CHROM"], row["N_CALLED"]) for row in rows] == [("1", "900"), ("X", "900")]
+
+
+def test_names_that_only_happen_to_be_a_sites_own_ids_do_not_stop_the_import(tmp_path):
+    study, names = Study(tmp_path, sites=4), list(map(variant_id, snps(6)))
+    study.write()
+    listed = study.data / "variants.tsv"
+    listed.write_text(listed.read_text().replace(names[0], "rs1"))
+    genotypes = study.file("genotypes.vcf.gz")
+    text = gzip.decompress(genotypes.read_bytes()).decode()
+    # The list's ID of another variant, a place on an earlier build, a table's cell and a comment.
+    for name, own in zip(names[1:], ["rs1", "1:7:G:A", "rs4", "rs5"]):
+        text = text.replace(name, own)
+    genotypes.write_bytes(subprocess.check_output(["bgzip"], input=text.encode()))
+    study.file("exclude.txt").write_text("# rs5 stays in\nrs1\n1:7:G:A\n1:1003000:T:A\trs4\n")
+    with Cluster(study.data, tmp_path / "state", NO_ADMISSION) as cluster:
+        rows = read_results(cluster.scan(*MODEL.arguments()))
+    assert [int(row["N_CALLED"]) for row in rows[:6]] == [900] + [1200] * 5

@@ -282,3 +282,23 @@ def test_a_file_that_is_cut_among_its_refused_rows_does_not_verify(tmp_path):
         cluster.run("verify", cut, "--filtered")
         done = cluster.run("verify", cut, check=False)
         assert done.returncode and f"{len(lines) - 2} of scan" in done.stderr
+
+
+def test_refused_rows_of_variants_that_were_not_asked_for_do_not_verify(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=1500, variants=200)
+    exported, padded = tmp_path / "exported.tsv", tmp_path / "padded.tsv"
+    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+        cluster.kill("site02-gateway")
+        files = []
+        for options in ([], ["--chr", "2"]):
+            scan = cluster.submit(*HEIGHT, "--site-timeout", "1", *options)
+            assert cluster.outcome(scan)["state"] == "incomplete"
+            cluster.run("scan", "results", scan, "--out", exported, check=False)
+            files.append(exported.read_text().splitlines(keepends=True))
+        whole, part = files
+        assert "REFUSED" in whole[1] and whole[1] not in part
+        padded.write_text("".join(part))
+        cluster.run("verify", padded, "--scan", scan)
+        padded.write_text("".join(whole[:2] + part[1:-1]))
+        done = cluster.run("verify", padded, "--scan", scan, check=False)
+        assert done.returncode and "no such result" in done.stderr

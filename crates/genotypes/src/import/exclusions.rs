@@ -60,8 +60,10 @@ impl Exclusions {
                            write chrX to exclude the whole chromosome";
             return Err(InputError::new(path, problem));
         }
-        let is_bare =
-            |line: &str| matches!(line.trim_matches([' ', '"', '\u{feff}']), "X" | "chrX");
+        // A tab sets off an empty cell only in a file that has tabs between its names.
+        let has_tabs = text.split(['\n', '\r']).any(|line| line.trim().contains('\t'));
+        let is_padding = |c| matches!(c, ' ' | '"' | '\u{feff}') || (c == '\t' && !has_tabs);
+        let is_bare = |line: &str| matches!(line.trim_matches(is_padding), "X" | "chrX");
         if let Some(path) = file
             && exclusions.whole_x
             && lines.iter().any(|line| line.len() > 1 && !line[0].starts_with('#'))
@@ -79,13 +81,7 @@ impl Exclusions {
         let lone = lines.iter().filter(|line| line.len() == 1);
         exclusions.lone = lone.map(|line| line[0].into()).collect();
         for name in lines.concat() {
-            if let [chromosome, position, reference, alternate] =
-                name.split(':').collect::<Vec<_>>()[..]
-                && let Ok(position) = position.parse()
-            {
-                let variant = Variant { chromosome, position, id: name, reference, alternate };
-                exclusions.places.insert(place_of(variant));
-            }
+            exclusions.places.extend(as_place(name).map(place_of));
             exclusions.ids.insert(name.into());
         }
         Ok(exclusions)
@@ -150,10 +146,13 @@ impl Exclusions {
         list.at_position(chromosome, position).any(|index| self.contains(list.get(index)))
     }
 
-    /// Returns whether the file has `id`, which is a record's in the site's own files. A bare number
-    /// or word could be a table's other column or its header.
+    /// Returns whether a line has only `id`, which is a record's in the site's own files. A bare number
+    /// or word could be a header, and a place means the variant there, whichever record has it as an ID.
     pub(super) fn has_own_id(&self, id: &str) -> bool {
-        self.ids.contains(id) && id.contains(char::is_numeric) && id.parse::<u64>().is_err()
+        self.lone.contains(id)
+            && id.contains(char::is_numeric)
+            && id.parse::<u64>().is_err()
+            && as_place(id).is_none()
     }
 
     /// Returns whether a variant of the list is excluded.
@@ -195,6 +194,14 @@ fn form_of(id: &str) -> impl Iterator<Item = char> {
     start.chars().chain(rest.chars().filter(|c| !c.is_alphanumeric()))
 }
 
+/// Reads a name of the form `CHROM:POS:REF:ALT`.
+fn as_place(id: &str) -> Option<Variant<'_>> {
+    let [chromosome, position, reference, alternate] = Vec::from_iter(id.split(':'))[..] else {
+        return None;
+    };
+    Some(Variant { chromosome, position: position.parse().ok()?, id, reference, alternate })
+}
+
 fn place_of(variant: Variant) -> (ChromosomeKey, u32, [String; 2]) {
     let variant = variant.trimmed();
     let mut alleles = variant.alleles_key();
@@ -229,6 +236,7 @@ mod tests {
             assert_eq!(excluded(&format!("# a table\n{table}")), [false, false], "{table:?}");
         }
         assert_eq!(excluded("rs2,rs3\nX\n"), [false, true]);
+        assert_eq!(excluded("\trs2 rs3\n\tX\n"), [false, true]);
         assert_eq!(excluded("\"x\"\n\"1\" \"rs2\"\n\"2\" \"X\"\n"), [false, true]);
     }
 
@@ -248,6 +256,8 @@ mod tests {
             std::fs::write(&file, text).unwrap();
             assert!(Exclusions::read(Some(file.path()), false).is_err(), "{text:?}");
         }
+        std::fs::write(&file, "ID\tCHROM\n\tX\n").unwrap();
+        assert!(Exclusions::read(Some(file.path()), false).is_err());
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! Opens all of a site's genotype files, and works out which records supply each variant.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
@@ -62,9 +63,15 @@ impl SiteFiles {
 
         let matcher = ListMatcher::new(list);
         let mut matches = match_files(&files, import, &matcher)?;
+        let listed_ids = LazyCell::new(|| {
+            let ids = list.iter().map(|variant| variant.id);
+            BTreeSet::from_iter(ids.filter(|id| import.exclusions.has_own_id(id)))
+        });
         for (file, matches) in files.iter().zip(&matches) {
             let named = |it: &SourceRecord| matches.named_in_vain.get_key_value(&it.variant);
-            let named = Vec::from_iter(matches.sources.iter().filter_map(named));
+            let mut named = Vec::from_iter(matches.sources.iter().filter_map(named));
+            // An ID that the list has means the list's variant, and excludes it.
+            named.retain(|(_, id)| !listed_ids.contains(id.as_str()));
             if let Some(&(&variant, id)) = named.first() {
                 let name = in_vain(id, list.get(variant), named.len());
                 let problem =

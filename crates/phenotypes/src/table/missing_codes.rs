@@ -96,12 +96,13 @@ pub(super) fn is_far_from_others(code: f64, values: &[f64]) -> bool {
 }
 
 /// Returns whether `code` is a spike among `some` values, and as much more frequent there than in `rest`.
-/// Some value must lie beyond it, since true values pile up at the end of a scale that was capped.
+/// One of the rest must lie beyond it, since true values pile up at the end of a scale that was capped,
+/// and the newest plates have the highest numbers.
 pub(super) fn is_spike_only_in(code: f64, some: &[f64], rest: &[f64]) -> bool {
     let (here, there) = (count(some, code), count(rest, code));
     let is_beyond = |&value: &f64| value / code > 1.0 && !is_common_code(value);
     here * rest.len() >= MIN_SPIKE_RATIO * there * some.len()
-        && some.iter().chain(rest).any(is_beyond)
+        && rest.iter().any(is_beyond)
         && Others::of(some, &OTHER_CODES).have_spike(code, here)
 }
 

@@ -3,7 +3,7 @@
 //! Either file may give a person's value. But two exports of the same data often differ only in how
 //! they write a missing one, and a code such as -999 must not take the place of the other file's `NA`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use super::missing_codes::{is_common_code, is_far_from_others, is_spike_only_in};
 use super::{PhenotypeTable, TableError, TableErrorKind};
@@ -16,8 +16,6 @@ const MAX_CHANCE: f64 = 0.01;
 const MIN_UNUSUAL_CODES: usize = 3;
 /// The lowest positive number that can be an unusual code. Lower ones often name a batch or a centre.
 const MIN_UNUSUAL_CODE: f64 = 77.0;
-/// The most values of a column whose small numbers are taken for labels, as of arrays or batches.
-const MAX_LABELS: usize = 20;
 
 /// A column's values in the order of the samples.
 pub(super) struct Joined<T> {
@@ -109,19 +107,12 @@ fn codes_among(unmatched: &[f64], shared: &[f64]) -> Vec<f64> {
             || (count >= MIN_UNUSUAL_CODES && !(0.0..MIN_UNUSUAL_CODE).contains(&number))
     });
     let mut codes = Vec::from_iter(codes.map(|(number, _)| number));
-    // A later wave of people can all have one label, so its frequency among them shows nothing.
-    if BTreeSet::from_iter(shared.iter().map(|number| number.to_bits())).len() <= MAX_LABELS {
-        codes.retain(|code| code.abs() >= MIN_UNUSUAL_CODE || !shared.contains(code));
-    }
     // A file that adds nothing but common codes knows no more than the other.
     let as_often = shared.iter().filter(|number| codes.contains(number)).count();
     let chance = ((as_often + 1) as f64 / (shared.len() + 1) as f64).powf(unmatched.len() as f64);
     // Batch 9 follows batch 8.
-    let is_code = |&number: &f64| {
-        is_common_code(number)
-            && codes.contains(&number)
-            && (number != 9.0 || !shared.contains(&8.0))
-    };
+    let is_code =
+        |&number: &f64| is_common_code(number) && (number != 9.0 || !shared.contains(&8.0));
     if chance < MAX_CHANCE && unmatched.iter().all(is_code) {
         return codes;
     }
@@ -225,8 +216,7 @@ mod tests {
             (plate, &later, "", "105 106 107 105 106 107 105 106 107"),
             (|p| (p % 4 + 93).to_string(), &next, "", "97 98 100 97 98 100 97 98 100"),
             (sign, &[["NA", "-1"]; 3], "", "-1 -1 -1"),
-            (sign, &[["NA", "-1"]; 8], "", "-1 -1 -1 -1 -1 -1 -1 -1"),
-            (|p| [1, 2, 3, 7, 9][p as usize % 5].to_string(), &[["NA", "9"]; 4], "", "9 9 9 9"),
+            (sign, &[["NA", "-1"]; 8], "x -1=-1", "-1 -1 -1 -1 -1 -1 -1 -1"),
         ] {
             assert_eq!(read(usual, pairs, recode), (expected.into(), String::new()));
         }

@@ -13,8 +13,8 @@ use super::own_columns::{OwnColumns, largest, standardise};
 use super::{AnalysedData, NullFitError, add};
 use crate::linalg::{add_scaled, dot};
 
-/// The size of the smallest code that is looked for. It keeps dosages and indicators out.
-const MIN_CODE: f64 = 99.0;
+/// The size of the smallest code that is looked for. It keeps dosages, indicators and percentages out.
+const MIN_CODE: f64 = 101.0;
 /// A code is over this many times the size of the next smaller value. Derived: it takes some 300,000
 /// standard deviations to make a column collinear.
 const MIN_CODE_RATIO: f64 = 100.0;

@@ -220,6 +220,7 @@ impl<'a, L: Layout> RowChecker<'a, L> {
         if published && self.matches(index, status, found) {
             self.checked.rows += 1;
         } else if self.results.has_had_refusals
+            && (status != VariantStatus::Unasked || self.results.has_earlier_exports)
             && self.matches(index, VariantStatus::Refused, found)
         {
             self.checked.refused += 1;
