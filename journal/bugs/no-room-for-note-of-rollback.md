@@ -8,8 +8,8 @@
 
 **Cause.** A check or a backup learnt of a rollback only from the note that a coordinator writes into the ledger, which needs room.
 
-**Fix.** When an embedded ledger has no room for the note, it makes an empty file for each missing position, whose name is the note. Checks and backups
-read those names. Each also has the ledger's head, and counts only at that head, so a file that is left behind cannot accuse a ledger that has been restored or
+**Fix.** When an embedded ledger has no room for the note, it makes an empty file for each missing position, whose name is the note. Checks, backups and
+[coordinators](coordinator-ignores-pending-note.md) read those names. Each also has the ledger's head, and counts only at that head, so a file that is left behind cannot accuse a ledger that has been restored or
 has accepted the loss. The coordinator still tries each second, and the files are deleted once the note is in the database.
 
 **Cost.** None. By the code, the check still passes if the disk cannot even make an empty file, which was not tested.

@@ -1,6 +1,7 @@
 """A revoked analyst reads nothing, even while the ledger is damaged."""
 
 import shutil
+import time
 
 import pytest
 from e2e.cluster import NO_ADMISSION, cofit, synth, until
@@ -8,7 +9,7 @@ from e2e.settings import amend
 from operating.support import restart
 from operating.test_charter import is_accepted
 
-from .test_damaged_events import add_ben, consortium, remove_ben_in_the_ledger_only
+from .test_damaged_events import add_ben, consortium, new_analyst, remove_ben_in_the_ledger_only
 from .test_ledger_damage import damage, failure, stop_coordinator, tables
 from .test_rollbacks import DISEASE, GATEWAYS, HEIGHT, HUB, Consortium
 
@@ -84,3 +85,30 @@ def test_a_damaged_edition_and_endorsement_let_no_revoked_analyst_read(tmp_path,
         restart(cluster, HUB)
         cluster.results(scan)
         assert export(cluster, scan, ben).returncode
+
+
+def test_the_note_of_a_fork_does_not_keep_a_coordinator_from_following_the_sites(tmp_path):
+    with consortium(tmp_path) as cluster:
+        scan, ben, file = cluster.finish(*HEIGHT), add_ben(cluster), cluster.state / "charter.toml"
+        cy = new_analyst(cluster, "cy", file)
+        old, fork = (shutil.copy(file, tmp_path / name) for name in ("old.toml", "fork.toml"))
+        cofit("charter", "remove", file, "--analyst", "ben")
+        endorsements = "SELECT count(*) FROM entries WHERE name LIKE 'charter/3/%'"
+        until(lambda: cluster.value(endorsements) > len(GATEWAYS), "the sites to accept the edition")
+        cluster.finish(*DISEASE)
+        stop_coordinator(cluster)
+        damage(cluster.state / "ledger", "name = 'charter/3'", mask=255)
+        cofit("charter", "remove", fork, "--analyst", "cy")
+        amend(cluster.config(HUB), charter=fork)
+        cluster.start(HUB)
+        until(lambda: count_notes(cluster, "unrecorded"), "the note of the fork")
+
+        stop_coordinator(cluster)
+        cluster.stop(*GATEWAYS)
+        amend(cluster.config(HUB), charter=old)
+        cluster.start(HUB)
+        time.sleep(1)  # Either order must work, but the hard one has the note read before any site.
+        cluster.launch(*GATEWAYS)
+        until(lambda: not export(cluster, scan, cluster.profile).returncode, "an export")
+        assert export(cluster, scan, ben).returncode
+        until(lambda: export(cluster, scan, cy).returncode, "the fork's revocation to be taken")

@@ -29,25 +29,41 @@ impl LedgerView {
 }
 
 impl Coordinator {
-    /// Takes in the notes among the ledger's leases. Of a charter on another branch, only the
-    /// revocations are taken.
-    pub(crate) fn read_charter_notes(&self, mut leases: Vec<(String, String)>) {
-        leases.retain(|(name, _)| name.starts_with(RECORDED) || name.starts_with(UNRECORDED));
-        for (name, text) in &leases {
-            // No hash of the ledger covers a lease, so the fingerprint must.
-            if let Some(fingerprint) = name.strip_prefix(UNRECORDED)
-                && !has_edition(&self.charter(), fingerprint)
-                && let Ok(noted) = CharterChain::from_toml(text)
-                && noted.fingerprint().to_string() == fingerprint
-                && noted.root() == self.charter().root()
-            {
-                self.charter.update(|own| {
-                    let merged = own.merged_with(&noted);
-                    logged(&merged, merged.with_revocations_of(&noted))
-                });
-            }
+    /// Takes in the notes among the ledger's leases. A note that was not taken in is left out of the
+    /// view, so that this coordinator does not remove it.
+    pub(crate) fn read_charter_notes(&self, leases: Vec<(String, String)>) {
+        let (mut notes, others): (Vec<_>, _) =
+            leases.into_iter().partition(|(name, _)| name.starts_with(RECORDED));
+        // These decide whether one of the others is in doubt.
+        lock(&self.view.charter_notes).extend(notes.clone());
+        notes.extend(others.into_iter().filter(|(name, text)| {
+            name.strip_prefix(UNRECORDED).is_some_and(|noted| self.take_in_charter(noted, text))
+        }));
+        *lock(&self.view.charter_notes) = notes;
+    }
+
+    /// Takes in a noted charter, or only its revocations if it is on another branch. Returns false
+    /// if the note is damaged or must wait.
+    fn take_in_charter(&self, fingerprint: &str, text: &str) -> bool {
+        let Ok(noted) = CharterChain::from_toml(text) else { return false };
+        let own = self.charter();
+        // No hash of the ledger covers a lease, so the fingerprint must.
+        if noted.fingerprint().to_string() != fingerprint || noted.root() != own.root() {
+            return false;
         }
-        *lock(&self.view.charter_notes) = leases;
+        if has_edition(&own, fingerprint) {
+            return true;
+        }
+        // Nobody would be served under this charter, and it would keep the sites from teaching the
+        // lost edition. Its revocations are taken once they have.
+        if noted.extends(&own) && self.view.doubt_of_charter(&noted).is_some() {
+            return false;
+        }
+        self.charter.update(|own| {
+            let merged = own.merged_with(&noted);
+            logged(&merged, merged.with_revocations_of(&noted))
+        });
+        true
     }
 
     /// Writes the note of this coordinator's newest amendment, if the ledger lacks it.

@@ -158,7 +158,7 @@ pub trait Ledger: Send + Sync {
     async fn release(&self, lease: &Lease) -> Result<()>;
 
     /// Returns the name and holder of every unexpired lease, sorted by name. The leases that hold
-    /// the note of a rollback never expire, whatever the clock says.
+    /// the note of a rollback, and those under `charter/`, never expire, whatever the clock says.
     async fn leases(&self) -> Result<Vec<(String, String)>>;
 
     /// Returns the sequence number and body of every event in a range.

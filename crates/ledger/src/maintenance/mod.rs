@@ -17,8 +17,8 @@ use cofit_core::LedgerPosition;
 
 pub use check::{CheckReport, check};
 pub use copy::{backup, replay, restore};
-pub(crate) use note::NOTE_LEASES;
 pub use note::{CENTURY, SeenPosition, note_rollback, noted_positions, positions_in_leases};
+pub(crate) use note::{NOTE_LEASES, PENDING_NOTE, read_lease};
 pub use repair::repair;
 pub(crate) use walk::best_version;
 

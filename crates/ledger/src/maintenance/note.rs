@@ -15,6 +15,8 @@ use crate::{Ledger, LedgerError, Result};
 /// The leases that hold the note. A new note is written to one before the old is removed from the
 /// other, so that a crash cannot lose both.
 pub(crate) const NOTE_LEASES: [&str; 2] = ["rolled back", "rolled back, too"];
+/// The name under which a note is listed among the leases while a full disk has no room for it.
+pub(crate) const PENDING_NOTE: &str = "rolled back, pending";
 /// How long a lease lasts that holds a note.
 pub const CENTURY: Duration = Duration::from_secs(100 * 365 * 86_400);
 
@@ -45,6 +47,16 @@ impl SeenPosition {
     }
 }
 
+/// Decodes a lease's name and holder. Damaged text is replaced, so that it hides no other lease.
+/// Only in the note of a rollback is it an error, since that ledger must not be served.
+pub(crate) fn read_lease(name: &[u8], holder: &[u8]) -> Result<(String, String)> {
+    let name = String::from_utf8_lossy(name);
+    if NOTE_LEASES.contains(&&*name) && str::from_utf8(holder).is_err() {
+        return Err(LedgerError::damaged("its note of a rollback cannot be read"));
+    }
+    Ok((name.into_owned(), String::from_utf8_lossy(holder).into_owned()))
+}
+
 async fn note_leases(ledger: &dyn Ledger) -> Result<Vec<(String, String)>> {
     let mut leases = ledger.leases().await?;
     leases.retain(|(name, _)| NOTE_LEASES.contains(&name.as_str()));
@@ -62,7 +74,8 @@ pub async fn noted_positions(ledger: &dyn Ledger) -> Result<Vec<SeenPosition>> {
 
 /// Does what [`noted_positions`] does, with the result of [`Ledger::leases`].
 pub fn positions_in_leases(leases: &[(String, String)]) -> Vec<SeenPosition> {
-    let notes = leases.iter().filter(|(name, _)| NOTE_LEASES.contains(&name.as_str()));
+    let is_note = |name: &str| NOTE_LEASES.contains(&name) || name == PENDING_NOTE;
+    let notes = leases.iter().filter(|(name, _)| is_note(name));
     notes.flat_map(|(_, holder)| holder.split(' ')).filter_map(SeenPosition::parse).collect()
 }
 

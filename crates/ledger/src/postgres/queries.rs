@@ -13,7 +13,7 @@ use tokio_postgres::types::{FromSql, Type};
 use super::connection::{HostConnection, SqlParameter};
 use crate::derived::BatchList;
 use crate::error::unless_damaged;
-use crate::maintenance::NOTE_LEASES;
+use crate::maintenance::{NOTE_LEASES, read_lease};
 use crate::record::{AcknowledgedPosition, EntryColumns, to_sql_integer};
 use crate::{Confirmed, Lease, LedgerError, LedgerRecord, RecordFilter, Result};
 
@@ -361,11 +361,13 @@ impl Queries<'_> {
 
     pub(super) async fn leases(self) -> Result<Vec<(String, String)>> {
         self.durable(0).await?;
-        let sql = "SELECT name, holder FROM cofit.leases WHERE holder IS NOT NULL
-                   AND (renewed <= clock_timestamp() AND expires > clock_timestamp() OR name = ANY($1))
+        let sql =
+            "SELECT textsend(name), textsend(holder) FROM cofit.leases WHERE holder IS NOT NULL
+                   AND (renewed <= clock_timestamp() AND expires > clock_timestamp()
+                        OR name = ANY($1) OR name LIKE 'charter/%')
                    ORDER BY name";
         let rows = self.connection.rows(sql, &[(&&NOTE_LEASES[..], Type::TEXT_ARRAY)], 0).await?;
-        rows.iter().map(|row| Ok((column(row, 0)?, column(row, 1)?))).collect()
+        rows.iter().map(|row| read_lease(column(row, 0)?, column(row, 1)?)).collect()
     }
 }
 

@@ -15,7 +15,7 @@ use serde::Serialize;
 use super::failed_reads::{self, PartialAnswers, READ_FAILED, RepeatedRead, failed_read_count};
 use super::pages::PAGE_BYTES;
 use super::{SqliteRequest, corrections, encode, pending_note, queries, reads, wal};
-use crate::maintenance::NOTE_LEASES;
+use crate::maintenance::{NOTE_LEASES, PENDING_NOTE};
 use crate::{Confirmed, LedgerError, Result};
 
 pub(super) const DATABASE_FILE: &str = "ledger.sqlite";
@@ -145,6 +145,7 @@ impl SqliteDatabase {
         let (writes, is_milestone) = (request.writes(), request.is_milestone());
         let must_last = request.must_last();
         let confirms_by_reading = matches!(request, SqliteRequest::ConfirmByReading);
+        let directory = self.directory.clone();
         let connection = self.connection()?;
         // Cached pages would hide a file that was overwritten in place.
         connection.execute_batch("PRAGMA shrink_memory")?;
@@ -155,7 +156,7 @@ impl SqliteDatabase {
         if !queries::contains(&transaction, acknowledged)? {
             return Err(LedgerError::rolled_back(acknowledged));
         }
-        let answer = run(&transaction, request)?;
+        let answer = run(&transaction, &directory, request)?;
         if writes {
             transaction.execute("UPDATE watermark SET writes = writes + 1", [])?;
             transaction.commit()?;
@@ -286,7 +287,7 @@ pub(super) fn check_version(connection: &Connection) -> Result<()> {
     }
 }
 
-fn run(db: &Connection, request: SqliteRequest) -> Result<Vec<u8>> {
+fn run(db: &Connection, directory: &Path, request: SqliteRequest) -> Result<Vec<u8>> {
     Ok(match request {
         SqliteRequest::Create => encode_ok(()),
         SqliteRequest::Append { fences, contents } => {
@@ -312,7 +313,15 @@ fn run(db: &Connection, request: SqliteRequest) -> Result<Vec<u8>> {
         SqliteRequest::ClaimsAndLists { scan } => {
             encode_ok((reads::claims(db, &scan)?, reads::lists(db, &scan)?))
         }
-        SqliteRequest::Leases => encode_ok(queries::leases(db)?),
+        SqliteRequest::Leases => {
+            let mut leases = queries::leases(db)?;
+            if pending_note::exists(directory) {
+                let positions = pending_note::read(directory, queries::head(db)?);
+                leases.extend(positions.into_iter().map(|text| (PENDING_NOTE.into(), text)));
+                leases.sort();
+            }
+            encode_ok(leases)
+        }
     })
 }
 

@@ -1,5 +1,5 @@
 //! Keeps the note of a rollback in the names of empty files, while a full disk has no room for its
-//! lease. Checks and backups read them.
+//! lease. Checks, backups and coordinators read them.
 //!
 //! Each name has the ledger's head too, and counts only at that head. So a file that is left behind
 //! says nothing once a loss is accepted, or another copy is put in the ledger's place.
@@ -28,6 +28,11 @@ pub(super) fn write(directory: &Path, head: LedgerPosition, note: &str) -> io::R
         File::create(directory.join(prefix_at(head) + &position.replace('/', ".")))?;
     }
     File::open(directory)?.sync_all()
+}
+
+/// Returns whether there is any such file, for whatever head.
+pub(super) fn exists(directory: &Path) -> bool {
+    names_after(directory, PREFIX).next().is_some()
 }
 
 /// Returns the positions that were noted at `head`, each as a note has it.

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use cofit_core::{Digest, LedgerPosition};
 use rusqlite::{Connection, OptionalExtension, Row, params};
 
-use crate::maintenance::NOTE_LEASES;
+use crate::maintenance::{NOTE_LEASES, read_lease};
 use crate::record::{BATCH, EntryColumns, HashChain, to_sql_integer};
 use crate::{Confirmed, Lease, LedgerError, Result};
 
@@ -101,12 +101,15 @@ pub(super) fn release(db: &Connection, lease: &Lease) -> Result<()> {
 pub(super) fn leases(db: &Connection) -> Result<Vec<(String, String)>> {
     let mut select = db.prepare_cached(
         "SELECT name, holder FROM leases
-         WHERE holder IS NOT NULL AND (renewed_ms <= ?1 AND expires_ms > ?1 OR name IN (?2, ?3))
+         WHERE holder IS NOT NULL
+           AND (renewed_ms <= ?1 AND expires_ms > ?1 OR name IN (?2, ?3) OR name LIKE 'charter/%')
          ORDER BY name",
     )?;
-    Ok(select
-        .query_map((now_ms(), NOTE_LEASES[0], NOTE_LEASES[1]), |row| row.try_into())?
-        .collect::<Result<_, _>>()?)
+    let leases = select.query_and_then((now_ms(), NOTE_LEASES[0], NOTE_LEASES[1]), |row| {
+        let bytes = |index| row.get_ref(index).map(|value| value.as_bytes().unwrap_or_default());
+        read_lease(bytes(0)?, bytes(1)?)
+    })?;
+    leases.collect()
 }
 
 fn now_ms() -> i64 {

@@ -5,8 +5,8 @@ use std::path::Path;
 
 use cofit_core::LedgerPosition;
 use cofit_ledger::maintenance::{
-    LedgerCopy, SeenPosition, backup, check, note_rollback, noted_positions, repair, replay,
-    restore,
+    CENTURY, LedgerCopy, SeenPosition, backup, check, note_rollback, noted_positions, repair,
+    replay, restore,
 };
 use cofit_ledger::{Ledger, MemoryLedger, RecordFilter, SqliteLedger};
 use rusqlite::config::DbConfig;
@@ -570,4 +570,59 @@ async fn a_note_that_found_no_room_counts_only_until_the_ledger_grows() {
     assert!(!is_sound(directory.path()).await);
     ledger.append(None, vec![event(None, "the loss is accepted")]).await.unwrap();
     assert!(is_sound(directory.path()).await);
+}
+
+/// Writes two notes of the charter and a lease, and requires all three to be listed after `damage`.
+async fn require_every_lease_after(ledger: &dyn Ledger, damage: impl Future<Output = ()>) {
+    for name in ["charter/a", "charter/b", "scan/c"] {
+        ledger.lease(name, "sound", CENTURY).await.unwrap().unwrap();
+    }
+    damage.await;
+    let expected = [("charter/a", "\u{fffd}"), ("charter/\u{fffd}", "sound"), ("scan/c", "sound")];
+    let expected = expected.map(|(name, holder)| (name.to_owned(), holder.to_owned()));
+    assert_eq!(ledger.leases().await.unwrap(), expected);
+}
+
+#[tokio::test]
+async fn neither_damaged_text_nor_the_clock_hides_a_note_of_the_charter() {
+    let live = tempfile::tempdir().unwrap();
+    let ledger = SqliteLedger::open(live.path()).await.unwrap();
+    let database = rusqlite::Connection::open(live.path().join("ledger.sqlite")).unwrap();
+    let sql = "UPDATE leases SET renewed_ms = renewed_ms + 86400000 WHERE name < 's';
+               UPDATE leases SET holder = CAST(x'f4' AS TEXT) WHERE name = 'charter/a';
+               UPDATE leases SET name = 'charter/' || x'e2' WHERE name = 'charter/b'";
+    require_every_lease_after(&ledger, async { database.execute_batch(sql).unwrap() }).await;
+
+    // A damaged note of a rollback still stops the ledger.
+    database
+        .execute("UPDATE leases SET name = 'rolled back' WHERE name = 'charter/a'", [])
+        .unwrap();
+    assert!(noted_positions(&ledger).await.is_err());
+}
+
+#[tokio::test]
+async fn neither_damaged_text_nor_the_clock_hides_a_note_of_the_charter_on_postgres() {
+    let server = Server::start_with("-E SQL_ASCII");
+    let (ledger, client) =
+        (cofit_ledger::open(&server.url()).await.unwrap(), server.client().await);
+    let sql = r"UPDATE cofit.leases SET renewed = renewed + interval '1 day' WHERE name < 's';
+        UPDATE cofit.leases SET holder = convert_from('\364', 'SQL_ASCII') WHERE name = 'charter/a';
+        UPDATE cofit.leases SET name = convert_from('charter/\342', 'SQL_ASCII')
+        WHERE name = 'charter/b'";
+    require_every_lease_after(&*ledger, async { client.batch_execute(sql).await.unwrap() }).await;
+}
+
+#[tokio::test]
+async fn a_note_that_found_no_room_is_read_by_a_coordinator_and_moved_into_the_database() {
+    let directory = tempfile::tempdir().unwrap();
+    let ledger = SqliteLedger::open(directory.path()).await.unwrap();
+    let hash = ledger.append(None, vec![event(None, "1")]).await.unwrap().hash;
+    let file = directory.path().join(format!("rolled-back.{hash:.16}.9.{hash}.0."));
+    fs::write(&file, "").unwrap();
+    let position = LedgerPosition { sequence: 9, hash };
+    let noted = [SeenPosition { position, generation: 0, signer: String::new() }];
+    assert_eq!(noted_positions(&ledger).await.unwrap(), noted);
+    note_rollback(&ledger, &noted).await.unwrap();
+    assert!(!file.exists());
+    assert_eq!(noted_positions(&ledger).await.unwrap(), noted);
 }
