@@ -9,8 +9,9 @@
 **Cause.** A primary logs a record of its own accord every 15 seconds or so. One came after the successor had left the former primary, and reached only the slow
 replica. That one then had the later log, and the rule of elections rightly chose it. Forcing such a record made the test fail in 2 runs of 2.
 
-**Fix.** The test pauses the process that sends the log to the slow replica until the successor leads, and resumes it before the commit that must not be
-acknowledged. With the forced record it passed 2 runs of 2. With the ending of the WAL receiver removed, it failed 2 runs of 2, as the old test does.
+**Fix.** The test waits for either replica to lead. Its faults and assertions are unchanged. With the forced record it passed 3 runs of 3, and with the
+ending of the WAL receiver removed it failed 3 of 3. A first remedy paused the slow replica's sender, but a second reader showed that it made the test
+miss that defect in a slow election.
 
 **Cost.** None.
 

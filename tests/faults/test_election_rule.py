@@ -37,12 +37,6 @@ def roles(ledger):
     return primary, (primary + 1) % 3, (primary + 2) % 3
 
 
-def sender_to(ledger, replica, primary):
-    """The id of the primary's process that sends its log to this replica."""
-    query = f"SELECT pid FROM pg_stat_replication WHERE application_name = 'member{replica}'"
-    return int(ledger.sql(primary, query))
-
-
 def leave_time():
     """Leaves time for a mistake, such as doing without a member. No test needs it to be enough."""
     time.sleep(4)
@@ -84,7 +78,8 @@ def count_once_all_are_back(ledger):
 class TestWithEveryDiskKept:
     def test_a_lagging_replica_does_not_lead_after_the_others_crash_in_turn(self, ledger):
         primary, replica, laggard = roles(ledger)
-        send([sender_to(ledger, laggard, primary)], signal.SIGSTOP)
+        sender = f"SELECT pid FROM pg_stat_replication WHERE application_name = 'member{laggard}'"
+        send([int(ledger.sql(primary, sender))], signal.SIGSTOP)
         assert ledger.sql(primary, COMMIT) == ""
         ledger.crash(replica)
         leave_time()
@@ -100,16 +95,14 @@ class TestWithEveryDiskKept:
         (receiver,) = ledger.pids(slow, "postgres", title="walreceiver")
         paused = ledger.pids(former, "mender", "guard", "patroni")
         paused += ledger.pids(slow, "postgres", title="startup")
-        # The former primary logs records of its own accord. They must not put `slow` ahead.
-        sender = sender_to(ledger, slow, former)
-        send([*paused, receiver, sender], signal.SIGSTOP)
+        send([*paused, receiver], signal.SIGSTOP)
         assert ledger.sql(former, COMMIT) == ""
         proposals = ledger.log(successor).count("promoted self")
         free_the_key(ledger, successor)
         until(lambda: ledger.log(successor).count("promoted self") > proposals, "a candidate")
         send([receiver], signal.SIGCONT)
-        until(lambda: ledger.is_primary(successor), "the successor")
-        send([sender], signal.SIGCONT)
+        # A record that the former primary logs of its own accord can give `slow` the later log.
+        until(lambda: any(map(ledger.is_primary, (successor, slow))), "a successor")
 
         assert ledger.is_primary(former)
         answer = ledger.sql(former, COMMIT, timeout=5)
