@@ -1,6 +1,6 @@
 # Males of a merged batch without calls were halved on X
 
-**Status.** Fixed, if the header shows the merge. [Other files without calls](halved-males-after-calls-are-lost.md) can still hide such males.
+**Status.** Open after `bcftools merge -0` or `--no-version`, and on an X of under ten records. [Other files without calls](halved-males-after-calls-are-lost.md) can still hide such males.
 
 **Found by.** An outside test of haploid dosages.
 
@@ -10,6 +10,9 @@
 
 **Fix.** In a merged file with ten or more records on X, it shows nothing about somebody who has no call there. Such people are judged as in a file without calls,
 so the site leaves X out, with a notice, if over 5% of the file's people may be halved males.
+
+An outside test then showed the same 600 wrong rows after `merge -0`, which writes `0/0` for the batch. We tried ignoring the diploid calls of anybody in a merged
+file who has no heterozygous one. The males were still used, so that was dropped.
 
 **Cost.** A sound batch without calls [can cost a short X](women-lose-short-x-without-calls.md). Each row is for 60 files of two batches of 150 people, with 10 to 1,000
 consecutive variants of 1000 Genomes taken for X, and three levels of uncertainty. The numbers are the files that lost X. No sound file with 600 or 1,000 variants did.
@@ -22,3 +25,4 @@ consecutive variants of 1000 Genomes taken for X, and three levels of uncertaint
 | lacks only its uncertain calls, like the first | 0 | 0 |
 
 **Test.** `males_of_a_merged_batch_without_calls_do_not_pass_for_females` in `crates/genotypes/tests/genotypes/haploid_scale.rs`.
+`males_of_a_batch_whose_missing_calls_a_merge_filled_do_not_pass_for_females` there is expected to fail.

@@ -464,6 +464,19 @@ fn other_samples_hds_shows_beside_calls_in_a_merged_file() {
     }
 }
 
+/// The survey reads only some records, and may meet no HDS that disagrees.
+#[test]
+fn other_samples_hds_need_not_show_in_a_merged_file_that_names_plink2() {
+    let folder = Folder::new();
+    let records =
+        ["1 1 A C GT:DS:HDS 0/0:0:0,0 0/1:1:0,1", "1 2 A C GT:DS:HDS 0/0:0:0,0 ./.:.:0.5,0.5"];
+    let merged = "##FORMAT=<ID=HDS,Number=.,Type=Float>\n##source=PLINKv2.00\n\
+                  ##bcftools_mergeVersion=1\n#CHROM";
+    folder.write("in.vcf", small_vcf("a b", &records).replace("#CHROM", merged));
+    let dosages = folder.imported("in.vcf", &folder.list("in.vcf"));
+    assert_same(&dosages, &rows(&["0 1", "0 ."]), "merged");
+}
+
 /// Imports plink2's sound VCF with GP after it has been piped into bcftools. A flag for provisional
 /// REFs and a SNP that goes against the list have the frequencies read first.
 fn import_piped_probabilities(errors: &[f64]) {
@@ -528,6 +541,32 @@ fn males_of_a_merged_batch_without_calls_do_not_pass_for_females() {
         let (kept, checks) = source.kept_regions("merged.bcf");
         assert_eq!((kept[2], &checks[..]), (keeps_x, if keeps_x { "" } else { "ploidy" }));
     }
+}
+
+#[test]
+#[should_panic(expected = "halved males were used")]
+fn males_of_a_batch_whose_missing_calls_a_merge_filled_do_not_pass_for_females() {
+    let source = Source::uncertain();
+    source.folder.write("batch", String::from_iter((51..PEOPLE).map(|it| format!("p{it}\n"))));
+    source.folder.run(
+        "bcftools view -S ^batch -Ou in.vcf | bcftools sort -Ob -o 0.bcf
+         bcftools view -S batch -Ou in.vcf | bcftools annotate -x FORMAT/GT | bcftools sort -Ob -o 1.bcf
+         bcftools index -f 0.bcf; bcftools index -f 1.bcf; bcftools merge -0 -Ob -o merged.bcf ?.bcf",
+    );
+    assert!(!source.kept_regions("merged.bcf").0[2], "halved males were used");
+}
+
+#[test]
+#[should_panic(expected = "a sound variant was left out")]
+fn a_0_that_lost_its_call_in_a_join_that_the_header_does_not_show_is_used() {
+    let folder = Folder::new();
+    let records = ["1 1 A C GT:DS 0/1:1 ./.:0", "1 2 A G GT:DS 0/0:0 0/1:1"];
+    folder.write(
+        "in.vcf",
+        small_vcf("a b", &records).replace("##INFO", "##source=PLINKv2.00\n##INFO"),
+    );
+    let (_, checks) = outcome(&folder, &["in.vcf"], &folder.list("in.vcf"));
+    assert!(checks.is_empty(), "a sound variant was left out");
 }
 
 #[test]

@@ -153,7 +153,7 @@ impl VariantSource for Vcf {
             return Ok(());
         }
         let mut has_ds = vec![false; self.header.sample_count];
-        let mut may_stray = false;
+        let mut may_stray = self.header.names_plink2;
         // A merge can hide that plink2 wrote a batch, so every HDS is then compared with its DS.
         self.header.compares_hds = self.header.is_merged();
         // A stray value can be out of range, and must not stop the survey.
