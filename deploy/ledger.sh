@@ -390,10 +390,10 @@ mend() {
 }
 
 # Members talk to each other directly, and etcd and etcdctl refuse a variable that repeats an option.
-# The one that lets etcd run on other processors repeats none.
+# The one that lets etcd run on other processors repeats none. Patroni's variables override its file.
 clear_environment() {
   local name
-  for name in {http,https,all}_proxy {HTTP,HTTPS,ALL}_PROXY "${!ETCD_@}" "${!ETCDCTL_@}"; do
+  for name in {http,https,all}_proxy {HTTP,HTTPS,ALL}_PROXY "${!ETCD_@}" "${!ETCDCTL_@}" "${!PATRONI_@}"; do
     [[ $name == ETCD_UNSUPPORTED_ARCH ]] || unset "$name"
   done
 }
@@ -472,6 +472,10 @@ case $command in
   start | mend | status | url | primary) [[ -e $dir/settings ]] || die "no ledger in $dir; run 'up', or pass --dir" ;;
   stop | kill | down) [[ -e $dir/settings || -d $dir/run ]] || die "no ledger in $dir, so nothing was stopped; pass --dir" ;;
 esac
+if [[ ($command == stop || $command == kill) && $hosts != "$loopback" && ! -e $dir/member$argument ]]; then
+  compgen -G "$dir/run/*$argument.*" >/dev/null ||
+    die "member $argument is not in $dir, so nothing was stopped; run this on ${host[argument]}"
+fi
 case $command in
   up) up ;;
   start) install_programs; start_member "$argument" ;;

@@ -8,8 +8,8 @@
 
 **Cause.** The member's programs inherited the environment. etcd then dialled the proxy, and `etcdctl` refused a variable that repeats an option.
 
-**Fix.** A member starts without the proxy variables, `ETCD_*` and `ETCDCTL_*`. Only `ETCD_UNSUPPORTED_ARCH` is kept. The installation still uses a proxy.
+**Fix.** A member starts without the proxy variables, `ETCD_*`, `ETCDCTL_*` and `PATRONI_*`, which a second test found to do the same. Only `ETCD_UNSUPPORTED_ARCH` is kept. The installation still uses a proxy.
 
-**Cost.** etcd can no longer be tuned through the environment.
+**Cost.** etcd and Patroni can no longer be tuned through the environment.
 
 **Test.** `test_a_member_inherits_no_proxy_and_no_settings_of_etcd` in `tests/faults/test_ledger_script.py`.

@@ -10,9 +10,11 @@ The coordinator served that analyst again at once.
 **Cause.** The command took the copy's newest edition, and ignored its history.
 
 **Fix.** It refuses a copy with fewer editions. It also refuses one that gives a key a right that an edition has taken away: to be listed, to be
-current or to approve. That covers an old copy which was amended by commands. Fingerprints are not compared, since a new name is often put in throughout a copy.
+current or to approve. That covers an old copy which was amended by commands. An analyst whose key is new is compared by name, since a second test
+brought back an approver by rotating their key in the copy. Fingerprints are not compared, since a new name is often put in throughout a copy.
 
 **Cost.** A new option, `--allow-old-copy`. The steps that enter a former charter of 0.1.0 need it, because that file cannot be told from an edited copy of the first edition.
+So does a copy that adds a removed analyst again with a new key, which `cofit charter add` does without it.
 An old copy that was amended until it has as many editions can still undo other changes, such as a new member or rule. The command prints those.
 
 **Test.** `tests/operating/test_old_copies.py`.

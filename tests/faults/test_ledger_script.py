@@ -10,12 +10,24 @@ from e2e.ports import free_port
 from .postgres import SCRIPT, Postgres
 
 FOREIGN = {"https_proxy": "http://127.0.0.1:9", "ETCDCTL_ENDPOINTS": "x", "ETCD_NAME": "x"}
+FOREIGN["PATRONI_ETCD3_HOSTS"] = "127.0.0.1:9"
 
 
 @pytest.mark.parametrize("words", [["down"], ["stop", "0"], ["kill", "0"]], ids=" ".join)
 def test_a_folder_without_a_ledger_is_not_reported_as_stopped(tmp_path, words):
     done = subprocess.run([SCRIPT, *words, "--dir", tmp_path], capture_output=True, text=True)
     assert done.returncode and "nothing was stopped" in done.stderr
+
+
+@pytest.mark.parametrize("command", ["stop", "kill"])
+def test_a_member_on_another_host_is_not_reported_as_stopped(tmp_path, command):
+    (tmp_path / "settings").write_text("5440 10.9.0.1,10.9.0.2,10.9.0.3\n")
+    (tmp_path / "run").mkdir()
+    (tmp_path / "run/patroni0.yml").touch()
+    # This host's member can be stopped although its disk has gone.
+    subprocess.run([SCRIPT, command, "0", "--dir", tmp_path], check=True)
+    done = subprocess.run([SCRIPT, command, "1", "--dir", tmp_path], capture_output=True, text=True)
+    assert done.returncode and "run this on 10.9.0.2" in done.stderr
 
 
 class Unstarted(Postgres):

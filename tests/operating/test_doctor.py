@@ -1,5 +1,6 @@
 """`cofit doctor` finds each planted mistake, and leaves a running consortium alone."""
 
+import json
 import os
 import shutil
 import subprocess
@@ -236,3 +237,28 @@ def test_what_another_user_has_put_back(cluster, tmp_path, node, setting, path):
         done = subprocess.run([*as_user, COFIT, "doctor", config], capture_output=True, text=True)
         assert (f"chown -R USER {folder}" in done.stdout) == is_wrong, done.stdout
     assert done.returncode
+
+
+@pytest.mark.parametrize(
+    "path, level",
+    [
+        ("audit.end", "fail"),
+        ("audit/2020-01-02.log", "fail"),
+        ("audit/2020-01-01.log", None),
+        ("requests/note", "warn"),
+    ],
+)
+def test_only_what_stops_a_gateway_is_a_failure(cluster, tmp_path, path, level):
+    without("dac_override")
+    rights = "--bounding-set=-dac_override,-dac_read_search"
+    as_user, folder = ["setpriv", rights] if os.geteuid() == 0 else [], tmp_path / "restored"
+    for name in ("audit.end", "audit/2020-01-01.log", "audit/2020-01-02.log", "requests/note"):
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+        (folder / name).touch(0 if name == path else 0o644)
+    config = Path(shutil.copy(cluster.config(GATEWAY), tmp_path))
+    amend(config, state_dir=folder)
+    done = subprocess.run([*as_user, COFIT, "doctor", config, "--json"], capture_output=True)
+    findings = json.loads(done.stdout)["findings"]
+    unusable = [it for it in findings if "chown" in str(it["remedy"])]
+    found = {it["remedy"].split()[-1]: it["level"] for it in unusable}
+    assert found == ({str(folder / path.partition("/")[0]): level} if level else {})

@@ -2,12 +2,13 @@
 
 import shutil
 
-from e2e.cluster import until
+from e2e.cluster import cofit, until
+from e2e.ports import free_port
 from e2e.settings import settings_of
 
 from .support import doctor, names
 from .test_charter import charter, is_accepted, new_analyst, profile, rotate
-from .test_charter_history import COORDINATOR, consortium, file_of, replace, separate_charters
+from .test_charter_history import COORDINATOR, consortium, file_of, separate_charters
 
 SECOND = "coordinator-2"
 
@@ -29,7 +30,8 @@ def test_a_revocation_that_another_coordinator_lacks(tmp_path):
         revoke_at_a_waiting_coordinator(cluster)
         config = cluster.config(COORDINATOR)
         until(lambda: f"fail: {SECOND} lacks" in doctor(config)["charter"], "a failure")
-        replace(file_of(cluster, SECOND), file_of(cluster, COORDINATOR))
+        assert "never replace that file" in doctor(config)["charter"]
+        charter("remove", file_of(cluster, SECOND), "--analyst", "ben")
         until(lambda: "fail:" not in doctor(config)["charter"], "the edition to be taken")
 
 
@@ -42,3 +44,26 @@ def test_an_analyst_follows_the_new_key_of_a_coordinator(tmp_path):
         until(lambda: "switched to the new key" in cluster.log(COORDINATOR), "the new key")
         ada = profile(tmp_path, "ada", first, key)
         until(lambda: "fail:" not in str(doctor(ada)), "the doctor to pass")
+
+
+def test_an_analyst_needs_no_coordinator_that_was_only_added(tmp_path):
+    with consortium(tmp_path) as cluster:
+        file = cluster.state / "charter.toml"
+        first = shutil.copy(file, tmp_path / "first.toml")
+        key = cluster.profile.parent / settings_of(cluster.profile)["key"]
+        spare = cofit("key", "new", tmp_path / "spare.key").stdout.strip()
+        charter("add", file, "--coordinator", f"spare,{spare},127.0.0.1:{free_port()}")
+        # The sites have endorsed the edition once a scan's export makes a reader keep it.
+        scan = cluster.submit("--pheno", "height")
+        cluster.wait(scan)
+        reader = shutil.copy(first, tmp_path / "reader-charter.toml")
+        export = ("scan", "results", scan, "--out", tmp_path / "rows.tsv")
+        options = ("--profile", profile(tmp_path, "reader", reader, key))
+
+        def is_endorsed():
+            (tmp_path / "rows.tsv").unlink(missing_ok=True)
+            cofit(*export, *options, check=False)
+            return any(spare in it.read_text() for it in tmp_path.glob("reader*.latest"))
+
+        until(is_endorsed, "the sites to endorse the edition")
+        assert "fail:" not in str(doctor(profile(tmp_path, "ada", first, key)))

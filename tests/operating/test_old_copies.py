@@ -71,3 +71,22 @@ def test_a_new_copy_is_taken_even_if_the_edit_changes_its_history(file, ben, new
     before = file.read_text()
     charter("amend", file, "--from", copy)
     assert file.read_text() == before and '"east"' in before
+
+
+@pytest.mark.parametrize("role", ["--approver", "--analyst"])
+def test_a_new_key_in_an_old_copy_does_not_hide_a_removal(file, ben, new_key, role):
+    copy = shutil.copy(file, file.with_name("copy.toml"))
+    charter("rotate", copy, "--analyst", f"ben,{new_key('next')}")
+    charter("revoke", copy, ben)
+    charter("remove", file, role, "ben")
+    assert " ben; make the edit in a new copy" in refusal(file, copy)
+
+
+def test_a_new_copy_may_rotate_add_and_promote_analysts(file, new_key):
+    charter("add", file, "--analyst", f"cy,{new_key('cy')}")
+    charter("remove", file, "--approver", "ben")
+    copy = shutil.copy(file, file.with_name("copy.toml"))
+    for name in ("ada", "ben", "cy"):
+        charter("rotate", copy, "--analyst", f"{name},{new_key(f'{name}-next')}")
+    charter("add", copy, "--approver", "cy", "--approver", f"dee,{new_key('dee')}")
+    charter("amend", file, "--from", copy)

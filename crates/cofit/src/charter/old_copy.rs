@@ -36,7 +36,13 @@ fn rights(charter: &Charter) -> BTreeMap<(PublicKey, Right), String> {
     rights
 }
 
-/// Fails if `copy` has fewer editions than `charter`, or gives a key a right that it has lost.
+/// Returns whether `charter` lists an analyst of this name, and whether as an approver.
+fn standing(charter: &Charter, name: &str) -> (bool, bool) {
+    (charter.analysts.iter().any(|analyst| analyst.name == name), charter.is_approver(name))
+}
+
+/// Fails if `copy` has fewer editions than `charter`, or gives a key or an analyst a right that has
+/// been taken away.
 ///
 /// Fingerprints cannot tell, since an edit such as a new name may also change the copy's earlier
 /// editions. Nor can their number alone, since the copy may have been amended by commands.
@@ -56,6 +62,15 @@ pub(super) fn refuse(path: &Path, copy: &CharterChain, charter: &CharterChain) -
         if let Some(who) = rights(&edition.charter).keys().find_map(|right| gained.get(right)) {
             bail!("{path} would undo the removal or replacement of a key of {who}; {REMEDY}");
         }
+    }
+    // A key that the charter does not list hides its holder from the comparison above.
+    for analyst in copy.analysts.iter().filter(|it| charter.analyst_with_key(&it.key).is_none()) {
+        let name = &analyst.name;
+        let best = charter.editions().iter().map(|it| standing(&it.charter, name)).max();
+        ensure!(
+            Some(standing(copy, name)).min(best) <= Some(standing(charter, name)),
+            "{path} would undo the removal of analyst or approver {name}; {REMEDY}"
+        );
     }
     Ok(())
 }

@@ -23,6 +23,8 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// The folders that a gateway writes in its `state_dir` or its `history_dir`, apart from the store.
 const GATEWAY_FOLDERS: [&str; 8] =
     ["accepted", "audit", "checks", "columns", "consent", "inputs", "logged-approvals", "requests"];
+/// Those of them without which scans go on.
+const OPTIONAL_FOLDERS: [&str; 2] = ["logged-approvals", "requests"];
 const USE_FOLDER: Access = Access::READ_OK.union(Access::WRITE_OK).union(Access::EXEC_OK);
 
 /// Loads a secret key, and warns if other users have access to its file.
@@ -84,17 +86,34 @@ pub(crate) fn gateway_folders(setting: &'static str, directory: &Path, findings:
     for name in GATEWAY_FOLDERS {
         let folder = directory.join(name);
         let is_usable = match name {
-            // Only the day's file of the log is written, and the others may have been archived.
-            "audit" => {
-                let today = folder.join(format!("{:.10}.log", jiff::Timestamp::now().to_string()));
-                !is_denied(&folder, USE_FOLDER) && !is_denied(&today, Access::WRITE_OK)
-            }
+            "audit" => is_usable_log(&folder),
             _ => is_usable_throughout(&folder),
         };
         if !is_usable && folder.exists() {
-            not_owned(setting, &folder, findings);
+            let (problem, remedy) = not_owned(&folder);
+            if OPTIONAL_FOLDERS.contains(&name) {
+                findings.warn(setting, problem, remedy);
+            } else {
+                findings.fail(setting, problem, remedy);
+            }
         }
     }
+    let end_of_log = directory.join("audit.end");
+    if is_denied(&end_of_log, Access::WRITE_OK) && end_of_log.exists() {
+        let (problem, remedy) = not_owned(&end_of_log);
+        findings.fail(setting, problem, remedy);
+    }
+}
+
+/// Returns whether this user may write the day's file of the audit log, and read the newest, which
+/// it continues. The others may have been archived.
+fn is_usable_log(folder: &Path) -> bool {
+    let today = folder.join(format!("{:.10}.log", jiff::Timestamp::now().to_string()));
+    let paths = entries(folder).map(|entry| entry.path());
+    let newest = paths.filter(|path| path.extension().is_some_and(|end| end == "log")).max();
+    !is_denied(folder, USE_FOLDER)
+        && !is_denied(&today, Access::WRITE_OK)
+        && newest.is_none_or(|newest| !is_denied(&newest, Access::READ_OK))
 }
 
 /// Returns whether this user may read every file below `folder`, and write in every folder.
@@ -115,13 +134,13 @@ fn is_denied(path: &Path, access: Access) -> bool {
     rustix::fs::accessat(CWD, path, access, AtFlags::EACCESS) == Err(Errno::ACCESS)
 }
 
-fn not_owned(setting: &'static str, folder: &Path, findings: &mut Findings) {
-    let folder = folder.display();
-    findings.fail(
-        setting,
-        format!("this user cannot read and write all of {folder}"),
-        format!("make the user who runs cofit its owner: chown -R USER {folder}"),
-    );
+/// Returns the finding and the remedy for a file or folder that this user cannot use.
+fn not_owned(path: &Path) -> (String, String) {
+    let path = path.display();
+    (
+        format!("this user cannot read and write all of {path}"),
+        format!("make the user who runs cofit its owner: chown -R USER {path}"),
+    )
 }
 
 /// Checks every entry of the ledger and its database's settings, without creating anything.
@@ -135,7 +154,8 @@ pub(crate) async fn ledger(url: &str, findings: &mut Findings) {
         let files =
             ["", "-wal", "-shm"].map(|end| Path::new(url).join(format!("ledger.sqlite{end}")));
         if files.iter().any(|file| is_denied(file, Access::READ_OK | Access::WRITE_OK)) {
-            not_owned("ledger", Path::new(url), findings);
+            let (problem, remedy) = not_owned(Path::new(url));
+            findings.fail("ledger", problem, remedy);
         }
     }
     let remedy =

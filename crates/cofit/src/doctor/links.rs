@@ -38,7 +38,8 @@ struct DialTarget<'a> {
 }
 
 const COMPARE_CHARTERS: &str = "the two ends pin different keys; compare fingerprints with \
-    `cofit charter check`, and give the newest charter to the end that lacks it";
+    `cofit charter check`, and give the newest charter to the end that lacks it; at a coordinator, \
+    repeat the amendments instead, since its file may hold revocations of its own";
 
 impl DialTarget<'_> {
     /// Connects, or records why that failed.
@@ -217,8 +218,12 @@ async fn require_edition(
     match other {
         Some(name) => findings.fail(
             "charter",
-            format!("{name} lacks this edition, so its revocations have no effect there"),
-            format!("copy this charter file over that of {name}"),
+            format!("{name} lacks this edition, so its revocations may have no effect there"),
+            format!(
+                "repeat each missing one with `cofit charter` in the file of {name}, and never \
+                 replace that file, which may hold others; if the two files still differ, this \
+                 failure lasts until both coordinators can write to the ledger"
+            ),
         ),
         None => findings.fail(
             "charter",
@@ -229,13 +234,16 @@ async fn require_edition(
     None
 }
 
-/// Takes in the later editions that an analyst's commands would trust, such as one with a
-/// coordinator's new key. If no coordinator shows any, the checks that follow say why.
+/// Takes in the later editions that an analyst's commands would trust, if they change or remove a
+/// coordinator. One that was only added need not run yet. If no coordinator shows any editions, the
+/// checks that follow say why.
 pub(crate) async fn follow_editions(CharterMember { charter, identity }: &mut CharterMember) {
     let dialer = Arc::new(TlsDialer::new(identity.clone()));
     let mut analyst = Analyst::new(charter.clone().into(), identity.clone(), dialer);
     analyst.retry_timeout = Duration::ZERO;
-    if let Ok(Ok(())) = tokio::time::timeout(CHARTER_TIMEOUT, analyst.update_charter()).await {
+    if let Ok(Ok(())) = tokio::time::timeout(CHARTER_TIMEOUT, analyst.update_charter()).await
+        && !charter.coordinators.iter().all(|known| analyst.charter().coordinators.contains(known))
+    {
         *charter = analyst.charter().clone();
     }
 }

@@ -118,8 +118,9 @@ fn membership(
         findings.fail(
             "charter",
             format!("no {role} of {} has this key now", charter.name),
-            "after a rotation, put the new key and the new charter in place together; \
-             otherwise send the public key above to whoever keeps the charter",
+            "after a rotation, put the new key and the new charter in place together (at a \
+             coordinator, by amending its own file); otherwise send the public key above to \
+             whoever keeps the charter",
         );
         return None;
     };

@@ -280,7 +280,8 @@ impl<'a> WitnessQuorum<'a> {
             format!(
                 "Site {site} remembers entry {}, which is damaged, or is missing and signed with a \
                  key that the coordinator's charter never listed ({}). If `cofit ledger check` \
-                 finds damage, repair it. Otherwise put back the newest charter and ledger",
+                 finds damage, repair it. Otherwise put back the newest charter and ledger, \
+                 and repeat in that charter any revocation that only the present one has",
                 signed.body.position.sequence, signed.signer
             )
         } else if is_skipped && is_minority {
