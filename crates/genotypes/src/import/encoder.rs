@@ -136,7 +136,8 @@ impl RecordReader<'_> {
         if record.swapped {
             dosages.swap_alleles();
         }
-        if let Some(&is_counted) = self.site.monomorphic[file].get(&record.variant) {
+        let sole_allele = self.site.sole_alleles[file].get(&(record.variant, record.at.number));
+        if let Some(&is_counted) = sole_allele {
             // Any other dosage is that of an allele which the record no longer names.
             let (only, mut values) = (if is_counted { 2.0 } else { 0.0 }, Vec::new());
             dosages.to_f64(&mut values);

@@ -61,6 +61,8 @@ pub(super) struct FileMatches {
     /// The listed variants that are supplied by a record which knows only one allele, each with whether
     /// that is the allele to count.
     pub monomorphic: BTreeMap<u32, bool>,
+    /// The same by listed variant and the number of its record, since a variant may have one for each allele.
+    pub sole_alleles: BTreeMap<(u32, u32), bool>,
     /// The listed variants at whose positions the file has a record of another variant.
     pub crowded: BTreeSet<u32>,
     /// The runs of two or more biallelic records at one position of a VCF or BCF, in the file's order.
@@ -463,6 +465,7 @@ impl FileMatches {
                 let swapped = is_alternate != is_listed_alternate;
                 added.push(SourceRecord { variant, file, at, swapped });
                 self.monomorphic.insert(variant, is_listed_alternate);
+                self.sole_alleles.insert((variant, at.number), is_listed_alternate);
             }
             if let Some((_, neighbour)) = matcher.at(&chromosome, position).next() {
                 (wanted.len()..records.len())

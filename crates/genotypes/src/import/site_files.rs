@@ -44,8 +44,8 @@ pub(super) struct SiteFiles {
     pub distant: Vec<DistantAlleles>,
     /// Each file's [`FileMatches::runs`].
     pub runs: Vec<Vec<Vec<Locator>>>,
-    /// Each file's [`FileMatches::monomorphic`].
-    pub monomorphic: Vec<BTreeMap<u32, bool>>,
+    /// Each file's [`FileMatches::sole_alleles`].
+    pub sole_alleles: Vec<BTreeMap<(u32, u32), bool>>,
     pub report: ImportReport,
     pub warnings: Vec<SiteWarning>,
 }
@@ -108,7 +108,7 @@ impl SiteFiles {
         coverage::check_gaps(import, &files, &samples, &matches, &sources, &mut warnings)?;
 
         let third_alleles = matches.iter().map(|found| found.third_alleles.clone()).collect();
-        let (runs, monomorphic) = matches.into_iter().map(|it| (it.runs, it.monomorphic)).unzip();
+        let (runs, sole_alleles) = matches.into_iter().map(|it| (it.runs, it.sole_alleles)).unzip();
         let mut site = Self {
             files,
             fingerprint,
@@ -117,7 +117,7 @@ impl SiteFiles {
             third_alleles,
             distant,
             runs,
-            monomorphic,
+            sole_alleles,
             report,
             warnings: Vec::new(),
         };

@@ -119,3 +119,80 @@ fn an_empty_ds_that_became_0_is_not_used_once_the_header_is_lost() {
     let dosages = folder.imported("in.vcf", &folder.list("in.vcf"));
     assert!(dosages[0][1] != Some(0.0), "the dosages differ from the calls");
 }
+
+/// A VCF of one record, such as `1 1 A C`, which has each cell so many times.
+fn repeated(start: &str, groups: &[(&str, usize)]) -> String {
+    let cells = groups.iter().map(|&(cell, count)| format!(" {cell}").repeat(count));
+    let people = 0..groups.iter().map(|group| group.1).sum();
+    let samples = Vec::from_iter(people.map(|it: usize| format!("p{it}"))).join(" ");
+    small_vcf(&samples, &[&format!("{start} GT:DS{}", String::from_iter(cells))])
+}
+
+/// Returns whether the import of a VCF keeps the first person's dosage of its first variant.
+fn is_kept(vcf: &str) -> bool {
+    let folder = Folder::new();
+    folder.write("in.vcf", vcf);
+    outcome(&folder, &["in.vcf"], &folder.list("in.vcf")).0[0][0].is_some()
+}
+
+#[test]
+fn split_records_with_equal_dosages_are_kept_if_each_allele_had_its_own() {
+    let (folder, list) = (Folder::new(), list_of(&["1 1 v A C", "1 1 v A G"]));
+    folder.write("in.vcf", small_vcf("a b", &["1 1 A C,G GT:DS 1|0:0.375,0.375 0|0:0,0"]));
+    folder.run("bcftools norm -m- -o split.vcf in.vcf");
+    check(&folder, "split.vcf", &list, &rows(&["0.375 0"; 2]), "");
+    // What the header says of DS is no reason to trust an HDS.
+    let copies = ["1 1 A C GT:HDS 1|0:1,0 0|0:0,0", "1 1 A G GT:HDS 0|0:1,0 0|0:0,0"];
+    folder.write("in.vcf", small_vcf("a b", &copies));
+    check(&folder, "in.vcf", &list, &rows(&[". ."; 2]), "stale dosages");
+}
+
+#[test]
+fn true_haploid_calls_that_the_imputation_missed_are_not_taken_for_a_turned_batch() {
+    assert!(is_kept(&repeated("X 5000000 A C", &[("0:0", 20), ("1:0", 5), ("1:1", 5)])));
+    assert!(!is_kept(&repeated("X 5000000 A C", &[("0:1", 20), ("1:0", 5)])));
+}
+
+#[test]
+fn a_best_guess_among_several_alleles_may_have_a_dosage_below_1() {
+    assert!(is_kept(&repeated("1 1 A AT,ATT", &[("1|1:0.875,0.625", 12)])));
+    assert!(!is_kept(&repeated("1 1 A AT,ATT", &[("1|1:0,0", 12)])));
+}
+
+#[test]
+fn two_records_of_one_variant_that_each_know_one_allele_are_both_used() {
+    let (folder, list) = (Folder::new(), list_of(&["1 1 v A G"]));
+    folder.write("in.vcf", small_vcf("a b", &["1 1 A . GT 0/0 ./.", "1 1 G . GT ./. 0/0"]));
+    check(&folder, "in.vcf", &list, &rows(&["0 2"]), "");
+}
+
+#[test]
+#[should_panic(expected = "the variant was left out")]
+fn a_record_that_lost_its_alt_keeps_its_own_dosages() {
+    let folder = Folder::new();
+    folder.write("in.vcf", imputed("a b", &["1 1 A G GT:DS 0|0:0.125 0|0:0"]));
+    folder.run("bcftools view -a -o trimmed.vcf in.vcf");
+    let (dosages, _) = outcome(&folder, &["trimmed.vcf"], &folder.list("in.vcf"));
+    assert!(dosages[0][0].is_some(), "the variant was left out");
+}
+
+#[test]
+#[should_panic(expected = "the variant was left out")]
+fn a_best_guess_among_several_alleles_is_kept_after_a_split() {
+    let vcf = repeated("1 1 A AT", &[("1|1:0.875", 12)]);
+    assert!(is_kept(&vcf), "the variant was left out");
+}
+
+#[test]
+#[should_panic(expected = "the variant was left out")]
+fn true_calls_of_males_that_are_written_as_diploid_are_not_taken_for_a_turned_batch() {
+    let vcf = repeated("X 5000000 A C", &[("0/0:0", 5), ("0/0:2", 5), ("1/1:2", 20)]);
+    assert!(is_kept(&vcf), "the variant was left out");
+}
+
+#[test]
+#[should_panic(expected = "the dosages were used")]
+fn a_haploid_batch_that_was_turned_round_is_left_out() {
+    let vcf = repeated("X 5000000 A C", &[("0:1", 8), ("1:0", 2), ("0:0", 16), ("1:1", 4)]);
+    assert!(!is_kept(&vcf), "the dosages were used");
+}

@@ -28,6 +28,8 @@ pub(super) struct VcfHeader {
     pub has_joined_records: bool,
     /// Whether it defines DS, and whether HDS.
     pub defines_dosages: [bool; 2],
+    /// Whether it declares one DS for each ALT allele, so that a split gives each allele its own.
+    pub has_ds_per_allele: bool,
     /// Whether each sample of a file that is not all plink2's may have other samples' HDS. It is empty
     /// if none may.
     pub has_stray_hds: Vec<bool>,
@@ -99,6 +101,7 @@ impl VcfHeader {
         self.is_from_plink2 |= line.starts_with(b"##source=PLINKv2");
         self.names_plink2 |= self.is_from_plink2;
         self.defines_dosages[0] |= line.starts_with(b"##FORMAT=<ID=DS,");
+        self.has_ds_per_allele |= line.starts_with(b"##FORMAT=<ID=DS,Number=A,");
         self.defines_dosages[1] |= line.starts_with(b"##FORMAT=<ID=HDS,");
         if self.has_format && self.was_read_as_text.is_none() && line.starts_with(b"##bcftools_") {
             let line = String::from_utf8_lossy(line);

@@ -261,7 +261,7 @@ impl DosageReader for VcfReader<'_> {
         }
         *into = Dosages::Float(values);
         Ok(match has_genotypes {
-            true if agreement.is_turned_round() || agreement.has_false_zeros(header) => {
+            true if agreement.is_turned_round(at) || agreement.has_false_zeros(header) => {
                 Some(OddRecord::StaleDosages)
             }
             true => is_polyploid.then_some(OddRecord::Polyploid),

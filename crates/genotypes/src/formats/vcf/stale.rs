@@ -11,7 +11,7 @@ use crate::error::ParseError;
 use crate::formats::Locator;
 
 /// For a whole record: how far a dosage must be from its homozygous call, and how many such it takes.
-/// A best guess is at most 1 away.
+/// A best guess between two alleles is at most 1 away, so the second pair holds only for one ALT.
 const OPPOSITE: [(f64, usize); 2] = [(1.5, 3), (1.0, 10)];
 /// The same for a batch within a record. plink2 leaves less certain dosages without a call, which may be
 /// filled in later.
@@ -28,6 +28,7 @@ pub(super) struct CallAgreement {
     /// The homozygous and haploid calls whose dosage is on their own side.
     fitting: usize,
     opposite: [usize; 2],
+    /// Only diploid calls count, since a haploid one that an imputation missed always looks opposite.
     certainly_opposite: usize,
     unrelated: usize,
     /// Whether any call has the ALT allele. If none has, they may all have been overwritten.
@@ -56,7 +57,8 @@ impl CallAgreement {
             for (count, (least, _)) in self.opposite.iter_mut().zip(OPPOSITE) {
                 *count += usize::from(distance > least);
             }
-            self.certainly_opposite += usize::from(distance > CERTAINLY_OPPOSITE.0);
+            self.certainly_opposite +=
+                usize::from(fields.gt.ploidy == 2 && distance > CERTAINLY_OPPOSITE.0);
             self.unrelated += usize::from(distance.min(2.0 - distance) > UNRELATED);
         } else {
             self.unrelated += usize::from((dosage - 1.0).abs() > UNRELATED);
@@ -75,11 +77,12 @@ impl CallAgreement {
     }
 
     /// Returns whether the calls count one allele and the dosages the other, for everybody or for a batch.
-    pub(super) fn is_turned_round(&self) -> bool {
+    pub(super) fn is_turned_round(&self, at: Locator) -> bool {
         let Self { fitting, opposite, certainly_opposite: certain, unrelated, has_carrier, .. } =
             *self;
         let is_whole = |(count, (_, least))| count >= least && count > MIN_RATIO * fitting;
-        opposite.into_iter().zip(OPPOSITE).any(is_whole)
+        let tiers = if at.alternates > 1 { 1 } else { OPPOSITE.len() };
+        opposite.into_iter().zip(OPPOSITE).take(tiers).any(is_whole)
             || (has_carrier
                 && certain >= CERTAINLY_OPPOSITE.1
                 && certain > unrelated
@@ -97,12 +100,15 @@ fn stated(fields: &SampleFields) -> (Option<f64>, Option<u32>) {
 impl VcfReader<'_> {
     /// Returns whether one of the `others` has all the dosages of the record `at`, beside other calls.
     pub(super) fn has_twin(&mut self, at: Locator, others: &[Locator]) -> Result<bool, InputError> {
-        let mut own = Vec::new();
+        let (mut own, mut has_ds) = (Vec::new(), false);
         self.for_each_sample(at, |_, fields| {
             own.push(stated(fields));
+            has_ds |= fields.ds.is_some();
             Ok(())
         })?;
-        if !own.iter().any(|(dosage, _)| *dosage > Some(0.0)) {
+        // A split does not copy a DS that has a value for each allele. Two such values may still be equal.
+        let is_own = has_ds && self.file.header.has_ds_per_allele;
+        if is_own || !own.iter().any(|(dosage, _)| *dosage > Some(0.0)) {
             return Ok(false);
         }
         for &other in others.iter().filter(|other| other.number != at.number) {
