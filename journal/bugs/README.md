@@ -57,6 +57,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A file or panel with the major allele first loses some sound indels](major-first-loses-indels.md)
 - [A site loses a sound SNP whose third allele is the major one](major-third-allele-costs-snp.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
+- [Males of a merged batch without calls were halved on X](merged-batch-without-calls-halved.md)
 - [Batches on two scales of Y or MT are not noticed in a file without calls](mt-batches-on-two-scales.md)
 - [A site on an old disk may not recover its charter](old-disk-cannot-connect.md)
 - [One call that differs between two batches costs a site the variant](one-discordant-call-costs-variant.md)
@@ -87,6 +88,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A row can be nearly one site's own where the other large sites lack the variant](row-dominated-where-sites-lack-variant.md)
 - [Some scans cannot finish, and some variants get no estimate](scans-without-estimate.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
+- [A code that several covariates share makes them count as collinear](shared-code-drops-covariates.md)
 - [A compressed VCF that lacks under a tenth of a chromosome gives no notice](short-gap-unnoticed.md)
 - [A short timeout does not end a scan that has no slot](short-timeout-waits-for-slot.md)
 - [Imputation can take women on a short X for halved males](short-x-taken-for-halved.md)
@@ -100,6 +102,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A third allele beside an indel is counted where nothing shows which allele is REF](third-allele-beside-indel.md)
 - [A third allele in another file is counted with REF](third-allele-in-another-file.md)
 - [The null fit's total weight can give each site's number of cases](total-weight-shows-cases.md)
+- [A true label that both files have is dropped as a code](true-label-dropped-as-code.md)
 - [A sound scan is refused for a covariate that goes with a coded one](uncoded-covariate-refuses-scan.md)
 - [A site of women can decline its sound X if unknown sex is coded 0 or -1 beside 1](unknown-sex-taken-for-male.md)
 - [A name in `exclude` that matches nothing is ignored](unmatched-name-in-exclude.md)
@@ -153,6 +156,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [Two links could overwrite a site's note of a cancel](cancel-note-overwritten.md)
 - [A confirmed cancel or resume was undone](cancel-or-resume-undone.md)
 - [A cancel under a new key never reached the sites](cancel-under-new-key-lost.md)
+- [A clock that went back hid the notes of the charter](clock-hides-charter-note.md)
 - [A code in one file took the place of the other file's missing value](code-fills-missing-value.md)
 - [Separated people with a code for missing values stayed in `N`](coded-people-stay-in-n.md)
 - [A column's name was taken for an expression](column-named-like-expression.md)
@@ -166,10 +170,12 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A PGEN or VCF that was made from a BED lost or misread an indel](converted-bed-taken-to-state-ref.md)
 - [A coordinator's wrong clock fails scans for good](coordinator-clock-fails-scans.md)
 - [The coordinator's `doctor` passes while most sites are on another branch](coordinator-doctor-misses-branch.md)
+- [A coordinator served a rollback that had been noted on a full disk](coordinator-ignores-pending-note.md)
 - [A coordinator kept a renamed site's link under its former name](coordinator-keeps-former-name.md)
 - [A coordinator went back to its retired key at every start](coordinator-returns-to-retired-key.md)
 - [The coordinator's operator could revive a cancelled scan](coordinator-revives-cancelled-scan.md)
 - [A copied access control list shut a file's former owner out](copied-acl-shuts-owner-out.md)
+- [The advice to copy a charter to every coordinator erased a revocation](copied-charter-erases-revocation.md)
 - [A site went on declining a scan after its clock was set right](corrected-clock-still-declines.md)
 - [Insertions that plink2 corrected end the doubt about those that it did not](corrected-insertions-end-doubt.md)
 - [Correcting a mistaken rotation cut the site off](corrected-rotation-cuts-site-off.md)
@@ -251,6 +257,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A scan could fail as "cannot be fitted accurately" although a fit exists](fit-called-inaccurate.md)
 - [Three fixes to shared positions harmed sound files](fixes-to-indels-harmed-sound-files.md)
 - [A flat penalised likelihood magnified the rounding in Firth's fit](flat-firth-magnifies-rounding.md)
+- [One flipped bit in a note of the charter stopped every coordinator](flipped-charter-note-stops-ledger.md)
 - [A flipped bit in a site's note of a cancel stopped that scan for good](flipped-note-blocks-resume.md)
 - [The first visit did not count float32's error in terms that cancel](float32-terms-that-cancel.md)
 - [Float32 rounded an outlier's weight to zero](float32-weight-of-an-outlier.md)
@@ -327,7 +334,6 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [With three sites, a lost key can hold every later scan](lost-key-holds-every-scan.md)
 - [Lost lines go unnoticed after a new import](lost-lines-after-import.md)
 - [A merged batch that has only HDS in some records was missing there](merged-batch-loses-hds.md)
-- [Males of a merged batch without calls were halved on X](merged-batch-without-calls-halved.md)
 - [-9 in a categorical covariate drops people with no warning](minus-nine-level-unreported.md)
 - [Stores that an earlier release got wrong stayed in use](misread-stores-stay-in-use.md)
 - [A missing document was not called damage](missing-document-not-called-damage.md)
@@ -342,6 +348,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [`ledger check` passed on a rolled-back ledger whose disk was full](no-room-for-note-of-rollback.md)
 - [Haploid people without ALT are taken for diploid](noncarrier-taken-for-diploid.md)
 - [The note of a rollback is ignored while the clock is set back](note-ignored-after-clock-set-back.md)
+- [The note of a forked charter stopped a coordinator that could have followed the sites](note-of-fork-stops-coordinator.md)
 - [A notice gives one person's value](notice-gives-value.md)
 - [An offset that varies at one or two sites shows their own sums](offset-varies-at-one-site.md)
 - [Offsets come from REGENIE's old folder](offsets-from-old-folder.md)
@@ -473,7 +480,6 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A site that had settled was said to keep reconnecting](settled-site-called-reconnecting.md)
 - [The comparison of the sexes declined a sound X, and missed halved males](sexes-compared-wrongly.md)
 - [Halved males passed where the sexes were labelled `Man` and `Kvinna`](sexes-in-another-language.md)
-- [A code that several covariates share makes them count as collinear](shared-code-drops-covariates.md)
 - [The shared pass shows a site more than the pooled sum](shared-pass-shows-more.md)
 - [A short X with the major allele first was taken for halved](short-major-first-x-not-imputed.md)
 - [A site that hung in a freeze or a rebuild was named late](silent-site-in-freeze-named-late.md)
@@ -532,7 +538,6 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A trait that varies at one site is published](trait-varies-at-one-site.md)
 - [`cofit traits` hangs on one site's hung file system](traits-hangs.md)
 - [`cofit traits` always fails for a site with a wide phenotype file](traits-of-wide-file.md)
-- [A true label that both files have was dropped as a code](true-label-dropped-as-code.md)
 - [Two tests of input files checked too little](two-input-tests-too-weak.md)
 - [A scan of two sites was lost once a third had joined under 0.1.0](two-site-scan-dropped-after-join.md)
 - [A charter of two sites lost its disclosure checks unasked](two-sites-lose-checks-unasked.md)
