@@ -90,3 +90,16 @@ def test_names_that_only_happen_to_be_a_sites_own_ids_do_not_stop_the_import(tmp
     with Cluster(study.data, tmp_path / "state", NO_ADMISSION) as cluster:
         rows = read_results(cluster.scan(*MODEL.arguments()))
     assert [int(row["N_CALLED"]) for row in rows[:6]] == [900] + [1200] * 5
+
+
+def test_a_sites_own_id_that_looks_like_a_place_stops_the_import(tmp_path):
+    study, name = Study(tmp_path, sites=4), variant_id(snps(1)[0])
+    study.write()
+    own = "rs7:" + name.partition(":")[2]  # As in the panels of IMPUTE2.
+    genotypes = study.file("genotypes.vcf.gz")
+    text = gzip.decompress(genotypes.read_bytes()).decode().replace(name, own)
+    genotypes.write_bytes(subprocess.check_output(["bgzip"], input=text.encode()))
+    study.file("exclude.txt").write_text(f"{own}\n")
+    with pytest.raises(Failed, match="would not exclude it"):
+        with Cluster(study.data, tmp_path / "state", NO_ADMISSION):
+            pass

@@ -147,12 +147,16 @@ impl Exclusions {
     }
 
     /// Returns whether a line has only `id`, which is a record's in the site's own files. A bare number
-    /// or word could be a header, and a place means the variant there, whichever record has it as an ID.
+    /// or word could be a header.
     pub(super) fn has_own_id(&self, id: &str) -> bool {
-        self.lone.contains(id)
-            && id.contains(char::is_numeric)
-            && id.parse::<u64>().is_err()
-            && as_place(id).is_none()
+        self.lone.contains(id) && id.contains(char::is_numeric) && id.parse::<u64>().is_err()
+    }
+
+    /// Returns whether a line names a `record` of the site's own files by its ID. A place at another
+    /// position means the variant there, since an ID can keep the position of an earlier build.
+    pub(super) fn names_record(&self, record: Variant) -> bool {
+        self.has_own_id(record.id)
+            && as_place(record.id).is_none_or(|place| place.position == record.position)
     }
 
     /// Returns whether a variant of the list is excluded.

@@ -196,7 +196,7 @@ fn match_file(
         let others = listed().map(|(index, _)| index).filter(|&index| Some(index) != found.any());
         matches.crowded.extend(others);
         matches.votes.add(&found);
-        if exclusions.has_own_id(variant.id)
+        if exclusions.names_record(variant)
             && let Some(index) = found.any()
             && !exclusions.has_any_at(list, chromosome, list.position(index))
         {
