@@ -93,6 +93,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A short timeout does not end a scan that has no slot](short-timeout-waits-for-slot.md)
 - [Imputation can take women on a short X for halved males](short-x-taken-for-halved.md)
 - [Three sites that leave are not counted at each variant](sites-that-leave-together.md)
+- [Sound dosages are left out as stale](sound-dosages-taken-for-stale.md)
 - [A sound file with haploid GP from plink2 is refused](sound-haploid-gp-refused.md)
 - [A sound panel loses its mirrored indels under a list with a few turned SNPs](sound-panel-loses-mirrors.md)
 - [A coordinator on a former copy of the ledger shows its position to emptied sites](stale-coordinator-shows-old-position.md)
