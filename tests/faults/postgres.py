@@ -49,7 +49,9 @@ class Postgres:
 
     def print_logs(self):
         """pytest shows this only for a test that has failed."""
-        for log in sorted(self.folder.glob("**/logs/[gmp]*.log")):
+        # A walk through the members' disks would fail on a folder that is just being removed.
+        logs = {log for it in MEMBERS for log in self.home(it).glob("logs/[gmp]*.log")}
+        for log in sorted(logs):
             lines = log.read_text(errors="replace").splitlines()
             print(f"{log}:", *[it for it in lines if not ROUTINE.search(it)][-150:], sep="\n")
 
