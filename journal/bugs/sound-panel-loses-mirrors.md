@@ -9,7 +9,7 @@ with a notice. No row was wrong.
 
 **Cause.** A model does not record whether its panel stated REF. The SNPs with a major ALT end the doubt only if they are over four times those that go against the list.
 
-**Fix.** None. The tester's build without the doubt kept these indels, but without it a panel with the major allele first gives deletions the dosages of insertions,
+**Fix.** None. A trial build without the doubt kept these indels, but without it a panel with the major allele first gives deletions the dosages of insertions,
 with no notice, which is worse. Recording whether REF was stated would change the model's format. Correct the SNPs in the list.
 
 **Cost.** None.

@@ -9,7 +9,7 @@ from oracle import Model
 from oracle.separation import exactly_separated
 
 from .marker import known_issue, require
-from .support import completes_soon, published
+from .support import completes_soon
 
 
 def submit(start, folder, drawn, people, sites):
