@@ -530,6 +530,7 @@ page. [The known issues](../../docs/known-issues.md) give the open ones in order
 - [A test of elections waited for a member that had rightly lost](test-expected-one-successor.md)
 - [Tests held a scan part done by timing](test-held-scan-by-time.md)
 - [A test failed for want of twelve free ports in a row](test-ports-run-out.md)
+- [A test of elections could fail while it collected its logs](test-walked-a-running-ledger.md)
 - [One test depended on the order of tests, and six on the date](tests-depended-on-order-and-date.md)
 - [A third allele is counted as the effect allele](third-allele-counted.md)
 - [A third allele was counted beside a record without ALT, or in an unsorted file](third-allele-elsewhere.md)
