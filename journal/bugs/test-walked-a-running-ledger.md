@@ -15,3 +15,5 @@ goes during its walk.
 **Cost.** None.
 
 **Test.** The same trial then had no failure in 24,412 calls. It depends on a race, so it is not part of the suite.
+
+The test of a duplicate gateway copied a running gateway's folder, and now skips its temporary files for the same reason. It had not been seen to fail.

@@ -5,7 +5,7 @@ import re
 import subprocess
 import time
 from contextlib import contextmanager
-from shutil import copy, copytree
+from shutil import copy, copytree, ignore_patterns
 
 from e2e.cluster import COFIT, cofit, until
 from e2e.ports import free_port
@@ -69,7 +69,9 @@ def test_a_duplicate_gateway_is_named_and_stops_nothing(rig, tmp_path):
     settings = rig.cluster.config("site02-gateway")
     duplicate = settings.with_name("duplicate.toml")
     copy(settings, duplicate)
-    disk = copytree(rig.disk("site02-gateway"), tmp_path / "disk")
+    # The gateway runs, so a temporary file may vanish during the copy.
+    disk = tmp_path / "disk"
+    copytree(rig.disk("site02-gateway"), disk, ignore=ignore_patterns("*.partial"))
     amend(duplicate, listen=f"127.0.0.1:{free_port()}", state_dir=disk)
     with open(tmp_path / "log", "w") as log, rig.fault("duplicate gateway", ["site02"]):
         process = subprocess.Popen([COFIT, "gateway", "--config", duplicate], stderr=log)
