@@ -11,7 +11,6 @@ They also list some that have no page.
 - [The carrier filter's total can show one site's number of carriers](carrier-total-shows-one-site.md)
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
 - [Some sets of people that have changed are not compared with all others](changed-sets-not-all-compared.md)
-- [A code for missing values can leave out people who are not separated](coded-people-left-out.md)
 - [A conditioned row can be nearly one site's own](conditioned-row-is-one-sites.md)
 - [After a rebuild, a consented scan of women can hold the repeat of men](consented-stratum-holds-other.md)
 - [A coordinator exits if the replicated ledger has no primary within a minute of its start](coordinator-exits-without-primary.md)
@@ -88,6 +87,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 
 ## Fixed
 
+- [A code for missing values can leave out people who are not separated](coded-people-left-out.md)
 - [A freeze can be published without one of its documents](freeze-outlives-its-document.md)
 - [A resumed scan pooled one group's old data with another group's new data](absent-site-joins-with-new-data.md)
 - [Two scans can differ by the one absent site that has a variant](absent-sites-hold-variant.md)

@@ -181,17 +181,20 @@ def test_a_code_beside_covariates_that_separate_people(tmp_path, name):
 
 SITE_CODES = {
     "the code cancels the moves of cases": 10017,
-    "the code magnifies an error": 12080,
     "a coded person's move is in doubt": 11116,
 }
 
 
-def assert_analyses_the_unseparated(tmp_path, drawn):
+def status_of(tmp_path, drawn):
     table = pd.DataFrame({"y": drawn.trait, **drawn.covar, **drawn.site_covar})
     data = write_sites(tmp_path / "data", drawn.site, table, np.zeros((1, len(table))))
     model = Model("y", list(drawn.covar), site_covar=list(drawn.site_covar), site_intercepts=True)
     with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
-        status = outcome(cluster, *model.arguments())
+        return outcome(cluster, *model.arguments())
+
+
+def assert_analyses_the_unseparated(tmp_path, drawn):
+    status = status_of(tmp_path, drawn)
     assert status["state"] == "complete", status["reason"]
     assert status["people"] == (~exactly_separated(drawn.design(), drawn.trait)).sum()
 
@@ -201,12 +204,29 @@ def test_a_code_in_a_site_covariate_changes_nobodys_separation(tmp_path, name):
     assert_analyses_the_unseparated(tmp_path, separations.draw_with_codes(SITE_CODES[name]))
 
 
-TRACES = {"in the pooled search": 400, "in a site's own search": 21881}
+def test_a_trace_of_a_coded_covariate_separates_nobody(tmp_path):
+    assert_analyses_the_unseparated(tmp_path, separations.draw_with_codes(400))
 
 
-@pytest.mark.parametrize("name", TRACES)
-def test_a_trace_of_a_coded_covariate_separates_nobody(tmp_path, name):
-    assert_analyses_the_unseparated(tmp_path, separations.draw_with_codes(TRACES[name]))
+@pytest.mark.parametrize("seed", [12080, 21881])
+def test_separation_beside_a_vast_value_fails_and_names_its_covariate(tmp_path, seed):
+    status = status_of(tmp_path, separations.draw_with_codes(seed))
+    assert status["state"] == "failed" and "the covariate second_code has" in status["reason"]
+
+
+@pytest.mark.parametrize("option", ["covar", "site_covar"])
+def test_nobody_is_left_out_for_a_vast_value(tmp_path, option):
+    """Only cases have the value, which separates nobody, but rounding error hides that."""
+    site, random = np.repeat(range(3), [300, 200, 150]), np.random.default_rng(7)
+    trait, is_vast = (random.random(650) < 0.25) * 1.0, random.random(650) < 0.03
+    trait[is_vast] = 1
+    drawn = separations.Drawn(site, trait, True, {"age": np.round(random.normal(55, 8, 650), 1)})
+    getattr(drawn, option)["vast"] = np.where(
+        is_vast, 1e12, np.round(random.normal(0, 0.01, 650), 4)
+    )
+    status = status_of(tmp_path, drawn)
+    assert status["state"] == "failed", f"{status['people']} of 650 people were analysed"
+    assert "the covariate vast has a value that is a billion" in status["reason"]
 
 
 def test_a_separation_that_needs_the_coded_covariate_is_fitted(tmp_path):
@@ -215,7 +235,7 @@ def test_a_separation_that_needs_the_coded_covariate_is_fitted(tmp_path):
     trait[is_coded] = 1
     shared = np.round(random.normal(0, 0.01, 650), 4)
     covar = {"age": np.round(random.normal(55, 8, 650), 1), "a": shared}
-    copy = {"copy": np.where(is_coded, 999999999, shared)}
+    copy = {"copy": np.where(is_coded, 999999, shared)}
     assert_analyses_the_unseparated(tmp_path, separations.Drawn(site, trait, True, covar, copy))
 
 

@@ -10,7 +10,7 @@ use std::borrow::Cow;
 use cofit_core::{Columns, SecureSum};
 
 use super::basis::Basis;
-use super::codes::FewestCodes;
+use super::codes::{FewestCodes, vast_covariates};
 use super::leverage::LeverageMoments;
 use super::newton::{self, MAX_SQUARED_LENGTH, Steps};
 use super::null_columns::NullColumns;
@@ -37,6 +37,22 @@ pub(super) async fn fit_logistic(
         return Ok(share);
     }
     *null = unfitted;
+    let basis = null.basis.clone();
+    let error = match search_and_fit(null, data, columns, sum).await {
+        Ok(share) => return Ok(share),
+        Err(error) => error,
+    };
+    let covariates = vast_covariates(&basis, data, columns, sum).await;
+    Err(if covariates.is_empty() { error } else { NullFitError::VastValue { covariates } })
+}
+
+/// Fits `null` if a search proves that the likelihood has a maximum.
+async fn search_and_fit(
+    null: &mut NullModel,
+    data: &AnalysedData<'_>,
+    columns: &Columns,
+    sum: &mut impl SecureSum,
+) -> Result<PackedTriangle, NullFitError> {
     let (all, rate) = (null.basis.clone(), null.outcome_scale.centre);
     if null.offset.is_none()
         && let Some(explained) = separation_without_codes(&all, rate, data, columns, sum).await

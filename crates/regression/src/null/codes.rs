@@ -4,6 +4,9 @@
 //! A trace of such a covariate moves the people who have those values, while rounding hides that it
 //! moves others back. They would be left out although they are not separated. Whatever separates people
 //! without some covariates also does so with them, so going without is always sound.
+//!
+//! Beside a *vast* value not even that can be told from rounding error. No search then leaves anybody
+//! out, and a model without a maximum fails.
 
 use cofit_core::{Columns, SecureSum, SiteValues};
 
@@ -13,6 +16,9 @@ use super::{AnalysedData, add};
 /// A covariate has extreme values, such as a code for missing ones, if they widen its range this many
 /// times. Tuned.
 const MIN_EXTREME_RATIO: f64 = 5e3;
+/// Extreme values are vast if they widen the range this many times. Measured: see
+/// `journal/bugs/coded-people-left-out.md`.
+const MIN_VAST_RATIO: f64 = 1e9;
 
 /// Looks for a result that does without as many of the coded covariates as possible.
 ///
@@ -32,9 +38,8 @@ impl<T> FewestCodes<T> {
         data: &AnalysedData<'_>,
         sum: &mut impl SecureSum,
     ) -> Self {
-        let is_coded =
-            |(place, mean)| f64::from(has_extreme_value(data.covariate(place), Some(mean)));
-        let sites = add(sum, basis.covariate_means().map(is_coded).collect()).await;
+        let is_coded = |ratio| f64::from(ratio > MIN_EXTREME_RATIO);
+        let sites = add(sum, shared_ratios(basis, data).map(is_coded).collect()).await;
         let coded = basis.covariates().zip(sites).filter(|&(_, sites)| sites > 0.0);
         Self { coded: coded.map(|(place, _)| place).collect(), trials: 0, best: None }
     }
@@ -67,11 +72,8 @@ pub(super) fn with_fewest_site_codes<T>(
     columns: &Columns,
     trial: impl Fn(&Columns) -> Option<T>,
 ) -> Option<T> {
-    let is_coded = |&place: &usize| match &columns.site_covariates[place].values {
-        SiteValues::Numbers(values) => has_extreme_value(columns.of_analysed(values), None),
-        SiteValues::Absent | SiteValues::Levels(_) => false,
-    };
-    let coded = (0..columns.site_covariates.len()).filter(is_coded).collect();
+    let coded = site_ratios(columns).enumerate().filter(|&(_, ratio)| ratio > MIN_EXTREME_RATIO);
+    let coded = coded.map(|(place, _)| place).collect();
     let mut fewest = FewestCodes { coded, trials: 0, best: None };
     while let Some(left_out) = fewest.next_trial() {
         if let Some(result) = trial(&without_site_covariates(columns, &left_out)) {
@@ -90,14 +92,45 @@ pub(super) fn without_site_covariates(columns: &Columns, places: &[usize]) -> Co
     fewer
 }
 
-/// Says whether `values`, together with their `pooled_mean`, span [`MIN_EXTREME_RATIO`] times as much as
-/// the closest half of them. Equal values count once, since most people can have the code.
-fn has_extreme_value(mut values: Vec<f64>, pooled_mean: Option<f64>) -> bool {
+/// Says whether a site covariate has a vast value at this site.
+pub(super) fn has_vast_site_value(columns: &Columns) -> bool {
+    site_ratios(columns).any(|ratio| ratio > MIN_VAST_RATIO)
+}
+
+/// Returns the names of the covariates, of either kind, that have a vast value at any site.
+pub(super) async fn vast_covariates(
+    basis: &Basis,
+    data: &AnalysedData<'_>,
+    columns: &Columns,
+    sum: &mut impl SecureSum,
+) -> Vec<String> {
+    let ratios = shared_ratios(basis, data).chain(site_ratios(columns));
+    let mine = ratios.map(|ratio| f64::from(ratio > MIN_VAST_RATIO)).collect();
+    let sites = add(sum, mine).await;
+    let names = basis.covariates().map(|place| &columns.covariates[place].name);
+    let names = names.chain(columns.site_covariates.iter().map(|covariate| &covariate.name));
+    names.zip(sites).filter(|&(_, sites)| sites > 0.0).map(|(name, _)| name.clone()).collect()
+}
+
+fn shared_ratios(basis: &Basis, data: &AnalysedData<'_>) -> impl Iterator<Item = f64> {
+    basis.covariate_means().map(|(place, mean)| range_ratio(data.covariate(place), Some(mean)))
+}
+
+fn site_ratios(columns: &Columns) -> impl Iterator<Item = f64> {
+    columns.site_covariates.iter().map(|covariate| match &covariate.values {
+        SiteValues::Numbers(values) => range_ratio(columns.of_analysed(values), None),
+        SiteValues::Absent | SiteValues::Levels(_) => 1.0,
+    })
+}
+
+/// Returns how many times as much `values` span, together with their `pooled_mean`, as the closest half
+/// of them. Equal values count once, since most people can have the code.
+fn range_ratio(mut values: Vec<f64>, pooled_mean: Option<f64>) -> f64 {
     values.sort_by(f64::total_cmp);
     values.dedup();
-    let [lowest, .., highest] = values[..] else { return false };
+    let [lowest, .., highest] = values[..] else { return 1.0 };
     let mean = pooled_mean.unwrap_or(lowest);
     let half = ((values.len() - 1) / 2).max(1);
     let span = highest.max(mean) - lowest.min(mean);
-    values.windows(half + 1).any(|some| span > MIN_EXTREME_RATIO * (some[half] - some[0]))
+    values.windows(half + 1).map(|some| span / (some[half] - some[0])).fold(1.0, f64::max)
 }

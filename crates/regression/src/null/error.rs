@@ -47,6 +47,17 @@ pub enum NullFitError {
          such as 99999999 that stand for missing values, and drop covariates that nearly repeat others"
     )]
     Inaccurate,
+    /// The likelihood may have no maximum, and rounding error hides who is separated.
+    #[error(
+        "the covariate {} has a value that is a billion or more times the spread of its others, so \
+         rounding error hides whose case status follows exactly from the covariates. Transform it, \
+         as with log() or rint(), or declare the value as missing",
+        .covariates.join(", ")
+    )]
+    VastValue {
+        /// The names of the shared and site covariates that have such a value at some site.
+        covariates: Vec<String>,
+    },
     /// Covariates predict some people's case status exactly. The caller should leave them out with
     /// [`Separation::leave_out`], apply the disclosure checks again, and repeat the fit.
     #[error(

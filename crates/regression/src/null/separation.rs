@@ -12,7 +12,7 @@ use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
 use super::basis::Basis;
-use super::codes::{with_fewest_site_codes, without_site_covariates};
+use super::codes::{has_vast_site_value, with_fewest_site_codes, without_site_covariates};
 use super::search::{Direction, Effort, Finding, Moves, moves_along, search};
 use super::sharing::{covariate_of, with_reference_levels};
 use super::{AnalysedData, NullFitError, add};
@@ -186,6 +186,9 @@ pub fn leave_out_separated(columns: &mut Columns) {
         let in_level = in_level_of_one_class(columns, &outcome);
         let moves = if in_level.contains(&true) {
             in_level.into_iter().map(f64::from).collect()
+        } else if has_vast_site_value(columns) {
+            // The null fit then proves a maximum or fails.
+            return;
         } else {
             moves_along_own_columns(columns)
         };
