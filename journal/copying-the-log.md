@@ -42,9 +42,20 @@ outlive both. A thief could then take the highest term for good, so a site refus
 - When only the sites saw their links to the leader close, a standby confirmed a scan within half a second, and the old leader denied that
   scan for three more. A new leader now waits out the old one, unless they share a database.
 
+## Who remembers a loss
+
+A coordinator kept a lost position only in memory. After a restart it served the shorter ledger until the analyst who knew better came back.
+
+| where to keep it | outcome |
+|---|---|
+| the database, or a file beside it | goes with the very disk that is in doubt, and a standby would take over and serve the shorter ledger |
+| each site's newest published position | cannot hold a position on a fork that is shorter than the served log |
+| a file of its own at every site | chosen. A site shows it before its first reply, so every election hears of it |
+
+The first signature is passed on, so that revoking a stolen key still voids a generation that the thief made up.
+
 ## What remains
 
-- The note of a rollback is gone. After a restart, a coordinator knows of a loss only once the site or analyst that remembers it connects again.
 - An entry that a lying coordinator copies to the sites stays in the log. If it cannot be read, the sites must delete their copies, and the hub restore a backup.
 - A standby fetches the log only when it takes over.
 

@@ -35,7 +35,6 @@ They also list some that have no page.
 - [Under `standard`, a rare trait may be analysed at only three or four sites](rare-trait-at-few-sites.md)
 - [Readers cannot follow some changes of the charter](readers-need-new-charter.md)
 - [The first rebuild takes the present files for those of 0.1.0](rebuild-trusts-present-files.md)
-- [A repair undoes a `withdrawals forget` from the time of the damage](repair-undoes-forget.md)
 - [A replaced coordinator that wakes ends its successor's scans](replaced-coordinator-ends-scans.md)
 - [After most nodes restart, one lost site blocks all results](restart-needs-every-site.md)
 - [A coordinator cannot restart if root has filled the ledger's disk](restart-on-disk-filled-by-root.md)
@@ -53,7 +52,6 @@ They also list some that have no page.
 - [Three sites that leave are not counted at each variant](sites-that-leave-together.md)
 - [A GWAS-SSF export does not say that some rows are penalised](ssf-omits-penalty.md)
 - [A standby does not learn of an edition that only the log has](standby-lacks-logged-edition.md)
-- [An analyst remembers no position for a printed id](submit-keeps-no-position.md)
 - [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
 - [Some tests check less than they seem to](tests-that-check-too-little.md)
 - [The null fit's total weight can give each site's number of cases](total-weight-shows-cases.md)
@@ -426,6 +424,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Renaming a site made its earlier results unreadable](renamed-site-hides-results.md)
 - [Renamed sites forget their history of scans](renamed-sites-forget-history.md)
 - [A repair damaged a sound entry for good](repair-breaks-repeated-key.md)
+- [A repair undoes a `withdrawals forget` from the time of the damage](repair-undoes-forget.md)
 - [A repair of the newest hash was taken for a rollback](repaired-hash-called-rollback.md)
 - [A repeat of an earlier release's scan did not note its dominated group](repeat-keeps-old-group-counts.md)
 - [Repeated rounds hid a hung site after another site's restart](repeated-rounds-hide-hang.md)
@@ -535,6 +534,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A stratum that equals an earlier covariate skips the distance check](stratum-equals-covariate.md)
 - [Other samples' HDS in a BCF from plink2 halves males](stray-hds-in-plink2-bcf.md)
 - [Participants' values stay in `history_dir` after `strict` is amended to `none`](strict-values-outlive-policy.md)
+- [An analyst remembers no position for a printed id](submit-keeps-no-position.md)
 - [A submission of several traits stopped halfway and named no scan](submit-stops-halfway.md)
 - [A test gave a freeze only four attempts](test-counted-freeze-attempts.md)
 - [A test damaged a chunk that its scan needed](test-damaged-chunk-by-chance.md)

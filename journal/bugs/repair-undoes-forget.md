@@ -1,6 +1,6 @@
 # A repair undoes a `withdrawals forget` from the time of the damage
 
-**Status.** Open. Damage now heals by itself, so this needs a coordinator that is still waiting for the sites.
+**Status.** Fixed.
 
 **Found by.** An outside test of the operator's tools.
 
@@ -10,13 +10,15 @@ left out again, and only the gateway's log said so. Nobody who has withdrawn is 
 **Cause.** Since [the fix for damaged events](damaged-event-cancels-withdrawal.md), a site is not shown the ledger's copy of its withdrawals until
 the repair. It then cannot tell its operator's new decision from one on a disk that has returned, and obeys the withdrawal.
 
-**Fix.** None yet. Showing the site an incomplete copy would bring back the worse bug.
+**Fix.** The command now succeeds only once the ledger has published the decision, which the gateway reports in a receipt. While it waits, it
+makes the decision again whenever the gateway has set it aside. Only a running command knows that a decision is new, so the gateway's rule for old
+disks is unchanged. A decision now goes to the ledger even if the entry has yet to, since the entry could be on its way.
 
-One fix was built and then undone. A gateway read its operator's decisions when it opened a link, and doubted only those, so that a later one held.
-That passed the test below. But an outside test mounted [a returning disk](returning-disk-cancels-withdrawal.md) five seconds after the gateway's start.
-The missing file was read as no decisions, so the disk's stale one counted as new and reached the ledger. A person who had withdrawn was analysed
-(1,800 people instead of 1,799), without a warning and also after a restart. That is worse than this bug.
+An earlier fix let a gateway trust the decisions that appeared after it had opened its link. An outside test mounted
+[a returning disk](returning-disk-cancels-withdrawal.md) five seconds after the gateway's start, and a person who had withdrawn was analysed. It was undone.
 
-**Cost.** None so far.
+**Cost.** The command takes a second or two, and fails after a minute without a gateway or a ledger. A disk from before the decision still obeys the
+entry, since the person may have withdrawn while that disk served.
 
-**Test.** `tests/known_issues/test_withdrawals.py::test_a_repair_does_not_undo_the_forgetting_of_a_withdrawal` is expected to fail.
+**Test.** `test_a_forget_is_confirmed_only_once_published_and_then_outlives_a_repair` in `tests/disclosure/test_kept_records.py`. It replaces a test that
+ran the command to its end before the ledger could answer.

@@ -2,11 +2,12 @@
 
 import json
 import shutil
+import subprocess
 from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
-from e2e.cluster import NO_ADMISSION, SMALL_GROUPS, Cluster, cofit, paused, synth, until
+from e2e.cluster import COFIT, NO_ADMISSION, SMALL_GROUPS, Cluster, cofit, paused, synth, until
 from e2e.cohorts import read_phenotypes, write_phenotypes
 from e2e.settings import settings_of
 from faults.test_ledger_damage import COORDINATOR, damage, stop_coordinator
@@ -163,6 +164,32 @@ def test_a_site_on_an_old_copy_of_its_whole_disk_obeys_later_withdrawals(data, t
         assert not any(b"\x04a123" in path.read_bytes() for path in files)
 
 
+@contextmanager
+def unconfirmed_forget(cluster, entry):
+    """Runs `withdrawals forget` at site a until it says that it waits, and kills it afterwards."""
+    words = [COFIT, "withdrawals", "forget", entry, "--gateway", cluster.config("a-gateway")]
+    with subprocess.Popen(words, stderr=subprocess.PIPE, text=True) as command:
+        try:
+            assert "waiting for the gateway" in command.stderr.readline()
+            yield command
+        finally:
+            command.kill()
+
+
+def test_a_forget_is_confirmed_only_once_published_and_then_outlives_a_repair(data, tmp_path):
+    (listed := data / "sites/a/withdrawn.txt").write_text("a123\n")
+    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+        without = passes(cluster, "y")["people"]
+        stop_coordinator(cluster)
+        damage(cluster.state / "ledger", "name LIKE 'submission/%'", mask=255)
+        listed.write_text("")
+        with unconfirmed_forget(cluster, "a123") as command:
+            cluster.start(COORDINATOR)
+            assert command.wait() == 0
+        restart(cluster, "a", lambda: None)
+        assert passes(cluster, "y")["people"] == without + 1
+
+
 def test_a_returning_disk_forgets_no_withdrawal_until_the_operator_repeats_it(data, tmp_path):
     def decide(*words):
         done = cofit("withdrawals", *words, "--gateway", cluster.config("a-gateway"), "--json")
@@ -175,8 +202,8 @@ def test_a_returning_disk_forgets_no_withdrawal_until_the_operator_repeats_it(da
         listed.write_text("")
         earlier_disk = snapshot(cluster, "a", tmp_path / "earlier")
         cluster.kill("a-gateway")
-        decide("forget", "a123")
-        later_disk = copy_disk(cluster, "a", tmp_path / "later")
+        with unconfirmed_forget(cluster, "a123"):
+            later_disk = copy_disk(cluster, "a", tmp_path / "later")
         earlier_disk()
         listed.write_text("a123\n")
         cluster.start("a-gateway")
@@ -199,8 +226,8 @@ def test_a_damaged_event_in_the_ledger_cancels_no_withdrawal(data, tmp_path):
         listed.write_text("")
         earlier_disk = snapshot(cluster, "a", tmp_path / "earlier")
         cluster.kill("a-gateway")
-        cofit("withdrawals", "forget", "a123", "--gateway", cluster.config("a-gateway"))
-        later_disk = copy_disk(cluster, "a", tmp_path / "later")
+        with unconfirmed_forget(cluster, "a123"):
+            later_disk = copy_disk(cluster, "a", tmp_path / "later")
         earlier_disk()
         listed.write_text("a123\n")
         cluster.start("a-gateway")

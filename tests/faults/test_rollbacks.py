@@ -59,9 +59,12 @@ class Consortium(Cluster):
     def unseen_rows(self, scan):
         """Exports a scan as an analyst who then forgets the ledger's position."""
         rows = self.results(scan).read_bytes()
+        self.forget_position()
+        return rows
+
+    def forget_position(self):
         for file in self.state.glob("*.position"):
             file.unlink()
-        return rows
 
     def lose_a_scan(self):
         """Kills the coordinator, and restores a backup from before a scan, which only the sites
@@ -170,6 +173,7 @@ def test_a_start_without_a_site_is_recorded_and_the_site_is_heard_later(start):
     old, lost = cluster.backup(), cluster.submit(*DISEASE)
     cluster.submit(*DISEASE)  # With this entry it learns that the first is published.
     cluster.stop(HUB, *GATEWAYS[1:])
+    cluster.forget_position()
     cluster.roll_back(old)
     cluster.forget(*GATEWAYS[:2])
     amend(cluster.config(HUB), skip_witnesses=["site03"])
@@ -197,6 +201,36 @@ def test_an_analyst_who_read_lost_rows_reveals_a_rollback_that_every_site_forgot
         revoke_the_coordinators_key(cluster)
     cluster.launch(HUB, *GATEWAYS)
     assert "rolled back: analyst" in cluster.refusal()
+    cluster.accept_loss()
+    assert "a fire" in cluster.sidecar(cluster.finish(*HEIGHT))
+
+
+@pytest.mark.parametrize("request_kind", ["submit", "cancel"])
+def test_an_analyst_reveals_the_loss_of_a_request_that_was_confirmed(start, request_kind):
+    cluster = start()
+    cluster.kill("site01-worker-1")
+    scan, old = cluster.submit(*HEIGHT), cluster.backup()
+    cluster.run("scan", request_kind, *(DISEASE if request_kind == "submit" else [scan]))
+    cluster.stop(HUB, *GATEWAYS)
+    cluster.roll_back(old)
+    cluster.forget(*GATEWAYS)
+    cluster.launch(HUB, *GATEWAYS)
+    assert "rolled back: analyst" in cluster.refusal()
+
+
+@pytest.mark.parametrize("successor", [HUB, "coordinator-2"])
+def test_a_loss_stays_known_after_the_coordinator_and_the_analyst_have_gone(start, successor):
+    cluster = start(standby=True)
+    cluster.kill("coordinator-2")
+    cluster.lose_every_copy_of_a_scan()
+    cluster.launch(HUB, *GATEWAYS)
+    assert "rolled back: analyst" in cluster.refusal()
+    kept = [cluster.copy_at(gateway) / "lost-position" for gateway in GATEWAYS]
+    until(lambda: any(file.exists() for file in kept), "a site to keep the position")
+    cluster.forget_position()
+    cluster.stop(HUB, *GATEWAYS)
+    cluster.launch(successor, *GATEWAYS)
+    assert "rolled back: site" in cluster.refusal()
     cluster.accept_loss()
     assert "a fire" in cluster.sidecar(cluster.finish(*HEIGHT))
 

@@ -72,6 +72,7 @@ fn is_small(request: &Request) -> bool {
         | Request::ScanControl(_)
         | Request::WithKey(_)
         | Request::Freezes
+        | Request::Position
         | Request::Charter
         | Request::WebLogin => true,
         Request::PutListPart(_)
@@ -83,6 +84,15 @@ fn is_small(request: &Request) -> bool {
         | Request::Batches { .. }
         | Request::Document(_)
         | Request::Variants(..) => false,
+    }
+}
+
+/// Returns whether `reply` tells the analyst that a request is safe in the ledger.
+fn confirms_entry(request: &Request, reply: &Reply) -> bool {
+    match request {
+        // Too few sites may be left to publish an acceptance.
+        Request::AcceptLoss(_) => false,
+        _ => request.has_effect() || matches!(reply, Reply::WithKey(Some(_))),
     }
 }
 
@@ -121,6 +131,13 @@ impl Analyst {
         let reply = self.exchange(request).await?;
         if let Reply::Snapshot(snapshot) = &reply {
             self.remember_position(&snapshot.head);
+        } else if self.position_file.is_some() && confirms_entry(request, &reply) {
+            // Without its position, the request is not confirmed yet, and is sent again.
+            self.is_in_doubt |= request.has_effect();
+            match self.exchange(&Request::Position).await? {
+                Reply::Position(position) => self.remember_position(&position),
+                _ => return Err(crate::untrusted("the reply does not match the request")),
+            }
         }
         Ok(reply)
     }

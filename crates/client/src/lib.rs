@@ -77,8 +77,8 @@ pub struct Analyst {
     pub save_charter: Option<SaveCharterFn>,
     /// Is called every few seconds while a recorded request waits for the sites to store it.
     pub report_unpublished: Option<ReportUnpublishedFn>,
-    /// The file in which to keep the ledger's position whenever rows are read, so that a ledger
-    /// which later lacks them is not served. By default none is kept.
+    /// The file in which to keep the ledger's position whenever rows are read or a request is
+    /// confirmed, so that a ledger which later lacks them is not served. By default none is kept.
     pub position_file: Option<PathBuf>,
     /// The file of the analyst's key, for the message that the key was turned away.
     pub key_file: Option<PathBuf>,

@@ -1,6 +1,6 @@
-//! Remembers how far the ledger had got when this analyst last read rows from it.
+//! Remembers how far the ledger had got when this analyst last read rows or had a request confirmed.
 //!
-//! If the ledger goes back together with every site that stored those rows, only their reader
+//! If the ledger goes back together with every site that stored those entries, only the analyst
 //! still knows. So the client shows its position to each coordinator that it connects to.
 
 use cofit_core::durable;

@@ -53,6 +53,7 @@ pub(crate) async fn ask_with_charter(
         | Reply::Snapshot(_)
         | Reply::Traits(_)
         | Reply::WithKey(Some(_))
+        | Reply::Position(_)
         | Reply::Freezes(_) => true,
         // One of the replies above has named these.
         Reply::Batches(_) | Reply::Document(_) | Reply::Variants(_) => false,

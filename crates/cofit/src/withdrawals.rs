@@ -1,13 +1,20 @@
 //! `cofit withdrawals`, with which a site's operator settles the entries that are in doubt.
 
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use cofit_phenotypes::WithdrawalList;
 use serde_json::json;
 
 use crate::config::{GatewayConfig, Loaded};
 use crate::output::{Printer, table};
+
+/// How long `forget` waits for the ledger, which is as long as an analyst's command does.
+const MAX_WAIT: Duration = Duration::from_secs(60);
+/// After how long it says what it is waiting for. A connected gateway needs about two seconds.
+const NOTICE_DELAY: Duration = Duration::from_secs(4);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The subcommands of `cofit withdrawals`.
 #[derive(clap::Subcommand)]
@@ -45,7 +52,7 @@ pub(crate) fn run(command: WithdrawalsCommand, output: &Printer) -> Result<()> {
     match &command {
         Review { .. } => {}
         Confirm(args) => args.entries.iter().try_for_each(|entry| list.confirm(entry))?,
-        Forget(args) => args.entries.iter().try_for_each(|entry| list.forget(entry))?,
+        Forget(args) => forget(&list, &args.entries)?,
     }
     let doubts = list.doubts()?;
     let mut text = match doubts.is_empty() {
@@ -63,13 +70,33 @@ pub(crate) fn run(command: WithdrawalsCommand, output: &Printer) -> Result<()> {
                  list if its person has withdrawn, and otherwise have it forgotten once more:\n";
         text += &obeyed_again.join("\n");
     }
-    if matches!(command, Forget(_)) {
-        text += "\nAn entry that the ledger has stays forgotten only if the gateway is now connected \
-                 to a coordinator. If it is not, repeat this command once it is.";
-    }
     let doubts =
         doubts.iter().map(|(entry, doubt)| json!({ "entry": entry, "doubt": doubt.to_string() }));
     output.print(&text, &json!({ "doubts": Vec::from_iter(doubts), "obeyed_again": obeyed_again }))
+}
+
+/// Forgets entries, and returns once the ledger has published that.
+///
+/// A gateway that connects sets aside a decision which the ledger lacks, since it could be an old
+/// disk's. This command knows that its own is new, so it makes it again.
+fn forget(list: &WithdrawalList, entries: &[String]) -> Result<()> {
+    list.discard_receipt()?;
+    let (began, mut has_said) = (Instant::now(), false);
+    loop {
+        let published: Result<Vec<_>, _> = entries.iter().map(|entry| list.forget(entry)).collect();
+        if !published?.contains(&false) {
+            return Ok(());
+        }
+        ensure!(
+            began.elapsed() < MAX_WAIT,
+            "the ledger has not published the decision, so the gateway may obey the entry again; \
+             start the gateway, check it with `cofit doctor`, and repeat this command"
+        );
+        if began.elapsed() >= NOTICE_DELAY && !std::mem::replace(&mut has_said, true) {
+            eprintln!("waiting for the gateway to have the decision published in the ledger");
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
 }
 
 /// Returns the withdrawal list that a gateway with these settings reads.

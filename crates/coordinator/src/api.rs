@@ -15,7 +15,8 @@ use cofit_protocol::analyst::{
 };
 use cofit_protocol::site::Job;
 use cofit_protocol::{
-    Freeze, FreezeRequest, ScanId, ScanRequest, Signable, Signed, TraitsRequest, keys,
+    Freeze, FreezeRequest, ScanId, ScanRequest, Signable, Signed, TraitsRequest, WitnessedPosition,
+    keys,
 };
 
 use crate::Coordinator;
@@ -65,6 +66,7 @@ pub(crate) async fn answer(
             Request::Batches { .. }
             | Request::Document(_)
             | Request::Variants(..)
+            | Request::Position
             | Request::Snapshot(_) => view.catch_up().await,
             _ if may_be_stale => view.confirm(0).await,
             _ => view.catch_up().await,
@@ -142,6 +144,10 @@ impl RequestHandler<'_> {
                 Reply::WithKey(scan.map(|scan| Box::new(Signed::clone(&scan.request))))
             }
             Request::Freezes => Reply::Freezes(view.registry.borrow().freezes.clone()),
+            Request::Position => {
+                let upto = *view.witnessed.borrow();
+                Reply::Position(Box::new(self.signed_position(upto).await?))
+            }
             Request::Submit(request) => self.submit(request).await?,
             Request::ControlNumber(id) => {
                 Reply::ControlNumber(self.scan(&id).await?.controls.next_number())
@@ -231,6 +237,7 @@ impl RequestHandler<'_> {
             | Request::Remembered(_)
             | Request::WithKey(_)
             | Request::Freezes
+            | Request::Position
             | Request::Variants(..) => Ok(()),
         }
     }
@@ -440,7 +447,6 @@ impl RequestHandler<'_> {
         // to the watermark.
         let upto = *view.witnessed.borrow();
         let scan = self.scan(id).await?;
-        let charter = self.coordinator.charter();
         let (request, site_sets) = ((*scan.request).clone(), scan.site_sets.clone());
         let has_had_refusals = scan.has_had_refusals;
         let status = self.status(scan, upto).await.map_err(request_error)?;
@@ -450,9 +456,15 @@ impl RequestHandler<'_> {
             claims.map_err(|error| request_error(view.invalidate_if_corrupt(error)))?;
         }
         let accepted_losses = view.registry.borrow().accepted_losses.clone();
-        let head = view.witnessed_form(view.position_at(upto).await.map_err(request_error)?);
-        let head = Signed::published(head, &self.coordinator.identity.get(), &charter);
+        let head = self.signed_position(upto).await?;
         Ok(Snapshot { head, accepted_losses, request, site_sets, status, upto, has_had_refusals })
+    }
+
+    /// Signs that the ledger is published up to entry `upto`, for the analyst to remember.
+    async fn signed_position(&self, upto: u64) -> Result<Signed<WitnessedPosition>, RequestError> {
+        let Coordinator { view, identity, .. } = self.coordinator;
+        let position = view.witnessed_form(view.position_at(upto).await.map_err(request_error)?);
+        Ok(Signed::published(position, &identity.get(), &self.coordinator.charter()))
     }
 
     async fn status(&self, scan: RegisteredScan, upto: u64) -> Result<ScanStatus, LedgerError> {

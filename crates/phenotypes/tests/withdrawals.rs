@@ -287,7 +287,7 @@ fn a_decision_with_a_later_number_forgets_no_withdrawal_of_another_disk() {
     let old_disk = Site::listing("a21\n");
     old_disk.write("a\n");
     old_disk.write("");
-    ["a", "a21"].iter().for_each(|entry| old_disk.list.forget(entry).unwrap());
+    ["a", "a21"].iter().for_each(|entry| assert!(!old_disk.list.forget(entry).unwrap()));
     assert_eq!(other_disk.reconnect(&mut copy), [0]);
     // The decision about an entry that the copy never had still holds.
     assert_eq!(old_disk.reconnect(&mut copy), [0]);

@@ -67,6 +67,8 @@ pub enum Request {
     /// Shows the [`Snapshot::head`] at which this analyst last read rows. A ledger that lacks it was
     /// rolled back.
     Remembered(Signed<crate::WitnessedPosition>),
+    /// Asks how far the ledger is published, which covers all that was confirmed on this link.
+    Position,
 }
 
 /// A change to a scan that was already submitted.
@@ -119,6 +121,8 @@ pub enum Reply {
     ControlNumber(u64),
     /// The result of [`Request::Freezes`].
     Freezes(Vec<Digest>),
+    /// The result of [`Request::Position`].
+    Position(Box<Signed<crate::WitnessedPosition>>),
 }
 
 /// The reason why a coordinator did not carry out a request, with a message for the analyst.
@@ -167,6 +171,7 @@ impl Request {
             | Self::Remembered(_)
             | Self::WithKey(_)
             | Self::Freezes
+            | Self::Position
             | Self::Variants(..) => false,
         }
     }

@@ -32,6 +32,8 @@ pub enum ToFollower {
         /// The last entry that the piece may have.
         upto: u64,
     },
+    /// Leaves a published position that the ledger lacks with the site, in place of any earlier one.
+    Lost(Box<Signed<WitnessedPosition>>),
 }
 
 /// A site's message about the log.
@@ -43,6 +45,8 @@ pub enum FromFollower {
     Fetched(u64, Option<Piece>),
     /// Says that the last reply is out of date, because another coordinator has led or has gone.
     Changed,
+    /// Shows the position of the last [`ToFollower::Lost`]. On a new link, it precedes every reply.
+    Lost(Box<Signed<WitnessedPosition>>),
 }
 
 /// The most bytes of entries in a piece, unless one entry is larger. The value is a choice: on a
@@ -192,9 +196,12 @@ impl Signed<WitnessedPosition> {
         identity: &Identity,
         charter: &CharterChain,
     ) -> Self {
-        let mut signed = Self::new(position, identity);
-        signed.signature = Claim::Published(position).prove(identity, charter).signature;
-        signed
+        Self::proven(position, Claim::Published(position).prove(identity, charter))
+    }
+
+    /// Joins a position and the proof that it is published.
+    pub fn proven(position: WitnessedPosition, proof: Proof) -> Self {
+        Self::from_parts(position, proof.signer, proof.signature)
     }
 
     /// Returns the signature as a proof, with its coordinator's name, if it is valid.

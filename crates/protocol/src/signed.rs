@@ -112,6 +112,10 @@ pub struct Signed<T> {
 }
 
 impl<T: Signable> Signed<T> {
+    pub(crate) fn from_parts(body: T, signer: PublicKey, signature: Signature) -> Self {
+        Self { body, signer, signature, original: None, expires: None }
+    }
+
     /// Signs `body` as `identity`.
     pub fn new(body: T, identity: &Identity) -> Self {
         let (signature, signer) = (identity.sign(&body.digest()), identity.public());

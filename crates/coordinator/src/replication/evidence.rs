@@ -1,15 +1,17 @@
 //! Keeps the positions that a site, an analyst or this coordinator knows to be published.
 //!
 //! A ledger that lacks one has lost more copies than replication allows for. It is not served until
-//! it has the position again, or records that an approver has accepted the loss.
+//! it has the position again, or records that an approver has accepted the loss. Meanwhile every
+//! site is given the position, so that no other coordinator serves that ledger, nor this one after a
+//! restart.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 
 use cofit_core::Digest;
 use cofit_ledger::LedgerError;
-use cofit_protocol::log::Proof;
-use cofit_protocol::{LedgerGeneration, Signed, WitnessedPosition};
+use cofit_protocol::log::{Claim, Proof};
+use cofit_protocol::{CharterChain, LedgerGeneration, Signed, WitnessedPosition};
 
 use crate::ledger_view::{LedgerStatus, LedgerView};
 use crate::{Coordinator, lock};
@@ -19,12 +21,13 @@ use crate::{Coordinator, lock};
 const MAX_POSITIONS: usize = 256;
 
 type Key = (LedgerGeneration, u64, Digest);
+/// A position, with who remembers it and any signature that they have shown.
+type Testimony = (WitnessedPosition, String, Option<Proof>);
 
 /// The published positions that have not been found in the database yet.
 #[derive(Default)]
 pub(crate) struct Evidence {
-    /// Each position, with who remembers it.
-    unsettled: Mutex<BTreeMap<Key, (WitnessedPosition, String)>>,
+    unsettled: Mutex<BTreeMap<Key, Testimony>>,
     /// The newest of them, once the sites' best log has been found to lack it too.
     lost: Mutex<Option<WitnessedPosition>>,
 }
@@ -35,8 +38,12 @@ fn key(seen: WitnessedPosition) -> Key {
 
 impl Evidence {
     pub(super) fn add(&self, seen: WitnessedPosition, witness: String) {
+        self.insert(seen, witness, None);
+    }
+
+    fn insert(&self, seen: WitnessedPosition, witness: String, proof: Option<Proof>) {
         let mut unsettled = lock(&self.unsettled);
-        unsettled.entry(key(seen)).or_insert((seen, witness));
+        unsettled.entry(key(seen)).or_insert((seen, witness, proof));
         if unsettled.len() > MAX_POSITIONS {
             unsettled.pop_first();
         }
@@ -44,8 +51,9 @@ impl Evidence {
 
     /// An invented position looks like a lost one, so the witness's description names the signer.
     pub(super) fn add_signed(&self, seen: WitnessedPosition, witness: &str, by: (Proof, &str)) {
-        let (Proof { signer, .. }, name) = by;
-        self.add(seen, format!("{witness}, with the signature of {name} (key {signer}),"));
+        let (proof @ Proof { signer, .. }, name) = by;
+        let witness = format!("{witness}, with the signature of {name} (key {signer}),");
+        self.insert(seen, witness, Some(proof));
     }
 
     /// Returns the newest position that is not settled. The watermark takes the place of any newer
@@ -57,14 +65,14 @@ impl Evidence {
         loop {
             let newest = lock(&self.unsettled).last_key_value().map(|(_, newest)| newest.clone());
             match newest {
-                Some((seen, _)) if view.settles(seen).await? => {
+                Some((seen, ..)) if view.settles(seen).await? => {
                     if view.witnessed_form(seen.position) == seen {
                         view.publish(seen.position.sequence).await?;
                     }
                     lock(&self.unsettled).remove(&key(seen));
                     lock(&self.lost).take_if(|lost| *lost == seen);
                 }
-                missing => return Ok(missing),
+                missing => return Ok(missing.map(|(seen, witness, _)| (seen, witness))),
             }
         }
     }
@@ -73,7 +81,7 @@ impl Evidence {
     pub(super) async fn known_entries(&self, view: &LedgerView) -> Result<u64, LedgerError> {
         let mut known = *view.witnessed.borrow();
         let positions: Vec<_> =
-            lock(&self.unsettled).values().map(|(seen, _)| seen.position).collect();
+            lock(&self.unsettled).values().map(|(seen, ..)| seen.position).collect();
         for position in positions {
             if position.sequence > known && view.has_position(position).await? {
                 known = position.sequence;
@@ -122,22 +130,36 @@ impl LedgerView {
 }
 
 impl Coordinator {
-    /// Takes the position at which `analyst` last read rows. If the database lacks it, nothing more is
-    /// served until the replication task has settled it.
+    /// Returns a lost position with its signature. This coordinator signs only what nobody has shown it
+    /// signed, so that revoking a stolen key still has its effect.
+    pub(super) fn signed_evidence(&self, seen: WitnessedPosition) -> Signed<WitnessedPosition> {
+        let shown = lock(&self.replication.evidence.unsettled).get(&key(seen)).and_then(|it| it.2);
+        let own = || Claim::Published(seen).prove(&self.identity.get(), &self.charter());
+        Signed::proven(seen, shown.unwrap_or_else(own))
+    }
+
+    /// Returns the proof of a position that somebody has kept, and its signer's name, if it counts.
     ///
-    /// A position that no coordinator signed has no effect, or any analyst could stop the ledger.
+    /// One that no coordinator signed does not, or any member could stop the ledger.
+    pub(super) fn proof_of<'c>(
+        &self,
+        signed: &Signed<WitnessedPosition>,
+        charter: &'c CharterChain,
+    ) -> Option<(Proof, &'c str)> {
+        // The thief of a key could have named a generation that no acceptance would ever pass.
+        let is_later = signed.body.generation > self.view.registry.borrow().generation;
+        signed.proof(charter).filter(|_| !is_later || charter.lists_coordinator_key(&signed.signer))
+    }
+
+    /// Takes the position that `analyst` remembers. If the database lacks it, nothing more is served
+    /// until the replication task has settled it.
     pub(crate) async fn hear_position(
         &self,
         signed: &Signed<WitnessedPosition>,
         analyst: &str,
     ) -> Result<(), LedgerError> {
         let (view, charter) = (&self.view, self.charter());
-        let Some(by) = signed.proof(&charter) else { return Ok(()) };
-        // The thief of a key could have named a generation that no acceptance would ever pass.
-        let is_later = signed.body.generation > view.registry.borrow().generation;
-        if is_later && !charter.lists_coordinator_key(&signed.signer) {
-            return Ok(());
-        }
+        let Some(by) = self.proof_of(signed, &charter) else { return Ok(()) };
         let is_verified = *view.status.borrow() == LedgerStatus::Verified;
         let failed = |error| view.invalidate_if_corrupt(error);
         if !(is_verified && view.settles(signed.body).await.map_err(failed)?) {

@@ -10,7 +10,7 @@ use cofit_core::{Digest, SiteName, SiteSet};
 use cofit_ledger::LedgerError;
 use cofit_protocol::log::{Claim, FromFollower, MAX_PIECE_BYTES, Piece, Proof, ToFollower};
 use cofit_protocol::site::ToSite;
-use cofit_protocol::{CharterChain, WitnessedPosition};
+use cofit_protocol::{CharterChain, Signed, WitnessedPosition};
 use cofit_replication::{Action, Leader, Reply, ReplyBody, Request, SiteState, Status};
 use cofit_transport::{Reservation, Sender};
 use tokio::sync::oneshot;
@@ -38,6 +38,7 @@ enum LinkEvent {
     Opened(SiteName, Sender),
     Reply { reply: Reply, proofs: Vec<Proof>, _reservation: Reservation },
     Changed { _reservation: Reservation },
+    Lost { position: Box<Signed<WitnessedPosition>>, _reservation: Reservation },
     Closed,
 }
 
@@ -62,6 +63,7 @@ impl<'a> LogLink<'a> {
                 self.push(LinkEvent::Reply { reply, proofs, _reservation })
             }
             FromFollower::Changed => self.push(LinkEvent::Changed { _reservation }),
+            FromFollower::Lost(position) => self.push(LinkEvent::Lost { position, _reservation }),
             FromFollower::Fetched(id, piece) => {
                 let mut fetch = lock(&self.replication.inbox.fetch);
                 if let Some((_, waiting)) = fetch.take_if(|(asked, _)| *asked == (self.id, id)) {
@@ -106,6 +108,8 @@ struct OpenLink {
     led_by: Option<String>,
     /// Whether the site has reported something that no known coordinator has signed.
     is_doubted: bool,
+    /// The lost position that the site was last given on this link.
+    given: Option<WitnessedPosition>,
 }
 
 impl Links {
@@ -181,8 +185,14 @@ impl Replicator<'_> {
                     if let Some((&earlier, _)) = earlier {
                         self.close_link(earlier);
                     }
-                    let link =
-                        OpenLink { site, sender, state: None, led_by: None, is_doubted: false };
+                    let link = OpenLink {
+                        site,
+                        sender,
+                        state: None,
+                        led_by: None,
+                        is_doubted: false,
+                        given: None,
+                    };
                     self.links.open.insert(id, link);
                 }
                 LinkEvent::Closed => self.close_link(id),
@@ -192,6 +202,7 @@ impl Replicator<'_> {
         for (id, message) in messages {
             match message {
                 LinkEvent::Reply { reply, proofs, .. } => self.hear(id, reply, &proofs, &charter),
+                LinkEvent::Lost { position, .. } => self.hear_lost(id, &position, &charter),
                 _ => self.forget_link(id),
             }
         }
@@ -223,6 +234,26 @@ impl Replicator<'_> {
         }
         for (name, _) in self.links.names.iter().filter(|&(_, &link)| link == id) {
             self.leader.receive(name, reply.clone());
+        }
+    }
+
+    fn hear_lost(&self, id: u64, position: &Signed<WitnessedPosition>, charter: &CharterChain) {
+        if let Some(link) = self.links.open.get(&id)
+            && let Some(by) = self.coordinator.proof_of(position, charter)
+        {
+            let witness = format!("site {}", link.site);
+            self.coordinator.replication.evidence.add_signed(position.body, &witness, by);
+        }
+    }
+
+    /// Leaves the position that the ledger has lost, if there is one, with every site.
+    pub(super) fn share_loss(&mut self) {
+        let Some(lost) = self.coordinator.replication.evidence.lost() else { return };
+        for link in self.links.open.values_mut() {
+            if link.given.replace(lost) != Some(lost) {
+                let signed = self.coordinator.signed_evidence(lost);
+                link.sender.send(&ToSite::Log(ToFollower::Lost(signed.into())));
+            }
         }
     }
 

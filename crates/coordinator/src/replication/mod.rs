@@ -185,6 +185,8 @@ impl Replicator<'_> {
         let hung = |_| LedgerError::Unavailable("the database does not answer".into());
         timeout(limit, routine).await.map_err(hung)??;
         self.summarise();
+        // This precedes giving up the lead, so the sites tell the next leader before they report.
+        self.share_loss();
         self.adopt().await
     }
 

@@ -67,6 +67,13 @@ impl WithdrawalCopy {
         restored
     }
 
+    /// Returns those of the site's `decisions` to forget an entry that this copy has too.
+    pub(super) fn shared(&self, decisions: &WithdrawalDecisions) -> WithdrawalDecisions {
+        let mut forgotten = decisions.forgotten.clone();
+        forgotten.retain(|text, edit| self.forgotten.get(text) >= Some(edit));
+        WithdrawalDecisions { forgotten, ..WithdrawalDecisions::default() }
+    }
+
     /// Returns a part with all that this copy lacks of `record`, or `None` if it lacks nothing.
     pub(super) fn lacking(
         &self,
@@ -77,7 +84,7 @@ impl WithdrawalCopy {
         for (text, ours) in &record.entries {
             let theirs = self.record.entries.get(text);
             if decisions.has_forgotten(text, ours) {
-                if theirs.is_some_and(|theirs| theirs.edit <= ours.edit)
+                if theirs.is_none_or(|theirs| theirs.edit <= ours.edit)
                     && self.forgotten.get(text).is_none_or(|&edit| edit < ours.edit)
                 {
                     part.forgotten.insert(text.clone(), ours.edit);

@@ -31,6 +31,8 @@ pub struct WithdrawalList {
     /// The two copies of the record, so that losing either directory forgets nobody.
     copies: [PathBuf; 2],
     decisions_path: PathBuf,
+    /// Where the gateway tells the operator's command which decisions the ledger has published.
+    receipt_path: PathBuf,
     state: Mutex<State>,
 }
 
@@ -83,6 +85,7 @@ impl WithdrawalList {
             usual_places: [phenotypes, state_dir].map(|beside| beside.with_file_name(FILE_NAME)),
             copies: [history_dir, state_dir].map(|dir| remembered::folder(dir).join("withdrawn")),
             decisions_path: remembered::folder(history_dir).join("withdrawal-decisions"),
+            receipt_path: remembered::folder(history_dir).join("published-decisions"),
             state: Mutex::default(),
         }
     }
@@ -126,6 +129,39 @@ impl WithdrawalList {
     pub fn lacking_in(&self, copy: &WithdrawalCopy) -> Option<WithdrawalCopy> {
         let state = self.state.lock().unwrap_or_else(PoisonError::into_inner);
         copy.lacking(state.record.as_ref()?, &state.decisions)
+    }
+
+    /// Leaves a receipt for the operator's decisions that the ledger's published `copy` has.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the receipt cannot be saved.
+    pub fn write_receipt(&self, copy: &WithdrawalCopy) -> Result<(), TableError> {
+        let state = self.state.lock().unwrap_or_else(PoisonError::into_inner);
+        let published = copy.shared(&state.decisions);
+        if published.forgotten.is_empty() || published == self.load_receipt() {
+            return Ok(());
+        }
+        remembered::save(&self.receipt_path, &published)
+    }
+
+    /// Deletes the receipt, which may be an old disk's. A gateway that is connected writes it again.
+    ///
+    /// # Errors
+    ///
+    /// Fails if there is a receipt that cannot be deleted.
+    pub fn discard_receipt(&self) -> Result<(), TableError> {
+        match std::fs::remove_file(&self.receipt_path) {
+            Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
+                let kind = TableErrorKind::RecordUnwritable(error.to_string());
+                Err(TableError::new(&self.receipt_path, kind))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn load_receipt(&self) -> WithdrawalDecisions {
+        remembered::load(&self.receipt_path).ok().flatten().unwrap_or_default()
     }
 
     /// Returns a digest of the entries that the list has or has ever had, and that are obeyed.
@@ -220,12 +256,13 @@ impl WithdrawalList {
     }
 
     /// Records the operator's word that an entry was a mistake, so that it withdraws nobody unless it
-    /// is listed again.
+    /// is listed again. Returns whether the [receipt](Self::write_receipt) has that decision. Until it
+    /// does, the gateway may set the decision aside, so call this again.
     ///
     /// # Errors
     ///
     /// Fails if the entry is still on the list or never was, or if the decision cannot be saved.
-    pub fn forget(&self, entry: &str) -> Result<(), TableError> {
+    pub fn forget(&self, entry: &str) -> Result<bool, TableError> {
         let mut state = State::default();
         self.refresh_state(&mut state)?;
         if state.last_read.is_some_and(|(_, lines)| lines.contains_key(entry)) {
@@ -233,8 +270,10 @@ impl WithdrawalList {
         }
         let known = state.record.and_then(|record| record.entries.get(entry).cloned());
         let known = known.ok_or_else(|| self.wrong_entry("it was never on the list"))?;
-        state.decisions.forgotten.insert(entry.into(), known.edit);
-        remembered::save_decision(&self.decisions_path, &state.decisions)
+        if state.decisions.forgotten.insert(entry.into(), known.edit) != Some(known.edit) {
+            remembered::save_decision(&self.decisions_path, &state.decisions)?;
+        }
+        Ok(self.load_receipt().has_forgotten(entry, &known))
     }
 
     fn wrong_entry(&self, problem: &'static str) -> TableError {

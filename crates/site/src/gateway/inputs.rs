@@ -118,7 +118,10 @@ impl GatewayState {
             ),
         }
         is_following.store(true, Ordering::SeqCst);
-        (self.last_withdrawal(), list.lacking_in(copy))
+        let last_edit = self.last_withdrawal();
+        // Only an operator's command needs the receipt, and that says if none comes.
+        list.write_receipt(copy).ok();
+        (last_edit, list.lacking_in(copy))
     }
 
     /// Reads the withdrawal list, and applies [`WithdrawnSamples::check_consent`].

@@ -73,6 +73,7 @@ impl ScriptedFollower {
                 let piece = held.get(after as usize).map(|&after| Piece { after, entries });
                 Some(FromFollower::Fetched(id, piece))
             }
+            ToFollower::Lost(_) => None,
             ToFollower::Request { piece: Some(_), .. } if disk == Disk::Hangs => None,
             ToFollower::Request { request, piece, proofs } => {
                 let piece = piece.unwrap_or_default();

@@ -1,5 +1,6 @@
 //! Keeps the site's copy of the ledger's log, and gives it back to a coordinator that has lost it.
 
+mod lost;
 mod saved;
 mod stored;
 
@@ -17,6 +18,7 @@ use cofit_replication::{ReplyBody, RequestBody, Term};
 use cofit_transport::{Reservation, Sender};
 use tokio::sync::{mpsc, watch};
 
+use self::lost::LostPosition;
 use self::stored::{LogError, StoredFollower, read_piece};
 use super::GatewayState;
 use super::audit::AuditedSender;
@@ -37,6 +39,7 @@ pub(super) struct LedgerLog {
     links: Mutex<BTreeMap<u64, Sender>>,
     link_counter: AtomicU64,
     leadership: watch::Sender<Leadership>,
+    lost: LostPosition,
 }
 
 /// What a coordinator must hear of when another one changes it.
@@ -73,19 +76,24 @@ pub(super) async fn serve(
     let mut changes = log.leadership.subscribe();
     // What the last reply was based on, unless the coordinator has been told of a change since.
     let mut reported = None::<Leadership>;
+    let mut lost = log.lost.subscribe(&sender.site).await;
     loop {
+        if let Some(position) = lost.unshown() {
+            sender.send(&FromSite::Log(FromFollower::Lost(position.into())));
+        }
         let follows_rival = reported.and_then(|it| it.leader).is_some_and(|leader| leader != link);
         let message = tokio::select! {
             biased;
             Some(message) = messages.recv() => Some(message),
             _ = changes.changed() => None,
+            () = lost.changed() => None,
             () = tokio::time::sleep(SILENCE_POLL_INTERVAL), if follows_rival => None,
         };
         if let Some((message, _reservation)) = message {
             let site = sender.site.clone();
             match run_blocking(move || answer(&site, link, message)).await {
                 Ok((reply, leadership)) => {
-                    sender.send(&FromSite::Log(reply));
+                    reply.into_iter().for_each(|reply| sender.send(&FromSite::Log(reply)));
                     reported = leadership.or(reported);
                 }
                 Err(LogError::Disk(CopyError::Damaged(_))) => return,
@@ -114,7 +122,7 @@ fn answer(
     site: &GatewayState,
     link: u64,
     message: ToFollower,
-) -> Result<(FromFollower, Option<Leadership>), LogError> {
+) -> Result<(Option<FromFollower>, Option<Leadership>), LogError> {
     let log = &site.ledger_log;
     let mut follower = lock(&log.follower);
     let answered = answer_with(&mut follower, site, link, message);
@@ -137,7 +145,7 @@ fn answer_with(
     site: &GatewayState,
     link: u64,
     message: ToFollower,
-) -> Result<(FromFollower, Option<Leadership>), LogError> {
+) -> Result<(Option<FromFollower>, Option<Leadership>), LogError> {
     let (log, store, charter) = (&site.ledger_log, &site.settings.ledger_copy.log, site.charter());
     let stored = match follower {
         Some(stored) => stored,
@@ -150,7 +158,11 @@ fn answer_with(
         ToFollower::Request { request, piece, proofs } => (*request, piece, proofs),
         ToFollower::Fetch { id, after, upto } => {
             let piece = read_piece(store, after, upto)?.filter(|_| !stored.has_foreign_log);
-            return Ok((FromFollower::Fetched(id, piece), None));
+            return Ok((Some(FromFollower::Fetched(id, piece)), None));
+        }
+        ToFollower::Lost(position) => {
+            log.lost.keep(site, *position);
+            return Ok((None, None));
         }
     };
     let gone = stored.follower.leader().filter(|&leader| leader != link && !log.is_alive(leader));
@@ -163,7 +175,7 @@ fn answer_with(
     let reply = answering.handle(store, charter, link, request)?;
     let reported = Leadership::of(answering);
     log.leadership.send_replace(Leadership::of(stored));
-    Ok((reply, Some(reported)))
+    Ok((Some(reply), Some(reported)))
 }
 
 impl LedgerLog {
@@ -202,6 +214,9 @@ pub(super) fn describe(message: &FromFollower) -> String {
         FromFollower::Fetched(_, piece) => {
             let count = piece.as_ref().map_or(0, |piece| piece.entries.len());
             format!("sent {count} entries of its copy of the ledger")
+        }
+        FromFollower::Lost(lost) => {
+            format!("sent the ledger position that was once lost: {}", lost.body.position.sequence)
         }
         FromFollower::Changed => "sent that it has news of another coordinator".into(),
     }
