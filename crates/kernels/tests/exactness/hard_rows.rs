@@ -1,0 +1,241 @@
+//! Compares every row of many kinds of hard cohort with the pooled fit in extended precision.
+//!
+//! These variables change what is drawn. A kind and a seed give the same cohort in any run.
+//!
+//! | variable | meaning |
+//! |---|---|
+//! | `COFIT_SEEDS` | a seed, or a range such as `100..120` |
+//! | `COFIT_KINDS` | only the kinds whose names contain one of these texts, separated by `\|` |
+//! | `COFIT_PEOPLE`, `COFIT_VARIANTS` | every cohort's size |
+//!
+//! ```text
+//! COFIT_SEEDS=100..120 cargo test --release -p cofit-kernels --test exactness hard_rows -- --nocapture
+//! ```
+
+use std::env;
+use std::ops::Range;
+
+use cofit_core::{Estimate, Family, Method, Outcome, Row};
+use cofit_kernels::Engine;
+use cofit_regression::{IterationBudget, Work, normal_log10p, student_log10p};
+use fastrand::Rng;
+use rayon::prelude::*;
+
+use crate::cohort::{Cohort, Variant};
+use crate::consortium::Consortium;
+use crate::hostile::{RECIPES, Recipe};
+use crate::oracle::{Expected, Oracle};
+use crate::rounding;
+
+/// The promised accuracy of BETA and SE.
+const TOLERANCE: f64 = 1e-6;
+/// The promised accuracy of LOG10P, as a share of 1 + LOG10P.
+const LOG10P_TOLERANCE: f64 = 1e-4;
+/// A row may lack an estimate only if its |BETA| or SE is larger than this, or it is by Firth's fit.
+const MIN_SIZE_WITHOUT_ESTIMATE: f64 = 100.0;
+/// Each kind of `rounding`, with its people and variants. Only the first has Firth's fit.
+const ROUNDING: [(&str, usize, usize); 2] =
+    [("rounding, small", 1200, 21), ("rounding", 20_000, 16)];
+
+#[derive(Clone, Default)]
+struct Tally {
+    rows: usize,
+    /// The rows with an estimate, and those of them that needed no round of the fallback.
+    fitted: usize,
+    without_fallback: usize,
+    /// The rows that are `NO_CONVERGENCE`, and those that the oracle cannot judge.
+    absent: usize,
+    unknown: usize,
+    scans_without_model: usize,
+    worst: f64,
+    worst_log10p: f64,
+    wrong: Vec<String>,
+}
+
+impl Tally {
+    fn plus(mut self, other: Self) -> Self {
+        self.rows += other.rows;
+        self.fitted += other.fitted;
+        self.without_fallback += other.without_fallback;
+        self.absent += other.absent;
+        self.unknown += other.unknown;
+        self.scans_without_model += other.scans_without_model;
+        self.worst = self.worst.max(other.worst);
+        self.worst_log10p = self.worst_log10p.max(other.worst_log10p);
+        self.wrong.extend(other.wrong);
+        self
+    }
+
+    fn print(&self, name: &str) {
+        let Self { rows, fitted, absent, unknown, worst, worst_log10p, .. } = self;
+        let (share, wrong) =
+            (100.0 * self.without_fallback as f64 / *fitted as f64, self.wrong.len());
+        println!(
+            "{name:28} {rows:7} {fitted:7} {share:5.1}% {absent:7} {unknown:7} {wrong:5} {worst:8.1e} \
+             {worst_log10p:8.1e}"
+        );
+    }
+
+    /// Counts one row.
+    fn judge(&mut self, row: &Row, variant: &Variant, oracle: &Oracle) -> Result<(), Expected> {
+        let near_beta = if let Outcome::Fitted(_, got) = row.outcome { got.beta } else { 0.0 };
+        let (expected, (count, mean)) = (oracle.fit(variant, near_beta), oracle.calls(variant));
+        self.rows += 1;
+        let (calls, is_right) = match (row.outcome, expected) {
+            (Outcome::Withheld(_), _) => return Err(expected),
+            (
+                Outcome::Fitted(calls, _)
+                | Outcome::Collinear(calls)
+                | Outcome::NoConvergence(calls),
+                Expected::Unknown,
+            ) => {
+                self.unknown += 1;
+                (calls, true)
+            }
+            (Outcome::Collinear(calls), Expected::Collinear) => (calls, true),
+            (Outcome::NoConvergence(calls), Expected::Fit(fit)) => {
+                self.absent += 1;
+                let is_huge = fit.beta.0.abs().max(fit.se.0) > MIN_SIZE_WITHOUT_ESTIMATE;
+                (calls, is_huge || fit.method == Method::Firth)
+            }
+            (Outcome::Fitted(calls, got), Expected::Fit(fit)) => {
+                let log10p = match fit.method {
+                    Method::LeastSquares => student_log10p(fit.chisq.sqrt(), oracle.freedom()),
+                    _ => normal_log10p(fit.chisq.sqrt()),
+                };
+                let errors =
+                    [fit.beta - got.beta.into(), fit.se - got.se.into()].map(|e| e.0.abs());
+                let p_error = (got.log10p - log10p).abs() / (1.0 + log10p);
+                self.worst = errors.into_iter().fold(self.worst, f64::max);
+                self.worst_log10p = self.worst_log10p.max(p_error);
+                let is_close =
+                    errors.iter().all(|&e| e <= TOLERANCE) && p_error <= LOG10P_TOLERANCE;
+                (calls, is_close && got.method == fit.method)
+            }
+            _ => return Err(expected),
+        };
+        let has_calls =
+            calls.samples as usize == count && (2.0 * calls.alt_frequency - mean.0).abs() < 1e-11;
+        if is_right && has_calls { Ok(()) } else { Err(expected) }
+    }
+}
+
+/// Fits all of a cohort's scans as one group, and judges every row.
+fn check(cohort: &Cohort, label: &str) -> Tally {
+    let consortium = Consortium::new(cohort, false);
+    let variants = Vec::from_iter(0..cohort.variants.len() as u32);
+    let group = Vec::from_iter((0..consortium.scans.len()).map(|scan| (scan, &variants[..])));
+    let mut workers = consortium.workers(Engine::from_env(), 1);
+    let batch = consortium.fit(&group, IterationBudget::UntilConverged, &mut workers);
+    drop(workers);
+    let scans_without_model = cohort.scans.len() - group.len();
+    let mut tally = Tally { scans_without_model, ..Tally::default() };
+    for (number, rows) in batch.rows.iter().enumerate() {
+        assert!(rows.iter().map(|row| row.variant).eq(variants.clone()), "{label} lacks rows");
+        let scan = &cohort.scans[consortium.scans[number]];
+        let oracle = Oracle::new(&cohort.sites, scan, &consortium.analysed(number));
+        let fell_back = batch.variants_with(number, |work| {
+            matches!(work, Work::Evaluate(_) | Work::CrossProducts(_))
+        });
+        for (row, variant) in rows.iter().zip(&cohort.variants) {
+            let fell_back = fell_back.contains(&row.variant);
+            if let Outcome::Fitted(..) = row.outcome {
+                tally.fitted += 1;
+                tally.without_fallback += usize::from(!fell_back);
+            }
+            if let Err(expected) = tally.judge(row, variant, &oracle) {
+                let name = &scan.name;
+                tally.wrong.push(format!(
+                    "{label}, {name}, fallback {fell_back}: {row:?}, not {expected:?}"
+                ));
+            }
+        }
+    }
+    tally
+}
+
+fn setting(name: &str) -> Option<usize> {
+    env::var(name).ok().map(|text| text.parse().expect("a number"))
+}
+
+pub(crate) fn seeds() -> Range<u64> {
+    let text = env::var("COFIT_SEEDS").unwrap_or("1".into());
+    let ends = Vec::from_iter(text.split("..").map(|end| end.parse::<u64>().expect("a seed")));
+    ends[0]..ends.get(1).copied().unwrap_or(ends[0] + 1)
+}
+
+fn draw(kind: &str, seed: u64) -> Cohort {
+    let rng = &mut Rng::with_seed(
+        kind.bytes().fold(seed, |seed, byte| seed.rotate_left(7) ^ u64::from(byte)),
+    );
+    let (people, variants) = (setting("COFIT_PEOPLE"), setting("COFIT_VARIANTS"));
+    if let Some(place) = ROUNDING.iter().position(|(name, ..)| *name == kind) {
+        let usual = ROUNDING[place];
+        return rounding::draw(
+            people.unwrap_or(usual.1),
+            variants.unwrap_or(usual.2),
+            place == 0,
+            rng,
+        );
+    }
+    let mut recipe = Recipe::named(kind);
+    recipe.people = people.unwrap_or(recipe.people);
+    recipe.variants = variants.unwrap_or(recipe.variants);
+    recipe.draw(rng)
+}
+
+#[test]
+fn every_row_of_every_kind_is_the_pooled_fit() {
+    let wanted = env::var("COFIT_KINDS").unwrap_or_default();
+    let kinds = ROUNDING.iter().map(|it| it.0).chain(RECIPES.iter().map(|it| it.0));
+    let kinds =
+        Vec::from_iter(kinds.filter(|kind| wanted.split('|').any(|text| kind.contains(text))));
+    let jobs = kinds.iter().flat_map(|&kind| seeds().map(move |seed| (kind, seed)));
+    let run = |(kind, seed)| (kind, check(&draw(kind, seed), &format!("{kind}, seed {seed}")));
+    let tallies: Vec<(&str, Tally)> = jobs.par_bridge().map(run).collect();
+    let of = |is_wanted: &dyn Fn(&str) -> bool| {
+        let some = tallies.iter().filter(|(kind, _)| is_wanted(kind));
+        some.map(|(_, tally)| tally.clone()).fold(Tally::default(), Tally::plus)
+    };
+    let all = of(&|_| true);
+    all.wrong.iter().take(40).for_each(|problem| println!("WRONG: {problem}"));
+    println!("{:28}    rows  fitted   pass no est. unknown wrong    error   LOG10P", "kind");
+    kinds.iter().for_each(|&kind| of(&|name| name == kind).print(kind));
+    all.print("all");
+    println!("{} scans had no null model", all.scans_without_model);
+    assert!(all.wrong.is_empty(), "{} rows are wrong", all.wrong.len());
+    assert!(all.rows > 0 && 50 * all.unknown <= all.rows, "too few rows were judged");
+    assert!(20 * all.scans_without_model <= tallies.len(), "too many null fits failed");
+}
+
+#[test]
+fn a_planted_error_is_noticed() {
+    let mut recipe = Recipe::named("hard calls");
+    (recipe.people, recipe.variants) = (4000, 1);
+    let cohort = recipe.draw(&mut Rng::with_seed(1));
+    let consortium = Consortium::new(&cohort, false);
+    for family in [Family::Logistic, Family::Linear] {
+        let scan = cohort.scans.iter().position(|scan| scan.family == family).unwrap();
+        let mut workers = consortium.workers(Engine::from_env(), 1);
+        let batch = consortium.fit(&[(scan, &[0])], IterationBudget::UntilConverged, &mut workers);
+        let oracle = Oracle::new(&cohort.sites, &cohort.scans[scan], &consortium.analysed(scan));
+        let is_right = |outcome| {
+            Tally::default()
+                .judge(&Row { variant: 0, outcome }, &cohort.variants[0], &oracle)
+                .is_ok()
+        };
+        let Outcome::Fitted(calls, right) = batch.rows[0][0].outcome else { panic!("no estimate") };
+        assert!(is_right(Outcome::Fitted(calls, right)));
+        assert!(!is_right(Outcome::NoConvergence(calls)) && !is_right(Outcome::Collinear(calls)));
+        for wrong in [
+            Estimate { beta: right.beta + 2.0 * TOLERANCE, ..right },
+            Estimate { se: f64::NAN, ..right },
+            Estimate {
+                log10p: right.log10p + 2.0 * LOG10P_TOLERANCE * (1.0 + right.log10p),
+                ..right
+            },
+        ] {
+            assert!(!is_right(Outcome::Fitted(calls, wrong)));
+        }
+    }
+}

@@ -1,0 +1,13 @@
+//! Checks the two promises that every change to the fits or the kernels must keep, with all sites in
+//! one process: rows equal the pooled fit, and what a scan opens depends on nothing but the scan.
+//!
+//! `hard_rows` says how to run the first check on more cohorts.
+
+mod cohort;
+mod consortium;
+mod extended;
+mod hard_rows;
+mod hostile;
+mod oracle;
+mod rounding;
+mod same_bits;
