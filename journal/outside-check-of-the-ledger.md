@@ -36,7 +36,7 @@ All came from aimed trials, and none from those ten runs.
    Fixed: it runs them until its freeze.
 3. [Keepers that stay away while they are removed are locked out with the only copies](bugs/removal-locks-out-last-keepers.md). Fixed since.
 4. [An analyst remembers no position for a printed id](bugs/submit-keeps-no-position.md). Fixed since.
-5. [A standby does not learn of an edition that only the log has](bugs/standby-lacks-logged-edition.md). Open.
+5. [A standby does not learn of an edition that only the log has](bugs/standby-lacks-logged-edition.md). Fixed since.
 
 The tester was wrong three times. The load first waited for `doctor` to pass after a revocation, which finding 5 prevents. It then took the exit code for
 a confirmation, though `doctor` only warns while too few sites have stored an edition. And "database is locked" at every site came from nodes of an earlier trial.

@@ -39,11 +39,9 @@ They also list some that have no page.
 - [After most nodes restart, one lost site blocks all results](restart-needs-every-site.md)
 - [A coordinator cannot restart if root has filled the ledger's disk](restart-on-disk-filled-by-root.md)
 - [A newer backup is set aside once old disks have begun a second history](second-history-outranks-backup.md)
-- [A coordinator's new key can lock out the sites that are leaving](new-key-locks-out-leaving-sites.md)
 - [A site that restarts often is lost instead of one that hangs](restarts-hide-hung-site.md)
 - [A replaced key can work for longer than it should](retired-keys-linger.md)
 - [A retry on another kind of processor shows one site's rounding errors](retry-on-other-processor.md)
-- [A revocation does not reach the other coordinators while the amended one cannot write to the ledger](revocation-misses-other-coordinator.md)
 - [Root follows some links that another user has planted](root-follows-planted-links.md)
 - [A row can be nearly one site's own where the other large sites lack the variant](row-dominated-where-sites-lack-variant.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
@@ -51,7 +49,6 @@ They also list some that have no page.
 - [A short timeout does not end a scan that has no slot](short-timeout-waits-for-slot.md)
 - [Three sites that leave are not counted at each variant](sites-that-leave-together.md)
 - [A GWAS-SSF export does not say that some rows are penalised](ssf-omits-penalty.md)
-- [A standby does not learn of an edition that only the log has](standby-lacks-logged-edition.md)
 - [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
 - [Some tests check less than they seem to](tests-that-check-too-little.md)
 - [The null fit's total weight can give each site's number of cases](total-weight-shows-cases.md)
@@ -339,6 +336,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Batches on two scales of Y or MT are not noticed in a file without calls](mt-batches-on-two-scales.md)
 - [A trait that a covariate nearly decides could stop its scan](near-separation-blames-site.md)
 - [`-0.0` is another label than `0`](negative-zero-label.md)
+- [A coordinator's new key can lock out the sites that are leaving](new-key-locks-out-leaving-sites.md)
 - [Three sites with new keys and new names let a one-person difference through](new-keys-and-names-hide-withdrawal.md)
 - [After a new model, a freeze pins the old genotypes](new-model-needs-restart.md)
 - [A record without ALT is lost where the list has two ALTs](no-alt-lost-at-two-alts.md)
@@ -456,6 +454,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A returning disk could still cancel a withdrawal that it had forgotten](returning-disk-cancels-withdrawal.md)
 - [A returning site's proof of a loss is overwritten](returning-witness-overwritten.md)
 - [A BCF with males' probabilities reversed is used](reversed-haploid-probabilities.md)
+- [A revocation does not reach the other coordinators while the amended one cannot write to the ledger](revocation-misses-other-coordinator.md)
 - [A revocation on an old copy of the charter was ignored](revocation-on-another-branch.md)
 - [Revoking a key revived the one before it](revocation-revives-retired-key.md)
 - [Revoking an approver stranded the scans that they had approved](revoked-approver-strands-scan.md)
@@ -522,6 +521,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A worker with older files takes a site over](stale-worker-takes-over.md)
 - [A worker with older files takes a site over in the middle of a scan](stale-worker-takes-over-mid-scan.md)
 - [A complete scan had no rows on the restored copy of a damaged ledger](stand-ins-count-as-no-rows.md)
+- [A standby does not learn of an edition that only the log has](standby-lacks-logged-edition.md)
 - [A start without `ledger.sqlite` deleted the ledger's log](start-deletes-ledger-log.md)
 - [After a cancel on a full disk, the status did not show it](status-lacks-recorded-cancel.md)
 - [A row's status could show one site's mean of the trait](status-shows-a-sites-mean.md)

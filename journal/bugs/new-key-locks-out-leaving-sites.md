@@ -1,6 +1,6 @@
 # A coordinator's new key can lock out the sites that are leaving
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** The simulation, with seed 701605.
 
@@ -9,4 +9,8 @@
 **Cause.** The switch of keys waits only for the sites that stay. Those that leave are shown no edition after their removal, so they refuse the
 new key, yet the removal needs their votes.
 
-**Fix.** None yet. The seed passes if the switch waits until its edition is published, or if the leaving sites are given the newest charter.
+**Fix.** A coordinator keeps its old key while a removed site is still a voter, or may be. Showing the leaving sites the newest charter would not do,
+since their operators would have to accept it. Waiting for the rotation's own edition to be published would keep a standby waiting for ever, since that reads no log.
+A revoked key is still dropped at once, and the leaving sites must then be given the newest charter.
+
+**Test.** `test_a_coordinator_keeps_its_key_until_a_removal_of_sites_is_published` in `tests/operating/test_doctor_of_editions.py`, and the seed.

@@ -1,6 +1,6 @@
 # A standby does not learn of an edition that only the log has
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** [An outside check of the ledger](../outside-check-of-the-ledger.md).
 
@@ -9,6 +9,6 @@ still failed 150 s later, because the standby "lacks this edition". The revoked 
 
 **Cause.** A standby reads the log only when it takes over. Until then it hears of an edition only from the sites that have accepted it.
 
-**Fix.** None yet. Repeat the command in the standby's file, as the guide asks, or have half of the sites accept the edition.
+**Fix.** [Coordinators show each other their charters](revocation-misses-other-coordinator.md).
 
-**Test.** None.
+**Test.** `test_a_revocation_at_a_waiting_coordinator_reaches_the_other` in `tests/operating/test_doctor_of_editions.py`.

@@ -2,9 +2,10 @@
 
 import shutil
 
+import pytest
 from e2e.cluster import cofit, until
 from e2e.ports import free_port
-from e2e.settings import settings_of
+from e2e.settings import amend, settings_of
 
 from .support import doctor, names
 from .test_charter import charter, is_accepted, new_analyst, profile, rotate
@@ -13,8 +14,8 @@ from .test_charter_history import COORDINATOR, consortium, file_of, separate_cha
 SECOND = "coordinator-2"
 
 
-def revoke_at_a_waiting_coordinator(cluster):
-    """Removes an analyst only in the first coordinator's file, while it cannot record that."""
+def revoke_at_a_stopped_coordinator(cluster):
+    """Stops every gateway, and removes an analyst only in the first coordinator's file."""
     cluster.wait(cluster.submit("--pheno", "height"))
     ben = new_analyst(cluster, "ben", cluster.state / "charter.toml")
     hub = separate_charters(cluster)
@@ -22,17 +23,50 @@ def revoke_at_a_waiting_coordinator(cluster):
     for node in (COORDINATOR, *names(cluster, "gateway")):
         cluster.kill(node)
     charter("remove", hub, "--analyst", "ben")
-    cluster.start(COORDINATOR)
+    return ben
 
 
 def test_a_revocation_that_another_coordinator_lacks(tmp_path):
     with consortium(tmp_path, coordinators=2) as cluster:
-        revoke_at_a_waiting_coordinator(cluster)
+        revoke_at_a_stopped_coordinator(cluster)
         config = cluster.config(COORDINATOR)
         until(lambda: f"fail: {SECOND} lacks" in doctor(config)["charter"], "a failure")
         assert "never replace that file" in doctor(config)["charter"]
         charter("remove", file_of(cluster, SECOND), "--analyst", "ben")
         until(lambda: "fail:" not in doctor(config)["charter"], "the edition to be taken")
+
+
+@pytest.mark.parametrize("options", [{"coordinators": 2}, {"standby": True}], ids=str)
+@pytest.mark.parametrize("has_diverged", [False, True])
+def test_a_revocation_at_a_waiting_coordinator_reaches_the_other(tmp_path, options, has_diverged):
+    with consortium(tmp_path, **options) as cluster:
+        ben = revoke_at_a_stopped_coordinator(cluster)
+        if has_diverged:
+            new_analyst(cluster, "cleo", file_of(cluster, SECOND))
+        cluster.start(COORDINATOR)
+        analysts = lambda: [it["name"] for it in settings_of(file_of(cluster, SECOND))["analysts"]]
+        until(lambda: "ben" not in analysts(), "the revocation")
+        refused = cofit("scan", "list", "--profile", ben, check=False)
+        assert refused.returncode and "could answer" not in refused.stderr, refused.stderr
+
+
+def test_a_coordinator_keeps_its_key_until_a_removal_of_sites_is_published(tmp_path):
+    with consortium(tmp_path, sites=7) as cluster:
+        cluster.wait(cluster.submit("--pheno", "height"))
+        leaving = ["site04", "site05", "site06", "site07"]
+        file = cluster.state / "charter.toml"
+        for site in leaving:
+            cluster.kill(gateway := f"{site}-gateway")
+            amend(cluster.config(gateway), charter=shutil.copy(file, tmp_path / f"{site}.toml"))
+        charter("remove", file, "--site", ",".join(leaving))
+        rotate(cluster, COORDINATOR, "coordinator", COORDINATOR, file)
+        has_said = lambda words: words in cluster.log(COORDINATOR)
+        until(lambda: has_said("removal of sites") or has_said("switched to"), "a decision")
+        assert not has_said("switched to")
+        for site in leaving:
+            cluster.start(f"{site}-gateway")
+        until(lambda: has_said("switched to the new key"), "the new key")
+        cluster.run("freeze", "--variants", cluster.state / "variants.tsv")
 
 
 def test_an_analyst_follows_the_new_key_of_a_coordinator(tmp_path):

@@ -85,7 +85,9 @@ pub(crate) fn coordinator(args: &NodeArgs) -> Result<()> {
         let observed = coordinator.clone();
         exporter.serve(move || observed.set_gauges());
         let observer = files.observer();
-        let (admitting, read_charter_file) = (coordinator.clone(), files.follow());
+        tokio::spawn(coordinator.clone().follow_peers(Arc::new(TlsDialer::new(identity.clone()))));
+        let read_charter_file = files.used_by(coordinator.clone()).follow();
+        let admitting = coordinator.clone();
         // An amendment thus applies to the very next connection.
         let members = move |key: &PublicKey| {
             read_charter_file();

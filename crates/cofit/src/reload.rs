@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use cofit_coordinator::Coordinator;
 use cofit_core::{SiteSet, durable};
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::{Charter, CharterChain};
@@ -37,7 +38,8 @@ pub(crate) struct NodeFiles {
     /// The charter file's text when it was last read, and what it held.
     on_disk: (String, CharterChain),
     proposals: Option<Proposals>,
-    is_coordinator: bool,
+    /// The running coordinator, if these are its files.
+    coordinator: Option<Arc<Coordinator>>,
     /// The charter that a coordinator last kept beside its file, or a gateway in its `history_dir`.
     remembered: Option<Arc<CharterChain>>,
 }
@@ -68,7 +70,12 @@ impl NodeFiles {
     pub(crate) fn of_coordinator(config: &Loaded<CoordinatorConfig>) -> Result<Self> {
         let files = Self::read(config, &config.settings.charter, &config.settings.key)?;
         let folder = durable::folder_of(&files.charter_path).to_owned();
-        Ok(Self { is_coordinator: true, ..files }.resuming_rotation(&folder))
+        Ok(files.resuming_rotation(&folder))
+    }
+
+    /// Names the coordinator whose files these are. Call it before [`Self::follow`].
+    pub(crate) fn used_by(self, coordinator: Arc<Coordinator>) -> Self {
+        Self { coordinator: Some(coordinator), ..self }
     }
 
     /// Follows a gateway's files, and handles the amendments that are proposed to it.
@@ -116,7 +123,7 @@ impl NodeFiles {
             on_disk: (String::new(), CharterChain::clone(&membership.charter.get())),
             outgoing: None,
             proposals: None,
-            is_coordinator: false,
+            coordinator: None,
             remembered: None,
         }
     }
@@ -168,7 +175,7 @@ impl NodeFiles {
         if known.extends(file) {
             return file::update(&self.charter_path, |now| Ok(now.merged_with(&known)));
         }
-        if self.is_coordinator && file.diverges_from(&known) {
+        if self.coordinator.is_some() && file.diverges_from(&known) {
             return self.set_aside_branch();
         }
         ensure!(
@@ -207,7 +214,7 @@ impl NodeFiles {
     fn remember_charter(&mut self) -> Result<()> {
         let known = self.charter.get();
         let is_on_disk = self.on_disk.1.fingerprint() == known.fingerprint();
-        if self.is_coordinator && is_on_disk && self.remembered.as_ref() != Some(&known) {
+        if self.coordinator.is_some() && is_on_disk && self.remembered.as_ref() != Some(&known) {
             file::remember(&self.charter_path, &known)?;
             self.remembered = Some(known);
         }
@@ -301,9 +308,17 @@ impl NodeFiles {
         let behind_there = shown.as_ref().unwrap_or(&charter).sites_behind(lists_key);
         let behind: SiteSet =
             charter.sites_behind(lists_key).intersection(&behind_there).cloned().collect();
+        if charter.user_of(&old).is_none() {
+            return Ok(());
+        }
         ensure!(
-            behind.is_empty() || charter.user_of(&old).is_none(),
+            behind.is_empty(),
             "the old key stays in use until these sites have accepted the new one: {behind}"
+        );
+        ensure!(
+            !self.coordinator.as_ref().is_some_and(|it| it.may_need_removed_sites()),
+            "the old key stays in use until the ledger has published the removal of sites; keep \
+             their gateways running"
         );
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! Keeps the charter's editions and endorsements in the ledger, and passes them on to the sites.
 //!
-//! A coordinator learns of an edition from its operator, from the ledger, or from the sites, once
-//! half of them have endorsed it. The last is how a restored ledger gets its revocations back. If
+//! A coordinator learns of an edition from its operator, from the ledger, from another coordinator,
+//! or from the sites, once half of them have endorsed it. The last is how a restored ledger gets its revocations back. If
 //! one of these is on another branch than the ledger, its revocations are made again on the ledger's.
 
 use std::collections::BTreeMap;
@@ -219,6 +219,19 @@ impl Coordinator {
             || (charter.former_site(key).is_some() && self.keepers.lacks_rows.load(Relaxed))
     }
 
+    /// Returns whether a removed site may still count in replication. It hears of no later edition, so
+    /// it would refuse a new key of this coordinator.
+    pub fn may_need_removed_sites(&self) -> bool {
+        let (charter, summary) = (self.charter(), self.replication.summary());
+        let are_voters_known =
+            summary.is_standby || *self.view.status.borrow() == LedgerStatus::Verified;
+        let sites = charter.site_set();
+        match are_voters_known {
+            true => !summary.voters.is_subset(&sites),
+            false => charter.editions().iter().any(|it| !it.charter.site_set().is_subset(&sites)),
+        }
+    }
+
     /// Returns whether `key` is that of a removed site whose endorsement or log is still needed.
     fn is_leaving(&self, key: &PublicKey) -> bool {
         let charter = self.charter();
@@ -269,8 +282,8 @@ impl Coordinator {
         link.sender.close();
     }
 
-    /// Sends a site or the custodian the charter whenever it changes, and closes the link once `key`
-    /// is no longer theirs. It never returns.
+    /// Sends another node the charter whenever it changes, and closes the link once `key` is no longer
+    /// that node's. It never returns.
     pub(crate) async fn send_charters(
         &self,
         link: Sender,
@@ -284,7 +297,7 @@ impl Coordinator {
             }
             // A link counts for the name under which it was opened.
             let is_renamed = charter.site_using(&key).as_ref() != site;
-            if is_renamed || !matches!(charter.user_of(&key), Some(("site" | "custodian", _))) {
+            if is_renamed || matches!(charter.user_of(&key), None | Some(("analyst", _))) {
                 link.close();
             }
             self.charter.wait_for(|newer| *newer != *charter).await;

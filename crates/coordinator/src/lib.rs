@@ -43,6 +43,7 @@ mod lease;
 mod ledger_view;
 mod loss;
 mod pause;
+mod peers;
 mod queued_scans;
 mod recording;
 mod refill;
@@ -248,7 +249,6 @@ impl Coordinator {
         let new_budget = || MemoryBudget::new(self.peer_memory_bytes());
         link.set_budget(lock(&self.memory_budgets).entry(link.peer).or_insert_with(new_budget));
         match handshake(&mut link, Some(charter.root())).await {
-            Ok(()) if role == "coordinator" => return,
             Ok(()) => drop(lock(&self.last_rejections).remove(&link.peer)),
             Err(HandshakeError::Unpinned) if matches!(role, "custodian" | "former site") => return,
             Err(HandshakeError::Unpinned) => {
@@ -284,7 +284,7 @@ impl Coordinator {
                     () = self.site_connections.serve(site.clone(), link, &self.replication, &reports, hear) => {}
                 }
             }
-            None if role == "custodian" => {
+            None if matches!(role, "custodian" | "coordinator") => {
                 tokio::select! {
                     biased;
                     () = self.send_charters(link.sender.clone(), link.peer, None) => {}

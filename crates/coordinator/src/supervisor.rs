@@ -1,6 +1,6 @@
 //! Decides which scans run now, and which of those this coordinator drives.
 //!
-//! Coordinators do not talk to each other. Each reads the leases in the ledger and computes the
+//! Coordinators do not talk to each other about scans. Each reads the leases in the ledger and computes the
 //! same assignment, in which the coordinators with the most connected sites share the scans, or of
 //! those the ones with the most steady links. A scan goes to the coordinator that has others of its
 //! pass, because only there can they share jobs.

@@ -260,9 +260,9 @@ async fn require_edition(
             "charter",
             format!("{name} lacks this edition, so its revocations may have no effect there"),
             format!(
-                "repeat each missing one with `cofit charter` in the file of {name}, and never \
-                 replace that file, which may hold others; if the two files still differ, this \
-                 failure lasts until both coordinators can write to the ledger"
+                "start this coordinator, and let {name} open TCP to it; or repeat each missing \
+                 revocation with `cofit charter` in the file of {name}, and never replace that \
+                 file, which may hold others"
             ),
         ),
         None => findings.fail(

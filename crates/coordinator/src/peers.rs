@@ -1,0 +1,71 @@
+//! Takes editions of the charter straight from the other coordinators.
+//!
+//! The ledger carries an edition only to a coordinator that reads it, and only while the sites confirm
+//! it and its disk has room. A revocation must not wait for any of that. Trusting another coordinator
+//! adds no risk, since it could write the same edition to the ledger.
+
+use std::convert::Infallible;
+use std::error::Error;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cofit_protocol::site::ToSite;
+use cofit_protocol::{CharterChain, Coordinator as Peer};
+use cofit_transport::{Dial, handshake};
+use futures::future::join_all;
+
+use crate::Coordinator;
+use crate::charter::logged;
+
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+impl Coordinator {
+    /// Keeps a link to every other coordinator of the charter, and takes the editions that it shows. It
+    /// never returns.
+    pub async fn follow_peers(self: Arc<Self>, dialer: Arc<dyn Dial>) {
+        loop {
+            let listed = self.charter().coordinators.clone();
+            let peers = listed.iter().filter(|peer| peer.name != self.name);
+            let following = join_all(peers.map(|peer| self.follow_peer(peer, &*dialer)));
+            tokio::select! {
+                biased;
+                () = self.charter.wait_for(|charter| charter.coordinators != listed) => {}
+                _ = following, if listed.len() > 1 => {}
+            }
+        }
+    }
+
+    async fn follow_peer(&self, peer: &Peer, dialer: &dyn Dial) {
+        let mut last_error = String::new();
+        loop {
+            let Err(error) = self.listen_to(peer, dialer).await;
+            if std::mem::replace(&mut last_error, error.to_string()) != last_error {
+                tracing::info!("cannot hear of amendments from {}: {error}", peer.name);
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn listen_to(
+        &self,
+        peer: &Peer,
+        dialer: &dyn Dial,
+    ) -> Result<Infallible, Box<dyn Error + Send + Sync>> {
+        let charter = self.charter();
+        let mut link = dialer.dial_any(&peer.address, &charter.coordinator_keys(peer)).await?;
+        handshake(&mut link, Some(charter.root())).await?;
+        loop {
+            let ToSite::Charter(shown) = link.receiver.recv().await? else { continue };
+            if !matches!(self.charter().user_of(&link.peer), Some(("coordinator", _))) {
+                return Err("its key is no longer in use".into());
+            }
+            self.charter.update(|own| with_editions_of(own, &shown));
+        }
+    }
+}
+
+/// Returns `own` with the later editions of `shown` or, if the two diverge, with its revocations.
+fn with_editions_of(own: &CharterChain, shown: &CharterChain) -> CharterChain {
+    let merged = own.merged_with(shown);
+    logged(&merged, merged.with_revocations_of(shown))
+}
