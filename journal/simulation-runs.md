@@ -81,7 +81,7 @@ the seventh connects, the first after waiting for an election. It takes seven si
 The checkers asked for one history there, which is [not promised](../docs/limits.md#lost-disks). We could have had fewer sites go back, but
 would then no longer test this case. So the faults are the same. Only if the sites that went back can elect by themselves, and two histories
 were indeed published, *durable*, *kept*, *lasting* and *unmixed* are judged up to the rollback, and every later export must be refused as
-rolled back. The other promises are judged to the end.
+rolled back. The other promises are judged to the end. The planted bug `SecondHistoryServed`, in which the seventh site never objects, shows that this checker can still fail.
 
 Both traces also showed that [putting the newest database back does not undo the second history](bugs/second-history-outranks-backup.md).
 
@@ -89,9 +89,9 @@ Fresh seeds from 700,000, at `c50569f5`, then had these failures.
 
 | seed | what happened | verdict |
 |---|---|---|
-| 701,605 | [A coordinator's new key locked out the leaving sites](bugs/new-key-locks-out-leaving-sites.md). | A hang within the tolerance. It still fails. |
-| 703,433, lost disks | [A freeze was published without a document](bugs/freeze-outlives-its-document.md), so a complete scan could not be read. | A defect within the tolerance. It still fails. |
-| 704,228, lost disks | An unpublished batch was lost with the database, and computed again as entry 19 with the same hash. The checker counts both writes as published. | A defect of the checker. It still fails. |
+| 701,605 | [A coordinator's new key locked out the leaving sites](bugs/new-key-locks-out-leaving-sites.md). | A hang within the tolerance. Fixed since. |
+| 703,433, lost disks | [A freeze was published without a document](bugs/freeze-outlives-its-document.md), so a complete scan could not be read. | A defect within the tolerance. Fixed since. |
+| 704,228, lost disks | An unpublished batch was lost with the database, and computed again as entry 19 with the same hash. The checker counts both writes as published. | A defect of the checker, which now takes the last write before the entry was published. One after that still counts as a repeat. |
 | 705,798 | Six of seven sites went back, as in 400,400. | Beyond the tolerance. It passes with the corrected checkers. |
 | 709,817 | Six of seven sites went back. | Likewise. |
 

@@ -39,7 +39,11 @@ pub(crate) enum Amendment {
 }
 
 /// Draws one to three different amendments.
-pub(crate) fn draw(rng: &mut Rng) -> Vec<Amendment> {
+pub(crate) fn draw(rng: &mut Rng, bug: Option<InjectedBug>) -> Vec<Amendment> {
+    if bug == Some(InjectedBug::SecondHistoryServed) {
+        // Of six sites that restart, all are needed to elect a leader.
+        return vec![Amendment::SiteJoins];
+    }
     let mut amendments = Amendment::value_variants().to_vec();
     rng.shuffle(&mut amendments);
     amendments.truncate(rng.usize(1..=3));
@@ -160,12 +164,15 @@ async fn accept(cluster: &Cluster, site: &str, amended: &CharterChain, mut rng: 
     }
 }
 
-/// Has a node use its new key, once it knows that every site has accepted it.
+/// Has a node use its new key, once it knows that every site that it needs has accepted it.
 async fn switch_key(cluster: &Cluster, node: &str, key: Identity) {
     let member = &cluster.members[node];
     let lists_key = |edition: &Charter| edition.holder_of(&key.public()).is_some();
     let is_known =
         |charter: &CharterChain| lists_key(charter) && charter.sites_behind(lists_key).is_empty();
     member.charter.wait_for(is_known).await;
+    while cluster.may_need_removed_sites(node) {
+        sleep(Duration::from_millis(200)).await;
+    }
     member.identity.set(key);
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use cofit_client::Analyst;
@@ -57,6 +57,8 @@ pub(crate) struct Cluster {
     /// Becomes true when the last fault has ended.
     pub faults_ended: watch::Sender<bool>,
     running: Mutex<BTreeMap<String, AbortOnDrop<()>>>,
+    /// The last process of each coordinator.
+    processes: Mutex<BTreeMap<String, Weak<Coordinator>>>,
     /// The nodes that are gone for good.
     retired: Mutex<BTreeSet<String>>,
     disks: TempDir,
@@ -109,6 +111,7 @@ impl Cluster {
             is_frozen: watch::Sender::new(false),
             faults_ended: watch::Sender::new(false),
             running: Mutex::default(),
+            processes: Mutex::default(),
             rng: Mutex::new(rng),
             disks,
             dataset,
@@ -287,7 +290,15 @@ impl Cluster {
         let Membership { charter, identity, .. } = self.members[node].clone();
         let links = self.network.listen(node, incarnation, Some(identity.clone()));
         let coordinator = Coordinator::new(charter, identity, Arc::new(ledger));
-        spawn(coordinator.expect("it is in the charter").run(links))
+        let coordinator = coordinator.expect("it is in the charter");
+        lock(&self.processes).insert(node.into(), Arc::downgrade(&coordinator));
+        spawn(coordinator.run(links))
+    }
+
+    /// Returns whether `node` is a coordinator that must keep its key for sites that are leaving.
+    pub(crate) fn may_need_removed_sites(&self, node: &str) -> bool {
+        let process = lock(&self.processes).get(node).map(Weak::upgrade);
+        process.is_some_and(|running| running.is_none_or(|it| it.may_need_removed_sites()))
     }
 
     fn gateway(&self, site: &str) -> AbortOnDrop<()> {

@@ -72,7 +72,8 @@ impl Scenario {
     /// Draws a scenario, or returns the one in which `bug` shows.
     fn draw(rng: &mut Rng, bug: Option<InjectedBug>) -> Self {
         match (bug, rng.u8(..16)) {
-            (Some(InjectedBug::ScanStoppedByAmendment), _) | (None, 0) => Self::Amendments,
+            (Some(InjectedBug::ScanStoppedByAmendment | InjectedBug::SecondHistoryServed), _)
+            | (None, 0) => Self::Amendments,
             (Some(InjectedBug::SlowSiteDropped), _) | (None, 1) => Self::Flapping,
             (Some(InjectedBug::EmptiedByUpgrade), _) | (None, 2..4) => Self::Upgrade,
             (Some(InjectedBug::SoundSiteLost | InjectedBug::TimeoutIgnored), _) | (None, 8..10) => {
@@ -121,6 +122,8 @@ pub enum InjectedBug {
     TimeoutIgnored,
     /// A disaster takes the disk of every site.
     EveryDiskLost,
+    /// Six of seven sites go back and publish a second history, and the seventh never objects.
+    SecondHistoryServed,
 }
 
 /// The result of running one schedule.
@@ -194,7 +197,9 @@ fn simulate_scenario(
 /// Returns what did not end in time.
 async fn run(cluster: &Cluster, mut rng: Rng) -> Result<(), &'static str> {
     let amendments = match cluster.scenario {
-        Scenario::Amendments | Scenario::AmendmentsWithFaults => amendments::draw(&mut rng),
+        Scenario::Amendments | Scenario::AmendmentsWithFaults => {
+            amendments::draw(&mut rng, cluster.bug)
+        }
         _ => Vec::new(),
     };
     let mut analysts = vec!["analyst"; rng.usize(1..=3)];
@@ -217,7 +222,11 @@ async fn run(cluster: &Cluster, mut rng: Rng) -> Result<(), &'static str> {
         finished = join(scans, faults::take_backup(cluster, rng.fork())) => finished,
         stuck = deadline => return Err(stuck),
     };
-    if cluster.bug == Some(InjectedBug::ForgetfulWitnesses) || rng.u8(..4) == 0 {
+    let needs_rollback = matches!(
+        cluster.bug,
+        Some(InjectedBug::ForgetfulWitnesses | InjectedBug::SecondHistoryServed)
+    );
+    if needs_rollback || rng.u8(..4) == 0 {
         faults::roll_back(cluster, backup, rng.fork()).await;
     }
     client::export_all(cluster).await;

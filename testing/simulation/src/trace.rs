@@ -206,6 +206,13 @@ impl Trace {
             let first = published.find(|&(&at, _)| self.saved_positions.leads_to(commit.head, at));
             first.map(|(_, &at)| commit.final_at = at).is_some()
         });
+        // A lost batch that is computed again can get the same place and hash. Only the last write
+        // before that place was published is the published one.
+        let place = |commit: &Commit| (commit.sequence, commit.variant);
+        let in_time = self.commits.iter().enumerate().filter(|(_, it)| it.at <= it.final_at);
+        let last: BTreeMap<_, _> = in_time.map(|(index, it)| (place(it), index)).collect();
+        let mut indices = 0..;
+        self.commits.retain(|commit| indices.next().as_ref() >= last.get(&place(commit)));
     }
 
     /// Compares the rows that a reply serves or counts with what the sites have on their disks.

@@ -69,6 +69,23 @@ fn a_second_history_is_refused_once_a_site_that_remembers_is_back() {
 }
 
 #[test]
+fn a_second_history_that_is_served_is_noticed() {
+    let (dataset, bug) = (&Dataset::new(), Some(InjectedBug::SecondHistoryServed));
+    let mut violations = (0..64).flat_map(|seed| simulate(dataset, seed, bug).violations);
+    assert!(violations.any(|found| found.what.contains("was not refused as rolled back")));
+}
+
+#[test]
+fn a_coordinator_keeps_its_key_for_the_sites_that_are_leaving() {
+    keeps_every_promise(&Dataset::new(), 701_605..701_606);
+}
+
+#[test]
+fn a_lost_batch_that_is_written_again_in_its_place_is_published_once() {
+    keeps_what_disks_lose(&Dataset::new(), 704_228..704_229);
+}
+
+#[test]
 fn the_loss_of_every_disk_is_noticed() {
     let (dataset, bug) = (&Dataset::new(), Some(InjectedBug::EveryDiskLost));
     let mut violations =

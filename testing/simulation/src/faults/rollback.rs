@@ -43,8 +43,12 @@ pub(crate) async fn roll_back(cluster: &Cluster, backup: Backup, mut rng: Rng) {
     let members = cluster.newest_charter().site_set();
     let mut sites: Vec<_> = members.iter().map(|site| site.as_str()).collect();
     rng.shuffle(&mut sites);
-    let (forgetting, remembering) =
-        sites.split_at(if is_injected { sites.len() } else { rng.usize(..sites.len()) });
+    let is_silenced = cluster.bug == Some(InjectedBug::SecondHistoryServed);
+    let (forgetting, remembering) = sites.split_at(match (is_injected, is_silenced) {
+        (true, _) => sites.len(),
+        (_, true) => sites.len() - 1,
+        _ => rng.usize(..sites.len()),
+    });
     let restarted = if is_injected || rng.u8(..4) > 0 { cluster.coordinators() } else { &[] };
     // A served row has half of the sites as witnesses at once, but the others only in time.
     if forgetting.len() >= sites.len().div_ceil(2) {
@@ -71,6 +75,9 @@ pub(crate) async fn roll_back(cluster: &Cluster, backup: Backup, mut rng: Rng) {
         crash(cluster, site, Duration::ZERO, Some(disk))
     });
     join_all(forget).await;
+    if is_silenced {
+        remembering.iter().for_each(|site| cluster.retire(site));
+    }
     if rng.bool() {
         join_all(remembering.iter().map(|site| crash(cluster, site, Duration::ZERO, None))).await;
     }
@@ -81,8 +88,11 @@ pub(crate) async fn roll_back(cluster: &Cluster, backup: Backup, mut rng: Rng) {
     };
     tokio::join!(biased; isolate(cluster, remembering, absence), read);
 
-    if !is_injected {
+    if !is_injected && !is_silenced {
         cluster.databases[0].server.restore(newest);
+        sleep(SETTLING_TIME).await;
+    }
+    if is_silenced {
         sleep(SETTLING_TIME).await;
     }
     lock(&cluster.trace).is_beyond_repair = false;
