@@ -13,7 +13,7 @@ a low share of the list is no fault.
 - **Matches by chance.** A source has under a tenth of what it could share with the list. Besides, either its alleles lack the list's REF at
   as many shared positions as they match, which never happens on one build, or it has under ten matches and under 2%. The matched records are then
   other variants, and are left out. A batch whose files together are plainly on the list's build is stopped only by clashes.
-- **A gap.** The longest run of variants that the source lacks is over a tenth of the chromosome's, and randomly placed variants would leave
+- **A gap.** The longest run of variants that the source lacks is over [1%](bugs/short-gap-unnoticed.md) of the chromosome's, and randomly placed variants would leave
   it less than once in 10^9. Y, the mitochondrion and the pseudoautosomal regions are not judged. A batch is the people who are in the same files,
   and is compared with its own site's variants.
 - **An indel shows by itself that it is not left-aligned,** because its alleles then end with the same base. So only the site at fault is
@@ -30,7 +30,7 @@ a low share of the list is no fault.
 
 ## What is not covered
 
-- [A compressed file that lacks under a tenth of a chromosome](bugs/short-gap-unnoticed.md), an uncompressed one that lacks under 2% or 20 variants, and a batch so sparse that
+- A gap of under 1% of a chromosome or 20 variants, and a batch so sparse that
   its gap could be chance.
 - [Shuffled phase](bugs/false-phase-unnoticed.md) in under 50 people or on an array with few linked markers, and a small unphased batch on an array that spans under 5 Mb.
 - A file that an earlier release imputed, once it has been converted to BGEN or BED, which keep no header.

@@ -1,6 +1,5 @@
 """An estimate counts the right allele in the right people, or leaves a doubtful record out."""
 
-from .marker import known_issue, require
 from .study import MODEL, Study, snps, write_records
 from .support import estimates
 
@@ -22,11 +21,10 @@ def write_with(study, records, **options):
 # Files that are cut
 
 
-@known_issue("a short gap may be meant")
 def test_a_compressed_file_that_lacks_its_last_variants_gives_a_notice(start, tmp_path):
     study = Study(tmp_path, snps(500))
     write_with(study, dict(list(study.calls().items())[:460]))
     cluster = start(study.data)
     cluster.wait(scan := cluster.submit(*MODEL.arguments()))
     notices = cluster.scan_status(scan)["notices"]
-    require(any(notice.startswith("site a") for notice in notices), "no notice names the site")
+    assert any(notice.startswith("site a") and "stretch" in notice for notice in notices)

@@ -18,12 +18,11 @@ use crate::{
     unlikely_gap,
 };
 
-/// The share of a chromosome's variants, in percent, that one gap may have without a warning. A
-/// sequenced site can list several percent in a centromere or a short arm that others lack.
-pub const MAX_GAP_PERCENT: u32 = 10;
-/// The same for a gap that begins where a file without an end mark ends. One that is also over
-/// [`MAX_GAP_PERCENT`] stops the import.
-const MAX_LOST_END_PERCENT: u32 = 2;
+/// The share of a chromosome's variants, in percent, that one gap may have without a warning. It is
+/// a judgement: sound sites lack short runs of the list, such as poorly mapped regions.
+pub const MAX_GAP_PERCENT: u32 = 1;
+/// The share that may follow the end of a file without an end mark before the import stops.
+const MAX_LOST_END_PERCENT: u32 = 10;
 /// The number of a chromosome's largest batches that are searched for gaps, which bounds the time.
 const MAX_JUDGED_BATCHES: usize = 64;
 
@@ -167,7 +166,7 @@ pub(super) fn check_gaps(
             let gap = unlikely_gap(expected.len() as u32, ranks, percent)?;
             Some([gap.start, gap.end - 1].map(|rank| expected[rank as usize]))
         };
-        let check_end = |expected: &[u32], own: &[SourceRecord], warnings: &mut ImportWarnings| {
+        let check_end = |expected: &[u32], own: &[SourceRecord]| {
             let gap = find_gap(expected, &mut own.iter().map(|s| s.variant), MAX_LOST_END_PERCENT);
             let (Some(gap), Some(last)) = (gap, own.last()) else { return Ok(()) };
             let (file, end) = (&files[last.file as usize], &matches[last.file as usize].last);
@@ -175,16 +174,6 @@ pub(super) fn check_gaps(
                 *chromosome == key && *position < list.position(gap[0] + (gap[1] - gap[0]) / 10)
             });
             if file.has_end_mark || !ends_there || gap[0] < last.variant {
-                return Ok(());
-            }
-            let lacking = expected.iter().filter(|v| (gap[0]..=gap[1]).contains(v)).count();
-            if 100 * lacking <= MAX_GAP_PERCENT as usize * expected.len() {
-                let verdict = "one of its uncompressed files ends before the listed variants of a \
-                               chromosome do, so it adds nothing there; the site should copy the \
-                               file again, or compress it with `bgzip` if it is whole, and import \
-                               again";
-                let detail = format!("{} lacks {}", file.paths[0].display(), span(gap));
-                warnings.add(SiteWarning::new("early end", verdict, detail), [&key]);
                 return Ok(());
             }
             let problem = format!(
@@ -196,13 +185,13 @@ pub(super) fn check_gaps(
             Err(InputError::new(&file.paths[0], problem))
         };
 
-        check_end(&wanted, sources, warnings)?;
+        check_end(&wanted, sources)?;
         if let Some(gap) = find_gap(&wanted, &mut held.iter().copied(), MAX_GAP_PERCENT)
             && !warnings.lacks_much_of(&all)
         {
             let verdict = "its files lack a long stretch of one or more chromosomes, so the site \
                            adds nothing there; it should check that its files are whole and that it \
-                           has named them all, and import again";
+                           has named them all, or `exclude` that stretch, and import again";
             let detail = format!("it has no variant of {}", span(gap));
             warnings.add(SiteWarning::new("gap", verdict, detail), [&key]);
         }
@@ -210,7 +199,7 @@ pub(super) fn check_gaps(
         let (mut lacking, mut example) = (0, None);
         for (batch, people) in batches(samples, within(all_sources, &all)) {
             let own: Vec<_> = sources.iter().filter(|s| batch.contains(&s.file)).copied().collect();
-            check_end(&held, &own, warnings)?;
+            check_end(&held, &own)?;
             let gap = match (&own[..], &held[..]) {
                 ([], &[first, .., last]) => Some([first, last]),
                 _ => find_gap(&held, &mut own.iter().map(|s| s.variant), MAX_GAP_PERCENT),

@@ -189,12 +189,21 @@ fn a_file_that_is_cut_between_records_is_not_taken_for_whole() {
     assert_eq!(site.import(&[site.file("in.vcf.gz", "a", &start)]).unwrap(), ["gap"]);
     let holed = site.file("in.vcf", "a", &snps("1", (0..100).chain(200..500)));
     assert_eq!(site.import(&[holed]).unwrap(), ["gap"]);
-    // A whole file can well end a little before a list that is the union of the sites' variants.
-    assert_eq!(
-        site.import(&[site.file("in.vcf", "a", &snps("1", 0..470))]).unwrap(),
-        ["early end"]
-    );
-    assert_eq!(site.called(), [470]);
+}
+
+#[test]
+fn a_short_gap_is_reported_wherever_it_is_and_however_the_file_is_compressed() {
+    let site = Site::new(&snps("1", 0..2000));
+    for name in ["in.vcf", "in.vcf.gz"] {
+        for gap in [0..40, 900..940, 1960..2000] {
+            let file = site.file(name, "a", &snps("1", (0..2000).filter(|k| !gap.contains(k))));
+            assert_eq!(site.import(&[file]).unwrap(), ["gap"], "{name} {gap:?}");
+            assert_eq!(site.called(), [1960]);
+        }
+    }
+    let batches = [("a", 2000), ("b", 1960)];
+    let files = batches.map(|(id, end)| site.file(&format!("{id}.vcf.gz"), id, &snps("1", 0..end)));
+    assert_eq!(site.import(&files).unwrap(), ["batch gap"]);
 }
 
 #[test]
