@@ -45,14 +45,12 @@ They also list some that have no page.
 - [Root follows some links that another user has planted](root-follows-planted-links.md)
 - [A row can be nearly one site's own where the other large sites lack the variant](row-dominated-where-sites-lack-variant.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
-- [A compressed VCF that lacks under a tenth of a chromosome gives no notice](short-gap-unnoticed.md)
 - [A short timeout does not end a scan that has no slot](short-timeout-waits-for-slot.md)
 - [Three sites that leave are not counted at each variant](sites-that-leave-together.md)
 - [A GWAS-SSF export does not say that some rows are penalised](ssf-omits-penalty.md)
 - [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
 - [Some tests check less than they seem to](tests-that-check-too-little.md)
 - [The null fit's total weight can give each site's number of cases](total-weight-shows-cases.md)
-- [Under a list that is not anchored, an insertion can be read as the listed deletion](unanchored-list-takes-mirror.md)
 - [Under a T2T list that is not anchored, the second pseudoautosomal region counts as X](unanchored-t2t-second-region.md)
 - [A sound scan is refused for a covariate that goes with a coded one](uncoded-covariate-refuses-scan.md)
 - [A scan that was approved just before an upgrade loses the notice of its approval](upgrade-loses-approval-notice.md)
@@ -487,6 +485,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Halved males passed where the sexes were labelled `Man` and `Kvinna`](sexes-in-another-language.md)
 - [A code that several covariates share makes them count as collinear](shared-code-drops-covariates.md)
 - [The shared pass shows a site more than the pooled sum](shared-pass-shows-more.md)
+- [A compressed VCF that lacks under a tenth of a chromosome gives no notice](short-gap-unnoticed.md)
 - [A short X with the major allele first was taken for halved](short-major-first-x-not-imputed.md)
 - [Imputation can take women on a short X for halved males](short-x-taken-for-halved.md)
 - [A site that hung in a freeze or a rebuild was named late](silent-site-in-freeze-named-late.md)
@@ -560,6 +559,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Two sites may supply nearly all of a covariate](two-sites-share-covariate.md)
 - [The outlier check skips columns with two values](two-valued-outlier.md)
 - [A sound site said that its disk was full when a coordinator died](two-writes-share-temporary-file.md)
+- [Under a list that is not anchored, an insertion can be read as the listed deletion](unanchored-list-takes-mirror.md)
 - [A `!=` filter whose label nobody has left nobody out](unequal-filter-excludes-nobody.md)
 - [A `!=` filter stopped a reduced scan](unequal-filter-stops-rerun.md)
 - [A member that returns with an unfinished founding never starts](unfinished-log-returns.md)

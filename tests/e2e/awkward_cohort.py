@@ -51,8 +51,8 @@ def is_mirrored(variant):
 
 
 def needs_ref(variant):
-    """Whether a file of unknown REF loses it, as a mirrored indel or a deletion beside a SNP."""
-    return is_mirrored(variant) or variant[2:] == ("AT", "A")
+    """Whether a file of unknown REF loses it under a list that is not anchored."""
+    return len(variant[2]) != len(variant[3])
 
 
 @dataclass

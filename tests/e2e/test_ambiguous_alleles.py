@@ -51,7 +51,7 @@ def test_a_snp_is_not_counted_with_a_minor_ref_that_the_list_has_as_alt(tmp_path
     source = study.file(GENOTYPES).rename(tmp_path / GENOTYPES)
     export(["--vcf", source], study.file(""), "bed")
     study.accept_without([listed])
-    assert_not_misread(study, "another record has their position")
+    assert_not_misread(study, "mirrored indels")
 
 
 def test_a_snp_whose_third_allele_is_the_major_one_is_not_counted_with_it(tmp_path):

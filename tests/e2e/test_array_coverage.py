@@ -98,7 +98,7 @@ def test_probes_that_agree_fill_each_others_missing_calls(imputation):
 
     array = with_second_probes(imputation.clean, split)
     assert imputation.warnings(array) == []
-    assert (imputation.dosages(array) == imputation.dosages(imputation.clean)).all()
+    assert (imputation.dosages(array, "listed") == imputation.dosages(imputation.clean)).all()
 
 
 def test_typed_calls_at_a_marker_without_alt_are_kept(imputation):

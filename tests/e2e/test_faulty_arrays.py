@@ -30,19 +30,20 @@ class Imputation:
         words = ("panel", "build", panel, "--map", "genetic.map", "--out", out, "--json", *options)
         return json.loads(cofit(*words, cwd=self.folder / "panel").stdout)["model"]
 
-    def run(self, array, out=None, model=None, check=True, prefix="p"):
+    def run(self, array, out=None, model=None, check=True, prefix="p", ref=None):
         target = write_vcf(self.folder / "array.vcf", array, prefix)
         files = flags(
             model=model or self.model, target=target, out=out or self.folder / "out.vcf.gz"
         )
         declared = ("--sex", target.with_name("sexes.txt"), "--forward-strand")
+        declared += ("--ref", ref) if ref else ()
         return cofit("impute", *files, *declared, "--threads", 2, check=check)
 
     def warnings(self, array):
         return [line for line in self.run(array).stderr.splitlines() if line.startswith("warning")]
 
-    def dosages(self, array):
-        self.run(array)
+    def dosages(self, array, ref=None):
+        self.run(array, ref=ref)
         return np.array([v.format("DS")[:, 0] for v in VCF(self.folder / "out.vcf.gz")])
 
 
@@ -77,14 +78,14 @@ def test_each_fault_raises_its_own_warning(imputation, fault):
     assert FAULTS[fault][0] in warning and "should" in warning
 
 
+# Without `ref`, the stretch's indel markers are imputed from nothing, and their covariance is noise.
 @pytest.mark.parametrize(
-    "fault", [arrays.stretch_on_other_strand, arrays.written_over_major_and_minor]
+    "fault, ref",
+    [(arrays.stretch_on_other_strand, "listed"), (arrays.written_over_major_and_minor, None)],
 )
-def test_no_variant_gets_reversed_dosages(imputation, fault):
-    clean, faulty = (
-        imputation.dosages(imputation.clean),
-        imputation.dosages(fault(imputation.clean)),
-    )
+def test_no_variant_gets_reversed_dosages(imputation, fault, ref):
+    clean = imputation.dosages(imputation.clean)
+    faulty = imputation.dosages(fault(imputation.clean), ref)
     covariance = (clean * faulty).mean(axis=1) - clean.mean(axis=1) * faulty.mean(axis=1)
     assert (covariance > -0.05 * clean.var(axis=1) - 1e-3).all()
 
@@ -109,9 +110,9 @@ def test_an_indel_marker_is_not_taken_for_its_mirror(imputation):
     others = [record for record in array if not is_indel(None, record)]
     assert len(others) < len(array)
     assert (imputation.dosages(array) == imputation.dosages(others)).all()
-    # In a file that has every REF last, the same alleles are the panel's indel.
+    # In a file that is declared to have every REF last, the same alleles are the panel's indel.
     reversed_file = edited(imputation.clean, Record.swapped)
-    assert (imputation.dosages(reversed_file) == imputation.dosages(imputation.clean)).all()
+    assert (imputation.dosages(reversed_file, "last") == imputation.dosages(imputation.clean)).all()
 
 
 def test_a_second_release_is_recognised_under_another_contig_name(imputation, tmp_path):

@@ -250,7 +250,7 @@ def test_sites_with_different_forms_give_the_pooled_fit(written, has_list, tmp_p
     waivers = [notice for notice in notices if "waived the import's test `haploid-gp`" in notice]
     assert [notice.split(":")[0] for notice in waivers] == ["site minimac4_gp", "site plink2_gp"]
     assert set(waivers) < set(json.loads(Path(f"{results}.provenance.json").read_text())["notices"])
-    mirrored, _, uncalled = [n for n in notices if n.startswith("site ") and n not in waivers]
+    mirrored, uncalled = [n for n in notices if n.startswith("site ") and n not in waivers]
     assert mirrored.startswith("site plink1_minor: mirrored indels")
     # A .bed has no call wherever the dosage was uncertain.
     assert uncalled.startswith("site plink2_bed: many of its variants have missing calls")

@@ -72,6 +72,8 @@ def scanned(tmp_path_factory):
     plink2("--vcf", source, *as_bgen, "ref-first", "--out", study.file("genotypes", "d"))
     study.file("genotypes.sample", "d").unlink()
 
+    for site in "bcd":
+        declare(study.file("", site), ref="listed")
     lost = {"b": [RARE, RARE_WRONG_CALL], "c": [IN_DOUBT, BESIDE_SNP], "d": [REF_LAST]}
     for site, variants in lost.items():
         for variant in variants:

@@ -179,6 +179,8 @@ def freeze(cluster):
 
 def test_a_flipped_site_in_an_earlier_freeze_is_named_after_a_scan(cluster, tmp_path):
     synth(tmp_path / "data", **EARLIER, **{"site-error": "site03:ambiguous-strand"})
+    # The flipped SNPs contradict the file's REF, which would cost the site its indels.
+    declare(tmp_path / "data/sites/site03", ref="listed", strand="forward")
     freeze_without_comparing(cluster)
     found = verdicts(cluster, "--pheno", "height", "--site-intercepts")
     assert_only(found, {"site03": "one minus the other sites'"})

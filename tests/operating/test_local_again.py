@@ -5,7 +5,7 @@ from contextlib import closing
 
 import pytest
 from e2e.cluster import NO_ADMISSION, Cluster, synth
-from e2e.cohorts import plink2
+from e2e.cohorts import declare, plink2
 from e2e.settings import amend
 from oracle import Data, Scan, compare
 
@@ -29,6 +29,8 @@ def to_hard_calls(data, in_place):
         path.unlink()
     for path in data.glob("new.*"):
         shutil.move(path, files.with_suffix(path.suffix))
+    if not in_place:
+        declare(files.parent, ref="last")
 
 
 def shorten_list(data):

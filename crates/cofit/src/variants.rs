@@ -40,7 +40,6 @@ pub(crate) struct RefOption {
     /// Which allele is the reference genome's: first, last or unknown. A .bim has it last if it is
     /// in the sixth column [default: as the files state]
     #[arg(long = "ref", value_name = "PLACE")]
-    #[arg(value_parser = |place: &str| toml::Value::from(place).try_into::<RefAllele>())]
     reference: Option<RefAllele>,
 }
 

@@ -78,15 +78,31 @@ pub enum RefAllele {
     Last,
     /// Either, as when PLINK 1 has ordered the alleles by frequency.
     Unknown,
+    /// Either, and it is the list's REF. The site so declares that no indel is a listed one's mirror.
+    Listed,
+}
+
+/// Parses the value of `ref`.
+impl std::str::FromStr for RefAllele {
+    type Err = serde::de::value::Error;
+
+    fn from_str(place: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(serde::de::value::StrDeserializer::new(place))
+    }
 }
 
 impl RefAllele {
+    /// Returns whether REF has the same place in every record.
+    pub fn is_fixed(self) -> bool {
+        matches!(self, Self::First | Self::Last)
+    }
+
     /// Returns the same place, counted from the other end.
     pub(crate) fn reversed(self) -> Self {
         match self {
             Self::First => Self::Last,
             Self::Last => Self::First,
-            Self::Unknown => Self::Unknown,
+            Self::Unknown | Self::Listed => self,
         }
     }
 }

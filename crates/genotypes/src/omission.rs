@@ -94,7 +94,8 @@ impl Omission {
                 "mirrored indels, which could be read both ways as A>AT or AT>A, were left out, \
                  because its files do not show which allele is REF; if they always have the genome's \
                  allele in one place, the site should declare `ref = \"first\"` or `ref = \"last\"`, \
-                 which `cofit site check` drafts, and import again",
+                 which `cofit site check` drafts, and import again. Otherwise, a list from `cofit \
+                 variants anchor` brings back those that fit the genome in only one way",
             ),
             Self::MirrorListed => (
                 "allele order",

@@ -4,7 +4,7 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 
 use cofit_core::durable::{folder_of, is_stream, require_not_input};
-use cofit_genotypes::{Declarations, SexSource, Strand};
+use cofit_genotypes::{Declarations, RefAllele, SexSource, Strand};
 use cofit_masking::Identity;
 use serde::Serialize;
 
@@ -78,6 +78,10 @@ pub struct ImputeArgs {
     /// A table with the columns IID and SEX. X needs it unless males are haploid there
     #[arg(long, value_name = "FILE")]
     pub sex: Option<PathBuf>,
+    /// Declares which allele is the genome's: first, last, listed or unknown. Indel markers need it
+    /// if the file's REF is not the panel's throughout
+    #[arg(long = "ref", value_name = "PLACE")]
+    pub reference: Option<RefAllele>,
     /// Declares the array's strand, so that A/T and C/G markers are used even if its REF is unknown
     #[arg(long)]
     pub forward_strand: bool,
@@ -216,6 +220,7 @@ impl ImputeArgs {
             false => folder_of(&self.out).into(),
         };
         let declared = Declarations {
+            reference: self.reference,
             sex: self.sex.clone().map(SexSource::File),
             strand: self.forward_strand.then_some(Strand::Forward),
             ..Declarations::default()

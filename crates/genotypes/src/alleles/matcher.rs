@@ -245,7 +245,9 @@ impl<'a, T: Copy> AlleleMatcher<'a, T> {
         neighbours: &Neighbours,
     ) -> impl Iterator<Item = (T, u32, Result<bool, Omission>)> {
         let (evidence, list) = (self.evidence(), self.index.list());
-        let indels = self.candidates.iter().filter(|it| it.kind == AlleleKind::Indel);
+        let is_as_listed = self.reference == Some(RefAllele::Listed);
+        let indels =
+            self.candidates.iter().filter(|it| is_as_listed && it.kind == AlleleKind::Indel);
         let indel_orders: HashSet<_> = indels.map(|it| (it.index, it.swapped)).collect();
         let sole = self.candidates.iter().filter(|it| it.form == Form::OneAllele);
         let mut records_of: BTreeMap<u32, u32> = sole.map(|it| (it.index, 0)).collect();
@@ -255,24 +257,21 @@ impl<'a, T: Copy> AlleleMatcher<'a, T> {
         let resolve = move |record: &Candidate<T>| {
             let Candidate { index, kind, form, swapped, is_multiallelic, .. } = *record;
             let is_ref_known = match self.reference {
-                Some(declared) => declared != RefAllele::Unknown,
+                Some(declared) => declared.is_fixed(),
                 None => record.states_ref && evidence.swapped == 0,
             };
             let is_against_ref =
                 is_ref_known && swapped != (self.reference == Some(RefAllele::Last));
             let is_alone = || records_of[&index] == 1 && !self.neighbours.contains_key(&index);
-            let reads_both_ways = || {
-                form != Form::Plain
-                    || is_multiallelic
-                    || indel_orders.contains(&(index, !swapped))
-                    || list.fits_both_ways(index) == Some(true)
+            // Only the genome or the site can say that an indel is not its mirror.
+            let may_be_mirror = || match is_as_listed {
+                true => indel_orders.contains(&(index, !swapped)),
+                false => list.fits_both_ways(index) != Some(false),
             };
-            // The genome's allele in a split record includes its neighbours' alleles. So does a
-            // deletion's ALT, if the list and the file both have an insertion the wrong way round.
-            let may_count_genomes_allele = || {
-                let is_deletion = kind == AlleleKind::Indel && list.get(index).alternate.len() == 1;
-                !list.is_anchored() && !list.is_reference_aligned() && (swapped || is_deletion)
-            };
+            let reads_both_ways = || form != Form::Plain || is_multiallelic || may_be_mirror();
+            // The genome's allele in a split record includes its neighbours' alleles.
+            let may_count_genomes_allele =
+                || swapped && !list.is_anchored() && !list.is_reference_aligned();
             let may_include_neighbour = || {
                 let lacks_ref = neighbours.get(&index);
                 lacks_ref.is_some_and(|&lacks_ref| lacks_ref || may_count_genomes_allele())

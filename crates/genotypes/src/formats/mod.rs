@@ -298,7 +298,9 @@ impl VariantList {
             file.list(&mut |variant, at| match (declared, at.states_ref) {
                 (Some(RefAllele::First), _) | (None, true) => builder.push_record(variant),
                 (Some(RefAllele::Last), _) => builder.push_record(variant.swapped()),
-                (Some(RefAllele::Unknown), _) | (None, false) => builder.push_provisional(variant),
+                (Some(RefAllele::Unknown | RefAllele::Listed), _) | (None, false) => {
+                    builder.push_provisional(variant)
+                }
             })?;
             lists.push(builder.finish());
             people.push(BTreeSet::from_iter(file.sample_ids().iter().cloned()));

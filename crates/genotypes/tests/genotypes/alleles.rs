@@ -65,8 +65,8 @@ fn a_stated_ref_counts_as_unknown_if_a_snp_contradicts_it() {
     assert_eq!(verdict(&listed[..2], &own, "", &["0 1 2", ". . ."]), "right: allele order");
     let own = [own[0], own[1], "1 3 G A GT 1/1 0/1 0/0"];
     for (declared, expected) in [
-        ("", "set aside: undeclared strand"),
-        ("strand = 'forward'", "right"),
+        ("", "set aside: mirrored indels, undeclared strand"),
+        ("strand = 'forward'", "set aside: mirrored indels"),
         ("ref = 'first'", "stopped: ref"),
         ("ref = 'first'; accept = ['ref']", "set aside: accepted ref, allele order"),
     ] {

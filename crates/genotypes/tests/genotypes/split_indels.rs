@@ -63,8 +63,23 @@ fn a_major_insertion_that_the_list_also_has_first_is_not_counted_with_a_snp() {
     folder.plink2("--vcf in.vcf --make-bed --out in");
     let lines = ["1 2 v AC A", "2 1 v A C"];
     let verdict = |list, truth| folder.verdict(&["in.bed"], "", &list, &rows(&[truth]));
-    assert_eq!(verdict(list_of(&lines), "1 0"), "set aside: third alleles");
+    assert_eq!(verdict(list_of(&lines), "1 0"), "set aside: mirrored indels");
     assert_eq!(verdict(anchored(&folder, &lines), "1 1"), "right");
+}
+
+#[test]
+fn an_insertion_of_unknown_ref_is_not_read_as_the_listed_deletion() {
+    let folder = Folder::new();
+    folder.write("in.vcf", small_vcf("a b", &["1 2 A AT GT 0/1 0/0", "2 1 A C GT 0/0 0/1"]));
+    folder.plink2("--vcf in.vcf --make-bed --out in");
+    let verdict = |listed, declared, truth| {
+        let list = list_of(&[listed, "2 1 v A C"]);
+        folder.verdict(&["in.bed"], declared, &list, &rows(&[truth, "0 1"]))
+    };
+    assert_eq!(verdict("1 2 v AT A", "", "0 0"), "set aside: mirrored indels");
+    assert_eq!(verdict("1 2 v A AT", "ref = 'last'", "1 0"), "right");
+    // A site can declare that this is the listed deletion, written the other way round.
+    assert_eq!(verdict("1 2 v AT A", "ref = 'listed'", "1 2"), "right");
 }
 
 #[test]

@@ -109,7 +109,7 @@ impl ArrayRecords {
                 keep(record, record.unmatched);
             }
         }
-        let declares_ref = declared.reference.is_some_and(|place| place != RefAllele::Unknown);
+        let declares_ref = declared.reference.is_some_and(RefAllele::is_fixed);
         if let Some(problem) = matcher.ref_failure().filter(|_| declares_ref) {
             return Err(Error::input(path, problem));
         }

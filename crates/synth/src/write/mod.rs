@@ -52,8 +52,9 @@ pub(crate) fn genotypes(
         chosen.iter().copied().filter(|&v| site.listing(v) != VariantListing::Absent).collect();
     let source = SiteVariants { site, variants };
     create(&dir.join("declarations.toml"), |out| {
-        if source.variants.iter().any(|&v| site.listing(v) == VariantListing::Swapped) {
-            writeln!(out, "ref = \"unknown\"")?;
+        let swaps = source.variants.iter().any(|&v| site.listing(v) == VariantListing::Swapped);
+        if swaps || matches!(format, OutputFormat::Bed | OutputFormat::Bgen) {
+            writeln!(out, "ref = \"listed\"")?;
         }
         writeln!(out, "strand = \"forward\"")
     })?;
