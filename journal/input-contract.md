@@ -23,8 +23,8 @@ have the same bytes.
 - **Sex from ploidy.** plink2 calls an uncertain man `0/1` or `.`, so one without a certain call was taken for a woman and halved. His sex is now unknown.
 - **Sex for a file of Y or of a pseudoautosomal region.** It has no ploidy of X to go by, so a person's sex in any of the site's files holds for the others.
 - **Men in the pseudoautosomal regions** are haploid in plink2's exports without `--split-par`. A record there with a haploid call is read as X.
-- **A list that is not anchored, and a BED, can both have a major insertion first.** `AT>A` beside `A>G` then counts G with A. So a deletion of unknown REF is
-  set aside beside any other record. That costs 7 of 224 variants in the test of other tools, for the one form without a declared REF.
+- **A list that is not anchored, and a BED, can both have a major insertion first.** `AT>A` beside `A>G` then counts G with A. Such a list now
+  [matches no indel of unknown REF](bugs/unanchored-list-takes-mirror.md).
 - **The test `frequency`** also covers an indel whose mirror is listed. It is the only sign of a VCF that states such an indel's REF falsely.
 - **A draft of `ref` can be circular.** A BED ordered by frequency agrees with a list that was made from it. Under a list that is not anchored, `strand` is now
   drafted where it is enough.
@@ -36,7 +36,7 @@ have the same bytes.
 - "Near 1" is within 0.02. A halved carrier has exactly 1, and a sound one passes through that band only at even odds.
 - A waiver of `calls` uses the dosages, since its purpose is an array's calls beside imputed ones. A waiver of `ploidy` reads a DS beside a diploid call as
   diploid, which is what plink2 writes.
-- Stores of earlier releases are not imported again unasked, since that could set variants aside and so end the freeze.
+- Stores of earlier releases are not imported again unasked, since that could set variants aside and so end the freeze. They are [compared with their files](earlier-stores.md).
 - `cofit synth` keeps its sites with swapped alleles, so that its files stay the same, and writes their declarations.
 
 ## What was tried

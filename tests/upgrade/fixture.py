@@ -16,7 +16,7 @@ from collections import defaultdict
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from e2e.cluster import Cluster
+from e2e.cluster import Cluster, cofit
 from e2e.ports import free_port
 
 RELEASES = Path(__file__).parent / "releases"
@@ -80,8 +80,11 @@ def save(root, fixture):
         path.unlink()
 
 
-def restore(fixture, root, program=None):
-    """Copies `fixture` into `root`, and returns its cluster, which has not been started."""
+def restore(fixture, root, program=None, trusted=True):
+    """Copies `fixture` into `root`, and returns its cluster, which has not been started.
+
+    The fixtures' files declare nothing, so their sites vouch for the stores unless `trusted` is false.
+    """
     root = root.resolve()
     for part in ("data", "state"):
         shutil.copytree(fixture / part, root / part)
@@ -95,4 +98,7 @@ def restore(fixture, root, program=None):
     for key in root.glob("state/keys/*"):
         key.chmod(0o600)
     set_input_times(root)
+    if trusted and program is None:
+        for settings in root.glob("state/**/*-gateway.toml"):
+            cofit("import", "--gateway", settings, "--trust-earlier")
     return Cluster(root / "data", root / "state", program=program)

@@ -7,20 +7,20 @@ from .fixture import RELEASES, restore, set_input_times
 
 
 def test_the_doctor_finds_a_misread_store_and_an_import_mends_it(tmp_path):
-    cluster = restore(RELEASES / "0.1.0", tmp_path)
+    cluster = restore(RELEASES / "0.1.0", tmp_path, trusted=False)
     settings = cluster.config("a-gateway")
 
     def findings():
         return cluster.run("doctor", settings, check=False).stdout
 
-    assert "an earlier release imported it; a sample of its chunks reads the same" in findings()
+    assert "an earlier release imported it; its files read the same" in findings()
 
     # The fixture's inputs were all read rightly. Changing the last variant on X, with the file's
     # size and time kept, leaves a store that looks current and holds other dosages.
     bed = cluster.data / "sites/a/genotypes.bed"
     bed.write_bytes(bed.read_bytes()[:-30] + b"\xaa" * 30)
     set_input_times(tmp_path)
-    assert "misread dosages on or next to chromosome X" in findings()
+    assert "misread dosages on chromosome X" in findings()
 
     assert "variants matched" in cluster.run("import", "--gateway", settings).stdout
     assert "an earlier release" not in findings()
@@ -28,7 +28,7 @@ def test_the_doctor_finds_a_misread_store_and_an_import_mends_it(tmp_path):
 
 def test_the_doctor_checks_the_array_of_a_store_that_was_imputed(tmp_path):
     # The fixture has no array site. Its store of 0.1.0 is given a model and an array instead.
-    cluster, population = restore(RELEASES / "0.1.0", tmp_path), Population()
+    cluster, population = restore(RELEASES / "0.1.0", tmp_path, trusted=False), Population()
     settings, array, panel = cluster.config("a-gateway"), tmp_path / "array.vcf", tmp_path / "panel"
     population.write_panel(panel)
     model = cluster.state / "state/a-gateway/store/panel-model"

@@ -207,7 +207,7 @@ def test_the_stores_are_not_imported_again_unasked_and_give_the_same_rows(cluste
     assert before == after == store_files(cluster)
 
 
-def test_new_scans_run_on_a_store_whose_files_are_gone(cluster, release, scans):
+def test_new_scans_run_on_a_trusted_store_whose_files_are_gone(cluster, release, scans):
     for path in cluster.data.glob("sites/a/genotypes.*"):
         path.unlink()
     try:
@@ -220,8 +220,7 @@ def test_new_scans_run_on_a_store_whose_files_are_gone(cluster, release, scans):
         notices = " ".join(cluster.scan_status(scan_id)["notices"])
     finally:
         cluster.close()
-    importer = "release 0.1.0" if release.name == "0.1.0" else "an earlier release"
-    assert f"site a: {importer} imported" in notices
+    assert "site a: an earlier release imported" in notices
 
 
 @FIRST_RELEASE_ONLY

@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use cofit_genotypes::VariantList;
+use cofit_genotypes::{VariantList, trust_earlier_import};
 use serde_json::json;
 
 use crate::config::{AnalystProfile, GatewayConfig, Loaded, WorkerConfig};
@@ -19,6 +19,10 @@ pub(crate) struct ImportArgs {
     /// Overrides the `threads` setting
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
+    /// Imports nothing, and declares that an earlier release read the files rightly. Use it only if
+    /// they are gone. Every scan reports it
+    #[arg(long)]
+    trust_earlier: bool,
 }
 
 /// The settings file that describes the store to import.
@@ -33,6 +37,18 @@ struct ImportSettings {
     worker: Option<PathBuf>,
 }
 
+impl ImportSettings {
+    fn store(self) -> Result<PathBuf> {
+        Ok(match self.gateway {
+            Some(gateway) => Loaded::<GatewayConfig>::read(&gateway)?.store(),
+            None => {
+                let config = Loaded::<WorkerConfig>::read(&self.worker.unwrap_or_default())?;
+                config.path(&config.settings.store)
+            }
+        })
+    }
+}
+
 /// The options of `cofit freeze`.
 #[derive(clap::Args)]
 pub(crate) struct FreezeArgs {
@@ -43,7 +59,12 @@ pub(crate) struct FreezeArgs {
 
 /// Imports the genotype files that the settings name, unless the store already holds them.
 pub(crate) fn import(args: ImportArgs, output: &Printer) -> Result<()> {
-    let ImportArgs { settings, threads } = args;
+    let ImportArgs { settings, threads, trust_earlier } = args;
+    if trust_earlier {
+        trust_earlier_import(&settings.store()?)?;
+        let text = "scans may read the whole store once the site's nodes have restarted";
+        return output.print(&text, &json!({}));
+    }
     let mut charter = None;
     let importer = if let Some(gateway) = settings.gateway {
         let mut config = Loaded::<GatewayConfig>::read(&gateway)?;

@@ -61,7 +61,7 @@ pub use record::{FloatDecoder, QuantisedDecoder};
 pub use simd_level::SimdLevel;
 pub use store::{
     Chunk, EncodedChunk, IMPORTER_VERSION, Inventory, RoughFrequency, Shard, Store, StoreRepair,
-    StoreWriter, VariantSummary,
+    StoreWriter, TRUSTED_IMPORT, UNCONFIRMED_IMPORT, VariantSummary, trust_earlier_import,
 };
 pub use variants::{
     Anchor, AnchorReport, ChromosomeKey, Excerpt, ExcerptSource, GenomePosition, HAPLOID_X,

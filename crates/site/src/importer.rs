@@ -7,8 +7,8 @@ use std::sync::{Arc, Mutex};
 use cofit_core::durable::is_disk_fault;
 use cofit_core::{Digest, SiteWarning};
 use cofit_genotypes::{
-    Declarations, Exclusions, IMPORTER_VERSION, Import, ImportCheck, ImportReport, Inventory,
-    Shard, Store, VariantList, expand_pattern, other_model_warning, with_sidecar_files,
+    Declarations, Exclusions, Import, ImportCheck, ImportReport, Inventory, Shard, Store,
+    VariantList, expand_pattern, other_model_warning, with_sidecar_files,
 };
 
 use crate::imported_files;
@@ -130,7 +130,8 @@ impl StoreImporter {
         }
     }
 
-    /// Imports the input files, unless the store [is current](Self::is_current).
+    /// Imports the input files, unless the store [is current](Self::is_current). A current store of
+    /// an earlier release is compared with them instead, or imputed again.
     ///
     /// Returns the import's report, or `None` if the store was current or has been imputed.
     ///
@@ -161,7 +162,25 @@ impl StoreImporter {
             // The files may have moved.
             imported_files::write(&self.store, &self.files).ok();
         }
+        // The node starts all the same, since it also serves the ledger.
+        if self.inventory().is_some_and(|held| held.is_unchecked())
+            && let Err(error) = self.confirm()
+        {
+            tracing::warn!(
+                "the site declines scans, as an earlier release made its store: {error}"
+            );
+        }
         Ok(None)
+    }
+
+    /// Finds out what scans may read of an earlier release's store. The caller holds `import_lock`.
+    fn confirm(&self) -> Result<(), ImporterError> {
+        if self.imputing.is_some() {
+            return self.import_now().map(drop);
+        }
+        tracing::info!(store = %self.store.display(), "comparing the store with its files");
+        let list = self.list()?;
+        self.import(&list, &self.exclusions(&list)?).confirm().map_err(failed)
     }
 
     /// Imports at an operator's request. Unlike [`Self::import_if_stale`], it fails if an input is
@@ -361,13 +380,11 @@ impl StoreImporter {
                     && self.contents().is_ok_and(|contents| contents == source.contents))
     }
 
-    /// Returns whether an earlier release wrote the store. Those could misread files, or keep a
-    /// store of other files. A new import may need declarations and a new freeze, so it waits for
-    /// the operator.
+    /// Returns whether the store may have an earlier release's misreadings, or be of other files. A
+    /// new import may need declarations and a new freeze, so it waits for the operator.
     fn is_outdated(&self) -> bool {
         self.inventory().is_some_and(|held| {
-            held.importer_version < IMPORTER_VERSION
-                || StoreSource::read(&self.store, &held).is_none()
+            held.has_earlier_dosages() || StoreSource::read(&self.store, &held).is_none()
         })
     }
 

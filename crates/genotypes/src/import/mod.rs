@@ -5,6 +5,7 @@
 
 mod batch_strands;
 mod calls;
+mod confirmation;
 mod coverage;
 mod draft;
 mod duplicates;
@@ -18,7 +19,6 @@ mod record_reader;
 mod report;
 mod samples;
 mod site_files;
-#[allow(dead_code)]
 mod warnings;
 
 use std::path::{Path, PathBuf};
@@ -42,9 +42,6 @@ use crate::{
     Declarations, ImportError, ImportTest, InputError, Shard, Store, StoreError, StoreWriter,
     VariantList,
 };
-
-/// The number of each chromosome's chunks that [`Import::differing_chromosomes`] reads.
-const MAX_COMPARED_CHUNKS: usize = 16;
 
 /// The inputs and the destination of an import.
 #[derive(Clone, Copy)]
@@ -276,34 +273,6 @@ impl<'a> Import<'a> {
                 repair.chunks().par_bridge().try_for_each(repair_chunk)?;
             }
             Ok(repair.finish()?)
-        })
-    }
-
-    /// Reads the files again without changing the store. Returns the chromosomes on which a sample
-    /// of its chunks now comes out differently, and the warnings that an import would give.
-    ///
-    /// # Errors
-    ///
-    /// Fails if the store does not open, or if an import of these files would stop.
-    pub fn differing_chromosomes(&self) -> Result<(Vec<String>, Vec<SiteWarning>), ImportError> {
-        let store = Store::open(self.store)?;
-        self.on_threads(|| {
-            let site = SiteFiles::open(self)?;
-            let encoder = ChunkEncoder::new(&site);
-            let (mut differing, mut buffer) = (Vec::new(), encoder.buffer());
-            for (name, variants) in self.list.chromosomes() {
-                let spanned =
-                    variants.start / CHUNK_VARIANTS..variants.end.div_ceil(CHUNK_VARIANTS);
-                let stored = store.inventory().chunks.iter().filter(|c| spanned.contains(&c.0));
-                let step = stored.clone().count().div_ceil(MAX_COMPARED_CHUNKS).max(1);
-                for &(chunk, digest) in stored.step_by(step) {
-                    if encoder.encode(chunk, &mut buffer)?.digest(chunk) != digest {
-                        differing.push(name);
-                        break;
-                    }
-                }
-            }
-            Ok((differing, site.warnings))
         })
     }
 

@@ -168,6 +168,12 @@ impl EncodedChunk {
         table_digest(chunk, self.sample_count, &self.table)
     }
 
+    /// Returns, for each variant, whether `other` has the same record.
+    pub(crate) fn agreement_with<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = bool> {
+        let [ours, theirs] = [self, other].map(|chunk| chunk.table.chunks(TableEntry::BYTES));
+        ours.zip(theirs).map(|(ours, theirs)| ours == theirs)
+    }
+
     pub(super) fn write_at(&self, data: &File, offset: u64) -> io::Result<()> {
         data.write_all_at(&self.table, offset)?;
         data.write_all_at(&self.records, offset + self.table.len() as u64)

@@ -67,7 +67,7 @@ pub struct Inventory {
     /// The samples' FIDs, in the same order. An FID is empty where the files give none, and the
     /// whole vector is empty if they give none at all.
     pub family_ids: Vec<String>,
-    /// The revision of the importer that wrote the store: see [`IMPORTER_VERSION`].
+    /// The revision of the importer that wrote the store, or that last checked it: see [`IMPORTER_VERSION`].
     pub importer_version: u32,
     /// What the import found doubtful, with at most one warning for each check.
     pub warnings: Vec<SiteWarning>,
@@ -77,9 +77,9 @@ pub struct Inventory {
 }
 
 /// The revision of the rules by which files become dosages. Release 0.1.0 had revision 1, and
-/// 0.2.0 had 2. Raise it whenever some file is read differently, so that scans name the sites
-/// whose stores are older.
-pub const IMPORTER_VERSION: u32 = 6;
+/// 0.2.0 had 2. Raise it whenever some file is read differently, so that older stores are
+/// compared with their files before a scan reads them.
+pub const IMPORTER_VERSION: u32 = 7;
 
 impl Inventory {
     /// Describes a new store that has no chunks yet.

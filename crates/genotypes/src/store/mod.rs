@@ -5,6 +5,7 @@
 //! format with the alternatives.
 
 mod chunk;
+pub(crate) mod earlier;
 mod files;
 mod frequency;
 mod index;
@@ -15,6 +16,7 @@ mod writer;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
 pub use chunk::{Chunk, EncodedChunk, VariantSummary};
+pub use earlier::{TRUSTED_IMPORT, UNCONFIRMED_IMPORT, trust_earlier_import};
 pub use frequency::RoughFrequency;
 pub use index::{IMPORTER_VERSION, Inventory, Shard};
 pub use reader::Store;

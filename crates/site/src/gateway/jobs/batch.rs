@@ -300,7 +300,7 @@ async fn build_model(
     segment: Option<usize>,
 ) -> Result<ReservedModel, DeclineReason> {
     let manifest = frozen_genotypes(site, &plan.scan.freeze).await?;
-    super::notices::check_males_are_whole(&plan.scan, &manifest)?;
+    super::notices::check_import_is_confirmed(&plan.scan, &manifest)?;
     let reserve = |model: Arc<SharedModel>| {
         let reservation = plan.scan.link.reserve(model.size_bytes());
         (model, Arc::new(reservation))

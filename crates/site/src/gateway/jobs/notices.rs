@@ -3,14 +3,11 @@
 use std::ops::Range;
 
 use cofit_core::{SecureSum, SiteWarning, VariantIndex};
-use cofit_genotypes::other_model_warning;
+use cofit_genotypes::{UNCONFIRMED_IMPORT, other_model_warning};
 use cofit_protocol::Freeze;
 
 use super::{DeclineReason, GatewayState, VerifiedScan};
 use crate::gateway::worker_pool::SiteManifest;
-
-/// The first revision of the importer that left X out when it found the males to be halved.
-const LEAVES_HALVED_X_OUT: u32 = 3;
 
 fn uses(scan: &VerifiedScan, range: &Range<VariantIndex>) -> bool {
     let conditioning = &scan.request.analysis.conditioning;
@@ -22,25 +19,16 @@ fn concerns(warning: &SiteWarning, scan: &VerifiedScan) -> bool {
     warning.variants.is_empty() || warning.variants.iter().any(|range| uses(scan, range))
 }
 
-/// Declines a scan that uses X, if an earlier release kept X in a store although it had found the
-/// males to be halved. Such a store lasts until the site imports again.
-pub(super) fn check_males_are_whole(
+/// Declines a scan that uses a chromosome which an earlier release may have misread.
+pub(super) fn check_import_is_confirmed(
     scan: &VerifiedScan,
     manifest: &SiteManifest,
 ) -> Result<(), DeclineReason> {
-    let is_of_halved_males = |warning: &&SiteWarning| {
-        warning.check.ends_with("ploidy") && warning.verdict.contains("halved")
-    };
-    let mut found = manifest.warnings.iter().filter(is_of_halved_males);
-    if manifest.importer_version < LEAVES_HALVED_X_OUT
-        && found.any(|warning| concerns(warning, scan))
-    {
-        return Err("an earlier release imported its chromosome X with males who seem to be \
-                    halved; put its files back and run `cofit import`, or submit the scan \
-                    without X or without this site"
-            .into());
+    let mut unconfirmed = manifest.warnings.iter().filter(|it| it.check == UNCONFIRMED_IMPORT);
+    match unconfirmed.find(|warning| concerns(warning, scan)) {
+        Some(warning) => Err(warning.verdict.as_str().into()),
+        None => Ok(()),
     }
-    Ok(())
 }
 
 /// Returns every site's verdicts that concern `scan`, in site order. Each site gives those that

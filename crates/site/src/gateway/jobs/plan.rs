@@ -44,7 +44,7 @@ pub(super) async fn make(
     let admitted = has_checks.then(|| admitted_scan(site, scan, admission, &sites)).transpose()?;
     let earlier = EarlierPlans::verify(site, scan, earlier)?;
     let manifest = frozen_genotypes(site, &scan.freeze).await?;
-    super::notices::check_males_are_whole(scan, &manifest)?;
+    super::notices::check_import_is_confirmed(scan, &manifest)?;
     let (mut data, pinned) = earlier.read_data(site, manifest, scan, &sites).await?;
     let verdict = match admitted {
         // That release may have lacked a check, or have found the wrong people separated.

@@ -3,13 +3,10 @@
 use std::collections::BTreeSet;
 
 use cofit_core::{CHUNK_VARIANTS, Digest, SiteWarning};
-use cofit_genotypes::{IMPORTER_VERSION, Inventory};
+use cofit_genotypes::{Inventory, TRUSTED_IMPORT};
 use cofit_masking::Identity;
 
 use crate::worker::messages::PinnedChunk;
-
-/// The name of the check that a store which an earlier release imported fails.
-const EARLIER_IMPORT: &str = "earlier import";
 
 /// Describes a site's complete set of genotypes, which may be spread over several workers' shards.
 pub(crate) struct SiteManifest {
@@ -27,8 +24,6 @@ pub(crate) struct SiteManifest {
     pub panel_models: Vec<String>,
     /// A digest of the variant list, the sample ids and every chunk's contents.
     pub digest: Digest,
-    /// The lowest revision of the importer among the stores: see [`IMPORTER_VERSION`].
-    pub importer_version: u32,
     chunks: Vec<PinnedChunk>,
 }
 
@@ -65,9 +60,11 @@ impl WorkerInventory {
         };
         self.cohort == other.cohort
             && match self.source.zip(other.source) {
-                // Two releases can read the same files differently.
+                // Two releases can read the same files differently. An earlier store that has been
+                // checked has this release's revision, and other warnings if it differs.
                 Some((ours, theirs)) if ours == theirs => {
                     self.inventory.importer_version == other.inventory.importer_version
+                        && self.inventory.warnings == other.inventory.warnings
                         || self.inventory.chunks.iter().all(agrees)
                 }
                 // Different files, as in two formats, can give the same whole store.
@@ -128,15 +125,9 @@ impl SiteManifest {
             let mut warnings = Vec::new();
             let models = compatible.clone().flat_map(|worker| &worker.inventory.panel_models);
             let panel_models = models.cloned().collect::<BTreeSet<_>>().into_iter().collect();
-            let oldest = compatible.clone().map(|worker| worker.inventory.importer_version).min();
-            if let Some(version) = oldest.filter(|&version| version < IMPORTER_VERSION) {
-                let release = if version == 1 { "release 0.1.0" } else { "an earlier release" };
-                let verdict = format!(
-                    "{release} imported its genotypes, and may have misread them; its operator \
-                     should put the files back and run `cofit import`"
-                );
-                warnings.push(SiteWarning::new(EARLIER_IMPORT, verdict, ""));
-            }
+            let unconfirmed =
+                compatible.clone().filter_map(|worker| worker.inventory.unconfirmed());
+            unconfirmed.for_each(|warning| warning.add_to(&mut warnings));
             let kept = compatible.flat_map(|worker| &worker.inventory.warnings);
             kept.for_each(|warning| warning.clone().add_to(&mut warnings));
             Some(Self {
@@ -147,7 +138,6 @@ impl SiteManifest {
                 warnings,
                 panel_models,
                 digest,
-                importer_version: oldest.unwrap_or(IMPORTER_VERSION),
                 chunks,
             })
         })
@@ -158,9 +148,9 @@ impl SiteManifest {
         identity.keyed_digest("cofit genotypes", &self.digest.0)
     }
 
-    /// Returns the warning that an earlier release imported a store, if one did.
+    /// Returns the warning that the site trusts an earlier release's store, if it does.
     pub(crate) fn earlier_import(&self) -> Option<&SiteWarning> {
-        self.warnings.iter().find(|warning| warning.check == EARLIER_IMPORT)
+        self.warnings.iter().find(|warning| warning.check == TRUSTED_IMPORT)
     }
 
     /// Returns whether every chunk can be read by at least one of `workers`.
@@ -200,7 +190,7 @@ mod tests {
             sample_ids: vec!["a".into()],
             chunks: vec![(chunk, Digest::of("chunk", &chunk))],
             family_ids: Vec::new(),
-            importer_version: IMPORTER_VERSION,
+            importer_version: cofit_genotypes::IMPORTER_VERSION,
             warnings: Vec::new(),
             panel_models: Vec::new(),
         };
