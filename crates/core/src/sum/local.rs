@@ -4,16 +4,18 @@ use std::sync::{Arc, Mutex};
 
 use futures::channel::oneshot;
 
-use super::SecureSum;
+use super::{Fields, Forecast, SecureSum};
 
 /// Returns one connected [`LocalSum`] for each of `site_count` sites, in site order.
 pub fn local_sums(site_count: usize) -> Vec<LocalSum> {
     let words = Arc::new(Mutex::new(Vec::new()));
     let reals = Arc::new(Mutex::new(Vec::new()));
+    let fields = Arc::new(Mutex::new(Vec::new()));
     let for_site = |site_index| LocalSum {
         site_index,
         site_count,
         words: words.clone(),
+        fields: fields.clone(),
         reals: reals.clone(),
     };
     (0..site_count).map(for_site).collect()
@@ -22,14 +24,18 @@ pub fn local_sums(site_count: usize) -> Vec<LocalSum> {
 /// One site's handle on an unmasked, in-process sum, for testing the statistics.
 ///
 /// A round completes once every site has contributed, so the sites must run concurrently. It panics
-/// if the sites' vectors differ in length or an integer total overflows. Unlike the real sum, it
-/// adds floating-point numbers with ordinary rounding.
+/// if the sites' vectors differ in length or in their forecasts, or an integer total leaves its proved
+/// range. Unlike the real sum, it adds floating-point numbers with ordinary rounding.
 pub struct LocalSum {
     site_index: usize,
     site_count: usize,
     words: Arc<Mutex<Vec<PendingVector<i64>>>>,
+    fields: Arc<Mutex<Vec<PendingVector<Field>>>>,
     reals: Arc<Mutex<Vec<PendingVector<f64>>>>,
 }
+
+/// An integer, and the forecast of its total.
+type Field = (i64, Forecast);
 
 /// One site's contribution to a round that is still waiting for other sites.
 struct PendingVector<T> {
@@ -74,6 +80,22 @@ impl SecureSum for LocalSum {
 
     async fn sum_i64(&mut self, mine: Vec<i64>) -> Vec<i64> {
         self.add(&self.words, mine, |a, b| a.checked_add(b).expect("the range was proved")).await
+    }
+
+    async fn sum_fields(&mut self, mine: Fields) -> Vec<i64> {
+        let mine = mine.values().iter().copied().zip(mine.forecasts().iter().copied()).collect();
+        let add = |(a, forecast): Field, (b, theirs): Field| {
+            // A spread may be NaN, which does not equal itself.
+            let is_same = forecast == theirs || format!("{forecast:?}") == format!("{theirs:?}");
+            assert!(is_same, "sites disagree on a forecast: {forecast:?} and {theirs:?}");
+            (a.checked_add(b).expect("the range was proved"), forecast)
+        };
+        let checked = |(total, forecast): Field| {
+            let is_beyond = matches!(forecast, Forecast::AtMost(limit) if total as u64 > limit);
+            assert!(!is_beyond, "a total of {total} is not {forecast:?}");
+            total
+        };
+        self.add(&self.fields, mine, add).await.into_iter().map(checked).collect()
     }
 
     async fn sum_f64(&mut self, mine: Vec<f64>) -> Vec<f64> {

@@ -7,7 +7,7 @@ use std::task::Poll;
 use futures::channel::oneshot;
 use futures::future::{MaybeDone, maybe_done};
 
-use super::SecureSum;
+use super::{Fields, Forecast, SecureSum};
 
 /// Runs `task` on each item, and returns the outputs in order.
 ///
@@ -39,25 +39,31 @@ pub async fn in_lockstep<I, F: Future>(
             if is_ready { Poll::Ready(()) } else { Poll::Pending }
         })
         .await;
-        let (mut words, mut reals) = (Vec::new(), Vec::new());
+        let (mut integers, mut reals) = (Vec::new(), Vec::new());
         for (_, slot) in &tasks {
             match lock(slot).take() {
-                Some(Pending::Words(part)) => words.push(part),
-                Some(Pending::Reals(part)) => reals.push(part),
+                Some(Pending::Integers(mine, reply)) => integers.push((mine, reply)),
+                Some(Pending::Reals(mine, reply)) => reals.push((mine, reply)),
                 None => {}
             }
         }
-        if words.is_empty() && reals.is_empty() {
+        if integers.is_empty() && reals.is_empty() {
             let outputs = tasks.iter_mut().map(|(task, _)| MaybeDone::take_output(task.as_mut()));
             return outputs.map(|output| output.expect("every task has finished")).collect();
         }
-        if !words.is_empty() {
-            let total = sum.sum_i64(concatenate(&words)).await;
-            deliver(words, total);
+        if !integers.is_empty() {
+            let mut all = Fields::with_capacity(integers.iter().map(|(mine, _)| mine.len()).sum());
+            let append = |(mine, reply): (Fields, _)| {
+                all.append(&mine);
+                (mine.len(), reply)
+            };
+            let replies = integers.into_iter().map(append).collect();
+            deliver(replies, sum.sum_fields(all).await);
         }
         if !reals.is_empty() {
-            let total = sum.sum_f64(concatenate(&reals)).await;
-            deliver(reals, total);
+            let all = reals.iter().flat_map(|(mine, _)| mine).copied().collect();
+            let replies = reals.into_iter().map(|(mine, reply)| (mine.len(), reply)).collect();
+            deliver(replies, sum.sum_f64(all).await);
         }
     }
 }
@@ -69,33 +75,30 @@ pub struct SharedSum {
     slot: Arc<Mutex<Option<Pending>>>,
 }
 
-/// A task's vector, and the channel that takes its total.
-type Part<T> = (Vec<T>, oneshot::Sender<Vec<T>>);
+/// The channel that takes a task's total.
+type Reply<T> = oneshot::Sender<Vec<T>>;
 
 enum Pending {
-    Words(Part<i64>),
-    Reals(Part<f64>),
+    Integers(Fields, Reply<i64>),
+    Reals(Vec<f64>, Reply<f64>),
 }
 
 fn lock(slot: &Mutex<Option<Pending>>) -> std::sync::MutexGuard<'_, Option<Pending>> {
     slot.lock().expect("no holder panicked")
 }
 
-fn concatenate<T: Copy>(parts: &[Part<T>]) -> Vec<T> {
-    parts.iter().flat_map(|(values, _)| values).copied().collect()
-}
-
-fn deliver<T>(parts: Vec<Part<T>>, total: Vec<T>) {
+/// Gives each task as many of the totals as it has asked for.
+fn deliver<T>(replies: Vec<(usize, Reply<T>)>, total: Vec<T>) {
     let mut total = total.into_iter();
-    for (values, reply) in parts {
-        drop(reply.send(total.by_ref().take(values.len()).collect()));
+    for (length, reply) in replies {
+        drop(reply.send(total.by_ref().take(length).collect()));
     }
 }
 
 impl SharedSum {
-    async fn add<T>(&self, mine: Vec<T>, kind: fn(Part<T>) -> Pending) -> Vec<T> {
+    async fn add<T>(&self, pending: impl FnOnce(Reply<T>) -> Pending) -> Vec<T> {
         let (reply, total) = oneshot::channel();
-        *lock(&self.slot) = Some(kind((mine, reply)));
+        *lock(&self.slot) = Some(pending(reply));
         total.await.expect("a task is dropped together with its pending round")
     }
 }
@@ -110,11 +113,15 @@ impl SecureSum for SharedSum {
     }
 
     async fn sum_i64(&mut self, mine: Vec<i64>) -> Vec<i64> {
-        self.add(mine, Pending::Words).await
+        self.sum_fields(mine.into_iter().map(|word| (word, Forecast::Any)).collect()).await
+    }
+
+    async fn sum_fields(&mut self, mine: Fields) -> Vec<i64> {
+        self.add(|reply| Pending::Integers(mine, reply)).await
     }
 
     async fn sum_f64(&mut self, mine: Vec<f64>) -> Vec<f64> {
-        self.add(mine, Pending::Reals).await
+        self.add(|reply| Pending::Reals(mine, reply)).await
     }
 }
 

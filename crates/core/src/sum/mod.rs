@@ -5,9 +5,11 @@
 //! from the start. The length of each round's vector must depend on earlier totals alone, so that
 //! all sites agree on it.
 
+mod fields;
 mod local;
 mod lockstep;
 
+pub use fields::{Fields, Forecast};
 pub use local::{LocalSum, local_sums};
 pub use lockstep::{SharedSum, in_lockstep};
 
@@ -31,6 +33,15 @@ pub trait SecureSum: Send {
     ///
     /// The caller must ensure that no total leaves the range of `i64`.
     fn sum_i64(&mut self, mine: Vec<i64>) -> impl Future<Output = Vec<i64>> + Send;
+
+    /// Adds integers exactly, as [`Self::sum_i64`] does, but sends only as many bits of each as the
+    /// forecast of its total calls for.
+    ///
+    /// The totals are the same under any forecasts. The caller must ensure that none leaves the range
+    /// of `i64`. Only the implementations that use a network gain by overriding this.
+    fn sum_fields(&mut self, mine: Fields) -> impl Future<Output = Vec<i64>> + Send {
+        self.sum_i64(mine.into_values())
+    }
 
     /// Adds finite numbers below 2^240 element by element, at 64 bytes each on the wire.
     ///
