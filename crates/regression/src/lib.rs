@@ -33,6 +33,7 @@
 //! # Ok::<(), cofit_regression::NullFitError>(())
 //! ```
 
+mod ancestry;
 mod batch;
 mod carrier_count;
 mod conditioning;
@@ -46,6 +47,7 @@ mod null;
 mod p_value;
 mod task;
 
+pub use ancestry::Ancestry;
 pub use batch::{BatchError, DominanceTests, IterationBudget, PrivacyGroups, fit_batch};
 pub use carrier_count::CarrierLimit;
 pub use conditioning::{dosage_if_no_carriers, mean_if_enough_carriers};
