@@ -37,7 +37,7 @@ mod tiled;
 
 use cofit_core::Family;
 use cofit_genotypes::{Chunk, Dosages, SimdLevel, StoreError};
-use cofit_regression::{Design, Partials, SampleGroup, Task, Work};
+use cofit_regression::{Design, DesignShape, Partials, SampleGroup, Task, Work};
 
 use self::carriers::CarrierLimits;
 pub use self::carriers::limit_carriers;
@@ -69,7 +69,7 @@ impl Engine {
 pub struct PreparedDesign {
     family: Family,
     samples: usize,
-    columns: usize,
+    shape: DesignShape,
     halves_males: bool,
     layout: DesignLayout,
     /// This is `None` only for a malformed design.
@@ -103,8 +103,7 @@ impl PreparedDesign {
     ///
     /// Panics if the memory for the design cannot be mapped.
     pub fn with_engine(engine: Engine, design: Design) -> Self {
-        let (family, samples, columns) =
-            (design.family, design.analysed.len(), design.columns.len());
+        let (family, samples, shape) = (design.family, design.analysed.len(), design.shape());
         let halves_males = design.males.is_some();
         let carrier_limits = design.is_whole().then(|| CarrierLimits::new(&design));
         let site_covariates = carrier_limits.as_ref().map_or(0, |_| design.site_covariates().len());
@@ -115,7 +114,7 @@ impl PreparedDesign {
                 DesignLayout::Tiled(Box::new(RowMajorDesign::new(&design)), level)
             }
         };
-        Self { family, samples, columns, halves_males, layout, carrier_limits, site_covariates }
+        Self { family, samples, shape, halves_males, layout, carrier_limits, site_covariates }
     }
 
     fn level(&self) -> Option<SimdLevel> {
@@ -124,7 +123,7 @@ impl PreparedDesign {
 
     /// Estimates the memory that this design takes, in bytes.
     pub fn memory_bytes(&self) -> usize {
-        self.samples * (self.columns + self.site_covariates + 3) * size_of::<f64>()
+        self.samples * (self.shape.columns + self.site_covariates + 3) * size_of::<f64>()
     }
 }
 
@@ -236,9 +235,10 @@ pub fn run_fused(tasks: &[ChunkTask], scratch: &mut Scratch) -> Result<Vec<Parti
 impl ChunkTask<'_> {
     /// Checks that the task fits its design and that the design fits the chunk.
     fn check(&self) -> Result<(), KernelError> {
-        let PreparedDesign { family, samples, columns, halves_males, .. } = *self.design;
+        let PreparedDesign { family, samples, shape, halves_males, .. } = *self.design;
         let suits = match self.task.work() {
             Work::Count { group: SampleGroup::All, .. } | Work::CrossProducts(_) => true,
+            Work::Expand(_) | Work::ExpandAt(_) => self.design.level().is_none(),
             Work::Count { .. } => halves_males,
             Work::NullStats { .. } => !halves_males,
             Work::DerivativesAtNull(_) | Work::DerivativesAt(_) | Work::Evaluate(_) => {
@@ -246,7 +246,7 @@ impl ChunkTask<'_> {
             }
         };
         let store = self.chunk.sample_count() as usize;
-        if !(suits && self.task.suits(columns)) {
+        if !(suits && self.task.suits(shape)) {
             Err(KernelError::Malformed)
         } else if samples != store {
             Err(KernelError::SampleCountMismatch { design: samples, store })

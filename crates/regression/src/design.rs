@@ -1,8 +1,11 @@
 //! One site's design matrix, outcome and null fit, in the form that is sent to its workers.
 
-use cofit_core::Family;
+use std::sync::Arc;
+
+use cofit_core::{Digest, Family};
 use serde::{Deserialize, Serialize};
 
+use crate::Ancestry;
 use crate::logistic::LogisticTerms;
 
 /// Everything about a scan that a worker needs besides the genotypes.
@@ -36,6 +39,15 @@ pub struct Design {
     pub site_covariate_count: usize,
     /// The males, if this design is for a region where they are hemizygous.
     pub males: Option<MaleSamples>,
+    /// The number of columns of the design's [`SiteBasis`](crate::SiteBasis), or zero if the shared
+    /// pass does not use one.
+    pub basis_columns: usize,
+    /// The planes that the scan reads. They include every analysed sample, and their columns lie in
+    /// the design's span.
+    pub ancestry: Arc<Ancestry>,
+    /// The site's secret for this null model, from which the dithers of the scan's columns and
+    /// uploads derive. It is the same in every group, batch and attempt.
+    pub dither_key: Digest,
 }
 
 /// The samples whose dosages are halved on the X chromosome, after mean imputation.
@@ -61,6 +73,7 @@ impl Design {
         let is_constant = |column: &Vec<f64>| column.iter().all(|&value| value == column[0]);
         self.columns.first().is_some_and(is_constant)
             && self.site_covariate_count < self.columns.len()
+            && self.ancestry.members.len() == self.analysed.len()
             && vectors.all(|vector| vector.len() == samples)
     }
 
@@ -73,9 +86,18 @@ impl Design {
         &self.columns[1..=self.site_covariate_count]
     }
 
+    /// Returns how many of the first columns belong to this site alone.
+    pub fn own_columns(&self) -> usize {
+        if self.site_intercepts { 1 + self.site_covariate_count } else { 0 }
+    }
+
     /// Returns the design's dimensions.
     pub fn shape(&self) -> DesignShape {
-        DesignShape { samples: self.outcome.len(), columns: self.columns.len() }
+        DesignShape {
+            samples: self.outcome.len(),
+            columns: self.columns.len(),
+            basis_columns: self.basis_columns,
+        }
     }
 
     /// Returns the value of the first column, or 1 if there are no samples.
@@ -113,6 +135,8 @@ pub struct DesignShape {
     pub samples: usize,
     /// The number of columns, including the constant.
     pub columns: usize,
+    /// The number of columns in the site's basis.
+    pub basis_columns: usize,
 }
 
 /// Serialises long vectors of numbers as little-endian bytes, which is faster than one by one.

@@ -45,6 +45,7 @@ pub mod linalg;
 pub mod logistic;
 mod null;
 mod p_value;
+mod pass;
 mod task;
 
 pub use ancestry::Ancestry;
@@ -58,9 +59,11 @@ pub use null::{
     leave_out_separated,
 };
 pub use p_value::{normal_log10p, student_log10p};
+pub use pass::{BasisSummary, SiteBasis};
 pub use task::{
-    CrossProducts, Derivatives, DosageCounts, Evaluation, GenotypeCoding, NewtonPoint, NullStats,
-    Partials, ProfilePoint, SampleGroup, Task, Work, Workers,
+    CrossProducts, Derivatives, DosageCounts, Evaluation, Expansion, ExpansionVectors, Expansions,
+    GAMMA_TERMS, GenotypeCoding, NewtonPoint, NullPoint, NullStats, PHI_TERMS, Partials,
+    ProfilePoint, SampleGroup, SeriesPoint, SeriesPoints, Task, Work, Workers,
 };
 
 /// A covariate or a variant is collinear if 1 - R² on the columns before it is below this.

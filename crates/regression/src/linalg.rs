@@ -76,7 +76,7 @@ impl PackedTriangle {
     }
 
     /// Returns the Gram matrix X'WX of the columns X, with the weights on the diagonal of W.
-    pub(crate) fn gram(columns: &[Vec<f64>], weights: &[f64]) -> Self {
+    pub fn gram(columns: &[Vec<f64>], weights: &[f64]) -> Self {
         let mut gram = Self::zeros(columns.len());
         let mut weighted = [0.0; BLOCK];
         for (block, weights) in weights.chunks(BLOCK).enumerate() {
@@ -117,6 +117,26 @@ impl PackedTriangle {
     /// Panics if `i` is not below the dimension.
     pub fn row(&self, i: usize) -> &[f64] {
         &self.packed[i * (i + 1) / 2..][..=i]
+    }
+
+    /// Returns an upper bound on the spectral norm of this symmetric matrix. It is the Schatten norm
+    /// of order 256, so it is at most 2% too large for up to 150 rows.
+    pub fn norm_bound(&self) -> f64 {
+        let n = self.dimension;
+        let entry = |place: usize| self[((place / n).max(place % n), (place / n).min(place % n))];
+        let mut power = Vec::from_iter((0..n * n).map(entry));
+        let (mut bound, mut exponent) = (1.0, 1.0);
+        for _ in 0..8 {
+            let size = dot(&power, &power).sqrt();
+            if size == 0.0 {
+                return 0.0;
+            }
+            (bound, exponent) = (bound * libm::pow(size, exponent), exponent / 2.0);
+            power.iter_mut().for_each(|value| *value /= size);
+            let rows = || power.chunks(n);
+            power = rows().flat_map(|a| rows().map(move |b| dot(a, b))).collect();
+        }
+        bound
     }
 
     /// Returns the matrix without row and column `index`.
@@ -223,6 +243,14 @@ mod tests {
         let root = matrix.cholesky().unwrap().inverse();
         let solution = root.squared_times(&[2.0, 28.0, 20.0]);
         assert!(solution.iter().zip([1.0, 2.0, 3.0]).all(|(x, right)| (x - right).abs() < 1e-14));
+    }
+
+    #[test]
+    fn the_norm_bound_is_just_above_the_top_eigenvalue() {
+        let bound = |packed: Vec<f64>| PackedTriangle::try_from(packed).unwrap().norm_bound();
+        assert!((3.0 - 1e-12..3.001).contains(&bound(vec![2.0, 1.0, 2.0])));
+        assert!((5.0..5.02).contains(&bound(vec![5.0, 0.0, 5.0])));
+        assert_eq!([bound(vec![]), bound(vec![0.0])], [0.0; 2]);
     }
 
     #[test]

@@ -1,11 +1,12 @@
 //! Computes the sums directly from their definitions: in float64, one variant at a time, over all
 //! samples. The tests use these kernels as a check on the tiled ones.
 
+mod expansion;
 mod profile;
 mod sums;
 
 use cofit_genotypes::{Chunk, Dosages, StoreError};
-use cofit_regression::{Design, Partials, Task, Work};
+use cofit_regression::{Design, Partials, SiteBasis, Task, Work};
 
 /// Computes the sums that `task` asks for.
 pub(crate) fn answer(chunk: &Chunk, design: &Design, task: &Task) -> Result<Partials, StoreError> {
@@ -30,6 +31,9 @@ pub(crate) fn answer(chunk: &Chunk, design: &Design, task: &Task) -> Result<Part
             variants
                 .map(|at, dosages| profile::derivatives_at(design, &profile_points[at], dosages))?,
         ),
+        Work::Expand(_) | Work::ExpandAt(_) => {
+            Partials::Expansions(expansion::answer(chunk, design, &SiteBasis::new(design), task)?)
+        }
         Work::Evaluate(points) => Partials::Evaluations(
             variants.map(|at, dosages| sums::evaluate(design, &points[at], dosages))?,
         ),
@@ -44,7 +48,7 @@ struct TaskVariants<'a> {
 
 impl TaskVariants<'_> {
     /// Calls `kernel` with each variant's index in the task and its analysed samples' dosages.
-    fn map<T>(&self, kernel: impl Fn(usize, &mut [f64]) -> T) -> Result<Vec<T>, StoreError> {
+    fn map<T>(&self, mut kernel: impl FnMut(usize, &mut [f64]) -> T) -> Result<Vec<T>, StoreError> {
         let (mut decoded, mut dosages) = (Dosages::default(), Vec::new());
         let one = |(at, &variant)| {
             self.chunk.decode(variant, &mut decoded)?;

@@ -101,6 +101,7 @@ fn pack(task: &Task, results: impl Iterator<Item = VariantResult>) -> Partials {
             Partials::Derivatives(all!(Derivatives))
         }
         Work::Evaluate(_) => Partials::Evaluations(all!(Evaluation)),
+        Work::Expand(_) | Work::ExpandAt(_) => unreachable!("other kernels give the expansions"),
     }
 }
 
@@ -149,6 +150,9 @@ impl<'a> RequestsByKind<'a> {
             }
             Work::DerivativesAt(all) => {
                 self.profile_points.push(VariantRequest { id, slot, parameters: &all[index] })
+            }
+            Work::Expand(_) | Work::ExpandAt(_) => {
+                unreachable!("other kernels give the expansions")
             }
             Work::Evaluate(all) => {
                 self.newton_points.push(VariantRequest { id, slot, parameters: &all[index] })

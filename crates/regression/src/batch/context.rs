@@ -46,10 +46,8 @@ pub(crate) fn tasks<Request>(
 ) -> Vec<Task> {
     let (variants, requests): (Vec<_>, Vec<_>) = requests.into_iter().unzip();
     let mut requests = requests.into_iter();
-    let task = |variants: &[VariantIndex]| Task {
-        chunk: variants[0] / CHUNK_VARIANTS,
-        variants: variants.into(),
-        work: work(requests.by_ref().take(variants.len()).collect()).into(),
+    let task = |variants: &[VariantIndex]| {
+        Task::new(variants.into(), work(requests.by_ref().take(variants.len()).collect()))
     };
     variants.chunk_by(|a, b| a / CHUNK_VARIANTS == b / CHUNK_VARIANTS).map(task).collect()
 }

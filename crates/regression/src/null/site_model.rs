@@ -1,5 +1,7 @@
 //! Applies the pooled null model to one site's samples, which gives that site's design.
 
+use std::sync::Arc;
+
 use cofit_core::{Columns, Digest, Family, Firth};
 
 use super::leverage::{curvature_margin, longest, squared_lengths};
@@ -11,7 +13,7 @@ use crate::elimination::Elimination;
 use crate::linalg::{PackedTriangle, dot, total};
 use crate::logistic::LogisticTerms;
 use crate::task::CrossProducts;
-use crate::{DominanceTests, PrivacyGroups};
+use crate::{Ancestry, DominanceTests, PrivacyGroups, SiteBasis};
 
 /// The pooled [`NullModel`] together with the [`Design`] that it gives at this site.
 pub struct SiteModel {
@@ -37,9 +39,6 @@ pub struct SiteModel {
     pub(crate) ones_products: CrossProducts,
     /// This site's part of the score at the null fit. All sites' parts add up to zero.
     pub(crate) null_score: Vec<f64>,
-    /// The site's secret from which every dither derives. It is the same for every attempt at a
-    /// batch.
-    pub(crate) dither_key: Digest,
 }
 
 impl SiteModel {
@@ -49,6 +48,21 @@ impl SiteModel {
     ///
     /// May panic if `columns` has fewer covariates than `null` was fitted to.
     pub fn new(null: &NullModel, columns: &Columns) -> Self {
+        let males = columns.male.as_ref().filter(|_| null.male_share.is_some());
+        let halved = males.map(|male| male.iter().map(|&is| is == 1.0).collect());
+        let ancestry = Ancestry::new(Digest::default(), columns.analysed.clone(), [], halved);
+        Self::with_ancestry(null, columns, ancestry.into())
+    }
+
+    /// Is like [`Self::new`], with planes that other scans can share. If a column of `ancestry` is not
+    /// in the scan's span, the scan gets planes without any column.
+    ///
+    /// # Panics
+    ///
+    /// Also panics if `ancestry` leaves out an analysed sample.
+    pub fn with_ancestry(null: &NullModel, columns: &Columns, ancestry: Arc<Ancestry>) -> Self {
+        let mut samples = ancestry.members.iter().zip(&columns.analysed);
+        assert!(samples.all(|(&is_member, &is)| is_member || !is), "the planes lack a sample");
         let at_null = NullColumns::new(null, &AnalysedData::of(columns, null.offset));
         let samples = at_null.outcome.len();
         let curvature_margin =
@@ -66,7 +80,7 @@ impl SiteModel {
         let males =
             males.map(|(male, share)| MaleSamples { indicator: columns.of_analysed(male), share });
         let (family, site_intercepts) = (null.family, null.site_intercepts);
-        let design = Design {
+        let mut design = Design {
             family,
             site_intercepts,
             analysed,
@@ -75,7 +89,15 @@ impl SiteModel {
             columns: all,
             site_covariate_count: own.saturating_sub(1),
             males,
+            basis_columns: 0,
+            ancestry,
+            dither_key: Digest::default(),
         };
+        let basis = SiteBasis::new(&design);
+        design.basis_columns = basis.columns.len();
+        if !design.ancestry.serves(&design.analysed, &basis.weights, &basis.columns) {
+            design.ancestry = design.ancestry.without_columns().into();
+        }
         let (shape, (ones_products, null_score)) = (design.shape(), null_products(&design));
         let (unweighted, votes) =
             (Elimination::new(gram, own), votes_for_partly_shared(null, columns));
@@ -92,14 +114,13 @@ impl SiteModel {
             dominance_tests: None,
             ones_products,
             null_score,
-            dither_key: Digest::default(),
         }
     }
 
     /// Sets the secret with which the site rounds its uploads. A gateway must do that before it fits
     /// a batch.
     pub fn with_dither_key(mut self, key: Digest) -> Self {
-        self.dither_key = key;
+        self.design.dither_key = key;
         self
     }
 

@@ -2,14 +2,19 @@
 //!
 //! The replies are one site's unmasked sums, so they never leave the site.
 
+mod expansion;
 mod inputs;
 mod sums;
 
 use std::sync::Arc;
 
-use cofit_core::VariantIndex;
+use cofit_core::{CHUNK_VARIANTS, VariantIndex};
 use serde::{Deserialize, Serialize};
 
+pub use self::expansion::{
+    Expansion, ExpansionVectors, Expansions, GAMMA_TERMS, NullPoint, PHI_TERMS, SeriesPoint,
+    SeriesPoints,
+};
 pub use self::inputs::{GenotypeCoding, NewtonPoint, ProfilePoint};
 pub use self::sums::{CrossProducts, Derivatives, DosageCounts, Evaluation, NullStats};
 use crate::DesignShape;
@@ -56,6 +61,10 @@ pub enum Work {
     DerivativesAt(Vec<ProfilePoint>),
     /// Asks for the whole [`Evaluation`] at the given points. The trait must be binary.
     Evaluate(Vec<NewtonPoint>),
+    /// Asks for the [`Expansions`] at the null fit. This is the first read of the shared pass.
+    Expand(Vec<NullPoint>),
+    /// Asks for the [`Expansions`] at the given points.
+    ExpandAt(SeriesPoints),
 }
 
 /// Some of a design's analysed samples.
@@ -82,9 +91,17 @@ pub enum Partials {
     Derivatives(Vec<Derivatives>),
     /// Answers [`Work::Evaluate`].
     Evaluations(Vec<Evaluation>),
+    /// Answers [`Work::Expand`] and [`Work::ExpandAt`].
+    Expansions(Expansions),
 }
 
 impl Task {
+    /// Returns a task on `variants`, which must all be in one chunk.
+    pub fn new(variants: Vec<VariantIndex>, work: Work) -> Self {
+        let chunk = variants.first().map_or(0, |variant| variant / CHUNK_VARIANTS);
+        Self { chunk, variants, work: work.into() }
+    }
+
     /// Returns the index of the chunk that holds the variants.
     pub fn chunk(&self) -> u32 {
         self.chunk
@@ -100,9 +117,9 @@ impl Task {
         &self.work
     }
 
-    /// Returns whether the task's vectors have the right lengths for a design with this many
-    /// columns.
-    pub fn suits(&self, columns: usize) -> bool {
+    /// Returns whether the task's vectors have the right lengths for a design of this shape.
+    pub fn suits(&self, design: DesignShape) -> bool {
+        let columns = design.columns;
         let genotype_suits = |g: &GenotypeCoding| {
             g.projection_coefficients.is_empty() || g.projection_coefficients.len() == columns
         };
@@ -121,6 +138,11 @@ impl Task {
                     && [0, columns].contains(&point.covariate_change.len())
             }),
             Work::Evaluate(points) => self.has_one_each(points, point_suits),
+            Work::Expand(points) => self.has_one_each(points, |_| design.basis_columns > 0),
+            Work::ExpandAt(points) => {
+                design.basis_columns > 0
+                    && points.has_shape(self.variants.len(), design.basis_columns)
+            }
         }
     }
 
@@ -133,6 +155,7 @@ impl Partials {
     /// Returns roughly how much memory the reply takes.
     pub fn size_bytes(&self) -> usize {
         match self {
+            Self::Expansions(all) => all.size_bytes(),
             Self::Counts(counts) => size_of_val(&counts[..]),
             Self::NullStats(all) => {
                 all.iter().map(|one| size_of_val(one) + 16 * one.centred.with_columns.len()).sum()
@@ -190,6 +213,9 @@ impl Partials {
             (Self::Evaluations(all), Work::Evaluate(_)) => task.has_one_each(all, |one| {
                 one.score.len() == columns + 1 && one.information.dimension() == columns + 1
             }),
+            (Self::Expansions(all), Work::Expand(_) | Work::ExpandAt(_)) => {
+                all.has_shape(task.variants.len(), design.basis_columns)
+            }
             _ => false,
         }
     }

@@ -103,7 +103,7 @@ async fn round(
         .chain(zip(repeat(ExpansionPoint::Current), at_point));
     let fits: Vec<_> = fits.map(|(point, fit)| (fit.forecast(point), fit)).collect();
     let planner = Planner::new(model, context.sum.site_count(), index);
-    let seed = Digest::of("cofit profile round", &(model.dither_key, index as u64));
+    let seed = Digest::of("cofit profile round", &(model.design().dither_key, index as u64));
     let mut dither = Dither::new(seed);
 
     let mut mine = vec![0.0; fits.len() * count];

@@ -1,0 +1,133 @@
+//! Makes a scan's columns orthonormal at one site alone, under the null fit's weights.
+
+use cofit_core::Family;
+
+use crate::Design;
+use crate::linalg::{PackedTriangle, add_scaled, dot, total};
+
+/// A column is left out of the basis if the ones before it leave less than this share of its sum of
+/// squares, which is then rounding error. A covariate that is constant at the site is the usual case.
+const MAX_ALIASED_SHARE: f64 = 1e-26;
+
+/// One scan's null fit at one site, in the form that the shared pass uses.
+///
+/// A gateway and its workers each compute it from the [`Design`], and get the same bits. The vectors
+/// have one entry for each analysed sample.
+pub struct SiteBasis {
+    /// The columns z. They span the design's columns, and are orthonormal under `weights`. The first
+    /// is constant and positive. There are none if the site analyses nobody.
+    pub columns: Vec<Vec<f64>>,
+    /// The fitted probabilities p and 1 - p, each to full precision. They are ½ in a linear model.
+    pub probabilities: [Vec<f64>; 2],
+    /// The null weights w, which are p (1 - p), or 1 in a linear model.
+    pub weights: Vec<f64>,
+    /// The null residuals r.
+    pub residuals: Vec<f64>,
+    /// Each sample's |z|², without the first column.
+    pub leverages: Vec<f64>,
+    /// Each of the design's columns, as a combination of the first few `columns`.
+    pub design_columns: Vec<Vec<f64>>,
+    /// The sums over all samples.
+    pub summary: BasisSummary,
+}
+
+/// What the expansions and their error bounds need of a [`SiteBasis`], apart from the samples' values.
+#[derive(Clone, Debug, Default)]
+pub struct BasisSummary {
+    /// The number of leading columns whose coefficients belong to this site alone.
+    pub own: usize,
+    /// The score of each column at the null fit, Σ r z.
+    pub null_score: Vec<f64>,
+    /// The sum of the weights.
+    pub weight: f64,
+    /// The square root of the greatest leverage.
+    pub longest: f64,
+    /// A bound on the norm of Σ w leverage z z', without the first column.
+    pub fourth: f64,
+    /// A bound on the norm of Σ |w'| z z'.
+    pub skew: f64,
+    /// Each of the design's shared columns, as a combination of the columns after the own ones.
+    pub shared: Vec<Vec<f64>>,
+}
+
+impl SiteBasis {
+    /// Computes the basis by the Gram-Schmidt process. `design` must be whole.
+    pub fn new(design: &Design) -> Self {
+        let probabilities = [-1.0, 1.0].map(|sign: f64| {
+            let probability = |&eta: &f64| 1.0 / (1.0 + libm::exp((sign * eta).min(700.0)));
+            Vec::from_iter(design.predictor.iter().map(probability))
+        });
+        let both = probabilities[0].iter().zip(&probabilities[1]);
+        let (weights, residuals): (Vec<f64>, Vec<f64>) = both
+            .clone()
+            .zip(&design.outcome)
+            .map(|((&p, &q), &y)| match design.family {
+                Family::Linear => (1.0, y),
+                Family::Logistic => (p * q, if y > 0.0 { q } else { -p }),
+            })
+            .unzip();
+
+        let design_own = design.own_columns();
+        let (mut columns, mut shared, mut own) = (Vec::new(), Vec::new(), 0);
+        let mut design_columns = Vec::new();
+        for (place, column) in design.columns.iter().enumerate() {
+            let mut rest = column.clone();
+            let mut coordinates = remove_span(&columns, &weights, &mut rest);
+            let length = dot(&weighted(&weights, &rest), &rest).sqrt();
+            if dot(&rest, &rest) > MAX_ALIASED_SHARE * dot(column, column) && length > 0.0 {
+                rest.iter_mut().for_each(|value| *value /= length);
+                columns.push(rest);
+                coordinates.push(length);
+            }
+            design_columns.push(coordinates.clone());
+            if place < design_own {
+                own = columns.len();
+            } else {
+                shared.push(coordinates.split_off(own));
+            }
+        }
+        shared.iter_mut().for_each(|column| column.resize(columns.len() - own, 0.0));
+
+        let others = columns.get(1..).unwrap_or_default();
+        let mut leverages = vec![0.0; weights.len()];
+        for column in others {
+            leverages.iter_mut().zip(column).for_each(|(leverage, z)| *leverage += z * z);
+        }
+        let slopes = Vec::from_iter(both.zip(&weights).map(|((p, q), w)| (w * (q - p)).abs()));
+        let summary = BasisSummary {
+            own,
+            null_score: columns.iter().map(|column| dot(column, &residuals)).collect(),
+            weight: total(&weights),
+            longest: leverages.iter().copied().fold(0.0, f64::max).sqrt(),
+            fourth: PackedTriangle::gram(others, &weighted(&weights, &leverages)).norm_bound(),
+            skew: PackedTriangle::gram(&columns, &slopes).norm_bound(),
+            shared,
+        };
+        Self { columns, probabilities, weights, residuals, leverages, design_columns, summary }
+    }
+
+    /// Returns Σ w z x for a column x of the analysed samples. These are its coefficients on the basis.
+    pub fn coordinates(&self, column: &[f64]) -> Vec<f64> {
+        let column = weighted(&self.weights, column);
+        self.columns.iter().map(|z| dot(z, &column)).collect()
+    }
+}
+
+fn weighted(weights: &[f64], column: &[f64]) -> Vec<f64> {
+    weights.iter().zip(column).map(|(w, x)| w * x).collect()
+}
+
+/// Replaces `column` by its residual on the orthonormal `basis`, and returns its coefficients.
+fn remove_span(basis: &[Vec<f64>], weights: &[f64], column: &mut [f64]) -> Vec<f64> {
+    let mut coordinates = vec![0.0; basis.len()];
+    // The second sweep removes what rounding left of the first.
+    for _ in 0..2 {
+        let times_weights = weighted(weights, column);
+        for (z, coordinate) in basis.iter().zip(&mut coordinates) {
+            let part = dot(z, &times_weights);
+            add_scaled(column, -part, z);
+            *coordinate += part;
+        }
+    }
+    coordinates
+}

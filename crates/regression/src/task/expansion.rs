@@ -1,0 +1,224 @@
+//! A site's Taylor model of its own log-likelihood for one variant, and the points at which a
+//! gateway asks for one.
+//!
+//! Let g be the column that a [`GenotypeCoding`](crate::GenotypeCoding) with the variant's pooled
+//! mean and no projection defines, and z the columns of the site's [`SiteBasis`](crate::SiteBasis).
+//! The linear predictor differs from the null fit's by `β g + z·(base + t tangent + u)`, where t is
+//! β less the expansion's own. The model of the gain in log-likelihood is
+//!
+//! ```text
+//! φ(t) + u·Γ(t) - |u|² / 2
+//! ```
+//!
+//! for polynomials φ and Γ. Below, h is `g + z·tangent`, w a sample's weight at the expansion's
+//! point, and w' the derivative of w in the linear predictor. `docs/shared-pass.md` has the
+//! derivation.
+
+use serde::{Deserialize, Serialize};
+
+use crate::design::raw;
+
+/// The number of coefficients of φ.
+pub const PHI_TERMS: usize = 6;
+/// The number of coefficients of Γ, each of which is a vector.
+pub const GAMMA_TERMS: usize = 4;
+/// The number of vectors in an expansion: Γ's coefficients, `base` and `tangent`.
+const VECTORS: usize = GAMMA_TERMS + 2;
+
+/// The scalar part of one variant's expansion. Whatever does not apply is zero.
+///
+/// A pair has one entry for the intercept z₀ and one for the other columns together, because the
+/// intercept's coefficient is large and its moments are small.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Expansion {
+    /// The value of β at which t is zero.
+    pub beta: f64,
+    /// The score at the null fit, Σ r g for the null residuals r.
+    pub score: f64,
+    /// The coefficients of φ, from the constant up.
+    pub phi: [f64; PHI_TERMS],
+    /// The standard deviation of each coefficient's random rounding error.
+    pub phi_sd: [f64; PHI_TERMS],
+    /// A bound on each coefficient's other errors.
+    pub phi_slack: [f64; PHI_TERMS],
+    /// The standard deviation of the random rounding error in each coefficient of Γ, along any unit
+    /// vector.
+    pub gamma_sd: [[f64; GAMMA_TERMS]; 2],
+    /// A bound on the length of each coefficient's other errors.
+    pub gamma_slack: [f64; GAMMA_TERMS],
+    /// The degree of φ.
+    pub phi_degree: u8,
+    /// The degree of Γ.
+    pub gamma_degree: [u8; 2],
+    /// A bound on the first derivative of φ that its degree leaves out.
+    pub phi_tail: f64,
+    /// A bound on the length of the first derivative of Γ that its degree leaves out.
+    pub gamma_tail: [f64; 2],
+    /// A bound on the norm of the matrix Σ w' h z z'.
+    pub weight_slope: [f64; 2],
+    /// A bound on the square root of the norm of the matrix Σ w h² z z'.
+    pub weighted_h: [f64; 2],
+    /// A bound on the norm of the matrix Σ w z z' - I.
+    pub weight_change: [f64; 2],
+    /// A bound on any linear predictor's distance from the null fit's.
+    pub drift: f64,
+    /// A bound on |h|.
+    pub largest: f64,
+}
+
+/// The vectors of one expansion. Each has one entry for each column of the site's basis.
+pub struct ExpansionVectors<T> {
+    /// The coefficients of Γ, from the constant up.
+    pub gamma: [T; GAMMA_TERMS],
+    /// The coefficients of z at the expansion's point.
+    pub base: T,
+    /// The coefficients of z in h.
+    pub tangent: T,
+}
+
+/// The expansions of several variants, in flat buffers.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Expansions {
+    columns: usize,
+    scalars: Vec<Expansion>,
+    #[serde(with = "raw")]
+    vectors: Vec<f64>,
+}
+
+impl Expansions {
+    /// Returns `rows` expansions of zeros, for a basis with this many columns.
+    pub fn zeros(rows: usize, columns: usize) -> Self {
+        let scalars = vec![Expansion::default(); rows];
+        Self { columns, scalars, vectors: vec![0.0; rows * VECTORS * columns] }
+    }
+
+    /// Returns the number of expansions.
+    pub fn rows(&self) -> usize {
+        self.scalars.len()
+    }
+
+    /// Returns one expansion.
+    ///
+    /// # Panics
+    ///
+    /// Panics if there is no such row.
+    #[inline]
+    pub fn row(&self, row: usize) -> (&Expansion, ExpansionVectors<&[f64]>) {
+        let k = self.columns;
+        let all = &self.vectors[row * VECTORS * k..][..VECTORS * k];
+        let [gamma @ .., base, tangent]: [_; VECTORS] = std::array::from_fn(|i| &all[i * k..][..k]);
+        (&self.scalars[row], ExpansionVectors { gamma, base, tangent })
+    }
+
+    /// Returns one expansion, to be filled in.
+    ///
+    /// # Panics
+    ///
+    /// Panics if there is no such row.
+    #[inline]
+    pub fn row_mut(&mut self, row: usize) -> (&mut Expansion, ExpansionVectors<&mut [f64]>) {
+        let k = self.columns;
+        let mut rest = &mut self.vectors[row * VECTORS * k..];
+        let [gamma @ .., base, tangent]: [_; VECTORS] =
+            std::array::from_fn(|_| rest.split_off_mut(..k).expect("the row exists"));
+        (&mut self.scalars[row], ExpansionVectors { gamma, base, tangent })
+    }
+
+    /// Replaces one expansion by row `from` of `other`.
+    ///
+    /// # Panics
+    ///
+    /// Panics if either row is missing, or if the two have different bases.
+    pub fn copy_row(&mut self, row: usize, other: &Self, from: usize) {
+        let (mine, theirs) = (VECTORS * self.columns, VECTORS * other.columns);
+        self.scalars[row] = other.scalars[from];
+        self.vectors[row * mine..][..mine]
+            .copy_from_slice(&other.vectors[from * theirs..][..theirs]);
+    }
+
+    pub(crate) fn has_shape(&self, rows: usize, columns: usize) -> bool {
+        (self.rows(), self.columns, self.vectors.len()) == (rows, columns, rows * VECTORS * columns)
+    }
+
+    pub(crate) fn size_bytes(&self) -> usize {
+        size_of_val(&self.scalars[..]) + size_of_val(&self.vectors[..])
+    }
+}
+
+/// Asks for a variant's expansion at the null fit, where β and `base` are zero. The worker chooses
+/// the tangent, from the site's frozen data and the scan alone.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NullPoint {
+    /// The pooled mean dosage.
+    pub mean: f64,
+    /// Whether the sums must be computed in float64, without rounded planes.
+    pub exact: bool,
+}
+
+/// The scalar part of a point at which a variant is read again.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SeriesPoint {
+    /// The pooled mean dosage.
+    pub mean: f64,
+    /// The value of β.
+    pub beta: f64,
+    /// Whether the sums must be computed in float64.
+    pub exact: bool,
+    /// The earlier expansion's [`Expansion::score`]. A read in float32 takes it over, because it
+    /// would lose too much of it.
+    pub score: f64,
+    /// The standard deviation of the rounding error in `score`.
+    pub score_sd: f64,
+    /// The limits for entries 1 and 2 of [`Expansion::phi_slack`]. The worker takes its cheapest
+    /// method that stays below both, or else reads everybody in float64.
+    pub max_slack: [f64; 2],
+}
+
+/// The points at which several variants are read again, in flat buffers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SeriesPoints {
+    columns: usize,
+    scalars: Vec<SeriesPoint>,
+    #[serde(with = "raw")]
+    vectors: Vec<f64>,
+}
+
+impl SeriesPoints {
+    /// Returns an empty list, for a basis with this many columns.
+    pub fn new(columns: usize) -> Self {
+        Self { columns, scalars: Vec::new(), vectors: Vec::new() }
+    }
+
+    /// Adds a point.
+    ///
+    /// # Panics
+    ///
+    /// Panics unless `base` and `tangent` have one entry for each column.
+    pub fn push(&mut self, point: SeriesPoint, base: &[f64], tangent: &[f64]) {
+        assert_eq!([base.len(), tangent.len()], [self.columns; 2]);
+        self.scalars.push(point);
+        self.vectors.extend_from_slice(base);
+        self.vectors.extend_from_slice(tangent);
+    }
+
+    /// Returns the number of points.
+    pub fn rows(&self) -> usize {
+        self.scalars.len()
+    }
+
+    /// Returns one point, with the `base` and the `tangent` that its expansion must have.
+    ///
+    /// # Panics
+    ///
+    /// Panics if there is no such row.
+    #[inline]
+    pub fn row(&self, row: usize) -> (&SeriesPoint, &[f64], &[f64]) {
+        let k = self.columns;
+        let (base, tangent) = self.vectors[2 * row * k..][..2 * k].split_at(k);
+        (&self.scalars[row], base, tangent)
+    }
+
+    pub(crate) fn has_shape(&self, rows: usize, columns: usize) -> bool {
+        (self.rows(), self.columns, self.vectors.len()) == (rows, columns, 2 * rows * columns)
+    }
+}
