@@ -44,7 +44,6 @@ They also list some that have no page.
 - [A coordinator's new key can lock out the sites that are leaving](new-key-locks-out-leaving-sites.md)
 - [A site that restarts often is lost instead of one that hangs](restarts-hide-hung-site.md)
 - [A replaced key can work for longer than it should](retired-keys-linger.md)
-- [A retry on another kind of processor shows one site's rounding errors](retry-on-other-processor.md)
 - [A revocation does not reach the other coordinators while the amended one cannot write to the ledger](revocation-misses-other-coordinator.md)
 - [Root follows some links that another user has planted](root-follows-planted-links.md)
 - [A row can be nearly one site's own where the other large sites lack the variant](row-dominated-where-sites-lack-variant.md)
@@ -488,6 +487,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [The comparison of the sexes declined a sound X, and missed halved males](sexes-compared-wrongly.md)
 - [Halved males passed where the sexes were labelled `Man` and `Kvinna`](sexes-in-another-language.md)
 - [A code that several covariates share makes them count as collinear](shared-code-drops-covariates.md)
+- [A retry on another kind of processor shows one site's rounding errors](retry-on-other-processor.md)
 - [The shared pass shows a site more than the pooled sum](shared-pass-shows-more.md)
 - [A short X with the major allele first was taken for halved](short-major-first-x-not-imputed.md)
 - [Imputation can take women on a short X for halved males](short-x-taken-for-halved.md)

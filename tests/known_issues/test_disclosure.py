@@ -1,12 +1,10 @@
 """No result or verdict is one person's or one site's own. Holding a scan is a right answer."""
 
-import os
 import sqlite3
 import struct
 from contextlib import closing
 
 import numpy as np
-from e2e.cluster import cofit
 
 from .marker import known_issue, require
 from .study import FIELDS, Study, variant_id, write_records
@@ -123,16 +121,3 @@ def test_the_plan_does_not_show_each_sites_number_of_cases(start, tmp_path):
     best = [abs(weights - x).argmin() for x in numbers if 0.9 * sum(cases) < x < sum(cases)]
     guesses = [[k.flat[at] for k in counts] for at in best]
     require(cases not in guesses, "a number in the plan gives every site's cases")
-
-
-@known_issue("the kernels add in an order that depends on their vectors' width", strict=False)
-def test_a_repeat_on_another_processor_does_not_show_one_sites_rounding(start, tmp_path):
-    study = Study(tmp_path)
-    study.table["y"] = (study.table.y > 0) * 1
-    cluster = start(study.write(), STANDARD, workers=1)
-    first = estimates(cluster, *MODEL, "--covar", "age")
-    assert first and estimates(cluster, *MODEL, "--covar", "age") == first
-    cluster.kill("a-worker-1")
-    portable = os.environ | {"COFIT_SIMD": "portable"}
-    cofit("local", "start", "--state", cluster.state, "a-worker-1", env=portable)
-    require(estimates(cluster, *MODEL, "--covar", "age") == first, "the totals differ")

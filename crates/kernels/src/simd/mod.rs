@@ -1,8 +1,15 @@
 //! Abstracts over SIMD vectors, so that each kernel is written once for every instruction set.
 //!
+//! Every instruction set gives the same bits, so that a retry on another processor opens the same
+//! totals. A kernel's vector is always 64 bytes wide, however many registers that takes, and so
+//! each sample is added to the same running sum. Each operation is correctly rounded, `mul_add` is
+//! always fused, and other functions come from `libm`, never from the system's library.
+//!
 //! All of the crate's unsafe code is under this module. Its safety rests on one rule: the x86
 //! vector types are private here, and only [`dispatch`] names them, after it has checked the CPU.
 
+#[cfg(target_arch = "x86_64")]
+mod pair;
 mod portable;
 #[cfg(target_arch = "x86_64")]
 mod x86;
@@ -58,11 +65,14 @@ pub(crate) trait SimdVector:
     type Real: Real;
     /// The float64 vectors of the same instruction set.
     type Wide: Doubles;
+    /// The part of the vector that fits one register. A loop with many accumulators takes one part
+    /// at a time, so that they stay in registers.
+    type Part: SimdVector<Real = Self::Real>;
+    const PARTS: usize = size_of::<Self>() / size_of::<Self::Part>();
     /// The number of lanes.
     const COUNT: usize;
-    /// The number of accumulators that a loop can keep in registers, with some left for its
-    /// operands.
-    const SUMS: usize = if size_of::<Self>() == 64 { 24 } else { 12 };
+    /// The number of parts that a loop can keep in registers, with some left for its operands.
+    const SUMS: usize = if size_of::<Self::Part>() == 64 { 24 } else { 12 };
 
     /// Compiles `body`, which must be `#[inline(always)]`, for this instruction set.
     fn enabled<R>(body: impl FnOnce() -> R) -> R;
@@ -87,6 +97,16 @@ pub(crate) trait SimdVector:
     #[inline(always)]
     fn of(value: f64) -> Self {
         Self::splat(Real::of(value))
+    }
+
+    #[inline(always)]
+    fn part(&self, index: usize) -> Self::Part {
+        bytemuck::cast_slice(std::slice::from_ref(self))[index]
+    }
+
+    #[inline(always)]
+    fn part_mut(&mut self, index: usize) -> &mut Self::Part {
+        &mut bytemuck::cast_slice_mut(std::slice::from_mut(self))[index]
     }
 
     /// Returns 1 or -1 in each lane, according to its sign bit.
@@ -242,8 +262,8 @@ pub(crate) fn dispatch<W: Vectorised>(level: SimdLevel, work: W) -> W::Output {
         #[cfg(target_arch = "x86_64")]
         SimdLevel::Avx512 => work.run::<x86::F32x16>(),
         #[cfg(target_arch = "x86_64")]
-        SimdLevel::Avx2 => work.run::<x86::F32x8>(),
-        _ => work.run::<portable::F32x4>(),
+        SimdLevel::Avx2 => work.run::<pair::Pair<x86::F32x8>>(),
+        _ => work.run::<portable::F32x16>(),
     }
 }
 

@@ -1,5 +1,5 @@
 //! Implements the vector traits with plain arrays, which the compiler maps to the target's baseline
-//! vector instructions.
+//! vector instructions. An x86 processor without FMA emulates it, which is slow but exact.
 
 use std::array::from_fn;
 use std::ops::{Add, Div, Mul, Sub};
@@ -11,7 +11,7 @@ use super::{Doubles, MAX_LANES, Real, SimdVector, join};
 macro_rules! lanes {
     ($name:ident, $real:ident, $count:literal) => {
         #[derive(Clone, Copy, Pod, Zeroable)]
-        #[repr(C, align(16))]
+        #[repr(C, align(64))]
         pub(super) struct $name([$real; $count]);
 
         impl $name {
@@ -28,7 +28,8 @@ macro_rules! lanes {
 
         impl SimdVector for $name {
             type Real = $real;
-            type Wide = F64x2;
+            type Wide = F64x8;
+            type Part = Self;
             const COUNT: usize = $count;
 
             #[inline(never)]
@@ -46,7 +47,7 @@ macro_rules! lanes {
             #[inline(always)]
             fn from_split(singles: &[f32], corrections: &[i32]) -> Self {
                 let number = |lane: usize| match $count {
-                    2 => Real::of(join(singles[..$count][lane], corrections[..$count][lane])),
+                    8 => Real::of(join(singles[..$count][lane], corrections[..$count][lane])),
                     _ => singles[..$count][lane].into(),
                 };
                 Self(from_fn(number))
@@ -58,7 +59,7 @@ macro_rules! lanes {
             }
             #[inline(always)]
             fn mul_add(self, factor: Self, addend: Self) -> Self {
-                self * factor + addend
+                Self(from_fn(|lane| self.0[lane].mul_add(factor.0[lane], addend.0[lane])))
             }
             #[inline(always)]
             fn min(self, other: Self) -> Self {
@@ -97,10 +98,10 @@ macro_rules! lanes {
     };
 }
 
-lanes!(F32x4, f32, 4);
-lanes!(F64x2, f64, 2);
+lanes!(F32x16, f32, 16);
+lanes!(F64x8, f64, 8);
 
-impl Doubles for F64x2 {
+impl Doubles for F64x8 {
     #[inline(always)]
     fn shift_from_exponent(self) -> Self {
         Self(self.0.map(|a| f64::from_bits(a.to_bits() >> 52)))

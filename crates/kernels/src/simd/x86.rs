@@ -81,6 +81,7 @@ macro_rules! lanes {
         impl SimdVector for $name {
             type Real = $real;
             type Wide = $wide;
+            type Part = Self;
             const COUNT: usize = $count;
 
             #[inline(always)]

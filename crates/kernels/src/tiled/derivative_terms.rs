@@ -248,8 +248,8 @@ fn sum_of_ln_1p<V: SimdVector>(vectors: &[V]) -> f64 {
     }
     let product: f64 = products[..V::COUNT].iter().product();
     if (1e-100..1e100).contains(&product) {
-        product.ln()
+        libm::log(product)
     } else {
-        reals(vectors).iter().map(|x| x.wide().ln_1p()).sum()
+        reals(vectors).iter().map(|x| libm::log1p(x.wide())).sum()
     }
 }

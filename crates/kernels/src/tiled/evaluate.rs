@@ -128,7 +128,7 @@ impl<V: Doubles> EvaluationKernel<'_, V> {
             (mantissa, exponent) = (scaled, exponent + more);
             beyond = (against - V::of(MAX_EXPONENT)).max(V::zeroed()).mul_add(is_analysed, beyond);
         }
-        reals(&[mantissa]).iter().product::<f64>().ln() + LN_2 * exponent.total() + beyond.total()
+        libm::log(reals(&[mantissa]).iter().product()) + LN_2 * exponent.total() + beyond.total()
     }
 
     /// Adds the terms of Firth's penalty (Firth, 1993) to the residuals and weights.

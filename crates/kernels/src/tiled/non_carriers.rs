@@ -68,7 +68,7 @@ impl NonCarrierExpansion {
         add_scaled(&mut predictor_change, 1.0, &point.covariate_change);
         let squares = |vector: &[f64]| dot(vector, &times(&self.second, vector)).max(0.0);
         let (max_change, genotype_squares) = (self.largest(&predictor_change), squares(&genotype));
-        let growth = max_change.exp();
+        let growth = libm::exp(max_change);
         if max_change > 0.1 {
             return None;
         }

@@ -2,6 +2,8 @@
 //! columns, and dot products between columns. Both use register blocking on columns that are in the
 //! L1 cache.
 
+use bytemuck::{Zeroable, cast_slice, cast_slice_mut};
+
 use crate::simd::{MAX_LANES, SimdVector};
 
 /// The number of vectors in a tile's column. It is small enough that a tile fits the L1 cache, and
@@ -53,7 +55,7 @@ pub(super) fn combine<V: SimdVector, const G: usize, const ADDS: bool>(
     );
 }
 
-/// Columns are used in runs of `R` vectors, which keeps `G R` additions in flight.
+/// Columns are used in runs of `R` registers, which keeps `G R` additions in flight.
 #[inline(always)]
 fn combine_in_runs<V: SimdVector, const G: usize, const R: usize, const ADDS: bool>(
     targets: &mut [TileColumn<V>; G],
@@ -61,21 +63,21 @@ fn combine_in_runs<V: SimdVector, const G: usize, const R: usize, const ADDS: bo
     columns: &[TileColumn<V>],
     steps: usize,
 ) {
-    for run in 0..steps.div_ceil(R).min(TILE_VECTORS / R) {
-        let mut sums = [[V::zeroed(); R]; G];
+    for run in 0..(steps * V::PARTS).div_ceil(R).min(TILE_VECTORS * V::PARTS / R) {
+        let mut sums = [[V::Part::zeroed(); R]; G];
         for a in 0..if ADDS { G } else { 0 } {
-            sums[a] = targets[a].as_chunks().0[run];
+            sums[a] = cast_slice(&targets[a]).as_chunks().0[run];
         }
         for (factors, column) in coefficients.iter().zip(columns) {
-            let part: [V; R] = column.as_chunks().0[run];
+            let part: [V::Part; R] = cast_slice(column).as_chunks().0[run];
             for a in 0..G {
                 for step in 0..R {
-                    sums[a][step] = part[step].mul_add(V::splat(factors[a]), sums[a][step]);
+                    sums[a][step] = part[step].mul_add(V::Part::splat(factors[a]), sums[a][step]);
                 }
             }
         }
         for a in 0..G {
-            targets[a].as_chunks_mut().0[run] = sums[a];
+            cast_slice_mut(&mut targets[a]).as_chunks_mut().0[run] = sums[a];
         }
     }
 }
@@ -117,26 +119,24 @@ fn block<V: SimdVector, const A: usize, const B: usize>(
         #[inline(always)]
         move || {
             let (sums, right) = (&mut sums[..B], &right[..B]);
-            let mut partial = [[V::zeroed(); A]; B];
-            for step in 0..steps.min(TILE_VECTORS) {
-                // The side with fewer columns is held in registers, while the other side is
-                // streamed.
-                if A < B {
-                    for b in 0..B {
-                        for a in 0..A {
-                            partial[b][a] = left[a][step].mul_add(right[b][step], partial[b][a]);
-                        }
-                    }
-                } else {
-                    for a in 0..A {
-                        for b in 0..B {
-                            partial[b][a] = left[a][step].mul_add(right[b][step], partial[b][a]);
+            for part in 0..V::PARTS {
+                let mut partial = [[V::Part::zeroed(); A]; B];
+                for step in 0..steps.min(TILE_VECTORS) {
+                    // The side with fewer columns is held in registers, while the other side is
+                    // streamed.
+                    for outer in 0..A.max(B) {
+                        for inner in 0..A.min(B) {
+                            let (a, b) = if A < B { (inner, outer) } else { (outer, inner) };
+                            let (x, y) = (left[a][step].part(part), right[b][step].part(part));
+                            partial[b][a] = x.mul_add(y, partial[b][a]);
                         }
                     }
                 }
-            }
-            for b in 0..B {
-                add_each(&mut sums[b], partial[b]);
+                for b in 0..B {
+                    for a in 0..A {
+                        *sums[b][a].part_mut(part) = sums[b][a].part(part) + partial[b][a];
+                    }
+                }
             }
         },
     );

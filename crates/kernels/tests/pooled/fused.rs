@@ -1,4 +1,5 @@
-//! Checks that a scan's sums are the same, bit for bit, whatever else is in the fused run.
+//! Checks that a scan's sums are the same, bit for bit, on every instruction set and whatever else is
+//! in the fused run.
 
 use cofit_core::sum::local_sums;
 use cofit_core::{DisclosureThresholds, Family};
@@ -43,12 +44,12 @@ async fn record(cohort: &PooledCohort, store: &Store) -> (Design, Vec<Task>) {
     fit_batch(&model, &rules, &variants, IterationBudget::UntilConverged, sum, &mut recorder)
         .await
         .unwrap();
-    recorder.tasks.truncate(30);
+    recorder.tasks.truncate(60);
     (model.design().clone(), recorder.tasks)
 }
 
 #[test]
-fn scans_and_chunks_together_give_the_bits_that_they_give_alone() {
+fn sums_have_the_same_bits_in_any_company_and_on_any_instruction_set() {
     let rng = &mut rng();
     let mut first = PooledCohort::new(CohortShape { sizes: &[2500], ..ORDINARY }, rng);
     first.add_hostile_variants(150, rng);
@@ -65,6 +66,7 @@ fn scans_and_chunks_together_give_the_bits_that_they_give_alone() {
     let whole = |chunk| store.inventory().variants_of(chunk).collect::<Vec<_>>();
     let chunks = [0, 1].map(|chunk| store.read(chunk, &whole(chunk)).unwrap());
 
+    let mut portable = Vec::new();
     for level in [SimdLevel::Portable, SimdLevel::Avx2, SimdLevel::Avx512] {
         let designs = scans
             .each_ref()
@@ -75,15 +77,18 @@ fn scans_and_chunks_together_give_the_bits_that_they_give_alone() {
                 |task| ChunkTask { chunk: &chunks[Task::chunk(task) as usize], design, task };
             tasks_to_fuse.extend(tasks.iter().map(chunk_task));
         }
-        rng.shuffle(&mut tasks_to_fuse);
         let scratch = &mut Scratch::default();
+        let alone = |one: &ChunkTask| wire(&run_fused(&[*one], scratch).unwrap()[0]);
+        let alone: Vec<_> = tasks_to_fuse.iter().map(alone).collect();
+        if level == SimdLevel::Portable {
+            portable = alone.clone();
+        }
+        assert!(alone == portable, "{level:?} differs from the portable code");
+        let mut shuffled: Vec<_> = tasks_to_fuse.into_iter().zip(alone).collect();
+        rng.shuffle(&mut shuffled);
+        let (tasks_to_fuse, alone): (Vec<_>, Vec<_>) = shuffled.into_iter().unzip();
         let fused = run_fused(&tasks_to_fuse, scratch).unwrap();
         assert!(fused.len() == tasks_to_fuse.len() && tasks_to_fuse.len() > 40);
-        for (chunk_task, fused) in tasks_to_fuse.iter().zip(&fused) {
-            assert!(
-                wire(fused) == wire(&run_fused(&[*chunk_task], scratch).unwrap()[0]),
-                "{level:?}"
-            );
-        }
+        assert!(fused.iter().map(wire).eq(alone), "{level:?} differs in company");
     }
 }
