@@ -37,7 +37,7 @@ mod tiled;
 
 use cofit_core::Family;
 use cofit_genotypes::{Chunk, Dosages, SimdLevel, StoreError};
-use cofit_regression::{Design, DesignShape, Partials, SampleGroup, Task, Work};
+use cofit_regression::{Design, DesignShape, Partials, SampleGroup, SiteBasis, Task, Work};
 
 use self::carriers::CarrierLimits;
 pub use self::carriers::limit_carriers;
@@ -81,7 +81,14 @@ enum DesignLayout {
     /// The design's vectors disagree in length. Every task on it fails.
     Malformed,
     Reference(Design),
-    Tiled(Box<RowMajorDesign>, SimdLevel),
+    Tiled(Box<VectorLayouts>, SimdLevel),
+}
+
+/// A design in the layouts of the vectorised kernels.
+struct VectorLayouts {
+    rows: RowMajorDesign,
+    /// The design and its basis, from which the reference kernel gives the expansions.
+    plain: (Design, SiteBasis),
 }
 
 impl PreparedDesign {
@@ -111,7 +118,8 @@ impl PreparedDesign {
             _ if !design.is_whole() => DesignLayout::Malformed,
             Engine::Reference => DesignLayout::Reference(design),
             Engine::Tiled(level) => {
-                DesignLayout::Tiled(Box::new(RowMajorDesign::new(&design)), level)
+                let (rows, basis) = (RowMajorDesign::new(&design), SiteBasis::new(&design));
+                DesignLayout::Tiled(Box::new(VectorLayouts { rows, plain: (design, basis) }), level)
             }
         };
         Self { family, samples, shape, halves_males, layout, carrier_limits, site_covariates }
@@ -199,28 +207,13 @@ pub fn run(
 /// Fails as a whole if any task does not fit its design, if a design does not fit the store, or if
 /// a record cannot be decoded.
 pub fn run_fused(tasks: &[ChunkTask], scratch: &mut Scratch) -> Result<Vec<Partials>, KernelError> {
+    tasks.iter().try_for_each(ChunkTask::check)?;
     let mut results = Vec::with_capacity(tasks.len());
     let alike = |a: &ChunkTask, b: &ChunkTask| {
         a.design.level() == b.design.level() && a.design.samples == b.design.samples
     };
     for tasks in tasks.chunk_by(alike) {
-        let mut tiled = Vec::with_capacity(tasks.len());
-        for chunk_task @ &ChunkTask { chunk, design, task } in tasks {
-            chunk_task.check()?;
-            match &design.layout {
-                DesignLayout::Malformed => return Err(KernelError::Malformed),
-                DesignLayout::Reference(design) => {
-                    results.push(reference::answer(chunk, design, task)?)
-                }
-                DesignLayout::Tiled(design, _) => {
-                    tiled.push(tiled::TiledTask { chunk, design, task })
-                }
-            }
-        }
-        if let Some(level) = tasks[0].design.level() {
-            let tiled = tiled::answer(level, &tiled, &mut scratch.blocks);
-            results.extend(tiled.ok_or_else(|| find_decode_error(tasks))?);
-        }
+        results.extend(answer_alike(tasks, scratch)?);
     }
     for (ChunkTask { chunk, design, task }, reply) in tasks.iter().zip(&mut results) {
         design
@@ -232,13 +225,42 @@ pub fn run_fused(tasks: &[ChunkTask], scratch: &mut Scratch) -> Result<Vec<Parti
     Ok(results)
 }
 
+/// Answers tasks whose designs have the same engine and the same samples.
+fn answer_alike(tasks: &[ChunkTask], scratch: &mut Scratch) -> Result<Vec<Partials>, KernelError> {
+    // A task has no reply here yet if it is for the tiled kernels.
+    let (mut replies, mut tiled) = (Vec::with_capacity(tasks.len()), Vec::new());
+    for &ChunkTask { chunk, design, task } in tasks {
+        replies.push(match (&design.layout, task.work()) {
+            (DesignLayout::Malformed, _) => return Err(KernelError::Malformed),
+            (DesignLayout::Reference(design), _) => Some(reference::answer(chunk, design, task)?),
+            (DesignLayout::Tiled(layouts, _), Work::Expand(_) | Work::ExpandAt(_)) => {
+                let (design, basis) = &layouts.plain;
+                Some(Partials::Expansions(reference::expansion::answer(
+                    chunk, design, basis, task,
+                )?))
+            }
+            (DesignLayout::Tiled(layouts, _), _) => {
+                tiled.push(tiled::TiledTask { chunk, design: &layouts.rows, task });
+                None
+            }
+        });
+    }
+    let mut tiled = match tasks[0].design.level() {
+        Some(level) if !tiled.is_empty() => tiled::answer(level, &tiled, &mut scratch.blocks)
+            .ok_or_else(|| find_decode_error(tasks))?,
+        _ => Vec::new(),
+    }
+    .into_iter();
+    Ok(replies.into_iter().filter_map(|reply| reply.or_else(|| tiled.next())).collect())
+}
+
 impl ChunkTask<'_> {
     /// Checks that the task fits its design and that the design fits the chunk.
     fn check(&self) -> Result<(), KernelError> {
         let PreparedDesign { family, samples, shape, halves_males, .. } = *self.design;
         let suits = match self.task.work() {
             Work::Count { group: SampleGroup::All, .. } | Work::CrossProducts(_) => true,
-            Work::Expand(_) | Work::ExpandAt(_) => self.design.level().is_none(),
+            Work::Expand(_) | Work::ExpandAt(_) => true,
             Work::Count { .. } => halves_males,
             Work::NullStats { .. } => !halves_males,
             Work::DerivativesAtNull(_) | Work::DerivativesAt(_) | Work::Evaluate(_) => {

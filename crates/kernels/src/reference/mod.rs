@@ -1,7 +1,7 @@
 //! Computes the sums directly from their definitions: in float64, one variant at a time, over all
 //! samples. The tests use these kernels as a check on the tiled ones.
 
-mod expansion;
+pub(crate) mod expansion;
 mod profile;
 mod sums;
 
