@@ -24,6 +24,9 @@ SECRETS = [bytes([0x20 + s]) * 32 for s in SITE_INDICES]
 KEM_SEEDS = [bytes([0x30 + s]) * 32 for s in SITE_INDICES]
 MASK, PAD, COEFFICIENTS = range(3)
 WORD_BYTES = {"words": 8, "reals": 64}
+# An exact sum of fields. Its forecasts are a count of at most 3, and then centres with spreads. The last total wraps.
+FIELD_LIMIT, FORECASTS = 3, [(1000, 2), (-50, 100), (0, 1)]
+FIELDS = [[1, 2**40, -7, 200], [0, 990 - 2**40, -400, -(2**50)], [1, 3, 90, 2**50]]
 ROUNDS = [
     ("words", [[1, -2, 2**62], [10, -20, 2**62 - 1], [100, 5, -7]]),
     ("reals", [[1e70, 0.1], [1e-60, 0.2], [-1e70, -0.6]]),
@@ -119,10 +122,14 @@ def add(*vectors):
 def upload(site_index, header, words, size):
     coefficients = integers(stream(GROUP_KEY, COEFFICIENTS, header, 8 * len(words)), 8)
     vector = words + [sum(c * word for c, word in zip(coefficients, words)), 0]
+    return masked(site_index, vector, lambda *keys: noise(*keys, header, len(words), size))
+
+
+def masked(site_index, vector, noise_of):
     if site_index == 0:
-        vector = add(vector, noise(GROUP_KEY, PAD, header, len(words), size)[:-1] + [0])
+        vector = add(vector, noise_of(GROUP_KEY, PAD)[:-1] + [0])
     for peer in set(SITE_INDICES) - {site_index}:
-        mask = noise(shared_key("pair", site_index, peer), MASK, header, len(words), size)
+        mask = noise_of(shared_key("pair", site_index, peer), MASK)
         vector = add(vector, [word if site_index < peer else -word for word in mask])
     return vector
 
@@ -144,6 +151,83 @@ def encode(kind, values):
 
 def decode(kind, words):
     return words if kind == "words" else [float(Fraction(word, 2**256)) for word in words[:-1]]
+
+
+def checksum_coefficient(place):
+    z = (place + 1) * 0x9E3779B97F4A7C15 % 2**64
+    z = (z ^ z >> 30) * 0xBF58476D1CE4E5B9 % 2**64
+    z = (z ^ z >> 27) * 0x94D049BB133111EB % 2**64
+    return z ^ z >> 31 | 1
+
+
+def residues(values, failed_tries):
+    """A site's values, widths and checksum for one try at FIELDS."""
+    count, *block = values
+    widths = [(16 * spread).bit_length() + 1 + 10 * failed_tries for _, spread in FORECASTS]
+    widest = widths.index(max(widths))
+    block[widest] += sum(checksum_coefficient(k) * x for k, x in enumerate(block) if k != widest)
+    widths[widest] += 16
+    if failed_tries:
+        return block, widths, 0
+    checksum = sum(checksum_coefficient(k) * x for k, x in enumerate(values))
+    return [count, *block], [FIELD_LIMIT.bit_length(), *widths], checksum
+
+
+def packed_upload(site_index, header, runs, values, widths, checksum):
+    """Returns the fields in their order on the wire, with unused bits as a field, and then the trailer."""
+    coefficients = integers(stream(GROUP_KEY, COEFFICIENTS, header, 8 * len(values)), 8)
+    scaled = [x << max(widths) - width for x, width in zip(values, widths)]
+    tag = [sum(x for x, c in zip(scaled, coefficients) if c >> k & 1) for k in range(64)]
+    fields = list(zip(values + tag, widths + [max(widths)] * 64))
+    vector = [x for width, _ in runs for x in [x for x, w in fields if w == width] + [0]]
+    sizes = field_sizes(runs)
+
+    def packed_noise(secret, purpose):
+        *words, for_checksum, for_check = noise(secret, purpose, header, sum(sizes) // 64, 8)
+        bits = sum(word << 64 * k for k, word in enumerate(words))
+        return [bits >> sum(sizes[:k]) for k in range(len(sizes))] + [for_checksum, for_check]
+
+    return masked(site_index, vector + [checksum, 0], packed_noise)
+
+
+def field_sizes(runs):
+    return [size for width, count in runs for size in [width] * count + [-width * count % 64]]
+
+
+def packed_limbs(runs, vector):
+    *fields, checksum, check = vector
+    sizes = field_sizes(runs)
+    bits = sum(x % 2**size << sum(sizes[:k]) for k, (x, size) in enumerate(zip(fields, sizes)))
+    return little(bits, sum(sizes) // 8) + little(checksum, 16) + little(check, 8)
+
+
+def packed_round(transcript, number, failed_tries):
+    """Returns one round of the sum of FIELDS, the transcript after it, and that total with a top bit flipped."""
+    mine = [residues(values, failed_tries) for values in FIELDS]
+    widths = mine[0][1]
+    with_tag = widths + [max(widths)] * 64
+    runs = [(width, with_tag.count(width)) for width in sorted(set(with_tag))]
+    kind = varint(2) + varint(len(runs)) + b"".join(bytes([w]) + varint(n) for w, n in runs)
+    header = digest("header", transcript, varint(number), kind, varint(sum(field_sizes(runs)) // 64))
+    uploads = [packed_upload(s, header, runs, *mine[s]) for s in SITE_INDICES]
+    total = add(*uploads)
+
+    def as_wire(vector):
+        return (kind + sized(packed_limbs(runs, vector))).hex()
+
+    def as_text(values, checksum, sizes):
+        return [repr(x % 2**size) for x, size in zip([checksum, *values], [128, *sizes])]
+
+    described = {
+        "kind": widths,
+        "contributions": [as_text(x, checksum, [64] * len(x)) for x, _, checksum in mine],
+        "header": header.hex(),
+        "uploads": list(map(as_wire, uploads)),
+        "total": as_wire(total),
+        "opened": as_text(add(*(m[0] for m in mine)), sum(m[2] for m in mine), widths),
+    }
+    transcript = digest("transcript", header, digest("total", packed_limbs(runs, total)))
+    return described, transcript, as_wire([total[0] + 2 ** (runs[0][0] - 1), *total[1:]])
 
 
 def run():
@@ -206,6 +290,12 @@ def corrupt(uploads):
 
 def vectors():
     rounds, uploads, transcript = run()
+    flipped = []
+    for failed_tries in range(2):
+        case = {"what": "a field's top bit flipped", "round": len(rounds), "error": "Tag"}
+        described, transcript, case["total"] = packed_round(transcript, len(rounds), failed_tries)
+        rounds.append(described)
+        flipped.append(case)
     sites = [
         {
             "identity_seed": IDENTITIES[s].private_bytes_raw().hex(),
@@ -226,7 +316,8 @@ def vectors():
         "subject": SUBJECT.hex(),
         "rounds": rounds,
         "transcript": transcript.hex(),
-        "corrupt": corrupt(uploads),
+        "fields": {"at_most": FIELD_LIMIT, "near": list(map(list, FORECASTS)), "values": FIELDS},
+        "corrupt": corrupt(uploads) + flipped,
     }
 
 

@@ -6,7 +6,8 @@
 //!
 //! The types follow the protocol. A [`KeyExchange`] becomes [`PairedExchange`] and then an
 //! [`Epoch`], which starts one [`MaskingSession`] for each job. A [`Masked`] vector can be
-//! serialised and a plaintext [`Contribution`] cannot. The crate's only I/O is on key files.
+//! serialised and a plaintext [`Contribution`] cannot. A [`NarrowSum`] finds exact totals from
+//! rounds that carry only their low bits. The crate's only I/O is on key files.
 //!
 //! # Example
 //!
@@ -40,18 +41,22 @@ mod kem;
 mod keys;
 mod limbs;
 mod masked;
+mod narrow_sum;
+mod packing;
 mod secret;
 mod session;
 mod stream;
 mod tag;
 #[cfg(test)]
 mod vectors;
+mod widths;
 
 pub use epoch::{Epoch, KeyExchange, KeyShare, Offer, PairedExchange};
 pub use error::MaskError;
 pub use identity::{Identity, KeyError, PublicKey, Signature};
 pub use masked::Masked;
-pub use session::{Contribution, MaskingSession};
+pub use narrow_sum::NarrowSum;
+pub use session::{Contribution, MaskingSession, Residues};
 
 const _: () =
     assert!(cfg!(target_endian = "little"), "limbs are sent in their in-memory byte order");

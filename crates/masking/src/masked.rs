@@ -7,32 +7,35 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use crate::MaskError;
 use crate::fixed_point::REAL_LIMBS;
 use crate::limbs::{self, Sign};
+use crate::packing::{self, Layout};
 
-/// Whether a vector's words are 64-bit integers or 512-bit fixed-point numbers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Whether a vector's words are 64-bit integers, 512-bit fixed-point numbers, or limbs of packed
+/// fields.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum WordKind {
     Words,
     Reals,
+    Residues(Layout),
 }
 
 impl WordKind {
     /// Returns the number of limbs in a word.
-    pub(crate) const fn width(self) -> usize {
+    pub(crate) const fn width(&self) -> usize {
         match self {
-            Self::Words => 1,
+            Self::Words | Self::Residues(_) => 1,
             Self::Reals => REAL_LIMBS,
         }
     }
 
     /// Returns the number of limbs after the words. They hold the tag, which is one limb wider than
     /// a word, and the check word.
-    pub(crate) const fn trailer(self) -> usize {
+    pub(crate) const fn trailer(&self) -> usize {
         self.width() + 2
     }
 }
 
 /// The kind and number of a vector's words, on which all sites must agree in a round.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[derive(Clone, PartialEq, Eq, Serialize)]
 pub(crate) struct VectorShape {
     pub(crate) kind: WordKind,
     pub(crate) words: u64,
@@ -67,15 +70,19 @@ impl Masked {
     ///
     /// # Errors
     ///
-    /// Returns [`MaskError::Shape`] if the vectors differ in length or word size.
+    /// Returns [`MaskError::Shape`] if the vectors differ in length or in their words' sizes.
     pub fn add(&mut self, other: &Self) -> Result<(), MaskError> {
-        if self.shape() != other.shape() {
+        if self.kind != other.kind || self.limbs.len() != other.limbs.len() {
             return Err(MaskError::Shape);
         }
-        let width = self.kind.width();
         let VectorParts { body, tag, check } = self.parts();
         let (other_body, trailer) = other.limbs.split_at(body.len());
-        limbs::add_words(body, Sign::Plus, other_body, width);
+        match &other.kind {
+            WordKind::Residues(layout) => {
+                _ = packing::add(body, other_body, &layout.top_bits(), false)
+            }
+            kind => limbs::add_words(body, Sign::Plus, other_body, kind.width()),
+        }
         limbs::add(tag, Sign::Plus, trailer);
         *check = check.wrapping_add(trailer[tag.len()]);
         Ok(())
@@ -106,7 +113,7 @@ impl Masked {
     }
 
     pub(crate) fn shape(&self) -> VectorShape {
-        VectorShape { kind: self.kind, words: self.words() as u64 }
+        VectorShape { kind: self.kind.clone(), words: self.words() as u64 }
     }
 
     pub(crate) fn parts(&mut self) -> VectorParts<'_> {
@@ -129,7 +136,7 @@ impl fmt::Debug for Masked {
 
 impl Serialize for Masked {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        (self.kind, serde_bytes::Bytes::new(self.bytes())).serialize(to)
+        (&self.kind, serde_bytes::Bytes::new(self.bytes())).serialize(to)
     }
 }
 
@@ -137,7 +144,11 @@ impl<'de> Deserialize<'de> for Masked {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         let (kind, bytes) = <(WordKind, &[u8])>::deserialize(from)?;
         let body_bytes = bytes.len().checked_sub(8 * kind.trailer());
-        if body_bytes.is_none_or(|body| body % (8 * kind.width()) != 0) {
+        let fits = |body: usize| match &kind {
+            WordKind::Residues(layout) => layout.is_valid() && body == 8 * layout.limbs(),
+            _ => body.is_multiple_of(8 * kind.width()),
+        };
+        if !body_bytes.is_some_and(fits) {
             return Err(de::Error::invalid_length(bytes.len(), &"whole words and a trailer"));
         }
         let limbs = bytes.as_chunks().0.iter().map(|&limb| u64::from_le_bytes(limb)).collect();

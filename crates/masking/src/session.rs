@@ -13,8 +13,9 @@ use cofit_core::defence::{Defence, PlaintextVector, record_plaintext};
 use crate::keys::{DEALER, EpochKeys};
 use crate::limbs::Sign;
 use crate::masked::{VectorShape, WordKind};
+use crate::packing::Layout;
 use crate::stream::{self, Keystream, KeystreamPurpose};
-use crate::tag::tag_of;
+use crate::tag::{FIELD_TAG_SUMS, tag_of, tag_of_fields};
 use crate::{MaskError, Masked, fixed_point};
 
 /// A site's plaintext vector, or a total that has been checked and unmasked.
@@ -27,6 +28,19 @@ pub enum Contribution {
     /// Real numbers, which are added exactly to 2^-256 and rounded once. If any site has a value
     /// that is not finite or not below 2^240, the whole total is NaN at every site.
     Reals(Vec<f64>),
+    /// Integers that are each added modulo a power of two.
+    Residues(Residues),
+}
+
+/// One round of a [`NarrowSum`](crate::NarrowSum).
+#[derive(Clone, Default, PartialEq)]
+pub struct Residues {
+    /// The integers. Only the low bits of each are sent, and in a total the others are zero.
+    pub values: Vec<u64>,
+    /// The number of those bits for each, from 0 to 64.
+    pub widths: Vec<u8>,
+    /// One more integer, which is added modulo 2^128. It is masked, but the tag does not cover it.
+    pub checksum: u128,
 }
 
 impl fmt::Debug for Contribution {
@@ -34,6 +48,7 @@ impl fmt::Debug for Contribution {
         match self {
             Self::Words(words) => write!(f, "Words({} hidden)", words.len()),
             Self::Reals(reals) => write!(f, "Reals({} hidden)", reals.len()),
+            Self::Residues(residues) => write!(f, "Residues({} hidden)", residues.values.len()),
         }
     }
 }
@@ -47,11 +62,13 @@ pub struct MaskingSession {
     round: u64,
     /// The shape of the last upload, until its total has arrived.
     pending_shape: Option<VectorShape>,
+    /// The widths of its fields and of their tag, if it has packed fields.
+    pending_widths: Vec<u8>,
 }
 
 impl MaskingSession {
     pub(crate) fn new(keys: Arc<EpochKeys>, job: Digest) -> Self {
-        Self { keys, transcript: job, round: 0, pending_shape: None }
+        Self { keys, transcript: job, round: 0, pending_shape: None, pending_widths: Vec::new() }
     }
 
     /// Returns this site's index in the epoch's site set.
@@ -76,18 +93,13 @@ impl MaskingSession {
     /// again, keep the result instead of calling this again.
     pub fn mask(&mut self, mine: Contribution) -> Masked {
         let mut upload = match mine {
-            Contribution::Words(words) => Masked::unmasked(WordKind::Words, cast_words(words)),
+            Contribution::Words(words) => self.tagged(WordKind::Words, cast_words(words)),
             Contribution::Reals(reals) => {
-                Masked::unmasked(WordKind::Reals, fixed_point::encode_all(&reals))
+                self.tagged(WordKind::Reals, fixed_point::encode_all(&reals))
             }
+            Contribution::Residues(residues) => self.tagged_fields(residues),
         };
-        let shape = upload.shape();
-        let header = Digest::of("cofit 1 header", &(self.transcript, self.round, shape));
-        (self.transcript, self.round, self.pending_shape) = (header, self.round + 1, Some(shape));
-
-        let parts = upload.parts();
-        self.record_plaintext(false, parts.body);
-        parts.tag.copy_from_slice(&tag_of(parts.body, shape.kind, &self.keys.group_key, header));
+        let header = self.transcript;
         if self.keys.site_index == DEALER {
             self.apply_group_mask(&mut upload, Sign::Plus, header);
         }
@@ -114,30 +126,97 @@ impl MaskingSession {
         let header = self.transcript;
         let mut plain = total.clone();
         self.apply_group_mask(&mut plain, Sign::Minus, header);
-        let parts = plain.parts();
-        let expected = tag_of(parts.body, shape.kind, &self.keys.group_key, header);
-        let differences = expected.iter().zip(&*parts.tag).fold(0, |bits, (a, b)| bits | (a ^ b));
+        let (opened, differences) = match &shape.kind {
+            WordKind::Residues(layout) => self.open_fields(plain, layout),
+            kind => self.open(plain, kind),
+        };
         if differences != 0 && Defence::Tag.is_enabled() {
             return Err(MaskError::Tag);
         }
-        self.record_plaintext(true, parts.body);
         let total = Digest::of_bytes("cofit 1 total", total.bytes());
         self.transcript = Digest::of("cofit 1 transcript", &(header, total));
-        Ok(match shape.kind {
-            WordKind::Words => Contribution::Words(cast_words(plain.into_body())),
-            WordKind::Reals => Contribution::Reals(fixed_point::decode_all(&plain.into_body())),
-        })
+        Ok(opened)
     }
 
-    /// Records a vector for the attack tests, and does nothing in any other build.
-    fn record_plaintext(&self, is_total: bool, limbs: &[u64]) {
+    /// Makes the transcript the header of a new round.
+    fn start_round(&mut self, shape: VectorShape) {
+        self.transcript = Digest::of("cofit 1 header", &(self.transcript, self.round, &shape));
+        (self.round, self.pending_shape) = (self.round + 1, Some(shape));
+    }
+
+    /// Starts a round, and returns its words with their tag.
+    fn tagged(&mut self, kind: WordKind, limbs: Vec<u64>) -> Masked {
+        let mut upload = Masked::unmasked(kind.clone(), limbs);
+        self.start_round(upload.shape());
+        let parts = upload.parts();
+        self.record_plaintext(false, parts.body);
+        parts.tag.copy_from_slice(&tag_of(
+            parts.body,
+            &kind,
+            &self.keys.group_key,
+            self.transcript,
+        ));
+        upload
+    }
+
+    /// Returns a total's words, and bits that are all zero if they match their tag.
+    fn open(&self, mut plain: Masked, kind: &WordKind) -> (Contribution, u64) {
+        let parts = plain.parts();
+        let expected = tag_of(parts.body, kind, &self.keys.group_key, self.transcript);
+        let differences = differences(&expected, parts.tag);
+        if differences == 0 || !Defence::Tag.is_enabled() {
+            self.record_plaintext(true, parts.body);
+        }
+        let opened = match kind {
+            WordKind::Reals => Contribution::Reals(fixed_point::decode_all(&plain.into_body())),
+            _ => Contribution::Words(cast_words(plain.into_body())),
+        };
+        (opened, differences)
+    }
+
+    /// Starts a round, and packs its fields. Their tag follows them as more fields of the greatest
+    /// width, and the checksum takes the place of a tag of words.
+    fn tagged_fields(&mut self, Residues { mut values, mut widths, checksum }: Residues) -> Masked {
+        let tag_width = widths.iter().copied().fold(1, u8::max);
+        widths.extend([tag_width; FIELD_TAG_SUMS]);
+        let layout = Layout::of(&widths);
+        let kind = WordKind::Residues(layout.clone());
+        self.start_round(VectorShape { kind: kind.clone(), words: layout.limbs() as u64 });
+        values.extend(tag_of_fields(
+            &values,
+            &widths,
+            tag_width,
+            &self.keys.group_key,
+            self.transcript,
+        ));
+        let mut upload = Masked::unmasked(kind, layout.pack(&values, &widths));
+        upload.parts().tag.copy_from_slice(&[checksum as u64, (checksum >> 64) as u64]);
+        self.pending_widths = widths;
+        upload
+    }
+
+    /// Does what [`Self::open`] does, for packed fields.
+    fn open_fields(&mut self, mut plain: Masked, layout: &Layout) -> (Contribution, u64) {
+        let (parts, mut widths) = (plain.parts(), std::mem::take(&mut self.pending_widths));
+        let mut values = layout.unpack(parts.body, &widths);
+        let count = widths.len() - FIELD_TAG_SUMS;
+        let (tag, tag_width) = (values.split_off(count), widths[count]);
+        widths.truncate(count);
+        let expected =
+            tag_of_fields(&values, &widths, tag_width, &self.keys.group_key, self.transcript);
+        let checksum = u128::from(parts.tag[0]) | u128::from(parts.tag[1]) << 64;
+        (
+            Contribution::Residues(Residues { values, widths, checksum }),
+            differences(&expected, &tag),
+        )
+    }
+
+    /// Records a vector for the attack tests, and does nothing in any other build. Residues are not
+    /// recorded by themselves, because the exact integers behind them say more.
+    pub fn record_plaintext<T: bytemuck::Pod>(&self, is_total: bool, limbs: &[T]) {
         let (header, site_index) = (self.transcript, self.keys.site_index);
-        record_plaintext(|| PlaintextVector {
-            header,
-            site_index,
-            is_total,
-            limbs: limbs.to_vec(),
-        });
+        let limbs = || bytemuck::cast_slice(limbs).to_vec();
+        record_plaintext(|| PlaintextVector { header, site_index, is_total, limbs: limbs() });
     }
 
     /// Returns the pairwise masks. The site with the lower index adds each pair's keystream and the
@@ -166,6 +245,11 @@ impl MaskingSession {
         stream::apply(vector, header, &[(sign, group_mask)]);
         *vector.parts().check = check;
     }
+}
+
+/// Compares two tags in constant time.
+fn differences(expected: &[u64], tag: &[u64]) -> u64 {
+    expected.iter().zip(tag).fold(0, |bits, (a, b)| bits | (a ^ b))
 }
 
 fn cast_words<From: bytemuck::Pod, To: bytemuck::Pod>(words: Vec<From>) -> Vec<To> {

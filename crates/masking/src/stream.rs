@@ -8,7 +8,8 @@ use zeroize::Zeroize;
 
 use crate::Masked;
 use crate::limbs::{self, Sign};
-use crate::masked::VectorParts;
+use crate::masked::{VectorParts, WordKind};
+use crate::packing;
 use crate::secret::Secret;
 
 /// The number of limbs in a tile. All keystreams are applied to one tile before the next, so that a
@@ -90,10 +91,14 @@ pub(crate) fn apply(vector: &mut Masked, header: Digest, streams: &[(Sign, Keyst
     let kind = vector.shape().kind;
     let VectorParts { body, tag, check } = vector.parts();
     let mut tile = KeystreamTile::new(header);
-    for (number, words) in body.chunks_mut(TILE_LIMBS).enumerate() {
-        tile.seek(number, words.len());
-        for (sign, stream) in streams {
-            limbs::add_words(words, *sign, tile.read(stream), kind.width());
+    if let WordKind::Residues(layout) = &kind {
+        apply_to_fields(body, &layout.top_bits(), &mut tile, streams);
+    } else {
+        for (number, words) in body.chunks_mut(TILE_LIMBS).enumerate() {
+            tile.seek(number, words.len());
+            for (sign, stream) in streams {
+                limbs::add_words(words, *sign, tile.read(stream), kind.width());
+            }
         }
     }
     tile.count_from(TRAILER_BLOCK, kind.trailer().next_multiple_of(2));
@@ -101,5 +106,28 @@ pub(crate) fn apply(vector: &mut Masked, header: Digest, streams: &[(Sign, Keyst
         let (for_tag, for_check) = tile.read(stream).split_at(tag.len());
         limbs::add(tag, *sign, for_tag);
         limbs::add(std::slice::from_mut(check), *sign, for_check);
+    }
+}
+
+/// Adds or subtracts each stream over packed fields, each modulo its own width.
+fn apply_to_fields(
+    body: &mut [u64],
+    top_bits: &[u64],
+    tile: &mut KeystreamTile,
+    streams: &[(Sign, Keystream)],
+) {
+    let mut carries = vec![false; streams.len()];
+    let tiles = body.chunks_mut(TILE_LIMBS).zip(top_bits.chunks(TILE_LIMBS));
+    for (number, (limbs, top_bits)) in tiles.enumerate() {
+        tile.seek(number, limbs.len());
+        // Subtracting from a field is adding to its complement.
+        for wanted in [Sign::Plus, Sign::Minus] {
+            for ((_, stream), carry) in
+                streams.iter().zip(&mut carries).filter(|(s, _)| s.0 == wanted)
+            {
+                *carry = packing::add(limbs, tile.read(stream), top_bits, *carry);
+            }
+            limbs.iter_mut().for_each(|limb| *limb = !*limb);
+        }
     }
 }

@@ -6,16 +6,59 @@
 //! ring, so a forger guesses the matching change of the tag with probability 2^-64. In the words'
 //! own ring, δ = 2^63 would pass half of the time. A total that overflows its word is caught as
 //! such an error too.
+//!
+//! Packed fields are meant to overflow, so their tag has to stay in their own ring. It is 64 sums, each
+//! over a secret random half of the fields. An error in a field changes each sum by a given amount with
+//! probability at most one half, which again leaves a forger 2^-64.
 
 use cofit_core::Digest;
 
 use crate::limbs;
 use crate::masked::WordKind;
+use crate::packing::low_bits;
 use crate::secret::Secret;
 use crate::stream::{Keystream, KeystreamPurpose, KeystreamTile, TILE_LIMBS};
 
+/// The number of sums in the tag of packed fields.
+pub(crate) const FIELD_TAG_SUMS: usize = 64;
+
+/// Returns the tag of fields with these `widths`, as sums modulo 2^`tag_width`. No field may be wider.
+pub(crate) fn tag_of_fields(
+    values: &[u64],
+    widths: &[u8],
+    tag_width: u8,
+    group_key: &Secret,
+    header: Digest,
+) -> Vec<u64> {
+    let stream = Keystream::new(group_key, KeystreamPurpose::Coefficients, header);
+    let mut tile = KeystreamTile::new(header);
+    // Bit k of a field's coefficient says whether it is in sum k. Adding it to one bucket for each
+    // byte takes 8 additions instead of 64.
+    let mut buckets = [[0u64; 256]; 8];
+    let tiles = values.chunks(TILE_LIMBS).zip(widths.chunks(TILE_LIMBS));
+    for (number, (values, widths)) in tiles.enumerate() {
+        tile.seek(number, values.len());
+        for ((value, width), coefficient) in values.iter().zip(widths).zip(tile.read(&stream)) {
+            let scaled = value.unbounded_shl((tag_width - width).into());
+            for (buckets, byte) in buckets.iter_mut().zip(coefficient.to_le_bytes()) {
+                buckets[usize::from(byte)] = buckets[usize::from(byte)].wrapping_add(scaled);
+            }
+        }
+    }
+    let sum = |k: usize| {
+        let chosen = buckets[k / 8].chunks(1 << (k % 8)).skip(1).step_by(2).flatten();
+        low_bits(chosen.copied().fold(0, u64::wrapping_add), tag_width)
+    };
+    (0..FIELD_TAG_SUMS).map(sum).collect()
+}
+
 /// Returns the tag of the words in `body`, for the round with this `header`.
-pub(crate) fn tag_of(body: &[u64], kind: WordKind, group_key: &Secret, header: Digest) -> Vec<u64> {
+pub(crate) fn tag_of(
+    body: &[u64],
+    kind: &WordKind,
+    group_key: &Secret,
+    header: Digest,
+) -> Vec<u64> {
     let stream = Keystream::new(group_key, KeystreamPurpose::Coefficients, header);
     let width = kind.width();
     let mut tile = KeystreamTile::new(header);
@@ -24,16 +67,15 @@ pub(crate) fn tag_of(body: &[u64], kind: WordKind, group_key: &Secret, header: D
         tile.seek(number, words.len() / width);
         let coefficients = tile.read(&stream);
         match kind {
-            WordKind::Words => add_narrow_products(&mut tag, coefficients, words),
             WordKind::Reals => (words.chunks_exact(width).zip(coefficients))
                 .for_each(|(word, &coefficient)| limbs::add_product(&mut tag, coefficient, word)),
+            _ => add_narrow_products(&mut tag, coefficients, words),
         }
     }
     tag
 }
 
-/// Does what `limbs::add_product` does for many one-limb words, keeping the sum in registers. Such
-/// words make up nearly all of the traffic.
+/// Does what `limbs::add_product` does for many one-limb words, keeping the sum in registers.
 fn add_narrow_products(tag: &mut [u64], coefficients: &[u64], words: &[u64]) {
     let products = words.iter().zip(coefficients);
     let products = products.map(|(&word, &c)| i128::from(word as i64) * i128::from(c));

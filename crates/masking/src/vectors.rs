@@ -3,6 +3,7 @@
 //! The vectors were written by `tests/protocol_vectors.py`, which follows that document and shares
 //! no code with this crate.
 
+use cofit_core::sum::Forecast;
 use cofit_core::{Digest, JobId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -30,9 +31,14 @@ fn list(value: &Value) -> impl Iterator<Item = &Value> {
 }
 
 fn contribution(kind: &Value, values: &Value) -> Contribution {
-    let numbers = list(values).map(|number| number.as_str().unwrap());
-    match kind.as_str().unwrap() {
-        "words" => Contribution::Words(numbers.map(|word| word.parse().unwrap()).collect()),
+    let mut numbers = list(values).map(|number| number.as_str().unwrap());
+    match kind.as_str() {
+        None => Contribution::Residues(Residues {
+            checksum: numbers.next().unwrap().parse().unwrap(),
+            values: numbers.map(|value| value.parse().unwrap()).collect(),
+            widths: serde_json::from_value(kind.clone()).unwrap(),
+        }),
+        Some("words") => Contribution::Words(numbers.map(|word| word.parse().unwrap()).collect()),
         _ => Contribution::Reals(numbers.map(|real| real.parse().unwrap()).collect()),
     }
 }
@@ -95,6 +101,29 @@ fn honest_sites_send_the_frozen_bytes() {
         let mut total: Masked = parse(&round["uploads"][0]);
         list(&round["uploads"]).skip(1).for_each(|upload| total.add(&parse(upload)).unwrap());
         assert_eq!(wire(&total), round["total"]);
+    }
+}
+
+#[test]
+fn an_exact_sum_of_fields_takes_the_frozen_rounds() {
+    let vectors = vectors();
+    let (fields, integer) = (&vectors["fields"], |number: &Value| number.as_i64().unwrap());
+    let near = list(&fields["near"]).map(|pair| Forecast::Near {
+        centre: integer(&pair[0]),
+        spread: integer(&pair[1]) as f32,
+        kind: 0,
+    });
+    let limit = Forecast::AtMost(integer(&fields["at_most"]) as u64);
+    let forecasts = Vec::from_iter([limit].into_iter().chain(near));
+    for (site_index, values) in list(&fields["values"]).enumerate() {
+        let mut sum = NarrowSum::new(list(values).map(integer).zip(forecasts.clone()).collect());
+        let run = |round: &Value| {
+            let expected = contribution(&round["kind"], &round["contributions"][site_index]);
+            assert_eq!(sum.contribution(), expected);
+            sum.accept(contribution(&round["kind"], &round["opened"]))
+        };
+        let rounds = list(&vectors["rounds"]).filter(|round| round["kind"].is_array());
+        assert_eq!(Vec::from_iter(rounds.map(run)), [None, Some(vec![2, 993, -317, 200])]);
     }
 }
 

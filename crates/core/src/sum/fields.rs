@@ -1,12 +1,14 @@
 //! Defines integers that travel in narrow fields, because their totals are roughly known beforehand.
 
+use std::ops::Range;
+
 /// What all sites know about one total before it is added. It sets the field's width on the wire, and
 /// never affects the total.
 ///
 /// It must be computed from public numbers alone, and have the same bits at every site.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Forecast {
-    /// The total is proved to be at least 0 and at most this. Any other total fails the job.
+    /// The total is proved to be at least 0 and at most this.
     AtMost(u64),
     /// The total can be any `i64`.
     Any,
@@ -78,9 +80,10 @@ impl Fields {
         &self.forecasts
     }
 
-    /// Returns the index of the first field of each part that was appended.
-    pub fn part_starts(&self) -> &[usize] {
-        &self.part_starts
+    /// Returns the indices of the fields that came before any part, and then those of each part.
+    pub fn parts(&self) -> impl Iterator<Item = Range<usize>> {
+        let starts = self.part_starts.iter().copied();
+        [0].into_iter().chain(starts.clone()).zip(starts.chain([self.len()])).map(|(a, b)| a..b)
     }
 }
 

@@ -7,7 +7,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use cofit_core::SecureSum;
-use cofit_masking::{Contribution, Masked, MaskingSession};
+use cofit_core::sum::{Fields, Forecast};
+use cofit_masking::{Contribution, Masked, MaskingSession, NarrowSum};
 use cofit_protocol::site::{JobId, Reply};
 use cofit_transport::Reservation;
 use tokio::sync::oneshot;
@@ -156,14 +157,29 @@ impl SecureSum for RemoteSum {
     async fn sum_i64(&mut self, mine: Vec<i64>) -> Vec<i64> {
         match self.sum(Contribution::Words(mine)).await {
             Contribution::Words(total) => total,
-            Contribution::Reals(_) => unreachable!("a checked total has its upload's shape"),
+            _ => unreachable!("a checked total has its upload's shape"),
+        }
+    }
+
+    async fn sum_fields(&mut self, mine: Fields) -> Vec<i64> {
+        if mine.forecasts().iter().all(|forecast| *forecast == Forecast::Any) {
+            return self.sum_i64(mine.into_values()).await;
+        }
+        self.masking.record_plaintext(false, mine.values());
+        let mut exchange = NarrowSum::new(mine);
+        loop {
+            let total = self.sum(exchange.contribution()).await;
+            if let Some(totals) = exchange.accept(total) {
+                self.masking.record_plaintext(true, &totals);
+                return totals;
+            }
         }
     }
 
     async fn sum_f64(&mut self, mine: Vec<f64>) -> Vec<f64> {
         match self.sum(Contribution::Reals(mine)).await {
             Contribution::Reals(total) => total,
-            Contribution::Words(_) => unreachable!("a checked total has its upload's shape"),
+            _ => unreachable!("a checked total has its upload's shape"),
         }
     }
 }

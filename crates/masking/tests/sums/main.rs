@@ -1,6 +1,8 @@
 //! Tests whole epochs: honest sites get the right totals, and tampering by the coordinator is
 //! detected.
 
+mod fields;
+
 use cofit_core::{Digest, JobId};
 use cofit_masking::Contribution::{Reals, Words};
 use cofit_masking::*;
