@@ -42,6 +42,15 @@ impl Digest {
         Self(blake3::derive_key(domain, bytes))
     }
 
+    /// Hashes the bits of a long vector, several times faster than [`Digest::of`] does.
+    pub fn of_numbers(numbers: &[f64]) -> Self {
+        let mut hasher = blake3::Hasher::new_derive_key("cofit numbers");
+        for block in numbers.chunks(4096) {
+            hasher.update(Vec::from_iter(block.iter().map(|x| x.to_le_bytes())).as_flattened());
+        }
+        Self(hasher.finalize().into())
+    }
+
     /// Returns what [`Digest::of_bytes`] would for all that `reader` gives, in constant memory.
     ///
     /// # Errors

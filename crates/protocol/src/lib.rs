@@ -60,7 +60,7 @@ pub use charter::{Charter, CharterError, Coordinator, Custodian, Member, parse_t
 pub use control::ControlRequest;
 pub use health::HealthReport;
 pub use outline::{Cohort, FreezeOutline, PlanOutline};
-pub use pins::{Disagreement, InputPin, PlanPins, ScanPins};
+pub use pins::{Disagreement, InputPin, PlanPins, PlanePins, ScanPins};
 pub use quality::QualityVerdicts;
 pub use records::{Admitted, Freeze, Plan, SeparatedFit, StandingConsents, Verdict, keys};
 pub use request::{FreezeRequest, OnSiteLoss, ScanId, ScanLabels, ScanRequest, Selection};

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use cofit_core::{Digest, Family, SiteName, SiteSet};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use crate::Admitted;
@@ -16,14 +17,31 @@ use crate::Admitted;
 ///
 /// Only the site has the key, so nobody else can test a guess at the values or search for a
 /// collision. That is why 64 bits are enough.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct InputPin([u8; 8]);
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(transparent)]
+pub struct InputPin(#[cbor(n(0), with = "minicbor::bytes")] [u8; 8]);
 
 impl InputPin {
     /// Shortens a keyed digest to a pin.
     pub fn of(keyed: Digest) -> Self {
         Self(std::array::from_fn(|index| keyed.0[index]))
     }
+}
+
+/// What a plan fixes about the planes of its first reads, which are made from more people than it
+/// analyses.
+#[derive(Clone, Debug, Encode, Decode)]
+pub struct PlanePins {
+    /// The covariates on which each site regresses the dosages.
+    #[n(0)]
+    pub columns: Vec<String>,
+    /// The seed of every site's dithers. It changes with any site's inputs.
+    #[n(1)]
+    pub seed: Digest,
+    /// Each site's pin of who has those covariates and has not withdrawn, and of their values, in site
+    /// order.
+    #[n(2)]
+    pub inputs: Vec<InputPin>,
 }
 
 /// What one plan says about the model and the data that its rows are fitted to.

@@ -11,7 +11,7 @@ use cofit_regression::{NullModel, Separation};
 use serde::{Deserialize, Serialize};
 
 use crate::history::{CheckedScan, Recipe};
-use crate::{FreezeRequest, InputPin, JobRecord, Signable};
+use crate::{FreezeRequest, InputPin, JobRecord, PlanePins, Signable};
 
 /// The record that fixes the variant list and every site's genotypes, so that scans are comparable.
 #[derive(Serialize, Deserialize)]
@@ -100,6 +100,8 @@ pub struct Admitted {
     pub inputs: Vec<InputPin>,
     /// What the sites' settings allowed when they made the plan.
     pub consents: Tagged<StandingConsents>,
+    /// The pins of the ordinary planes, and then of those where males are hemizygous if it has any.
+    pub planes: Tagged<Vec<PlanePins>>,
 }
 
 /// The sites whose settings give up a protection for every scan.
@@ -154,15 +156,15 @@ impl Stored for Plan {
     const NAME: &'static str = "a scan's plan";
     /// A plan in an earlier format gives no more rows. So raise this, even if the layout stays the same,
     /// with any fix that can change a plan's people, columns, null fit or disclosure checks.
-    const FORMAT: u8 = 5;
+    const FORMAT: u8 = 6;
 
     fn from_earlier(format: u8, body: &[u8]) -> Result<Self, FormatError> {
         match format {
-            // These lack at most two fields at the end, for which a zero is the default: an admitting
-            // plan's consents, and in format 2 its pins, or the findings of a separating one.
-            2..=4 => {
-                let with = |zeros: &[u8]| decode(Self::NAME, &[body, zeros].concat());
-                with(&[0, 0]).or_else(|_| with(&[0])).or_else(|_| with(&[]))
+            // These lack at most three fields at the end, for which a zero is the default: an admitting
+            // plan's planes, consents and pins, or the findings of a separating one.
+            2..=5 => {
+                let with = |zeros| decode(Self::NAME, &[body, &[0; 3][..zeros]].concat());
+                (0..3).rev().fold(with(3), |plan, zeros| plan.or_else(|_| with(zeros)))
             }
             _ => Err(FormatError::Retired(Self::NAME, format)),
         }

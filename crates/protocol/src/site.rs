@@ -150,6 +150,9 @@ pub struct BatchPart {
     pub plan: ContextId,
     /// The variants to fit, at most [`BATCH_VARIANTS`](crate::BATCH_VARIANTS) of them.
     pub variants: Selection,
+    /// Whether every site makes the planes from the scan's own people, as they must after
+    /// [`DeclineReason::PlanesChanged`].
+    pub has_own_planes: bool,
 }
 
 /// A message from a gateway to a coordinator.
@@ -267,6 +270,9 @@ pub enum DeclineReason {
     /// The site's own sums for a batch are impossible. The coordinator divides the batch, to find
     /// whether one variant is at fault.
     Miscomputed(String),
+    /// The site no longer has the people or the values of a plan's [`PlanePins`](crate::PlanePins), as
+    /// after the withdrawal of somebody whom the scan leaves out. The scan goes on with its own planes.
+    PlanesChanged,
 }
 
 /// A plain text is a problem that the operator can fix.
@@ -278,8 +284,10 @@ impl<T: Into<String>> From<T> for DeclineReason {
 
 impl std::fmt::Display for DeclineReason {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let (Self::UntilFixed(text) | Self::Permanent(text) | Self::Miscomputed(text)) = self;
-        f.write_str(text)
+        f.write_str(match self {
+            Self::UntilFixed(text) | Self::Permanent(text) | Self::Miscomputed(text) => text,
+            Self::PlanesChanged => "its people or their principal components have changed",
+        })
     }
 }
 

@@ -140,7 +140,7 @@ pub struct DesignShape {
 }
 
 /// Serialises long vectors of numbers as little-endian bytes, which is faster than one by one.
-pub(crate) mod raw {
+pub mod raw {
     use serde::{Deserialize, Deserializer, Serializer};
     use serde_bytes::ByteBuf;
 
@@ -152,11 +152,13 @@ pub(crate) mod raw {
         bytes.as_chunks().0.iter().map(|&word| f64::from_le_bytes(word)).collect()
     }
 
-    pub(crate) fn serialize<S: Serializer>(numbers: &[f64], to: S) -> Result<S::Ok, S::Error> {
+    /// Writes `numbers` as one string of bytes.
+    pub fn serialize<S: Serializer>(numbers: &[f64], to: S) -> Result<S::Ok, S::Error> {
         to.serialize_bytes(&to_bytes(numbers))
     }
 
-    pub(crate) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<f64>, D::Error> {
+    /// Reads what [`serialize`] wrote.
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<f64>, D::Error> {
         ByteBuf::deserialize(from).map(from_bytes)
     }
 

@@ -52,7 +52,7 @@ pub use ancestry::Ancestry;
 pub use batch::{BatchError, DominanceTests, IterationBudget, PrivacyGroups, fit_batch};
 pub use carrier_count::CarrierLimit;
 pub use conditioning::{dosage_if_no_carriers, mean_if_enough_carriers};
-pub use design::{Design, DesignShape, MaleSamples};
+pub use design::{Design, DesignShape, MaleSamples, raw};
 pub use group::{GroupError, GroupMember, GroupWorkers, fit_group};
 pub use null::{
     NullFitError, NullModel, Separation, SiteModel, fit_null, fit_null_if_shared,

@@ -57,7 +57,7 @@ pub(crate) type UploadedBytes = Mutex<BTreeMap<SiteName, u64>>;
 /// A job, with the state that is kept between its attempts in successive epochs.
 pub(crate) struct JobAttempts<'a> {
     sites: &'a SiteSet,
-    job: Job,
+    pub job: Job,
     purpose: Arc<Purpose>,
     contexts: Vec<&'a SharedJobContext>,
     uploaded: &'a UploadedBytes,
@@ -115,6 +115,7 @@ impl JobFailure {
             DeclineReason::UntilFixed(reason) | DeclineReason::Miscomputed(reason) => {
                 Self::Declined(site, sanitise(reason))
             }
+            DeclineReason::PlanesChanged => Self::Declined(site, reason.to_string()),
             DeclineReason::Permanent(reason) => Self::Stopped(site, sanitise(reason)),
         }
     }
@@ -167,6 +168,18 @@ impl<'a> JobAttempts<'a> {
         let purpose = Arc::new(Purpose::Job { scans, queue });
         Self { sites, job, purpose, contexts, uploaded, history: AttemptHistory::default() }
     }
+
+    /// Gives their own planes to the members that a site has declined for want of the pinned ones.
+    /// Returns whether that has changed the job.
+    fn switch_to_own_planes(&mut self, declines: &[(usize, DeclineReason)]) -> bool {
+        let Job::Batch { parts, .. } = &mut self.job else { return false };
+        let mut has_changed = false;
+        for (member, _) in declines.iter().filter(|it| it.1 == DeclineReason::PlanesChanged) {
+            let part = parts.get_mut(*member);
+            has_changed |= part.is_some_and(|it| !std::mem::replace(&mut it.has_own_planes, true));
+        }
+        has_changed
+    }
 }
 
 impl EpochManager {
@@ -207,6 +220,9 @@ impl EpochManager {
             ExchangeError::ConnectionClosed | ExchangeError::GaveWay => return Ok(None),
             ExchangeError::Declined(site, reason) => JobFailure::declined(site, reason),
             ExchangeError::DeclinedMembers(site, declines) => {
+                if attempts.switch_to_own_planes(&declines) {
+                    return Ok(None);
+                }
                 JobFailure::of_members(site, declines, &attempts.job)
             }
             ExchangeError::CheckFailed(reason) => JobFailure::CheckFailed(reason),

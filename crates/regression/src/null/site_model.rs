@@ -174,6 +174,11 @@ impl SiteModel {
         &self.design
     }
 
+    /// Returns the design, which is all that a worker needs of the model.
+    pub fn into_design(self) -> Design {
+        self.design
+    }
+
     /// Returns the design's shape, which stays valid after [`Self::drop_design_values`].
     pub fn shape(&self) -> DesignShape {
         self.shape

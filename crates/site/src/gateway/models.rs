@@ -4,6 +4,7 @@
 use std::sync::{Arc, Mutex};
 
 use cofit_transport::Reservation;
+use serde::Serialize;
 use tokio::sync::OnceCell;
 
 use super::decline::DeclineReason;
@@ -17,14 +18,23 @@ const MAX_CACHED_MODELS: usize = 4;
 /// as the cache or a batch holds it.
 pub(super) type ReservedModel = (Arc<SharedModel>, Arc<Reservation>);
 
+/// Identifies one of a plan's models.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+pub(super) struct ModelChoice {
+    /// The segment of the genome, or `None` for the rest.
+    pub segment: Option<usize>,
+    /// See [`BatchPart::has_own_planes`](cofit_protocol::site::BatchPart::has_own_planes).
+    pub has_own_planes: bool,
+}
+
 type ModelCell = OnceCell<Result<ReservedModel, DeclineReason>>;
 
-/// A least-recently-used cache of models by segment, with the most recently used last.
+/// A least-recently-used cache of models, with the most recently used last.
 #[derive(Default)]
-pub(super) struct ModelCache(Mutex<Vec<(Option<usize>, Arc<ModelCell>)>>);
+pub(super) struct ModelCache(Mutex<Vec<(ModelChoice, Arc<ModelCell>)>>);
 
 impl ModelCache {
-    /// Returns the model of `segment`. The first caller runs `build` and the others wait for it. An
+    /// Returns the model of this `choice`. The first caller runs `build` and the others wait for it. An
     /// error is cached too.
     ///
     /// # Cancel safety
@@ -32,20 +42,22 @@ impl ModelCache {
     /// If the caller that is building is dropped, another one runs its own `build`.
     pub(super) async fn get(
         &self,
-        segment: Option<usize>,
+        choice: ModelChoice,
         build: impl Future<Output = Result<ReservedModel, DeclineReason>>,
     ) -> Result<ReservedModel, DeclineReason> {
-        self.cell(segment).get_or_init(|| build).await.clone()
+        self.cell(choice).get_or_init(|| build).await.clone()
     }
 
-    fn cell(&self, segment: Option<usize>) -> Arc<ModelCell> {
+    fn cell(&self, choice: ModelChoice) -> Arc<ModelCell> {
         let mut cells = self.0.lock().expect("no holder panicked");
-        let cached = cells.extract_if(.., |(other, _)| *other == segment).next();
+        // The pinned planes may hold somebody who has withdrawn.
+        cells.retain(|(other, _)| other.has_own_planes || !choice.has_own_planes);
+        let cached = cells.extract_if(.., |(other, _)| *other == choice).next();
         let cell = cached.map_or_else(Arc::default, |(_, cell)| cell);
         if cells.len() == MAX_CACHED_MODELS {
             cells.remove(0);
         }
-        cells.push((segment, cell.clone()));
+        cells.push((choice, cell.clone()));
         cell
     }
 }

@@ -5,15 +5,19 @@
 //! messages, and the worker answers each request among them with a [`WorkerResponse`], in any
 //! order.
 
+use std::sync::Arc;
+
 use cofit_core::{ChromosomeLayout, Digest, VariantIndex};
 use cofit_genotypes::{EncodedChunk, Inventory, VariantSummary};
 use cofit_qc::Survey;
-use cofit_regression::{Design, Partials, Task};
+use cofit_regression::{Ancestry, Partials, Task};
 use serde::{Deserialize, Serialize};
 
-/// Identifies a design that the gateway has sent to its workers.
+use super::model_inputs::ModelInputs;
+
+/// Identifies a [`ModelPart`] that the gateway has sent to its workers.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct DesignId(pub(crate) u64);
+pub struct PartId(pub(crate) u64);
 
 /// Identifies a request to a worker, so that the gateway can match the response to it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -36,15 +40,24 @@ impl PinnedChunk {
     }
 }
 
-/// A message from a gateway to a worker.
-///
-/// It is generic only so that the gateway can serialise a design that it borrows.
+/// Something that a worker keeps in order to compute designs.
 #[derive(Serialize, Deserialize)]
-pub enum ToWorker<D = Box<Design>> {
-    /// Tells the worker to keep a design, to which later `Fit` requests refer.
-    Design(DesignId, D),
-    /// Tells the worker to drop a design.
-    Forget(DesignId),
+pub enum ModelPart {
+    /// A covariate's value for each sample in the store.
+    Covariate(#[serde(with = "cofit_regression::raw")] Vec<f64>),
+    /// The people and columns of some planes.
+    Ancestry(Arc<Ancestry>),
+    /// The rest of one scan's model, to which `Fit` requests refer. It follows the parts that it names.
+    Inputs(Box<ModelInputs>),
+}
+
+/// A message from a gateway to a worker.
+#[derive(Serialize, Deserialize)]
+pub enum ToWorker {
+    /// Tells the worker to keep a part of a model.
+    Keep(PartId, ModelPart),
+    /// Tells the worker to drop a part.
+    Forget(PartId),
     /// Requests the partial sums of several scans' tasks on one chunk, so that the chunk is read
     /// once for all of them.
     Fit(RequestId, PinnedChunk, Urgency, Vec<FitTask>),
@@ -78,7 +91,7 @@ pub enum Urgency {
 
 /// One scan's task, with its design, which is represented by a `D`.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct FitTask<D = DesignId> {
+pub struct FitTask<D = PartId> {
     /// The design of the scan.
     pub design: D,
     /// The variants, and the sums to compute for them.

@@ -7,6 +7,7 @@ mod chunk_cache;
 mod context;
 mod designs;
 pub mod messages;
+pub mod model_inputs;
 mod run_queue;
 
 use std::collections::BTreeMap;
@@ -87,8 +88,8 @@ impl Worker {
                     link_gauge("gateway").set(1);
                     continue;
                 }
-                ToWorker::Design(id, design) => {
-                    designs.insert(id, *design);
+                ToWorker::Keep(id, part) => {
+                    designs.insert(id, part).ok_or("the gateway sent a model without its parts")?;
                     context.store.free_spare_memory();
                     continue;
                 }

@@ -79,7 +79,14 @@ pub(crate) fn batch_job(
     variants: impl IntoIterator<Item = VariantIndex>,
     budget: IterationBudget,
 ) -> Job {
-    Job::Batch { parts: vec![BatchPart { plan, variants: variants.into_iter().collect() }], budget }
+    Job::Batch {
+        parts: vec![BatchPart {
+            has_own_planes: false,
+            plan,
+            variants: variants.into_iter().collect(),
+        }],
+        budget,
+    }
 }
 
 pub(crate) fn signed(request: ScanRequest) -> Signed<ScanRequest> {

@@ -67,6 +67,7 @@ impl Accomplice {
         budget: IterationBudget,
     ) -> Vec<PlaintextVector> {
         let part = |(plan, variants): &(SentContext, &[VariantIndex])| BatchPart {
+            has_own_planes: false,
             plan: plan.id,
             variants: variants.iter().copied().collect(),
         };

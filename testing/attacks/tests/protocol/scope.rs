@@ -142,7 +142,11 @@ fn a_variant_that_only_another_member_of_the_scan_group_selected() {
             request.variants = [selected].into_iter().collect();
             let scan = attacker.send_scan(freeze, signed(request));
             let plan = attacker.plan(epoch, scan).await?.id;
-            parts.push(BatchPart { plan, variants: [COMMON + 1].into_iter().collect() });
+            parts.push(BatchPart {
+                has_own_planes: false,
+                plan,
+                variants: [COMMON + 1].into_iter().collect(),
+            });
         }
         let job = Job::Batch { parts, budget: IterationBudget::UntilConverged };
         reveals_a_count(&mut attacker, epoch, job).await

@@ -103,7 +103,7 @@ fn every_total_of_a_scan_group_is_checked_at_both_ends() {
             let request = signed(attacker.testbed.request(freeze.digest, phenotype));
             let scan = attacker.send_scan(freeze, request);
             let plan = attacker.plan(epoch, scan).await.unwrap().id;
-            parts.push(BatchPart { plan, variants: (RARE..8).collect() });
+            parts.push(BatchPart { has_own_planes: false, plan, variants: (RARE..8).collect() });
         }
         let job = Job::Batch { parts, budget: IterationBudget::UntilConverged };
         attacker.run(epoch, job.clone()).await.unwrap();

@@ -1,6 +1,7 @@
 //! Runs one attempt at a scan group's job, and divides its records and its bytes among the members.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use cofit_core::{RowCounts, SiteSet, VariantIndex};
 use cofit_protocol::keeping::RowSet;
@@ -44,8 +45,11 @@ pub(super) async fn attempt(
     if let Some(first) = parts.iter().find_map(|part| part.variants.iter().next()) {
         crate::pause::point("batch", first).await;
     }
-    let on_wire =
-        |part: &JobPart| BatchPart { plan: part.member.plan.id, variants: part.variants.clone() };
+    let on_wire = |part: &JobPart| BatchPart {
+        plan: part.member.plan.id,
+        variants: part.variants.clone(),
+        has_own_planes: part.member.has_own_planes.load(SeqCst),
+    };
     let job = Job::Batch { parts: parts.iter().map(on_wire).collect(), budget };
     let uploaded = UploadedBytes::default();
     let plans = parts.iter().map(|part| &*part.member.plan);
@@ -53,6 +57,11 @@ pub(super) async fn attempt(
     std::mem::swap(&mut attempts.history, history);
     let outcome = coordinator.epochs.attempt_each::<Batch>(&mut attempts).await;
     *history = attempts.history;
+    if let Job::Batch { parts: sent, .. } = &attempts.job {
+        for (part, sent) in parts.iter().zip(sent) {
+            part.member.has_own_planes.fetch_or(sent.has_own_planes, SeqCst);
+        }
+    }
     share_bytes(&uploaded, parts);
     let Some(records) = outcome? else { return Ok(None) };
     let new_batch = |(part, output): (&JobPart, &CertifiedOutput<Batch>)| {

@@ -18,6 +18,8 @@ pub(in crate::scan) struct GroupMember {
     /// The variants that were already published when the scan joined.
     published: PublishedVariants,
     is_present: AtomicBool,
+    /// See [`BatchPart::has_own_planes`](cofit_protocol::site::BatchPart::has_own_planes).
+    pub(super) has_own_planes: AtomicBool,
 }
 
 /// A bitmap of a scan's published variants.
@@ -45,7 +47,8 @@ impl GroupMember {
         is_reduced: bool,
         published: PublishedVariants,
     ) -> Arc<Self> {
-        Arc::new(Self { driver, plan, is_reduced, published, is_present: AtomicBool::default() })
+        let (is_present, has_own_planes) = Default::default();
+        Arc::new(Self { driver, plan, is_reduced, published, is_present, has_own_planes })
     }
 
     /// Returns a batch's requested and unpublished variants. On a reduced site set, it omits those

@@ -13,17 +13,15 @@ use cofit_core::defence::Defence;
 use cofit_core::{CHUNK_VARIANTS, Digest, Outcome, Row, SecureSum, SiteSet, VariantIndex};
 use cofit_protocol::site::{BatchPart, MAX_GROUP_MEMBERS};
 use cofit_protocol::{BATCH_VARIANTS, Batch, BatchHeader, Selection};
-use cofit_regression::{
-    BatchError, GroupError, GroupMember, IterationBudget, SiteModel, fit_group,
-};
+use cofit_regression::{BatchError, GroupError, GroupMember, IterationBudget, fit_group};
 
-use super::absent_sites::{self, counted_groups, lacks_a_group, rarely_carried};
+use super::absent_sites::{lacks_a_group, rarely_carried};
 use super::earlier_plans::PLANNED_BY_EARLIER_RELEASE;
 use super::recipe::{disallowed_column, is_eligible};
-use super::{DeclineReason, GatewayState, VerifiedPlan, admitted_columns, frozen_genotypes};
+use super::{DeclineReason, GatewayState, VerifiedPlan, model};
 use crate::blocking::block_in_place_future;
 use crate::gateway::context_cache::{ContextCache, VerifiedFreeze};
-use crate::gateway::models::ReservedModel;
+use crate::gateway::models::ModelChoice;
 use crate::gateway::worker_pool::SharedModel;
 use crate::worker::messages::Urgency;
 
@@ -40,6 +38,7 @@ pub(in crate::gateway) struct BatchJob {
 struct Member {
     plan: Arc<VerifiedPlan>,
     variants: Selection,
+    has_own_planes: bool,
 }
 
 impl BatchJob {
@@ -56,8 +55,9 @@ impl BatchJob {
         if parts.len() > MAX_GROUP_MEMBERS || !parts.iter().all(is_batch) {
             return Err("a batch is too large, or its variants are out of order".into());
         }
-        let resolve =
-            |BatchPart { plan, variants }| Ok(Member { plan: contexts.plan(plan)?, variants });
+        let resolve = |BatchPart { plan, variants, has_own_planes }| {
+            Ok(Member { plan: contexts.plan(plan)?, variants, has_own_planes })
+        };
         let members: Vec<_> = parts.into_iter().map(resolve).collect::<Result<_, String>>()?;
         let scans = || members.iter().map(|member| &member.plan.scan);
         if scans().map(|scan| scan.digest).collect::<BTreeSet<_>>().len() != members.len()
@@ -70,7 +70,8 @@ impl BatchJob {
 
     /// Returns a digest of what the job computes.
     pub(super) fn subject(&self) -> Digest {
-        let parts: Vec<_> = self.members.iter().map(|m| (m.plan.digest, &m.variants)).collect();
+        let parts: Vec<_> =
+            self.members.iter().map(|m| (m.plan.digest, &m.variants, m.has_own_planes)).collect();
         Digest::of("cofit batch job", &(parts, self.budget))
     }
 
@@ -83,7 +84,7 @@ impl BatchJob {
     pub(super) fn readers_of(&self, chunk: u32) -> impl Iterator<Item = usize> {
         let in_chunk = chunk * CHUNK_VARIANTS..(chunk + 1) * CHUNK_VARIANTS;
         (0..self.members.len()).filter(move |&index| {
-            let Member { plan, variants } = &self.members[index];
+            let Member { plan, variants, .. } = &self.members[index];
             let conditioning = &plan.scan.request.analysis.conditioning;
             variants.overlaps(&in_chunk)
                 || conditioning.iter().any(|c| in_chunk.contains(&c.variant))
@@ -132,10 +133,12 @@ impl BatchJob {
         });
         while left.iter().any(|variants| !variants.is_empty()) {
             let (mut indices, mut parts, mut models) = (Vec::new(), Vec::new(), Vec::new());
-            for (index, Member { plan, .. }) in self.members.iter().enumerate() {
+            for (index, &Member { ref plan, has_own_planes, .. }) in self.members.iter().enumerate()
+            {
                 let Some((segment, part)) = take_segment(plan, &mut left[index]) else { continue };
-                let build = block_in_place_future(build_model(site, plan, segment));
-                models.push((index, plan.models.get(segment, build).await));
+                let choice = ModelChoice { segment, has_own_planes };
+                let build = block_in_place_future(model::build(site, plan, choice));
+                models.push((index, plan.models.get(choice, build).await));
                 indices.push(index);
                 parts.push(part);
             }
@@ -174,7 +177,7 @@ impl BatchJob {
 /// Names every scan and its variants, for the audit log.
 impl fmt::Display for BatchJob {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for (index, Member { plan, variants }) in self.members.iter().enumerate() {
+        for (index, Member { plan, variants, .. }) in self.members.iter().enumerate() {
             let (count, first) = (variants.count(), variants.iter().next().unwrap_or(0));
             let (separator, scan) = (if index == 0 { "" } else { "; " }, plan.scan.digest);
             write!(f, "{separator}{count} variants of scan {scan:.12}, from number {first}")?;
@@ -191,7 +194,7 @@ impl Member {
         site: &GatewayState,
         sites: &SiteSet,
     ) -> Result<(Vec<VariantIndex>, Vec<Row>), DeclineReason> {
-        let Self { plan, variants } = self;
+        let Self { plan, variants, .. } = self;
         site.check_not_cancelled(plan.scan.digest)?;
         let (request, freeze) = (&plan.scan.request, &plan.scan.freeze.record);
         let is_requested = variants.iter().all(|variant| request.variants.contains(variant));
@@ -276,7 +279,7 @@ fn all_or_declines<T>(
     if declines.is_empty() { Ok(values) } else { Err(declines) }
 }
 
-/// Declines the members whose model analyses somebody who has withdrawn, or all of them if the
+/// Declines the members whose model or planes have somebody who has withdrawn, or all of them if the
 /// withdrawal list is unreadable. The members share a freeze, and so have the same samples.
 async fn check_consent(
     site: &GatewayState,
@@ -286,40 +289,15 @@ async fn check_consent(
     let withdrawn =
         block_in_place_future(async { site.withdrawn_samples(&models[0].manifest) }).await;
     let check = |shared: &Arc<SharedModel>| match &withdrawn {
-        Ok(withdrawn) => withdrawn.check_consent(&shared.model.design().analysed),
+        Ok(withdrawn) => {
+            let design = shared.model.design();
+            withdrawn.check_consent(&design.analysed)?;
+            match withdrawn.0.iter().any(|&it| design.ancestry.members.get(it) == Some(&true)) {
+                true => Err(DeclineReason::PlanesChanged),
+                false => Ok(()),
+            }
+        }
         Err(reason) => Err(reason.clone()),
     };
     all_or_declines(indices.iter().copied().zip(models.iter().map(check))).map(drop)
-}
-
-/// Builds the site's model for `segment` from the signed plan and the admitted columns, unless it
-/// exists already.
-async fn build_model(
-    site: &GatewayState,
-    plan: &VerifiedPlan,
-    segment: Option<usize>,
-) -> Result<ReservedModel, DeclineReason> {
-    let manifest = frozen_genotypes(site, &plan.scan.freeze).await?;
-    super::notices::check_males_are_whole(&plan.scan, &manifest)?;
-    let reserve = |model: Arc<SharedModel>| {
-        let reservation = plan.scan.link.reserve(model.size_bytes());
-        (model, Arc::new(reservation))
-    };
-    if let Some(model) = site.pool.find_model((plan.digest, segment)) {
-        return Ok(reserve(model));
-    }
-    let _one_at_a_time = site.model_build_lock.lock().await;
-    let columns = admitted_columns::get(site, plan, &manifest).await?;
-    let null_model = match segment {
-        None => &plan.admitted.null_model,
-        Some(index) => plan.admitted.segment_models.get(index).ok_or("the plan lacks a model")?,
-    };
-    // Two scans of the same model then round alike, and so give the same digits.
-    let dither_key = Digest::of("cofit dither key", &(site.history_secret(), null_model));
-    let has_consented = plan.admitted.consents.0.founder_variants.contains(&site.name);
-    let model = SiteModel::new(null_model, &columns)
-        .with_dither_key(dither_key)
-        .with_dominance_tests(absent_sites::dominance_tests(site, has_consented))
-        .with_privacy_groups(counted_groups(site, plan));
-    Ok(reserve(site.pool.register_model((plan.digest, segment), manifest, model)))
 }

@@ -16,7 +16,7 @@ use cofit_regression::{
 use super::columns::SiteData;
 use super::earlier_plans::{EarlierPlans, INPUTS_CHANGED, input_pin};
 use super::recipe::{self, Rejection};
-use super::{DeclineReason, GatewayState, VerifiedScan, frozen_genotypes, gather, notices};
+use super::{DeclineReason, GatewayState, VerifiedScan, frozen_genotypes, gather, notices, planes};
 use crate::blocking::poll_with_permit;
 use crate::gateway::kept_tables;
 
@@ -164,6 +164,7 @@ async fn fit(
         recipe.model.note_empty_sites(sites.difference(&contributing));
         let allowing = sites.iter().zip(gather(site.settings.allows_founder_variants, sum).await);
         let founder_variants = allowing.filter(|it| it.1).map(|it| it.0.clone()).collect();
+        let planes = planes::pin(site, scan, &data.inputs, data.people(), sum).await?;
         return Ok(Verdict::Admitted(Box::new(Admitted {
             recipe,
             contributing,
@@ -174,6 +175,7 @@ async fn fit(
             segment_models,
             inputs,
             consents: cofit_core::Tagged(cofit_protocol::StandingConsents { founder_variants }),
+            planes: cofit_core::Tagged(planes),
         })));
     }
 }

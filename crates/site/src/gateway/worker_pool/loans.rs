@@ -133,21 +133,21 @@ impl BorrowedChunks {
         }
         metrics::counter!("cofit_chunks_lent_total").increment(1);
         self.0.insert(chunk, (now, copy.size_bytes()));
-        worker.send::<ToWorker>(&ToWorker::Lend(chunk, copy));
+        worker.send(&ToWorker::Lend(chunk, copy));
     }
 
     /// Tells the worker to drop `chunk`, if it has borrowed it. Returns whether it had.
     pub(super) fn release(&mut self, worker: &Sender, chunk: PinnedChunk) -> bool {
         let had = self.0.remove(&chunk).is_some();
         if had {
-            worker.send::<ToWorker>(&ToWorker::Release(chunk));
+            worker.send(&ToWorker::Release(chunk));
         }
         had
     }
 
     pub(super) fn release_unused(&mut self, worker: &Sender, now: Instant) {
         for (chunk, _) in self.0.extract_if(.., |_, (used, _)| *used + MAX_UNUSED_TIME < now) {
-            worker.send::<ToWorker>(&ToWorker::Release(chunk));
+            worker.send(&ToWorker::Release(chunk));
         }
     }
 }

@@ -9,6 +9,7 @@ mod loans;
 mod manifest;
 mod model_registry;
 mod partial_sum_cache;
+mod parts;
 mod queue;
 mod scheduler;
 mod speed;
@@ -22,20 +23,22 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use cofit_core::{CHUNK_VARIANTS, ChromosomeLayout, Digest, VariantIndex};
 use cofit_genotypes::VariantSummary;
 use cofit_qc::{Survey, surveyed_chunks};
-use cofit_regression::{GroupWorkers, Partials, SiteModel, Task};
+use cofit_regression::{Ancestry, GroupWorkers, Partials, SiteModel, Task};
 use cofit_transport::{Frame, Link};
 use tokio::sync::{Notify, broadcast, mpsc, oneshot, watch};
 
 pub(super) use manifest::{SiteManifest, WorkerInventory};
 use model_registry::{ModelKey, ModelRegistry};
 use partial_sum_cache::PartialSumCache;
+use parts::SharedPart;
 use scheduler::{PoolEvent, Scheduler};
 use task::{PendingTask, TaskKind};
 
 use crate::StoreImporter;
 use crate::worker::messages::{
-    ChunkQuery, DesignId, FitTask, PinnedChunk, TaskOutput, ToWorker, Urgency,
+    ChunkQuery, FitTask, ModelPart, PartId, PinnedChunk, TaskOutput, ToWorker, Urgency,
 };
+use crate::worker::model_inputs::ModelInputs;
 
 /// What a site says while its workers' stores are not all from the same files.
 pub(super) const WORKERS_DISAGREE: &str = "the site's workers hold different versions of its \
@@ -81,15 +84,17 @@ pub(super) struct SharedModel {
     pub manifest: Arc<SiteManifest>,
     /// It stays the same across links and epochs, so it is part of each cache key.
     key: ModelKey,
-    id: DesignId,
-    /// The serialised message that gives a worker the design.
-    frame: Frame,
+    /// The id of its last part.
+    id: PartId,
+    /// All that a worker needs to compute the design, in the order in which it must be sent.
+    parts: Vec<Arc<SharedPart>>,
 }
 
 impl SharedModel {
-    /// Returns roughly how much memory the model takes.
+    /// Returns roughly how much memory the model takes. A part that it shares counts in proportion, and
+    /// twice, since an ancestry is also kept decoded.
     pub(super) fn size_bytes(&self) -> usize {
-        self.frame.size_bytes()
+        self.parts.iter().map(|part| 2 * part.frame.size_bytes() / Arc::strong_count(part)).sum()
     }
 }
 
@@ -172,19 +177,43 @@ impl WorkerPool {
         self.manifest.borrow().clone()
     }
 
-    /// Prepares the model with this key for use by tasks. A worker is sent the
-    /// design with its first such task, and is told to forget it once the result has been dropped.
+    /// Returns the part that holds a covariate with these `values`.
+    pub(super) fn share_covariate(&self, values: Vec<f64>) -> Arc<SharedPart> {
+        let digest = Digest::of_numbers(&values);
+        self.models().parts.intern(digest, || self.new_part(ModelPart::Covariate(values)))
+    }
+
+    /// Returns the site's one copy of `ancestry`, and the part that holds it.
+    pub(super) fn share_ancestry(&self, ancestry: Ancestry) -> (Arc<Ancestry>, Arc<SharedPart>) {
+        let (key, mut models) = (ancestry.key, self.models());
+        let ancestry = models.ancestries.intern(key, || ancestry);
+        let part =
+            models.parts.intern(key, || self.new_part(ModelPart::Ancestry(ancestry.clone())));
+        (ancestry, part)
+    }
+
+    fn new_part(&self, part: ModelPart) -> SharedPart {
+        let id = PartId(self.next_serial());
+        SharedPart { id, frame: Frame::of(&ToWorker::Keep(id, part)) }
+    }
+
+    /// Prepares the model with this key for use by tasks. A worker is sent its `inputs`, and the
+    /// `parts` that those name, with its first such task. It is told to forget them once the result
+    /// has been dropped.
     pub(super) fn register_model(
         &self,
         key: ModelKey,
         manifest: Arc<SiteManifest>,
         mut model: SiteModel,
+        inputs: ModelInputs,
+        mut parts: Vec<Arc<SharedPart>>,
     ) -> Arc<SharedModel> {
-        let id = DesignId(self.next_serial());
-        let frame = Frame::of(&ToWorker::Design(id, model.design()));
+        let last = self.new_part(ModelPart::Inputs(Box::new(inputs)));
+        let id = last.id;
+        parts.push(last.into());
         model.drop_design_values();
         metrics::counter!("cofit_models_built_total").increment(1);
-        let model = Arc::new(SharedModel { model, manifest, key, id, frame });
+        let model = Arc::new(SharedModel { model, manifest, key, id, parts });
         self.models().insert(&model);
         model
     }

@@ -8,21 +8,26 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use cofit_core::Digest;
+use cofit_regression::Ancestry;
 use tokio::time::Instant;
 
 use super::SharedModel;
-use crate::worker::messages::DesignId;
+use super::parts::{Interner, SharedPart};
+use crate::gateway::models::ModelChoice;
+use crate::worker::messages::PartId;
 
 /// How long a model outlives its link. It covers the default time for which a scan waits for a site.
 const RETENTION: Duration = Duration::from_secs(15 * 60);
 
-/// A plan's digest, and the segment of the genome that one of its models is for.
-pub(crate) type ModelKey = (Digest, Option<usize>);
+/// A plan's digest, and which of its models is meant.
+pub(in crate::gateway) type ModelKey = (Digest, ModelChoice);
 
 /// All models that exist at this site.
 #[derive(Default)]
 pub(super) struct ModelRegistry {
-    live: BTreeMap<DesignId, (ModelKey, Weak<SharedModel>)>,
+    pub parts: Interner<SharedPart>,
+    pub ancestries: Interner<Ancestry>,
+    live: BTreeMap<PartId, (ModelKey, Weak<SharedModel>)>,
     /// The models whose link has ended, oldest first, each with the time at which it is dropped.
     retained: Vec<(Instant, Arc<SharedModel>)>,
 }
@@ -52,10 +57,14 @@ impl ModelRegistry {
         }
     }
 
-    /// Drops the models whose time is up, and returns the designs of all that still exist.
-    pub(super) fn designs_in_use(&mut self, now: Instant) -> BTreeSet<DesignId> {
+    /// Drops the models whose time is up, and returns the parts of all that still exist.
+    pub(super) fn parts_in_use(&mut self, now: Instant) -> BTreeSet<PartId> {
         self.retained.retain(|&(until, _)| now < until);
         self.live.retain(|_, (_, model)| model.strong_count() > 0);
-        self.live.keys().copied().collect()
+        let mut in_use = BTreeSet::new();
+        for model in self.live.values().filter_map(|(_, model)| model.upgrade()) {
+            in_use.extend(model.parts.iter().map(|part| part.id));
+        }
+        in_use
     }
 }

@@ -286,7 +286,7 @@ impl Scheduler {
         let work = tasks.first().map(|one| (std::mem::discriminant(one.task.work()), variants));
         let scans = tasks.len().max(1);
         let slots = if tasks.is_empty() { 1.0 } else { messages::share_of_slot(variants) };
-        state.sender.send::<ToWorker>(&match &self.pending[&group.tasks[0]].kind {
+        state.sender.send(&match &self.pending[&group.tasks[0]].kind {
             TaskKind::Describe(query) => ToWorker::Describe(request_id, group.chunk, query.clone()),
             &TaskKind::Fit { urgency, .. } => {
                 ToWorker::Fit(request_id, group.chunk, urgency, tasks)
@@ -402,11 +402,11 @@ impl Scheduler {
 
         metrics::gauge!("cofit_pending_tasks").set(self.pending.len() as f64);
 
-        let in_use = self.models.lock().expect("no holder panicked").designs_in_use(now);
+        let in_use = self.models.lock().expect("no holder panicked").parts_in_use(now);
         for state in self.workers.values_mut() {
             state.borrowed.release_unused(&state.sender, now);
-            for id in state.designs.extract_if(.., |id| !in_use.contains(id)) {
-                state.sender.send::<ToWorker>(&ToWorker::Forget(id));
+            for id in state.parts.extract_if(.., |id| !in_use.contains(id)) {
+                state.sender.send(&ToWorker::Forget(id));
             }
         }
     }

@@ -55,7 +55,7 @@ async fn serve(
         link.receiver.recv().await.inspect_err(|_| pool.joining.failed.notify_one())?;
     let is_foreign = is_foreign(&hello.inventory, pool, importer).await;
     let slow_workers = pool.slow_workers.borrow().clone();
-    link.sender.send::<ToWorker>(&ToWorker::StoreChecked { is_foreign, slow_workers });
+    link.sender.send(&ToWorker::StoreChecked { is_foreign, slow_workers });
     if is_foreign {
         tracing::warn!(key = %link.peer, "turned a worker away: {FOREIGN_STORE}");
         return Err(FOREIGN_STORE.into());

@@ -11,7 +11,7 @@ use super::loans::BorrowedChunks;
 use super::manifest::WorkerInventory;
 use super::queue::{Lane, TaskGroup};
 use super::speed::{MIN_NORMAL_SPEED, SpeedMeter, WorkKind, relative_speeds};
-use crate::worker::messages::{self, DesignId, PinnedChunk, RequestId, WorkerHello};
+use crate::worker::messages::{self, PartId, PinnedChunk, RequestId, WorkerHello};
 use crate::worker_link::WorkerId;
 
 /// Designs wait while this much is queued on a worker's link. A scan group's designs together could
@@ -24,8 +24,8 @@ pub(super) struct WorkerState {
     pub sender: Sender,
     pub threads: u32,
     pub store: WorkerInventory,
-    /// The designs that the worker has been sent, and has not been told to forget.
-    pub designs: BTreeSet<DesignId>,
+    /// The parts of models that the worker has been sent, and has not been told to forget.
+    pub parts: BTreeSet<PartId>,
     pub borrowed: BorrowedChunks,
     pub requests: BTreeMap<RequestId, InFlightRequest>,
     /// An exponential moving average of the time that the worker takes to answer a request for
@@ -59,7 +59,7 @@ impl WorkerState {
             sender,
             threads: hello.threads.clamp(1, 4096),
             store: WorkerInventory::new(hello.inventory, hello.source),
-            designs: BTreeSet::new(),
+            parts: BTreeSet::new(),
             requests: BTreeMap::new(),
             mean_latency: None,
             failures: BTreeMap::new(),
@@ -106,14 +106,23 @@ impl WorkerState {
         in_lanes.map(|request| request.slots).sum()
     }
 
-    /// Sends a model's design if the worker lacks it and its link has room. Returns whether the worker
-    /// will have the design.
+    /// Sends the parts of a model that the worker lacks, if its link has room. Returns whether the
+    /// worker will have the model.
     pub(super) fn provide(&mut self, model: &SharedModel) -> bool {
-        if self.sender.backlog_bytes() < MAX_DESIGN_BACKLOG_BYTES && self.designs.insert(model.id) {
-            metrics::counter!("cofit_designs_sent_total").increment(1);
-            self.sender.send_frame(&model.frame);
+        if self.parts.contains(&model.id) {
+            return true;
         }
-        self.designs.contains(&model.id)
+        for part in &model.parts {
+            if self.sender.backlog_bytes() >= MAX_DESIGN_BACKLOG_BYTES {
+                return false;
+            } else if self.parts.insert(part.id) {
+                let bytes = part.frame.size_bytes() as u64;
+                metrics::counter!("cofit_design_bytes_sent_total").increment(bytes);
+                self.sender.send_frame(&part.frame);
+            }
+        }
+        metrics::counter!("cofit_designs_sent_total").increment(1);
+        true
     }
 
     /// Notes a request that has just been sent.

@@ -1,0 +1,102 @@
+//! Builds the model with which a site fits the variants of one segment of a scan.
+
+use std::sync::Arc;
+
+use cofit_core::Columns;
+use cofit_phenotypes::{has_level, values};
+use cofit_regression::SiteModel;
+
+use super::absent_sites::{self, counted_groups};
+use super::planes::Planes;
+use super::{DeclineReason, GatewayState, VerifiedPlan, admitted_columns, frozen_genotypes};
+use crate::gateway::inputs::Inputs;
+use crate::gateway::models::{ModelChoice, ReservedModel};
+use crate::gateway::worker_pool::SharedModel;
+use crate::worker::model_inputs::{ModelInputs, covariates_mut};
+
+/// Builds the site's model from the signed plan and the admitted columns, unless it exists already.
+pub(super) async fn build(
+    site: &GatewayState,
+    plan: &VerifiedPlan,
+    choice: ModelChoice,
+) -> Result<ReservedModel, DeclineReason> {
+    let manifest = frozen_genotypes(site, &plan.scan.freeze).await?;
+    super::notices::check_males_are_whole(&plan.scan, &manifest)?;
+    let reserve = |model: Arc<SharedModel>| {
+        let reservation = plan.scan.link.reserve(model.size_bytes());
+        (model, Arc::new(reservation))
+    };
+    if let Some(model) = site.pool.find_model((plan.digest, choice)) {
+        return Ok(reserve(model));
+    }
+    let _one_at_a_time = site.model_build_lock.lock().await;
+    let mut columns = admitted_columns::get(site, plan, &manifest).await?;
+    let (null, segment) = match choice.segment {
+        None => (&plan.admitted.null_model, None),
+        Some(index) => (
+            plan.admitted.segment_models.get(index).ok_or("the plan lacks a model")?,
+            plan.scan.request.analysis.segments.get(index),
+        ),
+    };
+    columns.offsets.retain(|&chromosome, _| segment.is_some_and(|it| it.chromosome == chromosome));
+
+    // The scan goes on from its kept columns while the files are unreadable.
+    let (files, samples) = (site.inputs(&manifest).ok(), &manifest.samples);
+    let is_hemizygous = segment.is_some_and(|segment| segment.hemizygous);
+    let planes = Planes { site, plan, is_hemizygous, are_own: choice.has_own_planes };
+    let ancestry = planes.ancestry(files.as_ref(), samples, &columns)?;
+    let (ancestry, ancestry_part) = site.pool.share_ancestry(ancestry);
+    let dither_key = planes.dither_key(null)?;
+    let has_consented = plan.admitted.consents.0.founder_variants.contains(&site.name);
+    let model = SiteModel::with_ancestry(null, &columns, ancestry)
+        .with_dither_key(dither_key)
+        .with_dominance_tests(absent_sites::dominance_tests(site, has_consented))
+        .with_privacy_groups(counted_groups(site, plan));
+
+    let mut parts = Vec::from_iter(
+        take_covariates(&mut columns, files.as_ref(), samples)
+            .map(|values| site.pool.share_covariate(values)),
+    );
+    let covariates = parts.iter().map(|part| part.id).collect();
+    let inputs = ModelInputs {
+        null: null.clone(),
+        columns,
+        covariates,
+        ancestry: ancestry_part.id,
+        dither_key,
+    };
+    parts.push(ancestry_part);
+    let key = (plan.digest, choice);
+    Ok(reserve(site.pool.register_model(key, manifest.clone(), model, inputs, parts)))
+}
+
+/// Takes the numeric covariates out of `columns`. Each gets everybody's values from the `files` if
+/// those agree with it, so that scans of other people have the same vector.
+fn take_covariates<'a>(
+    columns: &'a mut Columns,
+    files: Option<&'a Inputs>,
+    samples: &'a [String],
+) -> impl Iterator<Item = Vec<f64>> + 'a {
+    let analysed = columns.analysed.clone();
+    covariates_mut(columns).map(move |(name, own)| {
+        let agrees = |whole: &Vec<f64>| {
+            let mut pairs = whole.iter().zip(&*own).zip(&analysed);
+            pairs.all(|((a, b), &is_analysed)| !is_analysed || a.to_bits() == b.to_bits())
+        };
+        let whole = files.and_then(|files| whole_column(files, samples, name)).filter(agrees);
+        let own = std::mem::take(own);
+        whole.unwrap_or(own)
+    })
+}
+
+/// Returns the values of the covariate or the dummy with this name, for all who have not withdrawn.
+fn whole_column(files: &Inputs, samples: &[String], name: &str) -> Option<Vec<f64>> {
+    let mut whole = match name.split_once('=') {
+        Some((column, level)) => has_level(&files.table, samples, column, level),
+        None => values(&files.table, samples, name),
+    }
+    .ok()?;
+    let withdrawn = whole.iter_mut().zip(&files.withdrawn.flags).filter(|(_, has)| **has);
+    withdrawn.for_each(|(value, _)| *value = 0.0);
+    Some(whole)
+}

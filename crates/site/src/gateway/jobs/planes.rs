@@ -1,0 +1,225 @@
+//! Chooses the people and the principal components from which a site makes a scan's planes, and the
+//! keys of its dithers.
+//!
+//! If one site's rounding could change alone, two attempts at a row would differ by that site's own
+//! rounding error. So the plan pins what each site's planes are made of, and all dithers depend on a
+//! seed to which every site has contributed. Once a site no longer has what it pinned, all sites make
+//! the scan's planes from the people whom it analyses. `journal/planes.md` gives the reasons.
+
+use std::collections::BTreeMap;
+
+use cofit_core::{Analysis, Columns, Digest, SecureSum, SiteValues};
+use cofit_phenotypes::{TableError, has_level, values};
+use cofit_protocol::{InputPin, PlanePins};
+use cofit_regression::{Ancestry, NullModel};
+
+use super::{DeclineReason, GatewayState, VerifiedPlan, VerifiedScan, gather};
+use crate::gateway::inputs::Inputs;
+
+/// The most ancestry columns. Later principal components explain little of a dosage, and without them
+/// scans with 10, 20 and 40 components share their planes.
+const MAX_ANCESTRY_COLUMNS: usize = 8;
+
+/// Returns the covariates of `analysis` that look like principal components.
+///
+/// Those are a series of numeric covariates, shared or not, whose names differ only in a number. One
+/// with "PC" in its names goes first, and then the longest. A wrong guess only costs time.
+fn ancestry_columns(analysis: &Analysis) -> Vec<String> {
+    let mut series = BTreeMap::<_, Vec<_>>::new();
+    for name in analysis.covariates.iter().chain(&analysis.site_covariates) {
+        let numbered = name.trim_end_matches(|c: char| !c.is_ascii_digit());
+        let stem = numbered.trim_end_matches(|c: char| c.is_ascii_digit());
+        if !numbered.is_empty() && analysis.columns().any(|column| column == name) {
+            series.entry((stem, &name[numbered.len()..])).or_default().push(name.clone());
+        }
+    }
+    let rank = |stem: &str, names: &[String]| (stem.to_lowercase().contains("pc"), names.len());
+    let ranked = series.into_iter().map(|((stem, _), names)| (rank(stem, &names), names));
+    let best = ranked.filter(|&((is_pc, count), _)| is_pc || count > 1).max();
+    let mut names = best.map_or_else(Vec::new, |(_, names)| names);
+    names.sort_by(|a, b| (a.len(), a).cmp(&(b.len(), b)));
+    names.truncate(MAX_ANCESTRY_COLUMNS);
+    names
+}
+
+/// The values from which a site makes some planes.
+struct PlaneInputs {
+    members: Vec<bool>,
+    columns: Vec<Vec<f64>>,
+    /// Whether each member is male, if the planes are for a region where males are hemizygous.
+    halved: Option<Vec<bool>>,
+}
+
+impl PlaneInputs {
+    /// Takes everybody who has not withdrawn and has all the `names` that anybody has. For
+    /// hemizygous planes, they must also have a sex.
+    fn of_site(
+        inputs: &Inputs,
+        samples: &[String],
+        analysis: &Analysis,
+        names: &[String],
+        is_hemizygous: bool,
+    ) -> Result<Self, TableError> {
+        let read = names.iter().map(|name| values(&inputs.table, samples, name));
+        let mut columns = read.collect::<Result<Vec<_>, _>>()?;
+        columns.retain(|column| column.iter().any(|value| !value.is_nan()));
+        let males = analysis.males.as_ref().filter(|_| is_hemizygous);
+        let male = males.map(|it| has_level(&inputs.table, samples, &it.column, &it.label));
+        let male = male.transpose()?;
+        let is_member = |sample: usize| {
+            inputs.withdrawn.flags.get(sample) != Some(&true)
+                && columns.iter().chain(&male).all(|column| !column[sample].is_nan())
+        };
+        let members = (0..samples.len()).map(is_member).collect();
+        Ok(Self::new(members, columns, male.as_deref()))
+    }
+
+    /// Takes the people whom a scan analyses, from its own `columns`.
+    fn of_scan(columns: &Columns, names: &[String], is_hemizygous: bool) -> Self {
+        let shared = columns.covariates.iter().map(|it| (&it.name, &it.values));
+        let own = columns.site_covariates.iter().filter_map(|it| match &it.values {
+            SiteValues::Numbers(values) => Some((&it.name, values)),
+            _ => None,
+        });
+        let named = shared.chain(own).filter(|(name, _)| names.contains(name));
+        let male = columns.male.as_deref().filter(|_| is_hemizygous);
+        Self::new(columns.analysed.clone(), named.map(|it| it.1.clone()).collect(), male)
+    }
+
+    /// Clears the values of those who are not `members`, so that they affect no digest.
+    fn new(members: Vec<bool>, mut columns: Vec<Vec<f64>>, male: Option<&[f64]>) -> Self {
+        for column in &mut columns {
+            column.iter_mut().zip(&members).filter(|(_, is)| !**is).for_each(|it| *it.0 = 0.0);
+        }
+        let halved =
+            male.map(|male| male.iter().zip(&members).map(|(&x, &is)| is && x == 1.0).collect());
+        Self { members, columns, halved }
+    }
+
+    /// Returns a digest that is keyed with the site's secret, and is the same for every scan.
+    fn digest(&self, site: &GatewayState) -> Digest {
+        let columns = Vec::from_iter(self.columns.iter().map(|it| Digest::of_numbers(it)));
+        let unkeyed = Digest::of("cofit plane inputs", &(&self.members, columns, &self.halved));
+        site.identity().keyed_digest("cofit plane inputs", &unkeyed.0)
+    }
+
+    fn into_ancestry(self, site: &GatewayState, seed: Digest) -> Ancestry {
+        let secret = site.identity().keyed_digest("cofit plane dither", &seed.0);
+        Ancestry::new(secret, self.members, self.columns, self.halved)
+    }
+}
+
+/// Returns the pin of the inputs with this `digest`. It is specific to the scan, so that a plan's
+/// readers cannot tell which site's data changed between two scans.
+fn pin_of(scan: &VerifiedScan, digest: Digest) -> InputPin {
+    InputPin::of(Digest::of("cofit plane pin", &(scan.digest, digest)))
+}
+
+/// Agrees on the pins of a scan's planes, in one round for each kind of planes that it has: ordinary
+/// ones, and those where males are hemizygous. The other sites learn a keyed digest of this site's
+/// inputs, and so whether those have changed since an earlier scan.
+pub(super) async fn pin(
+    site: &GatewayState,
+    scan: &VerifiedScan,
+    inputs: &Inputs,
+    samples: &[String],
+    sum: &mut impl SecureSum,
+) -> Result<Vec<PlanePins>, DeclineReason> {
+    let analysis = &scan.request.analysis;
+    let (columns, mut pins) = (ancestry_columns(analysis), Vec::new());
+    let has_hemizygous = analysis.segments.iter().any(|segment| segment.hemizygous);
+    for is_hemizygous in [false, true].into_iter().filter(|&is| !is || has_hemizygous) {
+        let mine = {
+            let _permit = site.planning_permits.acquire().await;
+            let read = PlaneInputs::of_site(inputs, samples, analysis, &columns, is_hemizygous);
+            read.map_err(|error| error.to_string())?.digest(site)
+        };
+        let shown = Digest::of("cofit share of a dither seed", &mine);
+        let (shares, inputs): (Vec<_>, Vec<_>) =
+            gather((shown, pin_of(scan, mine)), sum).await.into_iter().unzip();
+        let seed = Digest::of("cofit dither seed", &shares);
+        pins.push(PlanePins { columns: columns.clone(), seed, inputs });
+    }
+    Ok(pins)
+}
+
+/// The planes of one of a plan's models.
+#[derive(Clone, Copy)]
+pub(super) struct Planes<'a> {
+    pub site: &'a GatewayState,
+    pub plan: &'a VerifiedPlan,
+    pub is_hemizygous: bool,
+    /// Whether they are made from the scan's own people, and not from those that the plan pins.
+    pub are_own: bool,
+}
+
+impl Planes<'_> {
+    fn pins(&self) -> Result<&PlanePins, DeclineReason> {
+        let pins = self.plan.admitted.planes.0.get(usize::from(self.is_hemizygous));
+        pins.ok_or_else(|| "the plan lacks the pins of its planes".into())
+    }
+
+    /// Returns the seed of every dither. It is the same at every site.
+    pub(super) fn seed(&self) -> Result<Digest, DeclineReason> {
+        Ok(Digest::of("cofit planes of a scan", &(self.pins()?.seed, self.are_own)))
+    }
+
+    /// Returns the key of the dithers that round this model's columns and uploads. Two scans of the
+    /// same model and data round alike, and so give the same digits.
+    pub(super) fn dither_key(&self, model: &NullModel) -> Result<Digest, DeclineReason> {
+        let unkeyed = Digest::of("cofit dither key", &(self.seed()?, model));
+        Ok(self.site.identity().keyed_digest("cofit dither key", &unkeyed.0))
+    }
+
+    /// Makes the ancestry from the site's present files, which are `None` if they are unreadable, or
+    /// from the scan's `columns`.
+    ///
+    /// # Errors
+    ///
+    /// Returns [`DeclineReason::PlanesChanged`] if the files no longer give what the plan pins.
+    pub(super) fn ancestry(
+        &self,
+        inputs: Option<&Inputs>,
+        samples: &[String],
+        columns: &Columns,
+    ) -> Result<Ancestry, DeclineReason> {
+        let (Self { site, plan, is_hemizygous, .. }, pins) = (*self, self.pins()?);
+        // A site that analyses nobody has no sums to round, so its files cannot matter.
+        if self.are_own || columns.analysed_count() == 0 {
+            let own = PlaneInputs::of_scan(columns, &pins.columns, is_hemizygous);
+            return Ok(own.into_ancestry(site, self.seed()?));
+        }
+        let analysis = &plan.scan.request.analysis;
+        let read = |it| PlaneInputs::of_site(it, samples, analysis, &pins.columns, is_hemizygous);
+        let pinned = plan.sites.index_of(&site.name).and_then(|index| pins.inputs.get(index));
+        let present = inputs.and_then(|inputs| read(inputs).ok());
+        let present = present.filter(|it| pinned == Some(&pin_of(&plan.scan, it.digest(site))));
+        Ok(present.ok_or(DeclineReason::PlanesChanged)?.into_ancestry(site, self.seed()?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn chosen(shared: &str, own: &str) -> String {
+        let list = |names: &str| names.split_whitespace().map(String::from).collect();
+        let (covariates, site_covariates) = (list(shared), list(own));
+        ancestry_columns(&Analysis { covariates, site_covariates, ..Analysis::default() }).join(" ")
+    }
+
+    #[test]
+    fn principal_components_are_found_under_their_usual_names() {
+        assert_eq!(chosen("age PC2 age2 PC1 sex", ""), "PC1 PC2");
+        assert_eq!(chosen("batch1 batch2 batch3", "site_pc1_avg"), "site_pc1_avg");
+        assert_eq!(chosen("age2 EV1 EV2", "EV3"), "EV1 EV2 EV3");
+        assert_eq!(chosen("age age^2 age^3 rint(PC1) T2D", ""), "");
+    }
+
+    #[test]
+    fn scans_with_many_components_choose_the_same_ones() {
+        let components = |count| String::from_iter((1..=count).rev().map(|k| format!("PC{k} ")));
+        assert_eq!(chosen(&components(20), ""), "PC1 PC2 PC3 PC4 PC5 PC6 PC7 PC8");
+        assert_eq!(chosen("age", &components(9)), chosen(&components(20), ""));
+    }
+}
