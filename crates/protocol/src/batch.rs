@@ -99,12 +99,14 @@ impl Batch {
 
 impl Stored for Batch {
     const NAME: &'static str = "a batch of rows";
-    const FORMAT: u8 = 3;
+    const FORMAT: u8 = 4;
 
     fn from_earlier(format: u8, body: &[u8]) -> Result<Self, FormatError> {
         match format {
             // Format 2 lacks only the pins at the end. A zero is an empty list.
             2 => decode(Self::NAME, &[body, &[0]].concat()),
+            // Format 3 differs only in that each batch was signed alone.
+            3 => decode(Self::NAME, body),
             _ => Err(FormatError::Retired(Self::NAME, format)),
         }
     }

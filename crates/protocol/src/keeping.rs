@@ -48,8 +48,8 @@ pub enum KeeperRequest {
 pub enum SentBatch {
     /// The body, as the ledger stores it.
     Whole(ByteBuf),
-    /// The digest of a record that the site has just signed, and all of its signatures.
-    Signatures(Digest, Vec<Signature>),
+    /// The digest of a record that the site has just signed, with all of its signatures and its path.
+    Signatures(Digest, Vec<Signature>, crate::MerklePath),
 }
 
 /// The next batches of a row set, as the ledger's log names them.

@@ -11,7 +11,7 @@ use cofit_masking::{Identity, PublicKey, Signature};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::{Charter, CharterChain, Member};
+use crate::{Charter, CharterChain, Member, MerklePath};
 
 /// Why a site does not take up a request after its deadline.
 pub const REQUEST_EXPIRED: &str =
@@ -270,13 +270,47 @@ pub struct Certified<T> {
     record: Vec<u8>,
     /// The signatures, in site order.
     signatures: Vec<Signature>,
+    /// The way from the record to the digest that was signed. Only a batch has one, and batches are
+    /// stored and sent as [`Certified::to_bytes`] writes them.
+    #[serde(skip)]
+    path: MerklePath,
     kind: PhantomData<fn() -> T>,
 }
 
 impl<T: JobRecord> Certified<T> {
     /// Combines an encoded record with its signatures in site order, without checking them.
     pub fn new(record: Vec<u8>, signatures: Vec<Signature>) -> Self {
-        Self { format: T::FORMAT, record, signatures, kind: PhantomData }
+        Self::in_tree(record, signatures, MerklePath::default())
+    }
+
+    /// Does the same for one of the records of a job, whose sites signed the end of `path`.
+    pub fn in_tree(record: Vec<u8>, signatures: Vec<Signature>, path: MerklePath) -> Self {
+        Self { format: T::FORMAT, record, signatures, path, kind: PhantomData }
+    }
+
+    /// Checks the `signatures` on the tree over a job's encoded `records` once, and decodes each.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`Certified::verify`] would for any of the records.
+    pub fn verify_job(
+        records: Vec<Vec<u8>>,
+        signatures: &[Signature],
+        charter: &Charter,
+    ) -> Result<Vec<(Self, T)>, VerificationError> {
+        let digests = Vec::from_iter(records.iter().map(|it| T::digest_of(T::FORMAT, it)));
+        let mut verified: Vec<(Self, T)> = Vec::with_capacity(records.len());
+        for (record, path) in records.into_iter().zip(MerklePath::tree(&digests).1) {
+            let certified = Self::in_tree(record, signatures.to_vec(), path);
+            let record = match verified.first() {
+                None => certified.verify(charter)?,
+                Some((_, first)) => Some(certified.read_unchecked(T::from_format)?)
+                    .filter(|record| record.sites() == first.sites())
+                    .ok_or(VerificationError::SiteSet)?,
+            };
+            verified.push((certified, record));
+        }
+        Ok(verified)
     }
 
     /// Decodes what [`Certified::to_bytes`] wrote, without checking the signatures.
@@ -289,13 +323,19 @@ impl<T: JobRecord> Certified<T> {
         if format > T::FORMAT {
             return Err(FormatError::Newer(T::NAME, format).into());
         }
-        let (record, signatures): (ByteBuf, _) = format::decode(T::NAME, body)?;
-        Ok(Self { format, record: record.into_vec(), signatures, kind: PhantomData })
+        let alone = format::decode::<(ByteBuf, _)>(T::NAME, body);
+        let alone = alone.map(|signed| (signed, MerklePath::default()));
+        let ((record, signatures), path) = alone.or_else(|_| format::decode(T::NAME, body))?;
+        Ok(Self { format, record: record.into_vec(), signatures, path, kind: PhantomData })
     }
 
-    /// Encodes the record and its signatures, as the ledger stores them.
+    /// Encodes the record, its signatures and its path if it has one, as the ledger stores them.
     pub fn to_bytes(&self) -> Vec<u8> {
-        format::encode(self.format, &(serde_bytes::Bytes::new(&self.record), &self.signatures))
+        let signed = (serde_bytes::Bytes::new(&self.record), &self.signatures);
+        match self.path.is_empty() {
+            true => format::encode(self.format, &signed),
+            false => format::encode(self.format, &(signed, &self.path)),
+        }
     }
 
     /// Returns whether the record is in a format that this release no longer writes. The signatures
@@ -309,12 +349,17 @@ impl<T: JobRecord> Certified<T> {
         &self.signatures
     }
 
+    /// Returns the way from the record to the digest that was signed.
+    pub fn path(&self) -> &MerklePath {
+        &self.path
+    }
+
     /// Decodes a record whose signatures were checked before it entered the ledger.
     pub(crate) fn read_unchecked<R>(&self, read: fn(u8, &[u8]) -> R) -> R {
         read(self.format, &self.record)
     }
 
-    /// Returns the record's digest, which is what the sites signed.
+    /// Returns the record's digest.
     pub fn digest(&self) -> Digest {
         T::digest_of(self.format, &self.record)
     }
@@ -426,7 +471,7 @@ impl<T: JobRecord> Certified<T> {
         editions: &[&Charter],
     ) -> impl Iterator<Item = Result<SiteSet, VerificationError>> {
         // Most editions list the same keys, so each key is tried only once on each signature.
-        let (digest, mut tried) = (self.digest(), BTreeMap::new());
+        let (digest, mut tried) = (self.path.root(self.digest()), BTreeMap::new());
         let mut is_by = move |site_index: usize, key: &PublicKey| {
             let verify = || key.verify(&digest, &self.signatures[site_index]);
             *tried.entry((site_index, *key)).or_insert_with(verify)
@@ -450,6 +495,7 @@ impl<T: JobRecord> Certified<T> {
 
 impl<T> Clone for Certified<T> {
     fn clone(&self) -> Self {
-        Self { record: self.record.clone(), signatures: self.signatures.clone(), ..*self }
+        let (record, signatures) = (self.record.clone(), self.signatures.clone());
+        Self { record, signatures, path: self.path.clone(), ..*self }
     }
 }

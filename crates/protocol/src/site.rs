@@ -230,8 +230,8 @@ pub enum Reply {
         /// The masked contribution.
         masked: Masked,
     },
-    /// The site has finished the job, and signs each of its records in order.
-    Finished(Vec<SignedRecord>),
+    /// The site has finished the job, and signs its records.
+    Finished(SignedRecords),
     /// The site will not finish the job.
     Declined(DeclineReason),
     /// A message failed one of the site's checks. The job may succeed in a new epoch.
@@ -247,13 +247,13 @@ pub enum Reply {
     GaveWay,
 }
 
-/// A site's signature on one of a job's records.
+/// A site's signature on all of a job's records.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct SignedRecord {
-    /// The signature.
+pub struct SignedRecords {
+    /// The signature on the root of the records' [tree](crate::MerklePath::tree).
     pub signature: Signature,
-    /// The encoded record, which only the site chosen by [`record_sender`] includes.
-    pub record: Option<ByteBuf>,
+    /// The encoded records for which [`record_sender`] chooses this site, in order.
+    pub records: Vec<ByteBuf>,
 }
 
 /// Says why a site will not finish a job, and whether asking again can help.

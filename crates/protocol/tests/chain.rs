@@ -74,6 +74,33 @@ fn signed_by(names: &str) -> Certified<Record> {
 }
 
 #[test]
+fn one_signature_of_each_site_covers_a_jobs_records_and_no_others() {
+    let (charter, all) = (first(), "abcdef");
+    let job = |records: [&str; 3]| {
+        let digests = records.map(|names| Record(set(names)).digest());
+        let root = cofit_protocol::MerklePath::tree(&digests).0;
+        let signatures = Vec::from_iter(all.chars().map(|name| key(name).sign(&root)));
+        let records = records.map(|names| postcard::to_stdvec(&Record(set(names))).unwrap());
+        (records.to_vec(), signatures)
+    };
+    let verify =
+        |records, signatures| Certified::<Record>::verify_job(records, signatures, &charter);
+    let ((records, signatures), (mixed, of_mixed)) = (job([all; 3]), job([all, all, "abc"]));
+    for (certified, _) in verify(records.clone(), &signatures).unwrap() {
+        let stored = Certified::<Record>::from_bytes(&certified.to_bytes()).unwrap();
+        assert!(stored.verify(&charter).is_ok());
+        let other = Certified::<Record>::in_tree(
+            mixed[2].clone(),
+            signatures.clone(),
+            stored.path().clone(),
+        );
+        assert!(!other.is_signed_under(&charter));
+    }
+    assert!(verify(records[..2].to_vec(), &signatures).is_err());
+    assert!(verify(mixed, &of_mixed).is_err());
+}
+
+#[test]
 fn a_reader_follows_half_of_the_sites_and_nobody_else() {
     let follows = |signers| {
         let shown = amended(&first(), signers, only_sites("pqr"));

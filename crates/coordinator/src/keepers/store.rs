@@ -169,7 +169,11 @@ impl Delivery<'_> {
             let NewBatch { set, batch, .. } = &self.batches[batch];
             let sent = match with_records {
                 true => SentBatch::Whole(batch.to_bytes().into()),
-                false => SentBatch::Signatures(batch.digest(), batch.signatures().to_vec()),
+                false => SentBatch::Signatures(
+                    batch.digest(),
+                    batch.signatures().to_vec(),
+                    batch.path().clone(),
+                ),
             };
             (set.clone(), sent)
         });

@@ -13,7 +13,7 @@ use cofit_core::{SiteName, SiteSet};
 use cofit_masking::{KeyShare, Masked};
 use cofit_protocol::history::HistoryTask;
 use cofit_protocol::site::{
-    DeclineReason, EpochId, Job, JobId, Reply, SignedRecord, ToSite, record_sender,
+    DeclineReason, EpochId, Job, JobId, Reply, SignedRecords, ToSite, record_sender,
 };
 use cofit_protocol::{Certified, CharterChain, JobRecord};
 use cofit_transport::Live;
@@ -330,27 +330,26 @@ impl EpochManager {
     fn certify<R: JobRecord>(
         &self,
         id: JobId,
-        mut signed: Vec<Vec<SignedRecord>>,
+        signed: Vec<SignedRecords>,
         attempts: &JobAttempts,
     ) -> Result<Vec<CertifiedOutput<R>>, ExchangeError> {
         let (count, charter) = (attempts.job.record_count(), self.charter.get());
         let failed = |reason: &str| ExchangeError::CheckFailed(reason.into());
-        if signed.iter().any(|records| records.len() != count) {
-            return Err(failed("a site signed the wrong number of records"));
+        let signatures = Vec::from_iter(signed.iter().map(|site| site.signature));
+        let mut sent = Vec::from_iter(signed.into_iter().map(|site| site.records.into_iter()));
+        let take =
+            |index| Some(sent[record_sender(id, index, signatures.len())].next()?.into_vec());
+        let records = (0..count).map(take).collect::<Option<_>>();
+        let records = records.ok_or_else(|| failed("a record is missing"))?;
+        let verified = Certified::<R>::verify_job(records, &signatures, &charter);
+        let verified = verified.map_err(|e| failed(&e.to_string()))?;
+        if verified.iter().any(|(_, record)| record.sites() != attempts.sites) {
+            return Err(failed("the sites signed for another site set"));
         }
-        let certify = |index: usize| {
-            let sender = record_sender(id, index, signed.len());
-            let record =
-                signed[sender][index].record.take().ok_or_else(|| failed("a record is missing"))?;
-            let signatures = signed.iter().map(|records| records[index].signature).collect();
-            let certified = Certified::<R>::new(record.into_vec(), signatures);
-            let record = certified.verify(&charter).map_err(|e| failed(&e.to_string()))?;
-            if record.sites() != attempts.sites {
-                return Err(failed("the sites signed for another site set"));
-            }
-            Ok(CertifiedOutput { certified, record })
-        };
-        (0..count).map(certify).collect()
+        Ok(verified
+            .into_iter()
+            .map(|(certified, record)| CertifiedOutput { certified, record })
+            .collect())
     }
 
     fn start(&self, epoch: &ActiveEpoch, attempts: &JobAttempts) -> Exchange {
@@ -372,7 +371,7 @@ impl EpochManager {
 struct RoundReplies {
     total: Option<Masked>,
     /// The signatures of the sites that have finished, by site index.
-    signed: BTreeMap<usize, Vec<SignedRecord>>,
+    signed: BTreeMap<usize, SignedRecords>,
 }
 
 impl RoundReplies {
@@ -396,12 +395,10 @@ impl RoundReplies {
                 }
                 (Reply::Finished(mut signed), _) => {
                     // Nothing that the site was not asked for is kept.
-                    signed.truncate(record_count + 1);
-                    signed.shrink_to_fit();
-                    for (index, one) in signed.iter_mut().enumerate() {
-                        one.record
-                            .take_if(|_| record_sender(id, index, connections.len()) != site_index);
-                    }
+                    let is_its =
+                        |&index: &_| record_sender(id, index, connections.len()) == site_index;
+                    signed.records.truncate((0..record_count).filter(is_its).count());
+                    signed.records.shrink_to_fit();
                     round.signed.insert(site_index, signed);
                 }
                 _ => return Ok(false),

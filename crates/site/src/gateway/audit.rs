@@ -149,12 +149,10 @@ fn describe(message: &FromSite) -> String {
         Reply::Upload { round, masked } => {
             format!("round {round}: {} masked words", masked.words())
         }
-        Reply::Finished(signed) => {
-            match signed.iter().flat_map(|one| &one.record).map(|record| record.len()).sum() {
-                0_usize => "its signature".into(),
-                bytes => format!("its signature and the pooled result, {bytes} bytes"),
-            }
-        }
+        Reply::Finished(signed) => match signed.records.iter().map(|record| record.len()).sum() {
+            0_usize => "its signature".into(),
+            bytes => format!("its signature and the pooled result, {bytes} bytes"),
+        },
         Reply::DeclinedMembers(declines) => {
             let describe = |(member, reason): &(usize, _)| {
                 format!("{reason} (scan {} of the job)", member + 1)

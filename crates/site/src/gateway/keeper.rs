@@ -59,10 +59,10 @@ impl RecentRecords {
     fn body_of(&self, batch: SentBatch) -> Option<Vec<u8>> {
         match batch {
             SentBatch::Whole(body) => Some(body.into_vec()),
-            SentBatch::Signatures(digest, signatures) => {
+            SentBatch::Signatures(digest, signatures, path) => {
                 let queue = self.0.lock().expect("no holder panicked");
                 let (_, record) = queue.records.iter().find(|(known, _)| *known == digest)?;
-                Some(Certified::<Batch>::new(record.clone(), signatures).to_bytes())
+                Some(Certified::<Batch>::in_tree(record.clone(), signatures, path).to_bytes())
             }
         }
     }

@@ -9,7 +9,7 @@ use cofit_masking::{Masked, Offer, Signature};
 use cofit_protocol::history::{Basis, Candidate, HistoryJob, HistoryTask};
 use cofit_protocol::site::{
     AnyId, BatchPart, ContextId, EpochId, FromSite, IterationBudget, Job, JobContext, JobId, Reply,
-    SealedWithdrawals, SignedRecord, ToSite,
+    SealedWithdrawals, SignedRecords, ToSite,
 };
 use cofit_protocol::{Batch, Certified, Freeze, FreezeRequest, JobRecord, ScanRequest, Signed};
 use cofit_transport::{Link, handshake};
@@ -392,10 +392,9 @@ impl MaliciousCoordinator {
             for site in sites {
                 match self.receive_reply(site, id).await? {
                     Reply::Upload { masked, .. } => uploads.push(masked),
-                    Reply::Finished(mut signed) => {
-                        let SignedRecord { signature, record } = signed.remove(0);
+                    Reply::Finished(SignedRecords { signature, records }) => {
                         finished.signatures.push(signature);
-                        finished.record.extend(record.into_iter().flatten());
+                        finished.record.extend(records.into_iter().take(1).flatten());
                     }
                     _ => panic!("site {site} sent an unexpected reply"),
                 }

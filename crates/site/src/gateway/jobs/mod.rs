@@ -30,8 +30,10 @@ use std::sync::Arc;
 use cofit_core::{Digest, SecureSum, SiteSet};
 use cofit_masking::Identity;
 use cofit_protocol::history::{Basis, HistoryJob, HistoryTask, HistoryUpdate};
-use cofit_protocol::site::{Job, Reply, SignedRecord, record_sender};
-use cofit_protocol::{Certified, FreezeRequest, JobRecord, Plan, Signable, Signed, TraitsRequest};
+use cofit_protocol::site::{Job, Reply, SignedRecords, record_sender};
+use cofit_protocol::{
+    Certified, FreezeRequest, JobRecord, MerklePath, Plan, Signable, Signed, TraitsRequest,
+};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -320,19 +322,21 @@ async fn finish_group<R: JobRecord>(sum: &RemoteSum, records: Result<Vec<R>, Dec
     }
 }
 
-/// Sends this site's signature of each record. One of the sites also sends the record itself.
+/// Sends this site's one signature of all the `records`. Each record itself is sent by one of the sites.
 fn sign<R: JobRecord>(sum: &RemoteSum, records: &[R]) {
-    let sign = |(index, record)| {
+    let (site, mut digests, mut sent) = (&sum.sender.site, Vec::new(), Vec::new());
+    for (index, record) in records.iter().enumerate() {
         let bytes = postcard::to_stdvec(record).expect("our own records serialise");
-        let digest = R::digest_of(R::FORMAT, &bytes);
-        let signature = sum.sender.site.identity().sign(&digest);
+        digests.push(R::digest_of(R::FORMAT, &bytes));
         if R::DOMAIN == <cofit_protocol::Batch as cofit_protocol::Signable>::DOMAIN {
-            sum.sender.site.recent_records.insert(digest, &bytes);
+            site.recent_records.insert(digests[index], &bytes);
         }
-        let sends_record = sum.site_index == record_sender(sum.id, index, sum.site_count);
-        SignedRecord { signature, record: sends_record.then(|| bytes.into()) }
-    };
-    sum.sender.reply(sum.id, Reply::Finished(records.iter().enumerate().map(sign).collect()));
+        if sum.site_index == record_sender(sum.id, index, sum.site_count) {
+            sent.push(bytes.into());
+        }
+    }
+    let signature = site.identity().sign(&MerklePath::tree(&digests).0);
+    sum.sender.reply(sum.id, Reply::Finished(SignedRecords { signature, records: sent }));
 }
 
 /// Returns the fingerprint by which a freeze pins this site's genotypes. It is keyed, so that
