@@ -42,7 +42,10 @@ fn forged_keys_put_one_site_in_an_epoch_alone() {
 
         let subject = Digest::of(
             "cofit batch job",
-            &(vec![(plan.digest, Selection::from_iter([COMMON]))], IterationBudget::UntilConverged),
+            &(
+                vec![(plan.digest, Selection::from_iter([COMMON]), false)],
+                IterationBudget::UntilConverged,
+            ),
         );
         let (mut uploads, mut last) = (vec![masked], None);
         for (impostor, key) in impostors.into_iter().zip(&shares) {

@@ -137,7 +137,10 @@ impl BatchJob {
             {
                 let Some((segment, part)) = take_segment(plan, &mut left[index]) else { continue };
                 let choice = ModelChoice { segment, has_own_planes };
-                let build = block_in_place_future(model::build(site, plan, choice));
+                // Few jobs build a model, so the others should not carry that large future.
+                let build = async {
+                    Box::pin(block_in_place_future(model::build(site, plan, choice))).await
+                };
                 models.push((index, plan.models.get(choice, build).await));
                 indices.push(index);
                 parts.push(part);
@@ -292,10 +295,8 @@ async fn check_consent(
         Ok(withdrawn) => {
             let design = shared.model.design();
             withdrawn.check_consent(&design.analysed)?;
-            match withdrawn.0.iter().any(|&it| design.ancestry.members.get(it) == Some(&true)) {
-                true => Err(DeclineReason::PlanesChanged),
-                false => Ok(()),
-            }
+            let in_planes = withdrawn.check_consent(&design.ancestry.members);
+            in_planes.map_err(|_| DeclineReason::PlanesChanged)
         }
         Err(reason) => Err(reason.clone()),
     };
