@@ -25,6 +25,10 @@ use crate::gateway::models::ModelChoice;
 use crate::gateway::worker_pool::SharedModel;
 use crate::worker::messages::Urgency;
 
+/// The memory that is reserved for each row of a job, apart from its uploads. It covers the row's counts
+/// and its expansion at a dozen columns, as far as the reservation for the uploads does not.
+const ROW_STATE_BYTES: usize = 256;
+
 /// The members for which this site declines a job, by their index in it, each with the reason.
 pub(super) type Declines = Vec<(usize, DeclineReason)>;
 
@@ -94,8 +98,11 @@ impl BatchJob {
     /// Returns whether the job computes for so long between two rounds that it must not do so on one
     /// of the runtime's threads.
     pub(super) fn is_large(&self) -> bool {
-        self.members.iter().map(|member| member.variants.count()).sum::<u64>()
-            > 2 * u64::from(BATCH_VARIANTS)
+        self.row_count() > 2 * BATCH_VARIANTS as usize
+    }
+
+    fn row_count(&self) -> usize {
+        self.members.iter().map(|member| member.variants.count() as usize).sum()
     }
 
     /// Fits every member's variants, and returns one record for each member. A variant that the
@@ -111,6 +118,7 @@ impl BatchJob {
         sites: &SiteSet,
         sum: &mut impl SecureSum,
     ) -> Result<Vec<Batch>, Declines> {
+        let _rows = self.members[0].plan.scan.link.reserve(ROW_STATE_BYTES * self.row_count());
         let checked = self.members.iter().map(|member| member.check(site, sites));
         let (mut allowed, mut rows): (Vec<_>, Vec<_>) =
             all_or_declines((0..).zip(checked))?.into_iter().unzip();
