@@ -31,17 +31,20 @@
 //! ```
 
 mod carriers;
+mod first_read;
 mod reference;
 mod simd;
 mod tiled;
+mod vectorised;
 
 use cofit_core::Family;
 use cofit_genotypes::{Chunk, Dosages, SimdLevel, StoreError};
-use cofit_regression::{Design, DesignShape, Partials, SampleGroup, SiteBasis, Task, Work};
+use cofit_regression::{Design, DesignShape, Partials, SampleGroup, Task, Work};
 
 use self::carriers::CarrierLimits;
 pub use self::carriers::limit_carriers;
-use self::tiled::{RowMajorDesign, SampleBlock};
+pub use self::vectorised::Scratch;
+use self::vectorised::VectorLayouts;
 
 /// The implementation of the kernels that a [`PreparedDesign`] uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,13 +87,6 @@ enum DesignLayout {
     Tiled(Box<VectorLayouts>, SimdLevel),
 }
 
-/// A design in the layouts of the vectorised kernels.
-struct VectorLayouts {
-    rows: RowMajorDesign,
-    /// The design and its basis, from which the reference kernel gives the expansions.
-    plain: (Design, SiteBasis),
-}
-
 impl PreparedDesign {
     /// Prepares `design` for the engine that [`Engine::from_env`] returns.
     ///
@@ -118,8 +114,7 @@ impl PreparedDesign {
             _ if !design.is_whole() => DesignLayout::Malformed,
             Engine::Reference => DesignLayout::Reference(design),
             Engine::Tiled(level) => {
-                let (rows, basis) = (RowMajorDesign::new(&design), SiteBasis::new(&design));
-                DesignLayout::Tiled(Box::new(VectorLayouts { rows, plain: (design, basis) }), level)
+                DesignLayout::Tiled(Box::new(VectorLayouts::new(level, design)), level)
             }
         };
         Self { family, samples, shape, halves_males, layout, carrier_limits, site_covariates }
@@ -131,14 +126,12 @@ impl PreparedDesign {
 
     /// Estimates the memory that this design takes, in bytes.
     pub fn memory_bytes(&self) -> usize {
-        self.samples * (self.shape.columns + self.site_covariates + 3) * size_of::<f64>()
+        let columns = match &self.layout {
+            DesignLayout::Tiled(layouts, _) => layouts.column_bytes(),
+            _ => 0,
+        };
+        columns + self.samples * (self.shape.columns + self.site_covariates + 3) * size_of::<f64>()
     }
-}
-
-/// One thread's buffers for decoded dosages, which are reused from one call to the next.
-#[derive(Default)]
-pub struct Scratch {
-    blocks: Vec<SampleBlock>,
 }
 
 /// The reason why a task could not be answered.
@@ -227,31 +220,18 @@ pub fn run_fused(tasks: &[ChunkTask], scratch: &mut Scratch) -> Result<Vec<Parti
 
 /// Answers tasks whose designs have the same engine and the same samples.
 fn answer_alike(tasks: &[ChunkTask], scratch: &mut Scratch) -> Result<Vec<Partials>, KernelError> {
-    // A task has no reply here yet if it is for the tiled kernels.
-    let (mut replies, mut tiled) = (Vec::with_capacity(tasks.len()), Vec::new());
+    let (mut replies, mut vectorised) = (Vec::new(), Vec::new());
     for &ChunkTask { chunk, design, task } in tasks {
-        replies.push(match (&design.layout, task.work()) {
-            (DesignLayout::Malformed, _) => return Err(KernelError::Malformed),
-            (DesignLayout::Reference(design), _) => Some(reference::answer(chunk, design, task)?),
-            (DesignLayout::Tiled(layouts, _), Work::Expand(_) | Work::ExpandAt(_)) => {
-                let (design, basis) = &layouts.plain;
-                Some(Partials::Expansions(reference::expansion::answer(
-                    chunk, design, basis, task,
-                )?))
+        match &design.layout {
+            DesignLayout::Malformed => return Err(KernelError::Malformed),
+            DesignLayout::Reference(design) => {
+                replies.push(reference::answer(chunk, design, task)?)
             }
-            (DesignLayout::Tiled(layouts, _), _) => {
-                tiled.push(tiled::TiledTask { chunk, design: &layouts.rows, task });
-                None
-            }
-        });
+            DesignLayout::Tiled(layouts, _) => vectorised.push((chunk, &**layouts, task)),
+        }
     }
-    let mut tiled = match tasks[0].design.level() {
-        Some(level) if !tiled.is_empty() => tiled::answer(level, &tiled, &mut scratch.blocks)
-            .ok_or_else(|| find_decode_error(tasks))?,
-        _ => Vec::new(),
-    }
-    .into_iter();
-    Ok(replies.into_iter().filter_map(|reply| reply.or_else(|| tiled.next())).collect())
+    let Some(level) = tasks[0].design.level() else { return Ok(replies) };
+    vectorised::answer(level, &vectorised, scratch).ok_or_else(|| find_decode_error(tasks))
 }
 
 impl ChunkTask<'_> {

@@ -73,8 +73,22 @@ impl Design {
         let is_constant = |column: &Vec<f64>| column.iter().all(|&value| value == column[0]);
         self.columns.first().is_some_and(is_constant)
             && self.site_covariate_count < self.columns.len()
-            && self.ancestry.members.len() == self.analysed.len()
             && vectors.all(|vector| vector.len() == samples)
+            && self.agrees_with_ancestry()
+    }
+
+    /// Returns whether the planes cover every analysed sample, and halve the same dosages as the design.
+    fn agrees_with_ancestry(&self) -> bool {
+        let Ancestry { members, columns, halved, .. } = &*self.ancestry;
+        let mut lengths = columns.iter().map(Vec::len).chain(halved.iter().map(Vec::len));
+        let analysed = (0..self.analysed.len()).filter(|&sample| self.analysed[sample]);
+        let agrees = |(index, sample): (usize, usize)| {
+            let is_male = self.males.as_ref().is_some_and(|males| males.indicator[index] == 1.0);
+            members[sample] && is_male == halved.as_ref().is_some_and(|halved| halved[sample])
+        };
+        members.len() == self.analysed.len()
+            && lengths.all(|length| length == members.len())
+            && analysed.enumerate().all(agrees)
     }
 
     /// Returns the columns of the site's own covariates, without the intercept.

@@ -295,6 +295,12 @@ impl Chunk {
         self.slot(variant).is_some_and(|slot| self.entries[slot].missing > 0)
     }
 
+    /// Returns the checksum of the variant's record. A record's bytes depend only on its dosages, so this
+    /// identifies them.
+    pub fn checksum(&self, variant: VariantIndex) -> Option<u128> {
+        self.slot(variant).map(|slot| self.entries[slot].checksum)
+    }
+
     /// Returns the dosage of the major homozygote: 0 if the site's mean dosage is at most 1, and 2
     /// otherwise.
     pub fn major_homozygote(&self, variant: VariantIndex) -> u8 {

@@ -11,6 +11,7 @@
 #[cfg(target_arch = "x86_64")]
 mod pair;
 mod portable;
+pub(crate) mod register;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 

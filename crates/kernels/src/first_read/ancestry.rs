@@ -1,0 +1,188 @@
+//! Holds what the planes need of an [`Ancestry`], once for all scans that share it.
+
+use std::array::from_fn;
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+
+use cofit_core::Digest;
+use cofit_genotypes::MISSING;
+use cofit_regression::Ancestry;
+use cofit_regression::linalg::total;
+
+use super::columns::{BLOCK, Columns, Dither, Precision};
+use super::planes::{ROUNDED_PLANES, RUN};
+
+/// The most regressions that are remembered in each of two generations. That is many more than a worker
+/// has between their counts and their first reads.
+const MAX_REMEMBERED_FITS: usize = 1 << 14;
+
+/// An ancestry in the layouts that the first read uses.
+pub(super) struct PreparedAncestry {
+    pub key: Digest,
+    /// The number of samples in the store.
+    pub samples: usize,
+    /// For each run of samples, the negated values of each ancestry column in turn.
+    pub negated: Vec<[f32; RUN]>,
+    /// For each run of samples, what else the planes need of them.
+    pub runs: Vec<SampleRun>,
+    /// The indicator of the members.
+    pub members: Columns,
+    member_count: f64,
+    /// The ancestry columns times the samples' factors, rounded. They give the slopes.
+    pub regressors: Columns,
+    /// The sum of each of the `regressors`, before and after its rounding.
+    regressor_totals: Vec<[f64; 2]>,
+    /// The members' mean factor.
+    mean_factor: f64,
+    /// The newer and the older generation of regressions, by their records' checksums.
+    fits: Mutex<[HashMap<u128, DosageFit>; 2]>,
+}
+
+/// What the planes need of a few consecutive samples, besides their ancestry columns.
+pub(super) struct SampleRun {
+    /// Is [`MISSING`] for the samples that are not members, and 0 for the others, two in each word.
+    pub outsiders: [u32; RUN / 2],
+    /// What each sample's dosage is multiplied by: ½ if it is halved, and otherwise 1.
+    pub factors: [f32; RUN],
+    /// Each rounded plane's dither.
+    pub dithers: [[f32; RUN]; ROUNDED_PLANES.len()],
+}
+
+/// The regression of one variant's codes on an intercept and the ancestry columns.
+///
+/// It is only the point around which the likelihood is expanded, so it need not be accurate. It does
+/// have the same bits wherever it is computed.
+#[derive(Clone)]
+pub(super) struct DosageFit {
+    pub intercept: f32,
+    pub slopes: Box<[f32]>,
+}
+
+impl PreparedAncestry {
+    /// Prepares `ancestry`, unless some design in this process already has. Its vectors must have one
+    /// entry for each sample.
+    pub(super) fn shared(ancestry: &Ancestry) -> Arc<Self> {
+        static PREPARED: Mutex<Vec<Weak<PreparedAncestry>>> = Mutex::new(Vec::new());
+        let mut prepared = PREPARED.lock().expect("no holder panicked");
+        prepared.retain(|one| one.strong_count() > 0);
+        let known = prepared.iter().filter_map(Weak::upgrade).find(|one| one.key == ancestry.key);
+        known.unwrap_or_else(|| {
+            let new = Arc::new(Self::new(ancestry));
+            prepared.push(Arc::downgrade(&new));
+            new
+        })
+    }
+
+    fn new(ancestry: &Ancestry) -> Self {
+        let Ancestry { key, members, columns, halved } = ancestry;
+        let samples = members.len();
+        let is_halved =
+            |sample: usize| halved.as_ref().and_then(|all| all.get(sample)) == Some(&true);
+        let factor = |sample: usize| if is_halved(sample) { 0.5 } else { 1.0 };
+        let value = |column: &[f64], sample: usize| column.get(sample).copied().unwrap_or(0.0);
+        let outsider =
+            |sample: usize| u32::from(members.get(sample) != Some(&true)) * u32::from(MISSING);
+
+        let mut regressors = Columns::zeros(Precision::Word, columns.len(), samples);
+        let mut regressor_totals = vec![[0.0; 2]; columns.len()];
+        let (mut dither, mut negated, mut runs) =
+            (Dither::new(key, "planes"), Vec::new(), Vec::new());
+        for (block, start) in (0..samples).step_by(BLOCK).enumerate() {
+            let dithers = ROUNDED_PLANES.map(|_| dither.next_block());
+            for first in (start..start + BLOCK).step_by(RUN) {
+                let run_of = |column: &Vec<f64>| from_fn(|i| -value(column, first + i) as f32);
+                negated.extend(columns.iter().map(run_of));
+                runs.push(SampleRun {
+                    outsiders: from_fn(|i| {
+                        outsider(first + 2 * i) | outsider(first + 2 * i + 1) << 16
+                    }),
+                    factors: from_fn(|i| factor(first + i) as f32),
+                    dithers: from_fn(|plane| from_fn(|i| dithers[plane][first - start + i])),
+                });
+            }
+            for (number, (column, totals)) in columns.iter().zip(&mut regressor_totals).enumerate()
+            {
+                let mut values = from_fn(|i| factor(start + i) * value(column, start + i));
+                totals[0] += total(&values);
+                regressors.set((block, number), &mut values, i16::MAX.into(), &mut dither);
+                totals[1] += total(&values);
+            }
+        }
+        let factors = Vec::from_iter((0..samples).filter(|&sample| members[sample]).map(factor));
+        let member_count = factors.len() as f64;
+        Self {
+            key: *key,
+            samples,
+            negated,
+            runs,
+            members: Columns::indicator(members, 1.0),
+            member_count,
+            regressors,
+            regressor_totals,
+            mean_factor: total(&factors) / member_count.max(1.0),
+            fits: Mutex::default(),
+        }
+    }
+
+    /// Returns the number of ancestry columns.
+    pub(super) fn columns(&self) -> usize {
+        self.regressors.count
+    }
+
+    /// Regresses a variant's codes, with their mean in place of the missing ones.
+    ///
+    /// `members` and each of `regressors` give two sums for that column: its product with the called
+    /// codes less `denominator`, and its total over the samples without a call.
+    pub(super) fn fit(
+        &self,
+        denominator: u16,
+        members: [f64; 2],
+        regressors: impl Iterator<Item = [f64; 2]>,
+    ) -> DosageFit {
+        let centred_mean = members[0] / (self.member_count - members[1]).max(1.0);
+        let mean = centred_mean + f64::from(denominator);
+        let slope = |([product, uncalled], [exact, rounded]): ([f64; 2], &[f64; 2])| {
+            (product - centred_mean * (rounded - uncalled) + mean * exact) as f32
+        };
+        // With so few bits, a code less the intercept is exact in float32.
+        let unit = f64::from(denominator.next_power_of_two()) / f64::from(1 << 20);
+        DosageFit {
+            intercept: ((mean * self.mean_factor / unit).round() * unit) as f32,
+            slopes: regressors.zip(&self.regressor_totals).map(slope).collect(),
+        }
+    }
+
+    /// Returns the regression of the record with this checksum, if it is remembered.
+    pub(super) fn recall(&self, checksum: u128) -> Option<DosageFit> {
+        self.fits().iter().find_map(|generation| generation.get(&checksum)).cloned()
+    }
+
+    /// Keeps a regression for a while, which saves the first read a pass over the record.
+    pub(super) fn remember(&self, checksum: u128, fit: DosageFit) {
+        let [newer, older] = &mut *self.fits();
+        if newer.len() >= MAX_REMEMBERED_FITS {
+            *older = std::mem::take(newer);
+        }
+        newer.insert(checksum, fit);
+    }
+
+    fn fits(&self) -> MutexGuard<'_, [HashMap<u128, DosageFit>; 2]> {
+        self.fits.lock().expect("no holder panicked")
+    }
+
+    /// Returns what one sample's code is multiplied by, and the value that `fit` gives the result.
+    #[inline(always)]
+    pub(super) fn factor_and_fitted(&self, sample: usize, fit: &DosageFit) -> (f64, f64) {
+        let (run, place) = (sample / RUN, sample % RUN);
+        let terms = self.negated[run * self.columns()..].iter().zip(&fit.slopes);
+        let term =
+            |(values, &slope): (&[f32; RUN], &f32)| f64::from(values[place]) * f64::from(slope);
+        let fitted = f64::from(fit.intercept) - terms.map(term).sum::<f64>();
+        (self.runs[run].factors[place].into(), fitted)
+    }
+
+    pub(super) fn memory_bytes(&self) -> usize {
+        let columns = self.members.memory_bytes() + self.regressors.memory_bytes();
+        size_of_val(&self.negated[..]) + size_of_val(&self.runs[..]) + columns
+    }
+}

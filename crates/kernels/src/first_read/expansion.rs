@@ -1,0 +1,199 @@
+//! Turns one row's sums into its [`Expansion`] at the null fit, with the sizes of its errors.
+
+use cofit_core::Family;
+use cofit_regression::linalg::{add_scaled, dot};
+use cofit_regression::{Expansion, ExpansionVectors, GAMMA_TERMS, PHI_TERMS};
+
+use super::ancestry::DosageFit;
+use super::planes::{Plane, ROUNDED_PLANES};
+use super::recipe::Sum;
+use super::scan::ScanColumns;
+
+/// The number of standard deviations that is added to a rounded sum to bound the true one.
+const SIGMAS: f64 = 6.0;
+/// What float32's rounding of h may do to the information, as a share of the part that the covariates
+/// explain. It is an allowance of a few units in the last place, and not a proof.
+const FLOAT32_SHARE: f64 = 3e-7;
+const FACTORIALS: [f64; PHI_TERMS] = [1.0, 1.0, 2.0, 6.0, 24.0, 120.0];
+
+/// The scales of one variant's planes.
+pub(super) struct VariantSizes {
+    /// Powers 0 to 6 of the dosage that a code of 1 stands for.
+    units: [f64; 7],
+    /// What an integer of 1 stands for in each rounded plane, in dosages.
+    steps: [f64; ROUNDED_PLANES.len()],
+    /// The largest |h| of any member with a call, in dosages.
+    pub largest: f64,
+}
+
+impl VariantSizes {
+    /// Takes the largest h² in codes.
+    pub(super) fn new(denominator: u16, largest_square: f32) -> Self {
+        let mut units = [1.0; 7];
+        (1..7).for_each(|power| units[power] = units[power - 1] / f64::from(denominator));
+        Self {
+            units,
+            steps: ROUNDED_PLANES
+                .map(|plane| units[plane.power] / f64::from(plane.scale(denominator))),
+            largest: f64::from(largest_square.next_up()).sqrt() * units[1],
+        }
+    }
+}
+
+/// What the read found for one scan, term and record.
+pub(super) struct ReadSums<F> {
+    /// Gives the plane's product with each of the term's columns.
+    pub column: F,
+    /// The sum over the blocks of the columns' squared step times the sum of h², h⁴ or h⁶, in codes.
+    pub noise: f64,
+}
+
+/// The values of one row's [`Sum`]s, in dosages.
+#[derive(Clone, Default)]
+pub(super) struct SumValues {
+    /// The score, and then φ's sums, at the index of their power.
+    pub phi: [f64; PHI_TERMS],
+    /// The sums of Γ for each power of h from 1, with the intercept's entry first.
+    pub gamma: [Vec<f64>; GAMMA_TERMS - 1],
+    /// [`Sum::SixthMoment`], [`Sum::SlopeSize`], [`Sum::SignedSlope`] and [`Sum::WeightedSquares`].
+    pub bounds: [f64; 4],
+    /// A bound on |h|.
+    pub largest: f64,
+}
+
+impl SumValues {
+    /// Sets all to zero, for a basis with this many columns.
+    pub(super) fn clear(&mut self, columns: usize) {
+        for sums in &mut self.gamma {
+            sums.clear();
+            sums.resize(columns, 0.0);
+        }
+        (self.phi, self.bounds, self.largest) = Default::default();
+    }
+
+    /// Adds the sums over other samples.
+    pub(super) fn add(&mut self, other: &Self) {
+        add_scaled(&mut self.phi, 1.0, &other.phi);
+        self.gamma
+            .iter_mut()
+            .zip(&other.gamma)
+            .for_each(|(sums, more)| add_scaled(sums, 1.0, more));
+        add_scaled(&mut self.bounds, 1.0, &other.bounds);
+        self.largest = self.largest.max(other.largest);
+    }
+}
+
+/// One row's sums, and the standard deviations of their rounding errors.
+#[derive(Default)]
+pub(super) struct RowSums {
+    pub values: SumValues,
+    phi_sd: [f64; PHI_TERMS],
+    gamma_sd: [[f64; GAMMA_TERMS]; 2],
+    bound_sd: [f64; 4],
+}
+
+impl RowSums {
+    /// Takes the sums over the samples with a call. `read` gives them for each of the scan's terms.
+    pub(super) fn set<F: Fn(usize) -> f64>(
+        &mut self,
+        scan: &ScanColumns,
+        sizes: &VariantSizes,
+        read: impl Fn(usize) -> ReadSums<F>,
+    ) {
+        self.values.clear(scan.summary.null_score.len());
+        (self.phi_sd, self.gamma_sd, self.bound_sd) = Default::default();
+        let SumValues { phi, gamma, bounds, largest } = &mut self.values;
+        *largest = sizes.largest;
+        for (number, term) in scan.terms.iter().enumerate() {
+            let ReadSums { column, noise } = read(number);
+            let (step, offset, sd) = match term.term.plane {
+                Plane::Rounded(plane) => {
+                    let (step, plane) = (sizes.steps[plane], ROUNDED_PLANES[plane]);
+                    let unit = sizes.units[plane.power.min(3)];
+                    let unit = (3..plane.power).fold(unit, |unit, _| unit * sizes.largest);
+                    // The plane's errors meet the rounded columns, and the columns' the exact plane.
+                    let variance = step * step * term.squares + unit * unit * noise;
+                    (step, f64::from(plane.offset()), 0.5 * variance.sqrt())
+                }
+                Plane::Squares => (sizes.units[2], 0.0, 0.0),
+                _ => (sizes.units[1], 0.0, 0.0),
+            };
+            let (values, deviation) = match term.term.sum {
+                Sum::Score => (&mut phi[1..], &mut self.phi_sd[1]),
+                Sum::Phi(j) => (&mut phi[j..], &mut self.phi_sd[j]),
+                Sum::Intercept(j) => (&mut gamma[j - 1][..], &mut self.gamma_sd[0][j]),
+                Sum::Covariates(j) => (&mut gamma[j - 1][1..], &mut self.gamma_sd[1][j]),
+                Sum::SixthMoment => (&mut bounds[..], &mut self.bound_sd[0]),
+                Sum::SlopeSize => (&mut bounds[1..], &mut self.bound_sd[1]),
+                Sum::SignedSlope => (&mut bounds[2..], &mut self.bound_sd[2]),
+                Sum::WeightedSquares => (&mut bounds[3..], &mut self.bound_sd[3]),
+            };
+            *deviation = sd;
+            for (entry, (value, total)) in values.iter_mut().zip(&term.totals).enumerate() {
+                let digits = entry * term.term.digits..(entry + 1) * term.term.digits;
+                *value = step * (digits.map(&column).sum::<f64>() - offset * total);
+            }
+        }
+    }
+
+    /// Fills in an expansion of zeros, for a variant with this regression and pooled mean dosage.
+    pub(super) fn expand(
+        &self,
+        scan: &ScanColumns,
+        (fit, sizes, mean): (&DosageFit, &VariantSizes, f64),
+        (expansion, vectors): (&mut Expansion, ExpansionVectors<&mut [f64]>),
+    ) {
+        let (ExpansionVectors { gamma, tangent, .. }, summary) = (vectors, &scan.summary);
+        let (root_weight, unit) = (summary.weight.sqrt(), sizes.units[1]);
+        // The planes hold the raw dosage, but the expansion is for the centred one.
+        let centre = scan.centring * mean;
+        tangent[0] = (centre - f64::from(fit.intercept) * unit) * root_weight;
+        for (&slope, coordinates) in fit.slopes.iter().zip(&scan.ancestry_coordinates) {
+            add_scaled(tangent, -f64::from(slope) * unit, coordinates);
+        }
+        expansion.score = self.values.phi[1] - centre * root_weight * summary.null_score[0];
+        expansion.phi[1] = expansion.score + dot(tangent, &summary.null_score);
+        for (j, factorial) in FACTORIALS.into_iter().enumerate().skip(2) {
+            expansion.phi[j] = -self.values.phi[j] / factorial;
+            expansion.phi_sd[j] = self.phi_sd[j] / factorial;
+        }
+        gamma[0].copy_from_slice(&summary.null_score);
+        for j in 1..GAMMA_TERMS {
+            add_scaled(gamma[j], -1.0 / FACTORIALS[j], &self.values.gamma[j - 1]);
+            (0..2).for_each(|part| {
+                expansion.gamma_sd[part][j] = self.gamma_sd[part][j] / FACTORIALS[j]
+            });
+        }
+        expansion.phi_slack[2] = 0.5 * FLOAT32_SHARE * dot(gamma[1], gamma[1]);
+        expansion.largest = self.values.largest;
+        (expansion.phi_degree, expansion.gamma_degree) = (2, [1; 2]);
+        if scan.family == Family::Logistic {
+            self.bound_the_rest(scan, expansion);
+        }
+    }
+
+    /// Bounds what a logistic expansion leaves out. No derivative of w, up to the fourth, exceeds w.
+    fn bound_the_rest(&self, scan: &ScanColumns, expansion: &mut Expansion) {
+        let SumValues { phi, bounds, largest, .. } = self.values;
+        let [sixth, slope_size, signed_slope, weighted_squares] =
+            std::array::from_fn(|i| bounds[i].abs() + SIGMAS * self.bound_sd[i]);
+        let (weight, skew) = (scan.summary.weight, scan.summary.skew);
+        // These bound Σ w hⁿ, by the largest |h| and by the Cauchy-Schwarz inequality.
+        let (second, largest_square) = (phi[2], largest * largest);
+        let sixth = sixth.min(second * largest_square * largest_square);
+        let fourth = (second * sixth).sqrt().min(second * largest_square);
+        let weighted_h = [(second / weight).sqrt(), weighted_squares.sqrt().min(largest)];
+        // The positive and the negative terms of Σ w' h z z' each have a norm of at most their trace.
+        let trace = slope_size.min(0.5 * (slope_size + signed_slope));
+        let slope = weighted_h.map(|root| (skew * largest).min(skew.sqrt() * root));
+        *expansion = Expansion {
+            phi_degree: 5,
+            gamma_degree: [3; 2],
+            phi_tail: sixth,
+            gamma_tail: [fourth / weight.sqrt(), sixth.sqrt() * weighted_h[1]],
+            weight_slope: [slope[0], slope[1].min(trace)],
+            weighted_h,
+            ..*expansion
+        };
+    }
+}

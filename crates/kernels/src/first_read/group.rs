@@ -1,0 +1,144 @@
+//! Groups tasks so that as many as possible share their variants' lanes.
+//!
+//! Grouping changes only the cost. A variant's sums for a scan are the same in any group.
+
+use cofit_core::{CHUNK_VARIANTS, Digest, VariantIndex};
+use cofit_genotypes::Chunk;
+
+use super::records::DenseRecord;
+
+/// The most variants in a group. Their decoded spans and planes then still fit in an L2 cache.
+const MAX_GROUP_VARIANTS: usize = CHUNK_VARIANTS as usize;
+/// The most scans in a group. With more, the planes cost less than it does to move the sums to and from
+/// memory.
+const MAX_GROUP_SCANS: usize = 64;
+
+/// What one task asks about.
+pub(super) struct Request<'a> {
+    pub chunk: &'a Chunk,
+    /// The key of the planes.
+    pub key: Digest,
+    /// The address of the columns that the task multiplies by, which tells the scans apart.
+    pub scan: usize,
+    /// The variants, each with its row in the reply.
+    pub variants: Vec<(usize, VariantIndex)>,
+}
+
+/// A row of a reply.
+#[derive(Clone, Copy)]
+pub(super) struct Row {
+    /// The number of the request.
+    pub request: usize,
+    pub row: usize,
+}
+
+/// Some dense records, and scans with the same planes that read them.
+pub(super) struct Group<'a> {
+    pub records: Vec<DenseRecord<'a>>,
+    /// For each scan, the rows that it wants and their records' numbers. None is empty.
+    pub readers: Vec<Vec<(Row, usize)>>,
+}
+
+/// A record that is not dense, and the rows that ask about it.
+pub(super) struct SparseRecord<'a> {
+    pub chunk: &'a Chunk,
+    pub variant: VariantIndex,
+    pub rows: Vec<Row>,
+}
+
+/// Groups the requests' dense records, and lists the others.
+pub(super) fn group<'a>(requests: &[Request<'a>]) -> (Vec<Group<'a>>, Vec<SparseRecord<'a>>) {
+    let mut alike: Vec<Vec<usize>> = Vec::new();
+    for (number, request) in requests.iter().enumerate() {
+        let shares = |others: &&mut Vec<usize>| {
+            let other = &requests[others[0]];
+            std::ptr::eq(other.chunk, request.chunk) && other.key == request.key
+        };
+        match alike.iter_mut().find(shares) {
+            Some(others) => others.push(number),
+            None => alike.push(vec![number]),
+        }
+    }
+    let (mut groups, mut sparse) = (Vec::<Group>::new(), Vec::new());
+    for numbers in &alike {
+        for numbers in
+            numbers.chunks(numbers.len().div_ceil(numbers.len().div_ceil(MAX_GROUP_SCANS)))
+        {
+            let new = Group::of_one_chunk(requests, numbers, &mut sparse);
+            let scans = |group: &Group| {
+                Vec::from_iter(group.readers.iter().map(|rows| requests[rows[0].0.request].scan))
+            };
+            let has_room = |old: &&mut Group| {
+                old.records.len() + new.records.len() <= MAX_GROUP_VARIANTS
+                    && scans(old) == scans(&new)
+            };
+            match groups.iter_mut().find(has_room) {
+                Some(old) => old.append(new),
+                None if new.records.is_empty() => {}
+                None => groups.push(new),
+            }
+        }
+    }
+    (groups, sparse)
+}
+
+impl<'a> Group<'a> {
+    fn of_one_chunk(
+        requests: &[Request<'a>],
+        numbers: &[usize],
+        sparse: &mut Vec<SparseRecord<'a>>,
+    ) -> Self {
+        #[derive(Clone, Copy)]
+        enum Place {
+            Dense(usize),
+            Sparse(usize),
+        }
+        let (chunk, mut places) = (requests[numbers[0]].chunk, [None; CHUNK_VARIANTS as usize]);
+        let mut group = Self { records: Vec::new(), readers: Vec::new() };
+        for &request in numbers {
+            let mut rows = Vec::new();
+            for &(row, variant) in &requests[request].variants {
+                let mut place_it = || {
+                    if let Some(record) = DenseRecord::of(chunk, variant) {
+                        group.records.push(record);
+                        return Place::Dense(group.records.len() - 1);
+                    }
+                    sparse.push(SparseRecord { chunk, variant, rows: Vec::new() });
+                    Place::Sparse(sparse.len() - 1)
+                };
+                // A variant that the chunk lacks is listed as sparse, and then fails to decode.
+                let place = match chunk.holds(variant) {
+                    true => {
+                        *places[(variant % CHUNK_VARIANTS) as usize].get_or_insert_with(place_it)
+                    }
+                    false => place_it(),
+                };
+                match place {
+                    Place::Dense(lane) => rows.push((Row { request, row }, lane)),
+                    Place::Sparse(number) => sparse[number].rows.push(Row { request, row }),
+                }
+            }
+            group.readers.extend(Some(rows).filter(|rows| !rows.is_empty()));
+        }
+        group
+    }
+
+    /// Adds the records of a group with the same scans.
+    fn append(&mut self, other: Self) {
+        for (rows, more) in self.readers.iter_mut().zip(other.readers) {
+            rows.extend(more.into_iter().map(|(row, lane)| (row, self.records.len() + lane)));
+        }
+        self.records.extend(other.records);
+    }
+
+    /// Returns the group of only those records that are `chosen` by their numbers.
+    pub(super) fn among(&self, chosen: &[usize]) -> Self {
+        let place =
+            |&(row, lane): &(Row, usize)| Some((row, chosen.iter().position(|&one| one == lane)?));
+        let readers = self.readers.iter().map(|rows| Vec::from_iter(rows.iter().filter_map(place)));
+        Self {
+            records: chosen.iter().map(|&lane| self.records[lane].clone()).collect(),
+            readers: readers.filter(|rows| !rows.is_empty()).collect(),
+        }
+    }
+}

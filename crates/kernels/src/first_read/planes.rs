@@ -1,0 +1,270 @@
+//! Cuts one block of dosages into planes: the dosage g, and powers of its residual h on the ancestry
+//! columns.
+//!
+//! Everything here is in units of a record's codes, and is zero for a sample without a call. The planes
+//! depend on the record and the ancestry alone, so no scan affects what another multiplies.
+
+use std::array::from_fn;
+
+use bytemuck::cast_slice_mut;
+use cofit_genotypes::MISSING;
+
+use super::ancestry::{DosageFit, PreparedAncestry};
+use super::columns::{BLOCK, Precision};
+use super::product::PlaneSlot;
+use super::records::{DecodedSpan, DenseRecord};
+use crate::simd::register::{Aligned, Register};
+
+/// The number of samples whose residuals are computed together, which hides the latency of a sum.
+pub(super) const RUN: usize = 8;
+/// The largest |h| that the rounded planes can hold, in dosages. A dosage less a mean is at most 2.
+pub(super) const MAX_RESIDUAL: f64 = 2.25;
+/// What is added to a signed plane of bytes, because the instruction needs unsigned ones.
+const BYTE_OFFSET: u32 = 128;
+
+/// One of the planes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Plane {
+    /// The code, not halved.
+    Codes,
+    /// What a float dosage has beyond its code.
+    Fractions,
+    /// h² in float32.
+    Squares,
+    /// The entry of [`ROUNDED_PLANES`] with this number.
+    Rounded(usize),
+}
+
+/// A power of h that is rounded to integers, with a dither of its own.
+#[derive(Clone, Copy)]
+pub(super) struct RoundedPlane {
+    pub power: usize,
+    pub is_signed: bool,
+    pub precision: Precision,
+}
+
+/// The rounded planes. A linear scan needs only the first.
+pub(super) const ROUNDED_PLANES: [RoundedPlane; 8] = [
+    RoundedPlane { power: 1, is_signed: true, precision: Precision::Word },
+    RoundedPlane { power: 1, is_signed: false, precision: Precision::Byte },
+    RoundedPlane { power: 2, is_signed: false, precision: Precision::Byte },
+    RoundedPlane { power: 3, is_signed: true, precision: Precision::Word },
+    RoundedPlane { power: 3, is_signed: true, precision: Precision::Byte },
+    RoundedPlane { power: 4, is_signed: false, precision: Precision::Word },
+    RoundedPlane { power: 5, is_signed: true, precision: Precision::Word },
+    RoundedPlane { power: 6, is_signed: false, precision: Precision::Byte },
+];
+
+impl RoundedPlane {
+    /// Returns the largest size of the plane's integers, before any offset.
+    pub(super) const fn top(self) -> f64 {
+        match (self.precision, self.is_signed) {
+            (Precision::Byte, true) => 127.0,
+            (Precision::Byte, false) => 255.0,
+            _ => 16384.0,
+        }
+    }
+
+    /// Returns what is added to each of the plane's integers.
+    pub(super) const fn offset(self) -> u32 {
+        if self.is_signed && matches!(self.precision, Precision::Byte) { BYTE_OFFSET } else { 0 }
+    }
+
+    /// Returns what a power of h is multiplied by before it is rounded.
+    pub(super) fn scale(self, denominator: u16) -> f32 {
+        let limit = MAX_RESIDUAL * f64::from(denominator);
+        (0..self.power).fold(self.top() - 1.0, |scale, _| scale / limit) as f32
+    }
+}
+
+impl Plane {
+    /// All planes, in the order in which they are stored.
+    pub(super) const ALL: [Self; 3 + ROUNDED_PLANES.len()] = {
+        let (mut all, mut rounded) = ([Self::Codes; 3 + ROUNDED_PLANES.len()], 0);
+        (all[1], all[2]) = (Self::Fractions, Self::Squares);
+        while rounded < ROUNDED_PLANES.len() {
+            all[3 + rounded] = Self::Rounded(rounded);
+            rounded += 1;
+        }
+        all
+    };
+
+    /// Returns where the plane lies in the buffer of one register of variants.
+    #[inline(always)]
+    pub(super) const fn slot(self) -> PlaneSlot {
+        // One register of padding keeps the planes from competing for the same cache sets.
+        let (float, word) = (BLOCK + 1, BLOCK / 2 + 1);
+        let (offset, precision) = match self {
+            Self::Codes => (0, Precision::Double),
+            Self::Fractions => (float, Precision::Double),
+            Self::Squares => (2 * float, Precision::Double),
+            Self::Rounded(number) => (3 * float + number * word, ROUNDED_PLANES[number].precision),
+        };
+        PlaneSlot { offset, precision }
+    }
+}
+
+/// The number of registers that hold all planes of one register of variants.
+pub(super) const PLANE_REGISTERS: usize =
+    Plane::Rounded(ROUNDED_PLANES.len() - 1).slot().offset + BLOCK / 2 + 1;
+
+/// Cuts the planes of one register of variants.
+pub(super) struct PlaneCutter<V> {
+    negated_intercept: V,
+    slopes: Vec<V>,
+    scales: [V; ROUNDED_PLANES.len()],
+    /// The largest h² so far.
+    pub largest_square: V,
+    /// The last block's sums of h², h⁴ and h⁶.
+    pub energies: [V; 3],
+}
+
+impl<V: Register> PlaneCutter<V> {
+    /// Prepares for at most `V::LANES` records, each with its regression.
+    pub(super) fn new(records: &[DenseRecord], fits: &[DosageFit]) -> Self {
+        let each = |value: &dyn Fn(usize) -> f32| {
+            let mut register = [V::zeroed()];
+            let lanes = cast_slice_mut(&mut register).iter_mut().take(records.len());
+            lanes.enumerate().for_each(|(lane, number)| *number = value(lane));
+            register[0]
+        };
+        let slope = |column: usize| each(&|lane| fits[lane].slopes[column]);
+        Self {
+            negated_intercept: each(&|lane| -fits[lane].intercept),
+            slopes: (0..fits[0].slopes.len()).map(slope).collect(),
+            scales: ROUNDED_PLANES
+                .map(|plane| each(&|lane| plane.scale(records[lane].denominator))),
+            largest_square: V::zeroed(),
+            energies: [V::zeroed(); 3],
+        }
+    }
+
+    /// Writes one block's planes to `buffer`: all of them, or only those of a linear scan. The variants
+    /// are register number `register` of `span`.
+    pub(super) fn cut(
+        &mut self,
+        ancestry: &PreparedAncestry,
+        (span, register, block): (&DecodedSpan, usize, usize),
+        [is_linear, has_fractions]: [bool; 2],
+        (pairs, buffer): (&mut Aligned, &mut [V]),
+    ) {
+        let pairs = pairs.view_mut();
+        V::enabled(
+            #[inline(always)]
+            || {
+                span.code_pairs(register, block, pairs);
+                if has_fractions {
+                    span.fractions(register, block, &mut buffer[Plane::Fractions.slot().offset..]);
+                }
+            },
+        );
+        const ALL: usize = ROUNDED_PLANES.len();
+        match (is_linear, has_fractions) {
+            (true, false) => self.cut_block::<1, false>(ancestry, block, pairs, buffer),
+            (true, true) => self.cut_block::<1, true>(ancestry, block, pairs, buffer),
+            (false, false) => self.cut_block::<ALL, false>(ancestry, block, pairs, buffer),
+            (false, true) => self.cut_block::<ALL, true>(ancestry, block, pairs, buffer),
+        }
+    }
+
+    fn cut_block<const PLANES: usize, const FRACTIONS: bool>(
+        &mut self,
+        ancestry: &PreparedAncestry,
+        block: usize,
+        pairs: &[V],
+        buffer: &mut [V],
+    ) {
+        const RUNS: usize = BLOCK / RUN;
+        let columns = self.slopes.len();
+        let runs = &ancestry.runs[block * RUNS..][..RUNS];
+        let negated = &ancestry.negated[block * RUNS * columns..][..RUNS * columns];
+        V::enabled(
+            #[inline(always)]
+            || {
+                let (pairs, buffer) = (&pairs[..BLOCK / 2], &mut buffer[..PLANE_REGISTERS]);
+                let (mut largest_square, mut energies) = (V::zeroed(), [V::zeroed(); 3]);
+                for (number, run) in runs[..RUNS].iter().enumerate() {
+                    let mut h = [V::zeroed(); RUN];
+                    for (slope, values) in self.slopes.iter().zip(&negated[number * columns..]) {
+                        for i in 0..RUN {
+                            h[i] = slope.fma_f32(V::splat_f32(values[i]), h[i]);
+                        }
+                    }
+                    for (i, h) in h.iter_mut().enumerate() {
+                        let sample = number * RUN + i;
+                        let pair = pairs[sample / 2].or(V::splat(run.outsiders[i / 2]));
+                        let missing = V::splat(MISSING.into());
+                        let code = if i % 2 == 0 { pair.and(missing) } else { pair.high_words() };
+                        let (is_missing, factor) =
+                            (code.equals_i32(missing), V::splat_f32(run.factors[i]));
+                        let code = is_missing.clear_in(code.i32_to_f32());
+                        let mut centred = code.fma_f32(factor, self.negated_intercept);
+                        if FRACTIONS {
+                            let fraction = buffer[Plane::Fractions.slot().offset + sample];
+                            centred = fraction.fma_f32(factor, centred);
+                        }
+                        *h = is_missing.clear_in(centred.add_f32(*h));
+                        buffer[Plane::Codes.slot().offset + sample] = code;
+                    }
+                    for half in 0..RUN / 4 {
+                        let first = number * RUN + 4 * half;
+                        let mut powers = [[V::zeroed(); 4]; 7];
+                        for i in 0..4 {
+                            let h = h[4 * half + i];
+                            let square = h.mul_f32(h);
+                            let (cube, fourth) = (square.mul_f32(h), square.mul_f32(square));
+                            let (fifth, sixth) = (cube.mul_f32(square), cube.mul_f32(cube));
+                            for (power, value) in
+                                [h, square, cube, fourth, fifth, sixth].into_iter().enumerate()
+                            {
+                                powers[power + 1][i] = value;
+                            }
+                            buffer[Plane::Squares.slot().offset + first + i] = square;
+                        }
+                        let [a, b, c, d] = powers[2];
+                        largest_square = largest_square.max_f32(a.max_f32(b).max_f32(c.max_f32(d)));
+                        for energy in 0..PLANES.min(3) {
+                            let [a, b, c, d] = powers[2 * energy + 2];
+                            energies[energy] =
+                                energies[energy].add_f32(a.add_f32(b).add_f32(c.add_f32(d)));
+                        }
+                        macro_rules! round {
+                            ($($plane:literal)*) => {$(if $plane < PLANES {
+                                let dithers = from_fn(|i| run.dithers[$plane][4 * half + i]);
+                                round::<V, $plane>(&powers, self.scales[$plane], dithers, first, buffer);
+                            })*};
+                        }
+                        round!(0 1 2 3 4 5 6 7);
+                    }
+                }
+                self.largest_square = self.largest_square.max_f32(largest_square);
+                self.energies = energies;
+            },
+        );
+    }
+}
+
+/// Rounds one plane's values for four samples, of which the first is number `first` in its block.
+#[inline(always)]
+fn round<V: Register, const PLANE: usize>(
+    powers: &[[V; 4]; 7],
+    scale: V,
+    dithers: [f32; 4],
+    first: usize,
+    buffer: &mut [V],
+) {
+    let (plane, offset) = const { (ROUNDED_PLANES[PLANE], Plane::Rounded(PLANE).slot().offset) };
+    let mut whole = powers[plane.power];
+    for i in 0..4 {
+        let value =
+            if plane.power % 2 == 1 && !plane.is_signed { whole[i].abs_f32() } else { whole[i] };
+        let rounded = value.fma_f32(scale, V::splat_f32(dithers[i])).f32_to_i32();
+        whole[i] = rounded.add_i32(V::splat(plane.offset()));
+    }
+    if V::MULTIPLIES_BYTES && matches!(plane.precision, Precision::Byte) {
+        buffer[offset + first / 4] = V::pack_bytes(whole);
+    } else {
+        buffer[offset + first / 2] = V::pack_words([whole[0], whole[1]]);
+        buffer[offset + first / 2 + 1] = V::pack_words([whole[2], whole[3]]);
+    }
+}

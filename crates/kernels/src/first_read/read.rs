@@ -1,0 +1,267 @@
+//! Runs the first read: for each group of records, one loop over the samples for all of its scans.
+
+use bytemuck::cast_slice;
+use cofit_core::{Family, VariantIndex};
+use cofit_genotypes::Chunk;
+use cofit_regression::{Expansions, NullPoint};
+
+use super::ancestry::{DosageFit, PreparedAncestry};
+use super::columns::BLOCK;
+use super::expansion::{ReadSums, RowSums, VariantSizes};
+use super::group::{Group, Request, Row, group};
+use super::missing::MissingCalls;
+use super::planes::{MAX_RESIDUAL, PLANE_REGISTERS, Plane, PlaneCutter, ROUNDED_PLANES};
+use super::product::{Planes, Product};
+use super::recipe::LOGISTIC;
+use super::records::{DenseRecord, SPAN};
+use super::scan::ScanColumns;
+use super::survey::Survey;
+use super::{Buffers, sweeps};
+use crate::simd::register::{OnRegisters, Register};
+
+/// Asks for some variants' expansions at a scan's null fit.
+pub(crate) struct FirstReadTask<'a> {
+    pub chunk: &'a Chunk,
+    pub scan: &'a ScanColumns,
+    pub variants: &'a [VariantIndex],
+    /// One for each variant.
+    pub points: &'a [NullPoint],
+}
+
+/// A reply to a [`FirstReadTask`].
+pub(crate) struct FirstReply {
+    pub expansions: Expansions,
+    /// The rows that are still zeros, in ascending order: those whose record is not dense, and those
+    /// that must be exact.
+    pub unread: Vec<usize>,
+}
+
+/// The work of some first reads, which gives `None` if a record does not decode.
+pub(crate) struct FirstReads<'a>(pub &'a [FirstReadTask<'a>], pub &'a mut Buffers);
+
+impl OnRegisters for FirstReads<'_> {
+    type Output = Option<Vec<FirstReply>>;
+
+    fn run<V: Register>(self) -> Self::Output {
+        let Self(tasks, buffers) = self;
+        let requests = Vec::from_iter(tasks.iter().map(|task| {
+            Request {
+                chunk: task.chunk,
+                key: task.scan.ancestry.key,
+                scan: std::ptr::from_ref(task.scan).addr(),
+                variants: task
+                    .variants
+                    .iter()
+                    .copied()
+                    .enumerate()
+                    .filter(|&(row, _)| !task.points[row].exact)
+                    .collect(),
+            }
+        }));
+        let mut replies = Vec::from_iter(tasks.iter().map(|task| FirstReply {
+            expansions: Expansions::zeros(task.variants.len(), task.scan.summary.null_score.len()),
+            unread: (0..task.points.len()).filter(|&row| task.points[row].exact).collect(),
+        }));
+        let (groups, sparse) = group(&requests);
+        for Row { request, row } in sparse.into_iter().flat_map(|record| record.rows) {
+            replies[request].unread.push(row);
+        }
+        replies.iter_mut().for_each(|reply| reply.unread.sort_unstable());
+        for group in groups {
+            let ancestry = &*tasks[group.readers[0][0].0.request].scan.ancestry;
+            let mut fits = fits::<V>(ancestry, &group.records, buffers)?;
+            let wild = read::<V>(tasks, &group, &fits, &mut replies, buffers)?;
+            if !wild.is_empty() {
+                // Without slopes, every residual fits in the planes.
+                wild.iter().for_each(|&lane| fits[lane].slopes.fill(0.0));
+                let fits = Vec::from_iter(wild.iter().map(|&lane| fits[lane].clone()));
+                read::<V>(tasks, &group.among(&wild), &fits, &mut replies, buffers)?
+                    .is_empty()
+                    .then_some(())?;
+            }
+        }
+        Some(replies)
+    }
+}
+
+/// Returns the records' regressions, which their counts have usually left behind.
+fn fits<V: Register>(
+    ancestry: &PreparedAncestry,
+    records: &[DenseRecord],
+    buffers: &mut Buffers,
+) -> Option<Vec<DosageFit>> {
+    let known: Option<Vec<_>> =
+        records.iter().map(|record| ancestry.recall(record.checksum)).collect();
+    known.or_else(|| {
+        Some(
+            Survey::of::<V>(records, ancestry.samples, (&[], 0), Some(ancestry), buffers)?
+                .fits()
+                .collect(),
+        )
+    })
+}
+
+/// Reads a group's records and fills in its rows. Returns the records that have a residual too large for
+/// the planes, whose rows it leaves alone.
+fn read<V: Register>(
+    tasks: &[FirstReadTask],
+    group: &Group,
+    fits: &[DosageFit],
+    replies: &mut [FirstReply],
+    Buffers { span, pairs, planes: buffer }: &mut Buffers,
+) -> Option<Vec<usize>> {
+    let scans = Vec::from_iter(group.readers.iter().map(|rows| tasks[rows[0].0.request].scan));
+    let (ancestry, mut records) = (&*scans[0].ancestry, group.records.clone());
+    let is_linear = scans.iter().all(|scan| scan.family == Family::Linear);
+    let registers = records.chunks(V::LANES).zip(fits.chunks(V::LANES));
+    let mut cutters =
+        Vec::from_iter(registers.map(|(records, fits)| PlaneCutter::<V>::new(records, fits)));
+    let mut sums = GroupSums::new(&scans, cutters.len() * V::LANES);
+    let mut missing = MissingCalls::new(tasks, group, fits);
+    pairs.grow::<V>(BLOCK / 2);
+    buffer.grow::<V>(cutters.len() * PLANE_REGISTERS);
+
+    for start in (0..ancestry.samples).step_by(SPAN) {
+        let end = ancestry.samples.min(start + SPAN);
+        for (sweep, lanes) in sweeps::<V>(records.len(), scans.len()) {
+            span.decode::<V>(&mut records[lanes.clone()], end - start)?;
+            let has_fractions = records[lanes.clone()].iter().any(DenseRecord::has_fractions);
+            for block in start / BLOCK..end.div_ceil(BLOCK) {
+                let buffers = buffer.view_mut().chunks_exact_mut(PLANE_REGISTERS);
+                for (register, (cutter, buffer)) in
+                    cutters[sweep.clone()].iter_mut().zip(buffers).enumerate()
+                {
+                    cutter.cut(
+                        ancestry,
+                        (span, register, block),
+                        [is_linear, has_fractions],
+                        (pairs, buffer),
+                    );
+                }
+                let planes = Planes {
+                    buffers: buffer.view(),
+                    stride: PLANE_REGISTERS,
+                    block,
+                    registers: sweep.clone(),
+                };
+                sums.add(&planes, &cutters[sweep.clone()], has_fractions);
+            }
+            missing.add::<V>(span, lanes, start..end);
+        }
+    }
+
+    let largest_squares = Vec::from_iter(cutters.iter().map(|cutter| cutter.largest_square));
+    let sizes = group.records.iter().zip(cast_slice::<V, f32>(&largest_squares));
+    let sizes = Vec::from_iter(
+        sizes.map(|(record, &square)| VariantSizes::new(record.denominator, square)),
+    );
+    let is_wild = |lane: usize| sizes[lane].largest > MAX_RESIDUAL || sizes[lane].largest.is_nan();
+    let mut row_sums = RowSums::default();
+    for (reader, rows) in group.readers.iter().enumerate() {
+        for (place, &(Row { request, row }, lane)) in
+            rows.iter().enumerate().filter(|(_, row)| !is_wild(row.1))
+        {
+            row_sums.set(scans[reader], &sizes[lane], |term| sums.of(reader, term, lane));
+            missing.complete(reader, place, &mut row_sums);
+            let mean = tasks[request].points[row].mean;
+            row_sums.expand(
+                scans[reader],
+                (&fits[lane], &sizes[lane], mean),
+                replies[request].expansions.row_mut(row),
+            );
+        }
+    }
+    Some((0..records.len()).filter(|&lane| is_wild(lane)).collect())
+}
+
+/// The running sums of a group's scans and records.
+pub(super) struct GroupSums<'a> {
+    scans: &'a [&'a ScanColumns],
+    lanes: usize,
+    product: Product<'a>,
+    /// The first column in `product` of each scan's terms.
+    first_columns: Vec<[usize; LOGISTIC.len()]>,
+    /// The product of the fractions with each scan's residuals.
+    fractions: Product<'a>,
+    /// For each scan, term and record, the sum over the blocks of the squared step times the plane's sum
+    /// of squares. That of h⁶ stands in for higher powers.
+    noises: Vec<f64>,
+    /// One block's sums of h², h⁴ and h⁶, for each record.
+    energies: [Vec<f64>; 3],
+}
+
+impl<'a> GroupSums<'a> {
+    fn new(scans: &'a [&'a ScanColumns], lanes: usize) -> Self {
+        let (mut product, mut fractions) = (Product::new(lanes), Product::new(lanes));
+        let mut first_columns = vec![[0; LOGISTIC.len()]; scans.len()];
+        for plane in Plane::ALL {
+            let all = (0..scans.len())
+                .flat_map(|scan| (0..scans[scan].terms.len()).map(move |term| (scan, term)));
+            let terms = Vec::from_iter(
+                all.filter(|&(scan, term)| scans[scan].terms[term].term.plane == plane),
+            );
+            let columns = || terms.iter().map(|&(scan, term)| &scans[scan].terms[term].columns);
+            for (&(scan, term), first) in terms.iter().zip(product.push(plane.slot(), columns())) {
+                first_columns[scan][term] = first;
+            }
+            if plane == Plane::Codes {
+                fractions.push(Plane::Fractions.slot(), columns());
+            }
+        }
+        let (product, fractions) = (product.start(), fractions.start());
+        let (noises, energies) =
+            (vec![0.0; scans.len() * LOGISTIC.len() * lanes], [(); 3].map(|()| vec![0.0; lanes]));
+        Self { scans, lanes, product, first_columns, fractions, noises, energies }
+    }
+
+    /// Adds one block, whose planes `cutters` have just cut.
+    fn add<V: Register>(
+        &mut self,
+        planes: &Planes<V>,
+        cutters: &[PlaneCutter<V>],
+        has_fractions: bool,
+    ) {
+        self.product.add(planes);
+        if has_fractions {
+            self.fractions.add(planes);
+        }
+        V::enabled(
+            #[inline(always)]
+            || {
+                for (power, energies) in self.energies.iter_mut().enumerate() {
+                    for (cutter, energies) in
+                        cutters.iter().zip(energies.chunks_exact_mut(V::LANES))
+                    {
+                        energies.copy_from_slice(cast_slice(&cutter.energies[power].f32_to_f64()));
+                    }
+                }
+                let lanes = planes.registers.start * V::LANES..planes.registers.end * V::LANES;
+                for (scan, noises) in
+                    self.scans.iter().zip(self.noises.chunks_exact_mut(LOGISTIC.len() * self.lanes))
+                {
+                    for (term, noises) in scan.terms.iter().zip(noises.chunks_exact_mut(self.lanes))
+                    {
+                        let Plane::Rounded(plane) = term.term.plane else { continue };
+                        let energies = &self.energies[ROUNDED_PLANES[plane].power.min(3) - 1];
+                        let step = term.squared_steps[planes.block];
+                        noises[lanes.clone()]
+                            .iter_mut()
+                            .zip(energies)
+                            .for_each(|(noise, energy)| *noise += step * energy);
+                    }
+                }
+            },
+        );
+    }
+
+    /// Returns what the read found for one scan, term and record.
+    fn of(&self, scan: usize, term: usize, lane: usize) -> ReadSums<impl Fn(usize) -> f64> {
+        let is_score = self.scans[scan].terms[term].term.plane == Plane::Codes;
+        let fractions = if is_score { self.fractions.sums(scan)[lane] } else { 0.0 };
+        let first = self.first_columns[scan][term];
+        ReadSums {
+            column: move |column| self.product.sums(first + column)[lane] + fractions,
+            noise: self.noises[(scan * LOGISTIC.len() + term) * self.lanes + lane],
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! Lists the sums that the first read computes, and the precision of each.
+//!
+//! Each is Σ plane × weight × multiplier over the samples. `journal/first-read-kernel.md` says how the
+//! precisions were chosen.
+
+use super::columns::Precision::{self, Byte, Double, Word};
+use super::planes::Plane::{self, Codes, Rounded, Squares};
+
+/// One sum of the first read. Below, cⱼ is derivative j of the mean in the linear predictor, so that c₁
+/// is the weight w.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Sum {
+    /// Σ r g.
+    Score,
+    /// Σ cⱼ₋₁ hʲ, for j from 2.
+    Phi(usize),
+    /// Σ cⱼ hʲ z₀.
+    Intercept(usize),
+    /// Σ cⱼ hʲ z, for each column but the first.
+    Covariates(usize),
+    /// Σ w h⁶.
+    SixthMoment,
+    /// Σ |c₂ h| leverage.
+    SlopeSize,
+    /// Σ c₂ h leverage.
+    SignedSlope,
+    /// Σ w h² leverage.
+    WeightedSquares,
+}
+
+/// How one sum is computed.
+#[derive(Clone, Copy)]
+pub(super) struct Term {
+    pub sum: Sum,
+    pub plane: Plane,
+    /// The precision in which its columns are stored.
+    pub precision: Precision,
+    /// The number of times that each column is rounded, each time to what the last left over.
+    pub digits: usize,
+}
+
+const fn term(sum: Sum, plane: Plane, precision: Precision, digits: usize) -> Term {
+    Term { sum, plane, precision, digits }
+}
+
+/// The sums of a linear scan. Its weights are 0 or 1, which a byte holds exactly.
+pub(super) const LINEAR: [Term; 4] = [
+    term(Sum::Score, Codes, Double, 1),
+    term(Sum::Phi(2), Squares, Byte, 1),
+    term(Sum::Intercept(1), Rounded(0), Byte, 1),
+    term(Sum::Covariates(1), Rounded(0), Word, 2),
+];
+
+/// The sums of a logistic scan.
+pub(super) const LOGISTIC: [Term; 15] = [
+    term(Sum::Score, Codes, Double, 1),
+    term(Sum::Phi(2), Squares, Double, 1),
+    term(Sum::Intercept(1), Rounded(0), Word, 1),
+    term(Sum::Covariates(1), Rounded(0), Word, 1),
+    term(Sum::SignedSlope, Rounded(0), Byte, 1),
+    term(Sum::SlopeSize, Rounded(1), Byte, 1),
+    term(Sum::Intercept(2), Rounded(2), Byte, 1),
+    term(Sum::Covariates(2), Rounded(2), Byte, 1),
+    term(Sum::WeightedSquares, Rounded(2), Byte, 1),
+    term(Sum::Phi(3), Rounded(3), Word, 2),
+    term(Sum::Intercept(3), Rounded(4), Byte, 1),
+    term(Sum::Covariates(3), Rounded(4), Byte, 1),
+    term(Sum::Phi(4), Rounded(5), Word, 1),
+    term(Sum::Phi(5), Rounded(6), Word, 1),
+    term(Sum::SixthMoment, Rounded(7), Byte, 1),
+];
+
+/// Returns c₁ to c₄ for a sample with the weight `w`, whose two probabilities differ by `q - p`.
+#[inline(always)]
+pub(super) fn mean_derivatives(w: f64, q_less_p: f64) -> [f64; 4] {
+    [w, w * q_less_p, w * (1.0 - 6.0 * w), w * q_less_p * (1.0 - 12.0 * w)]
+}

@@ -1,0 +1,146 @@
+//! Decodes dense records a span of samples at a time, and transposes them so that each vector lane
+//! holds one variant.
+//!
+//! A dosage that is stored as a float becomes a 16-bit code and a *fraction* of a code. So all records
+//! take the same path, and only the fractions need more.
+
+use cofit_core::VariantIndex;
+use cofit_genotypes::{Chunk, FloatDecoder, MISSING, QuantisedDecoder};
+
+use super::columns::BLOCK;
+use crate::simd::register::{Aligned, MAX_REGISTER_LANES, Register};
+
+/// The number of samples that are decoded at a time. With fewer, calling the decoder costs more than
+/// decoding. With more, the codes crowd the L2 cache.
+pub(super) const SPAN: usize = 4 * BLOCK;
+/// The distance between two variants' decoded values. The padding spreads them over the cache's sets.
+const ROW: usize = SPAN + 32;
+/// The code of a dosage of 1 in a record of floats.
+const FLOAT_DENOMINATOR: u16 = 16384;
+
+/// A variant whose record is dense.
+#[derive(Clone)]
+pub(super) struct DenseRecord<'a> {
+    decoder: Decoder<'a>,
+    /// The code of a dosage of 1.
+    pub denominator: u16,
+    pub has_missing: bool,
+    /// The record's checksum, which identifies its dosages.
+    pub checksum: u128,
+}
+
+#[derive(Clone)]
+enum Decoder<'a> {
+    Codes(QuantisedDecoder<'a>),
+    Floats(FloatDecoder<'a>),
+}
+
+impl<'a> DenseRecord<'a> {
+    /// Starts decoding a variant. Returns `None` if its record is sparse, absent or malformed.
+    pub(super) fn of(chunk: &'a Chunk, variant: VariantIndex) -> Option<Self> {
+        let (denominator, decoder) = match chunk.quantised_decoder(variant) {
+            Some(decoder) => (decoder.denominator(), Decoder::Codes(decoder)),
+            None if chunk.sparse_floats(variant).is_some() => return None,
+            None => (FLOAT_DENOMINATOR, Decoder::Floats(chunk.float_decoder(variant)?)),
+        };
+        let (has_missing, checksum) = (chunk.has_missing(variant), chunk.checksum(variant)?);
+        Some(Self { decoder, denominator, has_missing, checksum })
+    }
+
+    pub(super) fn has_fractions(&self) -> bool {
+        matches!(self.decoder, Decoder::Floats(_))
+    }
+}
+
+/// One span of some variants' dosages, with a row for each variant.
+#[derive(Default)]
+pub(super) struct DecodedSpan {
+    codes: Aligned,
+    /// These are set only if some variant has any.
+    fractions: Aligned,
+    floats: Vec<f64>,
+}
+
+impl DecodedSpan {
+    /// Decodes the next `count` samples of each record. Returns `None` if one is malformed.
+    ///
+    /// What lies beyond the samples and the records is arbitrary, but finite.
+    pub(super) fn decode<V: Register>(
+        &mut self,
+        records: &mut [DenseRecord],
+        count: usize,
+    ) -> Option<()> {
+        let size = records.len().next_multiple_of(V::LANES) * ROW;
+        let has_fractions = records.iter().any(DenseRecord::has_fractions);
+        self.codes.grow::<u16>(size);
+        self.fractions.grow::<f32>(if has_fractions { size } else { 0 });
+        for (row, record) in records.iter_mut().enumerate() {
+            let codes = &mut self.codes.view_mut()[row * ROW..][..count];
+            let fractions = self.fractions.view_mut::<f32>().get_mut(row * ROW..row * ROW + count);
+            match &mut record.decoder {
+                Decoder::Codes(decoder) => {
+                    decoder.next_codes(codes)?;
+                    fractions.filter(|_| has_fractions).into_iter().for_each(|all| all.fill(0.0));
+                }
+                Decoder::Floats(decoder) => {
+                    self.floats.resize(count, 0.0);
+                    decoder.next_floats(&mut self.floats)?;
+                    split::<V>(&self.floats, codes, fractions?);
+                }
+            }
+        }
+        Some(())
+    }
+
+    /// Returns one variant's codes.
+    pub(super) fn codes(&self, row: usize) -> &[u16] {
+        &self.codes.view()[row * ROW..][..SPAN]
+    }
+
+    /// Transposes one block's codes, for one register of variants. Each lane gets two samples.
+    #[inline(always)]
+    pub(super) fn code_pairs<V: Register>(&self, register: usize, block: usize, to: &mut [V]) {
+        transpose::<V, u16>(&self.codes, register, block, to);
+    }
+
+    /// Transposes one block's fractions, for one register of variants.
+    #[inline(always)]
+    pub(super) fn fractions<V: Register>(&self, register: usize, block: usize, to: &mut [V]) {
+        transpose::<V, f32>(&self.fractions, register, block, to);
+    }
+}
+
+#[inline(always)]
+fn transpose<V: Register, T>(rows: &Aligned, register: usize, block: usize, to: &mut [V]) {
+    let [stride, squares] = [ROW, BLOCK].map(|items| items * size_of::<T>() / size_of::<V>());
+    let start = register * V::LANES * stride + block % (SPAN / BLOCK) * squares;
+    let rows = &rows.view::<V>()[start..][..(V::LANES - 1) * stride + squares];
+    let to = &mut to[..squares * V::LANES];
+    for number in 0..squares {
+        let mut square = [V::zeroed(); MAX_REGISTER_LANES];
+        for lane in 0..V::LANES {
+            square[lane] = rows[lane * stride + number];
+        }
+        V::transpose(&mut square);
+        to[number * V::LANES..][..V::LANES].copy_from_slice(&square[..V::LANES]);
+    }
+}
+
+/// Splits dosages into codes and fractions. A code is rounded away from a dosage of 1, so that it makes
+/// a sample a carrier exactly when its dosage does.
+fn split<V: Register>(dosages: &[f64], codes: &mut [u16], fractions: &mut [f32]) {
+    const ROUNDER: f64 = (1u64 << 52) as f64;
+    V::enabled(
+        #[inline(always)]
+        || {
+            for ((&dosage, code), fraction) in dosages.iter().zip(codes).zip(fractions) {
+                let scaled = dosage * f64::from(FLOAT_DENOMINATOR);
+                let whole = if dosage > 1.0 { scaled.ceil() } else { scaled.floor() };
+                (*code, *fraction) = match dosage.is_nan() {
+                    true => (MISSING, 0.0),
+                    false => ((whole + ROUNDER).to_bits() as u16, (scaled - whole) as f32),
+                };
+            }
+        },
+    );
+}

@@ -1,0 +1,205 @@
+//! Goes through dense records once before their first read. It counts each scan's calls and carriers,
+//! and regresses the dosages on the ancestry columns.
+//!
+//! All of these are products of columns with four planes of words, so the scans share the decoding.
+
+use bytemuck::cast_slice_mut;
+use cofit_regression::DosageCounts;
+
+use super::ancestry::{DosageFit, PreparedAncestry};
+use super::columns::{BLOCK, Columns, Precision};
+use super::counts::CountedSamples;
+use super::product::{PlaneSlot, Planes, Product};
+use super::records::{DecodedSpan, DenseRecord, SPAN};
+use super::{Buffers, sweeps};
+use crate::simd::register::Register;
+
+const fn slot(number: usize, precision: Precision) -> PlaneSlot {
+    PlaneSlot { offset: number * (BLOCK / 2 + 1), precision }
+}
+
+/// The code less the denominator, or 0 if it is missing.
+const CENTRED: PlaneSlot = slot(0, Precision::Word);
+/// Is -1 for a missing dosage, and otherwise 0.
+const UNCALLED: PlaneSlot = slot(1, Precision::Word);
+/// Are -1 for a dosage of at least 0.5, and for one of at most 1.5.
+const CARRIES: [PlaneSlot; 2] = [slot(2, Precision::Word), slot(3, Precision::Word)];
+/// What a float dosage has beyond its code.
+const FRACTIONS: PlaneSlot = slot(4, Precision::Double);
+/// The number of registers that hold all planes of one register of variants.
+const PLANE_REGISTERS: usize = FRACTIONS.offset + BLOCK + 1;
+
+/// The sums of some records with each set of samples, and then with the ancestry's columns.
+pub(super) struct Survey<'a> {
+    sets: &'a [&'a CountedSamples],
+    ancestry: Option<&'a PreparedAncestry>,
+    denominators: Vec<u16>,
+    centred: Product<'a>,
+    uncalled: Product<'a>,
+    carries: Product<'a>,
+    fractions: Product<'a>,
+}
+
+impl<'a> Survey<'a> {
+    /// Reads the records, which have this many `samples`. It stops counting carriers once every set has
+    /// `enough` of each allele. Returns `None` if a record is malformed.
+    pub(super) fn of<V: Register>(
+        records: &[DenseRecord],
+        samples: usize,
+        (sets, enough): (&'a [&'a CountedSamples], u32),
+        ancestry: Option<&'a PreparedAncestry>,
+        buffers: &mut Buffers,
+    ) -> Option<Self> {
+        let indicators = || sets.iter().map(|set| &set.indicator);
+        let regressors = ancestry.iter().flat_map(|it| [&it.members, &it.regressors]);
+        let (counted, all): (Vec<&Columns>, Vec<&Columns>) =
+            (indicators().collect(), indicators().chain(regressors).collect());
+        let product = |planes: &[PlaneSlot], columns: &[&'a Columns]| {
+            let mut product = Product::new(records.len().next_multiple_of(V::LANES));
+            planes.iter().for_each(|&plane| drop(product.push(plane, columns.iter().copied())));
+            product.start()
+        };
+        let mut survey = Self {
+            sets,
+            ancestry,
+            denominators: records.iter().map(|record| record.denominator).collect(),
+            centred: product(&[CENTRED], &all),
+            uncalled: product(&[UNCALLED], &all),
+            carries: product(&CARRIES, &counted),
+            fractions: product(&[FRACTIONS], &counted),
+        };
+        let mut records = records.to_vec();
+        let registers = records.chunks(V::LANES).map(Thresholds::<V>::new).collect::<Vec<_>>();
+        let Buffers { span, planes: buffer, .. } = buffers;
+        buffer.grow::<V>(registers.len() * PLANE_REGISTERS);
+        for start in (0..samples).step_by(SPAN) {
+            let end = samples.min(start + SPAN);
+            for (sweep, lanes) in sweeps::<V>(records.len(), 1) {
+                let records = &mut records[lanes.clone()];
+                span.decode::<V>(records, end - start)?;
+                let lacks_carriers = (0..2 * sets.len()).any(|column| {
+                    let counts = &survey.carries.sums(column)[lanes.clone()];
+                    counts.iter().any(|count| -count < f64::from(enough))
+                });
+                let has_missing = records.iter().any(|record| record.has_missing);
+                let has_fractions = records.iter().any(DenseRecord::has_fractions);
+                for block in start / BLOCK..end.div_ceil(BLOCK) {
+                    let buffers = buffer.view_mut().chunks_exact_mut(PLANE_REGISTERS);
+                    for (register, (thresholds, buffer)) in
+                        registers[sweep.clone()].iter().zip(buffers).enumerate()
+                    {
+                        thresholds.cut(
+                            (span, register, block),
+                            [has_missing, lacks_carriers, has_fractions],
+                            buffer,
+                        );
+                    }
+                    let planes = Planes::<V> {
+                        buffers: buffer.view(),
+                        stride: PLANE_REGISTERS,
+                        block,
+                        registers: sweep.clone(),
+                    };
+                    let Self { centred, uncalled, carries, fractions, .. } = &mut survey;
+                    let products = [
+                        (centred, true),
+                        (uncalled, has_missing),
+                        (carries, lacks_carriers),
+                        (fractions, has_fractions),
+                    ];
+                    products
+                        .into_iter()
+                        .filter(|one| one.1)
+                        .for_each(|(product, _)| product.add(&planes));
+                }
+            }
+        }
+        Some(survey)
+    }
+
+    /// Returns one record's counts among one set of samples. Carriers may be counted only up to what was
+    /// called enough.
+    pub(super) fn counts(&self, set: usize, record: usize) -> DosageCounts {
+        let sum = |product: &Product, column: usize| product.sums(column)[record];
+        let called = f64::from(self.sets[set].count) + sum(&self.uncalled, set);
+        let denominator = f64::from(self.denominators[record]);
+        let codes = sum(&self.centred, set) + denominator * called;
+        DosageCounts {
+            called: called as u32,
+            dosage: (codes + sum(&self.fractions, set)) / denominator,
+            away_from_zero: -sum(&self.carries, set) as u32,
+            away_from_two: -sum(&self.carries, self.sets.len() + set) as u32,
+            counted_carriers: 0,
+        }
+    }
+
+    /// Returns each record's regression, or nothing if the survey had no ancestry.
+    pub(super) fn fits(&self) -> impl Iterator<Item = DosageFit> {
+        let fit = |(record, &denominator): (usize, &u16)| {
+            let sums =
+                |column| [self.centred.sums(column)[record], -self.uncalled.sums(column)[record]];
+            let (ancestry, members) = (self.ancestry?, self.sets.len());
+            let regressors = (1..=ancestry.columns()).map(|column| sums(members + column));
+            Some(ancestry.fit(denominator, sums(members), regressors))
+        };
+        self.denominators.iter().enumerate().filter_map(fit)
+    }
+}
+
+/// What one register of variants' codes are compared with, in both words of each lane.
+struct Thresholds<V> {
+    denominator: V,
+    /// The greatest centred code of a dosage below 0.5.
+    low: V,
+    /// The least centred code of a dosage above 1.5.
+    high: V,
+}
+
+impl<V: Register> Thresholds<V> {
+    fn new(records: &[DenseRecord]) -> Self {
+        let each = |value: fn(i16) -> i16| {
+            let mut register = [V::zeroed()];
+            let lanes = cast_slice_mut::<_, [i16; 2]>(&mut register).iter_mut().zip(records);
+            lanes.for_each(|(lane, record)| *lane = [value(record.denominator as i16); 2]);
+            register[0]
+        };
+        Self {
+            denominator: each(|one| one),
+            low: each(|one| -(one / 2) - 1),
+            high: each(|one| one / 2 + 1),
+        }
+    }
+
+    /// Writes [`CENTRED`], and those of [`UNCALLED`], [`CARRIES`] and [`FRACTIONS`] that are `wanted`.
+    fn cut(
+        &self,
+        (span, register, block): (&DecodedSpan, usize, usize),
+        wanted: [bool; 3],
+        buffer: &mut [V],
+    ) {
+        V::enabled(
+            #[inline(always)]
+            || {
+                let buffer = &mut buffer[..PLANE_REGISTERS];
+                span.code_pairs(register, block, buffer);
+                for step in 0..BLOCK / 2 {
+                    let is_missing = buffer[step].equals_i16(V::splat(u32::MAX));
+                    let centred = buffer[step].sub_i16(self.denominator);
+                    buffer[CENTRED.offset + step] = is_missing.clear_in(centred);
+                    if wanted[0] {
+                        buffer[UNCALLED.offset + step] = is_missing;
+                    }
+                    if wanted[1] {
+                        buffer[CARRIES[0].offset + step] =
+                            is_missing.clear_in(centred.exceeds_i16(self.low));
+                        buffer[CARRIES[1].offset + step] =
+                            is_missing.clear_in(self.high.exceeds_i16(centred));
+                    }
+                }
+                if wanted[2] {
+                    span.fractions(register, block, &mut buffer[FRACTIONS.offset..]);
+                }
+            },
+        );
+    }
+}

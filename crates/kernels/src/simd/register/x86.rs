@@ -1,0 +1,275 @@
+//! Implements [`Register`] with AVX2, and with AVX-512 and its VNNI extension.
+//!
+//! Apart from the prefetch, every `unsafe` block here only applies instructions of its type's
+//! instruction set to values, never to pointers. The parent module checks that the CPU has them.
+#![allow(unsafe_code)]
+
+use std::arch::asm;
+use std::arch::x86_64::*;
+
+use bytemuck::{Pod, Zeroable, cast, cast_ref};
+
+use super::{MAX_REGISTER_LANES, Register};
+
+pub(super) fn has_avx2() -> bool {
+    is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma")
+}
+
+pub(super) fn has_vnni() -> bool {
+    has_avx2()
+        && is_x86_feature_detected!("avx512f")
+        && is_x86_feature_detected!("avx512bw")
+        && is_x86_feature_detected!("avx512dq")
+        && is_x86_feature_detected!("avx512vl")
+        && is_x86_feature_detected!("avx512vnni")
+}
+
+#[target_feature(enable = "avx2,fma")]
+#[inline(never)]
+fn with_avx2<R>(body: impl FnOnce() -> R) -> R {
+    body()
+}
+
+#[target_feature(enable = "avx2,fma,avx512f,avx512bw,avx512dq,avx512vl,avx512vnni")]
+#[inline(never)]
+fn with_vnni<R>(body: impl FnOnce() -> R) -> R {
+    body()
+}
+
+#[inline(always)]
+pub(super) fn prefetch(address: *const u8) {
+    // SAFETY: every x86-64 has the instruction, and it never faults, whatever the address.
+    unsafe { _mm_prefetch::<_MM_HINT_T1>(address.cast()) }
+}
+
+/// Defines methods that each apply one instruction to `self` and the named registers.
+macro_rules! instructions {
+    ($($name:ident($($other:ident),*) $instruction:expr;)*) => {$(
+        #[inline(always)]
+        fn $name(self, $($other: Self),*) -> Self {
+            cast(unsafe { $instruction(cast(self), $(cast($other)),*) })
+        }
+    )*};
+}
+
+/// Interleaves the first `$half` rows with the next, by `$low` and `$high`. Doing that once for each
+/// bit of a row's number makes a transpose.
+macro_rules! interleave {
+    ($rows:ident, $half:literal, |$a:ident, $b:ident| $low:expr, $high:expr) => {
+        let before = *$rows;
+        for i in 0..$half {
+            let ($a, $b) = (before[i].0, before[i + $half].0);
+            ($rows[2 * i].0, $rows[2 * i + 1].0) = unsafe { ($low, $high) };
+        }
+    };
+}
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(transparent)]
+pub(super) struct Vnni(__m512i);
+
+/// This is assembly because the compiler splits the intrinsic into a product and a sum.
+#[target_feature(enable = "avx512f,avx512vnni")]
+#[inline]
+fn dot_words_512(mut sum: __m512i, a: __m512i, b: __m512i) -> __m512i {
+    unsafe {
+        asm!(
+            "vpdpwssd {}, {}, {}",
+            inout(zmm_reg) sum, in(zmm_reg) a, in(zmm_reg) b,
+            options(pure, nomem, nostack, preserves_flags),
+        );
+    }
+    sum
+}
+
+impl Register for Vnni {
+    const LANES: usize = 16;
+    const MULTIPLIES_BYTES: bool = true;
+
+    #[inline(always)]
+    fn enabled<R>(body: impl FnOnce() -> R) -> R {
+        unsafe { with_vnni(body) }
+    }
+
+    #[inline(always)]
+    fn splat(bits: u32) -> Self {
+        Self(unsafe { _mm512_set1_epi32(bits as i32) })
+    }
+
+    #[inline(always)]
+    fn splat_f64(value: f64) -> Self {
+        cast(unsafe { _mm512_set1_pd(value) })
+    }
+
+    #[inline(always)]
+    fn transpose(rows: &mut [Self; MAX_REGISTER_LANES]) {
+        let low = cast([0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23]);
+        let high = cast([8, 24, 9, 25, 10, 26, 11, 27, 12, 28, 13, 29, 14, 30, 15, 31]);
+        for _ in 0..4 {
+            interleave!(
+                rows,
+                8,
+                |a, b| _mm512_permutex2var_epi32(a, low, b),
+                _mm512_permutex2var_epi32(a, high, b)
+            );
+        }
+    }
+
+    instructions! {
+        and(other) _mm512_and_si512;
+        or(other) _mm512_or_si512;
+        clear_in(other) _mm512_andnot_si512;
+        sub_i16(other) _mm512_sub_epi16;
+        add_i32(other) _mm512_add_epi32;
+        high_words() _mm512_srli_epi32::<16>;
+        add_f32(other) _mm512_add_ps;
+        mul_f32(other) _mm512_mul_ps;
+        max_f32(other) _mm512_max_ps;
+        fma_f32(factor, addend) _mm512_fmadd_ps;
+        fma_f64(factor, addend) _mm512_fmadd_pd;
+        i32_to_f32() _mm512_cvtepi32_ps;
+        f32_to_i32() _mm512_cvtps_epi32;
+        dot_words(a, b) dot_words_512;
+        dot_bytes(unsigned, signed) _mm512_dpbusd_epi32;
+    }
+
+    #[inline(always)]
+    fn equals_i16(self, other: Self) -> Self {
+        Self(unsafe { _mm512_movm_epi16(_mm512_cmpeq_epi16_mask(self.0, other.0)) })
+    }
+
+    #[inline(always)]
+    fn exceeds_i16(self, other: Self) -> Self {
+        Self(unsafe { _mm512_movm_epi16(_mm512_cmpgt_epi16_mask(self.0, other.0)) })
+    }
+
+    #[inline(always)]
+    fn equals_i32(self, other: Self) -> Self {
+        Self(unsafe { _mm512_movm_epi32(_mm512_cmpeq_epi32_mask(self.0, other.0)) })
+    }
+
+    #[inline(always)]
+    fn i32_to_f64(self) -> [Self; 2] {
+        let [low, high] = cast(self);
+        cast(unsafe { [_mm512_cvtepi32_pd(low), _mm512_cvtepi32_pd(high)] })
+    }
+
+    #[inline(always)]
+    fn f32_to_f64(&self) -> [Self; 2] {
+        let halves: &[__m256; 2] = cast_ref(self);
+        cast(unsafe { [_mm512_cvtps_pd(halves[0]), _mm512_cvtps_pd(halves[1])] })
+    }
+
+    #[inline(always)]
+    fn pack_words([low, high]: [Self; 2]) -> Self {
+        Self(unsafe {
+            _mm512_mask_blend_epi16(0xaaaa_aaaa, low.0, _mm512_slli_epi32::<16>(high.0))
+        })
+    }
+
+    #[inline(always)]
+    fn pack_bytes([a, b, c, d]: [Self; 4]) -> Self {
+        // The packs leave each register's four lanes together, and the shuffle transposes them.
+        let order = cast([[0u8, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15]; 4]);
+        unsafe {
+            let words = (_mm512_packs_epi32(a.0, b.0), _mm512_packs_epi32(c.0, d.0));
+            Self(_mm512_shuffle_epi8(_mm512_packus_epi16(words.0, words.1), order))
+        }
+    }
+}
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(transparent)]
+pub(super) struct Avx2(__m256i);
+
+/// This is assembly because the compiler reorders the sums, and then runs out of registers.
+#[target_feature(enable = "avx2")]
+#[inline]
+fn dot_words_256(mut sum: __m256i, a: __m256i, b: __m256i) -> __m256i {
+    unsafe {
+        asm!(
+            "vpmaddwd {product}, {a}, {b}",
+            "vpaddd {sum}, {sum}, {product}",
+            sum = inout(ymm_reg) sum, a = in(ymm_reg) a, b = in(ymm_reg) b, product = out(ymm_reg) _,
+            options(pure, nomem, nostack, preserves_flags),
+        );
+    }
+    sum
+}
+
+impl Register for Avx2 {
+    const LANES: usize = 8;
+
+    #[inline(always)]
+    fn enabled<R>(body: impl FnOnce() -> R) -> R {
+        unsafe { with_avx2(body) }
+    }
+
+    #[inline(always)]
+    fn splat(bits: u32) -> Self {
+        Self(unsafe { _mm256_set1_epi32(bits as i32) })
+    }
+
+    #[inline(always)]
+    fn splat_f64(value: f64) -> Self {
+        cast(unsafe { _mm256_set1_pd(value) })
+    }
+
+    /// AVX2 interleaves within each half of a register, so the halves are sorted out first.
+    #[inline(always)]
+    fn transpose(rows: &mut [Self; MAX_REGISTER_LANES]) {
+        let before = *rows;
+        for i in 0..4 {
+            let (a, b) = (before[i].0, before[i + 4].0);
+            rows[i].0 = unsafe { _mm256_permute2x128_si256::<0x20>(a, b) };
+            rows[i + 4].0 = unsafe { _mm256_permute2x128_si256::<0x31>(a, b) };
+        }
+        for four in rows[..8].as_chunks_mut::<4>().0 {
+            for _ in 0..2 {
+                interleave!(
+                    four,
+                    2,
+                    |a, b| _mm256_unpacklo_epi32(a, b),
+                    _mm256_unpackhi_epi32(a, b)
+                );
+            }
+        }
+    }
+
+    instructions! {
+        and(other) _mm256_and_si256;
+        or(other) _mm256_or_si256;
+        clear_in(other) _mm256_andnot_si256;
+        sub_i16(other) _mm256_sub_epi16;
+        equals_i16(other) _mm256_cmpeq_epi16;
+        exceeds_i16(other) _mm256_cmpgt_epi16;
+        add_i32(other) _mm256_add_epi32;
+        equals_i32(other) _mm256_cmpeq_epi32;
+        high_words() _mm256_srli_epi32::<16>;
+        add_f32(other) _mm256_add_ps;
+        mul_f32(other) _mm256_mul_ps;
+        max_f32(other) _mm256_max_ps;
+        fma_f32(factor, addend) _mm256_fmadd_ps;
+        fma_f64(factor, addend) _mm256_fmadd_pd;
+        i32_to_f32() _mm256_cvtepi32_ps;
+        f32_to_i32() _mm256_cvtps_epi32;
+        dot_words(a, b) dot_words_256;
+    }
+
+    #[inline(always)]
+    fn i32_to_f64(self) -> [Self; 2] {
+        let [low, high] = cast(self);
+        cast(unsafe { [_mm256_cvtepi32_pd(low), _mm256_cvtepi32_pd(high)] })
+    }
+
+    #[inline(always)]
+    fn f32_to_f64(&self) -> [Self; 2] {
+        let halves: &[__m128; 2] = cast_ref(self);
+        cast(unsafe { [_mm256_cvtps_pd(halves[0]), _mm256_cvtps_pd(halves[1])] })
+    }
+
+    #[inline(always)]
+    fn pack_words([low, high]: [Self; 2]) -> Self {
+        Self(unsafe { _mm256_blend_epi16::<0xaa>(low.0, _mm256_slli_epi32::<16>(high.0)) })
+    }
+}

@@ -1,0 +1,291 @@
+//! Checks the first read and its counts against exact sums, and that company never changes a bit.
+
+mod site;
+
+use cofit_core::{CHUNK_VARIANTS, Family};
+use cofit_genotypes::{Chunk, Dosages, SimdLevel};
+use cofit_kernels::{ChunkTask, Engine, PreparedDesign, Scratch, run_fused};
+use cofit_regression::linalg::{PackedTriangle, add_scaled, dot};
+use cofit_regression::{
+    Design, Expansions, NullPoint, Partials, SampleGroup, SiteBasis, Task, Work,
+};
+use fastrand::Rng;
+
+use self::site::{Grid, ScanKind, Site};
+
+const PEOPLE: usize = 5000 + 37;
+const VARIANTS: usize = 150;
+const LEVELS: [SimdLevel; 3] = [SimdLevel::Portable, SimdLevel::Avx2, SimdLevel::Avx512];
+const GRIDS: [Grid; 6] = [
+    Grid::Codes(1),
+    Grid::Codes(16384),
+    Grid::Floats,
+    Grid::Codes(255),
+    Grid::Codes(10000),
+    Grid::Codes(32767),
+];
+
+/// Returns a site with every kind of record, and every kind of scan. One person's first principal
+/// component is so far out that some variants' residuals are too large for the planes.
+fn hard_site(lowest_frequency: f64, rng: &mut Rng) -> (Site, Vec<Design>) {
+    let mut site = Site::new(PEOPLE, 3, rng);
+    site.components[0][..3].fill(8.0);
+    for variant in 0..VARIANTS {
+        let frequency = lowest_frequency * (0.5 / lowest_frequency).powf(rng.f64());
+        site.add_variant(GRIDS[variant % 6], frequency, [0.0, 0.0, 0.01, 0.4][rng.usize(..4)], rng);
+    }
+    let mut designs = Vec::new();
+    for log_odds in [None, Some(-1.0), Some(-4.5), Some(5.0)] {
+        for (components, has_other_covariates, halves_males) in
+            [(3, true, false), (0, false, false), (1, true, false), (3, true, true)]
+        {
+            designs.push(site.design(
+                ScanKind { log_odds, components, has_other_covariates, halves_males },
+                rng,
+            ));
+        }
+    }
+    (site, designs)
+}
+
+/// Returns a stand-in for the pooled mean, which need not be near the site's.
+fn mean_of(variant: u32) -> f64 {
+    f64::from(variant % 19) / 9.0
+}
+
+fn first_read(variants: Vec<u32>) -> Task {
+    let points = variants.iter().map(|&variant| NullPoint { mean: mean_of(variant), exact: false });
+    Task::new(variants.clone(), Work::Expand(points.collect()))
+}
+
+fn variants_of(chunk: &Chunk) -> Vec<u32> {
+    (0..VARIANTS as u32).filter(|variant| variant / CHUNK_VARIANTS == chunk.number()).collect()
+}
+
+fn answer(chunk: &Chunk, design: &PreparedDesign, task: &Task) -> Partials {
+    cofit_kernels::run(chunk, &[(design, task)], &mut Scratch::default()).unwrap().remove(0)
+}
+
+/// Returns the centred genotype column of a design's analysed samples.
+fn genotype(design: &Design, dosages: &Dosages, mean: f64) -> Vec<f64> {
+    let (mut all, mut analysed) = (Vec::new(), design.analysed.iter());
+    dosages.to_f64(&mut all);
+    all.retain(|_| analysed.next() == Some(&true));
+    let coded = |(index, dosage): (usize, f64)| {
+        let (male, share) =
+            design.males.as_ref().map_or((0.0, 0.0), |it| (it.indicator[index], it.share));
+        (1.0 - male / 2.0) * if dosage.is_nan() { mean } else { dosage }
+            - (1.0 - share / 2.0) * mean
+    };
+    all.into_iter().enumerate().map(coded).collect()
+}
+
+/// Compares one row with the exact sums for its tangent. Adds each rounding error, in its stated standard
+/// deviations, to `errors`.
+fn check_row(
+    family: Family,
+    basis: &SiteBasis,
+    g: &[f64],
+    (all, row): (&Expansions, usize),
+    errors: &mut Vec<f64>,
+) {
+    let ((expansion, vectors), mut h) = (all.row(row), g.to_vec());
+    vectors.tangent.iter().zip(&basis.columns).for_each(|(&b, z)| add_scaled(&mut h, b, z));
+    let [p, q] = &basis.probabilities;
+    let each = |value: &dyn Fn(usize) -> f64| Vec::from_iter((0..h.len()).map(value));
+    let derivative = |j: usize, i: usize| {
+        let (w, slope) = (basis.weights[i], q[i] - p[i]);
+        match family {
+            Family::Linear => f64::from(j == 1),
+            Family::Logistic => w * [1.0, slope, 1.0 - 6.0 * w, slope * (1.0 - 12.0 * w)][j - 1],
+        }
+    };
+    let mut compare = |found: f64, terms: &[f64], other: &[f64], sd: f64| {
+        // Float32 rounds each h by a few units in the last place of its parts.
+        let sizes = each(&|i| (terms[i] * other[i]).abs() * (1.0 + 0.1 / h[i].abs().max(1e-3)));
+        let (error, allowance) = (found - dot(terms, other), 1.5e-7 * sizes.iter().sum::<f64>());
+        assert!(
+            error.abs() <= 6.0 * sd + allowance,
+            "an error of {error:e} with {sd:e}, {allowance:e}"
+        );
+        errors.extend((sd > allowance).then_some(error / sd));
+    };
+
+    let scale = dot(&basis.residuals, &basis.residuals).sqrt();
+    assert!((expansion.score - dot(&basis.residuals, g)).abs() < 1e-10 * scale);
+    assert!((expansion.phi[1] - dot(&basis.residuals, &h)).abs() < 1e-10 * scale);
+    assert_eq!(vectors.gamma[0], basis.summary.null_score);
+    for (j, factorial) in [(1, 1.0), (2, 2.0), (3, 6.0), (4, 24.0)] {
+        let terms = each(&|i| -derivative(j, i) * h[i].powi(j as i32) / factorial);
+        compare(
+            expansion.phi[j + 1],
+            &terms,
+            &each(&|i| h[i] / (j + 1) as f64),
+            expansion.phi_sd[j + 1],
+        );
+        for (column, z) in basis.columns.iter().enumerate().filter(|_| j < 4) {
+            compare(vectors.gamma[j][column], &terms, z, expansion.gamma_sd[column.min(1)][j]);
+        }
+    }
+    assert!(h.iter().all(|h| h.abs() <= expansion.largest + 1e-6));
+    if family == Family::Linear {
+        return;
+    }
+
+    let moment = |power: i32| each(&|i| basis.weights[i] * h[i].abs().powi(power));
+    let lengths = |terms: &[f64]| {
+        let sums = Vec::from_iter(basis.columns.iter().map(|z| dot(z, terms)));
+        [sums[0].abs(), dot(&sums[1..], &sums[1..]).sqrt()]
+    };
+    let norms = |terms: &[f64]| {
+        let first_row = lengths(&each(&|i| terms[i] * basis.columns[0][i]));
+        [
+            first_row[0].hypot(first_row[1]),
+            PackedTriangle::gram(&basis.columns[1..], terms).norm_bound() / 1.02,
+        ]
+    };
+    let weighted_h =
+        [lengths(&moment(2))[0] * basis.columns[0][0], norms(&moment(2))[1]].map(f64::sqrt);
+    for (bounds, exact) in [
+        ([expansion.phi_tail; 2], [moment(6).iter().sum(); 2]),
+        (expansion.gamma_tail, lengths(&moment(4))),
+        (expansion.weight_slope, norms(&each(&|i| derivative(2, i) * h[i]))),
+        (expansion.weighted_h, weighted_h),
+    ] {
+        assert!(
+            (0..2).all(|part| bounds[part] * (1.0 + 1e-6) >= exact[part]),
+            "{bounds:?} < {exact:?}"
+        );
+    }
+}
+
+#[test]
+fn every_sum_is_within_its_stated_deviation_and_every_bound_holds() {
+    let (site, designs) = hard_site(0.08, &mut Rng::with_seed(1));
+    let (chunks, mut errors, mut without_slopes) = (site.chunks(), Vec::new(), 0);
+    for design in &designs {
+        let (basis, prepared) = (SiteBasis::new(design), PreparedDesign::new(design.clone()));
+        for (chunk, task) in chunks.iter().map(|chunk| (chunk, first_read(variants_of(chunk)))) {
+            let Partials::Expansions(all) = answer(chunk, &prepared, &task) else { panic!() };
+            for (row, &variant) in task.variants().iter().enumerate() {
+                // Rows that skipped the planes have no rounding of this kind.
+                if all.row(row).0.gamma_sd[0][1] > 0.0 {
+                    let g = genotype(design, &site.variants[variant as usize], mean_of(variant));
+                    check_row(design.family, &basis, &g, (&all, row), &mut errors);
+                    let has_components = !design.ancestry.columns.is_empty();
+                    without_slopes +=
+                        usize::from(has_components && all.row(row).1.tangent[1] == 0.0);
+                }
+            }
+        }
+    }
+    let spread = (dot(&errors, &errors) / errors.len() as f64).sqrt();
+    assert!(
+        errors.len() > 20_000 && (0.3..1.0).contains(&spread),
+        "{} errors, {spread}",
+        errors.len()
+    );
+    assert!((10..1000).contains(&without_slopes), "{without_slopes}");
+}
+
+#[test]
+fn counts_are_those_of_the_reference() {
+    let (site, designs) = hard_site(0.0005, &mut Rng::with_seed(2));
+    let chunk = &site.chunks()[0];
+    for (level, design) in
+        LEVELS.into_iter().flat_map(|level| designs[2..4].iter().map(move |it| (level, it)))
+    {
+        let [fast, plain] = [Engine::Tiled(level), Engine::Reference]
+            .map(|it| PreparedDesign::with_engine(it, design.clone()));
+        let groups = [SampleGroup::All, SampleGroup::Males, SampleGroup::Females];
+        for (group, enough) in groups
+            .into_iter()
+            .take(if design.males.is_some() { 3 } else { 1 })
+            .flat_map(|it| [(it, 10), (it, u32::MAX)])
+        {
+            let task = Task::new(variants_of(chunk), Work::Count { group, enough });
+            let [Partials::Counts(fast), Partials::Counts(plain)] =
+                [&fast, &plain].map(|it| answer(chunk, it, &task))
+            else {
+                panic!()
+            };
+            for (fast, plain) in fast.iter().zip(plain) {
+                let [fast_counts, plain_counts] = [*fast, plain].map(|it| {
+                    [
+                        it.called,
+                        it.away_from_zero.min(enough),
+                        it.away_from_two.min(enough),
+                        it.counted_carriers,
+                    ]
+                });
+                assert_eq!(fast_counts, plain_counts);
+                assert!(
+                    (fast.dosage - plain.dosage).abs() < 1e-9,
+                    "{} {}",
+                    fast.dosage,
+                    plain.dosage
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_row_has_the_same_bits_alone_in_any_company_and_with_any_instructions() {
+    let rng = &mut Rng::with_seed(3);
+    let (site, designs) = hard_site(0.02, rng);
+    let chunks = site.chunks();
+    let count =
+        |variants| Task::new(variants, Work::Count { group: SampleGroup::All, enough: 300 });
+    let row_bytes = |reply: &Partials, row: usize| match reply {
+        Partials::Counts(all) => postcard::to_stdvec(&all[row]).unwrap(),
+        Partials::Expansions(all) => {
+            let (scalars, vectors) = all.row(row);
+            postcard::to_stdvec(&(scalars, vectors.gamma, vectors.tangent)).unwrap()
+        }
+        _ => panic!(),
+    };
+
+    // These first reads come before any count, so they have to compute their own regressions.
+    let alone = |design: &Design| {
+        let design = PreparedDesign::with_engine(Engine::Tiled(SimdLevel::Avx512), design.clone());
+        let row = |variant: u32| {
+            let chunk = &chunks[(variant / CHUNK_VARIANTS) as usize];
+            [first_read, count]
+                .map(|task| row_bytes(&answer(chunk, &design, &task(vec![variant])), 0))
+        };
+        Vec::from_iter((0..VARIANTS as u32).map(row))
+    };
+    let alone = Vec::from_iter(designs.iter().map(alone));
+
+    for level in LEVELS {
+        let prepare =
+            |design: &Design| PreparedDesign::with_engine(Engine::Tiled(level), design.clone());
+        let (prepared, scratch) =
+            (Vec::from_iter(designs.iter().map(prepare)), &mut Scratch::default());
+        for share in [0.1, 0.9] {
+            let mut asked = Vec::new();
+            for (scan, chunk) in
+                (0..designs.len()).flat_map(|scan| chunks.iter().map(move |it| (scan, it)))
+            {
+                for (kind, task) in [first_read, count].into_iter().enumerate() {
+                    let variants = variants_of(chunk).into_iter().filter(|_| rng.f64() < share);
+                    asked.push((scan, kind, chunk, task(variants.collect())));
+                }
+            }
+            rng.shuffle(&mut asked);
+            let tasks = asked.iter().map(|(scan, _, chunk, task)| ChunkTask {
+                chunk,
+                design: &prepared[*scan],
+                task,
+            });
+            let replies = run_fused(&Vec::from_iter(tasks), scratch).unwrap();
+            for ((scan, kind, _, task), reply) in asked.iter().zip(&replies) {
+                for (row, &variant) in task.variants().iter().enumerate() {
+                    let is_same = row_bytes(reply, row) == alone[*scan][variant as usize][*kind];
+                    assert!(is_same, "{level:?}, scan {scan}, variant {variant}, kind {kind}");
+                }
+            }
+        }
+    }
+}
