@@ -31,17 +31,20 @@
 //! ```
 
 mod carriers;
+mod first_read;
 mod reference;
 mod simd;
 mod tiled;
+mod vectorised;
 
 use cofit_core::Family;
 use cofit_genotypes::{Chunk, Dosages, SimdLevel, StoreError};
-use cofit_regression::{Design, Partials, SampleGroup, Task, Work};
+use cofit_regression::{Design, DesignShape, Partials, SampleGroup, Task, Work};
 
 use self::carriers::CarrierLimits;
 pub use self::carriers::limit_carriers;
-use self::tiled::{RowMajorDesign, SampleBlock};
+pub use self::vectorised::Scratch;
+use self::vectorised::VectorLayouts;
 
 /// The implementation of the kernels that a [`PreparedDesign`] uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,7 +72,7 @@ impl Engine {
 pub struct PreparedDesign {
     family: Family,
     samples: usize,
-    columns: usize,
+    shape: DesignShape,
     halves_males: bool,
     layout: DesignLayout,
     /// This is `None` only for a malformed design.
@@ -81,7 +84,7 @@ enum DesignLayout {
     /// The design's vectors disagree in length. Every task on it fails.
     Malformed,
     Reference(Design),
-    Tiled(Box<RowMajorDesign>, SimdLevel),
+    Tiled(Box<VectorLayouts>, SimdLevel),
 }
 
 impl PreparedDesign {
@@ -103,8 +106,7 @@ impl PreparedDesign {
     ///
     /// Panics if the memory for the design cannot be mapped.
     pub fn with_engine(engine: Engine, design: Design) -> Self {
-        let (family, samples, columns) =
-            (design.family, design.analysed.len(), design.columns.len());
+        let (family, samples, shape) = (design.family, design.analysed.len(), design.shape());
         let halves_males = design.males.is_some();
         let carrier_limits = design.is_whole().then(|| CarrierLimits::new(&design));
         let site_covariates = carrier_limits.as_ref().map_or(0, |_| design.site_covariates().len());
@@ -112,10 +114,10 @@ impl PreparedDesign {
             _ if !design.is_whole() => DesignLayout::Malformed,
             Engine::Reference => DesignLayout::Reference(design),
             Engine::Tiled(level) => {
-                DesignLayout::Tiled(Box::new(RowMajorDesign::new(&design)), level)
+                DesignLayout::Tiled(Box::new(VectorLayouts::new(level, design)), level)
             }
         };
-        Self { family, samples, columns, halves_males, layout, carrier_limits, site_covariates }
+        Self { family, samples, shape, halves_males, layout, carrier_limits, site_covariates }
     }
 
     fn level(&self) -> Option<SimdLevel> {
@@ -124,14 +126,12 @@ impl PreparedDesign {
 
     /// Estimates the memory that this design takes, in bytes.
     pub fn memory_bytes(&self) -> usize {
-        self.samples * (self.columns + self.site_covariates + 3) * size_of::<f64>()
+        let columns = match &self.layout {
+            DesignLayout::Tiled(layouts, _) => layouts.column_bytes(),
+            _ => 0,
+        };
+        columns + self.samples * (self.shape.columns + self.site_covariates + 3) * size_of::<f64>()
     }
-}
-
-/// One thread's buffers for decoded dosages, which are reused from one call to the next.
-#[derive(Default)]
-pub struct Scratch {
-    blocks: Vec<SampleBlock>,
 }
 
 /// The reason why a task could not be answered.
@@ -200,28 +200,13 @@ pub fn run(
 /// Fails as a whole if any task does not fit its design, if a design does not fit the store, or if
 /// a record cannot be decoded.
 pub fn run_fused(tasks: &[ChunkTask], scratch: &mut Scratch) -> Result<Vec<Partials>, KernelError> {
+    tasks.iter().try_for_each(ChunkTask::check)?;
     let mut results = Vec::with_capacity(tasks.len());
     let alike = |a: &ChunkTask, b: &ChunkTask| {
         a.design.level() == b.design.level() && a.design.samples == b.design.samples
     };
     for tasks in tasks.chunk_by(alike) {
-        let mut tiled = Vec::with_capacity(tasks.len());
-        for chunk_task @ &ChunkTask { chunk, design, task } in tasks {
-            chunk_task.check()?;
-            match &design.layout {
-                DesignLayout::Malformed => return Err(KernelError::Malformed),
-                DesignLayout::Reference(design) => {
-                    results.push(reference::answer(chunk, design, task)?)
-                }
-                DesignLayout::Tiled(design, _) => {
-                    tiled.push(tiled::TiledTask { chunk, design, task })
-                }
-            }
-        }
-        if let Some(level) = tasks[0].design.level() {
-            let tiled = tiled::answer(level, &tiled, &mut scratch.blocks);
-            results.extend(tiled.ok_or_else(|| find_decode_error(tasks))?);
-        }
+        results.extend(answer_alike(tasks, scratch)?);
     }
     for (ChunkTask { chunk, design, task }, reply) in tasks.iter().zip(&mut results) {
         design
@@ -233,12 +218,29 @@ pub fn run_fused(tasks: &[ChunkTask], scratch: &mut Scratch) -> Result<Vec<Parti
     Ok(results)
 }
 
+/// Answers tasks whose designs have the same engine and the same samples.
+fn answer_alike(tasks: &[ChunkTask], scratch: &mut Scratch) -> Result<Vec<Partials>, KernelError> {
+    let (mut replies, mut vectorised) = (Vec::new(), Vec::new());
+    for &ChunkTask { chunk, design, task } in tasks {
+        match &design.layout {
+            DesignLayout::Malformed => return Err(KernelError::Malformed),
+            DesignLayout::Reference(design) => {
+                replies.push(reference::answer(chunk, design, task)?)
+            }
+            DesignLayout::Tiled(layouts, _) => vectorised.push((chunk, &**layouts, task)),
+        }
+    }
+    let Some(level) = tasks[0].design.level() else { return Ok(replies) };
+    vectorised::answer(level, &vectorised, scratch).ok_or_else(|| find_decode_error(tasks))
+}
+
 impl ChunkTask<'_> {
     /// Checks that the task fits its design and that the design fits the chunk.
     fn check(&self) -> Result<(), KernelError> {
-        let PreparedDesign { family, samples, columns, halves_males, .. } = *self.design;
+        let PreparedDesign { family, samples, shape, halves_males, .. } = *self.design;
         let suits = match self.task.work() {
             Work::Count { group: SampleGroup::All, .. } | Work::CrossProducts(_) => true,
+            Work::Expand(_) | Work::ExpandAt(_) => true,
             Work::Count { .. } => halves_males,
             Work::NullStats { .. } => !halves_males,
             Work::DerivativesAtNull(_) | Work::DerivativesAt(_) | Work::Evaluate(_) => {
@@ -246,7 +248,7 @@ impl ChunkTask<'_> {
             }
         };
         let store = self.chunk.sample_count() as usize;
-        if !(suits && self.task.suits(columns)) {
+        if !(suits && self.task.suits(shape)) {
             Err(KernelError::Malformed)
         } else if samples != store {
             Err(KernelError::SampleCountMismatch { design: samples, store })

@@ -150,6 +150,9 @@ pub struct BatchPart {
     pub plan: ContextId,
     /// The variants to fit, at most [`BATCH_VARIANTS`](crate::BATCH_VARIANTS) of them.
     pub variants: Selection,
+    /// Whether every site makes the planes from the scan's own people, as they must after
+    /// [`DeclineReason::PlanesChanged`].
+    pub has_own_planes: bool,
 }
 
 /// A message from a gateway to a coordinator.
@@ -227,8 +230,8 @@ pub enum Reply {
         /// The masked contribution.
         masked: Masked,
     },
-    /// The site has finished the job, and signs each of its records in order.
-    Finished(Vec<SignedRecord>),
+    /// The site has finished the job, and signs its records.
+    Finished(SignedRecords),
     /// The site will not finish the job.
     Declined(DeclineReason),
     /// A message failed one of the site's checks. The job may succeed in a new epoch.
@@ -244,13 +247,13 @@ pub enum Reply {
     GaveWay,
 }
 
-/// A site's signature on one of a job's records.
+/// A site's signature on all of a job's records.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct SignedRecord {
-    /// The signature.
+pub struct SignedRecords {
+    /// The signature on the root of the records' [tree](crate::MerklePath::tree).
     pub signature: Signature,
-    /// The encoded record, which only the site chosen by [`record_sender`] includes.
-    pub record: Option<ByteBuf>,
+    /// The encoded records for which [`record_sender`] chooses this site, in order.
+    pub records: Vec<ByteBuf>,
 }
 
 /// Says why a site will not finish a job, and whether asking again can help.
@@ -267,6 +270,9 @@ pub enum DeclineReason {
     /// The site's own sums for a batch are impossible. The coordinator divides the batch, to find
     /// whether one variant is at fault.
     Miscomputed(String),
+    /// The site no longer has the people or the values of a plan's [`PlanePins`](crate::PlanePins), as
+    /// after the withdrawal of somebody whom the scan leaves out. The scan goes on with its own planes.
+    PlanesChanged,
 }
 
 /// A plain text is a problem that the operator can fix.
@@ -278,8 +284,10 @@ impl<T: Into<String>> From<T> for DeclineReason {
 
 impl std::fmt::Display for DeclineReason {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let (Self::UntilFixed(text) | Self::Permanent(text) | Self::Miscomputed(text)) = self;
-        f.write_str(text)
+        f.write_str(match self {
+            Self::UntilFixed(text) | Self::Permanent(text) | Self::Miscomputed(text) => text,
+            Self::PlanesChanged => "its people or their principal components have changed",
+        })
     }
 }
 

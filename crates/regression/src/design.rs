@@ -1,8 +1,11 @@
 //! One site's design matrix, outcome and null fit, in the form that is sent to its workers.
 
-use cofit_core::Family;
+use std::sync::Arc;
+
+use cofit_core::{Digest, Family};
 use serde::{Deserialize, Serialize};
 
+use crate::Ancestry;
 use crate::logistic::LogisticTerms;
 
 /// Everything about a scan that a worker needs besides the genotypes.
@@ -36,6 +39,15 @@ pub struct Design {
     pub site_covariate_count: usize,
     /// The males, if this design is for a region where they are hemizygous.
     pub males: Option<MaleSamples>,
+    /// The number of columns of the design's [`SiteBasis`](crate::SiteBasis), or zero if the shared
+    /// pass does not use one.
+    pub basis_columns: usize,
+    /// The planes that the scan reads. They include every analysed sample, and their columns lie in
+    /// the design's span.
+    pub ancestry: Arc<Ancestry>,
+    /// The site's secret for this null model, from which the dithers of the scan's columns and
+    /// uploads derive. It is the same in every group, batch and attempt.
+    pub dither_key: Digest,
 }
 
 /// The samples whose dosages are halved on the X chromosome, after mean imputation.
@@ -62,6 +74,21 @@ impl Design {
         self.columns.first().is_some_and(is_constant)
             && self.site_covariate_count < self.columns.len()
             && vectors.all(|vector| vector.len() == samples)
+            && self.agrees_with_ancestry()
+    }
+
+    /// Returns whether the planes cover every analysed sample, and halve the same dosages as the design.
+    fn agrees_with_ancestry(&self) -> bool {
+        let Ancestry { members, columns, halved, .. } = &*self.ancestry;
+        let mut lengths = columns.iter().map(Vec::len).chain(halved.iter().map(Vec::len));
+        let analysed = (0..self.analysed.len()).filter(|&sample| self.analysed[sample]);
+        let agrees = |(index, sample): (usize, usize)| {
+            let is_male = self.males.as_ref().is_some_and(|males| males.indicator[index] == 1.0);
+            members[sample] && is_male == halved.as_ref().is_some_and(|halved| halved[sample])
+        };
+        members.len() == self.analysed.len()
+            && lengths.all(|length| length == members.len())
+            && analysed.enumerate().all(agrees)
     }
 
     /// Returns the columns of the site's own covariates, without the intercept.
@@ -73,9 +100,18 @@ impl Design {
         &self.columns[1..=self.site_covariate_count]
     }
 
+    /// Returns how many of the first columns belong to this site alone.
+    pub fn own_columns(&self) -> usize {
+        if self.site_intercepts { 1 + self.site_covariate_count } else { 0 }
+    }
+
     /// Returns the design's dimensions.
     pub fn shape(&self) -> DesignShape {
-        DesignShape { samples: self.outcome.len(), columns: self.columns.len() }
+        DesignShape {
+            samples: self.outcome.len(),
+            columns: self.columns.len(),
+            basis_columns: self.basis_columns,
+        }
     }
 
     /// Returns the value of the first column, or 1 if there are no samples.
@@ -113,10 +149,12 @@ pub struct DesignShape {
     pub samples: usize,
     /// The number of columns, including the constant.
     pub columns: usize,
+    /// The number of columns in the site's basis.
+    pub basis_columns: usize,
 }
 
 /// Serialises long vectors of numbers as little-endian bytes, which is faster than one by one.
-pub(crate) mod raw {
+pub mod raw {
     use serde::{Deserialize, Deserializer, Serializer};
     use serde_bytes::ByteBuf;
 
@@ -128,11 +166,13 @@ pub(crate) mod raw {
         bytes.as_chunks().0.iter().map(|&word| f64::from_le_bytes(word)).collect()
     }
 
-    pub(crate) fn serialize<S: Serializer>(numbers: &[f64], to: S) -> Result<S::Ok, S::Error> {
+    /// Writes `numbers` as one string of bytes.
+    pub fn serialize<S: Serializer>(numbers: &[f64], to: S) -> Result<S::Ok, S::Error> {
         to.serialize_bytes(&to_bytes(numbers))
     }
 
-    pub(crate) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<f64>, D::Error> {
+    /// Reads what [`serialize`] wrote.
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<f64>, D::Error> {
         ByteBuf::deserialize(from).map(from_bytes)
     }
 

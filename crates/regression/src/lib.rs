@@ -33,6 +33,7 @@
 //! # Ok::<(), cofit_regression::NullFitError>(())
 //! ```
 
+mod ancestry;
 mod batch;
 mod carrier_count;
 mod conditioning;
@@ -44,21 +45,25 @@ pub mod linalg;
 pub mod logistic;
 mod null;
 mod p_value;
+mod pass;
 mod task;
 
+pub use ancestry::Ancestry;
 pub use batch::{BatchError, DominanceTests, IterationBudget, PrivacyGroups, fit_batch};
 pub use carrier_count::CarrierLimit;
 pub use conditioning::{dosage_if_no_carriers, mean_if_enough_carriers};
-pub use design::{Design, DesignShape, MaleSamples};
+pub use design::{Design, DesignShape, MaleSamples, raw};
 pub use group::{GroupError, GroupMember, GroupWorkers, fit_group};
 pub use null::{
     NullFitError, NullModel, Separation, SiteModel, fit_null, fit_null_if_shared,
     leave_out_separated,
 };
 pub use p_value::{normal_log10p, student_log10p};
+pub use pass::{BasisSummary, SiteBasis};
 pub use task::{
-    CrossProducts, Derivatives, DosageCounts, Evaluation, GenotypeCoding, NewtonPoint, NullStats,
-    Partials, ProfilePoint, SampleGroup, Task, Work, Workers,
+    CrossProducts, Derivatives, DosageCounts, Evaluation, Expansion, ExpansionVectors, Expansions,
+    GAMMA_TERMS, GenotypeCoding, NewtonPoint, NullPoint, NullStats, PHI_TERMS, Partials,
+    ProfilePoint, SampleGroup, SeriesPoint, SeriesPoints, Task, Work, Workers,
 };
 
 /// A covariate or a variant is collinear if 1 - R² on the columns before it is below this.

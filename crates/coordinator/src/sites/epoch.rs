@@ -13,7 +13,7 @@ use cofit_core::{SiteName, SiteSet};
 use cofit_masking::{KeyShare, Masked};
 use cofit_protocol::history::HistoryTask;
 use cofit_protocol::site::{
-    DeclineReason, EpochId, Job, JobId, Reply, SignedRecord, ToSite, record_sender,
+    DeclineReason, EpochId, Job, JobId, Reply, SignedRecords, ToSite, record_sender,
 };
 use cofit_protocol::{Certified, CharterChain, JobRecord};
 use cofit_transport::Live;
@@ -57,7 +57,7 @@ pub(crate) type UploadedBytes = Mutex<BTreeMap<SiteName, u64>>;
 /// A job, with the state that is kept between its attempts in successive epochs.
 pub(crate) struct JobAttempts<'a> {
     sites: &'a SiteSet,
-    job: Job,
+    pub job: Job,
     purpose: Arc<Purpose>,
     contexts: Vec<&'a SharedJobContext>,
     uploaded: &'a UploadedBytes,
@@ -115,6 +115,7 @@ impl JobFailure {
             DeclineReason::UntilFixed(reason) | DeclineReason::Miscomputed(reason) => {
                 Self::Declined(site, sanitise(reason))
             }
+            DeclineReason::PlanesChanged => Self::Declined(site, reason.to_string()),
             DeclineReason::Permanent(reason) => Self::Stopped(site, sanitise(reason)),
         }
     }
@@ -167,6 +168,18 @@ impl<'a> JobAttempts<'a> {
         let purpose = Arc::new(Purpose::Job { scans, queue });
         Self { sites, job, purpose, contexts, uploaded, history: AttemptHistory::default() }
     }
+
+    /// Gives their own planes to the members that a site has declined for want of the pinned ones.
+    /// Returns whether that has changed the job.
+    fn switch_to_own_planes(&mut self, declines: &[(usize, DeclineReason)]) -> bool {
+        let Job::Batch { parts, .. } = &mut self.job else { return false };
+        let mut has_changed = false;
+        for (member, _) in declines.iter().filter(|it| it.1 == DeclineReason::PlanesChanged) {
+            let part = parts.get_mut(*member);
+            has_changed |= part.is_some_and(|it| !std::mem::replace(&mut it.has_own_planes, true));
+        }
+        has_changed
+    }
 }
 
 impl EpochManager {
@@ -207,6 +220,9 @@ impl EpochManager {
             ExchangeError::ConnectionClosed | ExchangeError::GaveWay => return Ok(None),
             ExchangeError::Declined(site, reason) => JobFailure::declined(site, reason),
             ExchangeError::DeclinedMembers(site, declines) => {
+                if attempts.switch_to_own_planes(&declines) {
+                    return Ok(None);
+                }
                 JobFailure::of_members(site, declines, &attempts.job)
             }
             ExchangeError::CheckFailed(reason) => JobFailure::CheckFailed(reason),
@@ -314,27 +330,26 @@ impl EpochManager {
     fn certify<R: JobRecord>(
         &self,
         id: JobId,
-        mut signed: Vec<Vec<SignedRecord>>,
+        signed: Vec<SignedRecords>,
         attempts: &JobAttempts,
     ) -> Result<Vec<CertifiedOutput<R>>, ExchangeError> {
         let (count, charter) = (attempts.job.record_count(), self.charter.get());
         let failed = |reason: &str| ExchangeError::CheckFailed(reason.into());
-        if signed.iter().any(|records| records.len() != count) {
-            return Err(failed("a site signed the wrong number of records"));
+        let signatures = Vec::from_iter(signed.iter().map(|site| site.signature));
+        let mut sent = Vec::from_iter(signed.into_iter().map(|site| site.records.into_iter()));
+        let take =
+            |index| Some(sent[record_sender(id, index, signatures.len())].next()?.into_vec());
+        let records = (0..count).map(take).collect::<Option<_>>();
+        let records = records.ok_or_else(|| failed("a record is missing"))?;
+        let verified = Certified::<R>::verify_job(records, &signatures, &charter);
+        let verified = verified.map_err(|e| failed(&e.to_string()))?;
+        if verified.iter().any(|(_, record)| record.sites() != attempts.sites) {
+            return Err(failed("the sites signed for another site set"));
         }
-        let certify = |index: usize| {
-            let sender = record_sender(id, index, signed.len());
-            let record =
-                signed[sender][index].record.take().ok_or_else(|| failed("a record is missing"))?;
-            let signatures = signed.iter().map(|records| records[index].signature).collect();
-            let certified = Certified::<R>::new(record.into_vec(), signatures);
-            let record = certified.verify(&charter).map_err(|e| failed(&e.to_string()))?;
-            if record.sites() != attempts.sites {
-                return Err(failed("the sites signed for another site set"));
-            }
-            Ok(CertifiedOutput { certified, record })
-        };
-        (0..count).map(certify).collect()
+        Ok(verified
+            .into_iter()
+            .map(|(certified, record)| CertifiedOutput { certified, record })
+            .collect())
     }
 
     fn start(&self, epoch: &ActiveEpoch, attempts: &JobAttempts) -> Exchange {
@@ -356,7 +371,7 @@ impl EpochManager {
 struct RoundReplies {
     total: Option<Masked>,
     /// The signatures of the sites that have finished, by site index.
-    signed: BTreeMap<usize, Vec<SignedRecord>>,
+    signed: BTreeMap<usize, SignedRecords>,
 }
 
 impl RoundReplies {
@@ -380,12 +395,10 @@ impl RoundReplies {
                 }
                 (Reply::Finished(mut signed), _) => {
                     // Nothing that the site was not asked for is kept.
-                    signed.truncate(record_count + 1);
-                    signed.shrink_to_fit();
-                    for (index, one) in signed.iter_mut().enumerate() {
-                        one.record
-                            .take_if(|_| record_sender(id, index, connections.len()) != site_index);
-                    }
+                    let is_its =
+                        |&index: &_| record_sender(id, index, connections.len()) == site_index;
+                    signed.records.truncate((0..record_count).filter(is_its).count());
+                    signed.records.shrink_to_fit();
                     round.signed.insert(site_index, signed);
                 }
                 _ => return Ok(false),

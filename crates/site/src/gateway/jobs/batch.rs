@@ -13,19 +13,21 @@ use cofit_core::defence::Defence;
 use cofit_core::{CHUNK_VARIANTS, Digest, Outcome, Row, SecureSum, SiteSet, VariantIndex};
 use cofit_protocol::site::{BatchPart, MAX_GROUP_MEMBERS};
 use cofit_protocol::{BATCH_VARIANTS, Batch, BatchHeader, Selection};
-use cofit_regression::{
-    BatchError, GroupError, GroupMember, IterationBudget, SiteModel, fit_group,
-};
+use cofit_regression::{BatchError, GroupError, GroupMember, IterationBudget, fit_group};
 
-use super::absent_sites::{self, counted_groups, lacks_a_group, rarely_carried};
+use super::absent_sites::{lacks_a_group, rarely_carried};
 use super::earlier_plans::PLANNED_BY_EARLIER_RELEASE;
 use super::recipe::{disallowed_column, is_eligible};
-use super::{DeclineReason, GatewayState, VerifiedPlan, admitted_columns, frozen_genotypes};
+use super::{DeclineReason, GatewayState, VerifiedPlan, model};
 use crate::blocking::block_in_place_future;
 use crate::gateway::context_cache::{ContextCache, VerifiedFreeze};
-use crate::gateway::models::ReservedModel;
+use crate::gateway::models::ModelChoice;
 use crate::gateway::worker_pool::SharedModel;
 use crate::worker::messages::Urgency;
+
+/// The memory that is reserved for each row of a job, apart from its uploads. It covers the row's counts
+/// and its expansion at a dozen columns, as far as the reservation for the uploads does not.
+const ROW_STATE_BYTES: usize = 256;
 
 /// The members for which this site declines a job, by their index in it, each with the reason.
 pub(super) type Declines = Vec<(usize, DeclineReason)>;
@@ -40,6 +42,7 @@ pub(in crate::gateway) struct BatchJob {
 struct Member {
     plan: Arc<VerifiedPlan>,
     variants: Selection,
+    has_own_planes: bool,
 }
 
 impl BatchJob {
@@ -56,8 +59,9 @@ impl BatchJob {
         if parts.len() > MAX_GROUP_MEMBERS || !parts.iter().all(is_batch) {
             return Err("a batch is too large, or its variants are out of order".into());
         }
-        let resolve =
-            |BatchPart { plan, variants }| Ok(Member { plan: contexts.plan(plan)?, variants });
+        let resolve = |BatchPart { plan, variants, has_own_planes }| {
+            Ok(Member { plan: contexts.plan(plan)?, variants, has_own_planes })
+        };
         let members: Vec<_> = parts.into_iter().map(resolve).collect::<Result<_, String>>()?;
         let scans = || members.iter().map(|member| &member.plan.scan);
         if scans().map(|scan| scan.digest).collect::<BTreeSet<_>>().len() != members.len()
@@ -70,7 +74,8 @@ impl BatchJob {
 
     /// Returns a digest of what the job computes.
     pub(super) fn subject(&self) -> Digest {
-        let parts: Vec<_> = self.members.iter().map(|m| (m.plan.digest, &m.variants)).collect();
+        let parts: Vec<_> =
+            self.members.iter().map(|m| (m.plan.digest, &m.variants, m.has_own_planes)).collect();
         Digest::of("cofit batch job", &(parts, self.budget))
     }
 
@@ -83,7 +88,7 @@ impl BatchJob {
     pub(super) fn readers_of(&self, chunk: u32) -> impl Iterator<Item = usize> {
         let in_chunk = chunk * CHUNK_VARIANTS..(chunk + 1) * CHUNK_VARIANTS;
         (0..self.members.len()).filter(move |&index| {
-            let Member { plan, variants } = &self.members[index];
+            let Member { plan, variants, .. } = &self.members[index];
             let conditioning = &plan.scan.request.analysis.conditioning;
             variants.overlaps(&in_chunk)
                 || conditioning.iter().any(|c| in_chunk.contains(&c.variant))
@@ -93,8 +98,11 @@ impl BatchJob {
     /// Returns whether the job computes for so long between two rounds that it must not do so on one
     /// of the runtime's threads.
     pub(super) fn is_large(&self) -> bool {
-        self.members.iter().map(|member| member.variants.count()).sum::<u64>()
-            > 2 * u64::from(BATCH_VARIANTS)
+        self.row_count() > 2 * BATCH_VARIANTS as usize
+    }
+
+    fn row_count(&self) -> usize {
+        self.members.iter().map(|member| member.variants.count() as usize).sum()
     }
 
     /// Fits every member's variants, and returns one record for each member. A variant that the
@@ -110,6 +118,7 @@ impl BatchJob {
         sites: &SiteSet,
         sum: &mut impl SecureSum,
     ) -> Result<Vec<Batch>, Declines> {
+        let _rows = self.members[0].plan.scan.link.reserve(ROW_STATE_BYTES * self.row_count());
         let checked = self.members.iter().map(|member| member.check(site, sites));
         let (mut allowed, mut rows): (Vec<_>, Vec<_>) =
             all_or_declines((0..).zip(checked))?.into_iter().unzip();
@@ -132,10 +141,15 @@ impl BatchJob {
         });
         while left.iter().any(|variants| !variants.is_empty()) {
             let (mut indices, mut parts, mut models) = (Vec::new(), Vec::new(), Vec::new());
-            for (index, Member { plan, .. }) in self.members.iter().enumerate() {
+            for (index, &Member { ref plan, has_own_planes, .. }) in self.members.iter().enumerate()
+            {
                 let Some((segment, part)) = take_segment(plan, &mut left[index]) else { continue };
-                let build = block_in_place_future(build_model(site, plan, segment));
-                models.push((index, plan.models.get(segment, build).await));
+                let choice = ModelChoice { segment, has_own_planes };
+                // Few jobs build a model, so the others should not carry that large future.
+                let build = async {
+                    Box::pin(block_in_place_future(model::build(site, plan, choice))).await
+                };
+                models.push((index, plan.models.get(choice, build).await));
                 indices.push(index);
                 parts.push(part);
             }
@@ -174,7 +188,7 @@ impl BatchJob {
 /// Names every scan and its variants, for the audit log.
 impl fmt::Display for BatchJob {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for (index, Member { plan, variants }) in self.members.iter().enumerate() {
+        for (index, Member { plan, variants, .. }) in self.members.iter().enumerate() {
             let (count, first) = (variants.count(), variants.iter().next().unwrap_or(0));
             let (separator, scan) = (if index == 0 { "" } else { "; " }, plan.scan.digest);
             write!(f, "{separator}{count} variants of scan {scan:.12}, from number {first}")?;
@@ -191,7 +205,7 @@ impl Member {
         site: &GatewayState,
         sites: &SiteSet,
     ) -> Result<(Vec<VariantIndex>, Vec<Row>), DeclineReason> {
-        let Self { plan, variants } = self;
+        let Self { plan, variants, .. } = self;
         site.check_not_cancelled(plan.scan.digest)?;
         let (request, freeze) = (&plan.scan.request, &plan.scan.freeze.record);
         let is_requested = variants.iter().all(|variant| request.variants.contains(variant));
@@ -276,7 +290,7 @@ fn all_or_declines<T>(
     if declines.is_empty() { Ok(values) } else { Err(declines) }
 }
 
-/// Declines the members whose model analyses somebody who has withdrawn, or all of them if the
+/// Declines the members whose model or planes have somebody who has withdrawn, or all of them if the
 /// withdrawal list is unreadable. The members share a freeze, and so have the same samples.
 async fn check_consent(
     site: &GatewayState,
@@ -286,40 +300,13 @@ async fn check_consent(
     let withdrawn =
         block_in_place_future(async { site.withdrawn_samples(&models[0].manifest) }).await;
     let check = |shared: &Arc<SharedModel>| match &withdrawn {
-        Ok(withdrawn) => withdrawn.check_consent(&shared.model.design().analysed),
+        Ok(withdrawn) => {
+            let design = shared.model.design();
+            withdrawn.check_consent(&design.analysed)?;
+            let in_planes = withdrawn.check_consent(&design.ancestry.members);
+            in_planes.map_err(|_| DeclineReason::PlanesChanged)
+        }
         Err(reason) => Err(reason.clone()),
     };
     all_or_declines(indices.iter().copied().zip(models.iter().map(check))).map(drop)
-}
-
-/// Builds the site's model for `segment` from the signed plan and the admitted columns, unless it
-/// exists already.
-async fn build_model(
-    site: &GatewayState,
-    plan: &VerifiedPlan,
-    segment: Option<usize>,
-) -> Result<ReservedModel, DeclineReason> {
-    let manifest = frozen_genotypes(site, &plan.scan.freeze).await?;
-    super::notices::check_import_is_confirmed(&plan.scan, &manifest)?;
-    let reserve = |model: Arc<SharedModel>| {
-        let reservation = plan.scan.link.reserve(model.size_bytes());
-        (model, Arc::new(reservation))
-    };
-    if let Some(model) = site.pool.find_model((plan.digest, segment)) {
-        return Ok(reserve(model));
-    }
-    let _one_at_a_time = site.model_build_lock.lock().await;
-    let columns = admitted_columns::get(site, plan, &manifest).await?;
-    let null_model = match segment {
-        None => &plan.admitted.null_model,
-        Some(index) => plan.admitted.segment_models.get(index).ok_or("the plan lacks a model")?,
-    };
-    // Two scans of the same model then round alike, and so give the same digits.
-    let dither_key = Digest::of("cofit dither key", &(site.history_secret(), null_model));
-    let has_consented = plan.admitted.consents.0.founder_variants.contains(&site.name);
-    let model = SiteModel::new(null_model, &columns)
-        .with_dither_key(dither_key)
-        .with_dominance_tests(absent_sites::dominance_tests(site, has_consented))
-        .with_privacy_groups(counted_groups(site, plan));
-    Ok(reserve(site.pool.register_model((plan.digest, segment), manifest, model)))
 }
