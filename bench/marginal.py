@@ -1,9 +1,18 @@
-"""What some scans cost for each further variant: the slope between a short run and a long one."""
+"""What some scans cost before their first rows, and for each further variant.
+
+A run that fits one machine has few variants, so its fixed costs would hide the rate. The
+coordinator's pause point therefore divides it into three phases: planning, which is admission and
+the null fits; the jobs that hold the first variant, in which the sites build their models; and the
+rest, which gives the rate.
+"""
 
 import csv
 import json
 import os
 import shutil
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import replace
 from itertools import groupby
@@ -12,70 +21,52 @@ from typing import NamedTuple
 from unittest.mock import patch
 
 from e2e.cluster import Cluster
-from meter import Meter
+from meter import Meter, cpu_seconds, with_children
+from oracle import Scan
 
-# The two runs share no variant, so that neither finds anything cached by the other.
-SHORT_REGION, LONG_REGION = "20-21", "1-19"
-# Scans of this region come first, so that whatever happens only once is in neither run.
-WARM_UP_REGION = "22"
-
-
-class Run(NamedTuple):
-    meter: Meter
-    # The exported file of each scan.
-    results: list
-    # Of each scan.
-    variants: int
-    # By all scans, as the mean over the sites.
-    bytes_up: float
-    # Over the rows that got an estimate.
-    dosages: int
-    sites: int
+# A cluster is idle if its gateways and workers use less than this many cores for a second.
+MAX_IDLE_CORES = 0.2
 
 
 class Cost(NamedTuple):
-    short: Run
-    long: Run
+    # CPU seconds of all processes in the first two phases.
+    planning: float
+    starting: float
+    # The most memory that one node of each role held in any phase, in bytes.
+    peak: dict[str, int]
+    # The exported file of each scan.
+    results: list[Path]
+    # The other fields are of the last phase. CPU seconds are by role, and bytes for the mean site.
+    cpu: dict[str, float]
+    counts: Counter[str]
+    sites: int
 
-    def _slope(self, amount, unit):
-        return (amount(self.long) - amount(self.short)) / (unit(self.long) - unit(self.short))
-
-    def _per_row(self, amount):
-        return self._slope(amount, lambda run: run.variants * len(run.results))
-
-    def ns(self, *roles):
+    def ns(self, *roles: str) -> float:
         """Returns the CPU for each dosage of each scan: of these roles, or of all processes."""
-
-        def seconds(run):
-            return sum(run.meter.cpu[role] for role in roles or run.meter.cpu)
-
-        return 1e9 * self._slope(seconds, lambda run: run.dosages)
+        return 1e9 * sum(self.cpu[role] for role in roles or self.cpu) / self.counts["dosages"]
 
     def seconds_a_row(self) -> float:
         """Returns all processes' CPU for each row, whether or not it got an estimate."""
-        return self._per_row(lambda run: sum(run.meter.cpu.values()))
+        return sum(self.cpu.values()) / self.counts["rows"]
 
-    def gateway_microseconds(self):
+    def gateway_microseconds(self) -> float:
         """Returns the mean gateway's CPU for each row."""
-        return 1e6 * self._per_row(lambda run: run.meter.cpu["gateway"] / run.sites)
+        return 1e6 * self.cpu["gateway"] / self.sites / self.counts["rows"]
 
-    def bytes_up(self):
+    def bytes_up(self) -> float:
         """Returns the mean site's upload for each row."""
-        return self._per_row(lambda run: run.bytes_up)
-
-    def fixed_seconds(self):
-        """Returns the CPU that the scans would take without any variant."""
-        return sum(self.short.meter.cpu.values()) - 1e-9 * self.ns() * self.short.dosages
-
-
-def _dosages(results):
-    with open(results, newline="") as file:
-        rows = csv.DictReader(file, delimiter="\t")
-        return sum(int(row["N"]) for row in rows if row["STATUS"] == "OK")
+        return self.counts["bytes"] / self.sites / self.counts["rows"]
 
 
 @contextmanager
-def fresh_cluster(program, data, folder: Path, simd="best", threads=None, **rules):
+def fresh_cluster(
+    program: Path,
+    data: Path,
+    folder: Path,
+    simd: str = "best",
+    threads: int | None = None,
+    **rules: int,
+) -> Iterator[Cluster]:
     """Runs under the default disclosure policy, but for `rules`. Exported files stay in `folder`."""
     state = folder / "state"
     with patch.dict(os.environ, COFIT_SIMD=simd):
@@ -84,30 +75,61 @@ def fresh_cluster(program, data, folder: Path, simd="best", threads=None, **rule
     shutil.rmtree(state)
 
 
-def submit(cluster: Cluster, scans: list, region: str) -> list[str]:
+def submit(cluster: Cluster, scans: list[Scan]) -> list[str]:
     """Submits neighbouring scans that differ only in their trait by one command."""
     ids = []
     for model, alike in groupby(scans, lambda scan: replace(scan, pheno="")):
-        traits = [scan.pheno for scan in alike]
-        options = ["--pheno", *traits, *model.arguments()[2:], "--region", region, "--json"]
+        options = ["--pheno", *(scan.pheno for scan in alike), *model.arguments()[2:], "--json"]
         answer = json.loads(cluster.run("scan", "submit", *options).stdout)
         ids += answer.get("ids") or [answer["id"]]
     return ids
 
 
-def run(cluster, scans, region):
-    with Meter(cluster.nodes()) as meter:
-        ids = submit(cluster, scans, region)
+def _count(cluster: Cluster, ids: list[str]) -> tuple[Counter[str], list[Path]]:
+    """Exports the scans, and counts their rows, dosages and uploaded bytes so far."""
+    counts, results = Counter[str](), [cluster.results(scan_id) for scan_id in ids]
+    for scan_id, path in zip(ids, results):
+        status = cluster.scan_status(scan_id)
+        counts.update(rows=status["published"], bytes=sum(status["bytes_up"].values()))
+        with open(path, newline="") as file:
+            rows = csv.DictReader(file, delimiter="\t")
+            counts["dosages"] += sum(int(row["N"]) for row in rows if row["STATUS"] == "OK")
+    return counts, results
+
+
+def _settle(cluster: Cluster, ids: list[str], is_ready: Callable[[dict], bool]) -> None:
+    """Waits until the sites are idle and every scan's status `is_ready`."""
+    roots = [node["pid"] for node in cluster.nodes() if node["role"] != "coordinator"]
+    pids = [pid for root in roots for pid in with_children(root)]
+    while True:
+        before = sum(map(cpu_seconds, pids))
+        time.sleep(1)
+        if sum(map(cpu_seconds, pids)) - before < MAX_IDLE_CORES:
+            statuses = [cluster.scan_status(scan_id) for scan_id in ids]
+            for status in statuses:
+                if status["state"] in ("held", "refused", "failed", "incomplete", "complete"):
+                    raise RuntimeError(f"a scan is {status['state']} too early: {status['reason']}")
+            if all(map(is_ready, statuses)):
+                return
+
+
+def measure(cluster: Cluster, scans: list[Scan]) -> Cost:
+    """Runs the scans together over the whole list, which must be longer than one job."""
+    nodes, point = cluster.nodes(), cluster.state / "pause-points" / "batch"
+    point.mkdir(parents=True)
+    with Meter(nodes) as planning:
+        ids = submit(cluster, scans)
+        _settle(cluster, ids, lambda status: status["state"] == "running")
+    with Meter(nodes) as starting:
+        (point / "0").touch()
+        _settle(cluster, ids, lambda status: status["published"] > 0)
+    early, _ = _count(cluster, ids)
+    with Meter(nodes) as rest:
+        shutil.rmtree(point)
         for scan_id in ids:
             cluster.wait(scan_id)
-    statuses = [cluster.scan_status(scan_id) for scan_id in ids]
-    results = [cluster.results(scan_id) for scan_id in ids]
-    dosages = sum(map(_dosages, results))
-    sites = len(cluster.nodes(role="gateway"))
-    bytes_up = sum(sum(status["bytes_up"].values()) for status in statuses) / sites
-    return Run(meter, results, statuses[0]["variants"], bytes_up, dosages, sites)
-
-
-def measure(cluster, scans):
-    run(cluster, scans, WARM_UP_REGION)
-    return Cost(run(cluster, scans, SHORT_REGION), run(cluster, scans, LONG_REGION))
+    counts, results = _count(cluster, ids)
+    peak = {role: max(m.peak[role] for m in (planning, starting, rest)) for role in rest.peak}
+    fixed = sum(planning.cpu.values()), sum(starting.cpu.values())
+    sites = sum(node["role"] == "gateway" for node in nodes)
+    return Cost(*fixed, peak, results, rest.cpu, counts - early, sites)

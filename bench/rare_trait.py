@@ -3,8 +3,8 @@
     ./test.sh --setup && cargo build --release
     .venv/bin/python bench/rare_trait.py
 
-CPU is that of every process for a whole scan, less that of a scan of one small chromosome, so the
-null fit is left out. It is given for each row, whether or not that row is withheld.
+CPU is that of every process after the scan's first job, so the null fit is left out. It is given
+for each row, whether or not that row is withheld.
 """
 
 import argparse
@@ -32,9 +32,8 @@ FIRTH = {"shared PCs, Firth": replace(SCANS["shared PCs"], firth="fallback")}
 def milliseconds_a_row(cluster: Cluster, name: str, scan: Scan) -> float:
     """Measures one scan, and prints its figures."""
     cost = measure(cluster, [scan])
-    seconds = sum(cost.long.meter.cpu.values()) - sum(cost.short.meter.cpu.values())
-    milliseconds = 1e3 * seconds / (cost.long.variants - cost.short.variants)
-    methods = Counter(row["METHOD"] for row in read_results(cost.long.results[0]))
+    milliseconds = 1e3 * cost.seconds_a_row()
+    methods = Counter(row["METHOD"] for row in read_results(cost.results[0]))
     print(f"  {name}: {milliseconds:.2f} ms and {cost.bytes_up():.0f} B a row, {dict(methods)}")
     return float(milliseconds)
 

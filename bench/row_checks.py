@@ -39,13 +39,14 @@ def _refit(folder: Path, scan: Scan, results: Path, rows: int) -> Report:
     return report
 
 
-def refit(scans: list[tuple[Path, Scan, Path]], rows: int) -> Report:
-    """Refits this many rows of each scan, which comes with its data and its results."""
-    fork, report = multiprocessing.get_context("fork"), Report()
+def refit(workloads: dict[str, list[tuple[Path, Scan, Path]]], rows: int) -> dict[str, Report]:
+    """Refits this many rows of each workload's scans, which come with their data and results."""
+    fork, reports = multiprocessing.get_context("fork"), {name: Report() for name in workloads}
     with ProcessPoolExecutor(min(len(os.sched_getaffinity(0)), MAX_REFITS_AT_ONCE), fork) as pool:
-        for job in [pool.submit(_refit, *scan, rows) for scan in scans]:
-            report.add(job.result())
-    return report
+        scans = [(name, scan) for name, scans in workloads.items() for scan in scans]
+        for name, job in [(name, pool.submit(_refit, *scan, rows)) for name, scan in scans]:
+            reports[name].add(job.result())
+    return reports
 
 
 def disagreements(trait: str, results: Path, other: Path) -> list[str]:

@@ -1,178 +1,135 @@
-"""Prints what a week's 30 scans, a rare trait and a lone scan cost under the default policy.
+"""Prints what a week's 30 scans, lone scans and each option cost under the default policy.
 
     ./test.sh --setup && cargo build --release
-    .venv/bin/python bench/week.py
+    .venv/bin/python bench/week.py                      # the week, on both presets and kinds of PCs
+    .venv/bin/python bench/week.py lone 'option small' --old OTHER/target/release/cofit
 
-Each measurement has a fresh cluster of 14 sites. CPU is that of every process, and marginal: the
-slope between two numbers of variants. A dosage is one analysed person at one variant that got an
-estimate. Some rows of every scan are compared with the pooled fit. With `--old`, two programs take
-turns, and their rows are compared too. Exits 1 if a row is wrong. A missed target is only printed.
+Each workload has a fresh cluster of 14 sites, and `marginal.py` divides its run into phases. A dosage
+is one analysed person at one variant that got an estimate. The columns are medians over the turns:
+
+    ns           all processes' CPU for each dosage, and then the workers' part
+    gate, coord  microseconds for each row: of the mean gateway, and of the coordinator
+    B            bytes that the mean site uploads for each row
+    plan, start  CPU seconds of admission and null fits, and of the first job
+    MB           the peak memory of any worker, gateway and coordinator
+    refit        rows that were compared with the pooled fit
+
+With `--old`, two programs take turns, and all their rows are compared too. Exits 1 if a row is wrong.
 """
 
 import argparse
+import multiprocessing
 import os
+import re
 import sys
 import tempfile
-import time
 from collections import defaultdict
-from collections.abc import Iterator
-from contextlib import AbstractContextManager
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
-from itertools import groupby, product
 from pathlib import Path
+from statistics import median
 
 ROOT = Path(__file__).resolve().parents[1]
 sys.path.insert(1, str(ROOT / "tests"))
 
-from e2e.cluster import COFIT, Cluster, synth
-from marginal import LONG_REGION, Cost, fresh_cluster, measure, run, submit
-from oracle import Data, Scan, read_results
+from e2e.cluster import COFIT
+from e2e.ports import FOR_LOCAL_UP
+from marginal import Cost, fresh_cluster, measure
+from oracle import Data, Model, Report, Scan, Variant, read_results
 from pooled_plink import even_sample, time_plink
 from row_checks import disagreements, read_table, refit
 from scan import machine, note
-from workloads import LONE_TRAITS, scan_of, week, with_own_components
+from workloads import LONE_TRAITS, Workload, workloads
 
-PRESETS = ["borealis", "diverse"]
-SMALL_PEOPLE = 20_000
-# So many carriers leave a trait with 0.2% cases few separated rows.
-MANY_CARRIERS = 1000
+# The clusters start side by side, so each chooses from ports of its own.
+PORTS_PER_CLUSTER = 150
+# plink2 is timed on this workload's data and model, since it has no coefficients for each site.
+PLINK_WORKLOAD = "week borealis shared"
+COLUMNS = {
+    "ns": Cost.ns,
+    "work": lambda cost: cost.ns("worker"),
+    "gate": Cost.gateway_microseconds,
+    "coord": lambda cost: 1e6 * cost.cpu["coordinator"] / cost.counts["rows"],
+    "B": Cost.bytes_up,
+    "plan": lambda cost: cost.planning,
+    "start": lambda cost: cost.starting,
+    "w MB": lambda cost: cost.peak["worker"] / 1e6,
+    "g MB": lambda cost: cost.peak["gateway"] / 1e6,
+    "c MB": lambda cost: cost.peak["coordinator"] / 1e6,
+}
 
 
-class Benchmark:
-    """The measurements of one program."""
+def common_variant(folder: Path) -> str:
+    """Returns the id of a variant that is common at every site."""
+    data = Data(folder)
 
-    def __init__(self, program: Path, options: argparse.Namespace, scratch: Path) -> None:
-        self.program, self.options, self.scratch = program, options, scratch
-        # Each figure's value in each turn.
-        self.figures: dict[str, list[float]] = defaultdict(list)
-        # The data, the scan and the results of each workload's scans, in their last turn.
-        self.results: dict[tuple[str, str], tuple[Path, Scan, Path]] = {}
+    def is_common(variant: Variant) -> bool:
+        return all(0.3 < g[g == g].sum() / len(g) < 1.7 for g in data.dosages(variant).values())
 
-    def data(self, name: str) -> Path:
-        folder, options = (self.options.data or self.scratch) / name, self.options
-        if not (folder / "variants.tsv").exists():
-            size = {"people": options.people, "variants": options.variants}
-            if name == "small":
-                size = {"people": SMALL_PEOPLE, "variants": 3 * options.variants}
-            preset = "diverse" if name == "diverse" else "borealis"
-            synth(folder, options.cofit, preset=preset, seed=options.seed, **size)
-        return folder
+    return next(id_ for variant, id_ in data.listed.items() if is_common(variant))
 
-    def cluster(self, data: str, **settings: object) -> AbstractContextManager[Cluster]:
-        folder = Path(tempfile.mkdtemp(dir=self.scratch))
-        return fresh_cluster(self.program, self.data(data), folder, **settings)
 
-    def record(self, name: str, value: float) -> None:
-        self.figures[name].append(value)
-        note(f"{name}: {value:.4g}")
+def data_of(options: argparse.Namespace, program: Path) -> Path:
+    """Each program writes its own copy of the data, since the sites' declarations differ."""
+    return options.data if program == options.cofit else options.data / "old"
 
-    def cost(self, label: str, cluster: Cluster, scans: list[Scan]) -> Cost:
-        """Measures some scans together, and keeps their results to be checked."""
+
+def run(
+    options: argparse.Namespace, workload: Workload, program: Path, number: int
+) -> tuple[Cost, list[Scan]]:
+    """Returns a workload's cost, and its scans as the oracle must know them."""
+    ports = FOR_LOCAL_UP[PORTS_PER_CLUSTER * number :][:PORTS_PER_CLUSTER]
+    os.environ["COFIT_PORTS"] = f"{ports[0]}-{ports[-1]}"
+    data, scans = data_of(options, program) / workload.cohort.name, workload.scans
+    folder = Path(tempfile.mkdtemp(dir=options.scratch))
+    if getattr(scans[0], "condition", ()):
+        scans = [replace(scan, condition=[common_variant(data)]) for scan in scans]
+    settings = {"threads": options.threads, **workload.settings}
+    with fresh_cluster(program, data, folder, **settings) as cluster:
         cost, groups = measure(cluster, scans), cluster.status()["groups"]
-        for scan, results in zip(scans, cost.long.results):
-            checked = replace(scan, groups=groups, **cluster.rules)
-            self.results[label, scan.pheno] = (cluster.data, checked, results)
-        return cost
-
-    def settings(self, scans: list[Scan]) -> Iterator[tuple[str, str, list[Scan]]]:
-        """Yields a label, a preset and the scans, for each preset and kind of PCs."""
-        for preset, pcs in product(self.options.preset, self.options.pcs):
-            own = [with_own_components(scan, preset) for scan in scans]
-            yield f"{preset}/{pcs}", preset, own if pcs == "own" else scans
-
-    def week(self) -> None:
-        for setting, preset, scans in self.settings(week()):
-            label = f"week {setting}"
-            with self.cluster(preset) as cluster:
-                cost = self.cost(label, cluster, scans)
-            self.record(f"{label}: ns a dosage", cost.ns())
-            self.record(f"{label}: the workers' part", cost.ns("worker"))
-            self.record(f"{label}: bytes up a row", cost.bytes_up())
-            self.record(f"{label}: a gateway's us a row", cost.gateway_microseconds())
-            self.record(f"{label}: fixed CPU, s", cost.fixed_seconds())
-            self.record(f"{label}: a gateway's peak MB", cost.long.meter.peak["gateway"] / 1e6)
-
-    def rare(self) -> None:
-        pair = [scan_of("disease"), scan_of("rare_disease")]
-        for setting, preset, (common, rare) in self.settings(pair):
-            label = f"0.2% cases {setting}"
-            with self.cluster(preset, min_carriers=MANY_CARRIERS) as cluster:
-                filtered = self.cost(f"{label}, filtered", cluster, [rare])
-            with self.cluster(preset) as cluster:
-                cost = self.cost(label, cluster, [rare])
-                alone = seconds_until_first_ends(cluster, [common])
-                together = seconds_until_first_ends(cluster, [common, rare])
-            self.record(f"{label}: bytes up a row (<=600)", cost.bytes_up())
-            self.record(f"{label}: ns a dosage", cost.ns())
-            ratio = cost.seconds_a_row() / filtered.seconds_a_row()
-            self.record(f"{label}: CPU over min_carriers={MANY_CARRIERS} (<=1.5)", ratio)
-            self.record(f"{label}: the same for each dosage", cost.ns() / filtered.ns())
-            self.record(f"{label}: 10% cases alone, s", alone)
-            self.record(f"{label}: beside it, over that (<=2)", together / alone)
-
-    def avx2(self) -> None:
-        with self.cluster("borealis", simd="avx2") as cluster:
-            self.record("week on AVX2: ns a dosage", self.cost("AVX2", cluster, week()).ns())
-
-    def _lone_scans(self, data: str, simd: str, label: str) -> None:
-        with self.cluster(data, simd=simd) as cluster:
-            for kind, trait in LONE_TRAITS.items():
-                cost = self.cost(label, cluster, [scan_of(trait)])
-                self.record(f"{label}: {kind}, ns a dosage", cost.ns())
-
-    def lone(self) -> None:
-        self._lone_scans("borealis", "best", "lone")
-
-    def narrow(self) -> None:
-        for simd in ("avx2", "portable"):
-            self._lone_scans("borealis", simd, f"lone, {simd}")
-
-    def small(self) -> None:
-        self._lone_scans("small", "best", f"lone, {SMALL_PEOPLE} people")
-
-    def memory(self) -> None:
-        """Takes a sixth of the genome, since one thread is slow at the largest site."""
-        with self.cluster("borealis", threads=1) as cluster:
-            peak = run(cluster, week(), "1-2").meter.peak["worker"]
-        self.record("week on one thread: a worker's peak MB", peak / 1e6)
-
-    def plink(self) -> None:
-        """plink2 gets no site dummies, and all traits with the same covariates in one run."""
-        data, scans = Data(self.data("borealis")), week()
-        with self.cluster("borealis") as cluster:
-            exported = run(cluster, scans, "1-2").results
-        results = {scan.pheno: path for scan, path in zip(scans, exported)}
-
-        def ns_a_variant(alike: list[Scan], variants: int) -> float:
-            scan, *others = alike
-            rows = even_sample(read_results(results[scan.pheno]), variants)
-            scan, traits = replace(scan, site_intercepts=False), [other.pheno for other in others]
-            timing = time_plink(data, scan, rows, Path(tempfile.mkdtemp(dir=self.scratch)), traits)
-            return timing.ns * int(rows[0]["N"])
-
-        people, sample = [read_table(path)["N"][0] for path in exported], self.options.sample
-        self.record("plink2: lone, ns a dosage", ns_a_variant(scans[:1], 8 * sample) / people[0])
-        models = groupby(scans, lambda scan: scan.covar)
-        ns = sum(ns_a_variant(list(alike), sample) for _, alike in models)
-        self.record("plink2: week, ns a dosage", ns / sum(people))
-
-    def show(self) -> None:
-        for label, names in groupby(self.figures, lambda name: name.partition(": ")[0]):
-            print(label)
-            for name in names:
-                values = " ".join(f"{value:.4g}" for value in self.figures[name])
-                print(f"  {name.partition(': ')[2]}: {values}")
+    note(f"{workload.name}, {program}: {cost.ns():.3g} ns over {cost.counts['rows']} rows")
+    return cost, [replace(scan, groups=groups, **cluster.rules) for scan in scans]
 
 
-def seconds_until_first_ends(cluster: Cluster, scans: list[Scan]) -> float:
-    start = time.monotonic()
-    cluster.wait(submit(cluster, scans, LONG_REGION)[0])
-    return time.monotonic() - start
+def plink_ns(options: argparse.Namespace, data: Path, scans: list[Scan], cost: Cost) -> float:
+    """Times plink2 without site dummies, on all traits with the first's covariates in one run."""
+    alike = [pair for pair in zip(scans, cost.results) if pair[0].covar == scans[0].covar]
+    rows = even_sample(read_results(cost.results[0]), options.plink)
+    first, traits = replace(scans[0], site_intercepts=False), [s.pheno for s, _ in alike[1:]]
+    timing = time_plink(
+        Data(data), first, rows, Path(tempfile.mkdtemp(dir=options.scratch)), traits
+    )
+    return timing.ns * int(rows[0]["N"]) / sum(read_table(path)["N"][0] for _, path in alike)
 
 
-PARTS = ["week", "rare", "avx2", "lone", "narrow", "small", "memory", "plink"]
-# These take long and vary little, so they run in the first turn only.
-MEASURED_ONCE = ["memory", "plink"]
+def to_refit(data: Path, scans: list[Scan], cost: Cost) -> list[tuple[Path, Scan, Path]]:
+    """Chooses the first scan of each kind of trait, unless only a slow oracle knows its model."""
+
+    def is_plain(scan: Scan) -> bool:
+        is_special = isinstance(scan, Model) and any(
+            [scan.stratum, scan.condition, scan.offsets, scan.males]
+        )
+        return not (is_special or scan.site_cat_covar)
+
+    chosen = list(zip(scans, cost.results))[: len(LONE_TRAITS)]
+    return [(data, scan, results) for scan, results in chosen if is_plain(scan)]
+
+
+def show(costs: dict[str, dict[Path, list[Cost]]], refitted: dict[str, Report]) -> None:
+    def line(name: str, cells: list[str]) -> None:
+        print(name.ljust(max(map(len, costs))), *(cell.rjust(5) for cell in cells))
+
+    def figures(turns: list[Cost]) -> list[str]:
+        values = (median(map(column, turns)) for column in COLUMNS.values())
+        return [f"{value:.3g}" if value < 100 else f"{value:.0f}" for value in values]
+
+    line("", [*COLUMNS, "refit"])
+    for name, programs in costs.items():
+        *olds, ours = programs.values()
+        line(name, [*figures(ours), str(refitted[name].kinds.total())])
+        for old in olds:
+            gains = [before.ns() / now.ns() for before, now in zip(old, ours)]
+            line("  old", [*figures(old), " ".join(f"{gain:.2f}x" for gain in gains)])
 
 
 def parse_options() -> argparse.Namespace:
@@ -180,44 +137,80 @@ def parse_options() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     add = parser.add_argument
-    add("parts", nargs="*", metavar="PART", help=f"of {', '.join(PARTS)}; default: all")
-    add("--cofit", type=Path, default=COFIT)
-    add("--old", type=Path, help="an earlier release's program, to measure in alternation")
-    add("--preset", nargs="+", choices=PRESETS, default=PRESETS, help="for week and rare")
-    add("--pcs", nargs="+", choices=["shared", "own"], default=["shared", "own"], help="likewise")
+    add("patterns", nargs="*", default=["week"], help="match the start of workloads' names")
+    add("--list", action="store_true", help="print the workloads' names")
+    add("--cofit", type=lambda text: Path(text).resolve(), default=COFIT)
+    add(
+        "--old",
+        type=lambda text: Path(text).resolve(),
+        help="an earlier program, to measure in alternation",
+    )
     add("--data", type=Path, help="keep the data here, and reuse them if they are there already")
     add("--people", type=int, default=620_000)
-    add("--variants", type=int, default=20_000, help="each takes 1.5 MB of disk; default: 20000")
+    add("--variants", type=int, default=6000, help="each takes up to 3 MB; default: %(default)s")
+    add("--small-people", type=int, default=40_000)
+    add("--small-variants", type=int, default=20_000)
     add("--seed", type=int, default=int.from_bytes(os.urandom(3), "big"), help="default: fresh")
-    add("--turns", type=int, default=3, help="for each program; default: 3")
+    add("--turns", type=int, default=3, help="for each program; 0 only writes the data; default: 3")
+    add("--jobs", type=int, default=1, help="workloads that run at once; default: 1")
+    add("--threads", type=int, help="for each worker; default: the cores, divided among the sites")
     add("--check", type=int, default=16, metavar="ROWS", help="to refit of a scan; default: 16")
-    add("--sample", type=int, default=33, help="variants of the week for plink2; default: 33")
-    options = parser.parse_args()
-    if unknown := set(options.parts) - set(PARTS):
-        parser.error(f"there is no part {', '.join(unknown)}")
-    return options
+    add("--plink", type=int, default=17, metavar="VARIANTS", help="for plink2; default: 17")
+    return parser.parse_args()
 
 
-def main() -> str | int:
+def write_data(options: argparse.Namespace, chosen: list[Workload]) -> None:
+    for cohort in {workload.cohort for workload in chosen}:
+        size = {"people": options.people, "variants": options.variants, "seed": options.seed}
+        if cohort.is_small:
+            size |= {"people": options.small_people, "variants": options.small_variants}
+        for program in filter(None, [options.old, options.cofit]):
+            cohort.write(data_of(options, program), program, list(LONE_TRAITS.values()), **size)
+
+
+def benchmark(options: argparse.Namespace, chosen: list[Workload]) -> list[str]:
+    """Prints the figures, and returns what is wrong with the last turn's rows."""
+    programs = [path for path in (options.old, options.cofit) if path]
+    costs = {workload.name: defaultdict(list) for workload in chosen}
+    checks, problems, plink = {}, [], None
+    with ProcessPoolExecutor(options.jobs, multiprocessing.get_context("fork")) as pool:
+        for program in programs * options.turns:
+            jobs = [pool.submit(run, options, it, program, n) for n, it in enumerate(chosen)]
+            for workload, job in zip(chosen, jobs):
+                (cost, scans), data = job.result(), options.data / workload.cohort.name
+                costs[workload.name][program].append(cost)
+                checks[workload.name] = data, scans, cost
+        if options.plink and PLINK_WORKLOAD in checks:
+            plink = pool.submit(plink_ns, options, *checks[PLINK_WORKLOAD])
+        wanted = {name: to_refit(*it) if options.check else [] for name, it in checks.items()}
+        reports = refit(wanted, options.check)
+    for name, (_, scans, cost) in checks.items():
+        problems += reports[name].problems
+        olds = costs[name][options.old][-1].results if options.old else []
+        for scan, ours, old in zip(scans, cost.results, olds):
+            problems += disagreements(f"{name}, {scan.pheno}", ours, old)
+    print(*machine().values(), f"seed {options.seed}", sep="; ")
+    show(costs, reports)
+    if plink:
+        ratio = plink.result() / median(map(Cost.ns, costs[PLINK_WORKLOAD][programs[-1]]))
+        print(f"plink2: {plink.result():.3g} ns, or {ratio:.0f} times {PLINK_WORKLOAD}")
+    worst = max(report.worst for report in reports.values())
+    print(f"{len(problems)} rows wrong, worst error {worst:.1e}")
+    return problems
+
+
+def main() -> str | None:
     options = parse_options()
+    if options.list:
+        return print(*(workload.name for workload in workloads()), sep="\n")
+    chosen = [it for it in workloads() if re.match("|".join(options.patterns), it.name)]
+    if not chosen:
+        return "no workload has such a name: see --list"
     with tempfile.TemporaryDirectory(prefix="cofit-bench-") as scratch:
-        programs = filter(None, [options.cofit, options.old])
-        ours, *others = (Benchmark(path.resolve(), options, Path(scratch)) for path in programs)
-        for turn, part in product(range(options.turns), options.parts or PARTS):
-            for benchmark in [] if turn and part in MEASURED_ONCE else [*others, ours]:
-                start = time.monotonic()
-                getattr(benchmark, part)()
-                note(f"({part} took {time.monotonic() - start:.0f} s)")
-        print(*machine().values(), f"seed {options.seed}", sep="; ")
-        for benchmark in [*others, ours]:
-            print(benchmark.program)
-            benchmark.show()
-        report = refit(list(ours.results.values()) if options.check else [], options.check)
-        print(report)
-        problems = []
-        for other, (key, (_, scan, results)) in product(others, ours.results.items()):
-            problems += disagreements(scan.pheno, results, other.results[key][2])
-    return "\n".join(problems[:20]) or int(bool(report.problems))
+        options.scratch, options.data = Path(scratch), options.data or Path(scratch)
+        write_data(options, chosen)
+        problems = benchmark(options, chosen) if options.turns else []
+    return "\n".join(problems[:20]) or None
 
 
 if __name__ == "__main__":

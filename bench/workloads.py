@@ -1,11 +1,26 @@
-"""The scans of a Borealis week."""
+"""The scans of a Borealis week, and the other workloads of `week.py`."""
 
+from collections.abc import Iterator
 from dataclasses import replace
+from itertools import product
+from typing import NamedTuple
 
 from e2e.cohorts import COVARIATES
-from oracle import Scan
+from oracle import Model, Scan
+from week_data import OFFSETS, Cohort
 
 LONE_TRAITS = {"10% cases": "disease", "0.2% cases": "rare_disease", "quantitative": "height"}
+# So many carriers leave a trait with 0.2% cases few separated rows.
+MANY_CARRIERS = 1000
+
+
+class Workload(NamedTuple):
+    """Scans that run together on a cluster of their own, which has these `settings`."""
+
+    name: str
+    cohort: Cohort
+    scans: list[Scan]
+    settings: dict[str, int | str] = {}
 
 
 def scan_of(trait: str, *more_covariates: str) -> Scan:
@@ -31,3 +46,42 @@ def with_own_components(scan: Scan, preset: str) -> Scan:
     components = [name for name in scan.covar if name.startswith("PC")]
     own = [f"site{name}" if preset == "diverse" else name for name in components]
     return replace(scan, covar=[c for c in scan.covar if c not in components], site_covar=own)
+
+
+def workloads() -> Iterator[Workload]:
+    for preset, pcs in product(["diverse", "borealis"], ["own", "shared"]):
+        scans = [with_own_components(scan, preset) if pcs == "own" else scan for scan in week()]
+        setting, cohort = f"{preset} {pcs}", Cohort(preset)
+        yield Workload(f"week {setting}", cohort, scans)
+        yield Workload(f"avx2 {setting}", cohort, scans, {"simd": "avx2"})
+        yield Workload(f"small {setting}", Cohort(preset, is_small=True), scans)
+        yield Workload(f"memory {setting}", cohort, scans, {"threads": 1})
+        for kind, scan in zip(LONE_TRAITS, scans):
+            yield Workload(f"lone {setting} {kind}", cohort, [scan])
+        yield Workload(f"filtered {setting}", cohort, scans[1:2], {"min_carriers": MANY_CARRIERS})
+    for size in ("large", "small"):
+        for name, cohort, scans in _options(Cohort("diverse", is_small=size == "small")):
+            yield Workload(f"option {size} {name}", cohort, scans)
+
+
+def _options(cohort: Cohort) -> Iterator[tuple[str, Cohort, list[Scan]]]:
+    """Each option changes one thing in three scans with own PCs: one of each kind of trait."""
+    usual = Model(**vars(with_own_components(scan_of(""), cohort.preset)))
+
+    def scans(traits: tuple[str, ...] = (*LONE_TRAITS.values(),), **changes: object) -> list[Scan]:
+        return [replace(usual, pheno=trait, **changes) for trait in traits]
+
+    on_x, pooled = cohort._replace(is_on_x=True), {"covar": COVARIATES, "site_covar": ()}
+    yield "none", cohort, scans()
+    yield "X", on_x, scans(males="sex=1")
+    yield "BGEN", cohort._replace(format="bgen"), scans()
+    yield "floats", cohort._replace(format="bcf"), scans()
+    yield "hard calls", cohort._replace(format="bed"), scans()
+    yield "offsets", on_x, scans(offsets=OFFSETS)
+    # `week.py` puts a common variant in this one's place.
+    yield "conditioning", cohort, scans(condition=["?"])
+    yield "stratum", cohort, scans(covar=["age"], stratum="sex=2")
+    yield "batches", cohort, scans(site_cat_covar=["batch"])
+    yield "no PCs", cohort, scans(site_covar=())
+    yield "no intercepts", cohort, scans(site_intercepts=False, **pooled)
+    yield "lacking sites", cohort, scans(("rare02", "rare03"))
