@@ -32,6 +32,8 @@ pub(crate) struct Scan {
     pub offset: Option<Vec<f64>>,
     /// The indicator of males, if their dosages are halved.
     pub male: Option<Vec<f64>>,
+    /// The columns from which a site makes its planes, over all of its people.
+    pub ancestry: Vec<Vec<f64>>,
 }
 
 /// One variant's dosages for the whole cohort.

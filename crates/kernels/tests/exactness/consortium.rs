@@ -9,8 +9,8 @@ use cofit_core::{
 use cofit_genotypes::{Shard, Store, StoreWriter};
 use cofit_kernels::{ChunkTask, Engine, PreparedDesign, Scratch, run_fused};
 use cofit_regression::{
-    DominanceTests, GroupMember, GroupWorkers, IterationBudget, NullFitError, Partials, SiteModel,
-    Task, Work, fit_group, fit_null, leave_out_separated,
+    Ancestry, DominanceTests, GroupMember, GroupWorkers, IterationBudget, NullFitError, Partials,
+    SiteModel, Task, Work, fit_group, fit_null, leave_out_separated,
 };
 use futures::executor::block_on;
 use futures::future::join_all;
@@ -144,7 +144,8 @@ async fn model_at(
     scan: &Scan,
     mut sum: LocalSum,
 ) -> Result<SiteModel, NullFitError> {
-    let mut columns = scan.columns(cohort.sites[sum.site_index()].clone());
+    let people = &cohort.sites[sum.site_index()];
+    let mut columns = scan.columns(people.clone());
     leave_out_separated(&mut columns);
     let null = loop {
         match fit_null(&columns, &mut sum).await {
@@ -158,7 +159,11 @@ async fn model_at(
     let null = null.for_segment(&segment, &columns, &mut sum).await?;
     let secret = Digest::of("a test's secret", &sum.site_index());
     let dither_key = Digest::of("a test's dither key", &(secret, &null));
-    Ok(SiteModel::new(&null, &columns).with_dither_key(dither_key))
+    let components = scan.ancestry.iter().map(|all| all[people.clone()].to_vec());
+    let is_male = |all: &Vec<f64>| all[people.clone()].iter().map(|&male| male == 1.0).collect();
+    let halved = scan.male.as_ref().map(is_male);
+    let ancestry = Ancestry::new(secret, vec![true; people.len()], components, halved);
+    Ok(SiteModel::with_ancestry(&null, &columns, ancestry.into()).with_dither_key(dither_key))
 }
 
 struct Worker<'a> {

@@ -237,6 +237,9 @@ impl Recipe {
             batches: (self.batches > 0).then(|| people.site.iter().map(batch).collect()),
             offset: (self.offset > 0.0).then(|| offset.clone()),
             male: (self.oddity == Some(Oddity::MalesHalved)).then(|| sex.clone()),
+            ancestry: components
+                [..if self.components == 0 { 0 } else { self.components.clamp(3, 8) }]
+                .to_vec(),
             ..Scan::default()
         };
         let kind = if self.own == Own::Components {

@@ -42,11 +42,12 @@ impl Case {
         let mut recipe = Recipe::named(name);
         (recipe.people, recipe.variants) = (people, VARIANTS as usize);
         let mut cohort = recipe.draw(&mut Rng::with_seed(crate::hard_rows::seeds().start));
-        // The group also gets a scan with fewer covariates, and one with other columns of its own.
+        // The group also gets a scan with fewer covariates, and one with other planes and no own columns.
         let [mut fewer, mut other] = [0, 2].map(|scan| cohort.scans[scan].clone());
         fewer.covariates.remove(0);
         other.covariates.append(&mut other.site_covariates);
         other.site_intercepts = false;
+        other.ancestry.truncate(1);
         cohort.scans.extend([fewer, other]);
         let consortium = Consortium::new(&cohort, name != "faint");
         let mut case = Self { name, consortium, whole: Batch::default() };
@@ -197,7 +198,6 @@ fn on_any_number_of_threads() {
 }
 
 #[test]
-#[ignore = "the kernels add in an order that depends on the width of their vectors"]
 fn on_any_instruction_set() {
     CASES.par_iter().for_each(|case| {
         for level in [SimdLevel::Portable, SimdLevel::Avx2, SimdLevel::Avx512] {
