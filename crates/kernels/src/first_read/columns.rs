@@ -31,7 +31,9 @@ pub(super) enum Precision {
 impl Precision {
     /// Returns the size of one of a column's values.
     pub(super) const fn bytes(self) -> usize {
-        [1, 2, 8][self as usize]
+        match self {
+ Self::Byte => 1, Self::Word => 2, Self::Double => 8,
+}
     }
 }
 

@@ -14,6 +14,7 @@ mod counts;
 mod expansion;
 mod group;
 mod missing;
+mod panel;
 mod planes;
 mod product;
 mod read;

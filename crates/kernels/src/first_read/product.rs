@@ -8,17 +8,16 @@
 use std::array::from_fn;
 use std::ops::Range;
 
-use bytemuck::{Pod, cast_slice, cast_slice_mut};
+use bytemuck::cast_slice;
 
 use super::columns::{BLOCK, Columns, Precision};
+use super::panel::{
+    Bytes, Doubles, MAX_PANEL_COLUMNS, MAX_STRIP_REGISTERS, Operand, PREFETCH_STREAMS, Panel, Strip, Words,
+};
 use crate::simd::register::{Aligned, Register, prefetch_line};
 
-/// The most columns in a panel.
-const MAX_PANEL_COLUMNS: usize = 6;
 /// A panel prefetches the columns and the sums of the one that comes this many later.
 const PREFETCH_PANELS: usize = 2;
-/// The number of steps between two prefetches of each column.
-const PREFETCH_STEPS: usize = 16;
 
 /// Where a plane lies in the buffer of one register of variants, and what it holds.
 #[derive(Clone, Copy)]
@@ -114,7 +113,7 @@ impl<'a> Product<'a> {
 
     /// Returns where the columns of the panel that is prefetched during `panel` start.
     #[inline(always)]
-    fn upcoming(&self, panel: usize, block: usize) -> [*const u8; MAX_PANEL_COLUMNS] {
+    fn upcoming(&self, panel: usize, block: usize) -> [*const u8; PREFETCH_STREAMS] {
         let (mut panel, mut block) = (panel + PREFETCH_PANELS, block);
         while panel >= self.panels.len() {
             (panel, block) = (panel - self.panels.len(), block + 1);
@@ -155,7 +154,7 @@ impl<'a> Product<'a> {
                 let column_stride = 2 * self.lanes / V::LANES;
                 let all_sums = &mut self.sums.view_mut::<V>()[first * column_stride..];
                 let (mut done, count) = (0, planes.registers.len());
-                let most = (V::SUMS / (C * O::SUMS)).min(4);
+                let most = (V::SUMS / (C * O::SUMS)).min(MAX_STRIP_REGISTERS);
                 for left in (1..=count.div_ceil(most)).rev() {
                     let strip = Strip {
                         plane: &planes.buffers[done * planes.stride + slot.offset..],
@@ -174,169 +173,5 @@ impl<'a> Product<'a> {
                 }
             },
         );
-    }
-}
-
-/// One block of `C` columns.
-struct Panel<'a, O: Operand, const C: usize> {
-    values: [&'a [O::Item]; C],
-    steps: [f64; C],
-    upcoming: [*const u8; MAX_PANEL_COLUMNS],
-}
-
-/// One block of one plane, and a panel's sums, from some register of variants on.
-struct Strip<'a, V> {
-    plane: &'a [V],
-    stride: usize,
-    sums: &'a mut [V],
-    column_stride: usize,
-}
-
-impl<O: Operand, const C: usize> Panel<'_, O, C> {
-    /// Adds the products with the strip's first `K` registers of variants.
-    #[inline(always)]
-    fn multiply<V: Register, const K: usize>(&self, strip: Strip<V>) {
-        let Strip { plane, stride, sums, column_stride } = strip;
-        let planes: [&[V]; K] = from_fn(|k| &plane[k * stride..][..O::STEPS]);
-        let values = self.values.map(|values| &values[..O::STEPS]);
-        let mut partial = [[[V::zeroed(); 2]; K]; C];
-        for run in 0..O::STEPS / PREFETCH_STEPS {
-            let size = PREFETCH_STEPS * size_of::<O::Item>();
-            for line in (0..size).step_by(64) {
-                self.upcoming.iter().for_each(|&column| prefetch_line(column, run * size + line));
-            }
-            for step in run * PREFETCH_STEPS..(run + 1) * PREFETCH_STEPS {
-                let mut loaded = [[V::zeroed(); 2]; K];
-                for k in 0..K {
-                    loaded[k] = O::load(&planes[k][step]);
-                }
-                for c in 0..C {
-                    let value = O::splat(values[c][step]);
-                    for k in 0..K {
-                        O::accumulate(&mut partial[c][k], loaded[k], value);
-                    }
-                }
-            }
-        }
-        for c in 0..C {
-            let (step, sums) =
-                (V::splat_f64(self.steps[c]), &mut sums[c * column_stride..][..2 * K]);
-            for k in 0..K {
-                for (half, block_sum) in O::finish(partial[c][k]).into_iter().enumerate() {
-                    let sum = &mut sums[2 * k + half];
-                    prefetch_line(sum, PREFETCH_PANELS * C * column_stride * size_of::<V>());
-                    *sum = block_sum.fma_f64(step, *sum);
-                }
-            }
-        }
-    }
-}
-
-/// The way in which one precision is multiplied. Integers use the first of each two registers.
-trait Operand {
-    const PRECISION: Precision;
-    /// A column's values for the samples of one step.
-    type Item: Pod;
-    /// The number of steps in a block.
-    const STEPS: usize = BLOCK * Self::PRECISION.bytes() / size_of::<Self::Item>();
-    /// The number of accumulators for one register of variants and one column.
-    const SUMS: usize = 1;
-
-    /// Converts a block of bytes to this precision.
-    fn widen(bytes: &[i8], to: &mut [u8]);
-    fn splat<V: Register>(item: Self::Item) -> V;
-    fn accumulate<V: Register>(sums: &mut [V; 2], plane: [V; 2], column: V);
-
-    #[inline(always)]
-    fn load<V: Register>(plane: &V) -> [V; 2] {
-        [*plane; 2]
-    }
-
-    /// Converts a block's sums to float64.
-    #[inline(always)]
-    fn finish<V: Register>(sums: [V; 2]) -> [V; 2] {
-        sums[0].i32_to_f64()
-    }
-}
-
-struct Bytes;
-
-impl Operand for Bytes {
-    const PRECISION: Precision = Precision::Byte;
-    type Item = u32;
-
-    fn widen(_: &[i8], _: &mut [u8]) {
-        unreachable!("a plane of bytes has only columns of bytes")
-    }
-
-    #[inline(always)]
-    fn splat<V: Register>(item: u32) -> V {
-        V::splat(item)
-    }
-
-    #[inline(always)]
-    fn accumulate<V: Register>(sums: &mut [V; 2], plane: [V; 2], column: V) {
-        sums[0] = sums[0].dot_bytes(plane[0], column);
-    }
-}
-
-struct Words;
-
-impl Operand for Words {
-    const PRECISION: Precision = Precision::Word;
-    type Item = u32;
-
-    #[inline(always)]
-    fn widen(bytes: &[i8], to: &mut [u8]) {
-        cast_slice_mut::<_, i16>(to)
-            .iter_mut()
-            .zip(bytes)
-            .for_each(|(to, &byte)| *to = byte.into());
-    }
-
-    #[inline(always)]
-    fn splat<V: Register>(item: u32) -> V {
-        V::splat(item)
-    }
-
-    #[inline(always)]
-    fn accumulate<V: Register>(sums: &mut [V; 2], plane: [V; 2], column: V) {
-        sums[0] = sums[0].dot_words(plane[0], column);
-    }
-}
-
-struct Doubles;
-
-impl Operand for Doubles {
-    const PRECISION: Precision = Precision::Double;
-    type Item = f64;
-    const SUMS: usize = 2;
-
-    #[inline(always)]
-    fn widen(bytes: &[i8], to: &mut [u8]) {
-        cast_slice_mut::<_, f64>(to)
-            .iter_mut()
-            .zip(bytes)
-            .for_each(|(to, &byte)| *to = byte.into());
-    }
-
-    #[inline(always)]
-    fn splat<V: Register>(item: f64) -> V {
-        V::splat_f64(item)
-    }
-
-    #[inline(always)]
-    fn accumulate<V: Register>(sums: &mut [V; 2], plane: [V; 2], column: V) {
-        *sums = [plane[0].fma_f64(column, sums[0]), plane[1].fma_f64(column, sums[1])];
-    }
-
-    #[inline(always)]
-    fn load<V: Register>(plane: &V) -> [V; 2] {
-        plane.f32_to_f64()
-    }
-
-    #[inline(always)]
-    fn finish<V: Register>(sums: [V; 2]) -> [V; 2] {
-        sums
     }
 }

@@ -1,0 +1,189 @@
+//! The innermost loop of the product: a few columns times a few registers of variants, over one block.
+
+use bytemuck::{Pod, cast_slice_mut};
+
+use super::columns::{BLOCK, Precision};
+use crate::simd::register::{Register, prefetch_line};
+
+/// The most columns in a panel.
+pub(super) const MAX_PANEL_COLUMNS: usize = 6;
+/// The most registers of variants that a panel is multiplied by at once.
+pub(super) const MAX_STRIP_REGISTERS: usize = 4;
+/// The number of addresses from which a panel prefetches, one in each step.
+pub(super) const PREFETCH_STREAMS: usize = 8;
+
+/// Repeats `$body` with the constant `$index` from 0 to below `$count`, which is at most 6. The compiler
+/// does not always unroll a loop early enough to keep the sums in registers.
+macro_rules! unrolled {
+    ($index:ident < $count:expr, $body:expr) => {
+        unrolled!($index < $count, $body, 0 1 2 3 4 5)
+    };
+    ($index:ident < $count:expr, $body:expr, $($value:literal)*) => {{$({
+        let $index: usize = $value;
+        if $index < $count {
+            $body;
+        }
+    })*}};
+}
+
+/// One block of `C` columns.
+pub(super) struct Panel<'a, O: Operand, const C: usize> {
+    pub values: [&'a [O::Item]; C],
+    pub steps: [f64; C],
+    /// Where the columns of a later panel start.
+    pub upcoming: [*const u8; PREFETCH_STREAMS],
+}
+
+/// One block of one plane, and a panel's sums, from some register of variants on.
+pub(super) struct Strip<'a, V> {
+    pub plane: &'a [V],
+    /// The distance to the next register of variants in `plane`.
+    pub stride: usize,
+    pub sums: &'a mut [V],
+    /// The distance to the next column in `sums`.
+    pub column_stride: usize,
+}
+
+impl<O: Operand, const C: usize> Panel<'_, O, C> {
+    /// Adds the products with the strip's first `K` registers of variants.
+    #[inline(always)]
+    pub(super) fn multiply<V: Register, const K: usize>(&self, strip: Strip<V>) {
+        V::enabled(
+            #[inline(always)]
+            || {
+                let Strip { plane, stride, sums, column_stride } = strip;
+                let (mut planes, mut values) = ([plane; K], self.values);
+                unrolled!(k < K, planes[k] = &plane[k * stride..][..O::STEPS]);
+                unrolled!(c < C, values[c] = &values[c][..O::STEPS]);
+                let mut partial = [[[V::zeroed(); 2]; K]; C];
+                for step in 0..O::STEPS {
+                    let stream = self.upcoming[step % PREFETCH_STREAMS];
+                    prefetch_line(stream, step * size_of::<O::Item>());
+                    let mut loaded = [[V::zeroed(); 2]; K];
+                    unrolled!(k < K, loaded[k] = O::load(&planes[k][step]));
+                    unrolled!(c < C, {
+                        let value = O::splat(values[c][step]);
+                        unrolled!(k < K, partial[c][k] = O::add(partial[c][k], loaded[k], value));
+                    });
+                }
+                let sums = &mut sums[..(C - 1) * column_stride + 2 * K];
+                unrolled!(c < C, {
+                    let (step, sums) = (V::splat_f64(self.steps[c]), &mut sums[c * column_stride..][..2 * K]);
+                    unrolled!(k < K, {
+                        let halves = O::finish(partial[c][k]);
+                        unrolled!(half < 2, sums[2 * k + half] = halves[half].fma_f64(step, sums[2 * k + half]));
+                    });
+                });
+            },
+        );
+    }
+}
+
+/// The way in which one precision is multiplied. Integers use the first of each two registers.
+pub(super) trait Operand {
+    const PRECISION: Precision;
+    /// A column's values for the samples of one step.
+    type Item: Pod;
+    /// The number of steps in a block.
+    const STEPS: usize = BLOCK * Self::PRECISION.bytes() / size_of::<Self::Item>();
+    /// The number of accumulators for one register of variants and one column.
+    const SUMS: usize = 1;
+
+    /// Converts a block of bytes to this precision.
+    fn widen(bytes: &[i8], to: &mut [u8]);
+    fn splat<V: Register>(item: Self::Item) -> V;
+    fn add<V: Register>(sums: [V; 2], plane: [V; 2], column: V) -> [V; 2];
+
+    #[inline(always)]
+    fn load<V: Register>(plane: &V) -> [V; 2] {
+        [*plane; 2]
+    }
+
+    /// Converts a block's sums to float64.
+    #[inline(always)]
+    fn finish<V: Register>(sums: [V; 2]) -> [V; 2] {
+        sums[0].i32_to_f64()
+    }
+}
+
+pub(super) struct Bytes;
+
+impl Operand for Bytes {
+    const PRECISION: Precision = Precision::Byte;
+    type Item = u32;
+
+    fn widen(_: &[i8], _: &mut [u8]) {
+        unreachable!("a plane of bytes has only columns of bytes")
+    }
+
+    #[inline(always)]
+    fn splat<V: Register>(item: u32) -> V {
+        V::splat(item)
+    }
+
+    #[inline(always)]
+    fn add<V: Register>(sums: [V; 2], plane: [V; 2], column: V) -> [V; 2] {
+        [sums[0].dot_bytes(plane[0], column), sums[1]]
+    }
+}
+
+pub(super) struct Words;
+
+impl Operand for Words {
+    const PRECISION: Precision = Precision::Word;
+    type Item = u32;
+
+    #[inline(always)]
+    fn widen(bytes: &[i8], to: &mut [u8]) {
+        cast_slice_mut::<_, i16>(to)
+            .iter_mut()
+            .zip(bytes)
+            .for_each(|(to, &byte)| *to = byte.into());
+    }
+
+    #[inline(always)]
+    fn splat<V: Register>(item: u32) -> V {
+        V::splat(item)
+    }
+
+    #[inline(always)]
+    fn add<V: Register>(sums: [V; 2], plane: [V; 2], column: V) -> [V; 2] {
+        [sums[0].dot_words(plane[0], column), sums[1]]
+    }
+}
+
+pub(super) struct Doubles;
+
+impl Operand for Doubles {
+    const PRECISION: Precision = Precision::Double;
+    type Item = f64;
+    const SUMS: usize = 2;
+
+    #[inline(always)]
+    fn widen(bytes: &[i8], to: &mut [u8]) {
+        cast_slice_mut::<_, f64>(to)
+            .iter_mut()
+            .zip(bytes)
+            .for_each(|(to, &byte)| *to = byte.into());
+    }
+
+    #[inline(always)]
+    fn splat<V: Register>(item: f64) -> V {
+        V::splat_f64(item)
+    }
+
+    #[inline(always)]
+    fn add<V: Register>(sums: [V; 2], plane: [V; 2], column: V) -> [V; 2] {
+        [plane[0].fma_f64(column, sums[0]), plane[1].fma_f64(column, sums[1])]
+    }
+
+    #[inline(always)]
+    fn load<V: Register>(plane: &V) -> [V; 2] {
+        plane.f32_to_f64()
+    }
+
+    #[inline(always)]
+    fn finish<V: Register>(sums: [V; 2]) -> [V; 2] {
+        sums
+    }
+}
