@@ -1,14 +1,14 @@
 //! Computes how many of a variant's carriers a site counts towards the minimum-carrier filter.
 //!
-//! [`CarrierLimit`] defines the count, and usually needs only the first few hundred samples. So this
-//! decodes a record by itself, a block at a time, after a kernel has counted the carriers.
+//! [`CarrierLimit`] defines the count, and usually needs only the first few dozen samples. So this
+//! decodes a record a block at a time, once for all scans, after a kernel has counted the carriers.
 
 use cofit_core::VariantIndex;
-use cofit_genotypes::{Chunk, Dosages, MISSING, StoreError};
+use cofit_genotypes::{Chunk, Dosages, FloatDecoder, MISSING, QuantisedDecoder, StoreError};
 use cofit_regression::{CarrierLimit, Design, DosageCounts, Partials, SampleGroup, Task, Work};
 
 /// The number of samples that are decoded at a time.
-const BLOCK_SAMPLES: usize = 256;
+const BLOCK_SAMPLES: usize = 64;
 
 /// A design's [`CarrierLimit`] for each [`SampleGroup`].
 pub(crate) struct CarrierLimits {
@@ -27,13 +27,22 @@ impl CarrierLimits {
         Self { all, by_sex }
     }
 
-    /// Sets [`DosageCounts::counted_carriers`] in the reply to `task`, if it holds counts.
-    pub(crate) fn complete(
-        &self,
-        chunk: &Chunk,
-        task: &Task,
-        reply: &mut Partials,
-    ) -> Result<(), StoreError> {
+    fn of(&self, group: SampleGroup) -> &CarrierLimit {
+        match (group, &self.by_sex) {
+            (SampleGroup::Females, Some([females, _])) => females,
+            (SampleGroup::Males, Some([_, males])) => males,
+            _ => &self.all,
+        }
+    }
+}
+
+/// Sets [`DosageCounts::counted_carriers`] in each reply that holds counts. Each task comes with its
+/// chunk and its design's limits.
+pub(crate) fn complete<'a>(
+    replies: impl Iterator<Item = (&'a Chunk, &'a CarrierLimits, &'a Task, &'a mut Partials)>,
+) -> Result<(), StoreError> {
+    let mut rows = Vec::new();
+    for (chunk, limits, task, reply) in replies {
         let (group, enough, all_counts): (_, _, Vec<&mut DosageCounts>) = match (task.work(), reply)
         {
             (&Work::Count { group, enough }, Partials::Counts(all)) => {
@@ -42,19 +51,23 @@ impl CarrierLimits {
             (&Work::NullStats { enough }, Partials::NullStats(all)) => {
                 (SampleGroup::All, enough, all.iter_mut().map(|one| &mut one.counts).collect())
             }
-            _ => return Ok(()),
-        };
-        let limit = match (group, &self.by_sex) {
-            (SampleGroup::Females, Some([females, _])) => females,
-            (SampleGroup::Males, Some([_, males])) => males,
-            _ => &self.all,
+            _ => continue,
         };
         for (&variant, counts) in task.variants().iter().zip(all_counts) {
-            let carriers = counts.carriers().min(enough);
-            counts.counted_carriers = limit_carriers(limit, chunk, variant, carriers)?;
+            counts.counted_carriers = counts.carriers().min(enough);
+            rows.push(((chunk, variant), limits.of(group), &mut counts.counted_carriers));
         }
-        Ok(())
     }
+    rows.retain(|(_, _, carriers)| **carriers > 0);
+    let record = |(chunk, variant): (&Chunk, VariantIndex)| (std::ptr::from_ref(chunk), variant);
+    rows.sort_unstable_by_key(|row| record(row.0));
+    for rows in rows.chunk_by_mut(|a, b| record(a.0) == record(b.0)) {
+        let mut dosages = MinorDosages::of(rows[0].0.0, rows[0].0.1)?;
+        for (_, limit, carriers) in rows {
+            **carriers = dosages.limit(limit, **carriers)?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns how many of `carriers` the variant's dosages allow to be counted under `limit`.
@@ -68,65 +81,99 @@ pub fn limit_carriers(
     variant: VariantIndex,
     carriers: u32,
 ) -> Result<u32, StoreError> {
-    if carriers == 0 {
-        return Ok(0);
-    }
-    // Dosages are measured from the major homozygote, so that most of a rare variant's are zero.
-    let base = f64::from(chunk.major_homozygote(variant));
-    let from_code = |code: u16, denominator: u16| match code {
-        MISSING => f64::NAN,
-        _ => f64::from(code) / f64::from(denominator) - base,
-    };
-    let samples = chunk.sample_count() as usize;
-    let counted = if let Some(mut decoder) = chunk.quantised_decoder(variant) {
-        let (denominator, mut codes) = (decoder.denominator(), [0; BLOCK_SAMPLES]);
-        limit_by_blocks(limit, carriers, samples, |values| {
-            decoder.next_codes(&mut codes[..values.len()])?;
-            values.iter_mut().zip(codes).for_each(|(v, code)| *v = from_code(code, denominator));
-            Some(())
-        })
-    } else if let Some(mut decoder) = chunk.float_decoder(variant) {
-        limit_by_blocks(limit, carriers, samples, |values| {
-            decoder.next_floats(values)?;
-            values.iter_mut().for_each(|value| *value -= base);
-            Some(())
-        })
-    } else {
-        None
-    };
-    if let Some(counted) = counted {
-        return Ok(counted);
-    }
-    // The record is sparse, or else it is damaged and decoding it gives the store's own error.
-    let mut decoded = Dosages::default();
-    chunk.decode(variant, &mut decoded)?;
-    Ok(match decoded {
-        Dosages::Sparse { base, indices, codes, denominator, .. } if base != MISSING => {
-            let entry = |(&i, code): (&u32, u16)| (i as usize, from_code(code, denominator));
-            limit.apply(carriers, indices.iter().zip(codes).map(entry))
-        }
-        _ => {
-            let mut dosages = Vec::new();
-            decoded.to_f64(&mut dosages);
-            limit.apply(carriers, dosages.into_iter().enumerate())
-        }
-    })
+    if carriers == 0 { Ok(0) } else { MinorDosages::of(chunk, variant)?.limit(limit, carriers) }
 }
 
-/// Applies `limit` to the dosages that `next_block` writes. Returns `None` if that fails.
-fn limit_by_blocks(
-    limit: &CarrierLimit,
-    carriers: u32,
-    samples: usize,
-    mut next_block: impl FnMut(&mut [f64]) -> Option<()>,
-) -> Option<u32> {
-    let (mut block, mut is_sound) = ([0.0; BLOCK_SAMPLES], true);
-    let dosages = (0..samples).map(|sample| {
-        if sample % BLOCK_SAMPLES == 0 && is_sound {
-            is_sound = next_block(&mut block[..BLOCK_SAMPLES.min(samples - sample)]).is_some();
+/// The samples that differ from a variant's major homozygote, decoded only as far as they are read.
+struct MinorDosages<'a> {
+    chunk: &'a Chunk,
+    variant: VariantIndex,
+    source: Source<'a>,
+    /// The number of samples that are decoded, or of listed ones if the record is sparse.
+    decoded: usize,
+    /// Each such sample's index, and its dosage less the homozygote's, or NaN.
+    entries: Vec<(usize, f64)>,
+}
+
+enum Source<'a> {
+    Codes(QuantisedDecoder<'a>),
+    Floats(FloatDecoder<'a>),
+    Listed { indices: Vec<u32>, codes: Vec<u16>, denominator: u16 },
+}
+
+impl<'a> MinorDosages<'a> {
+    fn of(chunk: &'a Chunk, variant: VariantIndex) -> Result<Self, StoreError> {
+        let dense = chunk.quantised_decoder(variant).map(Source::Codes);
+        let source = match dense.or_else(|| chunk.float_decoder(variant).map(Source::Floats)) {
+            Some(source) => source,
+            None => {
+                let mut decoded = Dosages::default();
+                chunk.decode(variant, &mut decoded)?;
+                let Dosages::Sparse { indices, codes, denominator, .. } = decoded else {
+                    unreachable!("a dense record that decodes has a decoder")
+                };
+                Source::Listed { indices, codes, denominator }
+            }
+        };
+        Ok(Self { chunk, variant, source, decoded: 0, entries: Vec::new() })
+    }
+
+    /// Returns how many of `carriers` may be counted under `limit`.
+    fn limit(&mut self, limit: &CarrierLimit, carriers: u32) -> Result<u32, StoreError> {
+        let mut is_sound = true;
+        let dosages = (0..).map_while(|number| {
+            while number == self.entries.len() {
+                let has_more = self.decode_more();
+                is_sound &= has_more.is_some();
+                has_more?.then_some(())?;
+            }
+            Some(self.entries[number])
+        });
+        let counted = limit.apply(carriers, dosages.fuse());
+        if !is_sound {
+            // This gives the store's own error.
+            self.chunk.decode(self.variant, &mut Dosages::default())?;
         }
-        (sample, block[sample % BLOCK_SAMPLES])
-    });
-    let counted = limit.apply(carriers, dosages);
-    is_sound.then_some(counted)
+        Ok(counted)
+    }
+
+    /// Decodes the next block. Returns whether there was one, or `None` if the record is malformed.
+    #[cold]
+    fn decode_more(&mut self) -> Option<bool> {
+        let base = f64::from(self.chunk.major_homozygote(self.variant));
+        let dosage = |code: u16, denominator: u16| match code {
+            MISSING => f64::NAN,
+            _ => f64::from(code) / f64::from(denominator),
+        };
+        let length = match &self.source {
+            Source::Listed { indices, .. } => indices.len(),
+            _ => self.chunk.sample_count() as usize,
+        };
+        let block = self.decoded..length.min(self.decoded + BLOCK_SAMPLES);
+        let mut add = |sample: usize, dosage: f64| {
+            self.entries.extend((dosage != base).then_some((sample, dosage - base)));
+        };
+        match &mut self.source {
+            Source::Codes(decoder) => {
+                let codes = &mut [0; BLOCK_SAMPLES][..block.len()];
+                decoder.next_codes(codes)?;
+                block
+                    .clone()
+                    .zip(codes)
+                    .for_each(|(i, code)| add(i, dosage(*code, decoder.denominator())));
+            }
+            Source::Floats(decoder) => {
+                let dosages = &mut [0.0; BLOCK_SAMPLES][..block.len()];
+                decoder.next_floats(dosages)?;
+                block.clone().zip(dosages).for_each(|(i, dosage)| add(i, *dosage));
+            }
+            Source::Listed { indices, codes, denominator } => {
+                block
+                    .clone()
+                    .for_each(|i| add(indices[i] as usize, dosage(codes[i], *denominator)));
+            }
+        }
+        self.decoded = block.end;
+        Some(!block.is_empty())
+    }
 }

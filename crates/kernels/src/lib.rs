@@ -208,13 +208,9 @@ pub fn run_fused(tasks: &[ChunkTask], scratch: &mut Scratch) -> Result<Vec<Parti
     for tasks in tasks.chunk_by(alike) {
         results.extend(answer_alike(tasks, scratch)?);
     }
-    for (ChunkTask { chunk, design, task }, reply) in tasks.iter().zip(&mut results) {
-        design
-            .carrier_limits
-            .as_ref()
-            .ok_or(KernelError::Malformed)?
-            .complete(chunk, task, reply)?;
-    }
+    carriers::complete(tasks.iter().zip(&mut results).filter_map(|(one, reply)| {
+        Some((one.chunk, one.design.carrier_limits.as_ref()?, one.task, reply))
+    }))?;
     Ok(results)
 }
 

@@ -19,7 +19,7 @@ const MAX_CARRIERS_PER_UNIT_RSS: f64 = 8.0;
 /// way it was rounded.
 const ROUNDING_ALLOWANCE: f64 = 1e-6;
 /// The number of samples in the first prefix. Each later one is twice as long. Tuned for speed.
-const FIRST_PREFIX_SAMPLES: usize = 256;
+const FIRST_PREFIX_SAMPLES: usize = 32;
 
 /// Limits counts of carriers by the RSS of their dosages, for one set of samples.
 pub struct CarrierLimit {

@@ -32,8 +32,10 @@ impl Precision {
     /// Returns the size of one of a column's values.
     pub(super) const fn bytes(self) -> usize {
         match self {
- Self::Byte => 1, Self::Word => 2, Self::Double => 8,
-}
+            Self::Byte => 1,
+            Self::Word => 2,
+            Self::Double => 8,
+        }
     }
 }
 

@@ -75,6 +75,7 @@ impl OnRegisters for Counting<'_> {
                     replies[row.request][row.row] = survey.counts(set, lane)
                 });
             }
+            survey.finish(buffers);
         }
         let mut listed = ListedSamples::default();
         for record in sparse {

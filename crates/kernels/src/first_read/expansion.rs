@@ -8,6 +8,7 @@ use super::ancestry::DosageFit;
 use super::planes::{Plane, ROUNDED_PLANES};
 use super::recipe::Sum;
 use super::scan::ScanColumns;
+use super::sums::{ENERGIES, ScanSums};
 
 /// The number of standard deviations that is added to a rounded sum to bound the true one.
 const SIGMAS: f64 = 6.0;
@@ -38,14 +39,6 @@ impl VariantSizes {
             largest: f64::from(largest_square.next_up()).sqrt() * units[1],
         }
     }
-}
-
-/// What the read found for one scan, term and record.
-pub(super) struct ReadSums<F> {
-    /// Gives the plane's product with each of the term's columns.
-    pub column: F,
-    /// The sum over the blocks of the columns' squared step times the sum of h², h⁴ or h⁶, in codes.
-    pub noise: f64,
 }
 
 /// The values of one row's [`Sum`]s, in dosages.
@@ -93,24 +86,26 @@ pub(super) struct RowSums {
 }
 
 impl RowSums {
-    /// Takes the sums over the samples with a call. `read` gives them for each of the scan's terms.
-    pub(super) fn set<F: Fn(usize) -> f64>(
+    /// Takes the sums over the samples with a call, for the record numbered `lane`.
+    pub(super) fn set(
         &mut self,
         scan: &ScanColumns,
         sizes: &VariantSizes,
-        read: impl Fn(usize) -> ReadSums<F>,
+        read: &ScanSums,
+        lane: usize,
     ) {
         self.values.clear(scan.summary.null_score.len());
         (self.phi_sd, self.gamma_sd, self.bound_sd) = Default::default();
         let SumValues { phi, gamma, bounds, largest } = &mut self.values;
         *largest = sizes.largest;
         for (number, term) in scan.terms.iter().enumerate() {
-            let ReadSums { column, noise } = read(number);
+            let (products, noise) =
+                (&read.products[number][lane..], read.noises[number * read.lanes + lane]);
             let (step, offset, sd) = match term.term.plane {
                 Plane::Rounded(plane) => {
                     let (step, plane) = (sizes.steps[plane], ROUNDED_PLANES[plane]);
-                    let unit = sizes.units[plane.power.min(3)];
-                    let unit = (3..plane.power).fold(unit, |unit, _| unit * sizes.largest);
+                    let unit = sizes.units[plane.power.min(ENERGIES)];
+                    let unit = (ENERGIES..plane.power).fold(unit, |unit, _| unit * sizes.largest);
                     // The plane's errors meet the rounded columns, and the columns' the exact plane.
                     let variance = step * step * term.squares + unit * unit * noise;
                     (step, f64::from(plane.offset()), 0.5 * variance.sqrt())
@@ -131,9 +126,12 @@ impl RowSums {
             *deviation = sd;
             for (entry, (value, total)) in values.iter_mut().zip(&term.totals).enumerate() {
                 let digits = entry * term.term.digits..(entry + 1) * term.term.digits;
-                *value = step * (digits.map(&column).sum::<f64>() - offset * total);
+                let product =
+                    digits.fold(-offset * total, |sum, digit| sum + products[digit * read.lanes]);
+                *value = step * product;
             }
         }
+        phi[1] += sizes.units[1] * read.fractions[lane];
     }
 
     /// Fills in an expansion of zeros, for a variant with this regression and pooled mean dosage.

@@ -21,6 +21,7 @@ mod read;
 mod recipe;
 mod records;
 mod scan;
+mod sums;
 mod survey;
 
 use std::ops::Range;
@@ -38,6 +39,8 @@ pub(crate) struct Buffers {
     /// One register of variants' transposed codes.
     pairs: Aligned,
     planes: Aligned,
+    /// The buffers of finished products.
+    spare: Vec<Aligned>,
 }
 
 /// Splits `variants` into *sweeps*, whose planes are cut together and then multiplied by all columns.

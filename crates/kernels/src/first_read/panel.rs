@@ -29,7 +29,7 @@ macro_rules! unrolled {
 /// One block of `C` columns.
 pub(super) struct Panel<'a, O: Operand, const C: usize> {
     pub values: [&'a [O::Item]; C],
-    pub steps: [f64; C],
+    pub steps: [&'a f64; C],
     /// Where the columns of a later panel start.
     pub upcoming: [*const u8; PREFETCH_STREAMS],
 }
@@ -68,10 +68,14 @@ impl<O: Operand, const C: usize> Panel<'_, O, C> {
                 }
                 let sums = &mut sums[..(C - 1) * column_stride + 2 * K];
                 unrolled!(c < C, {
-                    let (step, sums) = (V::splat_f64(self.steps[c]), &mut sums[c * column_stride..][..2 * K]);
+                    let (step, sums) =
+                        (V::splat_f64(*self.steps[c]), &mut sums[c * column_stride..][..2 * K]);
                     unrolled!(k < K, {
                         let halves = O::finish(partial[c][k]);
-                        unrolled!(half < 2, sums[2 * k + half] = halves[half].fma_f64(step, sums[2 * k + half]));
+                        unrolled!(
+                            half < 2,
+                            sums[2 * k + half] = halves[half].fma_f64(step, sums[2 * k + half])
+                        );
                     });
                 });
             },

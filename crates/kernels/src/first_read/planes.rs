@@ -9,11 +9,12 @@ use std::array::from_fn;
 use bytemuck::cast_slice_mut;
 use cofit_genotypes::MISSING;
 
-use super::ancestry::{DosageFit, PreparedAncestry};
+use super::ancestry::{DosageFit, PreparedAncestry, SampleRun};
 use super::columns::{BLOCK, Precision};
 use super::product::PlaneSlot;
 use super::records::{DecodedSpan, DenseRecord};
-use crate::simd::register::{Aligned, Register};
+use super::sums::ENERGIES;
+use crate::simd::register::{Aligned, Register, prefetch_line};
 
 /// The number of samples whose residuals are computed together, which hides the latency of a sum.
 pub(super) const RUN: usize = 8;
@@ -116,7 +117,7 @@ pub(super) struct PlaneCutter<V> {
     /// The largest h² so far.
     pub largest_square: V,
     /// The last block's sums of h², h⁴ and h⁶.
-    pub energies: [V; 3],
+    pub energies: [V; ENERGIES],
 }
 
 impl<V: Register> PlaneCutter<V> {
@@ -135,7 +136,7 @@ impl<V: Register> PlaneCutter<V> {
             scales: ROUNDED_PLANES
                 .map(|plane| each(&|lane| plane.scale(records[lane].denominator))),
             largest_square: V::zeroed(),
-            energies: [V::zeroed(); 3],
+            energies: [V::zeroed(); ENERGIES],
         }
     }
 
@@ -182,10 +183,15 @@ impl<V: Register> PlaneCutter<V> {
             #[inline(always)]
             || {
                 let (pairs, buffer) = (&pairs[..BLOCK / 2], &mut buffer[..PLANE_REGISTERS]);
-                let (mut largest_square, mut energies) = (V::zeroed(), [V::zeroed(); 3]);
+                let (mut largest_square, mut energies) = (V::zeroed(), [V::zeroed(); ENERGIES]);
                 for (number, run) in runs[..RUNS].iter().enumerate() {
+                    // Only the first register of variants finds these in memory, but it would wait long.
+                    for line in (0..size_of::<SampleRun>()).step_by(64) {
+                        prefetch_line(run, RUNS * size_of::<SampleRun>() + line);
+                    }
                     let mut h = [V::zeroed(); RUN];
                     for (slope, values) in self.slopes.iter().zip(&negated[number * columns..]) {
+                        prefetch_line(values, size_of_val(negated));
                         for i in 0..RUN {
                             h[i] = slope.fma_f32(V::splat_f32(values[i]), h[i]);
                         }
@@ -223,7 +229,7 @@ impl<V: Register> PlaneCutter<V> {
                         }
                         let [a, b, c, d] = powers[2];
                         largest_square = largest_square.max_f32(a.max_f32(b).max_f32(c.max_f32(d)));
-                        for energy in 0..PLANES.min(3) {
+                        for energy in 0..PLANES.min(ENERGIES) {
                             let [a, b, c, d] = powers[2 * energy + 2];
                             energies[energy] =
                                 energies[energy].add_f32(a.add_f32(b).add_f32(c.add_f32(d)));

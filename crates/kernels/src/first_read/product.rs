@@ -5,14 +5,14 @@
 //! products are added in the order of the samples, and blocks are added in order. So a sum does not
 //! depend on the other columns or variants.
 
-use std::array::from_fn;
 use std::ops::Range;
 
-use bytemuck::cast_slice;
+use bytemuck::{cast_slice, cast_slice_mut};
 
 use super::columns::{BLOCK, Columns, Precision};
 use super::panel::{
-    Bytes, Doubles, MAX_PANEL_COLUMNS, MAX_STRIP_REGISTERS, Operand, PREFETCH_STREAMS, Panel, Strip, Words,
+    Bytes, Doubles, MAX_PANEL_COLUMNS, MAX_STRIP_REGISTERS, Operand, PREFETCH_STREAMS, Panel,
+    Strip, Words,
 };
 use crate::simd::register::{Aligned, Register, prefetch_line};
 
@@ -40,21 +40,31 @@ pub(super) struct Planes<'a, V> {
 
 /// The running sums of some planes times their columns.
 pub(super) struct Product<'a> {
-    columns: Vec<(&'a Columns, usize)>,
+    columns: Vec<Column<'a>>,
     panels: Vec<(PlaneSlot, Range<usize>)>,
     /// The number of variants, padded to whole registers.
     lanes: usize,
-    /// The sums in float64, by column and variant.
+    /// The sums in float64, by column and variant. After them is room for a panel's columns, if they are
+    /// stored in a narrower type than they are multiplied in.
     sums: Aligned,
-    /// A panel's columns, if they are stored in a narrower type than they are multiplied in.
-    widened: Aligned,
+}
+
+/// One of a set of [`Columns`].
+struct Column<'a> {
+    /// The set's values, from this column's first block on.
+    values: &'a [u8],
+    /// The set's steps, from this column's first on.
+    steps: &'a [f64],
+    /// The number of columns in the set.
+    count: usize,
+    /// The size of one block of values.
+    bytes: usize,
 }
 
 impl<'a> Product<'a> {
     /// Returns a product without any plane. `lanes` must be a multiple of the registers' width.
     pub(super) fn new(lanes: usize) -> Self {
-        let widened = Aligned::zeros::<f64>(MAX_PANEL_COLUMNS * BLOCK);
-        Self { columns: Vec::new(), panels: Vec::new(), lanes, sums: Aligned::default(), widened }
+        Self { columns: Vec::new(), panels: Vec::new(), lanes, sums: Aligned::default() }
     }
 
     /// Adds a plane and the columns that multiply it. Returns the number of each set's first column.
@@ -65,8 +75,14 @@ impl<'a> Product<'a> {
     ) -> Vec<usize> {
         let mut start = self.columns.len();
         let add = |set: &'a Columns| {
-            self.columns.extend((0..set.count).map(|column| (set, column)));
-            self.columns.len() - set.count
+            let (count, bytes) = (set.count, BLOCK * set.precision.bytes());
+            self.columns.extend((0..count).map(|column| Column {
+                values: set.values.view().get(column * bytes..).unwrap_or_default(),
+                steps: set.steps.get(column..).unwrap_or_default(),
+                count,
+                bytes,
+            }));
+            self.columns.len() - count
         };
         let firsts = sets.into_iter().map(add).collect();
         // Panels of nearly equal width keep the last one from being slow.
@@ -78,15 +94,23 @@ impl<'a> Product<'a> {
         firsts
     }
 
-    /// Returns one column's sum for each variant.
-    pub(super) fn sums(&self, column: usize) -> &[f64] {
-        &self.sums.view()[column * self.lanes..][..self.lanes]
+    /// Sets all sums to zero, in a `spare` buffer if there is one. It must be called after the last
+    /// [`push`](Self::push).
+    pub(super) fn start(mut self, spare: &mut Vec<Aligned>) -> Self {
+        self.sums = spare.pop().unwrap_or_default();
+        self.sums.clear();
+        self.sums.grow::<f64>(self.columns.len() * self.lanes + MAX_PANEL_COLUMNS * BLOCK);
+        self
     }
 
-    /// Sets all sums to zero. It must be called after the last [`push`](Self::push).
-    pub(super) fn start(mut self) -> Self {
-        self.sums = Aligned::zeros::<f64>(self.columns.len() * self.lanes);
-        self
+    /// Gives the buffer back, because a new one's page faults cost as much as a small site's product.
+    pub(super) fn finish(self, spare: &mut Vec<Aligned>) {
+        spare.push(self.sums);
+    }
+
+    /// Returns the sums from one column on, by column and variant.
+    pub(super) fn sums(&self, column: usize) -> &[f64] {
+        &self.sums.view()[column * self.lanes..]
     }
 
     /// Adds one block's products.
@@ -118,13 +142,13 @@ impl<'a> Product<'a> {
         while panel >= self.panels.len() {
             (panel, block) = (panel - self.panels.len(), block + 1);
         }
-        let columns = &self.columns[self.panels[panel].1.clone()];
-        from_fn(|place| {
-            let (set, column) = columns[place.min(columns.len() - 1)];
-            let piece = block * set.count + column;
-            prefetch_line(set.steps.as_ptr(), piece * size_of::<f64>());
-            set.values.view::<u8>().as_ptr().wrapping_add(piece * BLOCK * set.precision.bytes())
-        })
+        let mut streams = [self.sums.view::<u8>().as_ptr(); PREFETCH_STREAMS];
+        for (stream, column) in streams.iter_mut().zip(&self.columns[self.panels[panel].1.clone()])
+        {
+            prefetch_line(column.steps.as_ptr(), block * column.count * size_of::<f64>());
+            *stream = column.values.as_ptr().wrapping_add(block * column.count * column.bytes);
+        }
+        streams
     }
 
     fn add_panel<V: Register, O: Operand, const C: usize>(
@@ -132,46 +156,45 @@ impl<'a> Product<'a> {
         number: usize,
         planes: &Planes<V>,
     ) {
-        V::enabled(
-            #[inline(always)]
-            || {
-                let upcoming = self.upcoming(number, planes.block);
-                let (slot, first) = (self.panels[number].0, self.panels[number].1.start);
-                let mut panel = Panel::<O, C> { values: [&[]; C], steps: [0.0; C], upcoming };
-                let widened = self.widened.view_mut::<u8>().chunks_exact_mut(8 * BLOCK);
-                for (place, widened) in widened.take(C).enumerate() {
-                    let (set, column) = self.columns[first + place];
-                    let (piece, size) = (planes.block * set.count + column, set.precision.bytes());
-                    let mut bytes =
-                        &set.values.view::<u8>()[piece * BLOCK * size..][..BLOCK * size];
-                    if set.precision != O::PRECISION {
-                        O::widen(cast_slice(&bytes[..BLOCK]), widened);
-                        bytes = widened;
-                    }
-                    (panel.values[place], panel.steps[place]) =
-                        (cast_slice(bytes), set.steps[piece]);
-                }
-                let column_stride = 2 * self.lanes / V::LANES;
-                let all_sums = &mut self.sums.view_mut::<V>()[first * column_stride..];
-                let (mut done, count) = (0, planes.registers.len());
-                let most = (V::SUMS / (C * O::SUMS)).min(MAX_STRIP_REGISTERS);
-                for left in (1..=count.div_ceil(most)).rev() {
-                    let strip = Strip {
-                        plane: &planes.buffers[done * planes.stride + slot.offset..],
-                        stride: planes.stride,
-                        sums: &mut all_sums[2 * (planes.registers.start + done)..],
-                        column_stride,
-                    };
-                    let width = (count - done).div_ceil(left);
-                    match width {
-                        4 if most >= 4 => panel.multiply::<V, 4>(strip),
-                        3 if most >= 3 => panel.multiply::<V, 3>(strip),
-                        2 if most >= 2 => panel.multiply::<V, 2>(strip),
-                        _ => panel.multiply::<V, 1>(strip),
-                    }
-                    done += width;
-                }
-            },
-        );
+        let upcoming = self.upcoming(number, planes.block);
+        let (slot, first) = (self.panels[number].0, self.panels[number].1.start);
+        let column_stride = 2 * self.lanes / V::LANES;
+        let (sums, room) =
+            self.sums.view_mut::<V>().split_at_mut(self.columns.len() * column_stride);
+        let mut room = cast_slice_mut(room).chunks_exact_mut(BLOCK * O::PRECISION.bytes());
+        let mut panel = Panel::<O, C> { values: [&[]; C], steps: [&0.0; C], upcoming };
+        for (place, column) in self.columns[first..][..C].iter().enumerate() {
+            let piece = planes.block * column.count;
+            let mut bytes = &column.values[piece * column.bytes..][..column.bytes];
+            if column.bytes < BLOCK * O::PRECISION.bytes() {
+                let widened = room.next().expect("there is room for a panel");
+                V::enabled(
+                    #[inline(always)]
+                    || O::widen(cast_slice(&bytes[..BLOCK]), widened),
+                );
+                bytes = widened;
+            }
+            (panel.values[place], panel.steps[place]) = (cast_slice(bytes), &column.steps[piece]);
+        }
+        let (mut done, count) = (0, planes.registers.len());
+        let most = const { V::SUMS / (C * O::SUMS) }.min(MAX_STRIP_REGISTERS);
+        while done < count {
+            let strip = Strip {
+                plane: &planes.buffers[done * planes.stride + slot.offset..],
+                stride: planes.stride,
+                sums: &mut sums[first * column_stride + 2 * (planes.registers.start + done)..],
+                column_stride,
+            };
+            // The last two strips share what is left, because a narrow one is slow.
+            let left = count - done;
+            let width = if left <= most { left } else { most.min(left.div_ceil(2)) };
+            match width {
+                4 if most >= 4 => panel.multiply::<V, 4>(strip),
+                3 if most >= 3 => panel.multiply::<V, 3>(strip),
+                2 if most >= 2 => panel.multiply::<V, 2>(strip),
+                _ => panel.multiply::<V, 1>(strip),
+            }
+            done += width;
+        }
     }
 }

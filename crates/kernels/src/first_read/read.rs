@@ -7,14 +7,14 @@ use cofit_regression::{Expansions, NullPoint};
 
 use super::ancestry::{DosageFit, PreparedAncestry};
 use super::columns::BLOCK;
-use super::expansion::{ReadSums, RowSums, VariantSizes};
+use super::expansion::{RowSums, VariantSizes};
 use super::group::{Group, Request, Row, group};
 use super::missing::MissingCalls;
-use super::planes::{MAX_RESIDUAL, PLANE_REGISTERS, Plane, PlaneCutter, ROUNDED_PLANES};
-use super::product::{Planes, Product};
-use super::recipe::LOGISTIC;
+use super::planes::{MAX_RESIDUAL, PLANE_REGISTERS, PlaneCutter};
+use super::product::Planes;
 use super::records::{DenseRecord, SPAN};
 use super::scan::ScanColumns;
+use super::sums::GroupSums;
 use super::survey::Survey;
 use super::{Buffers, sweeps};
 use crate::simd::register::{OnRegisters, Register};
@@ -93,11 +93,10 @@ fn fits<V: Register>(
     let known: Option<Vec<_>> =
         records.iter().map(|record| ancestry.recall(record.checksum)).collect();
     known.or_else(|| {
-        Some(
-            Survey::of::<V>(records, ancestry.samples, (&[], 0), Some(ancestry), buffers)?
-                .fits()
-                .collect(),
-        )
+        let survey = Survey::of::<V>(records, ancestry.samples, (&[], 0), Some(ancestry), buffers)?;
+        let fits = survey.fits().collect();
+        survey.finish(buffers);
+        Some(fits)
     })
 }
 
@@ -108,7 +107,7 @@ fn read<V: Register>(
     group: &Group,
     fits: &[DosageFit],
     replies: &mut [FirstReply],
-    Buffers { span, pairs, planes: buffer }: &mut Buffers,
+    Buffers { span, pairs, planes: buffer, spare }: &mut Buffers,
 ) -> Option<Vec<usize>> {
     let scans = Vec::from_iter(group.readers.iter().map(|rows| tasks[rows[0].0.request].scan));
     let (ancestry, mut records) = (&*scans[0].ancestry, group.records.clone());
@@ -116,7 +115,7 @@ fn read<V: Register>(
     let registers = records.chunks(V::LANES).zip(fits.chunks(V::LANES));
     let mut cutters =
         Vec::from_iter(registers.map(|(records, fits)| PlaneCutter::<V>::new(records, fits)));
-    let mut sums = GroupSums::new(&scans, cutters.len() * V::LANES);
+    let mut sums = GroupSums::new(&scans, cutters.len() * V::LANES, spare);
     let mut missing = MissingCalls::new(tasks, group, fits);
     pairs.grow::<V>(BLOCK / 2);
     buffer.grow::<V>(cutters.len() * PLANE_REGISTERS);
@@ -158,10 +157,11 @@ fn read<V: Register>(
     let is_wild = |lane: usize| sizes[lane].largest > MAX_RESIDUAL || sizes[lane].largest.is_nan();
     let mut row_sums = RowSums::default();
     for (reader, rows) in group.readers.iter().enumerate() {
+        let scan_sums = sums.of::<V>(reader);
         for (place, &(Row { request, row }, lane)) in
             rows.iter().enumerate().filter(|(_, row)| !is_wild(row.1))
         {
-            row_sums.set(scans[reader], &sizes[lane], |term| sums.of(reader, term, lane));
+            row_sums.set(scans[reader], &sizes[lane], &scan_sums, lane);
             missing.complete(reader, place, &mut row_sums);
             let mean = tasks[request].points[row].mean;
             row_sums.expand(
@@ -171,97 +171,6 @@ fn read<V: Register>(
             );
         }
     }
+    sums.finish(spare);
     Some((0..records.len()).filter(|&lane| is_wild(lane)).collect())
-}
-
-/// The running sums of a group's scans and records.
-pub(super) struct GroupSums<'a> {
-    scans: &'a [&'a ScanColumns],
-    lanes: usize,
-    product: Product<'a>,
-    /// The first column in `product` of each scan's terms.
-    first_columns: Vec<[usize; LOGISTIC.len()]>,
-    /// The product of the fractions with each scan's residuals.
-    fractions: Product<'a>,
-    /// For each scan, term and record, the sum over the blocks of the squared step times the plane's sum
-    /// of squares. That of h⁶ stands in for higher powers.
-    noises: Vec<f64>,
-    /// One block's sums of h², h⁴ and h⁶, for each record.
-    energies: [Vec<f64>; 3],
-}
-
-impl<'a> GroupSums<'a> {
-    fn new(scans: &'a [&'a ScanColumns], lanes: usize) -> Self {
-        let (mut product, mut fractions) = (Product::new(lanes), Product::new(lanes));
-        let mut first_columns = vec![[0; LOGISTIC.len()]; scans.len()];
-        for plane in Plane::ALL {
-            let all = (0..scans.len())
-                .flat_map(|scan| (0..scans[scan].terms.len()).map(move |term| (scan, term)));
-            let terms = Vec::from_iter(
-                all.filter(|&(scan, term)| scans[scan].terms[term].term.plane == plane),
-            );
-            let columns = || terms.iter().map(|&(scan, term)| &scans[scan].terms[term].columns);
-            for (&(scan, term), first) in terms.iter().zip(product.push(plane.slot(), columns())) {
-                first_columns[scan][term] = first;
-            }
-            if plane == Plane::Codes {
-                fractions.push(Plane::Fractions.slot(), columns());
-            }
-        }
-        let (product, fractions) = (product.start(), fractions.start());
-        let (noises, energies) =
-            (vec![0.0; scans.len() * LOGISTIC.len() * lanes], [(); 3].map(|()| vec![0.0; lanes]));
-        Self { scans, lanes, product, first_columns, fractions, noises, energies }
-    }
-
-    /// Adds one block, whose planes `cutters` have just cut.
-    fn add<V: Register>(
-        &mut self,
-        planes: &Planes<V>,
-        cutters: &[PlaneCutter<V>],
-        has_fractions: bool,
-    ) {
-        self.product.add(planes);
-        if has_fractions {
-            self.fractions.add(planes);
-        }
-        V::enabled(
-            #[inline(always)]
-            || {
-                for (power, energies) in self.energies.iter_mut().enumerate() {
-                    for (cutter, energies) in
-                        cutters.iter().zip(energies.chunks_exact_mut(V::LANES))
-                    {
-                        energies.copy_from_slice(cast_slice(&cutter.energies[power].f32_to_f64()));
-                    }
-                }
-                let lanes = planes.registers.start * V::LANES..planes.registers.end * V::LANES;
-                for (scan, noises) in
-                    self.scans.iter().zip(self.noises.chunks_exact_mut(LOGISTIC.len() * self.lanes))
-                {
-                    for (term, noises) in scan.terms.iter().zip(noises.chunks_exact_mut(self.lanes))
-                    {
-                        let Plane::Rounded(plane) = term.term.plane else { continue };
-                        let energies = &self.energies[ROUNDED_PLANES[plane].power.min(3) - 1];
-                        let step = term.squared_steps[planes.block];
-                        noises[lanes.clone()]
-                            .iter_mut()
-                            .zip(energies)
-                            .for_each(|(noise, energy)| *noise += step * energy);
-                    }
-                }
-            },
-        );
-    }
-
-    /// Returns what the read found for one scan, term and record.
-    fn of(&self, scan: usize, term: usize, lane: usize) -> ReadSums<impl Fn(usize) -> f64> {
-        let is_score = self.scans[scan].terms[term].term.plane == Plane::Codes;
-        let fractions = if is_score { self.fractions.sums(scan)[lane] } else { 0.0 };
-        let first = self.first_columns[scan][term];
-        ReadSums {
-            column: move |column| self.product.sums(first + column)[lane] + fractions,
-            noise: self.noises[(scan * LOGISTIC.len() + term) * self.lanes + lane],
-        }
-    }
 }

@@ -54,10 +54,11 @@ impl<'a> Survey<'a> {
         let regressors = ancestry.iter().flat_map(|it| [&it.members, &it.regressors]);
         let (counted, all): (Vec<&Columns>, Vec<&Columns>) =
             (indicators().collect(), indicators().chain(regressors).collect());
-        let product = |planes: &[PlaneSlot], columns: &[&'a Columns]| {
+        let Buffers { span, planes: buffer, spare, .. } = buffers;
+        let mut product = |planes: &[PlaneSlot], columns: &[&'a Columns]| {
             let mut product = Product::new(records.len().next_multiple_of(V::LANES));
             planes.iter().for_each(|&plane| drop(product.push(plane, columns.iter().copied())));
-            product.start()
+            product.start(spare)
         };
         let mut survey = Self {
             sets,
@@ -70,7 +71,6 @@ impl<'a> Survey<'a> {
         };
         let mut records = records.to_vec();
         let registers = records.chunks(V::LANES).map(Thresholds::<V>::new).collect::<Vec<_>>();
-        let Buffers { span, planes: buffer, .. } = buffers;
         buffer.grow::<V>(registers.len() * PLANE_REGISTERS);
         for start in (0..samples).step_by(SPAN) {
             let end = samples.min(start + SPAN);
@@ -115,6 +115,13 @@ impl<'a> Survey<'a> {
             }
         }
         Some(survey)
+    }
+
+    /// Gives the survey's memory back.
+    pub(super) fn finish(self, buffers: &mut Buffers) {
+        for product in [self.fractions, self.carries, self.uncalled, self.centred] {
+            product.finish(&mut buffers.spare);
+        }
     }
 
     /// Returns one record's counts among one set of samples. Carriers may be counted only up to what was

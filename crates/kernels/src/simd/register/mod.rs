@@ -135,6 +135,11 @@ impl Aligned {
         buffer
     }
 
+    /// Empties the buffer, and keeps its memory.
+    pub(crate) fn clear(&mut self) {
+        self.0.clear();
+    }
+
     /// Appends zeros, until there is room for `count` items of type `T`.
     pub(crate) fn grow<T>(&mut self, count: usize) {
         let lines = (count * size_of::<T>()).div_ceil(size_of::<CacheLine>());

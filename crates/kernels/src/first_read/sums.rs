@@ -1,0 +1,138 @@
+//! Keeps a group's running sums: the product of the planes with all its scans' columns, and the planes'
+//! sums of squares, from which the rounding errors' variances follow.
+
+use super::columns::BLOCK;
+use super::planes::{Plane, PlaneCutter, ROUNDED_PLANES};
+use super::product::{Planes, Product};
+use super::recipe::LOGISTIC;
+use super::scan::ScanColumns;
+use crate::simd::register::{Aligned, Register};
+
+/// The most terms in a recipe.
+const TERMS: usize = LOGISTIC.len();
+/// The number of powers of h whose squares are summed. The last stands in for the higher ones.
+pub(super) const ENERGIES: usize = 3;
+
+/// The running sums of a group's scans and records.
+pub(super) struct GroupSums<'a> {
+    scans: &'a [&'a ScanColumns],
+    lanes: usize,
+    blocks: usize,
+    product: Product<'a>,
+    /// The first column in `product` of each scan's terms.
+    first_columns: Vec<[usize; TERMS]>,
+    /// The product of the fractions with each scan's residuals.
+    fractions: Product<'a>,
+    /// The sums of h², h⁴ and h⁶ in float32, by register of variants, power and block.
+    energies: Aligned,
+    /// The memory of [`ScanSums::noises`].
+    noises: Aligned,
+}
+
+/// What the read found for one scan, in units of the records' codes.
+pub(super) struct ScanSums<'a> {
+    /// The number of entries for each column or term below, one for each record and some padding.
+    pub lanes: usize,
+    /// For each term, the plane's product with each of its columns.
+    pub products: [&'a [f64]; TERMS],
+    /// What the fractions add to the score.
+    pub fractions: &'a [f64],
+    /// For each term, the sum over the blocks of the columns' squared step times the plane's energy.
+    pub noises: &'a [f64],
+}
+
+impl<'a> GroupSums<'a> {
+    /// Returns zeros for this many records, which must fill whole registers.
+    pub(super) fn new(
+        scans: &'a [&'a ScanColumns],
+        lanes: usize,
+        spare: &mut Vec<Aligned>,
+    ) -> Self {
+        let (mut product, mut fractions) = (Product::new(lanes), Product::new(lanes));
+        let mut first_columns = vec![[0; TERMS]; scans.len()];
+        for plane in Plane::ALL {
+            let all = (0..scans.len())
+                .flat_map(|scan| (0..scans[scan].terms.len()).map(move |term| (scan, term)));
+            let terms = Vec::from_iter(
+                all.filter(|&(scan, term)| scans[scan].terms[term].term.plane == plane),
+            );
+            let columns = || terms.iter().map(|&(scan, term)| &scans[scan].terms[term].columns);
+            for (&(scan, term), first) in terms.iter().zip(product.push(plane.slot(), columns())) {
+                first_columns[scan][term] = first;
+            }
+            if plane == Plane::Codes {
+                fractions.push(Plane::Fractions.slot(), columns());
+            }
+        }
+        let (product, fractions) = (product.start(spare), fractions.start(spare));
+        let (blocks, mut energies) =
+            (scans[0].ancestry.samples.div_ceil(BLOCK), spare.pop().unwrap_or_default());
+        energies.grow::<f32>(lanes * ENERGIES * blocks);
+        let noises = Aligned::zeros::<f64>(TERMS * lanes);
+        Self { scans, lanes, blocks, product, first_columns, fractions, energies, noises }
+    }
+
+    /// Gives the memory back.
+    pub(super) fn finish(self, spare: &mut Vec<Aligned>) {
+        spare.push(self.energies);
+        self.fractions.finish(spare);
+        self.product.finish(spare);
+    }
+
+    /// Adds one block, whose planes `cutters` have just cut.
+    pub(super) fn add<V: Register>(
+        &mut self,
+        planes: &Planes<V>,
+        cutters: &[PlaneCutter<V>],
+        has_fractions: bool,
+    ) {
+        self.product.add(planes);
+        if has_fractions {
+            self.fractions.add(planes);
+        }
+        for (register, cutter) in planes.registers.clone().zip(cutters) {
+            for (power, &energy) in cutter.energies.iter().enumerate() {
+                self.energies.view_mut()
+                    [(register * ENERGIES + power) * self.blocks + planes.block] = energy;
+            }
+        }
+    }
+
+    /// Returns one scan's sums, after the last block.
+    pub(super) fn of<V: Register>(&mut self, scan: usize) -> ScanSums<'_> {
+        let registers = self.lanes / V::LANES;
+        let noises = self.noises.view_mut::<V>().as_chunks_mut::<2>().0.chunks_exact_mut(registers);
+        for (term, noises) in self.scans[scan].terms.iter().zip(noises) {
+            let Plane::Rounded(plane) = term.term.plane else { continue };
+            let power = ROUNDED_PLANES[plane].power.min(ENERGIES) - 1;
+            for (register, noise) in noises.iter_mut().enumerate() {
+                let energies = &self.energies.view()[(register * ENERGIES + power) * self.blocks..];
+                *noise = weighted_sum::<V>(energies, &term.squared_steps);
+            }
+        }
+        ScanSums {
+            lanes: self.lanes,
+            products: self.first_columns[scan].map(|first| self.product.sums(first)),
+            fractions: self.fractions.sums(scan),
+            noises: self.noises.view(),
+        }
+    }
+}
+
+/// Returns Σ energy × weight for each lane, in float64.
+fn weighted_sum<V: Register>(energies: &[V], weights: &[f64]) -> [V; 2] {
+    V::enabled(
+        #[inline(always)]
+        || {
+            // Alternate blocks have sums of their own, which hides half of their latency.
+            let mut sums = [[V::zeroed(); 2]; 2];
+            for (energy, &weight) in energies.iter().zip(weights) {
+                let ([low, high], weight) = (energy.f32_to_f64(), V::splat_f64(weight));
+                sums =
+                    [sums[1], [low.fma_f64(weight, sums[0][0]), high.fma_f64(weight, sums[0][1])]];
+            }
+            let one = V::splat_f64(1.0);
+            [sums[0][0].fma_f64(one, sums[1][0]), sums[0][1].fma_f64(one, sums[1][1])]
+        },
+    )
+}
