@@ -80,3 +80,43 @@ def test_a_coordinators_restart_builds_no_model_and_sends_no_design(cluster, sit
     cluster.wait(scan)
     assert counts() == (models + 1, designs + 3)
     assert_same(cluster.results(scan), expected)
+
+
+def test_others_stand_in_for_a_dead_shard_also_after_the_gateway_restarts(cluster, site):
+    # The conditioning variant, the rows and the quality control all need the dead worker's chunks.
+    whole = cluster.scan(*MODEL).read_text()
+    rows = [line.split("\t") for line in whole.splitlines()]
+    name, status = rows[0].index("ID"), rows[0].index("STATUS")
+    lead = next(row[name] for row in rows[1:129] if row[status] == "OK")
+    conditional = cluster.scan(*MODEL, "--condition", lead).read_text()
+
+    cluster.signal(site.workers[0], signal.SIGSTOP)
+    scan = cluster.submit(*MODEL)
+    until(lambda: site.metric("cofit_pending_tasks") > 0, "the first tasks")
+    cluster.kill(site.workers[0])
+    cluster.wait(scan)
+    assert cluster.results(scan).read_text() == whole
+
+    cluster.kill("site01-gateway")
+    cluster.start("site01-gateway")
+    assert cluster.scan(*MODEL, "--condition", lead).read_text() == conditional
+    assert all("to stand in" in cluster.log(worker) for worker in site.workers[1:])
+    cluster.start(site.workers[0])
+
+
+def test_a_stand_in_whose_files_have_changed_gives_no_row(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=3000, variants=1000, format="bed")
+    with Cluster(data, tmp_path / "state", NO_ADMISSION, workers=2) as cluster:
+        whole = cluster.scan(*MODEL).read_text()
+        site = WatchedSite(cluster, "site01", shards=[[0, 2], [1, 2]])
+        (bed,) = (data / "sites/site01").glob("*.bed")
+        original = bed.read_bytes()
+        bed.write_bytes(original[:3] + original[:2:-1])
+        cluster.kill(site.workers[0])
+        scan = cluster.submit(*MODEL)
+        until(lambda: "a request to a worker failed" in cluster.log("site01-gateway"), "a failure")
+        assert cluster.scan_status(scan)["published"] == 0
+        bed.write_bytes(original)
+        cluster.start(site.workers[0])
+        cluster.wait(scan)
+        assert cluster.results(scan).read_text() == whole

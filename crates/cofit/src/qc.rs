@@ -247,8 +247,9 @@ impl ReportContents {
 fn survey(store: &Store, list: &VariantList) -> Result<Survey> {
     let layout = list.layout();
     let chunks = surveyed_chunks(&layout).into_par_iter();
+    let read = |chunk| store.read(chunk, &Vec::from_iter(store.inventory().variants_of(chunk)));
     let parts: Result<Vec<_>, _> =
-        chunks.map(|chunk| Survey::of_chunk(store, chunk, &layout)).collect();
+        chunks.map(|chunk| Survey::of_chunk(&read(chunk)?, &layout)).collect();
     let mut whole = Survey::default();
     parts?.into_iter().for_each(|part| whole.add(part));
     Ok(whole)

@@ -51,8 +51,8 @@ pub use formats::{
     other_model_warning, with_sidecar_files,
 };
 pub use import::{
-    DraftLine, Exclusions, FileEvidence, Import, ImportCheck, ImportReport, MAX_GAP_PERCENT,
-    TestFailure, draft_declarations, judged_for_gaps,
+    ChunkRequest, DraftLine, Exclusions, FileEvidence, Import, ImportCheck, ImportReport,
+    MAX_GAP_PERCENT, TestFailure, draft_declarations, judged_for_gaps,
 };
 pub use input::bgzf;
 pub use omission::Omission;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use cofit_core::{CHUNK_VARIANTS, ChromosomeLayout, SiteWarning, VariantIndex};
-use cofit_genotypes::{Dosages, Store, StoreError};
+use cofit_genotypes::{Chunk, Dosages, StoreError};
 use serde::{Deserialize, Serialize};
 
 /// The most chunks that a survey reads of the autosomes, and of X.
@@ -107,20 +107,14 @@ fn is_call(dosage: f64, copies: f64) -> bool {
 }
 
 impl Survey {
-    /// Surveys one chunk of `store`.
+    /// Surveys one chunk, of which all `records` must have been read.
     ///
     /// # Errors
     ///
-    /// Fails if the store lacks the chunk, or if it is damaged.
-    pub fn of_chunk(
-        store: &Store,
-        chunk: u32,
-        layout: &ChromosomeLayout,
-    ) -> Result<Self, StoreError> {
-        let variants: Vec<_> = store.inventory().variants_of(chunk).collect();
-        let records = store.read(chunk, &variants)?;
+    /// Fails if a record is absent or cannot be decoded.
+    pub fn of_chunk(records: &Chunk, layout: &ChromosomeLayout) -> Result<Self, StoreError> {
         let (mut survey, mut decoded, mut dosages) = (Self::default(), Dosages::default(), vec![]);
-        for variant in variants {
+        for variant in records.variants() {
             records.decode(variant, &mut decoded)?;
             decoded.to_f64(&mut dosages);
             let counts = GenotypeCounts::of(variant, &dosages);

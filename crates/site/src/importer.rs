@@ -7,8 +7,8 @@ use std::sync::{Arc, Mutex};
 use cofit_core::durable::is_disk_fault;
 use cofit_core::{Digest, SiteWarning};
 use cofit_genotypes::{
-    Declarations, Exclusions, Import, ImportCheck, ImportReport, Inventory, Shard, Store,
-    VariantList, expand_pattern, other_model_warning, with_sidecar_files,
+    Chunk, ChunkRequest, Declarations, Exclusions, Import, ImportCheck, ImportError, ImportReport,
+    Inventory, Shard, Store, VariantList, expand_pattern, other_model_warning, with_sidecar_files,
 };
 
 use crate::imported_files;
@@ -442,6 +442,24 @@ impl StoreImporter {
             }
             None => self.import(&list, &self.exclusions(&list)?).repair(chunk).map_err(failed),
         }
+    }
+
+    /// Returns whether [`Self::read_on_request`] can be expected to work.
+    pub(crate) fn has_files(&self) -> bool {
+        self.imputing.is_none() && self.missing_input().is_none()
+    }
+
+    /// Reads chunks of any shard from the files: see [`Import::read_on_request`].
+    pub(crate) fn read_on_request<T: Send>(
+        &self,
+        store: &Store,
+        requests: impl Iterator<Item = (ChunkRequest, T)> + Send,
+        reply: impl Fn(T, Result<Chunk, ImportError>) + Sync,
+    ) -> Result<(), ImporterError> {
+        let list = self.list()?;
+        self.import(&list, &self.exclusions(&list)?)
+            .read_on_request(store, requests, reply)
+            .map_err(failed)
     }
 
     /// Reads the site's copy of the consortium's variant list.

@@ -105,6 +105,7 @@ pub(crate) async fn gateway(
             threads: 0,
             inventory,
             source: None,
+            has_files: false,
         });
         if let Ok(ToWorker::StoreChecked { is_foreign, slow_workers }) =
             link.receiver.recv::<ToWorker>().await

@@ -57,13 +57,23 @@ impl<'a> ChunkEncoder<'a> {
         chunk: u32,
         encoded: &'b mut EncodedChunk,
     ) -> Result<&'b EncodedChunk, InputError> {
+        self.encode_some(chunk, |_| true, encoded)
+    }
+
+    /// Encodes the variants that `is_wanted` accepts, and the others as absent.
+    pub(super) fn encode_some<'b>(
+        &self,
+        chunk: u32,
+        is_wanted: impl Fn(u32) -> bool,
+        encoded: &'b mut EncodedChunk,
+    ) -> Result<&'b EncodedChunk, InputError> {
         encoded.clear();
         let start = chunk.saturating_mul(CHUNK_VARIANTS);
         let variants = start..self.list.len().min(start.saturating_add(CHUNK_VARIANTS));
         let sources = within(&self.site.sources, &variants);
         let mut reader = RecordReader::new(self.site);
         for variant in variants {
-            let records = within(sources, &(variant..variant + 1));
+            let records = within(sources, &(variant..variant + u32::from(is_wanted(variant))));
             let merged;
             let dosages = match records {
                 [] => {

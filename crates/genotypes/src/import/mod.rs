@@ -15,6 +15,7 @@ mod failures;
 mod haploid;
 mod indels;
 mod matching;
+mod on_request;
 mod record_reader;
 mod report;
 mod samples;
@@ -31,6 +32,7 @@ pub use draft::{DraftLine, FileEvidence, draft_declarations};
 use encoder::{ChunkEncoder, ChunkFindings};
 pub use exclusions::Exclusions;
 pub use failures::TestFailure;
+pub use on_request::ChunkRequest;
 
 pub use report::ImportReport;
 use site_files::{SiteFiles, fingerprint};

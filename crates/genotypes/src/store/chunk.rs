@@ -17,6 +17,7 @@ use cofit_core::{CHUNK_VARIANTS, Digest, VariantIndex};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
+use super::frequency::RoughFrequency;
 use super::locked;
 use crate::record::{self, FloatDecoder, QuantisedDecoder, RecordEncoder, RecordStats};
 use crate::{Dosages, StoreError};
@@ -155,6 +156,10 @@ impl EncodedChunk {
         self.table.extend(XxHash3_128::oneshot(record).to_le_bytes());
     }
 
+    pub(crate) fn table(&self) -> &[u8] {
+        &self.table
+    }
+
     pub(super) fn variants(&self) -> usize {
         self.table.len() / TableEntry::BYTES
     }
@@ -231,6 +236,28 @@ impl Drop for Chunk {
 }
 
 impl Chunk {
+    /// Returns the chunk's variants, whether or not their records were read.
+    pub fn variants(&self) -> Range<VariantIndex> {
+        let first = self.number * CHUNK_VARIANTS;
+        first..first + self.entries.len() as u32
+    }
+
+    /// Returns the summary of each variant, which needs none of the records.
+    pub fn summary(&self) -> Vec<VariantSummary> {
+        let summary = |entry: &TableEntry| VariantSummary {
+            present: entry.length > 0,
+            carriers: entry.carriers,
+            missing: entry.missing,
+        };
+        self.entries.iter().map(summary).collect()
+    }
+
+    /// Returns the rough frequency of each variant that has `min_calls` calls.
+    pub fn rough_frequencies(&self, min_calls: u32) -> Vec<Option<RoughFrequency>> {
+        let frequency = |entry| RoughFrequency::of(entry, self.sample_count, min_calls);
+        self.entries.iter().map(frequency).collect()
+    }
+
     /// Returns the chunk's number.
     pub fn number(&self) -> u32 {
         self.number

@@ -9,7 +9,6 @@ use std::sync::{Arc, Mutex};
 use cofit_core::{Digest, VariantIndex};
 
 use super::chunk::{Chunk, EncodedChunk, SpareBuffers, TableEntry, VariantSummary, table_digest};
-use super::frequency::RoughFrequency;
 use super::index::{DataLayout, INDEX_FILE, Inventory, StoreIndex, data_path};
 use super::locked;
 use crate::StoreError;
@@ -62,28 +61,7 @@ impl Store {
     /// Fails if the store does not hold the chunk, the table is damaged or unreadable, or the store
     /// has been replaced with other genotypes.
     pub fn summary(&self, chunk: u32) -> Result<Vec<VariantSummary>, StoreError> {
-        let open = self.retry_after_reimport(|| self.open_chunk(chunk))?;
-        let summary = |e: &TableEntry| VariantSummary {
-            present: e.length > 0,
-            carriers: e.carriers,
-            missing: e.missing,
-        };
-        Ok(open.entries.iter().map(summary).collect())
-    }
-
-    /// Returns the rough frequency of each variant of a chunk that has `min_calls` calls.
-    ///
-    /// # Errors
-    ///
-    /// Fails as [`summary`](Self::summary) does.
-    pub fn rough_frequencies(
-        &self,
-        chunk: u32,
-        min_calls: u32,
-    ) -> Result<Vec<Option<RoughFrequency>>, StoreError> {
-        let open = self.retry_after_reimport(|| self.open_chunk(chunk))?;
-        let samples = self.inventory.sample_ids.len() as u32;
-        Ok(open.entries.iter().map(|entry| RoughFrequency::of(entry, samples, min_calls)).collect())
+        Ok(self.read(chunk, &[])?.summary())
     }
 
     /// Reads and verifies the records of the `wanted` variants of one chunk, given in any order.
@@ -143,24 +121,37 @@ impl Store {
         digest: Digest,
         copy: &EncodedChunk,
     ) -> Result<Chunk, StoreError> {
-        let damaged = || self.corrupt(chunk, "another worker's copy of it is damaged".into());
+        let adopted = self.adopt_some(chunk, digest, &copy.table, |_| true, copy);
+        adopted.ok_or_else(|| self.corrupt(chunk, "another worker's copy of it is damaged".into()))
+    }
+
+    /// Does the same for a `copy` that has only the records that `is_held` accepts. `table` is that of
+    /// the whole chunk.
+    pub(crate) fn adopt_some(
+        &self,
+        chunk: u32,
+        digest: Digest,
+        table: &[u8],
+        is_held: impl Fn(VariantIndex) -> bool,
+        copy: &EncodedChunk,
+    ) -> Option<Chunk> {
         let samples = self.inventory.sample_ids.len();
-        if table_digest(chunk, samples, &copy.table) != digest {
-            return Err(damaged());
+        if table_digest(chunk, samples, table) != digest {
+            return None;
         }
-        let entries = Vec::from_iter(copy.table.as_chunks().0.iter().map(TableEntry::parse));
-        let (mut spans, mut end) = (Vec::new(), 0);
-        for entry in &entries {
-            let span = end..end + entry.length as usize;
-            copy.records.get(span.clone()).filter(|r| entry.matches(r)).ok_or_else(damaged)?;
+        let entries = Vec::from_iter(table.as_chunks().0.iter().map(TableEntry::parse));
+        let (mut spans, mut end) = (vec![None; entries.len()], 0);
+        let slots = self.inventory.variants_of(chunk).zip(entries.iter().zip(&mut spans));
+        for (_, (entry, span)) in slots.filter(|&(variant, _)| is_held(variant)) {
+            let span = span.insert(end..end + entry.length as usize);
+            copy.records.get(span.clone()).filter(|record| entry.matches(record))?;
             end = span.end;
-            spans.push(Some(span));
         }
         let mut bytes = self.spare_buffers.take(end);
         bytes[..end].copy_from_slice(&copy.records[..end]);
         let (store, spare_buffers) = (self.dir.clone(), self.spare_buffers.clone());
         let sample_count = samples as u32;
-        Ok(Chunk { store, number: chunk, sample_count, entries, spans, bytes, spare_buffers })
+        Some(Chunk { store, number: chunk, sample_count, entries, spans, bytes, spare_buffers })
     }
 
     fn read_records(&self, chunk: u32, is_wanted: &[bool]) -> Result<Chunk, StoreError> {

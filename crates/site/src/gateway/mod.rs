@@ -186,7 +186,8 @@ impl Gateway {
         let history =
             run_blocking(move || History::open_renamed(&directory, secret, me, names)).await;
         let history = history.map_err(GatewayError::History)?;
-        let (pool, scheduler) = WorkerPool::new(workers, self.importer.clone());
+        let (pool, scheduler) =
+            WorkerPool::new(workers, self.importer.clone(), self.state_dir.join("shards"));
         let mut instance = [0; 16];
         getrandom::fill(&mut instance).expect("the operating system gives random bytes");
         let site = Arc::new(GatewayState {

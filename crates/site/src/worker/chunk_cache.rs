@@ -9,6 +9,8 @@ use std::sync::Arc;
 use cofit_core::{CHUNK_VARIANTS, VariantIndex};
 use cofit_genotypes::Chunk;
 
+use super::messages::PinnedChunk;
+
 /// The cache's size limit for each of the worker's threads.
 ///
 /// Concurrent scans have about four batches in progress, which this holds for 300,000 samples.
@@ -25,7 +27,7 @@ const MAX_CHUNKS: usize = 1024;
 pub(super) struct ChunkCache {
     max_bytes: usize,
     /// The cached chunks, with the least recently used first.
-    chunks: VecDeque<Arc<Chunk>>,
+    chunks: VecDeque<(PinnedChunk, Arc<Chunk>)>,
 }
 
 impl ChunkCache {
@@ -40,30 +42,34 @@ impl ChunkCache {
         self.evict();
     }
 
-    /// Returns a cached copy of chunk `number` that holds all the `wanted` variants.
-    pub(super) fn get(&mut self, number: u32, wanted: &[VariantIndex]) -> Option<Arc<Chunk>> {
-        let serves = |chunk: &Arc<Chunk>| {
-            chunk.number() == number && wanted.iter().all(|&variant| chunk.holds(variant))
+    /// Returns a cached copy of the `pinned` chunk that holds all the `wanted` variants.
+    pub(super) fn get(
+        &mut self,
+        pinned: PinnedChunk,
+        wanted: &[VariantIndex],
+    ) -> Option<Arc<Chunk>> {
+        let serves = |(other, chunk): &(_, Arc<Chunk>)| {
+            *other == pinned && wanted.iter().all(|&variant| chunk.holds(variant))
         };
-        let chunk = self.chunks.remove(self.chunks.iter().rposition(serves)?)?;
-        self.chunks.push_back(chunk.clone());
+        let (_, chunk) = self.chunks.remove(self.chunks.iter().rposition(serves)?)?;
+        self.chunks.push_back((pinned, chunk.clone()));
         Some(chunk)
     }
 
     /// Caches a chunk of which `variants` variants were read, unless they are under a quarter of
     /// it. Such small reads serve a few slowly converging variants, and are cheap to repeat.
-    pub(super) fn insert(&mut self, chunk: &Arc<Chunk>, variants: usize) {
+    pub(super) fn insert(&mut self, pinned: PinnedChunk, chunk: &Arc<Chunk>, variants: usize) {
         if variants < CHUNK_VARIANTS as usize / 4 {
             return;
         }
-        self.chunks.push_back(chunk.clone());
+        self.chunks.push_back((pinned, chunk.clone()));
         self.evict();
     }
 
     fn evict(&mut self) {
-        let mut bytes: usize = self.chunks.iter().map(|chunk| chunk.memory_bytes()).sum();
+        let mut bytes: usize = self.chunks.iter().map(|(_, chunk)| chunk.memory_bytes()).sum();
         while (bytes > self.max_bytes || self.chunks.len() > MAX_CHUNKS)
-            && let Some(oldest) = self.chunks.pop_front()
+            && let Some((_, oldest)) = self.chunks.pop_front()
         {
             bytes -= oldest.memory_bytes();
         }

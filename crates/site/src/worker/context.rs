@@ -4,12 +4,12 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use cofit_core::VariantIndex;
-use cofit_genotypes::{Chunk, Dosages, Store};
-use cofit_kernels::{ChunkTask, KernelError, Scratch, limit_carriers};
-use cofit_regression::CarrierLimit;
+use cofit_genotypes::{Chunk, Store};
+use cofit_kernels::{ChunkTask, KernelError, Scratch};
 use tokio::sync::{Semaphore, oneshot};
 
 use super::chunk_cache::ChunkCache;
+use super::chunk_source::ChunkSource;
 use super::designs::{Designs, ResolvedTask};
 use super::messages::{ChunkQuery, PinnedChunk, TaskOutput, Urgency};
 use super::run_queue::RunQueue;
@@ -24,8 +24,7 @@ const MAX_INLINE_READ_VARIANTS: usize = 8;
 
 /// The state that all requests on one link to the gateway share.
 pub(super) struct WorkerContext {
-    pub store: Store,
-    importer: Option<Arc<StoreImporter>>,
+    pub source: ChunkSource,
     threads: usize,
     bulk: Lane,
     /// Look-ups run beside the long scans, so that they never wait for a whole chunk's arithmetic.
@@ -65,8 +64,7 @@ impl WorkerContext {
     /// Creates the context of a worker that computes on `threads` threads.
     pub(super) fn new(store: Store, importer: Option<Arc<StoreImporter>>, threads: u32) -> Self {
         Self {
-            store,
-            importer,
+            source: ChunkSource::new(store, importer),
             threads: threads as usize,
             bulk: Lane::new(threads),
             look_ups: Lane::new(threads),
@@ -90,16 +88,16 @@ impl WorkerContext {
     /// Reading takes no thread permit, so the disk works while all the threads compute.
     async fn fetch(
         self: &Arc<Self>,
-        number: u32,
+        pinned: PinnedChunk,
         wanted: Vec<VariantIndex>,
     ) -> Result<Arc<Chunk>, BoxError> {
-        let _guard = self.read_locks[number as usize % READ_LOCK_STRIPES].lock().await;
-        if let Some(chunk) = self.chunk_cache().get(number, &wanted) {
+        let _guard = self.read_locks[pinned.number as usize % READ_LOCK_STRIPES].lock().await;
+        if let Some(chunk) = self.chunk_cache().get(pinned, &wanted) {
             return Ok(chunk);
         }
         let (context, variants) = (self.clone(), wanted.len());
-        let chunk = Arc::new(run_blocking(move || context.store.read(number, &wanted)).await?);
-        self.chunk_cache().insert(&chunk, variants);
+        let chunk = Arc::new(run_blocking(move || context.source.read(pinned, &wanted)).await?);
+        self.chunk_cache().insert(pinned, &chunk, variants);
         Ok(chunk)
     }
 
@@ -111,110 +109,35 @@ impl WorkerContext {
         kind: RequestKind,
     ) -> Result<Vec<TaskOutput>, String> {
         let outputs = match kind {
-            RequestKind::Fit(urgency, tasks, borrowed @ Some(_)) => {
-                self.fit(chunk.number, borrowed, urgency, tasks).await
+            RequestKind::Fit(urgency, tasks, borrowed) => {
+                self.fit(chunk, borrowed, urgency, tasks).await
             }
-            _ if !chunk.is_in(self.store.inventory()) => {
-                Err("this worker's store does not have the requested version of the chunk".into())
-            }
-            RequestKind::Fit(urgency, tasks, None) => {
-                self.fit(chunk.number, None, urgency, tasks).await
-            }
-            RequestKind::Describe(ChunkQuery::Copy) => self.copy(chunk.number).await,
-            RequestKind::Describe(ChunkQuery::Summary { enough }) => {
-                self.summarise(chunk.number, enough).await
-            }
-            RequestKind::Describe(ChunkQuery::Frequencies) => self.frequencies(chunk.number).await,
-            RequestKind::Describe(ChunkQuery::Palindromes(list)) => {
-                let importer = self.importer.clone();
-                let read = move || importer.map(|it| it.palindromes(list).unwrap_or_default());
-                Ok(vec![TaskOutput::Palindromes(run_blocking(read).await)])
-            }
-            RequestKind::Describe(ChunkQuery::Survey(layout)) => {
-                self.survey(chunk.number, layout).await
-            }
-            RequestKind::Describe(ChunkQuery::Dosages(variant)) => {
-                self.dosages(chunk.number, variant).await
-            }
+            RequestKind::Describe(query) => self.describe(chunk, query).await,
         };
         let outcome = if outputs.is_ok() { "done" } else { "failed" };
         metrics::counter!("cofit_worker_requests_total", "outcome" => outcome).increment(1);
-        if let (Err(_), Some(importer)) = (&outputs, self.importer.clone()) {
+        if let (Err(_), Some(importer)) =
+            (&outputs, self.source.importer.clone().filter(|_| self.source.stores(chunk)))
+        {
             run_blocking(move || importer.repair(chunk.number)).await.map_err(|e| e.to_string())?;
         }
         outputs.map_err(|error| error.to_string())
     }
 
-    /// Answers [`ChunkQuery::Summary`]. A chunk's table does not say how much the dosages vary, so this
-    /// reads the records of the variants that have carriers.
-    async fn summarise(
+    async fn describe(
         self: &Arc<Self>,
-        chunk: u32,
-        enough: u32,
+        chunk: PinnedChunk,
+        query: ChunkQuery,
     ) -> Result<Vec<TaskOutput>, BoxError> {
+        let _permit = self.bulk.thread_permits.acquire_many(query.computes().into()).await?;
         let context = self.clone();
-        let _permit = self.bulk.thread_permits.acquire().await?;
-        run_blocking(move || {
-            let (store, mut summaries) = (&context.store, context.store.summary(chunk)?);
-            summaries
-                .iter_mut()
-                .for_each(|summary| summary.carriers = summary.carriers.min(enough));
-            let variants = store.inventory().variants_of(chunk);
-            let carried = variants.clone().zip(&summaries).filter(|(_, one)| one.carriers > 0);
-            let records =
-                store.read(chunk, &carried.map(|(variant, _)| variant).collect::<Vec<_>>())?;
-            let limit = CarrierLimit::new(&vec![true; records.sample_count() as usize], &[]);
-            for (variant, summary) in variants.zip(&mut summaries) {
-                summary.carriers = limit_carriers(&limit, &records, variant, summary.carriers)?;
-            }
-            Ok(vec![TaskOutput::Summary(summaries)])
-        })
-        .await
-    }
-
-    async fn frequencies(self: &Arc<Self>, chunk: u32) -> Result<Vec<TaskOutput>, BoxError> {
-        let context = self.clone();
-        let read = move || context.store.rough_frequencies(chunk, cofit_qc::MIN_STRAND_CALLS);
-        Ok(vec![TaskOutput::Frequencies(run_blocking(read).await?)])
-    }
-
-    async fn survey(
-        self: &Arc<Self>,
-        chunk: u32,
-        layout: cofit_core::ChromosomeLayout,
-    ) -> Result<Vec<TaskOutput>, BoxError> {
-        let context = self.clone();
-        let _permit = self.bulk.thread_permits.acquire().await?;
-        let survey = move || cofit_qc::Survey::of_chunk(&context.store, chunk, &layout);
-        Ok(vec![TaskOutput::Survey(run_blocking(survey).await?)])
-    }
-
-    /// Answers [`ChunkQuery::Copy`]. It takes no thread permit, because an idle worker waits for it.
-    async fn copy(self: &Arc<Self>, chunk: u32) -> Result<Vec<TaskOutput>, BoxError> {
-        let context = self.clone();
-        let copy = run_blocking(move || context.store.export(chunk)).await?;
-        Ok(vec![TaskOutput::Copy(Box::new(copy))])
-    }
-
-    async fn dosages(
-        self: &Arc<Self>,
-        chunk: u32,
-        variant: VariantIndex,
-    ) -> Result<Vec<TaskOutput>, BoxError> {
-        let context = self.clone();
-        run_blocking(move || {
-            let (mut decoded, mut dosages) = (Dosages::default(), Vec::new());
-            context.store.read(chunk, &[variant])?.decode(variant, &mut decoded)?;
-            decoded.to_f64(&mut dosages);
-            Ok(vec![TaskOutput::Dosages(dosages)])
-        })
-        .await
+        Ok(vec![run_blocking(move || query.answer(&context.source, chunk)).await?])
     }
 
     /// Queues `tasks` for a fused run, and waits for their partial sums.
     async fn fit(
         self: &Arc<Self>,
-        chunk: u32,
+        chunk: PinnedChunk,
         borrowed: Option<Arc<Chunk>>,
         urgency: Urgency,
         tasks: Vec<ResolvedTask>,
@@ -225,7 +148,7 @@ impl WorkerContext {
         let (variants, (reply, answer)) = (wanted.len(), oneshot::channel());
         let records = if let Some(borrowed) = borrowed {
             ChunkRecords::Read(borrowed)
-        } else if variants > MAX_INLINE_READ_VARIANTS {
+        } else if variants > MAX_INLINE_READ_VARIANTS || !self.source.stores(chunk) {
             ChunkRecords::Read(self.fetch(chunk, wanted).await?)
         } else {
             let cached = self.chunk_cache().get(chunk, &wanted);
@@ -267,7 +190,9 @@ impl WorkerContext {
     ) -> Option<(Arc<Chunk>, QueuedFit)> {
         let read = match records {
             ChunkRecords::Read(chunk) => Ok(chunk),
-            ChunkRecords::Unread(number, wanted) => self.store.read(number, &wanted).map(Arc::new),
+            ChunkRecords::Unread(chunk, wanted) => {
+                self.source.store.read(chunk.number, &wanted).map(Arc::new)
+            }
         };
         match read {
             Ok(chunk) => return Some((chunk, request)),
@@ -280,8 +205,8 @@ impl WorkerContext {
 /// The genotype records that a queued request needs.
 enum ChunkRecords {
     Read(Arc<Chunk>),
-    /// A chunk's number and a few of its variants, which the computing thread will read.
-    Unread(u32, Vec<VariantIndex>),
+    /// A stored chunk and a few of its variants, which the computing thread will read.
+    Unread(PinnedChunk, Vec<VariantIndex>),
 }
 
 /// A request that waits in the run queue.

@@ -145,6 +145,8 @@ pub struct WorkerHello {
     pub inventory: Inventory,
     /// A digest of the contents of the files that the store was imported from, if that is known.
     pub source: Option<Digest>,
+    /// Whether it still has those files, and so can stand in for another shard.
+    pub has_files: bool,
 }
 
 /// A worker's answer to one request.

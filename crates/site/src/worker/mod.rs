@@ -4,10 +4,12 @@
 //! handles the link to the gateway, and `context.rs` executes the requests that arrive on it.
 
 mod chunk_cache;
+mod chunk_source;
 mod context;
 mod designs;
 pub mod messages;
 pub mod model_inputs;
+mod queries;
 mod run_queue;
 
 use std::collections::BTreeMap;
@@ -71,8 +73,10 @@ impl Worker {
         sender.send(&WorkerHello {
             name: self.name.clone(),
             threads: self.threads,
-            inventory: context.store.inventory().clone(),
-            source: StoreSource::read(&self.store, context.store.inventory()).map(|s| s.contents),
+            inventory: context.source.store.inventory().clone(),
+            source: StoreSource::read(&self.store, context.source.store.inventory())
+                .map(|s| s.contents),
+            has_files: self.importer.as_ref().is_some_and(|importer| importer.has_files()),
         });
 
         let mut designs = Designs::default();
@@ -83,24 +87,25 @@ impl Worker {
             let (request, chunk, kind) = match receiver.recv::<ToWorker>().await? {
                 ToWorker::StoreChecked { is_foreign: true, .. } => return Err(FOREIGN_STORE.into()),
                 ToWorker::StoreChecked { is_foreign: false, .. } => {
-                    let chunks = context.store.inventory().chunks.len();
+                    let chunks = context.source.store.inventory().chunks.len();
                     tracing::info!(chunks, "joined the gateway");
                     link_gauge("gateway").set(1);
                     continue;
                 }
                 ToWorker::Keep(id, part) => {
                     designs.insert(id, part).ok_or("the gateway sent a model without its parts")?;
-                    context.store.free_spare_memory();
+                    context.source.store.free_spare_memory();
                     continue;
                 }
                 ToWorker::Forget(id) => {
                     designs.remove(id);
-                    context.store.free_spare_memory();
+                    context.source.store.free_spare_memory();
                     continue;
                 }
                 ToWorker::Lend(chunk, copy) => {
                     let context = context.clone();
-                    let adopt = move || context.store.adopt(chunk.number, chunk.digest, &copy);
+                    let adopt =
+                        move || context.source.store.adopt(chunk.number, chunk.digest, &copy);
                     // Without the chunk a request for it fails, and the gateway asks another worker.
                     match run_blocking(adopt).await {
                         Ok(records) => drop(borrowed.insert(chunk, Arc::new(records))),

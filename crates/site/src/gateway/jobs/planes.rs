@@ -71,11 +71,16 @@ impl PlaneInputs {
                 && columns.iter().chain(&male).all(|column| !column[sample].is_nan())
         };
         let members = (0..samples.len()).map(is_member).collect();
-        Ok(Self::new(members, columns, male.as_deref()))
+        Ok(Self::new(analysis, members, columns, male.as_deref()))
     }
 
     /// Takes the people whom a scan analyses, from its own `columns`.
-    fn of_scan(columns: &Columns, names: &[String], is_hemizygous: bool) -> Self {
+    fn of_scan(
+        columns: &Columns,
+        analysis: &Analysis,
+        names: &[String],
+        is_hemizygous: bool,
+    ) -> Self {
         let shared = columns.covariates.iter().map(|it| (&it.name, &it.values));
         let own = columns.site_covariates.iter().filter_map(|it| match &it.values {
             SiteValues::Numbers(values) => Some((&it.name, values)),
@@ -83,11 +88,25 @@ impl PlaneInputs {
         });
         let named = shared.chain(own).filter(|(name, _)| names.contains(name));
         let male = columns.male.as_deref().filter(|_| is_hemizygous);
-        Self::new(columns.analysed.clone(), named.map(|it| it.1.clone()).collect(), male)
+        Self::new(analysis, columns.analysed.clone(), named.map(|it| it.1.clone()).collect(), male)
     }
 
-    /// Clears the values of those who are not `members`, so that they affect no digest.
-    fn new(members: Vec<bool>, mut columns: Vec<Vec<f64>>, male: Option<&[f64]>) -> Self {
+    /// Clears the values of those who are not `members`, so that they affect no digest. Halving makes
+    /// the dosages depend on sex, so `male` becomes a column if sex is a covariate of `analysis`.
+    fn new(
+        analysis: &Analysis,
+        members: Vec<bool>,
+        mut columns: Vec<Vec<f64>>,
+        male: Option<&[f64]>,
+    ) -> Self {
+        let Analysis { covariates, categorical, site_covariates, site_categorical, .. } = analysis;
+        let has = |name| {
+            [covariates, categorical, site_covariates, site_categorical]
+                .iter()
+                .any(|it| it.contains(name))
+        };
+        let adjusts_for_sex = analysis.males.as_ref().is_some_and(|males| has(&males.column));
+        columns.extend(male.filter(|_| adjusts_for_sex).map(<[f64]>::to_vec));
         for column in &mut columns {
             column.iter_mut().zip(&members).filter(|(_, is)| !**is).for_each(|it| *it.0 = 0.0);
         }
@@ -184,12 +203,12 @@ impl Planes<'_> {
         columns: &Columns,
     ) -> Result<Ancestry, DeclineReason> {
         let (Self { site, plan, is_hemizygous, .. }, pins) = (*self, self.pins()?);
+        let analysis = &plan.scan.request.analysis;
         // A site that analyses nobody has no sums to round, so its files cannot matter.
         if self.are_own || columns.analysed_count() == 0 {
-            let own = PlaneInputs::of_scan(columns, &pins.columns, is_hemizygous);
+            let own = PlaneInputs::of_scan(columns, analysis, &pins.columns, is_hemizygous);
             return Ok(own.into_ancestry(site, self.seed()?));
         }
-        let analysis = &plan.scan.request.analysis;
         let read = |it| PlaneInputs::of_site(it, samples, analysis, &pins.columns, is_hemizygous);
         let pinned = plan.sites.index_of(&site.name).and_then(|index| pins.inputs.get(index));
         let present = inputs.and_then(|inputs| read(inputs).ok());

@@ -2,13 +2,16 @@
 
 use std::collections::BTreeSet;
 
+use cofit_core::format::Stored;
 use cofit_core::{CHUNK_VARIANTS, Digest, SiteWarning};
 use cofit_genotypes::{Inventory, TRUSTED_IMPORT};
 use cofit_masking::Identity;
+use serde::{Deserialize, Serialize};
 
 use crate::worker::messages::PinnedChunk;
 
 /// Describes a site's complete set of genotypes, which may be spread over several workers' shards.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct SiteManifest {
     /// The digest of the variant list against which the genotypes were imported.
     pub list: Digest,
@@ -25,6 +28,11 @@ pub(crate) struct SiteManifest {
     /// A digest of the variant list, the sample ids and every chunk's contents.
     pub digest: Digest,
     chunks: Vec<PinnedChunk>,
+}
+
+impl Stored for SiteManifest {
+    const NAME: &'static str = "the list of a site's chunks";
+    const FORMAT: u8 = 1;
 }
 
 /// Says whether a manifest is the one that a job wants.
@@ -156,6 +164,15 @@ impl SiteManifest {
     /// Returns whether every chunk can be read by at least one of `workers`.
     pub(crate) fn is_readable_from(&self, workers: &[&WorkerInventory]) -> bool {
         self.chunks.iter().all(|chunk| workers.iter().any(|worker| chunk.is_in(&worker.inventory)))
+    }
+
+    /// Returns whether `store` is a part of these genotypes.
+    pub(crate) fn includes(&self, store: &Inventory) -> bool {
+        let is_pinned = |&(number, digest): &(u32, Digest)| {
+            self.chunks.get(number as usize).is_some_and(|chunk| chunk.digest == digest)
+        };
+        (self.list, &self.samples) == (store.list, &store.sample_ids)
+            && store.chunks.iter().all(is_pinned)
     }
 
     /// Returns whether the stores of `workers` record exactly this manifest's panel models.

@@ -3,7 +3,7 @@
 //! Jobs submit tasks through a [`WorkerPool`]. The [`scheduler`] answers them from the
 //! [`partial_sum_cache`], or puts them in the [`queue`] until a worker is free. The [`manifest`]
 //! says which genotypes the workers hold between them. Where they hold shards, [`loans`] moves
-//! chunks to the idle ones.
+//! chunks to the idle ones, and [`stand_ins`] shares out those of an absent one.
 
 mod loans;
 mod manifest;
@@ -13,6 +13,7 @@ mod parts;
 mod queue;
 mod scheduler;
 mod speed;
+mod stand_ins;
 mod task;
 mod worker_links;
 mod worker_state;
@@ -104,9 +105,10 @@ impl WorkerPool {
     pub(super) fn new(
         links: mpsc::Receiver<Link>,
         importer: Option<Arc<StoreImporter>>,
+        manifest_path: std::path::PathBuf,
     ) -> (Self, impl Future<Output = ()>) {
         let (events, inbox) = mpsc::unbounded_channel();
-        let scheduler = Scheduler::new(importer.clone());
+        let scheduler = Scheduler::new(importer.clone(), manifest_path);
         let pool = scheduler.pool(events);
         let accepting = worker_links::accept(links, pool.clone(), importer);
         (pool, async move {

@@ -6,6 +6,7 @@
 //! that runs out of work borrows a chunk from a busy one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ use super::manifest::{ManifestTest, SiteManifest};
 use super::model_registry::ModelRegistry;
 use super::partial_sum_cache::PartialSumCache;
 use super::queue::{Lane, TaskGroup, TaskId, TaskQueue};
+use super::stand_ins::StandIns;
 use super::task::{PendingTask, TaskKind};
 use super::worker_state::{InFlightRequest, WorkerState, compare_speeds};
 use crate::StoreImporter;
@@ -63,6 +65,7 @@ pub(super) struct Scheduler {
     pending: BTreeMap<TaskId, PendingTask>,
     queue: TaskQueue,
     loans: Loans,
+    stand_ins: StandIns,
     /// The site's models. When one is dropped, the workers are told to forget its design.
     models: Arc<Mutex<ModelRegistry>>,
     /// The number of the latest task or request.
@@ -83,13 +86,15 @@ pub(super) struct Scheduler {
 }
 
 impl Scheduler {
-    /// Creates a scheduler with no workers and no tasks.
-    pub(super) fn new(importer: Option<Arc<StoreImporter>>) -> Self {
+    /// Creates a scheduler with no workers and no tasks. It keeps its shards' manifest at
+    /// `manifest_path`.
+    pub(super) fn new(importer: Option<Arc<StoreImporter>>, manifest_path: PathBuf) -> Self {
         Self {
             workers: BTreeMap::new(),
             pending: BTreeMap::new(),
             queue: TaskQueue::default(),
             loans: Loans::default(),
+            stand_ins: StandIns::new(manifest_path),
             slow_workers: watch::Sender::default(),
             models: Arc::default(),
             last_id: 0,
@@ -127,6 +132,7 @@ impl Scheduler {
             let now = Instant::now();
             if now >= next_check {
                 self.requeue_overdue(now);
+                self.review_stand_ins(now);
                 self.slow_workers.send_replace(compare_speeds(&mut self.workers));
                 next_check = now + OVERDUE_CHECK_INTERVAL;
             }
@@ -157,8 +163,8 @@ impl Scheduler {
                     chunks = inventory.chunks.len(),
                     "a worker joined"
                 );
-                self.workers.insert(worker, WorkerState::new(sender, hello));
-                self.refresh_manifest();
+                self.workers.insert(worker, WorkerState::new(sender, hello, now));
+                self.refresh_manifest(now);
             }
             PoolEvent::Responded(worker, response) => self.handle_response(worker, response, now),
             PoolEvent::Left(worker) => {
@@ -168,7 +174,7 @@ impl Scheduler {
                     .requests
                     .into_values()
                     .for_each(|request| self.queue.push(request.group, now));
-                self.refresh_manifest();
+                self.refresh_manifest(now);
             }
             PoolEvent::Prefer(is_wanted, reply) => {
                 let inventories = Vec::from_iter(self.workers.values().map(|state| &state.store));
@@ -199,7 +205,7 @@ impl Scheduler {
     ///
     /// The manifest is replaced only if the workers cannot read all of it and can read all of
     /// another, or if a job prefers another. The capacity is zero while they can read no complete one.
-    fn refresh_manifest(&mut self) {
+    fn refresh_manifest(&mut self, now: Instant) {
         let inventories: Vec<_> = self.workers.values().map(|state| &state.store).collect();
         let differs =
             |at: usize| inventories[..at].iter().any(|other| !inventories[at].agrees_with(other));
@@ -207,7 +213,7 @@ impl Scheduler {
         if !self.has_disagreement.send_replace(has_disagreement) && has_disagreement {
             tracing::warn!("{WORKERS_DISAGREE}");
         }
-        let mut is_readable =
+        let is_readable =
             self.manifest.borrow().as_ref().is_some_and(|m| m.is_readable_from(&inventories));
         // A new panel model may give the same dosages.
         let is_outdated = !has_disagreement
@@ -215,13 +221,41 @@ impl Scheduler {
         if (!is_readable || is_outdated)
             && let Some(manifest) = SiteManifest::assemble(&inventories)
         {
-            self.manifest.send_replace(Some(Arc::new(manifest)));
-            is_readable = true;
+            let manifest = Arc::new(manifest);
+            if inventories.iter().any(|it| it.inventory.chunks.len() < manifest.chunks().len()) {
+                self.stand_ins.remember(&manifest);
+            }
+            self.manifest.send_replace(Some(manifest));
         }
-        let threads = self.workers.values().map(|state| state.threads).sum();
+        if !self.review_stand_ins(now) {
+            self.publish_capacity();
+        }
+    }
+
+    /// Has others stand in for absent workers. Returns whether their shares have changed, in which
+    /// case it has published the capacity.
+    fn review_stand_ins(&mut self, now: Instant) -> bool {
+        let known = self.manifest.borrow().clone();
+        let Some(manifest) = self.stand_ins.review(&mut self.workers, known, now) else {
+            return false;
+        };
+        if self.can_read_all(&manifest) {
+            self.manifest.send_if_modified(|known| known.replace(manifest).is_none());
+        }
+        self.publish_capacity();
+        true
+    }
+
+    fn can_read_all(&self, manifest: &SiteManifest) -> bool {
+        manifest.chunks().iter().all(|&chunk| self.workers.values().any(|it| it.can_read(chunk)))
+    }
+
+    fn publish_capacity(&self) {
+        let is_readable = self.manifest.borrow().as_ref().is_some_and(|it| self.can_read_all(it));
+        let threads = self.workers.values().filter(|_| is_readable).map(|it| it.threads).sum();
         metrics::gauge!("cofit_workers").set(self.workers.len() as f64);
-        metrics::gauge!("cofit_worker_threads").set(if is_readable { threads } else { 0 });
-        self.capacity.send_replace(if is_readable { threads } else { 0 });
+        metrics::gauge!("cofit_worker_threads").set(threads);
+        self.capacity.send_replace(threads);
     }
 
     /// Sends one request to each worker in turn, least loaded first, until none has both a free
@@ -261,8 +295,11 @@ impl Scheduler {
             state.requests.values().any(|request| request.group.overlaps(group))
         };
         let is_eligible = |group: &TaskGroup| {
-            state.can_fit(group.chunk)
-                && (group.lane != Lane::Queries || group.chunk.is_in(&state.store.inventory))
+            group
+                .tasks
+                .iter()
+                .find_map(|id| self.pending.get(id))
+                .is_none_or(|task| task.kind.suits(state, group.chunk))
                 && !holds_already(group)
                 && !avoided.contains(&group.chunk)
         };
@@ -292,7 +329,7 @@ impl Scheduler {
                 ToWorker::Fit(request_id, group.chunk, urgency, tasks)
             }
         });
-        let request = InFlightRequest { group, slots, scans, work, sent: now, is_overdue: false };
+        let request = InFlightRequest { group, slots, scans, work, sent: now, overdue_since: None };
         state.start(request_id, request);
         true
     }
@@ -303,7 +340,10 @@ impl Scheduler {
         let Some(state) = self.workers.get_mut(&worker) else { return };
         let Some(group) = state.finish(response.request, now) else { return };
         let outputs = response.outputs.and_then(|outputs| self.check(&group, outputs));
-        self.count_outcome(worker, group.chunk, outputs.is_ok());
+        let is_stand_in = self.workers[&worker].stands_in_for.contains(&group.chunk);
+        if !is_stand_in {
+            self.count_outcome(worker, group.chunk, outputs.is_ok());
+        }
         match outputs {
             Ok(outputs) => group.tasks.iter().zip(outputs).for_each(|(id, o)| self.deliver(id, o)),
             Err(error) => {
@@ -313,7 +353,9 @@ impl Scheduler {
                     "a request to a worker failed: {error}"
                 );
                 let state = self.workers.get_mut(&worker).expect("a listed worker");
-                if !state.borrowed.release(&state.sender, group.chunk) {
+                if is_stand_in {
+                    state.pause_standing_in(now);
+                } else if !state.borrowed.release(&state.sender, group.chunk) {
                     self.start_repair(group.chunk.number);
                 }
                 self.queue.push(group, now + RETRY_PAUSE);
@@ -386,8 +428,8 @@ impl Scheduler {
             self.workers.values().filter_map(|state| state.mean_latency).min().unwrap_or_default();
         for request in self.workers.values_mut().flat_map(|state| state.requests.values_mut()) {
             let grace = GRACE_PERIOD * request.scans.div_ceil(SCANS_PER_GRACE_PERIOD) as u32;
-            if !request.is_overdue && now - request.sent > grace + 3 * lowest_latency {
-                request.is_overdue = true;
+            if request.overdue_since.is_none() && now - request.sent > grace + 3 * lowest_latency {
+                request.overdue_since = Some(now);
                 metrics::counter!("cofit_worker_requests_overdue_total").increment(1);
                 self.queue.push(request.group.clone(), now);
             }

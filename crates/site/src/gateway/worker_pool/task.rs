@@ -6,6 +6,7 @@ use cofit_core::Digest;
 use tokio::sync::oneshot;
 
 use super::queue::Lane;
+use super::worker_state::WorkerState;
 use super::{SharedModel, SiteManifest};
 use crate::worker::messages::{ChunkQuery, FitTask, PinnedChunk, TaskOutput, Urgency};
 
@@ -32,6 +33,15 @@ impl TaskKind {
         match *self {
             Self::Describe(_) => Lane::Queries,
             Self::Fit { urgency, .. } => Lane::Fits(urgency),
+        }
+    }
+
+    /// Returns whether `worker` can do this task on `chunk`. Only a stored chunk can be copied.
+    pub(super) fn suits(&self, worker: &WorkerState, chunk: PinnedChunk) -> bool {
+        match self {
+            Self::Fit { .. } => worker.can_fit(chunk),
+            Self::Describe(ChunkQuery::Copy) => chunk.is_in(&worker.store.inventory),
+            Self::Describe(_) => worker.can_read(chunk),
         }
     }
 

@@ -18,6 +18,12 @@ use crate::worker_link::WorkerId;
 /// exceed what a link may queue.
 const MAX_DESIGN_BACKLOG_BYTES: usize = 256 << 20;
 
+/// A worker that leaves an overdue request unanswered for this long counts as absent. The value is a
+/// choice: a mistake only makes other workers open the genotype files.
+const MAX_OVERDUE_TIME: Duration = Duration::from_secs(20);
+/// How long a worker is not asked to stand in after it has failed to.
+const STAND_IN_RETRY_PAUSE: Duration = Duration::from_secs(60);
+
 /// A worker's store, designs and unanswered requests.
 pub(super) struct WorkerState {
     pub name: String,
@@ -27,6 +33,10 @@ pub(super) struct WorkerState {
     /// The parts of models that the worker has been sent, and has not been told to forget.
     pub parts: BTreeSet<PartId>,
     pub borrowed: BorrowedChunks,
+    /// The chunks of absent workers that it reads from the genotype files.
+    pub stands_in_for: BTreeSet<PinnedChunk>,
+    /// The time from which it may be asked to stand in, if it has the files.
+    stands_in_from: Option<Instant>,
     pub requests: BTreeMap<RequestId, InFlightRequest>,
     /// An exponential moving average of the time that the worker takes to answer a request for
     /// fits.
@@ -48,12 +58,12 @@ pub(super) struct InFlightRequest {
     /// The kind of its first task and the rows of all, unless it is a query.
     pub work: Option<(WorkKind, usize)>,
     pub sent: Instant,
-    /// Whether its tasks have been queued again for another worker.
-    pub is_overdue: bool,
+    /// When its tasks were queued again for another worker, if they have been.
+    pub overdue_since: Option<Instant>,
 }
 
 impl WorkerState {
-    pub(super) fn new(sender: Sender, hello: WorkerHello) -> Self {
+    pub(super) fn new(sender: Sender, hello: WorkerHello, now: Instant) -> Self {
         Self {
             name: hello.name,
             sender,
@@ -64,6 +74,8 @@ impl WorkerState {
             mean_latency: None,
             failures: BTreeMap::new(),
             borrowed: BorrowedChunks::default(),
+            stands_in_for: BTreeSet::new(),
+            stands_in_from: hello.has_files.then_some(now),
             meter: SpeedMeter::default(),
             is_slow: false,
         }
@@ -94,11 +106,32 @@ impl WorkerState {
 
     /// Returns whether the worker can run fits on `chunk`.
     pub(super) fn can_fit(&self, chunk: PinnedChunk) -> bool {
-        chunk.is_in(&self.store.inventory) || self.borrowed.contains(chunk)
+        self.can_read(chunk) || self.borrowed.contains(chunk)
+    }
+
+    /// Returns whether the worker stores `chunk`, or stands in for it.
+    pub(super) fn can_read(&self, chunk: PinnedChunk) -> bool {
+        chunk.is_in(&self.store.inventory) || self.stands_in_for.contains(&chunk)
+    }
+
+    /// Returns whether the worker has the genotype files, and has not lately failed to read them.
+    pub(super) fn can_stand_in(&self, now: Instant) -> bool {
+        self.stands_in_from.is_some_and(|from| from <= now)
+    }
+
+    /// Notes that the worker has failed to read a chunk from the genotype files.
+    pub(super) fn pause_standing_in(&mut self, now: Instant) {
+        self.stands_in_from = Some(now + STAND_IN_RETRY_PAUSE);
+    }
+
+    /// Returns whether the worker is connected but has stopped answering, as when its disk hangs.
+    pub(super) fn is_hung(&self, now: Instant) -> bool {
+        let mut overdue = self.requests.values().filter_map(|request| request.overdue_since);
+        overdue.any(|since| now - since > MAX_OVERDUE_TIME)
     }
 
     fn is_stuck(&self) -> bool {
-        self.requests.values().any(|request| request.is_overdue)
+        self.requests.values().any(|request| request.overdue_since.is_some())
     }
 
     fn slots_taken(&self, counts: impl Fn(Lane) -> bool) -> f64 {

@@ -1,0 +1,61 @@
+//! Reads chunks straight from a site's genotype files, for a worker that stands in for another shard.
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+
+use cofit_core::{Digest, VariantIndex};
+use rayon::prelude::*;
+
+use super::Import;
+use super::encoder::ChunkEncoder;
+use super::site_files::SiteFiles;
+use crate::ImportError;
+use crate::store::{Chunk, Store};
+
+/// Asks for some variants of a chunk that the store lacks.
+pub struct ChunkRequest {
+    /// The chunk's number.
+    pub number: u32,
+    /// The digest that the chunk must have.
+    pub digest: Digest,
+    /// The variants that are needed, in ascending order.
+    pub wanted: Vec<VariantIndex>,
+}
+
+impl Import<'_> {
+    /// Opens the files and answers each of the `requests`, as if `store` had had its chunk. The answer
+    /// goes to `reply`, with the rest of its request. Nothing is written to the store.
+    ///
+    /// A chunk's first request reads all of it, to verify its table. Later ones read only the variants
+    /// that they want, and verify those against that table.
+    ///
+    /// # Errors
+    ///
+    /// Fails before it takes a request if the files do not open as an import needs.
+    pub fn read_on_request<T: Send>(
+        &self,
+        store: &Store,
+        requests: impl Iterator<Item = (ChunkRequest, T)> + Send,
+        reply: impl Fn(T, Result<Chunk, ImportError>) + Sync,
+    ) -> Result<(), ImportError> {
+        self.on_threads(|| {
+            let (site, tables) = (SiteFiles::open(self)?, Mutex::new(BTreeMap::new()));
+            let (encoder, tables) =
+                (ChunkEncoder::new(&site), || tables.lock().expect("no thread panicked"));
+            let read = |ChunkRequest { number, digest, wanted }| {
+                let known: Option<Vec<u8>> = tables().get(&digest).cloned();
+                let is_wanted = |variant| known.is_none() || wanted.binary_search(&variant).is_ok();
+                let mut encoded = encoder.buffer();
+                encoder.encode_some(number, is_wanted, &mut encoded)?;
+                let table = known.as_deref().unwrap_or(encoded.table());
+                let chunk = store.adopt_some(number, digest, table, is_wanted, &encoded);
+                let changed = ImportError::FilesChanged { store: self.store.into(), chunk: number };
+                let chunk = chunk.ok_or(changed)?;
+                tables().insert(digest, table.to_vec());
+                Ok(chunk)
+            };
+            requests.par_bridge().for_each(|(request, rest)| reply(rest, read(request)));
+            Ok(())
+        })
+    }
+}

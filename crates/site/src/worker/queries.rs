@@ -1,0 +1,62 @@
+//! Answers the queries about a chunk's genotypes that need no design.
+
+use cofit_genotypes::{Dosages, VariantSummary};
+use cofit_kernels::limit_carriers;
+use cofit_qc::{MIN_STRAND_CALLS, Survey};
+use cofit_regression::CarrierLimit;
+
+use super::chunk_source::ChunkSource;
+use super::messages::{ChunkQuery, PinnedChunk, TaskOutput};
+use crate::BoxError;
+
+impl ChunkQuery {
+    /// Returns whether the query decodes a whole chunk, and so takes one of the worker's threads.
+    pub(super) fn computes(&self) -> bool {
+        matches!(self, Self::Summary { .. } | Self::Survey(_))
+    }
+
+    /// Answers the query. This blocks the thread.
+    pub(super) fn answer(
+        self,
+        source: &ChunkSource,
+        chunk: PinnedChunk,
+    ) -> Result<TaskOutput, BoxError> {
+        Ok(match self {
+            Self::Copy => TaskOutput::Copy(Box::new(source.store.export(chunk.number)?)),
+            Self::Summary { enough } => TaskOutput::Summary(summarise(source, chunk, enough)?),
+            Self::Frequencies => TaskOutput::Frequencies(
+                source.read(chunk, &[])?.rough_frequencies(MIN_STRAND_CALLS),
+            ),
+            Self::Palindromes(list) => TaskOutput::Palindromes(
+                source.importer.as_ref().map(|it| it.palindromes(list).unwrap_or_default()),
+            ),
+            Self::Survey(layout) => {
+                let records = source.read(chunk, &source.variants_of(chunk))?;
+                TaskOutput::Survey(Survey::of_chunk(&records, &layout)?)
+            }
+            Self::Dosages(variant) => {
+                let (mut decoded, mut dosages) = (Dosages::default(), Vec::new());
+                source.read(chunk, &[variant])?.decode(variant, &mut decoded)?;
+                decoded.to_f64(&mut dosages);
+                TaskOutput::Dosages(dosages)
+            }
+        })
+    }
+}
+
+/// Answers [`ChunkQuery::Summary`]. A chunk's table does not say how much the dosages vary, so this
+/// reads the records of the variants that have carriers.
+fn summarise(
+    source: &ChunkSource,
+    chunk: PinnedChunk,
+    enough: u32,
+) -> Result<Vec<VariantSummary>, BoxError> {
+    let (mut summaries, variants) = (source.read(chunk, &[])?.summary(), source.variants_of(chunk));
+    let carried = variants.iter().zip(&summaries).filter(|(_, one)| one.carriers > 0);
+    let records = source.read(chunk, &Vec::from_iter(carried.map(|(&variant, _)| variant)))?;
+    let limit = CarrierLimit::new(&vec![true; records.sample_count() as usize], &[]);
+    for (variant, summary) in variants.into_iter().zip(&mut summaries) {
+        summary.carriers = limit_carriers(&limit, &records, variant, summary.carriers.min(enough))?;
+    }
+    Ok(summaries)
+}
