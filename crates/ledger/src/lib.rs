@@ -312,15 +312,18 @@ pub async fn open(url: &str) -> Result<Arc<dyn Ledger>> {
 }
 
 /// Does what [`open`] does, but [sets aside](Ledger::set_aside) a database that is too damaged to
-/// open.
+/// open. Of several PostgreSQL hosts, it waits for a primary for as long as that takes.
 ///
 /// # Errors
 ///
-/// Fails if the URL is invalid, or if the database is unreachable or has a later schema version.
+/// Fails if the URL is invalid, or if the only host is unreachable or has a later schema version.
 pub async fn open_or_set_aside(url: &str) -> Result<Arc<dyn Ledger>> {
-    let damage = match open(url).await {
-        Err(LedgerError::Corrupt(damage)) => damage,
-        opened => return opened,
+    let damage = loop {
+        match open(url).await {
+            Err(LedgerError::Corrupt(damage)) => break damage,
+            Err(error) if postgres::may_be_failover(url, &error) => {}
+            opened => return opened,
+        }
     };
     let ledger = Location::parse(url)?.start()?;
     let place = ledger.set_aside().await?;

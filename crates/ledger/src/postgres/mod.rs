@@ -67,6 +67,11 @@ pub fn check_url(url: &str) -> Result<()> {
     url::hosts(url).map(drop)
 }
 
+/// Returns whether `error`, from opening `url`, can end when one of several hosts becomes the primary.
+pub(crate) fn may_be_failover(url: &str, error: &LedgerError) -> bool {
+    matches!(error, LedgerError::Unavailable(_)) && url::hosts(url).is_ok_and(|all| all.len() > 1)
+}
+
 impl PostgresLedger {
     /// Opens the ledger in the URL's database, and creates the schema `cofit` if it is missing.
     ///
@@ -80,9 +85,7 @@ impl PostgresLedger {
         let ledger = Self::start(url)?;
         let (deadline, mut warned) = (Instant::now() + MAX_FAILOVER_WAIT, false);
         while let Err(error) = ledger.prepare().await {
-            let may_be_failover =
-                matches!(error, LedgerError::Unavailable(_)) && ledger.hosts.len() > 1;
-            if !may_be_failover || Instant::now() > deadline {
+            if !may_be_failover(url, &error) || Instant::now() > deadline {
                 return Err(error);
             }
             if !std::mem::replace(&mut warned, true) {

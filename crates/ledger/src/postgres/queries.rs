@@ -30,6 +30,9 @@ const CREATE_SCHEMA: &str = concat!(
     include_str!("schema.sql"),
     "$schema$; END IF; IF (SELECT version FROM cofit.watermark) = 1 THEN EXECUTE $schema$",
     include_str!("version2.sql"),
+    "$schema$; END IF; IF (SELECT version FROM cofit.watermark) = 2
+     AND to_regproc('cofit.is_importing') IS NULL THEN EXECUTE $schema$",
+    include_str!("bulk_import.sql"),
     "$schema$; END IF; END $create$"
 );
 

@@ -279,8 +279,13 @@ pub(crate) async fn repeated_keys_and_variants_are_imported([ledger, _]: Handles
     let batch = LogEntry::Batch { scan: "a".into(), variants, note: vec![], body };
     let log = [log, vec![batch; 2]].concat();
     let head = ledger.import(LedgerPosition::default(), log.clone()).await.unwrap();
-    assert_eq!((head.sequence, whole_log(&*ledger).await), (4, log));
+    assert_eq!((head.sequence, whole_log(&*ledger).await), (4, log.clone()));
     assert_eq!(ledger.published("a").await, Ok(vec![1]));
+    let head = ledger.import(head, log.clone()).await.unwrap();
+    assert_eq!((head.sequence, whole_log(&*ledger).await), (8, [log.clone(), log].concat()));
+    assert_eq!(ledger.progress("a", 8).await.unwrap().published, 4);
+    let again = ledger.append(None, vec![self::batch("a", [0], "rows")]).await;
+    assert_eq!(again, Err(LedgerError::AlreadyPublished));
 }
 
 pub(crate) async fn a_new_term_fences([one, two]: Handles) {

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cofit_ledger::{Ledger, LedgerError, open};
+use cofit_ledger::{Ledger, LedgerError, open, open_or_set_aside};
 
 use crate::conformance::{ALL, batch, batches, event};
 use crate::server::Server;
@@ -17,6 +17,15 @@ async fn fresh() -> (Server, [Arc<dyn Ledger>; 2]) {
 }
 
 conformance!(fresh);
+
+#[tokio::test(start_paused = true)]
+async fn a_coordinator_waits_for_a_primary_after_a_command_has_given_up() {
+    let port = crate::free_ports(2);
+    let url = format!("postgres://cofit@127.0.0.1:{port},127.0.0.1:{}/cofit", port + 1);
+    let limit = Duration::from_secs(600);
+    assert!(tokio::time::timeout(limit, open(&url)).await.is_ok_and(|opened| opened.is_err()));
+    assert!(tokio::time::timeout(limit, open_or_set_aside(&url)).await.is_err());
+}
 
 #[tokio::test]
 async fn the_database_itself_refuses_changes() {
