@@ -69,6 +69,12 @@ Three turns each on an idle AMD EPYC with 32 cores gave these ranges, in seconds
 | until an emptied coordinator is ready | | 0.65 to 0.73 |
 | the exports; from the emptied coordinator | | 3.1; 4.0 to 4.5 |
 
+## A quota for the log
+
+An analyst could grow the log without bound, by 16 MB with each part of a variant list. A site that refused entries at its quota would also refuse the cancel or the
+revocation that ends the flood. A veto by any full site would let one site stop all scans. So the coordinator refuses new lists, freezes, scans, resumes and priorities once most sites are
+full, which each site checks every ten seconds. A site with a smaller quota than most can still be taken past it.
+
 ## What remains
 
 Nothing deletes a surplus copy, such as that of a keeper which returns after it was replaced, or a batch that was stored and

@@ -13,7 +13,6 @@ They also list some that have no page.
 - [Some sets of people that have changed are not compared with all others](changed-sets-not-all-compared.md)
 - [A conditioned row can be nearly one site's own](conditioned-row-is-one-sites.md)
 - [After a rebuild, a consented scan of women can hold the repeat of men](consented-stratum-holds-other.md)
-- [A coordinator exits if the replicated ledger has no primary within a minute of its start](coordinator-exits-without-primary.md)
 - [The carriers by whom two scans differ can all be at one site](difference-carried-at-one-site.md)
 - [A group that one site dominates can go unnoticed](dominated-group-unnoticed.md)
 - [A dominated row that is withheld is the difference of two published ones](dominated-row-by-subtraction.md)
@@ -35,7 +34,6 @@ They also list some that have no page.
 - [Under `standard`, a rare trait may be analysed at only three or four sites](rare-trait-at-few-sites.md)
 - [Readers cannot follow some changes of the charter](readers-need-new-charter.md)
 - [The first rebuild takes the present files for those of 0.1.0](rebuild-trusts-present-files.md)
-- [A replaced coordinator that wakes ends its successor's scans](replaced-coordinator-ends-scans.md)
 - [After most nodes restart, one lost site blocks all results](restart-needs-every-site.md)
 - [A coordinator cannot restart if root has filled the ledger's disk](restart-on-disk-filled-by-root.md)
 - [A newer backup is set aside once old disks have begun a second history](second-history-outranks-backup.md)
@@ -80,6 +78,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 ## Fixed
 
 - [A code for missing values can leave out people who are not separated](coded-people-left-out.md)
+- [A coordinator exits if the replicated ledger has no primary within a minute of its start](coordinator-exits-without-primary.md)
 - [A freeze can be published without one of its documents](freeze-outlives-its-document.md)
 - [A resumed scan pooled one group's old data with another group's new data](absent-site-joins-with-new-data.md)
 - [Two scans can differ by the one absent site that has a variant](absent-sites-hold-variant.md)
@@ -423,6 +422,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A repair of the newest hash was taken for a rollback](repaired-hash-called-rollback.md)
 - [A repeat of an earlier release's scan did not note its dominated group](repeat-keeps-old-group-counts.md)
 - [Repeated rounds hid a hung site after another site's restart](repeated-rounds-hide-hang.md)
+- [A replaced coordinator that wakes ends its successor's scans](replaced-coordinator-ends-scans.md)
 - [A revocation through a link, or as root, had no effect](replaced-file-loses-link-and-owner.md)
 - [A key that had been replaced still approved scans](replaced-key-approves.md)
 - [Keeping links and owners locked nodes out, and gave records away](replacing-files-locked-nodes-out.md)

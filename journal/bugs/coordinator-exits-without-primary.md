@@ -1,6 +1,6 @@
 # A coordinator exits if the replicated ledger has no primary within a minute of its start
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the operator's tools.
 
@@ -10,8 +10,7 @@ The unit in `deploy/systemd` starts it again.
 **Cause.** A coordinator waits only a minute for a primary when it opens the ledger, so that a wrong URL gives an error. After a power cut, the ledger
 waits for all three members, which can take longer.
 
-**Fix.** None yet. The coordinator would have to go on waiting, and say why, while the other commands still give up.
+**Fix.** A coordinator with several hosts now waits for as long as it takes, and logs the cause every minute. Other commands still give up. With one host it
+still exits at once, since that is more often a wrong URL, and the unit starts it again.
 
-**Cost.** None so far.
-
-**Test.** `tests/known_issues/test_replicated_ledger.py::test_a_coordinator_waits_for_the_ledgers_members`, which is expected to fail.
+**Test.** `a_coordinator_waits_for_a_primary_after_a_command_has_given_up` in `crates/ledger`, in virtual time.

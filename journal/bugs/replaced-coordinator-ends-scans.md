@@ -1,6 +1,6 @@
 # A replaced coordinator that wakes ends its successor's scans
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of scans under load and faults.
 
@@ -11,11 +11,8 @@ new process. When the old one woke, each scan's status said that no site was con
 **Cause.** A lease's holder is the coordinator's name, so both processes get the same fencing token and both drive the scan. With
 one name in the charter, they do not compare their numbers of connected sites either.
 
-**Fix.** None has been tried. The holder could include a random id of the process, but a restarted coordinator would then wait for
-its own former leases, and the sharing of scans goes by name too. [The operator's page](../../docs/operating.md#the-coordinator)
-now says to end the old process first.
+**Fix.** A lease comes with the database's term. If the charter lists one coordinator, and that term is later than any which this process has begun, it has been
+replaced and takes no lease. It works again if the sites come back to it, since it then begins a new term. A random id in the holder's name would have made
+every restart wait ten seconds for its own former leases. With several coordinators a later term is ordinary, and one that has no sites already leaves the scans to the others.
 
-**Cost.** None so far, since nothing has changed.
-
-**Test.** `tests/known_issues/test_stuck_scans.py::test_a_replaced_coordinator_that_wakes_blames_no_sound_site`, which is expected
-to fail. It shows the false blame.
+**Test.** `test_a_replaced_process_of_the_only_coordinator_drives_no_scan_when_it_wakes` in `tests/faults/test_standby.py`.

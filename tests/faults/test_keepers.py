@@ -108,6 +108,25 @@ def test_other_sites_make_up_five_keepers_of_a_scan_of_three(six):
     assert len(group) == 3 and set(group) < set(keepers(six, scan))
 
 
+def test_the_log_takes_only_a_cancel_once_most_sites_are_full(tmp_path):
+    with consortium(tmp_path, 3) as cluster:
+        cluster.kill("site01-worker-1")
+        scan = cluster.submit("--pheno", "height")
+        for site in ("site01", "site02"):
+            amend(cluster.config(f"{site}-gateway"), ledger_quota_mb=50)
+            restart(cluster, f"{site}-gateway")
+        cluster.submit("--pheno", "disease")
+        for site in ("site01", "site02"):  # They fill while they run, and get no rows.
+            with open(copy_of(cluster, site) / "ballast", "wb") as ballast:
+                ballast.truncate(50_000_000)
+        report = lambda: cluster.run("doctor", check=False).stdout
+        until(lambda: report().count("has room for 0 B") == 2, "the sites to be full")
+        freeze = ("freeze", "--variants", cluster.state / "variants.tsv")
+        for words in [freeze, ("scan", "submit", "--pheno", "age"), ("scan", "resume", scan)]:
+            assert "`ledger_quota_mb`" in cluster.run(*words, check=False).stderr
+        cluster.run("scan", "cancel", scan)
+
+
 def test_a_full_keeper_is_replaced_and_a_scan_waits_while_too_few_have_room(six):
     first, second, *_ = sites = [node["site"] for node in six.nodes(role="gateway")]
     fill(six, first)

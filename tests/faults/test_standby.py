@@ -1,10 +1,15 @@
 """A coordinator with a database of its own takes over when the leader is gone."""
 
 import shutil
+import signal
+import subprocess
+from contextlib import ExitStack, closing
 
 import pytest
-from e2e.cluster import NO_ADMISSION, paused, synth
+from e2e.cluster import COFIT, NO_ADMISSION, pause, paused, synth, until
+from e2e.settings import settings_of
 
+from .network import Network
 from .test_rollbacks import DISEASE, HEIGHT, HUB, Consortium
 
 STANDBY = "coordinator-2"
@@ -42,3 +47,36 @@ def test_a_leader_that_was_replaced_while_paused_answers_nothing_from_its_old_da
     rows = cluster.unseen_rows(scan)
     cluster.kill(STANDBY)
     assert cluster.results(scan).read_bytes() == rows
+
+
+def test_a_replaced_process_of_the_only_coordinator_drives_no_scan_when_it_wakes(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=900, variants=200)
+    with ExitStack() as undo:
+        cluster = undo.enter_context(Consortium(data, tmp_path / "state", NO_ADMISSION, workers=1))
+        cluster.kill(HUB)
+        config, old_config = cluster.config(HUB), tmp_path / "old.toml"
+        port = int(settings_of(config)["listen"].rpartition(":")[2])
+        old_config.write_text(config.read_text().replace("127.0.0.1:", "127.0.0.2:"))
+        log = tmp_path / "old.log"
+        words = [COFIT, "coordinator", "--config", old_config]
+        old = undo.enter_context(subprocess.Popen(words, stderr=undo.enter_context(log.open("w"))))
+        undo.callback(old.kill)
+        # The relay stands for the hub's address, which the old machine gives up to the new one.
+        with closing(Network(dict)) as network:
+            network.relay(HUB, ("127.0.0.1", port), ("127.0.0.2", port))
+            cluster.finish(*HEIGHT)
+            pause(old.pid)
+        cluster.start(HUB)
+        cluster.finish(*DISEASE)
+        old.send_signal(signal.SIGCONT)
+        cluster.kill("site01-worker-1")  # This keeps the scan open, and only site01 is to blame.
+        scan, reasons = cluster.submit(*HEIGHT), set()
+
+        def has_given_way():
+            reasons.add(cluster.scan_status(scan)["reason"] or "")
+            assert not any("site02" in reason for reason in reasons), reasons
+            return "has replaced this one" in log.read_text()
+
+        until(has_given_way, "the old process to leave the scan alone")
+        cluster.start("site01-worker-1")
+        cluster.wait(scan)

@@ -1,25 +1,19 @@
 """With every node up, a scan completes: after upkeep, and whatever other analysts submit."""
 
-import signal
-import subprocess
-from contextlib import closing
 from pathlib import Path
 
 import numpy as np
-from e2e.cluster import COFIT, SMALL_GROUPS, pause
+from e2e.cluster import SMALL_GROUPS
 from e2e.settings import amend, settings_of
-from faults.network import Network
 from operating.support import restart
 
-from .marker import SHORT_LIMIT_S, inconclusive, known_issue, require
+from .marker import SHORT_LIMIT_S, known_issue, require
 from .study import Study
 from .support import (
-    COORDINATOR,
     DISEASE,
     HEIGHT,
     WORKER,
     amend_charter,
-    answers_soon,
     completes_soon,
     finish,
     own_charter,
@@ -61,30 +55,6 @@ def test_a_site_covariate_that_separates_people_does_not_hold_a_scan(start, tmp_
     finish(cluster, "--pheno", "y", "--site-intercepts")
     status = cluster.outcome(cluster.submit("--pheno", "y", "--site-cat-covar", "batch"))
     require(status["state"] == "complete", status["reason"])
-
-
-@known_issue("two processes of one name hold the same lease", strict=False, limit_s=SHORT_LIMIT_S)
-def test_a_replaced_coordinator_that_wakes_blames_no_sound_site(start, undo, tmp_path):
-    cluster = start(workers=1)
-    cluster.kill(COORDINATOR)
-    config, old_config = cluster.config(COORDINATOR), tmp_path / "old.toml"
-    port = int(settings_of(config)["listen"].rpartition(":")[2])
-    old_config.write_text(config.read_text().replace("127.0.0.1:", "127.0.0.2:"))
-    old = undo.enter_context(subprocess.Popen([COFIT, "coordinator", "--config", old_config]))
-    undo.callback(old.kill)
-    # The relay stands for the hub's address, which the old machine gives up to the new one.
-    with closing(Network(dict)) as network:
-        network.relay(COORDINATOR, ("127.0.0.1", port), ("127.0.0.2", port))
-        if not answers_soon(cluster, "scan", "list", seconds=20):
-            inconclusive("the old coordinator did not begin to serve")
-        pause(old.pid)
-    cluster.start(COORDINATOR)
-    finish(cluster, *DISEASE)
-    old.send_signal(signal.SIGCONT)
-    cluster.kill(WORKER)  # This keeps the scan open, and only site01 is to blame for it.
-    scan = cluster.submit(*HEIGHT)
-    is_blamed = soon(lambda: "site02" in (cluster.scan_status(scan)["reason"] or ""))
-    require(not is_blamed, "the status blames a site that has had no fault")
 
 
 @known_issue("only a scan with a slot can end", strict=False, limit_s=SHORT_LIMIT_S)

@@ -125,6 +125,7 @@ impl RequestHandler<'_> {
                     .collect(),
             }),
             Request::PutListPart(part) => {
+                self.coordinator.check_room()?;
                 let key = keys::list_part(&keys::list_part_digest(&part));
                 view.append(None, vec![Entry::Document { key, body: part.into_vec() }])
                     .await
@@ -262,6 +263,7 @@ impl RequestHandler<'_> {
     }
 
     async fn freeze(&self, request: Signed<FreezeRequest>) -> Response {
+        self.coordinator.check_room()?;
         let charter = self.coordinator.charter();
         let behind = charter.sites_behind(|edition| {
             (edition.terms(), edition.model()) == (charter.terms(), charter.model())
@@ -347,6 +349,7 @@ impl RequestHandler<'_> {
         if let Some(earlier) = self.same_key(&request)? {
             return self.confirm_submission(earlier).await;
         } else if view.scan(&id).is_none() {
+            self.coordinator.check_room()?;
             self.check_memory_limit(signed.size_bytes())?;
             let freeze = self.coordinator.usable_freeze().await.map_err(request_error)?;
             let freeze = freeze.filter(|freeze| freeze.digest == request.freeze);

@@ -62,6 +62,11 @@ impl Coordinator {
             if !scan.needs_recording(&request, &self.charter()).map_err(rejected)? {
                 return Ok(Reply::Done);
             }
+            use ScanState::{Held, Incomplete, Queued, Running};
+            let is_open = matches!(scan.state(), Queued | Running | Held | Incomplete);
+            if !(is_open && matches!(control, ScanControl::Cancel)) {
+                self.check_room()?;
+            }
             self.record_charter().await.map_err(request_error)?;
             let key = format!("control/{}/{number}", scan.id);
             let entry = LedgerEvent::SignedControl(Box::new(request.clone())).entry(Some(key));

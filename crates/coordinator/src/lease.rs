@@ -1,6 +1,7 @@
 //! Takes and renews the ledger's leases, which give one coordinator at a time the right to drive a
 //! scan or to run an admission.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use cofit_ledger::{Lease, LedgerError};
@@ -19,8 +20,19 @@ impl Coordinator {
     pub(crate) async fn take_lease(&self, name: &str) -> Result<Option<Lease>, LedgerError> {
         let lease = self.view.ledger.lease(name, &self.name, LEASE_DURATION).await;
         lease
+            .map(|lease| lease.filter(|lease| !self.is_replaced_in(lease.term)))
             .inspect(|_| self.view.forget_old_write_error())
             .or_else(|error| self.view.record_write_error(Err(error)))
+    }
+
+    /// Returns whether another process of this coordinator has begun `term`. It has the same name, and
+    /// so gets the same tokens. If the charter lists no other coordinator, nobody else begins a term.
+    fn is_replaced_in(&self, term: u64) -> bool {
+        let is_replaced = term > self.replication.term.load(SeqCst) && !self.has_rivals();
+        if is_replaced && self.replaced_in_term.swap(term, SeqCst) != term {
+            tracing::error!("another process has replaced this one, so it drives no scan; end it");
+        }
+        is_replaced
     }
 
     /// Invalidates the lease `name` whoever holds it, so that nothing more is written under it.

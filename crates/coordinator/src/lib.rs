@@ -45,6 +45,7 @@ mod loss;
 mod pause;
 mod peers;
 mod queued_scans;
+mod quota;
 mod recording;
 mod refill;
 mod replication;
@@ -57,6 +58,7 @@ mod stored_event;
 mod supervisor;
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 
 use cofit_core::{SiteName, SiteSet};
@@ -98,6 +100,8 @@ pub struct Coordinator {
     identity: Live<Identity>,
     view: LedgerView,
     replication: Replication,
+    /// The last term in which this process has logged that it was replaced.
+    replaced_in_term: AtomicU64,
     site_connections: Arc<SiteConnections>,
     keepers: Arc<keepers::Keepers>,
     epochs: EpochManager,
@@ -149,6 +153,7 @@ impl Coordinator {
             identity,
             view: LedgerView::new(ledger, charter.clone()),
             replication: Replication::default(),
+            replaced_in_term: AtomicU64::default(),
             epochs: EpochManager::new(site_connections.clone(), charter.clone()),
             site_connections,
             keepers,

@@ -234,7 +234,9 @@ impl Replicator<'_> {
     pub(super) async fn record_term(&self, number: u64) -> Result<(), LedgerError> {
         let ledger = &self.coordinator.view.ledger;
         // The database's term is the higher one if every site has lost its disk.
-        match ledger.begin_term(ledger.term().await?.max(number)).await {
+        let term = ledger.term().await?.max(number);
+        self.coordinator.replication.term.store(term, SeqCst);
+        match ledger.begin_term(term).await {
             Ok(_) | Err(LedgerError::DiskFull(_)) => Ok(()),
             Err(error) => Err(error),
         }

@@ -16,6 +16,7 @@ mod links;
 mod roles;
 mod sharing;
 
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -55,6 +56,8 @@ pub(crate) struct Replication {
     pub skipped_sites: Mutex<SiteSet>,
     /// An approver's acceptance of going on without them, until the ledger has it.
     pub approval: Mutex<Option<AcceptedLoss>>,
+    /// The term that this process has last begun in its database.
+    pub term: AtomicU64,
     summary: Mutex<Summary>,
     wake: Notify,
 }
@@ -90,6 +93,13 @@ impl Replication {
 
     fn set_obstacle(&self, obstacle: impl Into<Option<String>>) {
         lock(&self.summary).obstacle = obstacle.into();
+    }
+}
+
+impl Coordinator {
+    /// Returns whether the charter lists another coordinator.
+    pub(crate) fn has_rivals(&self) -> bool {
+        self.charter().coordinators.iter().any(|other| other.name != self.name)
     }
 }
 
@@ -240,8 +250,7 @@ impl Replicator<'_> {
     }
 
     fn has_rivals(&self) -> bool {
-        let charter = self.coordinator.charter();
-        charter.coordinators.iter().any(|other| other.name != self.coordinator.name)
+        self.coordinator.has_rivals()
     }
 
     /// Starts a new election.

@@ -24,7 +24,7 @@ const MAX_REPLY_BYTES: usize = 1 << 20;
 const MAX_REQUESTS_PER_SYNC: usize = 16;
 /// The memory for records that the site has just signed. Derived: about 16 jobs of 64 scans.
 const MAX_RECENT_BYTES: usize = 8 << 20;
-/// How often a site that takes no rows looks whether it has room again.
+/// How often a site looks whether it has become full, as the log can make it, or has room again.
 const ROOM_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// The pause between the steps of a scrub, which leaves the disk to the scans.
 const SCRUB_PAUSE: Duration = Duration::from_millis(20);
@@ -85,9 +85,8 @@ pub(super) async fn serve(sender: AuditedSender, mut requests: UnboundedReceiver
             1.. = requests.recv_many(&mut waiting, MAX_REQUESTS_PER_SYNC) => {
                 run_blocking(move || answer(&site, waiting)).await
             }
-            _ = room_checks.tick(), if is_full => {
-                let report = run_blocking(move || report(&site)).await;
-                Vec::from_iter(Some(report).filter(|report| space_of(report).free_bytes > 0))
+            _ = room_checks.tick() => {
+                Vec::from_iter(run_blocking(move || report_if_changed(&site, is_full)).await)
             }
         };
         for message in messages {
@@ -118,6 +117,13 @@ fn report(site: &GatewayState) -> FromKeeper {
     let sets = rows.row_sets().inspect_err(|error| tracing::error!("{error}"));
     let space = measure(rows, sets.is_err());
     FromKeeper::Report(sets.unwrap_or_default(), space)
+}
+
+/// Returns a report, unless the site is full exactly if it `was_full`.
+fn report_if_changed(site: &GatewayState, was_full: bool) -> Option<FromKeeper> {
+    let has_changed = |space: Space| (space.free_bytes == 0) != was_full;
+    let space = site.settings.ledger_copy.rows.space().unwrap_or_default();
+    has_changed(space).then(|| report(site)).filter(|report| has_changed(space_of(report)))
 }
 
 /// Answers `requests`. All of their batches are stored in one transaction.
