@@ -159,6 +159,8 @@ pub struct WorkerConfig {
     pub imputation: Option<ImputationConfig>,
     /// The directory for imputation's working files. The default is the system's temporary one.
     pub scratch: Option<PathBuf>,
+    /// The memory within which the worker stays. The default is all that the process may use.
+    pub memory_mb: Option<NonZeroU32>,
 }
 
 /// The settings of the reference panel's custodian.

@@ -236,6 +236,7 @@ pub(crate) fn worker(args: &NodeArgs) -> Result<()> {
         store: config.path(&settings.store),
         importer: config.store_importer()?,
         threads: args.threads(settings.threads, cores()) as u32,
+        memory_bytes: memory_bytes(settings.memory_mb, 1),
     };
     let imputing = settings.imputation.as_ref().map(|imputation| ImputingWorker {
         gateway_address: imputation.address.clone(),
@@ -303,12 +304,17 @@ fn announce<'a>(
     }
 }
 
-/// Returns the memory budget for one peer. The default is half of what the process may use, or 8 GB
-/// if the system does not report that.
+/// Returns the memory budget for one peer. The default is half of what the process may use.
 fn peer_memory_bytes(setting_mb: Option<NonZeroU32>) -> usize {
-    let half = || Some(usable_memory_bytes(|path| std::fs::read_to_string(path).ok())? / 2);
+    memory_bytes(setting_mb, 2)
+}
+
+/// Returns a limit on memory. The default is what the process may use, or 16 GB if the system does
+/// not report that, divided by `divisor`.
+fn memory_bytes(setting_mb: Option<NonZeroU32>, divisor: usize) -> usize {
+    let usable = || usable_memory_bytes(|path| std::fs::read_to_string(path).ok());
     let set = setting_mb.map(|megabytes| megabytes.get() as usize * 1_000_000);
-    set.or_else(half).unwrap_or(8_000_000_000)
+    set.unwrap_or_else(|| usable().unwrap_or(16_000_000_000) / divisor)
 }
 
 /// Returns the machine's memory, or the lowest cgroup v2 limit on the process if that is less.

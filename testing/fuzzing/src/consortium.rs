@@ -235,6 +235,7 @@ impl Consortium {
 
 pub(crate) fn worker(folder: &Path, site: &str) -> Worker {
     Worker {
+        memory_bytes: usize::MAX,
         name: site.into(),
         gateway_address: String::new(),
         gateway_key: identity(site).public(),

@@ -325,6 +325,7 @@ impl Cluster {
     fn worker(&self, node: &str) -> AbortOnDrop<()> {
         let site = &node[..1];
         let worker = Worker {
+            memory_bytes: usize::MAX,
             name: node.to_string(),
             gateway_address: site.to_owned(),
             gateway_key: identity(site).public(),

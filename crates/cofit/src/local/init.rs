@@ -364,6 +364,7 @@ impl LocalCluster {
         self.node_list.nodes.push(gateway);
 
         let mut settings = WorkerConfig {
+            memory_mb: None,
             key: self.key_path(&worker_key),
             gateway: address,
             gateway_key,

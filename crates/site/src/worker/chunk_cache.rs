@@ -31,12 +31,19 @@ pub(super) struct ChunkCache {
 }
 
 impl ChunkCache {
-    /// Sets the size limit for a worker that holds the designs of `scans` scans, in `design_bytes`.
+    /// Sets the size limit for a worker that holds the designs of `scans` scans, in `design_bytes`, and
+    /// has `max_bytes` for those and the cache.
     ///
     /// A single scan has more chunks in progress than would fit, so the cache is then turned off.
-    pub(super) fn resize(&mut self, threads: u32, scans: usize, design_bytes: usize) {
-        let threads = threads as usize;
-        let available = (threads * MAX_TOTAL_BYTES_PER_THREAD).saturating_sub(design_bytes);
+    pub(super) fn resize(
+        &mut self,
+        threads: usize,
+        scans: usize,
+        design_bytes: usize,
+        max_bytes: usize,
+    ) {
+        let available =
+            max_bytes.min(threads * MAX_TOTAL_BYTES_PER_THREAD).saturating_sub(design_bytes);
         self.max_bytes =
             if scans > 1 { available.min(threads * MAX_CACHE_BYTES_PER_THREAD) } else { 0 };
         self.evict();

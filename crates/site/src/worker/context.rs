@@ -78,9 +78,9 @@ impl WorkerContext {
         self.chunk_cache.lock().expect("no holder panicked")
     }
 
-    /// Fits the chunk cache beside `designs`.
-    pub(super) fn resize_cache(&self, threads: u32, designs: &Designs) {
-        self.chunk_cache().resize(threads, designs.count(), designs.memory_bytes());
+    /// Fits the chunk cache beside `designs`, so that both take at most `max_bytes`.
+    pub(super) fn resize_cache(&self, max_bytes: usize, designs: &Designs) {
+        self.chunk_cache().resize(self.threads, designs.count(), designs.memory_bytes(), max_bytes);
     }
 
     /// Returns the `wanted` variants of a chunk, from the cache or else from the store.
@@ -230,14 +230,23 @@ fn run_fused(mut group: Vec<(Arc<Chunk>, QueuedFit)>, scratch: &mut Scratch) {
     }
 }
 
-/// Returns the outputs of all the requests' tasks, in order.
+/// Returns the outputs of all the requests' tasks, in order. They go to the kernels in one call, unless
+/// their designs do not all fit in memory.
 fn answer_all(
     group: &[(Arc<Chunk>, QueuedFit)],
     scratch: &mut Scratch,
 ) -> Result<Vec<TaskOutput>, KernelError> {
     let tasks = group.iter().flat_map(|(chunk, fit)| fit.tasks.iter().map(move |t| (chunk, t)));
-    let tasks = Vec::from_iter(tasks.map(|(chunk, one)| (chunk, one.design.prepared(), &one.task)));
-    let jobs = tasks.iter().map(|(chunk, design, task)| ChunkTask { chunk, design, task });
-    let fused = cofit_kernels::run_fused(&Vec::from_iter(jobs), scratch)?;
-    Ok(fused.into_iter().map(TaskOutput::Partials).collect())
+    let (mut tasks, mut run, mut outputs) = (tasks.peekable(), Vec::new(), Vec::new());
+    while let Some((chunk, one)) = tasks.next() {
+        let (design, is_kept) = one.design.prepared();
+        run.push((chunk, design, &one.task));
+        if !is_kept || tasks.peek().is_none() {
+            let jobs = run.iter().map(|(chunk, design, task)| ChunkTask { chunk, design, task });
+            let fused = cofit_kernels::run_fused(&Vec::from_iter(jobs), scratch)?;
+            outputs.extend(fused.into_iter().map(TaskOutput::Partials));
+            run.clear();
+        }
+    }
+    Ok(outputs)
 }

@@ -31,6 +31,10 @@ use crate::store_source::StoreSource;
 use crate::worker_link::MAX_FRAME_BYTES;
 use crate::{BoxError, StoreImporter};
 
+/// The memory that a thread needs beside the designs and the chunk cache: for the chunks that it reads,
+/// the kernels' buffers, and preparing a design. It is measured at 210,000 samples.
+const WORKING_BYTES_PER_THREAD_AND_SAMPLE: usize = 1200;
+
 /// The settings of a worker, which [`Worker::run`] starts.
 pub struct Worker {
     /// The name under which the gateway reports this worker's speed. It never leaves the site.
@@ -46,6 +50,8 @@ pub struct Worker {
     pub importer: Option<Arc<StoreImporter>>,
     /// The number of threads that compute at once.
     pub threads: u32,
+    /// The memory within which the worker stays, as far as one scan allows.
+    pub memory_bytes: usize,
 }
 
 impl Worker {
@@ -79,11 +85,15 @@ impl Worker {
             has_files: self.importer.as_ref().is_some_and(|importer| importer.has_files()),
         });
 
-        let mut designs = Designs::default();
+        let samples = context.source.store.inventory().sample_ids.len();
+        let working_bytes = WORKING_BYTES_PER_THREAD_AND_SAMPLE * self.threads as usize * samples;
+        // Dropping designs would not make up for a limit that is far too low for the threads.
+        let max_bytes = self.memory_bytes - working_bytes.min(self.memory_bytes / 2);
+        let mut designs = Designs::new(max_bytes);
         let mut borrowed = BTreeMap::new();
         let mut running = JoinSet::new();
         loop {
-            context.resize_cache(self.threads, &designs);
+            context.resize_cache(max_bytes, &designs);
             let (request, chunk, kind) = match receiver.recv::<ToWorker>().await? {
                 ToWorker::StoreChecked { is_foreign: true, .. } => return Err(FOREIGN_STORE.into()),
                 ToWorker::StoreChecked { is_foreign: false, .. } => {

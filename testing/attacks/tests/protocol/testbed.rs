@@ -290,6 +290,7 @@ impl Testbed {
         };
         let gateway = gateway.run(gateway_dialer, self.network.listen(key));
         let worker = Worker {
+            memory_bytes: usize::MAX,
             name: "worker".into(),
             gateway_address: "memory".into(),
             gateway_key: key,
