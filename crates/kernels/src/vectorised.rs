@@ -4,12 +4,11 @@ use cofit_genotypes::{Chunk, SimdLevel};
 use cofit_regression::{Design, Expansions, Partials, SampleGroup, SiteBasis, Task, Work};
 
 use crate::first_read::{
-    Buffers, CountTask, CountedSamples, Counting, FirstReadTask, FirstReads, FirstReply,
-    Preparation, ScanColumns,
+    Buffers, CountTask, CountedSamples, Counting, FirstReadTask, FirstReads, Preparation,
+    ScanColumns,
 };
-use crate::reference;
 use crate::simd::register::with_registers;
-use crate::tiled::{self, RowMajorDesign, SampleBlock, TiledTask};
+use crate::tiled::{self, ExpansionTask, RowMajorDesign, SampleBlock, TiledTask};
 
 /// One thread's buffers for decoded dosages, which are reused from one call to the next.
 #[derive(Default)]
@@ -25,8 +24,6 @@ pub(crate) struct VectorLayouts {
     counted: Vec<CountedSamples>,
     /// This is `None` if the scan does not use the shared pass at this site.
     columns: Option<ScanColumns>,
-    /// The design and its basis, from which the reference kernel gives the other expansions.
-    plain: (Design, SiteBasis),
 }
 
 impl VectorLayouts {
@@ -43,10 +40,10 @@ impl VectorLayouts {
         let basis = SiteBasis::new(&design);
         let columns = (design.basis_columns > 0 && !basis.columns.is_empty())
             .then(|| with_registers(level, Preparation(&design, &basis)));
-        Self { rows: RowMajorDesign::new(&design), counted, columns, plain: (design, basis) }
+        Self { rows: RowMajorDesign::new(&design), counted, columns }
     }
 
-    /// Returns the memory that the first read's columns take.
+    /// Returns the memory that the shared pass's columns and rows take.
     pub(crate) fn column_bytes(&self) -> usize {
         self.columns.as_ref().map_or(0, ScanColumns::memory_bytes)
     }
@@ -87,25 +84,34 @@ pub(crate) fn answer(
         true => Vec::new().into_iter(),
         false => tiled::answer(level, &others, &mut scratch.blocks)?.into_iter(),
     };
-    let reply = |&(chunk, design, task): &VectorTask| match task.work() {
-        Work::Count { .. } => counts.next().map(Partials::Counts),
-        Work::Expand(points) => {
-            let FirstReply { mut expansions, unread } = first_reads.next()?;
-            let variants = unread.iter().map(|&row| task.variants()[row]).collect();
-            let work = Work::Expand(unread.iter().map(|&row| points[row]).collect());
-            let rest = plainly(chunk, design, &Task::new(variants, work))?;
-            unread
-                .iter()
-                .enumerate()
-                .for_each(|(from, &row)| expansions.copy_row(row, &rest, from));
-            Some(Partials::Expansions(expansions))
+    let (mut replies, mut unread) = (Vec::new(), Vec::new());
+    for &(_, design, task) in tasks {
+        replies.push(match task.work() {
+            Work::Count { .. } => Partials::Counts(counts.next()?),
+            Work::Expand(_) => {
+                let reply = first_reads.next()?;
+                unread.push(reply.unread);
+                Partials::Expansions(reply.expansions)
+            }
+            Work::ExpandAt(points) => {
+                unread.push(Vec::from_iter(0..points.rows()));
+                Partials::Expansions(Expansions::zeros(
+                    points.rows(),
+                    design.columns.as_ref()?.rows.columns(),
+                ))
+            }
+            _ => others.next()?,
+        });
+    }
+    let (mut unread, mut unfinished) = (unread.into_iter(), Vec::new());
+    for (&(chunk, design, task), reply) in tasks.iter().zip(&mut replies) {
+        if let Partials::Expansions(reply) = reply {
+            let (rows, wanted) = (&design.columns.as_ref()?.rows, unread.next()?);
+            unfinished.push(ExpansionTask { chunk, rows, task, wanted, reply });
         }
-        Work::ExpandAt(_) => plainly(chunk, design, task).map(Partials::Expansions),
-        _ => others.next(),
-    };
-    tasks.iter().map(reply).collect()
-}
-
-fn plainly(chunk: &Chunk, design: &VectorLayouts, task: &Task) -> Option<Expansions> {
-    reference::expansion::answer(chunk, &design.plain.0, &design.plain.1, task).ok()
+    }
+    if !unfinished.is_empty() {
+        tiled::complete_expansions(level, &mut unfinished, &mut scratch.blocks)?;
+    }
+    Some(replies)
 }

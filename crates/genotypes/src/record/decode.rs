@@ -1,6 +1,7 @@
 //! Parses a record's header, and decodes the record whole or starts an incremental decoder on it.
 
-use super::floats::{FloatDecoder, set_bits};
+use super::bitmap::set_bits;
+use super::floats::FloatDecoder;
 use super::quantised::QuantisedDecoder;
 use super::simd::InstructionSet;
 use super::state::DecoderState;
@@ -73,25 +74,48 @@ pub(crate) fn float_decoder(bytes: &[u8], sample_count: u32) -> Option<FloatDeco
         .float_decoder(sample_count as usize)
 }
 
-/// Returns the indices and dosages of the samples that differ from the major homozygote, if the
-/// record holds floats and those samples are as few as in a sparse record.
-pub(crate) fn sparse_floats(bytes: &[u8], sample_count: u32) -> Option<(Vec<u32>, Vec<f64>)> {
-    let mut record =
-        ParsedRecord::parse(bytes).filter(|r| r.form == form::FLOAT && r.bitmaps & 1 == 1)?;
-    let count = record.body.u32().ok()? as usize;
-    if count * MIN_SAMPLES_PER_SPARSE_ENTRY > sample_count as usize {
+/// Returns the number of samples that differ from the major homozygote, if the record lists them.
+pub(crate) fn differing_count(bytes: &[u8]) -> Option<usize> {
+    let mut record = ParsedRecord::parse(bytes)?;
+    let is_listed = record.form == form::SPARSE || record.bitmaps & 1 == 1;
+    Some(record.body.u32().ok().filter(|_| is_listed)? as usize)
+}
+
+/// Returns the indices of the samples that [`differing_count`] counts, and those samples' dosages.
+pub(crate) fn differing(bytes: &[u8], sample_count: u32) -> Option<(Vec<u32>, Dosages)> {
+    let (count, mut record) = (differing_count(bytes)?, ParsedRecord::parse(bytes)?);
+    let mut indices = Vec::new();
+    if record.form == form::SPARSE {
+        gaps::read(&mut record.body, sample_count as usize, &mut indices)?;
+    } else {
+        record.body.u32().ok()?;
+        indices = set_bits(record.body.bits(sample_count as usize).ok()?);
+        record.bitmaps &= !1;
+    }
+    if indices.len() != count || indices.last() >= Some(&sample_count) {
         return None;
     }
-    let (whole, rest) = record.body.bytes(sample_count.div_ceil(8) as usize).ok()?.as_chunks();
-    let last = rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
-    let words = whole.iter().copied().map(u64::from_le_bytes).chain([last]);
-    let mut indices = Vec::with_capacity(count + 1);
-    indices.extend(set_bits(words).take(count + 1).map(|sample| sample as u32));
-    let mut values = vec![0.0; count];
-    ParsedRecord { bitmaps: record.bitmaps & !1, ..record }
-        .float_decoder(count)?
-        .next_floats(&mut values)?;
-    (indices.len() == count && indices.last() < Some(&sample_count)).then_some((indices, values))
+    let dosages = if record.form == form::FLOAT {
+        let mut values = vec![0.0; count];
+        record.float_decoder(count)?.next_floats(&mut values)?;
+        Dosages::Float(values)
+    } else {
+        let (mut codes, denominator) = (vec![0; count], record.denominator);
+        record.start(count)?.next_codes(InstructionSet::best(), &mut codes)?;
+        Dosages::Dense { codes, denominator }
+    };
+    Some((indices, dosages))
+}
+
+/// Is like [`differing`], but only if the record holds floats and those samples are as few as in a
+/// sparse record.
+pub(crate) fn sparse_floats(bytes: &[u8], sample_count: u32) -> Option<(Vec<u32>, Vec<f64>)> {
+    let is_sparse = differing_count(bytes)? * MIN_SAMPLES_PER_SPARSE_ENTRY <= sample_count as usize;
+    if !is_sparse || ParsedRecord::parse(bytes)?.form != form::FLOAT {
+        return None;
+    }
+    let (indices, Dosages::Float(values)) = differing(bytes, sample_count)? else { return None };
+    Some((indices, values))
 }
 
 /// Decodes a whole record, or returns `None` if it is malformed.

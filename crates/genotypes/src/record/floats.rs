@@ -47,16 +47,3 @@ impl<'a> FloatDecoder<'a> {
         Some(())
     }
 }
-
-/// Returns the positions of the set bits, in ascending order.
-pub(super) fn set_bits(mut words: impl Iterator<Item = u64>) -> impl Iterator<Item = usize> {
-    let (mut word, mut end) = (0u64, 0);
-    std::iter::from_fn(move || {
-        while word == 0 {
-            (word, end) = (words.next()?, end + 64);
-        }
-        let place = end - 64 + word.trailing_zeros() as usize;
-        word &= word - 1;
-        Some(place)
-    })
-}

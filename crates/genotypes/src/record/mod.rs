@@ -28,7 +28,9 @@ mod state;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use decode::{decode, float_decoder, quantised_decoder, sparse_floats};
+pub(crate) use decode::{
+    decode, differing, differing_count, float_decoder, quantised_decoder, sparse_floats,
+};
 pub(crate) use encode::RecordEncoder;
 pub use floats::FloatDecoder;
 pub use quantised::QuantisedDecoder;

@@ -62,6 +62,21 @@ proptest! {
     }
 
     #[test]
+    fn the_differing_samples_are_listed_exactly((codes, denominator) in quantised_codes()) {
+        let (bytes, stats) = encode(&Dosages::Dense { codes: codes.clone(), denominator });
+        let base = u16::from(stats.major_homozygote) * denominator;
+        let (indices, own): (Vec<u32>, Vec<u16>) = (0..).zip(codes.iter().copied()).filter(|&(_, code)| code != base).unzip();
+        match differing(&bytes, codes.len() as u32) {
+            Some((listed, dosages)) => {
+                prop_assert_eq!(differing_count(&bytes), Some(indices.len()));
+                prop_assert_eq!(listed, indices);
+                prop_assert_eq!(values_of(&dosages), values_of(&Dosages::Dense { codes: own, denominator }));
+            }
+            None => prop_assert!(codes.is_empty() || 2 * indices.len() > codes.len()),
+        }
+    }
+
+    #[test]
     fn floats_round_trip_exactly((codes, denominator) in quantised_codes(), kind in 0..3usize) {
         let mut values = Vec::new();
         Dosages::Dense { codes, denominator }.to_f64(&mut values);

@@ -315,6 +315,19 @@ impl Chunk {
         record::float_decoder(self.record(variant)?, self.sample_count)
     }
 
+    /// Returns the number of samples whose dosage is missing or is not exactly the major homozygote.
+    ///
+    /// Returns `None` if the record does not list them, as when they are most of the samples.
+    pub fn differing_count(&self, variant: VariantIndex) -> Option<usize> {
+        record::differing_count(self.record(variant)?)
+    }
+
+    /// Returns the indices of the samples that [`differing_count`](Self::differing_count) counts, and
+    /// one dosage for each, as [`Dosages::Dense`] or [`Dosages::Float`].
+    pub fn differing(&self, variant: VariantIndex) -> Option<(Vec<u32>, Dosages)> {
+        record::differing(self.record(variant)?, self.sample_count)
+    }
+
     /// Returns the indices and dosages of the samples that differ from the major homozygote.
     ///
     /// Returns `None` unless the variant decodes as [`Dosages::Float`] and at most one sample in 16

@@ -16,6 +16,7 @@ use super::recipe::mean_derivatives;
 use super::records::DecodedSpan;
 use super::scan::ScanColumns;
 use crate::simd::register::Register;
+use crate::tiled::NullSample;
 
 /// A sample without a call.
 struct Uncalled {
@@ -116,13 +117,13 @@ impl<'a> MissingCalls<'a> {
 #[inline(always)]
 fn add_samples(scan: &ScanColumns, mean: f64, uncalled: &[Uncalled], sums: &mut SumValues) {
     let SumValues { phi, gamma, bounds, largest } = sums;
+    let z = &mut vec![0.0; scan.rows.columns()];
+    uncalled.iter().for_each(|one| scan.rows.prefetch(one.sample));
     for &Uncalled { sample, factor, fitted } in uncalled {
-        let row = &scan.rows[sample * (gamma[0].len() + 4)..][..gamma[0].len() + 4];
-        let (&[residual, weight, q_less_p, leverage], z) =
-            row.split_first_chunk().expect("it has four");
-        if z[0] == 0.0 {
+        let Some(NullSample { residual, weight, q_less_p, leverage }) = scan.rows.sample(sample, z)
+        else {
             continue;
-        }
+        };
         let h = factor * mean - fitted;
         let [c1, c2, c3, c4] = mean_derivatives(weight, q_less_p);
         let (h2, h3) = (h * h, h * h * h);

@@ -27,7 +27,7 @@ mod survey;
 use std::ops::Range;
 
 pub(crate) use self::counts::{CountTask, CountedSamples, Counting};
-pub(crate) use self::read::{FirstReadTask, FirstReads, FirstReply};
+pub(crate) use self::read::{FirstReadTask, FirstReads};
 use self::records::DecodedSpan;
 pub(crate) use self::scan::{Preparation, ScanColumns};
 use crate::simd::register::{Aligned, Register};

@@ -12,6 +12,7 @@ use super::columns::{BLOCK, Columns, Dither, Precision};
 use super::planes::{Plane, ROUNDED_PLANES};
 use super::recipe::{LINEAR, LOGISTIC, Sum, Term, mean_derivatives};
 use crate::simd::register::{OnRegisters, Register};
+use crate::tiled::BasisRows;
 
 /// Everything that the first read needs of one scan.
 pub(crate) struct ScanColumns {
@@ -24,8 +25,8 @@ pub(crate) struct ScanColumns {
     pub(super) ancestry_coordinates: Vec<Vec<f64>>,
     /// The share of the pooled mean dosage that centres the genotype column.
     pub(super) centring: f64,
-    /// Each sample's residual, weight, q - p, leverage and z, or zeros if it is not analysed.
-    pub(super) rows: Vec<f64>,
+    /// Each sample's values without rounding to integers.
+    pub(crate) rows: BasisRows,
 }
 
 /// The work of rounding a design's columns. The design must be whole, and the basis must be its own and
@@ -78,21 +79,8 @@ impl ScanColumns {
                 column.iter().zip(&design.analysed).filter(|(_, is_analysed)| **is_analysed);
             basis.coordinates(&Vec::from_iter(values.map(|(&value, _)| value)))
         };
-        let width = basis.columns.len() + 4;
-        let mut rows = vec![0.0; design.analysed.len() * width];
-        let analysed = rows.chunks_exact_mut(width).zip(&design.analysed).filter(|(_, is)| **is);
-        for (i, (row, _)) in analysed.enumerate() {
-            let [p, q] = &basis.probabilities;
-            row[..4].copy_from_slice(&[
-                basis.residuals[i],
-                basis.weights[i],
-                q[i] - p[i],
-                basis.leverages[i],
-            ]);
-            row[4..].iter_mut().zip(&basis.columns).for_each(|(value, z)| *value = z[i]);
-        }
         Self {
-            rows,
+            rows: BasisRows::new(design, basis),
             family: design.family,
             ancestry,
             terms: terms.into_iter().map(TermBuilder::finish).collect(),
@@ -105,7 +93,8 @@ impl ScanColumns {
     /// Returns the memory that the scan takes, with its share of what it has in common with others.
     pub(crate) fn memory_bytes(&self) -> usize {
         let own: usize = self.terms.iter().map(|term| term.columns.memory_bytes()).sum();
-        own + self.ancestry.memory_bytes() / Arc::strong_count(&self.ancestry)
+        own + self.rows.memory_bytes()
+            + self.ancestry.memory_bytes() / Arc::strong_count(&self.ancestry)
     }
 }
 

@@ -138,8 +138,13 @@ pub(crate) trait SimdVector:
     /// followed by a Taylor polynomial.
     #[inline(always)]
     fn exp(self) -> (Self, Self) {
-        let (limit, bias) =
-            if Self::Real::IS_SINGLE { (80.0, 127.0) } else { (MAX_EXPONENT, 1023.0) };
+        self.exp_within(if Self::Real::IS_SINGLE { 80.0 } else { MAX_EXPONENT })
+    }
+
+    /// Is like [`Self::exp`], but clamps x to a lower `limit`.
+    #[inline(always)]
+    fn exp_within(self, limit: f64) -> (Self, Self) {
+        let bias = if Self::Real::IS_SINGLE { 127.0 } else { 1023.0 };
         let x = self.max(Self::of(-limit)).min(Self::of(limit));
         // Adding this rounds to a whole number, and leaves its biased exponent in the lowest bits.
         let rounder = Self::of(1.5 * (1u64 << Self::Real::FRACTION_BITS) as f64 + bias);

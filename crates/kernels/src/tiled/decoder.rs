@@ -155,7 +155,11 @@ impl<'a> SharedDecoder<'a> {
     }
 
     #[inline(always)]
-    fn slice(&mut self, slot: VariantSlot, samples: Range<usize>) -> Option<DosageSlice<'_>> {
+    pub(crate) fn slice(
+        &mut self,
+        slot: VariantSlot,
+        samples: Range<usize>,
+    ) -> Option<DosageSlice<'_>> {
         let (variant, SampleBlock(codes)) = (&mut self.variants[slot.0], &mut self.blocks[slot.0]);
         if samples.start >= variant.end {
             variant.advance(self.samples.min(variant.end + BLOCK_SAMPLES), codes)?;
@@ -262,13 +266,38 @@ impl<'a> StoredDosages<'a> {
 }
 
 impl CarrierList {
+    /// Lists the samples that differ from the major homozygote, which the record must count. For a
+    /// variant that has no dosage at all, the list is empty.
+    pub(crate) fn of(chunk: &Chunk, variant: VariantIndex) -> Option<Self> {
+        if chunk.differing_count(variant).is_none() {
+            let StoredDosages::Sparse(list) = StoredDosages::of(chunk, variant)? else {
+                return None;
+            };
+            return Some(list);
+        }
+        let (indices, dosages) = chunk.differing(variant)?;
+        let dosages = match dosages {
+            Dosages::Dense { mut codes, denominator } => {
+                codes.extend([0; MAX_LANES]);
+                CarrierDosages::Codes { codes, denominator }
+            }
+            Dosages::Float(mut values) => {
+                values.extend([0.0; MAX_LANES]);
+                CarrierDosages::Reals(values)
+            }
+            Dosages::Sparse { .. } => return None,
+        };
+        let base = chunk.major_homozygote(variant).into();
+        Some(Self { base, indices, dosages, has_missing: chunk.has_missing(variant) })
+    }
+
     /// The slot that gives the carriers' own dosages.
     pub(crate) const OWN: VariantSlot = VariantSlot(0);
     /// The slot that gives the major homozygote in place of each carrier's dosage.
     pub(crate) const BASE: VariantSlot = VariantSlot(1);
 
     #[inline(always)]
-    fn slice(&self, slot: VariantSlot, samples: Range<usize>) -> DosageSlice<'_> {
+    pub(crate) fn slice(&self, slot: VariantSlot, samples: Range<usize>) -> DosageSlice<'_> {
         static HOMOZYGOTES: [[u16; MAX_TILE_SAMPLES]; 2] =
             [[0; MAX_TILE_SAMPLES], [2; MAX_TILE_SAMPLES]];
         let values = match &self.dosages {

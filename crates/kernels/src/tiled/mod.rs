@@ -13,6 +13,8 @@
 //! Throughout, a result of `None` means that a record did not decode, unless a comment says
 //! otherwise.
 
+mod basis_rows;
+mod basis_tile;
 mod counts;
 mod cross_products;
 mod decoder;
@@ -21,6 +23,8 @@ mod derivatives;
 mod design;
 mod dosage_slice;
 mod evaluate;
+mod exact_columns;
+mod expansion;
 mod genotype_group;
 mod moments;
 mod non_carriers;
@@ -30,6 +34,7 @@ mod products;
 mod rows;
 mod tile;
 mod tile_loop;
+mod visits;
 
 use std::collections::BTreeMap;
 use std::iter::repeat;
@@ -41,9 +46,11 @@ use cofit_regression::{
     Partials, ProfilePoint, SampleGroup, Task, Work,
 };
 
+pub(crate) use self::basis_rows::{BasisRows, NullSample};
 pub(crate) use self::decoder::SampleBlock;
 use self::decoder::{BLOCK_SAMPLES, DosageSource, SharedDecoder, VariantSlot};
 pub(crate) use self::design::RowMajorDesign;
+pub(crate) use self::expansion::{ExpansionTask, complete_expansions};
 use self::tile_loop::BlockVisitor;
 use crate::simd::{SimdVector, Vectorised, dispatch};
 

@@ -1,5 +1,6 @@
 //! Checks the first read and its counts against exact sums, and that company never changes a bit.
 
+mod second_read;
 mod site;
 
 use cofit_core::{CHUNK_VARIANTS, Family};

@@ -1,0 +1,253 @@
+//! Computes the expansions that do not come from the planes: every second read, and the first
+//! expansion of a sparse record or of a row that needs float64.
+//!
+//! A logistic row takes the cheapest method whose slack stays within its limits. It visits only the
+//! carriers if the series for the others is close enough, and it uses float32 unless too much cancels.
+//! The choice depends on the row alone, so it is the same in any company.
+
+mod moments;
+mod non_carriers;
+mod point;
+mod projection;
+mod row;
+
+use cofit_core::Family;
+use cofit_genotypes::{Chunk, SimdLevel};
+use cofit_regression::linalg::dot;
+use cofit_regression::{Expansions, NullPoint, Task, Work};
+
+pub(super) use self::moments::Moments;
+use self::moments::{MAX_DEGREE, MIN_DEGREE, add_series};
+use self::non_carriers::{NonCarriers, Slack, affordable_degrees};
+use self::point::{PointSums, max_drift};
+use self::projection::{Projection, ProjectionSums};
+use self::row::Row;
+use super::basis_rows::BasisRows;
+use super::decoder::SampleBlock;
+use super::visits::{CarrierLists, Genotype, Visit, Visitor};
+use crate::simd::{Doubles, Real, SimdVector, Vectorised, dispatch};
+
+/// The error of a sum in float32, as a share of the terms that cancel in it. This is an allowance that
+/// the tests check, and not a proof.
+const FLOAT32_ALLOWANCE: f64 = 3e-7;
+const FACTORIALS: [f64; 7] = [1.0, 1.0, 2.0, 6.0, 24.0, 120.0, 720.0];
+/// A linear model visits only the carriers if there is at most one in this many samples. Tuned.
+const MIN_SAMPLES_PER_LINEAR_CARRIER: usize = 4;
+/// A series below the highest degree must stay within this share of a row's limits. It saves too little
+/// to risk a failed verdict.
+const LOW_DEGREE_SHARE_OF_SLACK: f64 = 0.125;
+/// A first expansion needs no fourth moments if φ₄'s slack is below this share of the information.
+/// Derived: the information then changes by 1e-8 of itself at β = 0.04, beyond which a row is read again.
+const MAX_QUARTIC_SHARE: f64 = 5e-7;
+/// The most rows that are visited together, which limits their accumulators to a few megabytes.
+const MAX_VISITS: usize = 1024;
+
+/// The loss and its gradient in the coefficients of z, as polynomials in the step along h.
+struct Taylor {
+    loss: [f64; 5],
+    gradient: [Vec<f64>; 3],
+}
+
+/// A task that asks for expansions, and its reply.
+pub(crate) struct ExpansionTask<'a> {
+    pub chunk: &'a Chunk,
+    pub rows: &'a BasisRows,
+    pub task: &'a Task,
+    /// The rows of the reply that are wanted. They are zero so far.
+    pub wanted: Vec<usize>,
+    pub reply: &'a mut Expansions,
+}
+
+/// Fills in the tasks' wanted rows. Returns `None` if a record does not decode.
+pub(crate) fn complete_expansions(
+    level: SimdLevel,
+    tasks: &mut [ExpansionTask],
+    blocks: &mut Vec<SampleBlock>,
+) -> Option<()> {
+    dispatch(level, Expander { tasks, blocks, lists: CarrierLists::default() })
+}
+
+/// A logistic row, and the degree of the non-carriers' series if only the carriers are visited.
+type Planned<'a> = (Row<'a>, Option<usize>);
+
+struct Expander<'a, 'b> {
+    tasks: &'b mut [ExpansionTask<'a>],
+    blocks: &'b mut Vec<SampleBlock>,
+    lists: CarrierLists,
+}
+
+impl<'a> Vectorised for Expander<'a, '_> {
+    type Output = Option<()>;
+
+    fn run<V: SimdVector<Real = f32>>(mut self) -> Option<()> {
+        let (mut singles, mut doubles) = (Visitor::<V>::new(), Visitor::<V::Wide>::new());
+        let (mut to_project, mut in_singles, mut in_doubles) = (Vec::new(), Vec::new(), Vec::new());
+        for row in self.rows() {
+            let Genotype { rows, carrier_count, .. } = row.genotype;
+            if row.max_slack.is_some() && rows.family == Family::Logistic {
+                let degree = choose_degree(&row);
+                if suits_singles(&row, degree) { &mut in_singles } else { &mut in_doubles }
+                    .push((row, degree));
+            } else if row.max_slack.is_none()
+                && suits_singles(&row, None)
+                && carrier_count.is_some()
+            {
+                let sums =
+                    Projection::of_carriers::<V>(&row.genotype, &*self.lists.of(&row.genotype)?);
+                match self.accept(row, &sums) {
+                    // The carriers' rows are in the cache now.
+                    Some(planned @ (_, Some(_))) => {
+                        in_doubles.extend(self.read::<V, V>(&mut singles, vec![planned])?)
+                    }
+                    others => in_singles.extend(others),
+                }
+            } else {
+                to_project.push(row);
+            }
+        }
+        for rows in batches(to_project) {
+            for (row, degree) in self.project(&mut doubles, rows)? {
+                if suits_singles(&row, degree) { &mut in_singles } else { &mut in_doubles }
+                    .push((row, degree));
+            }
+        }
+        for rows in batches(in_singles) {
+            in_doubles.extend(self.read::<V, V>(&mut singles, rows)?);
+        }
+        in_doubles.sort_by_key(|(row, _)| row.place);
+        for rows in batches(in_doubles) {
+            self.read::<V, V::Wide>(&mut doubles, rows)?;
+        }
+        Some(())
+    }
+}
+
+impl<'a> Expander<'a, '_> {
+    /// Returns the rows to compute, with those of each scan together.
+    fn rows(&self) -> Vec<Row<'a>> {
+        let mut all = Vec::new();
+        for (index, &ExpansionTask { chunk, rows, task, ref wanted, .. }) in
+            self.tasks.iter().enumerate()
+        {
+            for &place in wanted {
+                let genotype = |mean| Genotype::new(rows, chunk, task.variants()[place], mean);
+                match task.work() {
+                    Work::Expand(points) => {
+                        let NullPoint { mean, exact } = points[place];
+                        all.push(Row::at_null(genotype(mean), (index, place), exact));
+                    }
+                    Work::ExpandAt(points) => {
+                        let point = points.row(place);
+                        all.push(Row::at_point(genotype(point.0.mean), (index, place), point));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        all.sort_by_key(|row| std::ptr::from_ref(row.genotype.rows));
+        all
+    }
+
+    /// Projects the rows in float64, and returns the logistic ones.
+    fn project<W: Doubles>(
+        &mut self,
+        visitor: &mut Visitor<W>,
+        rows: Vec<Row<'a>>,
+    ) -> Option<Vec<Planned<'a>>> {
+        let mut visits = Vec::with_capacity(rows.len());
+        for &Row { genotype, .. } in &rows {
+            let is_few = |count| count * MIN_SAMPLES_PER_LINEAR_CARRIER <= genotype.rows.samples;
+            let only_carriers = genotype.carrier_count.is_some_and(is_few);
+            let carriers = if only_carriers { Some(self.lists.of(&genotype)?) } else { None };
+            visits.push(Visit { genotype, carriers, sums: ProjectionSums::new(genotype.rows) });
+        }
+        visitor.run(&mut visits, self.blocks)?;
+        let accept = |(row, mut visit): (Row<'a>, Visit<ProjectionSums<W>>)| {
+            self.accept(row, &visit.sums.finish(visit.genotype.rows))
+        };
+        Some(rows.into_iter().zip(visits).filter_map(accept).collect())
+    }
+
+    /// Completes a linear row from its projection, or plans a logistic row's first expansion.
+    fn accept(&mut self, mut row: Row<'a>, sums: &Projection) -> Option<Planned<'a>> {
+        row.project(sums);
+        if row.genotype.rows.family == Family::Linear {
+            let (taylor, slack) = row.linear_loss(sums);
+            row.write(&taylor, &slack, self.tasks[row.place.0].reply.row_mut(row.place.1));
+            return None;
+        }
+        let information = sums.squares - dot(&sums.coordinates, &sums.coordinates);
+        let quartic = NonCarriers::new(row.genotype.rows, row.line()).slack(MIN_DEGREE).phi[4];
+        let wanted = MIN_DEGREE + usize::from(quartic > MAX_QUARTIC_SHARE * information);
+        let degree =
+            affordable_degrees(&row.genotype).take_while(|&degree| degree <= wanted).last();
+        Some((row, degree))
+    }
+
+    /// Reads logistic rows in the precision of `R`. Returns those for which float32 turned out too coarse.
+    fn read<V: SimdVector<Real = f32>, R: SimdVector>(
+        &mut self,
+        visitor: &mut Visitor<R>,
+        rows: Vec<Planned<'a>>,
+    ) -> Option<Vec<Planned<'a>>> {
+        let mut visits = Vec::with_capacity(rows.len());
+        for &(ref row @ Row { genotype, beta, .. }, degree) in &rows {
+            let carriers = if degree.is_some() { Some(self.lists.of(&genotype)?) } else { None };
+            let sums = PointSums::<R>::new(genotype.rows, beta, row.line(), degree);
+            visits.push(Visit { genotype, carriers, sums });
+        }
+        visitor.run(&mut visits, self.blocks)?;
+
+        let mut too_coarse = Vec::new();
+        for ((mut row, degree), mut visit) in rows.into_iter().zip(visits) {
+            let basis = row.genotype.rows;
+            let (mut taylor, sizes, score) = visit.sums.finish(basis);
+            let (mut slack, mut others) = (Slack::default(), None);
+            if let Some(degree) = degree {
+                add_series::<V>(basis, degree, row.line(), &mut taylor);
+                slack = others.insert(NonCarriers::new(basis, row.line())).slack(degree);
+            }
+            let is_in_range = sizes.drift <= max_drift::<R>();
+            if R::Real::IS_SINGLE {
+                let sums = [sizes.second, dot(&taylor.gradient[1], &taylor.gradient[1])];
+                row.allow_for_singles(degree.is_some(), sums, &mut slack);
+                if !(is_in_range && row.permits(&slack, 1.0)) {
+                    too_coarse.push((row, degree));
+                    continue;
+                }
+            } else {
+                row.score = (score, 0.0);
+                if !is_in_range {
+                    slack.phi.fill(f64::INFINITY);
+                }
+            }
+            let reply = &mut self.tasks[row.place.0].reply;
+            row.write(&taylor, &slack, reply.row_mut(row.place.1));
+            row.write_bounds(&taylor, sizes, others.as_ref(), reply.row_mut(row.place.1).0);
+        }
+        Some(too_coarse)
+    }
+}
+
+/// Returns the lowest degree at which the non-carriers' series serves a second read, if there is one.
+fn choose_degree(row: &Row) -> Option<usize> {
+    let others = NonCarriers::new(row.genotype.rows, row.line());
+    affordable_degrees(&row.genotype).find(|&degree| {
+        let share = if degree < MAX_DEGREE { LOW_DEGREE_SHARE_OF_SLACK } else { 0.75 };
+        row.permits(&others.slack(degree), share)
+    })
+}
+
+/// Returns whether float32 may serve the row, as far as is known before its sums.
+fn suits_singles(row: &Row, degree: Option<usize>) -> bool {
+    let mut slack = Slack::default();
+    row.allow_for_singles(degree.is_some(), [0.0; 2], &mut slack);
+    !row.is_exact && row.genotype.rows.suits_singles() && row.permits(&slack, 1.0)
+}
+
+/// Divides rows into batches of up to [`MAX_VISITS`].
+fn batches<T>(rows: Vec<T>) -> impl Iterator<Item = Vec<T>> {
+    let mut rows = rows.into_iter();
+    std::iter::from_fn(move || Some(Vec::from_iter(rows.by_ref().take(MAX_VISITS))))
+        .take_while(|batch| !batch.is_empty())
+}

@@ -1,0 +1,314 @@
+//! Sums a logistic model's loss and its derivatives along h, at one point.
+//!
+//! δ is the change in a sample's linear predictor, and l its leverage. The loss is taken beyond its
+//! linear term, which the null fit's score gives more precisely. A visit to carriers also subtracts
+//! their part of the series that [`super::moments`] gives for everybody.
+
+use bytemuck::Zeroable;
+
+use super::Taylor;
+use super::moments::null_derivatives;
+use crate::simd::{MAX_LANES, Real, SimdVector, reals};
+use crate::tiled::basis_rows::BasisRows;
+use crate::tiled::basis_tile::BasisTile;
+use crate::tiled::products::{TILE_VECTORS, TileColumn, add_products, combine};
+use crate::tiled::visits::{Accumulators, Sums, Workspace};
+
+/// The number of vectors whose likelihood ratios are multiplied in the kernel's own precision.
+const VECTORS_PER_PRODUCT: usize = 8;
+
+/// Returns the largest |δ| for which the sums are right. Derived: it keeps a product of
+/// [`VECTORS_PER_PRODUCT`] exponentials within range.
+pub(super) const fn max_drift<V: SimdVector>() -> f64 {
+    if V::Real::IS_SINGLE { 8.0 } else { 50.0 }
+}
+
+// These are the indices of the groups of accumulators.
+/// Σ p δ and Σ r g, for the null fit's probabilities and residuals.
+const LINEAR: usize = 0;
+/// The sums of [`PointSums::add_terms`].
+const TERMS: usize = LINEAR + 2;
+/// The series of the loss, and of its derivatives along h.
+const SERIES: usize = TERMS + 9;
+/// The three terms of the gradient, for each column in turn.
+const GRADIENT: usize = SERIES + 5;
+
+/// Sums over the visited samples that only the error bound needs.
+pub(super) struct Sizes {
+    /// Σ w h².
+    pub second: f64,
+    /// Σ w h⁴.
+    pub fourth: f64,
+    /// Σ w h² l.
+    pub second_by_leverage: f64,
+    /// Σ w |h| l.
+    pub first_by_leverage: f64,
+    /// A bound on the norm of Σ (w - null weight) z z'.
+    pub weight_change: f64,
+    /// The greatest |h|.
+    pub largest: f64,
+    /// The greatest |δ|.
+    pub drift: f64,
+}
+
+/// One variant's running sums at a point.
+pub(super) struct PointSums<V: SimdVector> {
+    beta: f64,
+    /// Each tile column's coefficients in δ and in h.
+    coefficients: Vec<[V::Real; 2]>,
+    /// The degree of the series that is subtracted, if one is.
+    series_degree: Option<usize>,
+    sums: Accumulators<V>,
+    /// The greatest δ² and h² in each lane.
+    greatest: [V; 2],
+    /// The sum of ln(1 + p (e^δ - 1)) is `logarithm` plus the logarithms of `products`.
+    products: [f64; MAX_LANES],
+    logarithm: f64,
+}
+
+impl<V: SimdVector> PointSums<V> {
+    /// Starts the sums where δ is β g + z·`shift`, and h is g + z·`slope`.
+    pub(super) fn new(
+        rows: &BasisRows,
+        beta: f64,
+        [shift, slope]: [&[f64]; 2],
+        series_degree: Option<usize>,
+    ) -> Self {
+        let both =
+            rows.tile_coefficients::<V>(shift).into_iter().zip(rows.tile_coefficients::<V>(slope));
+        Self {
+            beta,
+            coefficients: both.map(|(shift, slope)| [shift, slope].map(Real::of)).collect(),
+            series_degree,
+            sums: Accumulators::new(GRADIENT + 3 * rows.columns),
+            greatest: [V::zeroed(); 2],
+            products: [1.0; MAX_LANES],
+            logarithm: 0.0,
+        }
+    }
+
+    /// Returns the loss's polynomial, the sizes, and Σ r g if the sums are in float64.
+    pub(super) fn finish(&mut self, rows: &BasisRows) -> (Taylor, Sizes, f64) {
+        self.take_logarithms();
+        let sums = self.sums.totals();
+        let [
+            linear,
+            score,
+            first,
+            second,
+            third,
+            fourth,
+            squares,
+            by_second,
+            by_first,
+            changes,
+            change,
+        ] = std::array::from_fn(|index| sums[LINEAR + index]);
+        let exact = [self.logarithm - linear, first, second, third, fourth - 6.0 * squares];
+        let loss = std::array::from_fn(|j| (exact[j] - sums[SERIES + j]) / super::FACTORIALS[j]);
+        let gradient = std::array::from_fn(|j| {
+            let products = sums[GRADIENT + j..].iter().step_by(3);
+            rows.basis_products::<V>(&Vec::from_iter(
+                products.map(|sum| sum / super::FACTORIALS[j]),
+            ))
+        });
+        let [drift, largest] = self.greatest.map(|squares| {
+            reals(&[squares]).iter().map(|square| square.wide()).fold(0.0, f64::max).sqrt()
+        });
+        let sizes = Sizes {
+            second,
+            fourth,
+            second_by_leverage: by_second,
+            first_by_leverage: by_first,
+            // The positive and the negative terms each have a norm of at most their trace.
+            weight_change: 0.5 * (changes + change.abs()),
+            largest,
+            drift,
+        };
+        (Taylor { loss, gradient }, sizes, score)
+    }
+
+    /// Moves `products` into `logarithm`, which keeps them within range.
+    #[cold]
+    fn take_logarithms(&mut self) {
+        let mut product = 1.0;
+        for lane in std::mem::replace(&mut self.products, [1.0; MAX_LANES]) {
+            if !(1e-20..1e20).contains(&product) {
+                self.logarithm += libm::log(std::mem::replace(&mut product, 1.0));
+            }
+            product *= lane;
+        }
+        self.logarithm += libm::log(product);
+    }
+}
+
+impl<V: SimdVector> Sums<V> for PointSums<V> {
+    fn add(&mut self, tile: &BasisTile<V>, work: &mut Workspace<V>) {
+        let Workspace { genotype, spare: [fitted @ .., first, second, third] } = work;
+        combine::<V, 2, false>(fitted, &self.coefficients, tile.columns(), tile.steps);
+        let mut ratios = [V::zeroed(); TILE_VECTORS / VECTORS_PER_PRODUCT];
+        let sums = self.sums.for_next_tile();
+        V::enabled(
+            #[inline(always)]
+            || {
+                for part in 0..V::PARTS {
+                    let steps = tile.steps.min(TILE_VECTORS);
+                    let mut terms = Terms { tile, steps, part, first, second, third };
+                    let (linear, greatest) =
+                        terms.exponentiate(genotype, fitted, self.beta, &mut ratios);
+                    for (most, other) in self.greatest.iter_mut().zip(greatest) {
+                        *most.part_mut(part) = most.part(part).max(other);
+                    }
+                    add_parts(&mut sums[LINEAR..], part, linear);
+                    add_parts(&mut sums[TERMS..], part, terms.add_terms());
+                    if let Some(degree) = self.series_degree {
+                        add_parts(&mut sums[SERIES..], part, terms.subtract_series(fitted, degree));
+                    }
+                }
+            },
+        );
+        add_products(&mut sums[GRADIENT..], [first, second, third], tile.columns(), tile.steps);
+        V::enabled(
+            #[inline(always)]
+            || {
+                for lanes in reals(&ratios).chunks_exact(V::COUNT) {
+                    let mut is_in_range = true;
+                    for (product, excess) in self.products.iter_mut().zip(lanes) {
+                        *product *= 1.0 + excess.wide();
+                        is_in_range &= (*product > 1e-100) & (*product < 1e100);
+                    }
+                    if !is_in_range {
+                        self.take_logarithms();
+                    }
+                }
+            },
+        );
+    }
+}
+
+#[inline(always)]
+fn add_parts<V: SimdVector, const N: usize>(sums: &mut [V], part: usize, terms: [V::Part; N]) {
+    for (sum, term) in sums[..N].iter_mut().zip(terms) {
+        *sum.part_mut(part) = sum.part(part) + term;
+    }
+}
+
+/// One register's lanes of a tile. The loops are short, so that a processor can overlap their long
+/// chains of dependent operations.
+struct Terms<'a, V> {
+    tile: &'a BasisTile<V>,
+    steps: usize,
+    part: usize,
+    /// Holds p (e^δ - 1) at first, and the change in p at the end.
+    first: &'a mut TileColumn<V>,
+    /// Holds h at first, and w h at the end.
+    second: &'a mut TileColumn<V>,
+    /// Holds w' h² at the end.
+    third: &'a mut TileColumn<V>,
+}
+
+impl<V: SimdVector> Terms<'_, V> {
+    /// Returns the [`LINEAR`] sums, and the greatest δ² and h². For each run of vectors, `ratios` gets
+    /// the product of 1 + p (e^δ - 1), less one so that small terms keep their precision.
+    #[inline(always)]
+    fn exponentiate(
+        &mut self,
+        genotype: &TileColumn<V>,
+        [shifts, slopes]: &[TileColumn<V>; 2],
+        beta: f64,
+        ratios: &mut [V; TILE_VECTORS / VECTORS_PER_PRODUCT],
+    ) -> ([V::Part; 2], [V::Part; 2]) {
+        let (part, beta) = (self.part, V::Part::of(beta));
+        let [mut linear, mut score, mut drift, mut largest] = [V::Part::zeroed(); 4];
+        for (run, ratio) in ratios.iter_mut().enumerate() {
+            let mut product = V::Part::zeroed();
+            for step in run * VECTORS_PER_PRODUCT..self.steps.min((run + 1) * VECTORS_PER_PRODUCT) {
+                let (g, p) =
+                    (genotype[step].part(part), self.tile.probabilities()[step].part(part));
+                let (delta, h) =
+                    (g.mul_add(beta, shifts[step].part(part)), g + slopes[step].part(part));
+                let excess = p * delta.exp_within(max_drift::<V>()).1;
+                (*self.first[step].part_mut(part), *self.second[step].part_mut(part)) = (excess, h);
+                product = product.mul_add(excess, product + excess);
+                linear = p.mul_add(delta, linear);
+                (drift, largest) = (drift.max(delta * delta), largest.max(h * h));
+                if !V::Real::IS_SINGLE {
+                    score = self.tile.residuals()[step].part(part).mul_add(g, score);
+                }
+            }
+            *ratio.part_mut(part) = product;
+        }
+        ([linear, score], [drift, largest])
+    }
+
+    /// Writes the terms of the gradient. Returns the sums of Δp h, w h², w' h³, w h⁴, w² h⁴, w h² l,
+    /// w |h| l, |Δw| l and Δw l.
+    #[inline(always)]
+    fn add_terms(&mut self) -> [V::Part; 9] {
+        let (part, one, mut sums) = (self.part, V::Part::of(1.0), [V::Part::zeroed(); 9]);
+        for step in 0..self.steps {
+            let (excess, h) = (self.first[step].part(part), self.second[step].part(part));
+            let null_p = self.tile.probabilities()[step].part(part);
+            let leverage = self.tile.leverages()[step].part(part);
+            let q = (one - null_p) / (one + excess);
+            let moved = q * excess;
+            let p = null_p + moved;
+            let (weighted, skew) = (p * q * h, q - p);
+            let square = weighted * h;
+            let slope = square * skew;
+            let change = moved * (q - null_p) * leverage;
+            *self.first[step].part_mut(part) = moved;
+            *self.second[step].part_mut(part) = weighted;
+            *self.third[step].part_mut(part) = slope;
+            sums = [
+                moved.mul_add(h, sums[0]),
+                square + sums[1],
+                slope.mul_add(h, sums[2]),
+                square.mul_add(h * h, sums[3]),
+                square.mul_add(square, sums[4]),
+                square.mul_add(leverage, sums[5]),
+                weighted.abs().mul_add(leverage, sums[6]),
+                change.abs() + sums[7],
+                change + sums[8],
+            ];
+        }
+        sums
+    }
+
+    /// Takes the series of a sample that is no carrier out of the gradient's terms. Returns the
+    /// [`SERIES`] sums.
+    #[inline(always)]
+    fn subtract_series(
+        &mut self,
+        [shifts, slopes]: &[TileColumn<V>; 2],
+        degree: usize,
+    ) -> [V::Part; 5] {
+        let (part, of, mut sums) = (self.part, V::Part::of, [V::Part::zeroed(); 5]);
+        let (has_fourth, has_fifth) = (of(f64::from(degree >= 4)), of(f64::from(degree >= 5)));
+        for step in 0..self.steps {
+            let (delta, h) = (shifts[step].part(part), slopes[step].part(part));
+            let [c2, c3, c4, c5] = null_derivatives(self.tile.probabilities()[step].part(part));
+            let (c4, c5) = (c4 * has_fourth, c5 * has_fifth * delta);
+            let squared = delta * delta;
+            let (a3, a4, a5) = (c3 * delta, c4 * squared, c5 * squared);
+            let loss = a5
+                .mul_add(of(1.0 / 60.0), a4.mul_add(of(1.0 / 12.0), a3.mul_add(of(1.0 / 3.0), c2)));
+            let moved = delta
+                * a5.mul_add(of(1.0 / 24.0), a4.mul_add(of(1.0 / 6.0), a3.mul_add(of(0.5), c2)));
+            let weighted = h * a5.mul_add(of(1.0 / 6.0), a4.mul_add(of(0.5), a3 + c2));
+            let slope = h * h * delta.mul_add(c5.mul_add(of(0.5), c4), c3);
+            *self.first[step].part_mut(part) = self.first[step].part(part) - moved;
+            *self.second[step].part_mut(part) = self.second[step].part(part) - weighted;
+            *self.third[step].part_mut(part) = self.third[step].part(part) - slope;
+            sums = [
+                squared.mul_add(loss, sums[0]),
+                moved.mul_add(h, sums[1]),
+                weighted.mul_add(h, sums[2]),
+                slope.mul_add(h, sums[3]),
+                (c4 + c5).mul_add((h * h) * (h * h), sums[4]),
+            ];
+        }
+        sums[0] = sums[0] * of(0.5);
+        sums
+    }
+}

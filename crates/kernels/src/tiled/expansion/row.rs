@@ -1,0 +1,185 @@
+//! Turns one variant's sums into its [`Expansion`].
+//!
+//! The kernels use the column of a [`Genotype`], which differs from the expansion's centred column by a
+//! constant. So their coefficients of z, `shift` and `slope`, differ from `base` and `tangent` in the
+//! first entry.
+
+use cofit_regression::linalg::{add_scaled, dot};
+use cofit_regression::{Expansion, ExpansionVectors, SeriesPoint};
+
+use super::non_carriers::{NonCarriers, Slack};
+use super::point::Sizes;
+use super::projection::Projection;
+use super::{FLOAT32_ALLOWANCE, Taylor};
+use crate::tiled::visits::Genotype;
+
+/// One expansion that is being computed.
+pub(super) struct Row<'a> {
+    pub genotype: Genotype<'a>,
+    /// The index of the row's task, and its place there.
+    pub place: (usize, usize),
+    pub beta: f64,
+    pub shift: Vec<f64>,
+    pub slope: Vec<f64>,
+    /// The kernels' Σ r g, and the standard deviation of its error.
+    pub score: (f64, f64),
+    /// Whether the sums must be in float64.
+    pub is_exact: bool,
+    /// The limits for the slack of φ₁ and φ₂. A row at the null fit has none.
+    pub max_slack: Option<[f64; 2]>,
+}
+
+impl<'a> Row<'a> {
+    /// Returns a row at the null fit, which still needs [`Self::project`].
+    pub(super) fn at_null(genotype: Genotype<'a>, place: (usize, usize), is_exact: bool) -> Self {
+        let shift = vec![0.0; genotype.rows.columns];
+        let (slope, score) = (Vec::new(), (0.0, 0.0));
+        Self { genotype, place, beta: 0.0, shift, slope, score, is_exact, max_slack: None }
+    }
+
+    pub(super) fn at_point(
+        genotype: Genotype<'a>,
+        place: (usize, usize),
+        (point, base, tangent): (&SeriesPoint, &[f64], &[f64]),
+    ) -> Self {
+        let (mut shift, mut slope, centring) =
+            (base.to_vec(), tangent.to_vec(), centring(&genotype));
+        shift[0] += point.beta * centring;
+        slope[0] += centring;
+        let score = (point.score - centring * genotype.rows.summary.null_score[0], point.score_sd);
+        let (beta, is_exact, max_slack) = (point.beta, point.exact, Some(point.max_slack));
+        Self { genotype, place, beta, shift, slope, score, is_exact, max_slack }
+    }
+
+    /// Takes the exact score from `sums`. At the null fit, h becomes the residual on the basis.
+    pub(super) fn project(&mut self, sums: &Projection) {
+        self.score = (sums.score, 0.0);
+        if self.max_slack.is_none() {
+            self.slope = sums.coordinates.iter().map(|part| -part).collect();
+        }
+    }
+
+    pub(super) fn line(&self) -> [&[f64]; 2] {
+        [&self.shift, &self.slope]
+    }
+
+    /// Returns a linear model's loss, which is exactly quadratic, and the errors that `sums` leave in it.
+    pub(super) fn linear_loss(&self, sums: &Projection) -> (Taylor, Slack) {
+        let mut gradient = [self.shift.clone(), self.slope.clone(), Vec::new()];
+        add_scaled(&mut gradient[0], self.beta, &sums.coordinates);
+        add_scaled(&mut gradient[1], 1.0, &sums.coordinates);
+        let ([here, slope, _], beta) = (&gradient, self.beta);
+        let unexplained = sums.squares - dot(&sums.coordinates, &sums.coordinates);
+        let loss = [
+            0.5 * (beta * beta * unexplained + dot(here, here)),
+            beta * unexplained + dot(here, slope),
+            0.5 * (unexplained + dot(slope, slope)),
+            0.0,
+            0.0,
+        ];
+        // Only the sums at the null fit are ever rounded.
+        let mut slack = Slack::default();
+        slack.phi[2] = sums.rounding * dot(&self.slope[1..], &self.slope[1..]).sqrt();
+        slack.gamma[1] = sums.rounding;
+        (Taylor { loss, gradient }, slack)
+    }
+
+    /// Adds an allowance for what cancels in sums of float32. `second` is Σ w h², and `gradient` the
+    /// squared length of Σ w h z.
+    pub(super) fn allow_for_singles(
+        &self,
+        only_carriers: bool,
+        [second, gradient]: [f64; 2],
+        slack: &mut Slack,
+    ) {
+        let explained = dot(&self.slope, &self.slope);
+        let cancelled =
+            0.5 * (explained * second).sqrt() + f64::from(only_carriers) * explained + gradient;
+        slack.phi[1] += FLOAT32_ALLOWANCE * cancelled * self.beta.abs();
+        slack.phi[2] += FLOAT32_ALLOWANCE * cancelled * 0.5;
+    }
+
+    /// Returns whether `slack` is below this share of the row's limits. The ratio of the two limits is
+    /// SE, and the later terms count as they would after a step of that size.
+    pub(super) fn permits(&self, slack: &Slack, share: f64) -> bool {
+        self.max_slack.is_none_or(|[first, second]| {
+            let se = first / second;
+            slack.phi[1] < share * first
+                && slack.phi[2] + se * (slack.phi[3] + se * slack.phi[4]) < share * second
+        })
+    }
+
+    /// Writes all but a logistic model's bounds.
+    pub(super) fn write(
+        &self,
+        Taylor { loss, gradient }: &Taylor,
+        slack: &Slack,
+        (expansion, vectors): (&mut Expansion, ExpansionVectors<&mut [f64]>),
+    ) {
+        let (null_score, centring) =
+            (&self.genotype.rows.summary.null_score, centring(&self.genotype));
+        let (score, score_sd) = self.score;
+        *expansion = Expansion {
+            beta: self.beta,
+            score: score + centring * null_score[0],
+            phi_degree: 4,
+            gamma_degree: [2; 2],
+            ..Expansion::default()
+        };
+        expansion.phi[0] = self.beta * score + dot(&self.shift, null_score);
+        expansion.phi[1] = score + dot(&self.slope, null_score);
+        add_scaled(&mut expansion.phi, -1.0, loss);
+        expansion.phi_sd[1] = score_sd;
+        add_scaled(&mut expansion.phi_slack, 1.0, &slack.phi);
+        add_scaled(&mut expansion.gamma_slack, 1.0, &slack.gamma);
+
+        let ExpansionVectors { mut gamma, base, tangent } = vectors;
+        gamma[0].copy_from_slice(null_score);
+        gamma.iter_mut().zip(gradient).for_each(|(gamma, term)| add_scaled(gamma, -1.0, term));
+        base.copy_from_slice(&self.shift);
+        tangent.copy_from_slice(&self.slope);
+        base[0] -= self.beta * centring;
+        tangent[0] -= centring;
+    }
+
+    /// Writes a logistic model's bounds, from the visited samples' `sizes` and those of any `others`.
+    pub(super) fn write_bounds(
+        &self,
+        taylor: &Taylor,
+        mut sizes: Sizes,
+        others: Option<&NonCarriers>,
+        expansion: &mut Expansion,
+    ) {
+        others.inspect(|others| others.add_to(&mut sizes));
+        let Sizes { second, fourth, largest, drift, .. } = sizes;
+        let (weight, growth) = (self.genotype.rows.summary.weight, libm::expm1(drift.min(300.0)));
+        let change = sizes.weight_change.min(growth);
+        // No weight has changed by more than its probability, and Σ Δp δ bounds those changes' squares.
+        let along_delta = self.beta * (taylor.loss[1] - dot(&self.slope, &taylor.gradient[0]))
+            + dot(&self.shift, &taylor.gradient[0]);
+        let left_out = dot(&self.shift, &self.shift).sqrt() * expansion.gamma_slack[0];
+        let intercept_change = ((1.0 + growth) * (along_delta.abs() + left_out) / weight).sqrt();
+        let weighted_h = [
+            (second / weight).sqrt(),
+            sizes.second_by_leverage.sqrt().min(largest * (1.0 + change).sqrt()),
+        ];
+        *expansion = Expansion {
+            phi_tail: largest * fourth,
+            gamma_tail: weighted_h.map(|root| root * fourth.sqrt()),
+            weight_slope: [
+                weighted_h[0] * (1.0 + change).sqrt(),
+                sizes.first_by_leverage.min(largest * (1.0 + change)),
+            ],
+            weighted_h,
+            weight_change: [change.min(intercept_change), change],
+            drift,
+            largest,
+            ..*expansion
+        };
+    }
+}
+
+/// Returns the coefficient of the basis's first column that centres the genotype's column.
+fn centring(genotype: &Genotype) -> f64 {
+    genotype.centring() / genotype.rows.constant
+}

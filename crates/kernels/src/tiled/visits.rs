@@ -1,0 +1,260 @@
+//! Provides the loops that the kernels run in: over everybody, or over each variant's carriers.
+//!
+//! Either way the loop over samples is outermost, so that a scan's rows are fetched once for all its
+//! variants, and a variant is decoded once for all scans. A visit's tiles are always the same, so its
+//! company does not change a bit of its sums.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use cofit_core::VariantIndex;
+use cofit_genotypes::Chunk;
+
+use super::basis_rows::BasisRows;
+use super::basis_tile::{BasisTile, Samples};
+use super::decoder::{BLOCK_SAMPLES, CarrierList, SampleBlock, SharedDecoder};
+use super::dosage_slice::{Centre, DosageSlice};
+use super::products::{TILE_VECTORS, TileColumn};
+use crate::simd::SimdVector;
+
+/// The number of tiles after which the accumulators are added to float64 totals, so that rounding
+/// error does not grow with the site.
+const TILES_BETWEEN_TOTALS: usize = 32;
+/// A scan's visits to carriers advance by this many samples in turn, whose rows fit the L2 cache.
+const CARRIER_BLOCK_SAMPLES: usize = 4096;
+
+/// One variant's dosages in one scan, as a column that is zero for most samples if the variant is rare.
+///
+/// A missing dosage is replaced by `mean`. A male's is then halved if the scan asks for that, and
+/// `level` is subtracted.
+#[derive(Clone, Copy)]
+pub(super) struct Genotype<'a> {
+    pub rows: &'a BasisRows,
+    pub chunk: &'a Chunk,
+    pub variant: VariantIndex,
+    mean: f64,
+    level: f64,
+    /// The number of samples for which the column may not be zero, if they can be listed.
+    pub carrier_count: Option<usize>,
+}
+
+impl<'a> Genotype<'a> {
+    pub(super) fn new(
+        rows: &'a BasisRows,
+        chunk: &'a Chunk,
+        variant: VariantIndex,
+        mean: f64,
+    ) -> Self {
+        let (level, carrier_count) = match chunk.differing_count(variant) {
+            None if is_absent(chunk, variant) => (mean, Some(0)),
+            count => (chunk.major_homozygote(variant).into(), count),
+        };
+        // Halving would leave the non-carriers with two values.
+        let is_level = rows.male_share.is_none() || level == 0.0;
+        let (level, carrier_count) = if is_level { (level, carrier_count) } else { (0.0, None) };
+        Self { rows, chunk, variant, mean, level, carrier_count }
+    }
+
+    /// Returns the constant that must be added to the column to centre it on the pooled mean.
+    pub(super) fn centring(&self) -> f64 {
+        self.level - self.mean * (1.0 - 0.5 * self.rows.male_share.unwrap_or(0.0))
+    }
+
+    /// Returns the column's value for a dosage, before any halving.
+    #[inline(always)]
+    pub(super) fn value(&self, dosage: f64) -> f64 {
+        (if dosage.is_nan() { self.mean } else { dosage }) - self.level
+    }
+}
+
+/// Returns whether no sample has a dosage, given that the record does not list its carriers.
+fn is_absent(chunk: &Chunk, variant: VariantIndex) -> bool {
+    chunk.quantised_decoder(variant).is_none() && chunk.float_decoder(variant).is_none()
+}
+
+/// The lists of carriers that have been decoded, which all scans share.
+#[derive(Default)]
+pub(super) struct CarrierLists(BTreeMap<(*const Chunk, VariantIndex), Rc<CarrierList>>);
+
+impl CarrierLists {
+    /// Returns the list of a genotype that has a carrier count, or `None` if it does not decode.
+    pub(super) fn of(&mut self, genotype: &Genotype) -> Option<Rc<CarrierList>> {
+        let key = (std::ptr::from_ref(genotype.chunk), genotype.variant);
+        if let Some(list) = self.0.get(&key) {
+            return Some(list.clone());
+        }
+        let list = Rc::new(CarrierList::of(genotype.chunk, genotype.variant)?);
+        self.0.insert(key, list.clone());
+        Some(list)
+    }
+}
+
+/// The columns that a kernel gets for each tile.
+pub(super) struct Workspace<V> {
+    /// The [`Genotype`]'s column, in the samples' flipped form.
+    pub genotype: TileColumn<V>,
+    /// Temporary columns.
+    pub spare: [TileColumn<V>; 5],
+}
+
+/// The arithmetic of one visit.
+pub(super) trait Sums<V> {
+    /// Adds one tile's terms.
+    fn add(&mut self, tile: &BasisTile<V>, work: &mut Workspace<V>);
+}
+
+/// Running sums in each lane, and their totals in float64.
+pub(super) struct Accumulators<V> {
+    lanes: Vec<V>,
+    totals: Vec<f64>,
+    tiles: usize,
+}
+
+impl<V: SimdVector> Accumulators<V> {
+    pub(super) fn new(count: usize) -> Self {
+        Self { lanes: vec![V::zeroed(); count], totals: vec![0.0; count], tiles: 0 }
+    }
+
+    /// Returns the running sums to which one more tile is to be added.
+    #[inline(always)]
+    pub(super) fn for_next_tile(&mut self) -> &mut [V] {
+        if self.tiles == TILES_BETWEEN_TOTALS {
+            self.totals();
+        }
+        self.tiles += 1;
+        &mut self.lanes
+    }
+
+    /// Returns the totals of all tiles so far.
+    pub(super) fn totals(&mut self) -> &[f64] {
+        self.tiles = 0;
+        V::enabled(
+            #[inline(always)]
+            || {
+                for (total, sum) in self.totals.iter_mut().zip(&mut self.lanes) {
+                    *total += std::mem::replace(sum, V::zeroed()).total();
+                }
+            },
+        );
+        &self.totals
+    }
+}
+
+/// One variant's sums in one scan.
+pub(super) struct Visit<'a, S> {
+    pub genotype: Genotype<'a>,
+    /// The samples to visit, unless they are everybody.
+    pub carriers: Option<Rc<CarrierList>>,
+    pub sums: S,
+}
+
+/// Carries out visits, and keeps the buffers for them.
+pub(super) struct Visitor<V> {
+    tile: BasisTile<V>,
+    work: Box<Workspace<V>>,
+}
+
+impl<V: SimdVector> Visitor<V> {
+    pub(super) fn new() -> Self {
+        let zeros = [V::zeroed(); TILE_VECTORS];
+        Self {
+            tile: BasisTile::new(),
+            work: Box::new(Workspace { genotype: zeros, spare: [zeros; 5] }),
+        }
+    }
+
+    /// Completes the visits, of which those of one scan should be adjacent. Returns `None` if a record
+    /// does not decode.
+    pub(super) fn run<S: Sums<V>>(
+        &mut self,
+        visits: &mut [Visit<S>],
+        blocks: &mut Vec<SampleBlock>,
+    ) -> Option<()> {
+        let (listed, whole): (Vec<_>, Vec<_>) =
+            visits.iter_mut().partition(|visit| visit.carriers.is_some());
+        self.visit_carriers(listed);
+        if whole.is_empty() { Some(()) } else { self.visit_everybody(whole, blocks) }
+    }
+
+    fn visit_carriers<S: Sums<V>>(&mut self, visits: Vec<&mut Visit<S>>) {
+        let start = |visit: &Visit<S>| (0, Centre::at(visit.genotype.level));
+        let mut visits = Vec::from_iter(visits.into_iter().map(|visit| (start(visit), visit)));
+        for scan in visits.chunk_by_mut(|a, b| std::ptr::eq(a.1.genotype.rows, b.1.genotype.rows)) {
+            let rows = scan[0].1.genotype.rows;
+            let block = if scan.len() == 1 { rows.samples } else { CARRIER_BLOCK_SAMPLES };
+            for block_end in (1..=rows.samples.div_ceil(block)).map(|count| count * block) {
+                for ((next, centre), visit) in &mut *scan {
+                    let Visit { genotype, carriers: Some(list), sums } = visit else { continue };
+                    while let rest @ [_, ..] = &list.indices[*next..]
+                        && let count = rest.len().min(BasisTile::<V>::SAMPLES)
+                        && (rest[count - 1] as usize) < block_end
+                    {
+                        self.tile.load(rows, Samples::Listed(rest));
+                        let lanes = *next..*next + self.tile.steps * V::COUNT;
+                        V::enabled(
+                            #[inline(always)]
+                            || self.write(genotype, centre, list.slice(CarrierList::OWN, lanes)),
+                        );
+                        sums.add(&self.tile, &mut self.work);
+                        *next += count;
+                    }
+                }
+            }
+        }
+    }
+
+    fn visit_everybody<S: Sums<V>>(
+        &mut self,
+        visits: Vec<&mut Visit<S>>,
+        blocks: &mut Vec<SampleBlock>,
+    ) -> Option<()> {
+        let samples = visits[0].genotype.rows.samples;
+        let mut decoder = SharedDecoder::new(samples, blocks);
+        let mut started = Vec::with_capacity(visits.len());
+        for visit in visits {
+            let Genotype { chunk, variant, level, .. } = visit.genotype;
+            started.push((decoder.slot(chunk, variant)?, Centre::at(level), visit));
+        }
+        for block in (0..samples).step_by(BLOCK_SAMPLES) {
+            let tiles =
+                (block..samples.min(block + BLOCK_SAMPLES)).step_by(BasisTile::<V>::SAMPLES);
+            for scan in
+                started.chunk_by_mut(|a, b| std::ptr::eq(a.2.genotype.rows, b.2.genotype.rows))
+            {
+                for first in tiles.clone() {
+                    self.tile.load(scan[0].2.genotype.rows, Samples::From(first));
+                    for (slot, centre, visit) in &mut *scan {
+                        let lanes = first..first + self.tile.steps * V::COUNT;
+                        V::enabled(
+                            #[inline(always)]
+                            || {
+                                self.write(&visit.genotype, centre, decoder.slice(*slot, lanes)?);
+                                Some(())
+                            },
+                        )?;
+                        visit.sums.add(&self.tile, &mut self.work);
+                    }
+                }
+            }
+        }
+        Some(())
+    }
+
+    /// Writes the tile's genotype column.
+    #[inline(always)]
+    fn write(&mut self, genotype: &Genotype, level: &mut Centre<V::Real>, dosages: DosageSlice) {
+        let Workspace { genotype: column, spare: [is_missing, ..] } = &mut *self.work;
+        let steps = self.tile.steps.min(TILE_VECTORS);
+        dosages.centre(level, column);
+        if dosages.any_missing {
+            dosages.mark_missing(is_missing);
+            let imputed = V::of(genotype.value(f64::NAN));
+            for step in 0..steps {
+                column[step] = is_missing[step].mul_add(imputed, column[step]);
+            }
+        }
+        for (value, &factor) in column.iter_mut().zip(&self.tile.dosage_factors()[..steps]) {
+            *value = *value * factor;
+        }
+    }
+}
