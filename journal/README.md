@@ -62,6 +62,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [second-visit](second-visit.md) | What do the rows that the first visit leaves cost, and how are sparse variants summed for a group? |
 | [byte-kernel](byte-kernel.md) | How does a worker compute that series for 30 scans at once? |
 | [sittings](sittings.md) | What can scans, and chunks, share at a worker? |
+| [planes](planes.md) | Whose data make the shared pass's planes, and what does a change to them show? |
 | [worker-pool](worker-pool.md) | How does a site outlast a slow worker, or a coordinator's restart, at little cost? |
 | [look-ups](look-ups.md) | What does a scan of 2,000 variants wait for? |
 | [trade-offs](trade-offs.md) | In whole scans, do lists, layers, float32, light rounds and batches of 512 beat their rivals? |

@@ -50,10 +50,10 @@ def waits(cluster, scan, phrase):
 
 
 @contextmanager
-def half_done(cluster):
+def half_done(cluster, model=LONG):
     cluster.signal(WORKER, SIGSTOP)
     try:
-        scan = cluster.submit(*LONG)
+        scan = cluster.submit(*model)
         cluster.hold_midway(scan, WORKER)
         yield scan
     finally:
@@ -201,6 +201,32 @@ def test_a_withdrawal_does_not_stop_a_scan_that_leaves_the_person_out(cluster):
         (cluster.folder / "withdrawn.txt").write_text(cluster.unanalysed_person)
     cluster.wait(scan)
     assert cluster.results(scan).read_text() == undisturbed
+
+
+@pytest.mark.parametrize("change", ["withdrawal", "edit"])
+def test_a_change_to_somebody_outside_a_scan_moves_it_to_its_own_planes(cluster, change):
+    model, path = LONG[:-1], cluster.folder / "phenotypes.tsv"
+    undisturbed = read_results(cluster.scan(*model))
+    whole, table = path.read_text(), read_phenotypes(cluster.folder)
+    is_outside = table["disease"].isna() & table["PC1"].notna()
+    person = table["IID"][is_outside].iloc[-1 if change == "edit" else -2]
+    declines = cluster.log(GATEWAY).count("principal components have changed")
+    try:
+        with half_done(cluster, model) as scan:
+            if change == "withdrawal":
+                (cluster.folder / "withdrawn.txt").write_text(f"{person}\n")
+            else:
+                table.loc[table["IID"] == person, "PC1"] *= 2
+                write_phenotypes(cluster.folder, table)
+                restart(cluster)
+        cluster.wait(scan)
+    finally:
+        path.write_text(whole)
+    assert cluster.log(GATEWAY).count("principal components have changed") > declines
+    for row, expected in zip(read_results(cluster.results(scan)), undisturbed, strict=True):
+        assert (row["STATUS"], row["N"]) == (expected["STATUS"], expected["N"])
+        for column in ("BETA", "SE") if row["STATUS"] == "OK" else ():
+            assert float(row[column]) == pytest.approx(float(expected[column]), 2e-6, 2e-6)
 
 
 @contextmanager

@@ -18,7 +18,8 @@ use super::GatewayState;
 use super::audit::AuditedSender;
 use super::models::ModelCache;
 
-/// The most contexts that one coordinator can make the gateway keep. Further ones are ignored.
+/// The most contexts that one coordinator can make the gateway keep. A job that names a further one
+/// fails.
 const MAX_CONTEXTS: usize = 256;
 
 /// The job contexts of one link, each either verified or with the reason why it was rejected.
@@ -129,7 +130,9 @@ impl ContextCache {
         reservation: Reservation,
     ) {
         if self.by_id.len() >= MAX_CONTEXTS {
-            return;
+            return tracing::warn!(
+                "a coordinator has sent over {MAX_CONTEXTS} job contexts at once"
+            );
         }
         let site = &sender.site;
         let verified = match context {
