@@ -25,10 +25,11 @@ files = ["sites/site01/genotypes.$2*"]
 variants = "variants.tsv"
 END
     # Releases without `site check` take no declarations.
-    if "$cofit" site check --help >/dev/null 2>&1; then echo 'strand = "forward"' >>worker.toml; fi
+    if "$cofit" site check --help >/dev/null 2>&1; then cat sites/site01/declarations.toml >>worker.toml; fi
     rm -rf store
     TIMEFORMAT="$1 %U"
     time "$cofit" import --worker worker.toml >import.log 2>&1
+    echo "$1 store $(cat store/chunks.* | cksum)"
     rm -r store
 }
 

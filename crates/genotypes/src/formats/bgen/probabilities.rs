@@ -55,6 +55,8 @@ struct ProbabilityBlock<'a> {
     /// Each sample's ploidy, with the high bit set if the sample is missing.
     ploidies: &'a [u8],
     phased: bool,
+    /// Whether the block is unphased, with two alleles and only diploid samples, as nearly all are.
+    is_plain: bool,
     bits: usize,
     /// The integer that stands for a probability of 1.
     denominator: u64,
@@ -77,8 +79,10 @@ impl<'a> ProbabilityBlock<'a> {
         {
             return Err(ParseError::damaged("its probabilities have a wrong header"));
         }
+        let other_ploidies = ploidies.iter().fold(0, |bits, ploidy| bits | ((ploidy & 0x7f) ^ 2));
         let block = Self {
             ploidies,
+            is_plain: phased == 0 && alternates == 1 && other_ploidies == 0,
             phased: phased == 1,
             bits,
             denominator: (1 << bits) - 1,
@@ -87,9 +91,9 @@ impl<'a> ProbabilityBlock<'a> {
             alternates,
         };
         let stored = ploidies.iter().map(|&ploidy| block.stored_for(ploidy & 0x7f));
-        if stored.fold(0, usize::saturating_add).saturating_mul(bits).div_ceil(8)
-            != block.values.len()
-        {
+        let stored =
+            if block.is_plain { 2 * sample_count } else { stored.fold(0, usize::saturating_add) };
+        if stored.saturating_mul(bits).div_ceil(8) != block.values.len() {
             return Err(ParseError::damaged("its probabilities have the wrong size"));
         }
         Ok(block)
@@ -115,6 +119,11 @@ impl<'a> ProbabilityBlock<'a> {
         missing: T,
         convert: impl Fn(u64) -> T,
     ) -> Result<(), ParseError> {
+        match self.bits {
+            8 if self.is_plain => return self.fill_plain::<1, T>(dosages, missing, convert),
+            16 if self.is_plain => return self.fill_plain::<2, T>(dosages, missing, convert),
+            _ => {}
+        }
         let mut first = 0;
         for (dosage, &ploidy) in dosages.iter_mut().zip(self.ploidies) {
             let copies = match ploidy {
@@ -129,6 +138,27 @@ impl<'a> ProbabilityBlock<'a> {
             first += self.stored_for(ploidy & 0x7f);
         }
         Ok(())
+    }
+
+    /// Does what [`Self::fill`] does for a plain block of whole `BYTES`, in a loop that is vectorised.
+    fn fill_plain<const BYTES: usize, T: Copy>(
+        &self,
+        dosages: &mut [T],
+        missing: T,
+        convert: impl Fn(u64) -> T,
+    ) -> Result<(), ParseError> {
+        let (one, mut largest_sum) = (self.denominator as u32, 0);
+        let number =
+            |bytes: [u8; BYTES]| bytes.iter().rfold(0, |high, &low| high << 8 | u32::from(low));
+        let pairs = self.values.as_chunks::<BYTES>().0.as_chunks::<2>().0;
+        for ((dosage, &ploidy), pair) in dosages.iter_mut().zip(self.ploidies).zip(pairs) {
+            let [homozygous, heterozygous] = pair.map(number);
+            let sum = if ploidy == 2 { homozygous + heterozygous } else { 0 };
+            largest_sum = largest_sum.max(sum);
+            let copies = heterozygous + 2 * one.saturating_sub(sum);
+            *dosage = if ploidy == 2 { convert(copies.into()) } else { missing };
+        }
+        self.rest(largest_sum.into()).map(drop)
     }
 
     fn value(&self, index: usize) -> u64 {
