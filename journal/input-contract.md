@@ -49,17 +49,22 @@ Of the 20 forms in `tests/e2e/test_other_tools.py`, 9 need no line and 11 need t
 
 ## What an import costs
 
-`bench/import_time.sh` gave these seconds of CPU, in three turns each on an idle AMD EPYC. **The aim was to be no slower, and four of the six are slower,**
-by 15 to 22% in the medians. We have not looked for the cause.
+The first measurement, of three turns, had BED, PGEN and BGEN 15 to 22% slower than e75d93ed, and BCF faster. That was mostly noise: profiles showed the same
+functions with the same shares. `bench/import_time.sh` gave these seconds of CPU in five turns each on an idle AMD EPYC, as the median and the range.
+Both programs wrote the same bytes.
 
-| file | e75d93ed | c50569f5 |
+| file | e75d93ed | now |
 |---|---|---|
-| VCF | 11.6, 12.5, 13.6 | 11.4, 11.5, 10.4 |
-| BCF | 16.9, 18.1, 17.9 | 15.7, 16.7, 14.5 |
-| BGEN | 8.7, 6.7, 7.6 | 10.8, 9.3, 7.6 |
-| PGEN | 2.6, 2.8, 3.1 | 3.2, 3.6, 3.0 |
-| BED | 3.1, 2.6, 2.7 | 3.3, 3.2, 3.1 |
-| PGEN of 200 people | 5.4, 5.2, 4.8 | 6.4, 6.0, 5.5 |
+| VCF | 12.6 (11.1 to 13.5) | 11.5 (10.4 to 11.8) |
+| BCF | 16.0 (14.7 to 16.2) | 18.6 (17.2 to 19.6), before the change below |
+| BGEN | 7.7 (6.7 to 10.9) | 3.1 (2.9 to 3.3) |
+| PGEN | 2.9 (2.5 to 3.3) | 2.7 (2.5 to 3.4) |
+| BED | 2.8 (2.4 to 3.2) | 2.6 (2.6 to 3.4) |
+| PGEN of 200 people | 4.8 (4.5 to 6.4) | 4.8 (4.3 to 5.6) |
+
+- **BGEN** spent half of its time in a loop that allows any ploidy, phase and number of alleles. The usual block now has a vectorised loop.
+- **BCF** depended on whether the compiler inlined two functions that run for each sample. They now always are. On a busy machine, four turns with 3,000
+  variants took 1.67 to 1.73 s in e75d93ed, 2.20 to 2.26 s before that change, and 1.27 to 1.32 s after it.
 
 ## What remains
 

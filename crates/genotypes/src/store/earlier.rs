@@ -21,8 +21,9 @@ pub const TRUSTED_IMPORT: &str = "trusted import";
 pub(crate) fn unconfirmed(detail: impl Into<String>) -> SiteWarning {
     let verdict = "an earlier release imported its genotypes, and this one cannot confirm from the \
                    files that they were read rightly on this scan's chromosomes; the site should run \
-                   `cofit site check` and `cofit import`, and restart its nodes. If the files are \
-                   gone and it knows that they were sound, it can run `cofit import --trust-earlier`";
+                   `cofit site check`, then `cofit import` with `--gateway gateway.toml` or \
+                   `--worker worker.toml`, and restart its nodes. If the files are gone and it knows \
+                   that they were sound, it can add `--trust-earlier`";
     SiteWarning::new(UNCONFIRMED_IMPORT, verdict, detail)
 }
 

@@ -139,7 +139,7 @@ impl FormatBlock<'_> {
         self.kind != BcfType::Text && self.of(sample).iter().all(|&byte| byte == 0)
     }
 
-    #[inline]
+    #[inline(always)]
     fn call(&self, sample: usize, at: Locator) -> Result<GtField, ParseError> {
         let mut call = GtField::default();
         for element in self.of(sample).chunks_exact(self.kind.bytes()) {
@@ -156,7 +156,8 @@ impl FormatBlock<'_> {
         Ok(call)
     }
 
-    #[inline]
+    // Left to itself the compiler calls this and `call` for each sample, which slows an import by 75%.
+    #[inline(always)]
     fn ds_dosage(&self, sample: usize, at: Locator) -> Result<Option<ExpectedCopies>, ParseError> {
         let mut ds_field = DsField::default();
         for &element in self.of(sample).as_chunks().0 {
