@@ -5,11 +5,10 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use cofit_core::Digest;
-use cofit_genotypes::MISSING;
 use cofit_regression::Ancestry;
 use cofit_regression::linalg::total;
 
-use super::columns::{BLOCK, Columns, Dither, Precision};
+use super::columns::{BLOCK, Columns, Dither, Format, Precision};
 use super::planes::{ROUNDED_PLANES, RUN};
 
 /// The most regressions that are remembered in each of two generations. That is many more than a worker
@@ -40,11 +39,11 @@ pub(super) struct PreparedAncestry {
 
 /// What the planes need of a few consecutive samples, besides their ancestry columns.
 pub(super) struct SampleRun {
-    /// Is [`MISSING`] for the samples that are not members, and 0 for the others, two in each word.
-    pub outsiders: [u32; RUN / 2],
+    /// Is 1 for the members, and 0 for the others.
+    pub members: [f32; RUN],
     /// What each sample's dosage is multiplied by: ½ if it is halved, and otherwise 1.
     pub factors: [f32; RUN],
-    /// Each rounded plane's dither.
+    /// Each rounded plane's dither, plus its offset.
     pub dithers: [[f32; RUN]; ROUNDED_PLANES.len()],
 }
 
@@ -80,22 +79,20 @@ impl PreparedAncestry {
             |sample: usize| halved.as_ref().and_then(|all| all.get(sample)) == Some(&true);
         let factor = |sample: usize| if is_halved(sample) { 0.5 } else { 1.0 };
         let value = |column: &[f64], sample: usize| column.get(sample).copied().unwrap_or(0.0);
-        let outsider =
-            |sample: usize| u32::from(members.get(sample) != Some(&true)) * u32::from(MISSING);
 
-        let mut regressors = Columns::zeros(Precision::Word, columns.len(), samples);
+        let mut regressors =
+            Columns::zeros(columns.iter().map(|_| Format::Values(Precision::Word)), samples);
         let mut regressor_totals = vec![[0.0; 2]; columns.len()];
         let (mut dither, mut negated, mut runs) =
             (Dither::new(key, "planes"), Vec::new(), Vec::new());
         for (block, start) in (0..samples).step_by(BLOCK).enumerate() {
-            let dithers = ROUNDED_PLANES.map(|_| dither.next_block());
+            let dithers =
+                ROUNDED_PLANES.map(|plane| dither.next_block().map(|it| it + plane.offset()));
             for first in (start..start + BLOCK).step_by(RUN) {
                 let run_of = |column: &Vec<f64>| from_fn(|i| -value(column, first + i) as f32);
                 negated.extend(columns.iter().map(run_of));
                 runs.push(SampleRun {
-                    outsiders: from_fn(|i| {
-                        outsider(first + 2 * i) | outsider(first + 2 * i + 1) << 16
-                    }),
+                    members: from_fn(|i| (members.get(first + i) == Some(&true)).into()),
                     factors: from_fn(|i| factor(first + i) as f32),
                     dithers: from_fn(|plane| from_fn(|i| dithers[plane][first - start + i])),
                 });
@@ -115,7 +112,7 @@ impl PreparedAncestry {
             samples,
             negated,
             runs,
-            members: Columns::indicator(members, 1.0),
+            members: Columns::indicator(members),
             member_count,
             regressors,
             regressor_totals,
@@ -126,7 +123,7 @@ impl PreparedAncestry {
 
     /// Returns the number of ancestry columns.
     pub(super) fn columns(&self) -> usize {
-        self.regressors.count
+        self.regressors.count()
     }
 
     /// Regresses a variant's codes, with their mean in place of the missing ones.
@@ -172,17 +169,17 @@ impl PreparedAncestry {
 
     /// Returns what one sample's code is multiplied by, and the value that `fit` gives the result.
     #[inline(always)]
-    pub(super) fn factor_and_fitted(&self, sample: usize, fit: &DosageFit) -> (f64, f64) {
+    pub(super) fn factor_and_fitted(&self, sample: usize, fit: &DosageFit) -> (f32, f64) {
         let (run, place) = (sample / RUN, sample % RUN);
         let terms = self.negated[run * self.columns()..].iter().zip(&fit.slopes);
         let term =
             |(values, &slope): (&[f32; RUN], &f32)| f64::from(values[place]) * f64::from(slope);
         let fitted = f64::from(fit.intercept) - terms.map(term).sum::<f64>();
-        (self.runs[run].factors[place].into(), fitted)
+        (self.runs[run].factors[place], fitted)
     }
 
     pub(super) fn memory_bytes(&self) -> usize {
-        let columns = self.members.memory_bytes() + self.regressors.memory_bytes();
+        let columns = self.members.blocks.len() + self.regressors.blocks.len();
         size_of_val(&self.negated[..]) + size_of_val(&self.runs[..]) + columns
     }
 }

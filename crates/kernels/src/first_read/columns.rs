@@ -4,9 +4,9 @@
 //! the errors independent and unbiased, so by Hoeffding's lemma each has tails like those of a normal
 //! variable with a standard deviation of half a step.
 
+use bytemuck::{NoUninit, cast_slice, cast_slice_mut};
 use cofit_core::Digest;
-
-use crate::simd::register::Aligned;
+use memmap2::MmapMut;
 
 /// The number of samples that share a column's step. A block's sum of products fits in an `i32`.
 pub(super) const BLOCK: usize = 256;
@@ -52,81 +52,128 @@ impl Dither {
     pub(super) fn next_block(&mut self) -> [f32; BLOCK] {
         let mut words = [[0; 2]; BLOCK];
         self.0.fill(words.as_flattened_mut());
-        words.map(|word| (f32::from(i16::from_le_bytes(word)) + 0.5) / 65536.0)
+        let mut numbers = [0.0; BLOCK];
+        for (number, &word) in numbers.iter_mut().zip(&words) {
+            *number = (f32::from(i16::from_le_bytes(word)) + 0.5) / 65536.0;
+        }
+        numbers
     }
 }
 
-/// Some columns of one precision, with a value for every sample in the store.
+/// How a column is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Format {
+    /// As its own values.
+    Values(Precision),
+    /// Not at all. It is |r| (1 - |r|) for the float64 r in the first column, which is the weight that goes
+    /// with a logistic residual.
+    Weights,
+}
+
+/// Some columns, with a value for every sample in the store.
+///
+/// A block's steps and values lie together, so that a read goes through the memory once, in order.
 pub(super) struct Columns {
-    pub precision: Precision,
-    pub count: usize,
-    /// The values, by block, column and sample.
-    pub values: Aligned,
-    /// What a value of 1 stands for, by block and column.
-    pub steps: Vec<f64>,
+    /// Each column's format, and where its values start in a block.
+    pub layout: Vec<(Format, usize)>,
+    /// The size of a block, which starts with each column's step in float64.
+    pub stride: usize,
+    pub blocks: MmapMut,
 }
 
 impl Columns {
-    pub(super) fn zeros(precision: Precision, count: usize, samples: usize) -> Self {
-        let pieces = samples.div_ceil(BLOCK) * count;
-        let values = Aligned::zeros::<u8>(pieces * BLOCK * precision.bytes());
-        Self { precision, count, values, steps: vec![1.0; pieces] }
+    pub(super) fn zeros(formats: impl ExactSizeIterator<Item = Format>, samples: usize) -> Self {
+        let first = (formats.len() * size_of::<f64>()).next_multiple_of(64);
+        let mut stride = first;
+        let layout = Vec::from_iter(formats.map(|format| match format {
+            Format::Values(precision) => {
+                stride += BLOCK * precision.bytes();
+                (format, stride - BLOCK * precision.bytes())
+            }
+            Format::Weights => (format, first),
+        }));
+        Self { layout, stride, blocks: zero_pages(stride * samples.div_ceil(BLOCK)) }
     }
 
-    /// Returns one column, which is exactly `value` for the `chosen` samples and 0 for the others.
-    pub(super) fn indicator(chosen: &[bool], value: f64) -> Self {
-        let mut column = Self::zeros(Precision::Byte, 1, chosen.len());
-        let bytes = column.values.view_mut::<u8>().iter_mut();
-        bytes.zip(chosen).for_each(|(byte, &is_chosen)| *byte = is_chosen.into());
-        column.steps.fill(value);
+    /// Returns one column, which is 1 for the `chosen` samples and 0 for the others.
+    pub(super) fn indicator(chosen: &[bool]) -> Self {
+        let mut column = Self::zeros([Format::Values(Precision::Byte)].into_iter(), chosen.len());
+        for (block, chosen) in chosen.chunks(BLOCK).enumerate() {
+            column.set_indicator((block, 0), chosen, 1.0);
+        }
         column
     }
 
-    pub(super) fn memory_bytes(&self) -> usize {
-        self.values.view::<u8>().len() + size_of_val(&self.steps[..])
+    pub(super) fn count(&self) -> usize {
+        self.layout.len()
     }
 
-    /// Sets one block of one column, and returns its step, or zero if nothing was rounded. `values`
-    /// are replaced by what is stored.
+    /// Returns one sample's value in the first column, which must be of bytes.
+    #[inline(always)]
+    pub(super) fn byte(&self, sample: usize) -> u8 {
+        self.blocks[sample / BLOCK * self.stride + self.layout[0].1 + sample % BLOCK]
+    }
+
+    /// Sets one block of a column of bytes to exactly `value` for the `chosen` samples, and 0 for others.
+    pub(super) fn set_indicator(&mut self, place: (usize, usize), chosen: &[bool], value: f64) {
+        self.store(place, cast_slice::<_, u8>(chosen), value);
+    }
+
+    /// Sets one block of one column, and returns its step, or zero if nothing was rounded. `values` are
+    /// replaced by what is stored.
     ///
     /// The column will multiply a plane whose integers are at most `plane_top` in size.
     #[inline(always)]
     pub(super) fn set(
         &mut self,
-        (block, column): (usize, usize),
+        place: (usize, usize),
         values: &mut [f64; BLOCK],
         plane_top: f64,
         dither: &mut Dither,
     ) -> f64 {
-        let piece = block * self.count + column;
-        if self.precision == Precision::Double {
-            self.values.view_mut()[piece * BLOCK..][..BLOCK].copy_from_slice(values);
-            return 0.0;
-        }
         let (largest, total) = sizes(values);
-        let step = match self.precision {
-            Precision::Byte => largest / MAX_BYTE_STEPS,
+        let format = self.layout[place.1].0;
+        let step = match format {
+            Format::Values(Precision::Byte) => largest / MAX_BYTE_STEPS,
             // The second limit keeps a block's sum of products within an `i32`.
-            _ => (largest / MAX_WORD_STEPS)
+            Format::Values(Precision::Word) => (largest / MAX_WORD_STEPS)
                 .max(total / (f64::from(i32::MAX) / plane_top - (BLOCK + 1) as f64)),
+            _ => {
+                self.store(place, if format == Format::Weights { &[] } else { &values[..] }, 1.0);
+                return 0.0;
+            }
         }
         .max(f64::MIN_POSITIVE);
-        let (scale, mut integers) = (1.0 / step, [0i16; BLOCK]);
-        for ((value, integer), dither) in
-            values.iter_mut().zip(&mut integers).zip(dither.next_block())
-        {
-            let rounded = (*value * scale + f64::from(dither)) + ROUNDER;
-            (*integer, *value) = (rounded.to_bits() as i16, (rounded - ROUNDER) * step);
+        let (scale, dither, mut integers) = (1.0 / step, dither.next_block(), [0i16; BLOCK]);
+        for sample in 0..BLOCK {
+            let rounded = (values[sample] * scale + f64::from(dither[sample])) + ROUNDER;
+            (integers[sample], values[sample]) =
+                (rounded.to_bits() as i16, (rounded - ROUNDER) * step);
         }
-        if self.precision == Precision::Byte {
-            let bytes = integers.map(|integer| integer as i8);
-            self.values.view_mut()[piece * BLOCK..][..BLOCK].copy_from_slice(&bytes);
+        if format == Format::Values(Precision::Byte) {
+            let mut bytes = [0; BLOCK];
+            bytes.iter_mut().zip(&integers).for_each(|(byte, &integer)| *byte = integer as i8);
+            self.store(place, &bytes, step);
         } else {
-            self.values.view_mut()[piece * BLOCK..][..BLOCK].copy_from_slice(&integers);
+            self.store(place, &integers, step);
         }
-        self.steps[piece] = step;
         step
     }
+
+    #[inline(always)]
+    fn store<T: NoUninit>(&mut self, (block, column): (usize, usize), values: &[T], step: f64) {
+        let block = &mut self.blocks[block * self.stride..][..self.stride];
+        block[self.layout[column].1..][..size_of_val(values)].copy_from_slice(cast_slice(values));
+        cast_slice_mut(block)[column] = step;
+    }
+}
+
+/// Maps zeroed memory. It asks for huge pages, which are quicker to fill and spare the TLB.
+fn zero_pages(bytes: usize) -> MmapMut {
+    let pages = MmapMut::map_anon(bytes).expect("there is memory for the columns");
+    #[cfg(target_os = "linux")]
+    let _ = pages.advise(memmap2::Advice::HugePage);
+    pages
 }
 
 /// Returns the greatest absolute value and the sum of them all, in a loop that can be vectorised.

@@ -22,7 +22,7 @@ impl CountedSamples {
     /// Takes one flag for each sample in the store.
     pub(crate) fn new(chosen: &[bool]) -> Self {
         let count = chosen.iter().filter(|&&is_chosen| is_chosen).count() as u32;
-        Self { indicator: Columns::indicator(chosen, 1.0), count }
+        Self { indicator: Columns::indicator(chosen), count }
     }
 }
 
@@ -137,11 +137,11 @@ impl ListedSamples {
     }
 
     fn counts(&self, samples: &CountedSamples) -> DosageCounts {
-        let (is_counted, mut sums) = (samples.indicator.values.view::<u8>(), [0.0; 4]);
+        let mut sums = [0.0; 4];
         for (indices, changes) in self.indices.chunks(BLOCK).zip(self.changes.chunks(BLOCK)) {
             let mut part = [0.0; 4];
             for (&sample, change) in indices.iter().zip(changes) {
-                let factor = f64::from(is_counted[sample as usize]);
+                let factor = f64::from(samples.indicator.byte(sample as usize));
                 part = std::array::from_fn(|i| part[i] + factor * change[i]);
             }
             sums = std::array::from_fn(|i| sums[i] + part[i]);

@@ -108,7 +108,7 @@ impl RowSums {
                     let unit = (ENERGIES..plane.power).fold(unit, |unit, _| unit * sizes.largest);
                     // The plane's errors meet the rounded columns, and the columns' the exact plane.
                     let variance = step * step * term.squares + unit * unit * noise;
-                    (step, f64::from(plane.offset()), 0.5 * variance.sqrt())
+                    (step, plane.offset().into(), 0.5 * variance.sqrt())
                 }
                 Plane::Squares => (sizes.units[2], 0.0, 0.0),
                 _ => (sizes.units[1], 0.0, 0.0),
@@ -143,13 +143,12 @@ impl RowSums {
     ) {
         let (ExpansionVectors { gamma, tangent, .. }, summary) = (vectors, &scan.summary);
         let (root_weight, unit) = (summary.weight.sqrt(), sizes.units[1]);
-        // The planes hold the raw dosage, but the expansion is for the centred one.
-        let centre = scan.centring * mean;
-        tangent[0] = (centre - f64::from(fit.intercept) * unit) * root_weight;
+        // The planes are centred on the site's intercept, but the expansion is on the pooled mean.
+        tangent[0] = (scan.centring * mean - f64::from(fit.intercept) * unit) * root_weight;
+        expansion.score = self.values.phi[1] - tangent[0] * summary.null_score[0];
         for (&slope, coordinates) in fit.slopes.iter().zip(&scan.ancestry_coordinates) {
             add_scaled(tangent, -f64::from(slope) * unit, coordinates);
         }
-        expansion.score = self.values.phi[1] - centre * root_weight * summary.null_score[0];
         expansion.phi[1] = expansion.score + dot(tangent, &summary.null_score);
         for (j, factorial) in FACTORIALS.into_iter().enumerate().skip(2) {
             expansion.phi[j] = -self.values.phi[j] / factorial;

@@ -4,25 +4,23 @@
 
 use std::ops::Range;
 
+use bytemuck::{cast_slice, pod_read_unaligned};
 use cofit_core::Family;
-use cofit_genotypes::MISSING;
-use cofit_regression::linalg::add_scaled;
 
 use super::ancestry::DosageFit;
 use super::expansion::{RowSums, SumValues};
 use super::group::Group;
 use super::read::FirstReadTask;
 use super::recipe::mean_derivatives;
-use super::records::DecodedSpan;
-use super::scan::ScanColumns;
+use super::records::{DecodedSpan, SPAN};
 use crate::simd::register::Register;
-use crate::tiled::NullSample;
+use crate::tiled::{BasisRows, NullSample};
 
 /// A sample without a call.
 struct Uncalled {
-    sample: usize,
+    sample: u32,
     /// What its dosage is multiplied by.
-    factor: f64,
+    factor: f32,
     /// What the variant's regression gives it, in dosages.
     fitted: f64,
 }
@@ -34,8 +32,11 @@ pub(super) struct MissingCalls<'a> {
     fits: &'a [DosageFit],
     /// The sums of each reader's rows. They are empty if no record has a missing dosage.
     sums: Vec<Vec<SumValues>>,
-    /// Each record's samples without a call, in the current span.
-    uncalled: Vec<Vec<Uncalled>>,
+    /// The samples without a call in the current span, record after record.
+    uncalled: Vec<Uncalled>,
+    /// Where each record's start, and where the last one's end.
+    starts: Vec<usize>,
+    factors: Box<[[f64; 3]; SPAN]>,
 }
 
 impl<'a> MissingCalls<'a> {
@@ -57,7 +58,9 @@ impl<'a> MissingCalls<'a> {
             group,
             fits,
             sums,
-            uncalled: group.records.iter().map(|_| Vec::new()).collect(),
+            uncalled: Vec::new(),
+            starts: Vec::new(),
+            factors: Box::new([[0.0; 3]; SPAN]),
         }
     }
 
@@ -68,42 +71,58 @@ impl<'a> MissingCalls<'a> {
         lanes: Range<usize>,
         samples: Range<usize>,
     ) {
-        let Self { tasks, group, fits, sums, uncalled } = self;
+        let Self { tasks, group, fits, sums, uncalled, starts, factors } = self;
         if !group.records[lanes.clone()].iter().any(|record| record.has_missing) {
             return;
         }
         let ancestry = &tasks[group.readers[0][0].0.request].scan.ancestry;
+        let unit = |lane: usize| 1.0 / f64::from(group.records[lane].denominator);
+        uncalled.clear();
+        starts.clear();
         V::enabled(
             #[inline(always)]
             || {
-                for lane in lanes.clone().filter(|&lane| group.records[lane].has_missing) {
-                    let unit = 1.0 / f64::from(group.records[lane].denominator);
-                    uncalled[lane].clear();
-                    for (first, codes) in samples
-                        .clone()
-                        .step_by(32)
-                        .zip(span.codes(lane - lanes.start).as_chunks::<32>().0)
-                    {
-                        let mut bits = (0..32)
-                            .fold(0u32, |bits, i| bits | u32::from(codes[i] == MISSING) << i);
-                        while bits != 0 && first + (bits.trailing_zeros() as usize) < samples.end {
-                            let sample = first + bits.trailing_zeros() as usize;
-                            let (factor, fitted) = ancestry.factor_and_fitted(sample, &fits[lane]);
-                            uncalled[lane].push(Uncalled { sample, factor, fitted: fitted * unit });
-                            bits &= bits - 1;
-                        }
-                    }
+                for lane in lanes.clone() {
+                    starts.push(uncalled.len());
+                    let (unit, codes) = (unit(lane), span.codes(lane - lanes.start));
+                    find_uncalled::<V>(codes, samples.clone(), |sample| {
+                        let (factor, fitted) = ancestry.factor_and_fitted(sample, &fits[lane]);
+                        uncalled.push(Uncalled {
+                            sample: sample as u32,
+                            factor,
+                            fitted: fitted * unit,
+                        });
+                    });
                 }
-                for (rows, sums) in group.readers.iter().zip(sums) {
-                    for (&(row, lane), sums) in
-                        rows.iter().zip(sums).filter(|(row, _)| lanes.contains(&row.1))
-                    {
-                        let task = &tasks[row.request];
-                        add_samples(task.scan, task.points[row.row].mean, &uncalled[lane], sums);
-                    }
-                }
+                starts.push(uncalled.len());
             },
         );
+        for (rows, sums) in group.readers.iter().zip(sums) {
+            let scan = tasks[rows[0].0.request].scan;
+            if uncalled.len() < samples.len() {
+                uncalled.iter().for_each(|one| scan.rows.prefetch(one.sample as usize));
+            } else {
+                samples.clone().for_each(|sample| scan.rows.prefetch(sample));
+            }
+            for (&(row, lane), sums) in
+                rows.iter().zip(sums).filter(|(row, _)| lanes.contains(&row.1))
+            {
+                let row = UncalledRow {
+                    rows: &scan.rows,
+                    mean: tasks[row.request].points[row.row].mean,
+                    intercept: f64::from(fits[lane].intercept) * unit(lane),
+                    uncalled: &uncalled[starts[lane - lanes.start]..starts[lane - lanes.start + 1]],
+                };
+                V::enabled(
+                    #[inline(always)]
+                    || match scan.family {
+                        _ if row.uncalled.is_empty() => {}
+                        Family::Linear => row.add::<V, 1>(factors, sums),
+                        Family::Logistic => row.add::<V, 3>(factors, sums),
+                    },
+                );
+            }
+        }
     }
 
     /// Adds the sums of one reader's row number `place` to those over the samples with a call.
@@ -114,29 +133,86 @@ impl<'a> MissingCalls<'a> {
     }
 }
 
+/// Lists the `samples` whose code is missing. `codes` starts at the first, and is padded to a whole span.
 #[inline(always)]
-fn add_samples(scan: &ScanColumns, mean: f64, uncalled: &[Uncalled], sums: &mut SumValues) {
-    let SumValues { phi, gamma, bounds, largest } = sums;
-    let z = &mut vec![0.0; scan.rows.columns()];
-    uncalled.iter().for_each(|one| scan.rows.prefetch(one.sample));
-    for &Uncalled { sample, factor, fitted } in uncalled {
-        let Some(NullSample { residual, weight, q_less_p, leverage }) = scan.rows.sample(sample, z)
-        else {
-            continue;
-        };
-        let h = factor * mean - fitted;
-        let [c1, c2, c3, c4] = mean_derivatives(weight, q_less_p);
-        let (h2, h3) = (h * h, h * h * h);
-        *largest = largest.max(h.abs());
-        phi[1] += residual * factor * mean;
-        phi[2] += c1 * h2;
-        add_scaled(&mut gamma[0], c1 * h, z);
-        if scan.family == Family::Logistic {
-            add_scaled(&mut phi[3..], h3, &[c2, c3 * h, c4 * h2]);
-            add_scaled(&mut gamma[1], c2 * h2, z);
-            add_scaled(&mut gamma[2], c3 * h3, z);
-            let slope = c2 * h * leverage;
-            add_scaled(bounds, 1.0, &[c1 * h3 * h3, slope.abs(), slope, c1 * h2 * leverage]);
+fn find_uncalled<V: Register>(codes: &[u16], samples: Range<usize>, mut found: impl FnMut(usize)) {
+    for (first, &codes) in samples.clone().step_by(2 * V::LANES).zip(cast_slice::<_, V>(codes)) {
+        let mut bits = codes.equals_i16(V::splat(u32::MAX)).signs_i16();
+        while bits != 0 && first + (bits.trailing_zeros() as usize) < samples.end {
+            found(first + bits.trailing_zeros() as usize);
+            bits &= bits - 1;
+        }
+    }
+}
+
+/// One row's samples without a call, in one span.
+struct UncalledRow<'a> {
+    rows: &'a BasisRows,
+    mean: f64,
+    /// The intercept of the variant's regression, in dosages.
+    intercept: f64,
+    uncalled: &'a [Uncalled],
+}
+
+impl UncalledRow<'_> {
+    /// Adds the samples to `sums`. Γ has this many `POWERS` of h, and `factors` is working memory.
+    #[inline(always)]
+    fn add<V: Register, const POWERS: usize>(
+        &self,
+        factors: &mut [[f64; 3]; SPAN],
+        sums: &mut SumValues,
+    ) {
+        let (mut phi, mut bounds, mut largest) = (sums.phi, sums.bounds, sums.largest);
+        let mut totals = [0.0; POWERS];
+        for (one, factors) in self.uncalled.iter().zip(factors.iter_mut()) {
+            let NullSample { sign, residual, weight, q_less_p, leverage } =
+                self.rows.sample(one.sample as usize);
+            let dosage = f64::from(one.factor) * self.mean;
+            let h = (dosage - one.fitted) * sign.abs();
+            let ([c1, c2, c3, c4], h2) = (mean_derivatives(weight, q_less_p), h * h);
+            let terms = [c1 * h, c2 * h2, c3 * h2 * h];
+            largest = if h.abs() > largest { h.abs() } else { largest };
+            phi[1] += residual * (dosage - self.intercept);
+            for power in 0..POWERS {
+                phi[2 + power] += terms[power] * h;
+                totals[power] += terms[power];
+                factors[power] = terms[power] * sign;
+            }
+            if POWERS > 1 {
+                let (slope, squares, h4) = (c2 * h * leverage, terms[0] * h, h2 * h2);
+                phi[5] += c4 * h * h4;
+                let more = [squares * h4, slope.abs(), slope, squares * leverage];
+                bounds = [
+                    bounds[0] + more[0],
+                    bounds[1] + more[1],
+                    bounds[2] + more[2],
+                    bounds[3] + more[3],
+                ];
+            }
+        }
+        (sums.phi, sums.bounds, sums.largest) = (phi, bounds, largest);
+        for (gamma, total) in sums.gamma.iter_mut().zip(totals) {
+            gamma[0] += total * self.rows.constant();
+        }
+
+        let end = BasisRows::FIRST_COLUMN + self.rows.columns();
+        for start in (0..end).step_by(V::LANES) {
+            let mut products = [[V::zeroed(); 2]; POWERS];
+            for (one, factors) in self.uncalled.iter().zip(factors.iter()) {
+                let row = &self.rows.row(one.sample as usize)[start..][..V::LANES];
+                let [low, high] = pod_read_unaligned::<V>(cast_slice(row)).f32_to_f64();
+                for (sums, &factor) in products.iter_mut().zip(factors) {
+                    let factor = V::splat_f64(factor);
+                    *sums = [low.fma_f64(factor, sums[0]), high.fma_f64(factor, sums[1])];
+                }
+            }
+            let entries = start.max(BasisRows::FIRST_COLUMN + 1)..end.min(start + V::LANES);
+            for (gamma, products) in sums.gamma.iter_mut().zip(products) {
+                let products = &cast_slice::<V, f64>(&products)[entries.start - start..];
+                let gamma = &mut gamma[entries.start - BasisRows::FIRST_COLUMN
+                    ..entries.end - BasisRows::FIRST_COLUMN];
+                gamma.iter_mut().zip(products).for_each(|(sum, product)| *sum += product);
+            }
         }
     }
 }

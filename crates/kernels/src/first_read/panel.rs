@@ -1,8 +1,8 @@
 //! The innermost loop of the product: a few columns times a few registers of variants, over one block.
 
-use bytemuck::{Pod, cast_slice_mut};
+use bytemuck::{Pod, cast_slice, cast_slice_mut};
 
-use super::columns::{BLOCK, Precision};
+use super::columns::{BLOCK, Format, Precision};
 use crate::simd::register::{Register, prefetch_line};
 
 /// The most columns in a panel.
@@ -93,8 +93,8 @@ pub(super) trait Operand {
     /// The number of accumulators for one register of variants and one column.
     const SUMS: usize = 1;
 
-    /// Converts a block of bytes to this precision.
-    fn widen(bytes: &[i8], to: &mut [u8]);
+    /// Converts the block of a column that starts `from`, and is stored in another format.
+    fn convert(format: Format, from: &[u8], to: &mut [u8]);
     fn splat<V: Register>(item: Self::Item) -> V;
     fn add<V: Register>(sums: [V; 2], plane: [V; 2], column: V) -> [V; 2];
 
@@ -116,7 +116,7 @@ impl Operand for Bytes {
     const PRECISION: Precision = Precision::Byte;
     type Item = u32;
 
-    fn widen(_: &[i8], _: &mut [u8]) {
+    fn convert(_: Format, _: &[u8], _: &mut [u8]) {
         unreachable!("a plane of bytes has only columns of bytes")
     }
 
@@ -138,11 +138,8 @@ impl Operand for Words {
     type Item = u32;
 
     #[inline(always)]
-    fn widen(bytes: &[i8], to: &mut [u8]) {
-        cast_slice_mut::<_, i16>(to)
-            .iter_mut()
-            .zip(bytes)
-            .for_each(|(to, &byte)| *to = byte.into());
+    fn convert(_: Format, from: &[u8], to: &mut [u8]) {
+        map_block(from, to, |byte: i8| i16::from(byte));
     }
 
     #[inline(always)]
@@ -164,11 +161,13 @@ impl Operand for Doubles {
     const SUMS: usize = 2;
 
     #[inline(always)]
-    fn widen(bytes: &[i8], to: &mut [u8]) {
-        cast_slice_mut::<_, f64>(to)
-            .iter_mut()
-            .zip(bytes)
-            .for_each(|(to, &byte)| *to = byte.into());
+    fn convert(format: Format, from: &[u8], to: &mut [u8]) {
+        match format {
+            Format::Weights => {
+                map_block(from, to, |residual: f64| residual.abs() * (1.0 - residual.abs()))
+            }
+            _ => map_block(from, to, |byte: i8| f64::from(byte)),
+        }
     }
 
     #[inline(always)]
@@ -190,4 +189,10 @@ impl Operand for Doubles {
     fn finish<V: Register>(sums: [V; 2]) -> [V; 2] {
         sums
     }
+}
+
+#[inline(always)]
+fn map_block<A: Pod, B: Pod>(from: &[u8], to: &mut [u8], convert: impl Fn(A) -> B) {
+    let (from, to) = (&cast_slice(from)[..BLOCK], &mut cast_slice_mut(to)[..BLOCK]);
+    to.iter_mut().zip(from).for_each(|(to, &from)| *to = convert(from));
 }

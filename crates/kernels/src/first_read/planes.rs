@@ -21,14 +21,14 @@ pub(super) const RUN: usize = 8;
 /// The largest |h| that the rounded planes can hold, in dosages. A dosage less a mean is at most 2.
 pub(super) const MAX_RESIDUAL: f64 = 2.25;
 /// What is added to a signed plane of bytes, because the instruction needs unsigned ones.
-const BYTE_OFFSET: u32 = 128;
+const BYTE_OFFSET: f32 = 128.0;
 
 /// One of the planes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Plane {
-    /// The code, not halved.
+    /// The code, halved if it must be, less the intercept of its regression.
     Codes,
-    /// What a float dosage has beyond its code.
+    /// What a float dosage has beyond its code, halved likewise.
     Fractions,
     /// h² in float32.
     Squares,
@@ -67,8 +67,8 @@ impl RoundedPlane {
     }
 
     /// Returns what is added to each of the plane's integers.
-    pub(super) const fn offset(self) -> u32 {
-        if self.is_signed && matches!(self.precision, Precision::Byte) { BYTE_OFFSET } else { 0 }
+    pub(super) const fn offset(self) -> f32 {
+        if self.is_signed && matches!(self.precision, Precision::Byte) { BYTE_OFFSET } else { 0.0 }
     }
 
     /// Returns what a power of h is multiplied by before it is rounded.
@@ -114,6 +114,7 @@ pub(super) struct PlaneCutter<V> {
     negated_intercept: V,
     slopes: Vec<V>,
     scales: [V; ROUNDED_PLANES.len()],
+    has_missing: bool,
     /// The largest h² so far.
     pub largest_square: V,
     /// The last block's sums of h², h⁴ and h⁶.
@@ -135,6 +136,7 @@ impl<V: Register> PlaneCutter<V> {
             slopes: (0..fits[0].slopes.len()).map(slope).collect(),
             scales: ROUNDED_PLANES
                 .map(|plane| each(&|lane| plane.scale(records[lane].denominator))),
+            has_missing: records.iter().any(|record| record.has_missing),
             largest_square: V::zeroed(),
             energies: [V::zeroed(); ENERGIES],
         }
@@ -160,15 +162,19 @@ impl<V: Register> PlaneCutter<V> {
             },
         );
         const ALL: usize = ROUNDED_PLANES.len();
-        match (is_linear, has_fractions) {
-            (true, false) => self.cut_block::<1, false>(ancestry, block, pairs, buffer),
-            (true, true) => self.cut_block::<1, true>(ancestry, block, pairs, buffer),
-            (false, false) => self.cut_block::<ALL, false>(ancestry, block, pairs, buffer),
-            (false, true) => self.cut_block::<ALL, true>(ancestry, block, pairs, buffer),
-        }
+        let cut_block = match (is_linear, self.has_missing, has_fractions) {
+            (true, false, false) => Self::cut_block::<1, false, false>,
+            (true, true, false) => Self::cut_block::<1, true, false>,
+            (true, _, true) => Self::cut_block::<1, true, true>,
+            (false, false, false) => Self::cut_block::<ALL, false, false>,
+            (false, true, false) => Self::cut_block::<ALL, true, false>,
+            (false, _, true) => Self::cut_block::<ALL, true, true>,
+        };
+        cut_block(self, ancestry, block, pairs, buffer);
     }
 
-    fn cut_block<const PLANES: usize, const FRACTIONS: bool>(
+    /// Cuts the first `PLANES` rounded planes. Without `GAPS`, no sample may lack a call.
+    fn cut_block<const PLANES: usize, const GAPS: bool, const FRACTIONS: bool>(
         &mut self,
         ancestry: &PreparedAncestry,
         block: usize,
@@ -198,19 +204,18 @@ impl<V: Register> PlaneCutter<V> {
                     }
                     for (i, h) in h.iter_mut().enumerate() {
                         let sample = number * RUN + i;
-                        let pair = pairs[sample / 2].or(V::splat(run.outsiders[i / 2]));
-                        let missing = V::splat(MISSING.into());
+                        let (pair, missing) = (pairs[sample / 2], V::splat(MISSING.into()));
                         let code = if i % 2 == 0 { pair.and(missing) } else { pair.high_words() };
-                        let (is_missing, factor) =
-                            (code.equals_i32(missing), V::splat_f32(run.factors[i]));
-                        let code = is_missing.clear_in(code.i32_to_f32());
-                        let mut centred = code.fma_f32(factor, self.negated_intercept);
+                        let factor = V::splat_f32(run.factors[i]);
+                        let is_missing = if GAPS { code.equals_i32(missing) } else { V::zeroed() };
+                        let mut centred = code.i32_to_f32().fma_f32(factor, self.negated_intercept);
+                        buffer[Plane::Codes.slot().offset + sample] = is_missing.clear_in(centred);
                         if FRACTIONS {
-                            let fraction = buffer[Plane::Fractions.slot().offset + sample];
-                            centred = fraction.fma_f32(factor, centred);
+                            let fraction = &mut buffer[Plane::Fractions.slot().offset + sample];
+                            *fraction = fraction.mul_f32(factor);
+                            centred = centred.add_f32(*fraction);
                         }
-                        *h = is_missing.clear_in(centred.add_f32(*h));
-                        buffer[Plane::Codes.slot().offset + sample] = code;
+                        *h = is_missing.clear_in(centred.fma_f32(V::splat_f32(run.members[i]), *h));
                     }
                     for half in 0..RUN / 4 {
                         let first = number * RUN + 4 * half;
@@ -264,8 +269,7 @@ fn round<V: Register, const PLANE: usize>(
     for i in 0..4 {
         let value =
             if plane.power % 2 == 1 && !plane.is_signed { whole[i].abs_f32() } else { whole[i] };
-        let rounded = value.fma_f32(scale, V::splat_f32(dithers[i])).f32_to_i32();
-        whole[i] = rounded.add_i32(V::splat(plane.offset()));
+        whole[i] = value.fma_f32(scale, V::splat_f32(dithers[i])).f32_to_i32();
     }
     if V::MULTIPLIES_BYTES && matches!(plane.precision, Precision::Byte) {
         buffer[offset + first / 4] = V::pack_bytes(whole);

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use bytemuck::{cast_slice, cast_slice_mut};
 
-use super::columns::{BLOCK, Columns, Precision};
+use super::columns::{BLOCK, Columns, Format, Precision};
 use super::panel::{
     Bytes, Doubles, MAX_PANEL_COLUMNS, MAX_STRIP_REGISTERS, Operand, PREFETCH_STREAMS, Panel,
     Strip, Words,
@@ -44,21 +44,20 @@ pub(super) struct Product<'a> {
     panels: Vec<(PlaneSlot, Range<usize>)>,
     /// The number of variants, padded to whole registers.
     lanes: usize,
-    /// The sums in float64, by column and variant. After them is room for a panel's columns, if they are
-    /// stored in a narrower type than they are multiplied in.
+    /// The sums in float64, by column and variant. After them is room for a panel's columns, if they must
+    /// be converted before they are multiplied.
     sums: Aligned,
 }
 
 /// One of a set of [`Columns`].
 struct Column<'a> {
-    /// The set's values, from this column's first block on.
-    values: &'a [u8],
-    /// The set's steps, from this column's first on.
-    steps: &'a [f64],
-    /// The number of columns in the set.
-    count: usize,
-    /// The size of one block of values.
-    bytes: usize,
+    blocks: &'a [u8],
+    stride: usize,
+    /// The column's number in its set.
+    number: u32,
+    /// Where its values start in a block.
+    start: u32,
+    format: Format,
 }
 
 impl<'a> Product<'a> {
@@ -67,22 +66,24 @@ impl<'a> Product<'a> {
         Self { columns: Vec::new(), panels: Vec::new(), lanes, sums: Aligned::default() }
     }
 
-    /// Adds a plane and the columns that multiply it. Returns the number of each set's first column.
+    /// Adds a plane and the columns that multiply it, which are some of each set. Returns the number that
+    /// each set's first gets.
     pub(super) fn push(
         &mut self,
         plane: PlaneSlot,
-        sets: impl IntoIterator<Item = &'a Columns>,
+        sets: impl IntoIterator<Item = (&'a Columns, Range<usize>)>,
     ) -> Vec<usize> {
         let mut start = self.columns.len();
-        let add = |set: &'a Columns| {
-            let (count, bytes) = (set.count, BLOCK * set.precision.bytes());
-            self.columns.extend((0..count).map(|column| Column {
-                values: set.values.view().get(column * bytes..).unwrap_or_default(),
-                steps: set.steps.get(column..).unwrap_or_default(),
-                count,
-                bytes,
+        let add = |(set, numbers): (&'a Columns, Range<usize>)| {
+            let first = self.columns.len();
+            self.columns.extend(numbers.map(|number| Column {
+                blocks: &set.blocks,
+                stride: set.stride,
+                number: number as u32,
+                start: set.layout[number].1 as u32,
+                format: set.layout[number].0,
             }));
-            self.columns.len() - count
+            first
         };
         let firsts = sets.into_iter().map(add).collect();
         // Panels of nearly equal width keep the last one from being slow.
@@ -145,8 +146,9 @@ impl<'a> Product<'a> {
         let mut streams = [self.sums.view::<u8>().as_ptr(); PREFETCH_STREAMS];
         for (stream, column) in streams.iter_mut().zip(&self.columns[self.panels[panel].1.clone()])
         {
-            prefetch_line(column.steps.as_ptr(), block * column.count * size_of::<f64>());
-            *stream = column.values.as_ptr().wrapping_add(block * column.count * column.bytes);
+            let block = column.blocks.as_ptr().wrapping_add(block * column.stride);
+            prefetch_line(block, column.number as usize * size_of::<f64>());
+            *stream = block.wrapping_add(column.start as usize);
         }
         streams
     }
@@ -164,17 +166,18 @@ impl<'a> Product<'a> {
         let mut room = cast_slice_mut(room).chunks_exact_mut(BLOCK * O::PRECISION.bytes());
         let mut panel = Panel::<O, C> { values: [&[]; C], steps: [&0.0; C], upcoming };
         for (place, column) in self.columns[first..][..C].iter().enumerate() {
-            let piece = planes.block * column.count;
-            let mut bytes = &column.values[piece * column.bytes..][..column.bytes];
-            if column.bytes < BLOCK * O::PRECISION.bytes() {
-                let widened = room.next().expect("there is room for a panel");
+            let block = &column.blocks[planes.block * column.stride..][..column.stride];
+            let mut bytes = &block[column.start as usize..];
+            if column.format != Format::Values(O::PRECISION) {
+                let converted = room.next().expect("there is room for a panel");
                 V::enabled(
                     #[inline(always)]
-                    || O::widen(cast_slice(&bytes[..BLOCK]), widened),
+                    || O::convert(column.format, bytes, converted),
                 );
-                bytes = widened;
+                bytes = converted;
             }
-            (panel.values[place], panel.steps[place]) = (cast_slice(bytes), &column.steps[piece]);
+            (panel.values[place], panel.steps[place]) =
+                (cast_slice(bytes), &cast_slice(block)[column.number as usize]);
         }
         let (mut done, count) = (0, planes.registers.len());
         let most = const { V::SUMS / (C * O::SUMS) }.min(MAX_STRIP_REGISTERS);

@@ -3,6 +3,7 @@
 //! Each is Σ plane × weight × multiplier over the samples. `journal/first-read-kernel.md` says how the
 //! precisions were chosen.
 
+use super::columns::Format;
 use super::columns::Precision::{self, Byte, Double, Word};
 use super::planes::Plane::{self, Codes, Rounded, Squares};
 
@@ -10,7 +11,7 @@ use super::planes::Plane::{self, Codes, Rounded, Squares};
 /// is the weight w.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Sum {
-    /// Σ r g.
+    /// Σ r g, for the dosage less the intercept of its regression.
     Score,
     /// Σ cⱼ₋₁ hʲ, for j from 2.
     Phi(usize),
@@ -33,14 +34,13 @@ pub(super) enum Sum {
 pub(super) struct Term {
     pub sum: Sum,
     pub plane: Plane,
-    /// The precision in which its columns are stored.
-    pub precision: Precision,
+    pub format: Format,
     /// The number of times that each column is rounded, each time to what the last left over.
     pub digits: usize,
 }
 
 const fn term(sum: Sum, plane: Plane, precision: Precision, digits: usize) -> Term {
-    Term { sum, plane, precision, digits }
+    Term { sum, plane, format: Format::Values(precision), digits }
 }
 
 /// The sums of a linear scan. Its weights are 0 or 1, which a byte holds exactly.
@@ -54,7 +54,7 @@ pub(super) const LINEAR: [Term; 4] = [
 /// The sums of a logistic scan.
 pub(super) const LOGISTIC: [Term; 15] = [
     term(Sum::Score, Codes, Double, 1),
-    term(Sum::Phi(2), Squares, Double, 1),
+    Term { sum: Sum::Phi(2), plane: Squares, format: Format::Weights, digits: 1 },
     term(Sum::Intercept(1), Rounded(0), Word, 1),
     term(Sum::Covariates(1), Rounded(0), Word, 1),
     term(Sum::SignedSlope, Rounded(0), Byte, 1),

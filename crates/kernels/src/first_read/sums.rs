@@ -56,7 +56,11 @@ impl<'a> GroupSums<'a> {
             let terms = Vec::from_iter(
                 all.filter(|&(scan, term)| scans[scan].terms[term].term.plane == plane),
             );
-            let columns = || terms.iter().map(|&(scan, term)| &scans[scan].terms[term].columns);
+            let columns = || {
+                terms.iter().map(|&(scan, term)| {
+                    (&scans[scan].columns, scans[scan].terms[term].columns.clone())
+                })
+            };
             for (&(scan, term), first) in terms.iter().zip(product.push(plane.slot(), columns())) {
                 first_columns[scan][term] = first;
             }

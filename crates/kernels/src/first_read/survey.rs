@@ -57,7 +57,9 @@ impl<'a> Survey<'a> {
         let Buffers { span, planes: buffer, spare, .. } = buffers;
         let mut product = |planes: &[PlaneSlot], columns: &[&'a Columns]| {
             let mut product = Product::new(records.len().next_multiple_of(V::LANES));
-            planes.iter().for_each(|&plane| drop(product.push(plane, columns.iter().copied())));
+            planes.iter().for_each(|&plane| {
+                drop(product.push(plane, columns.iter().map(|&set| (set, 0..set.count()))))
+            });
             product.start(spare)
         };
         let mut survey = Self {

@@ -31,11 +31,12 @@ const MIN_PROBABILITY: f64 = 1e-30;
 /// reciprocal. Derived: then neither [`MIN_PROBABILITY`] nor the range of a float32 matters.
 const MIN_SINGLE_WEIGHT: f64 = 1e-6;
 
-/// One analysed sample's values at the null fit.
+/// One sample's values at the null fit. If it is not analysed, its sign, residual and weight are zero.
 pub(crate) struct NullSample {
+    pub sign: f64,
     pub residual: f64,
     pub weight: f64,
-    /// The probability of being a control, less that of being a case.
+    /// The probability of being a control, less that of being a case. A linear model has none.
     pub q_less_p: f64,
     /// The sample's |z|², without the first column.
     pub leverage: f64,
@@ -61,6 +62,9 @@ pub(crate) struct BasisRows {
 }
 
 impl BasisRows {
+    /// Where a row would hold the first column of z. The others follow, times the sample's sign.
+    pub(crate) const FIRST_COLUMN: usize = LEVERAGE;
+
     /// Transposes `basis`, which must be that of `design` and have at least one column.
     pub(crate) fn new(design: &Design, basis: &SiteBasis) -> Self {
         let (columns, samples) = (basis.columns.len(), design.analysed.len());
@@ -112,27 +116,23 @@ impl BasisRows {
         self.rows.len() + self.exact.memory_bytes()
     }
 
-    /// Returns a sample's values at the null fit, or `None` if it is not analysed. It writes the sample's
-    /// `z`, which apart from the constant has the precision of a float32.
+    /// Returns the value of the basis's first column.
+    pub(crate) fn constant(&self) -> f64 {
+        self.constant
+    }
+
+    /// Returns a sample's values at the null fit.
     #[inline(always)]
-    pub(crate) fn sample(&self, sample: usize, z: &mut [f64]) -> Option<NullSample> {
-        let row = self.row(sample);
-        let (sign, null_fit) = (Some(sign_of(row)).filter(|&sign| sign != 0.0)?, null_fit_of(row));
-        z.iter_mut().zip(&row[LEVERAGE..]).for_each(|(z, &stored)| *z = sign * f64::from(stored));
-        let leverage = (z[0] - self.constant * self.constant).max(0.0);
-        z[0] = self.constant;
+    pub(crate) fn sample(&self, sample: usize) -> NullSample {
+        let row = &self.row(sample)[..=LEVERAGE];
+        let (sign, null_fit) = (sign_of(row), null_fit_of(row));
+        let leverage = f64::from(row[LEVERAGE].abs()) - self.constant * self.constant;
         let p = null_fit.abs();
-        Some(match self.family {
-            Family::Linear => {
-                NullSample { residual: null_fit, weight: 1.0, q_less_p: 0.0, leverage }
-            }
-            Family::Logistic => NullSample {
-                residual: sign * (f64::from(null_fit > 0.0) - p),
-                weight: p * (1.0 - p),
-                q_less_p: sign * (1.0 - 2.0 * p),
-                leverage,
-            },
-        })
+        let (residual, weight) = match self.family {
+            Family::Linear => (null_fit, sign),
+            Family::Logistic => (sign * (f64::from(null_fit > 0.0) - p), p * (1.0 - p)),
+        };
+        NullSample { sign, residual, weight, q_less_p: sign * (1.0 - 2.0 * p), leverage }
     }
 
     /// Returns whether the float32 rows may be used for sums.
@@ -147,7 +147,7 @@ impl BasisRows {
 
     /// Returns a sample's row and all that follows it. Beyond the last sample, the row is zero.
     #[inline(always)]
-    pub(super) fn row(&self, sample: usize) -> &[f32] {
+    pub(crate) fn row(&self, sample: usize) -> &[f32] {
         &self.numbers()[sample.min(self.samples) * self.stride..]
     }
 

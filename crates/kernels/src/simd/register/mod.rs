@@ -33,7 +33,6 @@ pub(crate) trait Register: Pod {
     fn transpose(rows: &mut [Self; MAX_REGISTER_LANES]);
 
     fn and(self, other: Self) -> Self;
-    fn or(self, other: Self) -> Self;
     /// Returns the bits of `other` that are not set in `self`.
     fn clear_in(self, other: Self) -> Self;
 
@@ -42,7 +41,8 @@ pub(crate) trait Register: Pod {
     fn equals_i16(self, other: Self) -> Self;
     /// Sets all bits of each 16-bit lane that is greater than the other's.
     fn exceeds_i16(self, other: Self) -> Self;
-    fn add_i32(self, other: Self) -> Self;
+    /// Returns the sign bit of each 16-bit lane, with the first lane's lowest.
+    fn signs_i16(self) -> u32;
     /// Sets all bits of each 32-bit lane that equals the other's.
     fn equals_i32(self, other: Self) -> Self;
     /// Shifts each lane right by 16 bits, and fills it with zeros.

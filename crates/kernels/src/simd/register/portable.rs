@@ -28,6 +28,12 @@ macro_rules! lanewise {
     )*};
 }
 
+impl Portable {
+    lanewise! {
+        add_i32: [i32; 4], |a, b| a.wrapping_add(b);
+    }
+}
+
 impl Register for Portable {
     const LANES: usize = 4;
 
@@ -54,16 +60,22 @@ impl Register for Portable {
 
     lanewise! {
         and: [u32; 4], |a, b| a & b;
-        or: [u32; 4], |a, b| a | b;
         clear_in: [u32; 4], |a, b| !a & b;
         sub_i16: [i16; 8], |a, b| a.wrapping_sub(b);
         equals_i16: [i16; 8], |a, b| -i16::from(a == b);
         exceeds_i16: [i16; 8], |a, b| -i16::from(a > b);
-        add_i32: [i32; 4], |a, b| a.wrapping_add(b);
         equals_i32: [i32; 4], |a, b| -i32::from(a == b);
         add_f32: [f32; 4], |a, b| a + b;
         mul_f32: [f32; 4], |a, b| a * b;
         max_f32: [f32; 4], |a, b| if a > b { a } else { b };
+    }
+
+    #[inline(always)]
+    fn signs_i16(self) -> u32 {
+        cast::<_, [u16; 8]>(self)
+            .iter()
+            .rev()
+            .fold(0, |bits, word| bits << 1 | u32::from(word >> 15))
     }
 
     #[inline(always)]

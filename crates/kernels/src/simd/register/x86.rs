@@ -82,6 +82,21 @@ fn dot_words_512(mut sum: __m512i, a: __m512i, b: __m512i) -> __m512i {
     sum
 }
 
+/// Replaces the bytes of `into` that `mask` has by those of `from`, shuffled by `order`. This is assembly
+/// because the compiler turns the intrinsic into several instructions.
+#[target_feature(enable = "avx512f,avx512bw")]
+#[inline]
+fn insert_bytes(mut into: __m512i, mask: u64, from: __m512i, order: __m512i) -> __m512i {
+    unsafe {
+        asm!(
+            "vpshufb {} {{{}}}, {}, {}",
+            inout(zmm_reg) into, in(kreg) mask, in(zmm_reg) from, in(zmm_reg) order,
+            options(pure, nomem, nostack, preserves_flags),
+        );
+    }
+    into
+}
+
 impl Register for Vnni {
     const LANES: usize = 16;
     const MULTIPLIES_BYTES: bool = true;
@@ -117,10 +132,8 @@ impl Register for Vnni {
 
     instructions! {
         and(other) _mm512_and_si512;
-        or(other) _mm512_or_si512;
         clear_in(other) _mm512_andnot_si512;
         sub_i16(other) _mm512_sub_epi16;
-        add_i32(other) _mm512_add_epi32;
         high_words() _mm512_srli_epi32::<16>;
         add_f32(other) _mm512_add_ps;
         mul_f32(other) _mm512_mul_ps;
@@ -144,6 +157,11 @@ impl Register for Vnni {
     }
 
     #[inline(always)]
+    fn signs_i16(self) -> u32 {
+        unsafe { _mm512_movepi16_mask(self.0) }
+    }
+
+    #[inline(always)]
     fn equals_i32(self, other: Self) -> Self {
         Self(unsafe { _mm512_movm_epi32(_mm512_cmpeq_epi32_mask(self.0, other.0)) })
     }
@@ -162,19 +180,17 @@ impl Register for Vnni {
 
     #[inline(always)]
     fn pack_words([low, high]: [Self; 2]) -> Self {
-        Self(unsafe {
-            _mm512_mask_blend_epi16(0xaaaa_aaaa, low.0, _mm512_slli_epi32::<16>(high.0))
-        })
+        let order = cast([[0x0100_0100u32, 0x0504_0504, 0x0908_0908, 0x0d0c_0d0c]; 4]);
+        Self(unsafe { insert_bytes(low.0, 0xcccc_cccc_cccc_cccc, high.0, order) })
     }
 
     #[inline(always)]
     fn pack_bytes([a, b, c, d]: [Self; 4]) -> Self {
-        // The packs leave each register's four lanes together, and the shuffle transposes them.
-        let order = cast([[0u8, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15]; 4]);
-        unsafe {
-            let words = (_mm512_packs_epi32(a.0, b.0), _mm512_packs_epi32(c.0, d.0));
-            Self(_mm512_shuffle_epi8(_mm512_packus_epi16(words.0, words.1), order))
-        }
+        let order = cast([[0u32, 0x0404_0404, 0x0808_0808, 0x0c0c_0c0c]; 4]);
+        let first = 0x1111_1111_1111_1111;
+        let two = unsafe { insert_bytes(a.0, first << 1, b.0, order) };
+        let three = unsafe { insert_bytes(two, first << 2, c.0, order) };
+        Self(unsafe { insert_bytes(three, first << 3, d.0, order) })
     }
 }
 
@@ -238,12 +254,10 @@ impl Register for Avx2 {
 
     instructions! {
         and(other) _mm256_and_si256;
-        or(other) _mm256_or_si256;
         clear_in(other) _mm256_andnot_si256;
         sub_i16(other) _mm256_sub_epi16;
         equals_i16(other) _mm256_cmpeq_epi16;
         exceeds_i16(other) _mm256_cmpgt_epi16;
-        add_i32(other) _mm256_add_epi32;
         equals_i32(other) _mm256_cmpeq_epi32;
         high_words() _mm256_srli_epi32::<16>;
         add_f32(other) _mm256_add_ps;
@@ -266,6 +280,12 @@ impl Register for Avx2 {
     fn f32_to_f64(&self) -> [Self; 2] {
         let halves: &[__m128; 2] = cast_ref(self);
         cast(unsafe { [_mm256_cvtps_pd(halves[0]), _mm256_cvtps_pd(halves[1])] })
+    }
+
+    #[inline(always)]
+    fn signs_i16(self) -> u32 {
+        let [low, high] = cast(self);
+        unsafe { _mm_movemask_epi8(_mm_packs_epi16(low, high)) as u32 }
     }
 
     #[inline(always)]
