@@ -16,6 +16,9 @@ use super::records::{DecodedSpan, SPAN};
 use crate::simd::register::Register;
 use crate::tiled::{BasisRows, NullSample};
 
+/// A sample's row is prefetched this many samples before it is used. Tuned with 2% of the calls missing.
+const PREFETCH_SAMPLES: usize = 32;
+
 /// A sample without a call.
 struct Uncalled {
     sample: u32,
@@ -82,36 +85,36 @@ impl<'a> MissingCalls<'a> {
         V::enabled(
             #[inline(always)]
             || {
+                let mut places = [0; SPAN + 64];
                 for lane in lanes.clone() {
                     starts.push(uncalled.len());
                     let (unit, codes) = (unit(lane), span.codes(lane - lanes.start));
-                    find_uncalled::<V>(codes, samples.clone(), |sample| {
+                    let places = find_uncalled::<V>(codes, samples.len(), &mut places);
+                    uncalled.extend(places.iter().map(|&place| {
+                        let sample = samples.start + usize::from(place);
                         let (factor, fitted) = ancestry.factor_and_fitted(sample, &fits[lane]);
-                        uncalled.push(Uncalled {
-                            sample: sample as u32,
-                            factor,
-                            fitted: fitted * unit,
-                        });
-                    });
+                        Uncalled { sample: sample as u32, factor, fitted: fitted * unit }
+                    }));
                 }
                 starts.push(uncalled.len());
             },
         );
         for (rows, sums) in group.readers.iter().zip(sums) {
             let scan = tasks[rows[0].0.request].scan;
-            if uncalled.len() < samples.len() {
-                uncalled.iter().for_each(|one| scan.rows.prefetch(one.sample as usize));
-            } else {
-                samples.clone().for_each(|sample| scan.rows.prefetch(sample));
-            }
+            uncalled
+                .iter()
+                .take(PREFETCH_SAMPLES)
+                .for_each(|one| scan.rows.prefetch(one.sample as usize));
             for (&(row, lane), sums) in
                 rows.iter().zip(sums).filter(|(row, _)| lanes.contains(&row.1))
             {
+                let (start, end) = (starts[lane - lanes.start], starts[lane - lanes.start + 1]);
                 let row = UncalledRow {
                     rows: &scan.rows,
                     mean: tasks[row.request].points[row.row].mean,
                     intercept: f64::from(fits[lane].intercept) * unit(lane),
-                    uncalled: &uncalled[starts[lane - lanes.start]..starts[lane - lanes.start + 1]],
+                    uncalled: &uncalled[start..end],
+                    upcoming: uncalled.get(start + PREFETCH_SAMPLES..).unwrap_or_default(),
                 };
                 V::enabled(
                     #[inline(always)]
@@ -133,15 +136,38 @@ impl<'a> MissingCalls<'a> {
     }
 }
 
-/// Lists the `samples` whose code is missing. `codes` starts at the first, and is padded to a whole span.
+/// Lists the places of the missing codes among the first `count` of a span, and returns them.
 #[inline(always)]
-fn find_uncalled<V: Register>(codes: &[u16], samples: Range<usize>, mut found: impl FnMut(usize)) {
-    for (first, &codes) in samples.clone().step_by(2 * V::LANES).zip(cast_slice::<_, V>(codes)) {
-        let mut bits = codes.equals_i16(V::splat(u32::MAX)).signs_i16();
-        while bits != 0 && first + (bits.trailing_zeros() as usize) < samples.end {
-            found(first + bits.trailing_zeros() as usize);
-            bits &= bits - 1;
+fn find_uncalled<'a, V: Register>(
+    codes: &[u16],
+    count: usize,
+    places: &'a mut [u16; SPAN + 64],
+) -> &'a [u16] {
+    let mut found = 0;
+    for (first, codes) in (0..count as u16).step_by(64).zip(codes.as_chunks::<64>().0) {
+        let mut bits = 0u64;
+        for (number, codes) in cast_slice::<_, V>(codes).iter().enumerate() {
+            bits |= u64::from(codes.equals_i16(V::splat(u32::MAX)).signs_i16())
+                << (2 * V::LANES * number);
         }
+        // Four places are written at a time, however few there are, which spares most wrong branches.
+        let fours = places[found..].as_chunks_mut::<4>().0;
+        found += bits.count_ones() as usize;
+        for four in fours {
+            for place in four {
+                *place = first + bits.trailing_zeros() as u16;
+                bits &= bits.wrapping_sub(1);
+            }
+            if bits == 0 {
+                break;
+            }
+        }
+    }
+    let places = &places[..found];
+    if count == SPAN {
+        places
+    } else {
+        &places[..places.partition_point(|&place| usize::from(place) < count)]
     }
 }
 
@@ -152,6 +178,8 @@ struct UncalledRow<'a> {
     /// The intercept of the variant's regression, in dosages.
     intercept: f64,
     uncalled: &'a [Uncalled],
+    /// The samples to prefetch, one for each of `uncalled`.
+    upcoming: &'a [Uncalled],
 }
 
 impl UncalledRow<'_> {
@@ -164,7 +192,10 @@ impl UncalledRow<'_> {
     ) {
         let (mut phi, mut bounds, mut largest) = (sums.phi, sums.bounds, sums.largest);
         let mut totals = [0.0; POWERS];
-        for (one, factors) in self.uncalled.iter().zip(factors.iter_mut()) {
+        for (number, (one, factors)) in self.uncalled.iter().zip(factors.iter_mut()).enumerate() {
+            if let Some(later) = self.upcoming.get(number) {
+                self.rows.prefetch(later.sample as usize);
+            }
             let NullSample { sign, residual, weight, q_less_p, leverage } =
                 self.rows.sample(one.sample as usize);
             let dosage = f64::from(one.factor) * self.mean;

@@ -12,7 +12,10 @@ use bytemuck::{Pod, Zeroable, cast, cast_ref};
 use super::{MAX_REGISTER_LANES, Register};
 
 pub(super) fn has_avx2() -> bool {
-    is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma")
+    is_x86_feature_detected!("avx2")
+        && is_x86_feature_detected!("fma")
+        && is_x86_feature_detected!("popcnt")
+        && is_x86_feature_detected!("bmi1")
 }
 
 pub(super) fn has_vnni() -> bool {
@@ -24,13 +27,13 @@ pub(super) fn has_vnni() -> bool {
         && is_x86_feature_detected!("avx512vnni")
 }
 
-#[target_feature(enable = "avx2,fma")]
+#[target_feature(enable = "avx2,fma,popcnt,bmi1")]
 #[inline(never)]
 fn with_avx2<R>(body: impl FnOnce() -> R) -> R {
     body()
 }
 
-#[target_feature(enable = "avx2,fma,avx512f,avx512bw,avx512dq,avx512vl,avx512vnni")]
+#[target_feature(enable = "avx2,fma,popcnt,bmi1,avx512f,avx512bw,avx512dq,avx512vl,avx512vnni")]
 #[inline(never)]
 fn with_vnni<R>(body: impl FnOnce() -> R) -> R {
     body()
