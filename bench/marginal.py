@@ -97,8 +97,8 @@ def _count(cluster: Cluster, ids: list[str]) -> tuple[Counter[str], list[Path]]:
     return counts, results
 
 
-def _settle(cluster: Cluster, ids: list[str], is_ready: Callable[[dict], bool]) -> None:
-    """Waits until the sites are idle and every scan's status `is_ready`."""
+def _settle(cluster: Cluster, ids: list[str], is_ready: Callable[[list[dict]], bool]) -> None:
+    """Waits until the sites are idle and `is_ready` accepts the scans' statuses."""
     roots = [node["pid"] for node in cluster.nodes() if node["role"] != "coordinator"]
     pids = [pid for root in roots for pid in with_children(root)]
     while True:
@@ -109,7 +109,7 @@ def _settle(cluster: Cluster, ids: list[str], is_ready: Callable[[dict], bool]) 
             for status in statuses:
                 if status["state"] in ("held", "refused", "failed", "incomplete", "complete"):
                     raise RuntimeError(f"a scan is {status['state']} too early: {status['reason']}")
-            if all(map(is_ready, statuses)):
+            if is_ready(statuses):
                 return
 
 
@@ -119,10 +119,11 @@ def measure(cluster: Cluster, scans: list[Scan]) -> Cost:
     point.mkdir(parents=True)
     with Meter(nodes) as planning:
         ids = submit(cluster, scans)
-        _settle(cluster, ids, lambda status: status["state"] == "running")
+        _settle(cluster, ids, lambda scans: all(it["state"] == "running" for it in scans))
     with Meter(nodes) as starting:
         (point / "0").touch()
-        _settle(cluster, ids, lambda status: status["published"] > 0)
+        # A scan that the scheduler holds back builds its models in the last phase.
+        _settle(cluster, ids, lambda scans: any(it["published"] for it in scans))
     early, _ = _count(cluster, ids)
     with Meter(nodes) as rest:
         shutil.rmtree(point)

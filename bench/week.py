@@ -39,7 +39,7 @@ from oracle import Data, Model, Report, Scan, Variant, read_results
 from pooled_plink import even_sample, time_plink
 from row_checks import disagreements, read_table, refit
 from scan import machine, note
-from workloads import LONE_TRAITS, Workload, workloads
+from workloads import LONE_TRAITS, OPTION_TRAITS, Workload, workloads
 
 # The clusters start side by side, so each chooses from ports of its own.
 PORTS_PER_CLUSTER = 150
@@ -165,7 +165,7 @@ def write_data(options: argparse.Namespace, chosen: list[Workload]) -> None:
         if cohort.is_small:
             size |= {"people": options.small_people, "variants": options.small_variants}
         for program in filter(None, [options.old, options.cofit]):
-            cohort.write(data_of(options, program), program, list(LONE_TRAITS.values()), **size)
+            cohort.write(data_of(options, program), program, list(OPTION_TRAITS), **size)
 
 
 def benchmark(options: argparse.Namespace, chosen: list[Workload]) -> list[str]:

@@ -10,6 +10,8 @@ from oracle import Model, Scan
 from week_data import OFFSETS, Cohort
 
 LONE_TRAITS = {"10% cases": "disease", "0.2% cases": "rare_disease", "quantitative": "height"}
+# With four others beside it, the rare trait shares their jobs, as in the week.
+OPTION_TRAITS = (*LONE_TRAITS.values(), "common01", "common02")
 # So many carriers leave a trait with 0.2% cases few separated rows.
 MANY_CARRIERS = 1000
 
@@ -65,10 +67,10 @@ def workloads() -> Iterator[Workload]:
 
 
 def _options(cohort: Cohort) -> Iterator[tuple[str, Cohort, list[Scan]]]:
-    """Each option changes one thing in three scans with own PCs: one of each kind of trait."""
+    """Each option changes one thing in five scans with own PCs."""
     usual = Model(**vars(with_own_components(scan_of(""), cohort.preset)))
 
-    def scans(traits: tuple[str, ...] = (*LONE_TRAITS.values(),), **changes: object) -> list[Scan]:
+    def scans(traits: tuple[str, ...] = OPTION_TRAITS, **changes: object) -> list[Scan]:
         return [replace(usual, pheno=trait, **changes) for trait in traits]
 
     on_x, pooled = cohort._replace(is_on_x=True), {"covar": COVARIATES, "site_covar": ()}

@@ -32,7 +32,11 @@ class Failed(AssertionError):
 
     def __init__(self, done: subprocess.CompletedProcess):
         super().__init__(f"{' '.join(done.args)} exited with {done.returncode}:\n{done.stderr}")
-        self.stderr = done.stderr
+        self.stderr, self._done = done.stderr, done
+
+    def __reduce__(self):
+        """Lets the error reach the parent of a pool of processes."""
+        return Failed, (self._done,)
 
 
 def cofit(*words, check=True, program=None, timeout=HANG_TIMEOUT_S, **options):
