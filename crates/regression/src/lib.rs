@@ -45,7 +45,7 @@ pub mod linalg;
 pub mod logistic;
 mod null;
 mod p_value;
-mod pass;
+mod site_basis;
 mod task;
 
 pub use ancestry::Ancestry;
@@ -59,7 +59,7 @@ pub use null::{
     leave_out_separated,
 };
 pub use p_value::{normal_log10p, student_log10p};
-pub use pass::{BasisSummary, SiteBasis};
+pub use site_basis::{BasisSummary, SiteBasis};
 pub use task::{
     CrossProducts, Derivatives, DosageCounts, Evaluation, Expansion, ExpansionVectors, Expansions,
     GAMMA_TERMS, GenotypeCoding, NewtonPoint, NullPoint, NullStats, PHI_TERMS, Partials,

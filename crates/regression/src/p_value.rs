@@ -5,25 +5,11 @@ use std::f64::consts::{LN_10, PI, SQRT_2};
 use cofit_core::{Estimate, Method};
 use libm::{erf, erfc, exp, lgamma, log, log1p};
 
-/// The largest error bound that is accepted for -log10 p, as a share of 1 - log10 p. The promised
-/// accuracy is 1e-4, and the rest of that is left for the rounding of the published digits.
-const MAX_LOG10P_ERROR: f64 = 8e-5;
-
 /// Returns an estimate whose p-value is the tail of `chisq` on one degree of freedom. A `chisq` that
 /// rounding has made negative counts as zero.
 pub(crate) fn normal_estimate(beta: f64, se: f64, chisq: f64, method: Method) -> Estimate {
     let chisq = if chisq < 0.0 { 0.0 } else { chisq };
     Estimate { beta, se, chisq, log10p: normal_log10p(chisq.sqrt()), method }
-}
-
-/// Returns whether the p-value of a [`normal_estimate`] is as accurate as promised, given a bound on
-/// the error of its chi-square.
-pub(crate) fn is_accurate_enough(estimate: &Estimate, chisq_error: f64) -> bool {
-    let z = estimate.chisq.sqrt();
-    let z_error = (chisq_error / (z + (estimate.chisq - chisq_error).max(0.0).sqrt()))
-        .min(chisq_error.sqrt());
-    // The slope of -ln p in z is the normal hazard, which is below z + 0.8.
-    z_error * (z + z_error + 0.8) / LN_10 <= MAX_LOG10P_ERROR * (1.0 + estimate.log10p)
 }
 
 /// Returns -log10 of the two-sided p-value of a standard normal statistic.

@@ -4,8 +4,8 @@
 use cofit_core::sum::local_sums;
 use cofit_core::{Columns, DisclosureThresholds, Family, SecureSum};
 use cofit_regression::{
-    BatchError, CrossProducts, DosageCounts, IterationBudget, NullStats, Partials, SiteModel, Task,
-    Work, Workers, fit_batch, fit_null,
+    BatchError, CrossProducts, DosageCounts, Expansions, IterationBudget, Partials, SiteModel,
+    Task, Work, Workers, fit_batch, fit_null,
 };
 use futures::FutureExt;
 
@@ -85,15 +85,10 @@ fn reply(work: &Work, columns: usize, with_itself: f64) -> Vec<Partials> {
         CrossProducts { with_columns: vec![0.0; columns], with_outcome: 0.5, with_itself };
     vec![match work {
         Work::Count { .. } => Partials::Counts(vec![counts]),
-        Work::NullStats { .. } => {
-            let stats = NullStats {
-                counts,
-                major_homozygote: 1.0,
-                centred: products,
-                third_moment: 0.0,
-                missing: None,
-            };
-            Partials::NullStats(vec![stats])
+        Work::Expand(_) => {
+            let mut all = Expansions::zeros(1, columns);
+            all.row_mut(0).0.phi[..3].copy_from_slice(&[0.0, 0.5, -0.5 * with_itself]);
+            Partials::Expansions(all)
         }
         _ => Partials::CrossProducts(vec![products]),
     }]

@@ -17,7 +17,7 @@ use rayon::prelude::*;
 use crate::cohort::{CohortShape, PooledCohort, normal};
 use crate::oracle::Oracle;
 use crate::sites::{columns_of, store_of};
-use crate::{ORDINARY, error, rng};
+use crate::{ORDINARY, PASS_FACTOR, error, rng};
 
 /// The accuracy that a group must reach.
 const TOLERANCE: f64 = 3e-7;
@@ -47,7 +47,7 @@ impl GroupWorkers for GroupWorker {
         };
         let mut replies = Vec::from_iter(tasks.iter().flat_map(answer));
         for ((member, task), reply) in tasks.iter().zip(&replies) {
-            if !matches!(reply, Partials::Counts(_) | Partials::NullStats(_)) {
+            if !matches!(reply, Partials::Counts(_)) {
                 self.revisited.extend(task.variants().iter().map(|&variant| (*member, variant)));
             }
         }
@@ -84,8 +84,12 @@ struct SiteResult {
 }
 
 fn scale_scores(reply: &mut Partials, factor: f64) {
-    if let Partials::NullStats(all) = reply {
-        all.iter_mut().for_each(|one| one.centred.with_outcome *= factor);
+    match reply {
+        Partials::Expansions(all) => {
+            (0..all.rows()).for_each(|row| all.row_mut(row).0.phi[1] *= factor)
+        }
+        Partials::CrossProducts(all) => all.iter_mut().for_each(|one| one.with_outcome *= factor),
+        _ => {}
     }
 }
 
@@ -185,7 +189,7 @@ fn compare(members: &[PooledCohort], result: &SiteResult) -> f64 {
         assert!(rows.iter().map(|row| row.variant).eq(variants_of(members, member)));
         let oracle = Oracle::new(&members[member]);
         let expected = |row: &Row| oracle.fit(row.variant as usize, MIN_CARRIERS as usize);
-        let errors = rows.par_iter().map(|row| error(row, &oracle, expected(row)));
+        let errors = rows.par_iter().map(|row| error(row, &oracle, expected(row), PASS_FACTOR));
         errors.reduce(|| 0.0, f64::max)
     };
     result.rows.as_ref().unwrap().par_iter().enumerate().map(of_member).reduce(|| 0.0, f64::max)
@@ -295,7 +299,7 @@ fn a_member_withholds_a_variant_that_too_few_voters_for_its_covariate_carry() {
             .any(|row| row.outcome == Outcome::Withheld(cofit_core::WithholdingRule::FewCarriers))
     };
     assert!(result.rows.unwrap().iter().map(withheld).eq([false, false, false, true, false]));
-    // Workers compute a score along with the counts. It must reach an upload only if it is published.
+    // A score must reach an upload only if it is published.
     let uploads_score = |is_asked: IsAsked| {
         let tampers: [Tamper; 2] = [|_| (), |reply| scale_scores(reply, 1.01)];
         let [plain, scaled] = tampers.map(|tamper| fit_some(&members, is_asked, 0, tamper));

@@ -26,6 +26,9 @@ use crate::oracle::{Expected, Oracle};
 use crate::sites::{KernelSettings, ScanResult, scan, scan_by};
 
 const TOLERANCE: f64 = 1e-7;
+/// The shared pass's rows may have this many times the errors of the exact stages' rows, because their
+/// sums are rounded on purpose. That is half of what is promised.
+const PASS_FACTOR: f64 = 5.0;
 const UNEVEN: &[usize] = &[500, 250, 120, 20, 6, 1];
 const ORDINARY: CohortShape =
     CohortShape { sizes: UNEVEN, covariates: 4, case_rate: Some(0.2), site_intercepts: false };
@@ -35,20 +38,20 @@ fn rng() -> Rng {
     Rng::with_seed(std::env::var("COFIT_SEED").map_or(1, |seed| seed.parse().unwrap()))
 }
 
-/// Returns whether two chi-squares give the same -log10 p, to a tenth of the promised 1e-4 of
+/// Returns whether two chi-squares give the same -log10 p, to `factor` tenths of the promised 1e-4 of
 /// 1 - log10 p. It uses that -ln p is at least z² / 2, and that its slope in z is below z + 0.8.
-fn is_close(got: f64, expected: f64) -> bool {
+fn is_close(got: f64, expected: f64, factor: f64) -> bool {
     let z = expected.sqrt();
-    (got.sqrt() - z).abs() * (z + 0.8) <= 1e-5 * (std::f64::consts::LN_10 + expected / 2.0)
+    (got.sqrt() - z).abs() * (z + 0.8) <= factor * 1e-5 * (std::f64::consts::LN_10 + expected / 2.0)
 }
 
 /// The larger of a row's errors in BETA and SE, or infinity if anything else is wrong.
-fn error(row: &Row, oracle: &Oracle, expected: Expected) -> f64 {
+fn error(row: &Row, oracle: &Oracle, expected: Expected, factor: f64) -> f64 {
     let (calls, error) = match (row.outcome, expected) {
         (Outcome::Withheld(_), Expected::Withheld) => return 0.0,
         (Outcome::Collinear(calls), Expected::Collinear) => (calls, 0.0),
         (Outcome::Fitted(calls, got), Expected::Fit { beta, se, chisq, method })
-            if got.method == method && is_close(got.chisq, chisq) =>
+            if got.method == method && is_close(got.chisq, chisq, factor) =>
         {
             // Where an SE is in the thousands, the oracle too runs out of digits.
             (calls, (got.beta - beta).abs().max((got.se - se).abs()) / (se / 1000.0).max(1.0))
@@ -82,7 +85,7 @@ fn check_all_but(
     cohort: &PooledCohort,
     min_carriers: u32,
 ) -> ScanResult {
-    let (scan, _) = scan_by(settings, cohort, min_carriers).unwrap();
+    let (scan, exact) = scan_by(settings, cohort, min_carriers).unwrap();
     let oracle = Oracle::new(cohort);
     assert!(scan.rows.iter().map(|row| row.variant as usize).eq(0..cohort.variants.len()));
     // Where a variant all but decides the trait, Firth's objective has several maxima, and the
@@ -105,11 +108,12 @@ fn check_all_but(
             two_ended.fetch_add(1, Ordering::Relaxed);
             return 0.0;
         }
-        if penalised && TOLERANCE < error(row, &oracle, expected) {
+        if penalised && TOLERANCE < error(row, &oracle, expected, 1.0) {
             expected = oracle.careful_firth(row.variant as usize);
             refitted.fetch_add(1, Ordering::Relaxed);
         }
-        let error = error(row, &oracle, expected);
+        let factor = if exact.contains_key(&row.variant) { 1.0 } else { PASS_FACTOR };
+        let error = error(row, &oracle, expected, factor) / factor;
         if error > TOLERANCE {
             println!("WRONG by {error:.1e}: {row:?}, not {expected:?}");
         }
@@ -393,10 +397,10 @@ fn the_comparison_notices_a_planted_error() {
     let (row, oracle) = (check(&cohort, 0).rows[0], Oracle::new(&cohort));
     let Outcome::Fitted(calls, right) = row.outcome else { panic!("a common variant is fitted") };
     for wrong in [
-        Estimate { se: right.se + 2.0 * TOLERANCE, ..right },
-        Estimate { chisq: (right.chisq.sqrt() + 1e-4).powi(2), ..right },
+        Estimate { se: right.se + 2.0 * PASS_FACTOR * TOLERANCE, ..right },
+        Estimate { chisq: (right.chisq.sqrt() + 3e-4).powi(2), ..right },
     ] {
         let row = Row { outcome: Outcome::Fitted(calls, wrong), ..row };
-        assert!(error(&row, &oracle, oracle.fit(0, 0)) > TOLERANCE);
+        assert!(error(&row, &oracle, oracle.fit(0, 0), PASS_FACTOR) / PASS_FACTOR > TOLERANCE);
     }
 }

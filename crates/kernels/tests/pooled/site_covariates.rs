@@ -107,7 +107,7 @@ fn a_covariate_with_a_huge_outlier_at_a_small_site() {
 }
 
 #[test]
-fn profile_rounds_end_most_fits_with_site_covariates() {
+fn the_pass_ends_most_fits_with_site_covariates() {
     let rng = &mut rng();
     let shape = CohortShape { sizes: &[14000, 6000, 2500], case_rate: Some(0.1), ..SHAPE };
     let mut cohort = with_site_covariates(shape, 3, rng);

@@ -30,7 +30,8 @@ pub(crate) struct ScanResult {
     pub deferred: usize,
 }
 
-/// The variants that needed Newton-Raphson rounds, each with its shared coefficients in every round.
+/// The variants that needed the exact stages, each with its shared coefficients in every Newton-Raphson
+/// round.
 pub(crate) type NewtonVariants = BTreeMap<u32, Vec<Vec<f64>>>;
 
 /// Which kernels run, and whether the shortcuts are on.
@@ -185,6 +186,11 @@ pub(crate) struct LocalWorker {
 impl Workers for LocalWorker {
     async fn run(&mut self, tasks: Vec<Task>) -> Vec<Partials> {
         let answer = |task: &Task| {
+            if let Work::CrossProducts(_) = task.work() {
+                task.variants()
+                    .iter()
+                    .for_each(|&variant| _ = self.evaluated.entry(variant).or_default());
+            }
             if let Work::Evaluate(points) = task.work() {
                 let shared = points.iter().map(|at| at.coefficients[self.own_columns..].to_vec());
                 // A site may ask for one point twice, with and without the series.

@@ -3,11 +3,11 @@
 //! 1. [`calls`] applies the minimum-carrier filter, and pools the call counts and mean dosages.
 //!    [`voters`] and [`dominance`] withhold the variants whose sums would show one site.
 //!
-//! 2. [`profile`] fits most variants of a binary trait from O(k) sums, for k covariates.
+//! 2. [`series`] is the shared pass. It fits most variants from O(k) sums, for k covariates.
 //!
-//! 3. [`projection`] finds the collinear variants, and is the whole fit for a quantitative trait.
+//! 3. [`projection`] finds the collinear variants among the rest, and finishes a quantitative trait.
 //!
-//! 4. [`newton`] fits the rest by Newton-Raphson, with a penalty where that is needed.
+//! 4. [`newton`] finishes a binary trait by Newton-Raphson, with a penalty where that is needed.
 //!
 //! [`rounding`] checks that float64 was enough for the estimates of the last two.
 
@@ -15,11 +15,10 @@ mod calls;
 mod context;
 mod dominance;
 mod newton;
-mod null_stats;
 mod options;
-mod profile;
 mod projection;
 mod rounding;
+mod series;
 mod voters;
 
 use cofit_core::{DisclosureThresholds, Family, Firth, Outcome, Row, SecureSum, VariantIndex};
@@ -30,9 +29,8 @@ pub use self::context::BatchError;
 pub use self::dominance::DominanceTests;
 pub(crate) use self::dominance::MaxOdds;
 use self::newton::NewtonFit;
-use self::null_stats::BatchNullStats;
-use self::profile::Unfinished;
 use self::rounding::Candidate;
+use self::series::Unfinished;
 pub use self::voters::PrivacyGroups;
 use crate::{DosageCounts, SampleGroup, SiteModel, Workers};
 
@@ -71,15 +69,8 @@ pub async fn fit_batch(
     let mut context = BatchContext { model, sum, workers };
     let mut rows = Vec::with_capacity(variants.len());
     let null = &model.null;
-    let null_stats = if null.uses_sparse_shortcuts() {
-        Some(BatchNullStats::compute(&mut context, thresholds, variants).await?)
-    } else {
-        None
-    };
-    let counts = match &null_stats {
-        Some(null_stats) => null_stats.counts(),
-        None => calls::count(&mut context, thresholds, variants, SampleGroup::All).await?,
-    };
+    let counts = calls::count(&mut context, thresholds, variants, SampleGroup::All).await?;
+    let own = Vec::from_iter(variants.iter().copied().zip(counts.iter().copied()));
     let all = variants.iter().copied().zip(counts).collect();
     let counts_here = |counts: &DosageCounts| counts.counted_carriers > 0;
     let passed = voters::filter(&mut context, all, counts_here, &mut rows).await?;
@@ -93,7 +84,7 @@ pub async fn fit_batch(
     if null.info && null.male_share.is_none() {
         options::add_info(&mut context, &mut called).await?;
     }
-    fit_called(&mut context, called, null_stats.as_ref(), budget, &mut rows).await?;
+    fit_called(&mut context, called, &own, budget, &mut rows).await?;
     rows.sort_by_key(|row| row.variant);
     Ok(rows)
 }
@@ -102,36 +93,37 @@ pub async fn fit_batch(
 async fn fit_called(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
     called: Vec<GenotypeColumn>,
-    null_stats: Option<&BatchNullStats<'_>>,
+    own: &[(VariantIndex, DosageCounts)],
     budget: IterationBudget,
     rows: &mut Vec<Row>,
 ) -> Result<(), BatchError> {
     let null = &context.model.null;
-    match (null.family, null.firth) {
-        (Family::Linear, _) => fit_linear(context, called, null_stats, rows).await,
-        (_, Firth::Off | Firth::Fallback) => {
-            fit_logistic(context, called, null_stats, budget, rows).await
-        }
-        (_, firth) => {
-            let mut columns = called.clone();
-            if firth != Firth::All {
-                fit_logistic(context, called, null_stats, budget, rows).await?;
-                options::choose_for_firth(firth, &mut columns, rows);
-            }
-            options::fit_by_firth(context, columns, budget, rows).await
-        }
+    let is_logistic = null.family == Family::Logistic;
+    if is_logistic && null.firth == Firth::All {
+        return options::fit_by_firth(context, called, budget, rows).await;
     }
+    let for_firth = (is_logistic && matches!(null.firth, Firth::Below(_))).then(|| called.clone());
+    let unfinished = match null.shortcuts {
+        true => series::run(context, called, own, budget, rows).await?,
+        false => Unfinished { columns: called, newton_fits: Vec::new() },
+    };
+    match null.family {
+        Family::Linear => fit_linear(context, unfinished.columns, rows).await?,
+        Family::Logistic => fit_logistic(context, unfinished, budget, rows).await?,
+    }
+    let Some(mut columns) = for_firth else { return Ok(()) };
+    options::choose_for_firth(null.firth, &mut columns, rows);
+    options::fit_by_firth(context, columns, budget, rows).await
 }
 
 /// Fits the variants by ordinary least squares.
 async fn fit_linear(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
     columns: Vec<GenotypeColumn>,
-    null_stats: Option<&BatchNullStats<'_>>,
     rows: &mut Vec<Row>,
 ) -> Result<(), BatchError> {
     let (null, mut candidates) = (&context.model.null, Vec::new());
-    for one in projection::project(context, columns, null_stats, rows).await? {
+    for one in projection::project(context, columns, rows).await? {
         let GenotypeColumn { variant, calls, .. } = one.column;
         match one.least_squares(null) {
             Some((estimate, sensitivity)) => {
@@ -146,17 +138,12 @@ async fn fit_linear(
 /// Fits the variants by maximum likelihood, and with a penalty where that has no usable maximum.
 async fn fit_logistic(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
-    called: Vec<GenotypeColumn>,
-    null_stats: Option<&BatchNullStats<'_>>,
+    Unfinished { columns, mut newton_fits }: Unfinished,
     budget: IterationBudget,
     rows: &mut Vec<Row>,
 ) -> Result<(), BatchError> {
-    let Unfinished { maybe_collinear, mut newton_fits } = match context.model.null.shortcuts {
-        true => profile::run(context, called, null_stats, budget, rows).await?,
-        false => Unfinished { maybe_collinear: called, newton_fits: Vec::new() },
-    };
     let model = context.model;
-    let projected = projection::project(context, maybe_collinear, None, rows).await?;
+    let projected = projection::project(context, columns, rows).await?;
     newton_fits.extend(projected.into_iter().map(|one| NewtonFit::from_null(model, one.column)));
     newton_fits.sort_by_key(|fit| fit.column.variant);
     newton::run(context, newton_fits, budget, rows).await?;

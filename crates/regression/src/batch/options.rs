@@ -90,7 +90,7 @@ pub(super) async fn fit_by_firth(
     rows: &mut Vec<Row>,
 ) -> Result<(), BatchError> {
     let model = context.model;
-    let projected = projection::project(context, columns, None, rows).await?;
+    let projected = projection::project(context, columns, rows).await?;
     let fit = |one: projection::Projected| {
         let mut fit = NewtonFit::from_null(model, one.column);
         fit.restart_firth();

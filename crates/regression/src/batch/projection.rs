@@ -7,7 +7,6 @@ use cofit_core::{Estimate, Family, Method, Outcome, Row, SecureSum};
 
 use super::calls::GenotypeColumn;
 use super::context::{BatchContext, BatchError};
-use super::null_stats::BatchNullStats;
 use super::rounding::{MAX_PUBLISHED_ERROR, Sensitivity};
 use crate::fixed_point::{FixedPointLayout, WordCount};
 use crate::linalg::dot;
@@ -66,7 +65,6 @@ pub(crate) struct Projected {
 pub(crate) async fn project(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
     columns: Vec<GenotypeColumn>,
-    null_stats: Option<&BatchNullStats<'_>>,
     rows: &mut Vec<Row>,
 ) -> Result<Vec<Projected>, BatchError> {
     let null = &context.model.null;
@@ -74,7 +72,7 @@ pub(crate) async fn project(
         rows.push(Row { variant: column.variant, outcome: Outcome::Collinear(column.calls) });
     };
     let (mut accepted, mut inexact, mut originals) = (Vec::new(), Vec::new(), Vec::new());
-    for mut one in round(context, columns, null_stats, WordCount::One).await? {
+    for mut one in round(context, columns, WordCount::One).await? {
         if one.squares <= 1e-20 * f64::from(null.sample_count()) {
             collinear(&one.column);
         } else if one.is_exact_enough(null) {
@@ -89,7 +87,7 @@ pub(crate) async fn project(
         }
     }
     for (one, (variation, cancelled)) in
-        round(context, inexact, None, WordCount::Two).await?.into_iter().zip(originals)
+        round(context, inexact, WordCount::Two).await?.into_iter().zip(originals)
     {
         if one.unexplained < MIN_INDEPENDENT_SHARE * variation {
             collinear(&one.column);
@@ -107,33 +105,16 @@ pub(crate) async fn project(
     Ok(accepted)
 }
 
-/// Returns this site's cross products. They come from `null_stats` where those are accurate enough,
-/// and otherwise from the workers.
-async fn products(
-    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
-    columns: &[GenotypeColumn],
-    null_stats: Option<&BatchNullStats<'_>>,
-) -> Result<Vec<CrossProducts>, BatchError> {
-    let model = context.model;
-    let from_stats =
-        |c: &GenotypeColumn| null_stats?.of(c.variant).centred_exactly(c.genotype.mean, model);
-    let known: Vec<Option<CrossProducts>> = columns.iter().map(from_stats).collect();
-    let unknown = columns.iter().zip(&known).filter(|(_, known)| known.is_none());
-    let requests = unknown.map(|(c, _)| (c.variant, c.genotype.clone())).collect();
-    let unpack = |reply| if let Partials::CrossProducts(all) = reply { Some(all) } else { None };
-    let mut asked = context.ask(requests, Work::CrossProducts, unpack).await?.into_iter();
-    Ok(known.into_iter().filter_map(|known| known.or_else(|| asked.next())).collect())
-}
-
 /// Pools the cross products in one round, and regresses each variant on the design.
 async fn round(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
     columns: Vec<GenotypeColumn>,
-    null_stats: Option<&BatchNullStats<'_>>,
     word_count: WordCount,
 ) -> Result<Vec<Projected>, BatchError> {
     let (model, site_count) = (context.model, context.sum.site_count());
-    let products = products(context, &columns, null_stats).await?;
+    let requests = columns.iter().map(|column| (column.variant, column.genotype.clone())).collect();
+    let unpack = |reply| if let Partials::CrossProducts(all) = reply { Some(all) } else { None };
+    let products = context.ask(requests, Work::CrossProducts, unpack).await?;
     // The bounds follow from the Cauchy-Schwarz inequality. Regressing a site's own columns out
     // of a column only shortens it.
     let layout = |&GenotypeColumn { length, .. }: &GenotypeColumn| {

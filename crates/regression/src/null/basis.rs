@@ -184,7 +184,7 @@ impl Basis {
     }
 
     /// Returns the value that [`Self::columns`] gives the shared intercept, or 1 if there is none.
-    pub(super) fn constant(&self) -> f64 {
+    pub(crate) fn constant(&self) -> f64 {
         match self.sources.first() {
             Some(BasisColumn::Intercept) => self.mix.inverse()[(0, 0)].recip(),
             _ => 1.0,
@@ -197,6 +197,11 @@ impl Basis {
     pub(crate) fn terms_along(&self, direction: &[f64]) -> f64 {
         let terms = self.mix.transposed_times(direction);
         dot(&terms, &terms).sqrt()
+    }
+
+    /// Returns an upper bound on [`Self::terms_along`] for any direction of unit length.
+    pub(crate) fn norm(&self) -> f64 {
+        dot(self.mix.packed(), self.mix.packed()).sqrt()
     }
 
     /// Returns the total size of the terms that make up `values` at this site, given that they are

@@ -49,7 +49,7 @@ pub struct NullModel {
     /// The pooled number of analysed samples.
     samples: u32,
     /// The number of the sites' own columns that are not aliased, at all sites together.
-    own_rank: u32,
+    pub(crate) own_rank: u32,
     /// The names of the covariates that were dropped as collinear.
     dropped: Vec<String>,
     pub(crate) basis: Basis,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cofit_core::{Columns, Digest, Family, Firth};
+use cofit_core::{Columns, Digest, Firth};
 
 use super::leverage::{curvature_margin, longest, squared_lengths};
 use super::null_columns::NullColumns;
@@ -10,10 +10,8 @@ use super::sharing::votes_for_partly_shared;
 use super::{AnalysedData, NullModel};
 use crate::design::{Design, DesignShape, MaleSamples};
 use crate::elimination::Elimination;
-use crate::linalg::{PackedTriangle, dot, total};
-use crate::logistic::LogisticTerms;
-use crate::task::CrossProducts;
-use crate::{Ancestry, DominanceTests, PrivacyGroups, SiteBasis};
+use crate::linalg::PackedTriangle;
+use crate::{Ancestry, BasisSummary, DominanceTests, PrivacyGroups, SiteBasis};
 
 /// The pooled [`NullModel`] together with the [`Design`] that it gives at this site.
 pub struct SiteModel {
@@ -35,10 +33,8 @@ pub struct SiteModel {
     pub(crate) groups: Option<PrivacyGroups>,
     /// Is set if a variant is withheld when one site dominates it.
     pub(crate) dominance_tests: Option<DominanceTests>,
-    /// The cross products of a column of ones, weighted as in [`NullStats`](crate::NullStats).
-    pub(crate) ones_products: CrossProducts,
-    /// This site's part of the score at the null fit. All sites' parts add up to zero.
-    pub(crate) null_score: Vec<f64>,
+    /// The sums of the site's basis, which the shared pass needs.
+    pub(crate) basis: BasisSummary,
 }
 
 impl SiteModel {
@@ -98,7 +94,7 @@ impl SiteModel {
         if !design.ancestry.serves(&design.analysed, &basis.weights, &basis.columns) {
             design.ancestry = design.ancestry.without_columns().into();
         }
-        let (shape, (ones_products, null_score)) = (design.shape(), null_products(&design));
+        let shape = design.shape();
         let (unweighted, votes) =
             (Elimination::new(gram, own), votes_for_partly_shared(null, columns));
         Self {
@@ -112,8 +108,7 @@ impl SiteModel {
             votes,
             groups: None,
             dominance_tests: None,
-            ones_products,
-            null_score,
+            basis: basis.summary,
         }
     }
 
@@ -139,34 +134,6 @@ impl SiteModel {
     /// its site covariates. Without site intercepts there are none.
     pub(crate) fn own_columns(&self) -> usize {
         self.unweighted.own()
-    }
-
-    /// Returns the own columns' entries of `vector`, with the intercept's scaled as if that column
-    /// were whitened like the others.
-    ///
-    /// This turns products with the design into products with whitened columns, and coefficients of
-    /// whitened columns into coefficients of the design.
-    pub(crate) fn whiten_own(&self, vector: &[f64]) -> Vec<f64> {
-        let mut own: Vec<f64> = vector.iter().copied().take(self.own_columns()).collect();
-        let weight = self.ones_products.with_itself;
-        if let Some(intercept) = own.first_mut() {
-            *intercept = if weight > 0.0 { *intercept / weight.sqrt() } else { 0.0 };
-        }
-        own
-    }
-
-    /// Returns this site's share of the null weights of a binary trait.
-    pub(crate) fn weight_share(&self) -> f64 {
-        self.ones_products.with_itself / self.null.leverage.weight
-    }
-
-    /// Returns the inner product of two vectors' entries for the own columns, as if
-    /// [`Self::whiten_own`] had been applied to both. An empty vector counts as zero.
-    pub(crate) fn own_product(&self, left: &[f64], right: &[f64]) -> f64 {
-        let weight = self.ones_products.with_itself;
-        let mut terms = left.iter().zip(right).take(self.own_columns()).map(|(a, b)| a * b);
-        let intercept = terms.next().filter(|_| weight > 0.0).map_or(0.0, |term| term / weight);
-        intercept + terms.sum::<f64>()
     }
 
     /// Returns the design. Its vectors of numbers are empty after [`Self::drop_design_values`].
@@ -195,28 +162,4 @@ impl SiteModel {
     pub(crate) fn sample_count(&self) -> usize {
         self.shape.samples
     }
-}
-
-/// Returns the cross products of a column of ones, with the null fit's weights and residuals, and
-/// the score at the null fit.
-fn null_products(design: &Design) -> (CrossProducts, Vec<f64>) {
-    let terms = |(&predictor, &outcome): (&f64, &f64)| match design.family {
-        Family::Logistic => {
-            let terms = LogisticTerms::at(predictor, outcome);
-            (terms.weight, terms.residual)
-        }
-        Family::Linear => (1.0, outcome),
-    };
-    let (weights, residuals): (Vec<f64>, Vec<f64>) =
-        design.predictor.iter().zip(&design.outcome).map(terms).unzip();
-    let with_columns = design.columns.iter().map(|column| dot(column, &weights)).collect();
-    let score = design.columns.iter().map(|column| dot(column, &residuals)).collect();
-    (
-        CrossProducts {
-            with_columns,
-            with_outcome: total(&residuals),
-            with_itself: total(&weights),
-        },
-        score,
-    )
 }

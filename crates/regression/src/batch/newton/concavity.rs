@@ -55,7 +55,7 @@ fn holds_at_site(model: &SiteModel, site_count: usize) -> bool {
     let Some(mut margin) = model.curvature_margin.clone() else { return true };
     (model.own_columns()..margin.dimension())
         .for_each(|j| margin[(j, j)] += 0.5 / site_count as f64);
-    let weight = model.ones_products.with_itself;
+    let weight = model.basis.weight;
     margin.cholesky().is_some() && (weight >= MIN_SITE_WEIGHT || !model.null.site_intercepts)
 }
 

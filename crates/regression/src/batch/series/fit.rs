@@ -1,0 +1,161 @@
+//! The state of the rows that the shared pass has not finished.
+
+use std::array::from_fn;
+
+use super::lanes::{LANES, Lanes};
+use super::scan::Scan;
+use crate::batch::calls::GenotypeColumn;
+use crate::batch::newton::ExponentialProfile;
+use crate::{DosageCounts, Expansion, ExpansionVectors, Expansions, GAMMA_TERMS};
+
+/// The number of coefficients of the polynomial that gives the shared coefficients as β moves.
+pub(super) const PATH_TERMS: usize = 3;
+/// The number of coefficients of the profile log-likelihood's polynomial.
+pub(super) const GAIN_TERMS: usize = 2 * GAMMA_TERMS - 1;
+
+/// A quantitative trait's row starts in float64 if its guessed SE exceeds this, in the trait's unit.
+/// The planes' rounding would fail it, and the exact round would then differ by that rounding.
+const MAX_ROUNDED_SE: f64 = 1.0;
+
+/// One variant's fit. The numbers are the same at every site, unless their comments say otherwise.
+pub(super) struct SeriesFit {
+    pub column: GenotypeColumn,
+    /// The point around which the next series is taken.
+    pub beta: f64,
+    /// The latest estimate or guess of SE.
+    pub se: f64,
+    /// The same for the profile information.
+    pub information: f64,
+    /// A generous guess of the distance from `beta` to the maximum.
+    pub step: f64,
+    /// A guess of how much the path's slope will change, as a share of the information's square root.
+    pub path_error: f64,
+    /// The last round's polynomial of the gain, around `beta`.
+    pub gain: [f64; GAIN_TERMS],
+    /// A guess of how far each coefficient of the next round's polynomial will be from that.
+    pub gain_spread: [f64; GAIN_TERMS],
+    /// The same for the shared columns' polynomials, which are expected to be zero.
+    pub path_spread: [f64; PATH_TERMS],
+    /// Whether the next series is coarse, and only finds the point for another.
+    pub is_aiming: bool,
+    /// Whether every site reads the variant again before the next series.
+    pub needs_read: bool,
+    /// Whether the latest read, or the one that is needed, is at a point and not at the null fit.
+    pub is_at_point: bool,
+    /// Whether that read is in float64.
+    pub is_exact: bool,
+    /// The guess with which a penalised fit would start.
+    pub profile: ExponentialProfile,
+    /// This site's share of the tolerance. All sites' shares add up to one.
+    pub share: f64,
+    /// The place of this site's latest expansion in [`FitBuffers::replies`].
+    pub expansion: (usize, usize),
+    /// The place of the fit's path and point in [`FitBuffers`].
+    pub slot: usize,
+}
+
+impl SeriesFit {
+    /// Starts a fit at the null fit, with guesses that follow from the pooled calls alone. `own` has this
+    /// site's counts.
+    pub(super) fn new(
+        scan: &Scan,
+        column: GenotypeColumn,
+        own: &DosageCounts,
+        slot: usize,
+    ) -> Self {
+        let (null, mean, called) =
+            (scan.null, column.genotype.mean, f64::from(column.calls.samples));
+        let called_share = called / f64::from(null.sample_count());
+        // This is the variance in Hardy-Weinberg equilibrium. Opening the true one would show homozygotes.
+        let variance = 0.5 * mean * (2.0 - mean) * (1.0 - 0.5 * null.male_share.unwrap_or(0.0));
+        let information = null.weight() * called_share * variance;
+        let se = 1.0 / (information * if scan.is_linear { scan.freedom } else { 1.0 }).sqrt();
+        let has_own_covariates = f64::from(null.own_rank) > scan.sites && null.male_share.is_none();
+        let path_error = if has_own_covariates { 0.02 } else { 0.3 };
+        let major = if mean > 1.0 { 2.0 } else { 0.0 };
+        let minor_share =
+            (own.dosage - major * f64::from(own.called)).abs() / (column.minor_mean() * called);
+        let spreads = [0.0, se, 0.15, 0.1, 0.03, 0.01, 0.0];
+        let path_spread = path_error * information.sqrt() / (scan.shared.max(1) as f64).sqrt();
+        Self {
+            column,
+            beta: 0.0,
+            se,
+            information,
+            step: if scan.is_linear { 5.0 * se } else { (3.0 * se).min(1.0) },
+            path_error,
+            gain: from_fn(|power| if power == 2 { -0.5 * information } else { 0.0 }),
+            gain_spread: spreads.map(|spread| spread * information),
+            path_spread: [0.0, path_spread, 0.5 * path_spread],
+            is_aiming: !scan.is_linear,
+            needs_read: false,
+            is_at_point: false,
+            is_exact: scan.is_linear && se * null.trait_unit() > MAX_ROUNDED_SE,
+            profile: ExponentialProfile::default(),
+            share: 0.08 / scan.sites + 0.92 * (1.0 * scan.weight_share + 0.0 * minor_share),
+            expansion: (0, 0),
+            slot,
+        }
+    }
+}
+
+/// The vectors of all fits of a batch, in flat buffers.
+pub(super) struct FitBuffers {
+    /// The workers' replies so far. They are empty at a site that analyses nobody.
+    pub replies: Vec<Expansions>,
+    /// For each fit and shared column, the polynomial that gives its coefficient around the fit's β.
+    paths: Vec<[f64; PATH_TERMS]>,
+    /// For each fit, this site's coefficients on its basis at the fit's β, and then their slopes in β.
+    points: Vec<f64>,
+    shared: usize,
+    columns: usize,
+}
+
+impl FitBuffers {
+    pub(super) fn new(scan: &Scan, fits: usize) -> Self {
+        let Scan { shared, columns, .. } = *scan;
+        let (paths, points) =
+            (vec![[0.0; PATH_TERMS]; fits * shared], vec![0.0; fits * 2 * columns]);
+        Self { replies: Vec::new(), paths, points, shared, columns }
+    }
+
+    #[inline(always)]
+    pub(super) fn expansion(&self, fit: &SeriesFit) -> (&Expansion, ExpansionVectors<&[f64]>) {
+        self.replies[fit.expansion.0].row(fit.expansion.1)
+    }
+
+    #[inline(always)]
+    pub(super) fn path(&self, fit: &SeriesFit) -> &[[f64; PATH_TERMS]] {
+        &self.paths[fit.slot * self.shared..][..self.shared]
+    }
+
+    /// Returns the base and the tangent of the fit's next read.
+    pub(super) fn point(&self, fit: &SeriesFit) -> (&[f64], &[f64]) {
+        self.points[fit.slot * 2 * self.columns..][..2 * self.columns].split_at(self.columns)
+    }
+
+    /// Stores one lane of a block's new `paths` and `points` for the fit.
+    pub(super) fn store(
+        &mut self,
+        fit: &SeriesFit,
+        lane: usize,
+        paths: &[[Lanes; PATH_TERMS]],
+        points: &[[Lanes; 2]],
+    ) {
+        let stored = self.paths[fit.slot * self.shared..].iter_mut();
+        stored.zip(paths).for_each(|(stored, path)| *stored = path.map(|term| term.0[lane]));
+        let (base, tangent) = self.points[fit.slot * 2 * self.columns..].split_at_mut(self.columns);
+        for ((base, tangent), point) in base.iter_mut().zip(tangent).zip(points) {
+            [*base, *tangent] = point.map(|part| part.0[lane]);
+        }
+    }
+}
+
+/// The fits that are computed together, one in each lane.
+pub(super) type Block<'a> = [&'a SeriesFit; LANES];
+
+/// Returns a block of up to [`LANES`] fits, in which the last fills any spare lanes.
+#[inline(always)]
+pub(super) fn block_of(fits: &[SeriesFit]) -> Block<'_> {
+    from_fn(|lane| &fits[lane.min(fits.len() - 1)])
+}

@@ -1,0 +1,119 @@
+//! Finds the maximum of the pooled polynomial, and where it lies in this site's model.
+
+use std::array::from_fn;
+
+use super::bound::{Lengths, Position};
+use super::fit::{Block, FitBuffers, GAIN_TERMS};
+use super::lanes::{LANES, Lanes, add_square, at, shifted};
+use super::message::Series;
+use super::scan::Scan;
+use crate::GAMMA_TERMS;
+
+/// If an exponential information would have fallen to this share of itself at the maximum, the variant
+/// looks separated. Tuned for speed.
+const MIN_INFORMATION_SHARE: f64 = 0.05;
+
+/// The maximum of each row's pooled series. It is the same at every site.
+pub(super) struct Maximum {
+    /// The profile log-likelihood's polynomial around the fit's point, less the null fit's value.
+    pub gain: [Lanes; GAIN_TERMS],
+    /// The step from that point.
+    pub t: Lanes,
+    /// Whether the step is to a root of the polynomial's slope. Otherwise it is a guess.
+    pub is_root: [bool; LANES],
+    /// Whether even that guess finds no maximum.
+    pub looks_separated: [bool; LANES],
+    pub beta: Lanes,
+    pub se: Lanes,
+    pub information: Lanes,
+}
+
+impl Maximum {
+    /// Solves for the maximum by Newton-Raphson. That starts from the maximum that an information which
+    /// is exponential in β would give, as a rare variant's nearly is.
+    #[inline(always)]
+    pub(super) fn new(scan: &Scan, fits: &Block, totals: &Series) -> Self {
+        let mut gain = totals.scalars;
+        totals.vectors.iter().for_each(|vector| add_square(&mut gain, 0.5, vector));
+        let newton = gain[1] / (-2.0 * gain[2]);
+        let change = newton * 3.0 * gain[3] / gain[2];
+        let looks_separated = change.0.map(|change| 1.0 + change < MIN_INFORMATION_SHARE);
+        let change = change.max(MIN_INFORMATION_SHARE - 1.0);
+        let guess = newton
+            * change.map(|x| {
+                if x.abs() < 0.01 { 1.0 - x * (0.5 - x / 3.0) } else { libm::log1p(x) / x }
+            });
+        let mut t = guess;
+        for _ in 0..if scan.is_linear { 0 } else { 5 } {
+            t -= at(&gain, t, 1) / at(&gain, t, 2);
+        }
+        let (slope, information) = (at(&gain, t, 1), -at(&gain, t, 2));
+        let is_root = from_fn(|lane| {
+            let (t, guess) = (t.0[lane], guess.0[lane]);
+            slope.0[lane].abs() < information.0[lane] * 1e-12 * (t.abs() + fits[lane].se)
+                && (t - guess).abs() <= 0.1 * guess.abs()
+        });
+        let t = t.where_else(is_root, guess);
+        let information = information.where_else(is_root, -2.0 * gain[2] * (1.0 + change));
+        let dispersion = match scan.is_linear {
+            true => (1.0 - 2.0 * at(&gain, t, 0)) / scan.freedom,
+            false => Lanes::splat(1.0),
+        };
+        let (beta, se) = (Lanes::of(fits, |fit| fit.beta) + t, (dispersion / information).sqrt());
+        Self { gain, t, is_root, looks_separated, beta, se, information }
+    }
+
+    /// Moves the paths in `totals` to the maximum.
+    #[inline(always)]
+    pub(super) fn move_paths(&self, totals: &mut Series) {
+        for (path, vector) in totals.paths.iter_mut().zip(&totals.vectors) {
+            *path = shifted(from_fn(|power| path[power] + vector[power]), self.t);
+        }
+    }
+
+    /// Returns the maximum's position in this site's expansions, and writes the coefficient of each of
+    /// its columns there, with that coefficient's slope, to `points`. The paths must have been moved.
+    #[inline(always)]
+    pub(super) fn locate(
+        &self,
+        scan: &Scan,
+        (fits, buffers): (&Block, &FitBuffers),
+        totals: &Series,
+        round: usize,
+        points: &mut [[Lanes; 2]],
+    ) -> Position {
+        let rows = fits.map(|fit| buffers.expansion(fit));
+        let t = self.beta - Lanes::of(&rows, |row| row.0.beta);
+        let (mut u, mut last): ([Lengths; 3], Lengths) = Default::default();
+        for (column, point) in points.iter_mut().enumerate() {
+            let gamma = |power: usize| Lanes::of(&rows, |row| row.1.gamma[power][column]);
+            let tangent = Lanes::of(&rows, |row| row.1.tangent[column]);
+            let base = Lanes::of(&rows, |row| row.1.base[column]) + t * tangent;
+            let part = column.min(1);
+            let parts = match column.checked_sub(scan.basis.own) {
+                None => {
+                    let gamma = shifted::<GAMMA_TERMS>(from_fn(gamma), t);
+                    *point = [base + gamma[0], tangent + gamma[1]];
+                    [gamma[0], gamma[1], 2.0 * gamma[2]]
+                }
+                Some(place) => {
+                    let path = totals.path_in_basis(scan, place);
+                    *point = [path[0], path[1]];
+                    last[part] += gamma(GAMMA_TERMS - 1).squared();
+                    [path[0] - base, path[1] - tangent, 2.0 * path[2]]
+                }
+            };
+            (0..3).for_each(|derivative| u[derivative][part] += parts[derivative].squared());
+        }
+        let (step, last) = (self.t.abs(), last.map(Lanes::sqrt));
+        let factors = [step * step * step, 3.0 * step * step, 6.0 * step];
+        // Each further round starts nearer to the maximum.
+        let nearness = (1..round).fold(1.0, |share, _| share / 3.0);
+        Position {
+            t,
+            u: u.map(|squares| squares.map(Lanes::sqrt)),
+            omitted: factors.map(|factor| last.map(|length| length * factor)),
+            balance: (self.beta.abs() + 1e-3 * self.se) * nearness,
+        }
+    }
+}

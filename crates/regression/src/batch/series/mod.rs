@@ -1,0 +1,221 @@
+//! The shared pass, which fits most variants from each site's Taylor series of its own likelihood.
+//!
+//! A site's workers give an [`Expansion`](crate::Expansion) for each variant. The site eliminates its own
+//! columns, which leaves polynomials in β that add over the sites. A binary trait first opens them coarsely
+//! at the null fit, to *aim*. The *series* opens them finely at the aimed point, and a *verdict* says whether
+//! every site's error bound holds at their maximum. If not, all sites read the variant again there.
+//!
+//! `docs/shared-pass.md` has the derivation.
+
+mod bound;
+mod dither;
+mod fallback;
+mod fit;
+mod lanes;
+mod maximum;
+mod message;
+mod round;
+mod scan;
+mod units;
+mod verdict;
+
+use cofit_core::{CHUNK_VARIANTS, Estimate, Outcome, Row, SecureSum, VariantIndex};
+
+use self::fit::{FitBuffers, SeriesFit};
+use self::round::Finding;
+use self::scan::Scan;
+use super::IterationBudget;
+use super::calls::GenotypeColumn;
+use super::context::{BatchContext, BatchError};
+use super::newton::NewtonFit;
+use crate::p_value::{normal_estimate, student_log10p};
+use crate::{DosageCounts, NullPoint, Partials, SeriesPoint, SeriesPoints, Task, Work, Workers};
+
+/// A binary trait's row falls back to Newton-Raphson after this many series, counting the aim. Tuned for
+/// speed; it does not affect accuracy.
+const MAX_ROUNDS: usize = 5;
+/// If the aimed |β| exceeds this, every site reads the variant again. Tuned for speed.
+const MAX_BETA_FROM_FIRST_READ: f64 = 0.04;
+/// Reads are in float64 once |β| + SE reaches this. Derived: float32's allowance then takes a quarter of the
+/// tolerance.
+const MAX_FLOAT32_SIZE: f64 = 0.8;
+/// A row whose |β| or SE reaches this falls back to Newton-Raphson, which decides between maximum likelihood
+/// and a penalised fit at the slightly higher limit of 5.
+const MAX_BETA_OR_SE: f64 = 4.5;
+/// A quantitative trait's row skips the pass if its guessed SE reaches this, in the trait's unit. The
+/// allowance for float64 would leave it no budget.
+const MAX_LINEAR_SE: f64 = 1e3;
+/// After a step in β this short, in standard errors, a fit counts as near its maximum. Tuned for speed.
+const MAX_NEAR_STEP_SE: f64 = 0.02;
+
+/// The variants that the pass could not finish.
+#[derive(Default)]
+pub(super) struct Unfinished {
+    /// These variants need the exact projection, and are in ascending order.
+    pub columns: Vec<GenotypeColumn>,
+    /// These are not collinear, and continue with Newton-Raphson rounds.
+    pub newton_fits: Vec<NewtonFit>,
+}
+
+/// Fits the `columns`, and adds a row for each that it finishes. `own` has this site's counts for at least
+/// those variants. Both are in ascending order.
+pub(super) async fn run(
+    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
+    columns: Vec<GenotypeColumn>,
+    own: &[(VariantIndex, DosageCounts)],
+    budget: IterationBudget,
+    rows: &mut Vec<Row>,
+) -> Result<Unfinished, BatchError> {
+    let (model, mut unfinished) = (context.model, Unfinished::default());
+    let scan = &Scan::new(model, context.sum.site_count());
+    let max_se =
+        if scan.is_linear { MAX_LINEAR_SE / scan.null.trait_unit() } else { f64::INFINITY };
+    let (mut fits, mut own) = (Vec::with_capacity(columns.len()), own.iter());
+    for column in columns {
+        let counts = own.find(|(variant, _)| *variant == column.variant).expect("it has counts");
+        match SeriesFit::new(scan, column, &counts.1, fits.len()) {
+            fit if fit.se < max_se => fits.push(SeriesFit { needs_read: true, ..fit }),
+            fit => unfinished.columns.push(fit.column),
+        }
+    }
+    let mut buffers = FitBuffers::new(scan, fits.len());
+    for round in 0..MAX_ROUNDS {
+        if fits.is_empty() {
+            break;
+        }
+        read(context, scan, &mut fits, &mut buffers).await?;
+        let (fields, sent) =
+            round::message(scan, (&fits, &buffers), model.design().dither_key, round);
+        let (count, totals) = (fields.len(), context.sum.sum_fields(fields).await);
+        if totals.len() != count {
+            return Err(BatchError::MalformedTotal);
+        }
+        let findings = round::advance(scan, (&mut fits, &mut buffers), (&sent, &totals), round);
+        drop((sent, totals));
+        let votes = findings.iter().filter(|one| one.candidate.is_some()).map(|one| one.objects);
+        let mut objections = context.count_sites(votes.collect()).await?.into_iter();
+
+        let mut findings = findings.into_iter();
+        fits.retain_mut(|fit| {
+            let finding = findings.next().expect("each fit has one");
+            let approved = finding.candidate.filter(|_| objections.next() == Some(0));
+            let GenotypeColumn { variant, calls, .. } = fit.column;
+            match next_step(scan, fit, &finding, approved, round) {
+                NextStep::Publish(fitted) => {
+                    rows.push(Row { variant, outcome: Outcome::Fitted(calls, fitted) })
+                }
+                NextStep::Series => return true,
+                NextStep::Projection => unfinished.columns.push(fit.column.clone()),
+                // Most of these end in a penalised fit, so a first pass leaves them out.
+                NextStep::FarNewton if budget == IterationBudget::FirstPass => {}
+                NextStep::FarNewton => {
+                    unfinished.newton_fits.push(fallback::from_afar(model, fit, &buffers, round))
+                }
+                NextStep::NearNewton => {
+                    unfinished.newton_fits.push(fallback::from_point(model, fit, &buffers))
+                }
+            }
+            false
+        });
+    }
+    unfinished.columns.sort_by_key(|column| column.variant);
+    Ok(unfinished)
+}
+
+/// What happens to a row after a round.
+enum NextStep {
+    Publish(Estimate),
+    Series,
+    Projection,
+    /// Newton-Raphson continues from the present point.
+    NearNewton,
+    /// Newton-Raphson starts again, and the likelihood may have no maximum.
+    FarNewton,
+}
+
+/// Decides that from public numbers alone, and prepares the fit for another series if it needs one.
+fn next_step(
+    scan: &Scan,
+    fit: &mut SeriesFit,
+    finding: &Finding,
+    approved: Option<Estimate>,
+    round: usize,
+) -> NextStep {
+    if scan.is_linear {
+        let with_p = |one: Estimate| Estimate {
+            log10p: student_log10p(one.beta / one.se, scan.freedom),
+            ..one
+        };
+        return approved.map(with_p).map_or(NextStep::Projection, NextStep::Publish);
+    }
+    let is_in_range = fit.beta.abs() < MAX_BETA_OR_SE && fit.se < MAX_BETA_OR_SE;
+    if finding.needs_projection {
+        return NextStep::Projection;
+    } else if finding.looks_separated || !is_in_range {
+        return NextStep::FarNewton;
+    } else if let Some(Estimate { beta, se, chisq, method, .. }) = approved {
+        return NextStep::Publish(normal_estimate(beta, se, chisq, method));
+    }
+    // Another read at nearly the same point would fail again, unless it is more precise.
+    let is_stuck =
+        !fit.is_aiming && fit.is_at_point && finding.step.abs() < MAX_NEAR_STEP_SE * fit.se;
+    if round + 1 == MAX_ROUNDS || is_stuck && fit.is_exact && round > 1 {
+        return NextStep::NearNewton;
+    }
+    // After a failed verdict every site reads again, so two fine totals never differ at one site alone.
+    let is_large = fit.beta.abs() + fit.se >= MAX_FLOAT32_SIZE;
+    fit.needs_read = round > 0 || is_large || fit.beta.abs() > MAX_BETA_FROM_FIRST_READ;
+    fit.is_exact = is_large || is_stuck && round > 1;
+    (fit.is_at_point, fit.is_aiming) = (fit.needs_read, false);
+    NextStep::Series
+}
+
+/// Asks the workers for the expansions of the fits that need a read.
+async fn read(
+    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
+    scan: &Scan<'_>,
+    fits: &mut [SeriesFit],
+    buffers: &mut FitBuffers,
+) -> Result<(), BatchError> {
+    let mut wanted =
+        Vec::from_iter(fits.iter_mut().filter(|fit| fit.needs_read && scan.columns > 0));
+    let chunk = |fit: &SeriesFit| fit.column.variant / CHUNK_VARIANTS;
+    let mut tasks = Vec::new();
+    for fits in wanted.chunk_by_mut(|a, b| chunk(a) == chunk(b)) {
+        let work = if fits[0].is_at_point {
+            let mut points = SeriesPoints::new(scan.columns);
+            for fit in fits.iter() {
+                let (base, tangent) = buffers.point(fit);
+                points.push(series_point(scan, fit, buffers), base, tangent);
+            }
+            Work::ExpandAt(points)
+        } else {
+            let point = |fit: &&mut SeriesFit| NullPoint {
+                mean: fit.column.genotype.mean,
+                exact: fit.is_exact,
+            };
+            Work::Expand(fits.iter().map(point).collect())
+        };
+        let reply = buffers.replies.len() + tasks.len();
+        fits.iter_mut().enumerate().for_each(|(row, fit)| fit.expansion = (reply, row));
+        tasks.push(Task::new(fits.iter().map(|fit| fit.column.variant).collect(), work));
+    }
+    let unpack = |reply| if let Partials::Expansions(all) = reply { Some(vec![all]) } else { None };
+    buffers.replies.extend(context.run(tasks, unpack).await?);
+    Ok(())
+}
+
+fn series_point(scan: &Scan, fit: &SeriesFit, buffers: &FitBuffers) -> SeriesPoint {
+    let earlier = buffers.expansion(fit).0;
+    // A worker's shortcuts may take a quarter of the site's usual budget.
+    let in_score =
+        0.16 * fit.share * fit.information * scan.beta_tolerance(fit.se, !scan.uses_gain);
+    SeriesPoint {
+        mean: fit.column.genotype.mean,
+        beta: fit.beta,
+        exact: fit.is_exact,
+        score: earlier.score,
+        score_sd: earlier.phi_sd[1],
+        max_slack: [in_score, in_score / fit.se],
+    }
+}

@@ -1,0 +1,162 @@
+//! The arithmetic of one round: this site's message, and what follows from the totals.
+
+use std::array::from_fn;
+
+use cofit_core::sum::Fields;
+use cofit_core::{Digest, Estimate, Method};
+
+use super::fit::{FitBuffers, SeriesFit, block_of};
+use super::lanes::{LANES, Lanes, at, shifted};
+use super::maximum::Maximum;
+use super::message::{Sent, Series, Upload};
+use super::scan::Scan;
+use super::units::Units;
+use super::verdict::{Budget, Errors};
+use super::{bound, fallback};
+
+/// No estimate is accepted if a linear predictor may have changed from the null fit by this much. Reads in
+/// float32 know the null fit's probabilities only so well.
+const MAX_DRIFT: f64 = 20.0;
+/// If the aim finds less than this share of the guessed information, its units were too coarse to trust it.
+/// Tuned for speed.
+const MIN_SHARE_OF_GUESS: f64 = 0.01;
+
+/// What one round has found for one row.
+#[derive(Clone, Copy)]
+pub(super) struct Finding {
+    /// The estimate without its p-value, if the public errors allow one.
+    pub candidate: Option<Estimate>,
+    /// Whether this site's errors are too large for that estimate. Only the count of such sites is opened.
+    pub objects: bool,
+    /// Whether the variant may be collinear, or the totals say nothing about it.
+    pub needs_projection: bool,
+    pub looks_separated: bool,
+    /// The step in β that the round took.
+    pub step: f64,
+}
+
+/// Returns this site's message about the `fits`, and what it must keep for each block of them.
+pub(super) fn message(
+    scan: &Scan,
+    (fits, buffers): (&[SeriesFit], &FitBuffers),
+    key: Digest,
+    round: usize,
+) -> (Fields, Vec<Sent>) {
+    let (mut upload, mut series) = (Upload::new(scan, key, round, fits.len()), Series::new(scan));
+    let mut sent = Vec::with_capacity(fits.len().div_ceil(LANES));
+    for fits in fits.chunks(LANES) {
+        let block = block_of(fits);
+        series.compute(scan, &block, buffers, round == 0);
+        sent.push(series.send(scan, fits, Units::new(scan, &block, round == 0), &mut upload));
+    }
+    (upload.fields, sent)
+}
+
+/// Moves each fit to the maximum of its pooled series, and returns what was found there.
+pub(super) fn advance(
+    scan: &Scan,
+    (fits, buffers): (&mut [SeriesFit], &mut FitBuffers),
+    (sent, totals): (&[Sent], &[i64]),
+    round: usize,
+) -> Vec<Finding> {
+    let (mut series, mut points) = (Series::new(scan), vec![[Lanes::ZERO; 2]; scan.columns]);
+    let (mut totals, mut findings) = (totals.iter().copied(), Vec::with_capacity(fits.len()));
+    for (fits, sent) in fits.chunks_mut(LANES).zip(sent) {
+        let block = block_of(fits);
+        series.receive(fits.len(), &sent.units, &mut totals);
+        series.load_paths(&block, buffers);
+        let maximum = Maximum::new(scan, &block, &series);
+        let wire = sent.units.errors(scan, maximum.t, &series.vectors);
+        let budget = Budget::new(scan, &block, &maximum, &wire);
+        let first_slopes = series.vectors.first().map(|vector| vector[1]);
+        maximum.move_paths(&mut series);
+
+        let mut vouches = [true; LANES];
+        if scan.columns > 0 {
+            let position = maximum.locate(scan, (&block, buffers), &series, round, &mut points);
+            if budget.is_candidate.contains(&true) {
+                let rows = block.map(|fit| buffers.expansion(fit).0);
+                let mut errors = bound::errors(scan, &rows, &position);
+                add_unsent(&mut errors, sent, maximum.t, round);
+                let is_small = budget.allows(&errors, Lanes::of(&block, |fit| fit.share));
+                vouches =
+                    from_fn(|i| is_small[i] && sent.is_in_range[i] && rows[i].drift < MAX_DRIFT);
+            }
+        }
+
+        let gain = shifted(maximum.gain, maximum.t);
+        let noise = wire[1].variance.sqrt() / maximum.information;
+        for (lane, fit) in fits.iter_mut().enumerate() {
+            let [t, beta, se, chisq] =
+                [maximum.t, maximum.beta, maximum.se, budget.chisq].map(|lanes| lanes.0[lane]);
+            let (unit, method) = match scan.is_linear {
+                true => (scan.null.trait_unit(), Method::LeastSquares),
+                false => (1.0, Method::MaximumLikelihood),
+            };
+            let estimate =
+                Estimate { beta: unit * beta, se: unit * se, chisq, log10p: 0.0, method };
+            let at_start = -2.0 * maximum.gain[2].0[lane];
+            let is_faint = round == 0 && at_start < MIN_SHARE_OF_GUESS * fit.information;
+            let looks_separated = maximum.looks_separated[lane];
+            findings.push(Finding {
+                candidate: budget.is_candidate[lane].then_some(estimate),
+                objects: !vouches[lane],
+                needs_projection: is_faint || budget.is_ill_conditioned[lane],
+                looks_separated,
+                step: t,
+            });
+            if scan.is_linear {
+                continue;
+            }
+            if round == 0 {
+                let at_null = maximum.gain.map(|term| term.0[lane]);
+                let shared_intercept = first_slopes.map_or(0.0, |slopes| slopes.0[lane]);
+                fit.profile = fallback::profile(scan, fit, buffers, &at_null, shared_intercept);
+            }
+            (fit.beta, fit.se, fit.information) = (beta, se, maximum.information.0[lane]);
+            fit.gain = gain.map(|term| term.0[lane]);
+            forecast(scan, fit, t, noise.0[lane], &sent.units, lane);
+            buffers.store(fit, lane, &series.paths, &points);
+        }
+    }
+    findings
+}
+
+/// Adds the part of this site's scalar polynomial that it did not send.
+#[inline(always)]
+fn add_unsent(errors: &mut [Errors; 3], sent: &Sent, t: Lanes, round: usize) {
+    let mut unsent = sent.unsent;
+    if round == 0 {
+        unsent[0] = Lanes::ZERO;
+    }
+    (0..3).for_each(|derivative| errors[derivative].bound += at(&unsent, t, derivative).abs());
+}
+
+/// Guesses how far the next round's totals will be from this one's, after a step `t` whose rounding error
+/// has the deviation `noise`.
+fn forecast(scan: &Scan, fit: &mut SeriesFit, t: f64, noise: f64, units: &Units, lane: usize) {
+    let (t, information) = (t.abs(), fit.information);
+    let truncation = t * ((t * t).min(0.3) + 1e-3);
+    fit.step = truncation + 4.0 * noise + 1e-4 * fit.se;
+    fit.path_error = fit.path_error.min(1e-3 / (fit.se / 0.1).sqrt() + 0.1 * fit.step);
+    let half = 0.5 * scan.sites.sqrt();
+    let rounding = |power: usize| half * units.scalars[power].0[lane];
+    let cut = [
+        t * t * t * t * t / 100.0,
+        t * t * t * t / 30.0,
+        t * t * t / 20.0,
+        t * t / 20.0,
+        t / 20.0,
+        0.01,
+        0.0,
+    ];
+    fit.gain_spread = from_fn(|power| rounding(power) + information * cut[power]);
+    fit.gain_spread[0] += information * noise * t;
+    let rounding = |power: usize| half * units.vectors[power].0[lane];
+    let size = 0.01 * information.sqrt();
+    fit.path_spread = [
+        rounding(0) + t * (rounding(1) + t * (rounding(2) + t * size / 3.0)),
+        rounding(1) + t * (2.0 * rounding(2) + t * size),
+        rounding(2) + t * size,
+    ];
+}
