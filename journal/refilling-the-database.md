@@ -43,5 +43,9 @@ One scan of 9 million variants has 17,579 batches and 422 MB. The rows came from
 | check the database | 0.73 (0.72 to 0.76) | 1.9 (1.6 to 2.1) |
 
 An embedded append now syncs once, and not three times. PostgreSQL's writes one more row, and may be a tenth slower.
-The embedded database imported 100,000 entries in 4.7 s (4.2 to 5.2). By extrapolation, the log of 30 scans takes 25 s there, and nearly
-four minutes on an empty PostgreSQL, whose triggers run for each entry and each claim. An import by whole sets would be the next thing to try.
+The embedded database imported 100,000 entries in 4.7 s (4.2 to 5.2). By extrapolation, the log of 30 scans takes 25 s there.
+
+On PostgreSQL it extrapolated to nearly four minutes, because triggers ran for each entry and each claim. An import now computes the chain in one loop, and inserts
+the entries, digests and claims as three sets, with the triggers off for that transaction. For the same 17,579 entries, the server's CPU time fell from 2.13 s (2.13 to 2.14)
+to 0.37 s (0.37 to 0.42). These are three alternating runs under `log_statement_stats`, on a busy machine and a RAM disk, so they cannot be compared with the table. The wait
+on a real disk has not been measured again, and filling in the rows is unchanged.
