@@ -117,7 +117,7 @@ def to_refit(data: Path, scans: list[Scan], cost: Cost) -> list[tuple[Path, Scan
 
 def show(costs: dict[str, dict[Path, list[Cost]]], refitted: dict[str, Report]) -> None:
     def line(name: str, cells: list[str]) -> None:
-        print(name.ljust(max(map(len, costs))), *(cell.rjust(5) for cell in cells))
+        print(name.ljust(max(map(len, costs), default=0)), *(cell.rjust(5) for cell in cells))
 
     def figures(turns: list[Cost]) -> list[str]:
         values = (median(map(column, turns)) for column in COLUMNS.values())
@@ -177,9 +177,14 @@ def benchmark(options: argparse.Namespace, chosen: list[Workload]) -> list[str]:
         for program in programs * options.turns:
             jobs = [pool.submit(run, options, it, program, n) for n, it in enumerate(chosen)]
             for workload, job in zip(chosen, jobs):
+                if error := job.exception():
+                    problems.append(f"{workload.name}, {program}: {str(error)[:300]}")
+                    continue
                 (cost, scans), data = job.result(), options.data / workload.cohort.name
                 costs[workload.name][program].append(cost)
                 checks[workload.name] = data, scans, cost
+        costs = {name: it for name, it in costs.items() if len(it) == len(programs)}
+        checks = {name: checks[name] for name in costs}
         if options.plink and PLINK_WORKLOAD in checks:
             plink = pool.submit(plink_ns, options, *checks[PLINK_WORKLOAD])
         wanted = {name: to_refit(*it) if options.check else [] for name, it in checks.items()}
@@ -194,8 +199,8 @@ def benchmark(options: argparse.Namespace, chosen: list[Workload]) -> list[str]:
     if plink:
         ratio = plink.result() / median(map(Cost.ns, costs[PLINK_WORKLOAD][programs[-1]]))
         print(f"plink2: {plink.result():.3g} ns, or {ratio:.0f} times {PLINK_WORKLOAD}")
-    worst = max(report.worst for report in reports.values())
-    print(f"{len(problems)} rows wrong, worst error {worst:.1e}")
+    worst = max((report.worst for report in reports.values()), default=0)
+    print(f"{len(problems)} problems, worst error {worst:.1e}")
     return problems
 
 

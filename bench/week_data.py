@@ -36,12 +36,17 @@ class Cohort(NamedTuple):
 
 
 def _move_to_x(folder: Path) -> None:
-    listed = pd.read_csv(folder / "variants.tsv", sep="\t")
-    positions = pd.Series(FIRST_POSITION_ON_X + 1000 * listed.index, listed["ID"])
+    positions: dict[tuple[str, int], int] = {}
     for path in [folder / "variants.tsv", *folder.glob("sites/*/genotypes.pvar")]:
         table = pd.read_csv(path, sep="\t")
-        table[table.columns[0]], table["POS"] = "X", table["ID"].map(positions)
+        places = zip(table.iloc[:, 0].astype(str).str.removeprefix("chr"), table["POS"])
+        numbers = [positions.setdefault(place, len(positions)) for place in places]
+        table[table.columns[0]] = "X"
+        table["POS"] = FIRST_POSITION_ON_X + 1000 * np.array(numbers)
         table.to_csv(path, sep="\t", index=False)
+    # The import takes everybody as diploid. A scan halves those whom its own column calls male.
+    for path in folder.glob("sites/*/genotypes.psam"):
+        pd.read_csv(path, sep="\t").assign(SEX=2).to_csv(path, sep="\t", index=False)
 
 
 def _write_offsets(site: Path, traits: list[str]) -> None:
