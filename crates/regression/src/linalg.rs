@@ -44,6 +44,7 @@ pub(crate) fn compensated_total(values: &[f64]) -> f64 {
 }
 
 /// Adds `factor * source` to `target`. If one is longer, its extra entries are ignored.
+#[inline]
 pub fn add_scaled(target: &mut [f64], factor: f64, source: &[f64]) {
     target.iter_mut().zip(source).for_each(|(t, s)| *t += factor * s);
 }

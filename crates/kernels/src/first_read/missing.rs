@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use bytemuck::{cast_slice, pod_read_unaligned};
+use bytemuck::cast;
 use cofit_core::Family;
 
 use super::ancestry::DosageFit;
@@ -13,20 +13,13 @@ use super::group::Group;
 use super::read::FirstReadTask;
 use super::recipe::mean_derivatives;
 use super::records::{DecodedSpan, SPAN};
+use super::uncalled::{BATCH, Uncalled, UncalledSamples};
 use crate::simd::register::Register;
-use crate::tiled::{BasisRows, NullSample};
+use crate::simd::{SimdVector, Vectorised, dispatch, reals};
+use crate::tiled::{BasisRows, NullSamples};
 
-/// A sample's row is prefetched this many samples before it is used. Tuned with 2% of the calls missing.
-const PREFETCH_SAMPLES: usize = 32;
-
-/// A sample without a call.
-struct Uncalled {
-    sample: u32,
-    /// What its dosage is multiplied by.
-    factor: f32,
-    /// What the variant's regression gives it, in dosages.
-    fitted: f64,
-}
+/// A sample's row is prefetched this many batches before it is used. Tuned with 2% of the calls missing.
+const PREFETCH_BATCHES: usize = 6;
 
 /// The sums over the samples without a call, for each row of a group.
 pub(super) struct MissingCalls<'a> {
@@ -35,11 +28,11 @@ pub(super) struct MissingCalls<'a> {
     fits: &'a [DosageFit],
     /// The sums of each reader's rows. They are empty if no record has a missing dosage.
     sums: Vec<Vec<SumValues>>,
-    /// The samples without a call in the current span, record after record.
-    uncalled: Vec<Uncalled>,
-    /// Where each record's start, and where the last one's end.
-    starts: Vec<usize>,
-    factors: Box<[[f64; 3]; SPAN]>,
+    uncalled: UncalledSamples,
+    /// The numbers of the records that `uncalled` holds.
+    lanes: Range<usize>,
+    /// What one row's samples add to each power's part of Γ, for each unit of their z.
+    factors: Vec<[[f64; BATCH]; 3]>,
 }
 
 impl<'a> MissingCalls<'a> {
@@ -48,11 +41,12 @@ impl<'a> MissingCalls<'a> {
         group: &'a Group<'a>,
         fits: &'a [DosageFit],
     ) -> Self {
-        let mut sums = Vec::new();
+        let (mut sums, mut factors) = (Vec::new(), Vec::new());
         if group.records.iter().any(|record| record.has_missing) {
+            factors.resize(SPAN / BATCH, [[0.0; BATCH]; 3]);
             for rows in &group.readers {
                 let mut zeros = SumValues::default();
-                zeros.clear(tasks[rows[0].0.request].scan.summary.null_score.len());
+                zeros.clear(tasks[rows[0].0.request].scan.rows.columns());
                 sums.push(vec![zeros; rows.len()]);
             }
         }
@@ -61,9 +55,9 @@ impl<'a> MissingCalls<'a> {
             group,
             fits,
             sums,
-            uncalled: Vec::new(),
-            starts: Vec::new(),
-            factors: Box::new([[0.0; 3]; SPAN]),
+            uncalled: UncalledSamples::default(),
+            lanes: 0..0,
+            factors,
         }
     }
 
@@ -74,57 +68,12 @@ impl<'a> MissingCalls<'a> {
         lanes: Range<usize>,
         samples: Range<usize>,
     ) {
-        let Self { tasks, group, fits, sums, uncalled, starts, factors } = self;
-        if !group.records[lanes.clone()].iter().any(|record| record.has_missing) {
-            return;
-        }
-        let ancestry = &tasks[group.readers[0][0].0.request].scan.ancestry;
-        let unit = |lane: usize| 1.0 / f64::from(group.records[lane].denominator);
-        uncalled.clear();
-        starts.clear();
-        V::enabled(
-            #[inline(always)]
-            || {
-                let mut places = [0; SPAN + 64];
-                for lane in lanes.clone() {
-                    starts.push(uncalled.len());
-                    let (unit, codes) = (unit(lane), span.codes(lane - lanes.start));
-                    let places = find_uncalled::<V>(codes, samples.len(), &mut places);
-                    uncalled.extend(places.iter().map(|&place| {
-                        let sample = samples.start + usize::from(place);
-                        let (factor, fitted) = ancestry.factor_and_fitted(sample, &fits[lane]);
-                        Uncalled { sample: sample as u32, factor, fitted: fitted * unit }
-                    }));
-                }
-                starts.push(uncalled.len());
-            },
-        );
-        for (rows, sums) in group.readers.iter().zip(sums) {
-            let scan = tasks[rows[0].0.request].scan;
-            uncalled
-                .iter()
-                .take(PREFETCH_SAMPLES)
-                .for_each(|one| scan.rows.prefetch(one.sample as usize));
-            for (&(row, lane), sums) in
-                rows.iter().zip(sums).filter(|(row, _)| lanes.contains(&row.1))
-            {
-                let (start, end) = (starts[lane - lanes.start], starts[lane - lanes.start + 1]);
-                let row = UncalledRow {
-                    rows: &scan.rows,
-                    mean: tasks[row.request].points[row.row].mean,
-                    intercept: f64::from(fits[lane].intercept) * unit(lane),
-                    uncalled: &uncalled[start..end],
-                    upcoming: uncalled.get(start + PREFETCH_SAMPLES..).unwrap_or_default(),
-                };
-                V::enabled(
-                    #[inline(always)]
-                    || match scan.family {
-                        _ if row.uncalled.is_empty() => {}
-                        Family::Linear => row.add::<V, 1>(factors, sums),
-                        Family::Logistic => row.add::<V, 3>(factors, sums),
-                    },
-                );
-            }
+        let records = &self.group.records[lanes.clone()];
+        if records.iter().any(|record| record.has_missing) {
+            let ancestry = &self.tasks[self.group.readers[0][0].0.request].scan.ancestry;
+            self.uncalled.list::<V>(ancestry, (records, &self.fits[lanes.clone()]), span, samples);
+            self.lanes = lanes;
+            dispatch(V::LEVEL, self);
         }
     }
 
@@ -136,39 +85,47 @@ impl<'a> MissingCalls<'a> {
     }
 }
 
-/// Lists the places of the missing codes among the first `count` of a span, and returns them.
+impl Vectorised for &mut MissingCalls<'_> {
+    type Output = ();
+
+    /// Adds the listed samples to every row.
+    fn run<V: SimdVector<Real = f32>>(self) {
+        let MissingCalls { tasks, group, fits, sums, uncalled, lanes, factors } = self;
+        for (rows, sums) in group.readers.iter().zip(sums) {
+            let scan = tasks[rows[0].0.request].scan;
+            uncalled
+                .batches
+                .iter()
+                .take(PREFETCH_BATCHES)
+                .for_each(|batch| prefetch(&scan.rows, batch));
+            for (&(row, lane), sums) in
+                rows.iter().zip(sums).filter(|(row, _)| lanes.contains(&row.1))
+            {
+                let batches = uncalled.of(lane - lanes.start);
+                let row = UncalledRow {
+                    rows: &scan.rows,
+                    mean: tasks[row.request].points[row.row].mean,
+                    intercept: f64::from(fits[lane].intercept)
+                        / f64::from(group.records[lane].denominator),
+                    upcoming: uncalled
+                        .batches
+                        .get(batches.start + PREFETCH_BATCHES..)
+                        .unwrap_or_default(),
+                    batches: &uncalled.batches[batches],
+                };
+                match scan.family {
+                    _ if row.batches.is_empty() => {}
+                    Family::Linear => row.add::<V::Wide, 1>(factors, sums),
+                    Family::Logistic => row.add::<V::Wide, 3>(factors, sums),
+                }
+            }
+        }
+    }
+}
+
 #[inline(always)]
-fn find_uncalled<'a, V: Register>(
-    codes: &[u16],
-    count: usize,
-    places: &'a mut [u16; SPAN + 64],
-) -> &'a [u16] {
-    let mut found = 0;
-    for (first, codes) in (0..count as u16).step_by(64).zip(codes.as_chunks::<64>().0) {
-        let mut bits = 0u64;
-        for (number, codes) in cast_slice::<_, V>(codes).iter().enumerate() {
-            bits |= u64::from(codes.equals_i16(V::splat(u32::MAX)).signs_i16())
-                << (2 * V::LANES * number);
-        }
-        // Four places are written at a time, however few there are, which spares most wrong branches.
-        let fours = places[found..].as_chunks_mut::<4>().0;
-        found += bits.count_ones() as usize;
-        for four in fours {
-            for place in four {
-                *place = first + bits.trailing_zeros() as u16;
-                bits &= bits.wrapping_sub(1);
-            }
-            if bits == 0 {
-                break;
-            }
-        }
-    }
-    let places = &places[..found];
-    if count == SPAN {
-        places
-    } else {
-        &places[..places.partition_point(|&place| usize::from(place) < count)]
-    }
+fn prefetch(rows: &BasisRows, batch: &Uncalled) {
+    batch.samples.iter().for_each(|&sample| rows.prefetch(sample as usize));
 }
 
 /// One row's samples without a call, in one span.
@@ -177,72 +134,109 @@ struct UncalledRow<'a> {
     mean: f64,
     /// The intercept of the variant's regression, in dosages.
     intercept: f64,
-    uncalled: &'a [Uncalled],
-    /// The samples to prefetch, one for each of `uncalled`.
+    batches: &'a [Uncalled],
+    /// The samples to prefetch, one batch for each of `batches`.
     upcoming: &'a [Uncalled],
 }
 
 impl UncalledRow<'_> {
-    /// Adds the samples to `sums`. Γ has this many `POWERS` of h, and `factors` is working memory.
-    #[inline(always)]
-    fn add<V: Register, const POWERS: usize>(
+    /// Adds the samples to `sums`, whose Γ has this many `POWERS` of h.
+    fn add<D: SimdVector<Real = f64>, const POWERS: usize>(
         &self,
-        factors: &mut [[f64; 3]; SPAN],
+        factors: &mut [[[f64; BATCH]; 3]],
         sums: &mut SumValues,
     ) {
-        let (mut phi, mut bounds, mut largest) = (sums.phi, sums.bounds, sums.largest);
-        let mut totals = [0.0; POWERS];
-        for (number, (one, factors)) in self.uncalled.iter().zip(factors.iter_mut()).enumerate() {
+        D::enabled(
+            #[inline(always)]
+            || {
+                self.add_scalars::<D, POWERS>(factors, sums);
+                self.add_covariates::<D, POWERS>(factors, sums);
+            },
+        );
+    }
+
+    /// Adds all but the covariates' entries of Γ, with a sample in each lane, and sets `factors`.
+    #[inline(always)]
+    fn add_scalars<D: SimdVector<Real = f64>, const POWERS: usize>(
+        &self,
+        factors: &mut [[[f64; BATCH]; 3]],
+        sums: &mut SumValues,
+    ) {
+        let zero = D::zeroed();
+        let (mut phi, mut bounds, mut totals, mut largest) =
+            ([zero; 5], [zero; 4], [zero; POWERS], zero);
+        for (number, (batch, factors)) in self.batches.iter().zip(factors).enumerate() {
             if let Some(later) = self.upcoming.get(number) {
-                self.rows.prefetch(later.sample as usize);
+                prefetch(self.rows, later);
             }
-            let NullSample { sign, residual, weight, q_less_p, leverage } =
-                self.rows.sample(one.sample as usize);
-            let dosage = f64::from(one.factor) * self.mean;
-            let h = (dosage - one.fitted) * sign.abs();
-            let ([c1, c2, c3, c4], h2) = (mean_derivatives(weight, q_less_p), h * h);
+            let NullSamples { sign, residual, weight, q_less_p, leverage } =
+                self.rows.samples::<D>(&batch.samples);
+            let dosage = cast::<_, D>(batch.factors) * D::of(self.mean);
+            let h = (dosage - cast(batch.fitted)) * sign.abs();
+            let ([c1, c2, c3, c4], h2) = (mean_derivatives(weight, q_less_p, D::of), h * h);
             let terms = [c1 * h, c2 * h2, c3 * h2 * h];
-            largest = if h.abs() > largest { h.abs() } else { largest };
-            phi[1] += residual * (dosage - self.intercept);
+            largest = largest.max(h.abs());
+            phi[0] = phi[0] + residual * (dosage - D::of(self.intercept));
             for power in 0..POWERS {
-                phi[2 + power] += terms[power] * h;
-                totals[power] += terms[power];
-                factors[power] = terms[power] * sign;
+                phi[1 + power] = phi[1 + power] + terms[power] * h;
+                totals[power] = totals[power] + terms[power];
+                factors[power] = cast(terms[power] * sign);
             }
             if POWERS > 1 {
                 let (slope, squares, h4) = (c2 * h * leverage, terms[0] * h, h2 * h2);
-                phi[5] += c4 * h * h4;
-                let more = [squares * h4, slope.abs(), slope, squares * leverage];
+                phi[4] = phi[4] + c4 * h * h4;
                 bounds = [
-                    bounds[0] + more[0],
-                    bounds[1] + more[1],
-                    bounds[2] + more[2],
-                    bounds[3] + more[3],
+                    bounds[0] + squares * h4,
+                    bounds[1] + slope.abs(),
+                    bounds[2] + slope,
+                    bounds[3] + squares * leverage,
                 ];
             }
         }
-        (sums.phi, sums.bounds, sums.largest) = (phi, bounds, largest);
-        for (gamma, total) in sums.gamma.iter_mut().zip(totals) {
-            gamma[0] += total * self.rows.constant();
+        for (sum, part) in sums.phi[1..].iter_mut().zip(&phi).take(if POWERS > 1 { 5 } else { 2 }) {
+            *sum += part.total();
         }
+        for (sum, bound) in sums.bounds.iter_mut().zip(&bounds).filter(|_| POWERS > 1) {
+            *sum += bound.total();
+        }
+        for (gamma, total) in sums.gamma.iter_mut().zip(&totals) {
+            gamma[0] += total.total() * self.rows.constant();
+        }
+        for size in cast::<_, [f64; BATCH]>(largest) {
+            sums.largest = if size > sums.largest { size } else { sums.largest };
+        }
+    }
 
-        let end = BasisRows::FIRST_COLUMN + self.rows.columns();
-        for start in (0..end).step_by(V::LANES) {
-            let mut products = [[V::zeroed(); 2]; POWERS];
-            for (one, factors) in self.uncalled.iter().zip(factors.iter()) {
-                let row = &self.rows.row(one.sample as usize)[start..][..V::LANES];
-                let [low, high] = pod_read_unaligned::<V>(cast_slice(row)).f32_to_f64();
-                for (sums, &factor) in products.iter_mut().zip(factors) {
-                    let factor = V::splat_f64(factor);
-                    *sums = [low.fma_f64(factor, sums[0]), high.fma_f64(factor, sums[1])];
+    /// Adds the covariates' entries of Γ, with a covariate in each lane.
+    #[inline(always)]
+    fn add_covariates<D: SimdVector<Real = f64>, const POWERS: usize>(
+        &self,
+        factors: &[[[f64; BATCH]; 3]],
+        sums: &mut SumValues,
+    ) {
+        const FIRST: usize = BasisRows::FIRST_COLUMN;
+        let (end, width) = (FIRST + self.rows.columns(), 2 * D::COUNT);
+        for start in (0..end).step_by(width) {
+            let mut products = [[D::zeroed(); 2]; POWERS];
+            for (batch, factors) in self.batches.iter().zip(factors) {
+                for (place, &sample) in batch.samples.iter().enumerate() {
+                    let row = &self.rows.row(sample as usize)[start..][..width];
+                    let [low, high] = [
+                        D::from_split(row, &[0; BATCH]),
+                        D::from_split(&row[D::COUNT..], &[0; BATCH]),
+                    ];
+                    for (sums, factors) in products.iter_mut().zip(factors) {
+                        let factor = D::of(factors[place]);
+                        *sums = [low.mul_add(factor, sums[0]), high.mul_add(factor, sums[1])];
+                    }
                 }
             }
-            let entries = start.max(BasisRows::FIRST_COLUMN + 1)..end.min(start + V::LANES);
-            for (gamma, products) in sums.gamma.iter_mut().zip(products) {
-                let products = &cast_slice::<V, f64>(&products)[entries.start - start..];
-                let gamma = &mut gamma[entries.start - BasisRows::FIRST_COLUMN
-                    ..entries.end - BasisRows::FIRST_COLUMN];
-                gamma.iter_mut().zip(products).for_each(|(sum, product)| *sum += product);
+            let entries = start.max(FIRST + 1)..end.min(start + width);
+            for (gamma, products) in sums.gamma.iter_mut().zip(&products) {
+                let gamma = gamma[entries.start - FIRST..entries.end - FIRST].iter_mut();
+                gamma
+                    .zip(&reals(products)[entries.start - start..])
+                    .for_each(|(sum, more)| *sum += more);
             }
         }
     }

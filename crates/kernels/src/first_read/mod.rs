@@ -23,6 +23,7 @@ mod records;
 mod scan;
 mod sums;
 mod survey;
+mod uncalled;
 
 use std::ops::Range;
 

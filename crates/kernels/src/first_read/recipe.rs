@@ -3,6 +3,8 @@
 //! Each is Σ plane × weight × multiplier over the samples. `journal/first-read-kernel.md` says how the
 //! precisions were chosen.
 
+use std::ops::{Mul, Sub};
+
 use super::columns::Format;
 use super::columns::Precision::{self, Byte, Double, Word};
 use super::planes::Plane::{self, Codes, Rounded, Squares};
@@ -70,8 +72,13 @@ pub(super) const LOGISTIC: [Term; 15] = [
     term(Sum::SixthMoment, Rounded(7), Byte, 1),
 ];
 
-/// Returns c₁ to c₄ for a sample with the weight `w`, whose two probabilities differ by `q - p`.
+/// Returns c₁ to c₄ for samples with the weight `w`, whose two probabilities differ by `q_less_p`.
+/// `constant` gives a number of their type.
 #[inline(always)]
-pub(super) fn mean_derivatives(w: f64, q_less_p: f64) -> [f64; 4] {
-    [w, w * q_less_p, w * (1.0 - 6.0 * w), w * q_less_p * (1.0 - 12.0 * w)]
+pub(super) fn mean_derivatives<T>(w: T, q_less_p: T, constant: impl Fn(f64) -> T) -> [T; 4]
+where
+    T: Copy + Mul<Output = T> + Sub<Output = T>,
+{
+    let (one, slope) = (constant(1.0), w * q_less_p);
+    [w, slope, w * (one - constant(6.0) * w), slope * (one - constant(12.0) * w)]
 }

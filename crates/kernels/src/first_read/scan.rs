@@ -141,7 +141,7 @@ impl BasisBlock {
         spread(&basis.probabilities[0], c2);
         spread(&basis.probabilities[1], c3);
         for i in 0..BLOCK {
-            [c1[i], c2[i], c3[i], c4[i]] = mean_derivatives(c1[i], c3[i] - c2[i]);
+            [c1[i], c2[i], c3[i], c4[i]] = mean_derivatives(c1[i], c3[i] - c2[i], |number| number);
         }
         first + places.len()
     }

@@ -31,15 +31,16 @@ const MIN_PROBABILITY: f64 = 1e-30;
 /// reciprocal. Derived: then neither [`MIN_PROBABILITY`] nor the range of a float32 matters.
 const MIN_SINGLE_WEIGHT: f64 = 1e-6;
 
-/// One sample's values at the null fit. If it is not analysed, its sign, residual and weight are zero.
-pub(crate) struct NullSample {
-    pub sign: f64,
-    pub residual: f64,
-    pub weight: f64,
+/// Some samples' values at the null fit, one in each lane. The sign, the residual and the weight are zero
+/// for a sample that is not analysed.
+pub(crate) struct NullSamples<D> {
+    pub sign: D,
+    pub residual: D,
+    pub weight: D,
     /// The probability of being a control, less that of being a case. A linear model has none.
-    pub q_less_p: f64,
+    pub q_less_p: D,
     /// The sample's |z|², without the first column.
-    pub leverage: f64,
+    pub leverage: D,
 }
 
 /// A scan's basis z and null fit, in float32 rows and in float64 columns.
@@ -121,18 +122,23 @@ impl BasisRows {
         self.constant
     }
 
-    /// Returns a sample's values at the null fit.
+    /// Returns the values of the first `D::COUNT` of `samples` at the null fit.
     #[inline(always)]
-    pub(crate) fn sample(&self, sample: usize) -> NullSample {
-        let row = &self.row(sample)[..=LEVERAGE];
-        let (sign, null_fit) = (sign_of(row), null_fit_of(row));
-        let leverage = f64::from(row[LEVERAGE].abs()) - self.constant * self.constant;
-        let p = null_fit.abs();
+    pub(crate) fn samples<D: SimdVector<Real = f64>>(&self, samples: &[u32]) -> NullSamples<D> {
+        let mut entries = [D::zeroed(); MAX_LANES];
+        for (entries, &sample) in entries.iter_mut().zip(&samples[..D::COUNT]) {
+            *entries = D::from_split(self.row(sample as usize), &[0; MAX_LANES]);
+        }
+        D::transpose(&mut entries);
+        let (null_fit, signed) = (entries[NULL_FIT] + entries[NULL_FIT_REST], entries[LEVERAGE]);
+        let (one, p) = (D::of(1.0), null_fit.abs());
+        let sign = (signed * D::of(f64::MAX)).max(D::of(-1.0)).min(one);
         let (residual, weight) = match self.family {
             Family::Linear => (null_fit, sign),
-            Family::Logistic => (sign * (f64::from(null_fit > 0.0) - p), p * (1.0 - p)),
+            Family::Logistic => (sign * (null_fit.sign().max(D::zeroed()) - p), p * (one - p)),
         };
-        NullSample { sign, residual, weight, q_less_p: sign * (1.0 - 2.0 * p), leverage }
+        let leverage = signed.abs() - D::of(self.constant * self.constant);
+        NullSamples { sign, residual, weight, q_less_p: sign * (one - p - p), leverage }
     }
 
     /// Returns whether the float32 rows may be used for sums.

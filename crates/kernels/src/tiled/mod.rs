@@ -46,7 +46,7 @@ use cofit_regression::{
     Partials, ProfilePoint, SampleGroup, Task, Work,
 };
 
-pub(crate) use self::basis_rows::{BasisRows, NullSample};
+pub(crate) use self::basis_rows::{BasisRows, NullSamples};
 pub(crate) use self::decoder::SampleBlock;
 use self::decoder::{BLOCK_SAMPLES, DosageSource, SharedDecoder, VariantSlot};
 pub(crate) use self::design::RowMajorDesign;

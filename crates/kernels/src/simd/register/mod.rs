@@ -17,6 +17,8 @@ pub(crate) const MAX_REGISTER_LANES: usize = 16;
 
 /// A vector register of `LANES` 32-bit lanes.
 pub(crate) trait Register: Pod {
+    /// The family of its instructions.
+    const LEVEL: SimdLevel;
     /// The number of 32-bit lanes.
     const LANES: usize;
     /// The number of accumulators that a loop can keep in registers, with some left for its operands.

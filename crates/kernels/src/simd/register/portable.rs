@@ -4,6 +4,7 @@
 use std::array::from_fn;
 
 use bytemuck::{Pod, Zeroable, cast};
+use cofit_genotypes::SimdLevel;
 
 use super::{MAX_REGISTER_LANES, Register};
 
@@ -35,6 +36,7 @@ impl Portable {
 }
 
 impl Register for Portable {
+    const LEVEL: SimdLevel = SimdLevel::Portable;
     const LANES: usize = 4;
 
     #[inline(never)]

@@ -8,6 +8,7 @@ use std::arch::asm;
 use std::arch::x86_64::*;
 
 use bytemuck::{Pod, Zeroable, cast, cast_ref};
+use cofit_genotypes::SimdLevel;
 
 use super::{MAX_REGISTER_LANES, Register};
 
@@ -101,6 +102,7 @@ fn insert_bytes(mut into: __m512i, mask: u64, from: __m512i, order: __m512i) -> 
 }
 
 impl Register for Vnni {
+    const LEVEL: SimdLevel = SimdLevel::Avx512;
     const LANES: usize = 16;
     const MULTIPLIES_BYTES: bool = true;
 
@@ -217,6 +219,7 @@ fn dot_words_256(mut sum: __m256i, a: __m256i, b: __m256i) -> __m256i {
 }
 
 impl Register for Avx2 {
+    const LEVEL: SimdLevel = SimdLevel::Avx2;
     const LANES: usize = 8;
 
     #[inline(always)]
