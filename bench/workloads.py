@@ -82,9 +82,7 @@ def _options(cohort: Cohort) -> Iterator[tuple[str, Cohort, list[Scan]]]:
     yield "offsets", on_x, scans(offsets=OFFSETS)
     # `week.py` puts a common variant in this one's place.
     yield "conditioning", cohort, scans(condition=["?"])
-    # In a small cohort, the size check would hold a stratum of the rare trait.
-    common = tuple(trait for trait in OPTION_TRAITS if trait != "rare_disease")
-    yield "stratum", cohort, scans(common, covar=["age"], stratum="sex=2")
+    yield "stratum", cohort, scans(covar=["age"], stratum="sex=2")
     yield "batches", cohort, scans(site_cat_covar=["batch"])
     yield "no PCs", cohort, scans(site_covar=())
     yield "no intercepts", cohort, scans(site_intercepts=False, **pooled)
