@@ -106,11 +106,8 @@ def _settle(cluster: Cluster, ids: list[str], is_ready: Callable[[list[dict]], b
         time.sleep(1)
         if sum(map(cpu_seconds, pids)) - before < MAX_IDLE_CORES:
             statuses = [cluster.scan_status(scan_id) for scan_id in ids]
-            for scan_id, status in zip(ids, statuses):
-                # The size check holds the strata of a small cohort.
-                if status["state"] == "held":
-                    cluster.approve(scan_id)
-                elif status["state"] in ("refused", "failed", "incomplete", "complete"):
+            for status in statuses:
+                if status["state"] in ("held", "refused", "failed", "incomplete", "complete"):
                     raise RuntimeError(f"a scan is {status['state']} too early: {status['reason']}")
             if is_ready(statuses):
                 return

@@ -82,7 +82,7 @@ def _options(cohort: Cohort) -> Iterator[tuple[str, Cohort, list[Scan]]]:
     yield "offsets", on_x, scans(offsets=OFFSETS)
     # `week.py` puts a common variant in this one's place.
     yield "conditioning", cohort, scans(condition=["?"])
-    yield "stratum", cohort, scans(covar=["age"], stratum="sex=2")
+    yield "stratum", cohort, scans(covar=["age"], stratum="sex=0")
     yield "batches", cohort, scans(site_cat_covar=["batch"])
     yield "no PCs", cohort, scans(site_covar=())
     yield "no intercepts", cohort, scans(site_intercepts=False, **pooled)
