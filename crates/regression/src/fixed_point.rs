@@ -32,10 +32,7 @@ impl FixedPointLayout {
     /// Returns a layout with one number for each of the `bounds`.
     pub(crate) fn new(bounds: impl IntoIterator<Item = f64>, word_count: WordCount) -> Self {
         // The spare bit absorbs the rounding in the bound itself.
-        let unit = |bound: f64| {
-            let power_below = f64::from_bits(bound.max(1e-100).to_bits() >> 52 << 52);
-            power_below / (1u64 << 61) as f64
-        };
+        let unit = |bound: f64| power_of_two_below(bound.max(1e-100)) / (1u64 << 61) as f64;
         Self { units: bounds.into_iter().map(unit).collect(), word_count, short_fields: 0..0 }
     }
 
@@ -109,6 +106,11 @@ impl FixedPointLayout {
         };
         self.units.iter().enumerate().map(number).collect()
     }
+}
+
+/// Returns the greatest power of two that is at most `number`, which must be positive.
+pub(crate) fn power_of_two_below(number: f64) -> f64 {
+    f64::from_bits(number.to_bits() >> 52 << 52)
 }
 
 /// Rounds to the nearest integer, with ties to even, without the function call that `rint` costs on

@@ -38,9 +38,9 @@ pub trait SecureSum: Send {
     /// forecast of its total calls for.
     ///
     /// The totals are the same under any forecasts. The caller must ensure that none leaves the range
-    /// of `i64`. Only the implementations that use a network gain by overriding this.
+    /// of `i64`. Without fields it takes no round, but counts as a step [in lockstep](in_lockstep).
     fn sum_fields(&mut self, mine: Fields) -> impl Future<Output = Vec<i64>> + Send {
-        self.sum_i64(mine.into_values())
+        async { if mine.is_empty() { Vec::new() } else { self.sum_i64(mine.into_values()).await } }
     }
 
     /// Adds finite numbers below 2^240 element by element, at 64 bytes each on the wire.

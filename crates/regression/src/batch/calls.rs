@@ -1,11 +1,23 @@
-//! The first stage: the minimum-carrier filter, and the pooled mean dosages that replace missing
+//! The sums of the minimum-carrier filter, and the pooled mean dosages that replace missing
 //! ones. A *call* is a dosage that is not missing.
 
-use cofit_core::{CallStats, DisclosureThresholds, Row, SecureSum, VariantIndex, WithholdingRule};
+use cofit_core::sum::Forecast;
+use cofit_core::{CallStats, DisclosureThresholds, SecureSum, VariantIndex};
 
 use super::context::{BatchContext, BatchError};
-use crate::fixed_point::{FixedPointLayout, WordCount};
+use crate::fixed_point::power_of_two_below;
 use crate::{DosageCounts, GenotypeCoding, Partials, SampleGroup, Work, Workers};
+
+/// The most that the rounding of the sites' sums may change an allele frequency, where nothing else
+/// depends on the mean dosage. It is a twentieth of the last published digit.
+const MAX_FREQUENCY_ERROR: f64 = 5e-8;
+
+/// A variant with this site's counts, and the number of calls at all sites.
+pub(super) struct Called {
+    pub variant: VariantIndex,
+    pub own: DosageCounts,
+    pub calls: u32,
+}
 
 /// A variant that has passed the minimum-carrier filter, as a column of the regression.
 #[derive(Clone)]
@@ -47,49 +59,66 @@ pub(super) async fn count_up_to(
     context.ask(requests, |mut same| same.swap_remove(0), unpack).await
 }
 
-/// Reveals one sum of capped carrier counts per variant, and returns the variants that have enough.
-/// The others get a withheld row.
-pub(crate) async fn filter_by_carriers(
+/// Reveals one sum of capped carrier counts for each of `counts`, and returns whether it is enough.
+pub(super) async fn have_enough_carriers(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
     thresholds: &DisclosureThresholds,
-    variants: &[VariantIndex],
-    counts: Vec<DosageCounts>,
-    rows: &mut Vec<Row>,
-) -> Result<Vec<(VariantIndex, DosageCounts)>, BatchError> {
-    let counted =
-        |counts: &DosageCounts| counts.counted_carriers.min(thresholds.carriers_counted_per_site());
-    let max_total = u64::from(thresholds.min_carriers) * context.sum.site_count() as u64;
-    let carriers = context.add_counts(counts.iter().map(counted).collect(), max_total).await?;
-    let mut passed = Vec::new();
-    for ((&variant, counts), carriers) in variants.iter().zip(counts).zip(carriers) {
-        if carriers >= i64::from(thresholds.min_carriers) {
-            passed.push((variant, counts));
-        } else {
-            rows.push(Row::withheld(variant, WithholdingRule::FewCarriers));
-        }
-    }
-    Ok(passed)
+    counts: &[DosageCounts],
+) -> Result<Vec<bool>, BatchError> {
+    let cap = thresholds.carriers_counted_per_site();
+    let mine = counts.iter().map(|counts| counts.counted_carriers.min(cap)).collect();
+    let max_total = u64::from(cap) * context.sum.site_count() as u64;
+    let carriers = context.add_counts(mine, max_total).await?;
+    Ok(carriers.into_iter().map(|total| total >= thresholds.min_carriers.into()).collect())
 }
 
-/// Pools each variant's number of calls and its mean dosage.
-pub(crate) async fn pool(
+/// Pools each variant's number of calls.
+pub(super) async fn pool_calls(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
-    passed: &[(VariantIndex, DosageCounts)],
+    passed: Vec<(VariantIndex, DosageCounts)>,
+) -> Result<Vec<Called>, BatchError> {
+    let mine = passed.iter().map(|(_, own)| own.called).collect();
+    let totals = context.add_counts(mine, context.model.null.sample_count().into()).await?;
+    let called = |((variant, own), calls)| Called { variant, own, calls: calls as u32 };
+    Ok(passed.into_iter().zip(totals).map(called).collect())
+}
+
+/// Pools each variant's mean dosage.
+///
+/// A mean that replaces missing dosages, or enters INFO, keeps all its digits. Any other only centres a
+/// column whose spread the carrier filter has proved, so the allele frequency sets its precision.
+pub(super) async fn pool_dosages(
+    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
+    thresholds: &DisclosureThresholds,
+    passed: &[Called],
 ) -> Result<Vec<GenotypeColumn>, BatchError> {
-    let samples = f64::from(context.model.null.sample_count());
-    let layout = |_| FixedPointLayout::new([samples, 2.0 * samples], WordCount::One);
-    let layouts: Vec<FixedPointLayout> = passed.iter().map(layout).collect();
-    let mine = passed.iter().map(|(_, counts)| vec![f64::from(counts.called), counts.dosage]);
-    let totals = context.add(&layouts, mine.collect()).await?;
-    let from_halving = context.model.null.male_share.map_or(0.0, |_| 0.25 * samples.sqrt());
-    let column = |(&(variant, _), totals): (&(VariantIndex, DosageCounts), Vec<f64>)| {
-        let mean = (totals[1] / totals[0].max(1.0)).clamp(0.0, 2.0);
+    let (null, sites) = (&context.model.null, context.sum.site_count() as f64);
+    let samples = f64::from(null.sample_count());
+    let fine = power_of_two_below(samples) / (1u64 << 60) as f64;
+    let coarse = match null.info || thresholds.min_carriers == 0 {
+        true => fine,
+        false => power_of_two_below(4.0 * MAX_FREQUENCY_ERROR * samples / sites).min(1.0),
+    };
+    let unit = |one: &Called| if one.calls == null.sample_count() { coarse } else { fine };
+    if !passed.iter().all(|one| (0.0..=2.001 * samples).contains(&one.own.dosage.abs())) {
+        return Err(BatchError::SumOutOfRange);
+    }
+    let field = |one: &Called| {
+        let forecast = Forecast::AtMost((2.001 * samples / unit(one) + sites) as u64);
+        ((one.own.dosage / unit(one) + 0.5) as i64, forecast)
+    };
+    let totals = context.add_fields(passed.iter().map(field).collect()).await?;
+    let from_halving = null.male_share.map_or(0.0, |_| 0.25 * samples.sqrt());
+    let column = |(one, total): (&Called, i64)| {
+        let calls = f64::from(one.calls);
+        let mean = (total as f64 * unit(one) / calls.max(1.0)).clamp(0.0, 2.0);
+        // Dosages in [0, 2] have a variance of at most mean (2 - mean).
+        let squares = calls * mean * (2.0 - mean) + sites * unit(one) + 1e-3;
         GenotypeColumn {
-            variant,
-            calls: CallStats { samples: totals[0] as u32, alt_frequency: 0.5 * mean, info: None },
+            variant: one.variant,
+            calls: CallStats { samples: one.calls, alt_frequency: 0.5 * mean, info: None },
             genotype: GenotypeCoding { mean, projection_coefficients: Vec::new() },
-            // Dosages in [0, 2] have a variance of at most mean (2 - mean).
-            length: (totals[0] * mean * (2.0 - mean) + 1e-3).sqrt() + from_halving * mean,
+            length: squares.sqrt() + from_halving * mean,
         }
     };
     Ok(passed.iter().zip(totals).map(column).collect())

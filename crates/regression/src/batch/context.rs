@@ -3,13 +3,11 @@
 
 use std::borrow::Borrow;
 
+use cofit_core::sum::{Fields, Forecast};
 use cofit_core::{CHUNK_VARIANTS, SecureSum, VariantIndex};
 
 use crate::fixed_point::FixedPointLayout;
 use crate::{Partials, SiteModel, Task, Work, Workers};
-
-/// The bits of a word that hold counts.
-const COUNTER_BITS_PER_WORD: usize = 60;
 
 /// The reason why this site cannot finish a batch. It has then uploaded nothing that depends on the
 /// faulty numbers.
@@ -140,24 +138,26 @@ impl<S: SecureSum, W: Workers> BatchContext<'_, S, W> {
         self.add_counts(flags.into_iter().map(u32::from).collect(), site_count).await
     }
 
-    /// Adds `counts` across the sites. No total may exceed `max_total`, so several share a word.
+    /// Adds `counts` across the sites. No total may exceed `max_total`, which sets their width.
     pub(super) async fn add_counts(
         &mut self,
         counts: Vec<u32>,
         max_total: u64,
     ) -> Result<Vec<i64>, BatchError> {
-        let bits = max_total.max(1).ilog2() as usize + 1;
-        let per_word = COUNTER_BITS_PER_WORD / bits;
-        let pack = |counts: &[u32]| counts.iter().rfold(0, |word, &n| word << bits | i64::from(n));
-        let words = self.add_words(counts.chunks(per_word).map(pack).collect()).await?;
-        let unpack = |word: i64| (0..per_word).map(move |i| word >> (i * bits) & ((1 << bits) - 1));
-        Ok(words.into_iter().flat_map(unpack).take(counts.len()).collect())
+        let field = |count: u32| (count.into(), Forecast::AtMost(max_total));
+        self.add_fields(counts.into_iter().map(field).collect()).await
     }
 
-    /// Adds `mine` across the sites. It takes no round if `mine` is empty.
+    /// Adds `mine` across the sites, in whole words.
     pub(super) async fn add_words(&mut self, mine: Vec<i64>) -> Result<Vec<i64>, BatchError> {
+        self.add_fields(mine.into_iter().map(|word| (word, Forecast::Any)).collect()).await
+    }
+
+    /// Adds `mine` across the sites. Without fields it takes no round, but still keeps this scan in
+    /// step with its group.
+    pub(crate) async fn add_fields(&mut self, mine: Fields) -> Result<Vec<i64>, BatchError> {
         let length = mine.len();
-        let totals = if length == 0 { mine } else { self.sum.sum_i64(mine).await };
+        let totals = self.sum.sum_fields(mine).await;
         if totals.len() == length { Ok(totals) } else { Err(BatchError::MalformedTotal) }
     }
 }

@@ -4,9 +4,9 @@
 //! Each site compares its own part with a total that the row would show, and only the number of sites
 //! that dominate is opened. Neither test depends on the trait, and both come before any sum with it.
 
-use cofit_core::{Row, SecureSum, VariantIndex, WithholdingRule};
+use cofit_core::SecureSum;
 
-use super::calls::GenotypeColumn;
+use super::calls::{Called, GenotypeColumn};
 use super::context::{BatchContext, BatchError};
 use crate::{DosageCounts, SiteModel, Workers};
 
@@ -16,6 +16,8 @@ const MAX_ODDS: f64 = 9.0;
 /// The admission has accepted each site's odds among all the scan's people, with its consent where that
 /// was needed. A variant may raise them by this factor, so that chance alone withholds little.
 const MAX_RISE_IN_ODDS: f64 = 2.0;
+/// Two sites cannot each have more than the other, so the count of dominant sites takes one bit.
+const MAX_DOMINANT_SITES: u64 = 1;
 
 /// How one site takes part in the tests for a dominant site.
 #[derive(Clone, Copy)]
@@ -51,59 +53,37 @@ impl MaxOdds {
     }
 }
 
-/// Returns the variants whose calls are not nearly all one site's, and gives the others a withheld row.
-///
-/// One round adds the numbers of calls. If any are missing, each site says in a second round whether it
-/// dominates. No sum of dosages is opened before that.
-pub(super) async fn filter_by_calls(
+/// Returns whether each variant's calls are spread over the sites. If any are missing, one round asks
+/// whether a site has nearly all of them.
+pub(super) async fn are_calls_spread(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
-    mut passed: Vec<(VariantIndex, DosageCounts)>,
-    rows: &mut Vec<Row>,
-) -> Result<Vec<(VariantIndex, DosageCounts)>, BatchError> {
-    let model = context.model;
-    if model.dominance_tests.is_none() {
-        return Ok(passed);
-    }
-    let mine = Vec::from_iter(passed.iter().map(|(_, counts)| counts.called));
-    let totals = context.add_counts(mine.clone(), model.null.sample_count().into()).await?;
-    let is_incomplete = |total: i64| total < model.null.sample_count().into();
-    let incomplete = mine.iter().zip(&totals).filter(|&(_, &total)| is_incomplete(total));
-    let here =
-        incomplete.map(|(&mine, &total)| MaxOdds::of(model).is_exceeded(mine.into(), total as f64));
-    let mut dominant = context.count_sites(here.collect()).await?.into_iter();
-    let mut totals = totals.into_iter();
-    passed.retain(|&(variant, _)| {
-        let passes = !totals.next().is_some_and(is_incomplete) || dominant.next() == Some(0);
-        rows.extend((!passes).then_some(Row::withheld(variant, WithholdingRule::OneSitesCalls)));
-        passes
-    });
-    Ok(passed)
+    called: &[Called],
+) -> Result<Vec<bool>, BatchError> {
+    let (model, max_odds) = (context.model, MaxOdds::of(context.model));
+    let is_tested =
+        |one: &&Called| model.dominance_tests.is_some() && one.calls < model.null.sample_count();
+    let dominates = |one: &Called| max_odds.is_exceeded(one.own.called.into(), one.calls.into());
+    let mine = called.iter().filter(is_tested).map(dominates).map(u32::from).collect();
+    let mut dominant = context.add_counts(mine, MAX_DOMINANT_SITES).await?.into_iter();
+    Ok(called.iter().map(|one| !is_tested(&one) || dominant.next() == Some(0)).collect())
 }
 
-/// Returns the variants whose minor alleles are not nearly all one site's, or whose site consents, and
-/// gives the others a withheld row. `own` has this site's counts for each of the `columns`.
-pub(super) async fn filter_by_alleles(
+/// Returns whether each variant's minor alleles are spread over the sites, or belong to one that
+/// consents. `called` has this site's counts for each of the `columns`.
+pub(super) async fn are_alleles_spread(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
-    mut columns: Vec<GenotypeColumn>,
-    own: &[(VariantIndex, DosageCounts)],
-    rows: &mut Vec<Row>,
-) -> Result<Vec<GenotypeColumn>, BatchError> {
-    let Some(tests) = context.model.dominance_tests else { return Ok(columns) };
-    let max_odds = MaxOdds::of(context.model);
-    let objects = columns.iter().zip(own).map(|(column, (_, own))| {
-        !tests.allows_founder_variants
-            && max_odds.is_exceeded_by_alleles(
-                own,
-                column.calls.samples.into(),
-                column.genotype.mean,
-            )
-    });
-    let mut objections = context.count_sites(objects.collect()).await?.into_iter();
-    let dominated = columns.extract_if(.., |_| objections.next() != Some(0));
-    rows.extend(
-        dominated.map(|column| Row::withheld(column.variant, WithholdingRule::FounderVariant)),
-    );
-    Ok(columns)
+    columns: &[GenotypeColumn],
+    called: &[Called],
+) -> Result<Vec<bool>, BatchError> {
+    let (tests, max_odds) = (context.model.dominance_tests, MaxOdds::of(context.model));
+    let objects = |(column, one): (&GenotypeColumn, &Called)| {
+        let mean = column.genotype.mean;
+        let dominates = max_odds.is_exceeded_by_alleles(&one.own, one.calls.into(), mean);
+        Some(u32::from(!tests?.allows_founder_variants && dominates))
+    };
+    let mine = columns.iter().zip(called).filter_map(objects).collect();
+    let mut objections = context.add_counts(mine, MAX_DOMINANT_SITES).await?.into_iter();
+    Ok(columns.iter().map(|_| objections.next().unwrap_or(0) == 0).collect())
 }
 
 #[cfg(test)]

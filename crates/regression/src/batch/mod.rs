@@ -1,6 +1,6 @@
 //! Fits one batch of variants, in stages. Each stage finishes some variants and passes on the rest.
 //!
-//! 1. [`calls`] applies the minimum-carrier filter, and pools the call counts and mean dosages.
+//! 1. [`gate`] applies the minimum-carrier filter, and pools the call counts and mean dosages.
 //!    [`voters`] and [`dominance`] withhold the variants whose sums would show one site.
 //!
 //! 2. [`series`] is the shared pass. It fits most variants from O(k) sums, for k covariates.
@@ -14,6 +14,7 @@
 mod calls;
 mod context;
 mod dominance;
+mod gate;
 mod newton;
 mod options;
 mod projection;
@@ -32,7 +33,7 @@ use self::newton::NewtonFit;
 use self::rounding::Candidate;
 use self::series::Unfinished;
 pub use self::voters::PrivacyGroups;
-use crate::{DosageCounts, SampleGroup, SiteModel, Workers};
+use crate::{SampleGroup, SiteModel, Workers};
 
 /// Says how many rounds [`fit_batch`] may spend on variants that converge slowly.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -70,17 +71,8 @@ pub async fn fit_batch(
     let mut rows = Vec::with_capacity(variants.len());
     let null = &model.null;
     let counts = calls::count(&mut context, thresholds, variants, SampleGroup::All).await?;
-    let own = Vec::from_iter(variants.iter().copied().zip(counts.iter().copied()));
-    let all = variants.iter().copied().zip(counts).collect();
-    let counts_here = |counts: &DosageCounts| counts.counted_carriers > 0;
-    let passed = voters::filter(&mut context, all, counts_here, &mut rows).await?;
-    let (variants, counts): (Vec<_>, _) = passed.into_iter().unzip();
-    let passed =
-        calls::filter_by_carriers(&mut context, thresholds, &variants, counts, &mut rows).await?;
-    let passed = options::filter_each_sex(&mut context, thresholds, passed, &mut rows).await?;
-    let passed = dominance::filter_by_calls(&mut context, passed, &mut rows).await?;
-    let called = calls::pool(&mut context, &passed).await?;
-    let mut called = dominance::filter_by_alleles(&mut context, called, &passed, &mut rows).await?;
+    let own = Vec::from_iter(variants.iter().copied().zip(counts));
+    let mut called = gate::pass(&mut context, thresholds, own.clone(), &mut rows).await?;
     if null.info && null.male_share.is_none() {
         options::add_info(&mut context, &mut called).await?;
     }

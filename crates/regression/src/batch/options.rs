@@ -1,44 +1,14 @@
-//! The stages that only some analyses ask for: the filter for each sex, INFO, and Firth's fit on
-//! request.
+//! The stages that only some analyses ask for: INFO, and Firth's fit on request.
 
-use cofit_core::{
-    DisclosureThresholds, Estimate, Firth, Method, Outcome, Row, SecureSum, VariantIndex,
-    WithholdingRule,
-};
+use cofit_core::{Estimate, Firth, Method, Outcome, Row, SecureSum, VariantIndex};
 
-use super::calls::{self, GenotypeColumn};
+use super::calls::GenotypeColumn;
 use super::context::{BatchContext, BatchError};
 use super::newton::NewtonFit;
 use super::{IterationBudget, newton, projection};
 use crate::fixed_point::{FixedPointLayout, WordCount};
 use crate::p_value::normal_log10p;
-use crate::{DosageCounts, Partials, SampleGroup, Work, Workers};
-
-/// Applies the minimum-carrier filter to males and to females separately, if males' dosages are
-/// halved.
-///
-/// Scans with the two codings of X differ by the sums over the males, so a differencing attack
-/// would give the sums of each sex.
-pub(super) async fn filter_each_sex(
-    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
-    thresholds: &DisclosureThresholds,
-    mut passed: Vec<(VariantIndex, DosageCounts)>,
-    rows: &mut Vec<Row>,
-) -> Result<Vec<(VariantIndex, DosageCounts)>, BatchError> {
-    if !context.model.null.male_share.is_some_and(|share| 0.0 < share && share < 1.0) {
-        return Ok(passed);
-    }
-    let variants: Vec<VariantIndex> = passed.iter().map(|&(variant, _)| variant).collect();
-    let mut withheld = Vec::new();
-    for sex in [SampleGroup::Males, SampleGroup::Females] {
-        let counts = calls::count(context, thresholds, &variants, sex).await?;
-        calls::filter_by_carriers(context, thresholds, &variants, counts, &mut withheld).await?;
-    }
-    let failed =
-        passed.extract_if(.., |(variant, _)| withheld.iter().any(|row| row.variant == *variant));
-    rows.extend(failed.map(|(variant, _)| Row::withheld(variant, WithholdingRule::FewCarriers)));
-    Ok(passed)
-}
+use crate::{Partials, Work, Workers};
 
 /// Sets each variant's INFO: the variance of its dosages divided by 2p(1 - p), the variance of true
 /// genotypes in Hardy-Weinberg equilibrium.

@@ -98,8 +98,8 @@ pub(super) async fn publish(
     let counts = count_up_to(context, 0, &variants, SampleGroup::All).await?;
     let is_partly_called =
         |counts: &DosageCounts| (1..model.sample_count()).contains(&(counts.called as usize));
-    let mine = counts.iter().map(is_partly_called).map(i64::from).collect();
-    let mut partly_called = context.add_words(mine).await?.into_iter();
+    let mine = counts.iter().map(is_partly_called).collect();
+    let mut partly_called = context.count_sites(mine).await?.into_iter();
     for one in candidates {
         let outcome =
             match one.is_accurate(model).unwrap_or_else(|| partly_called.next() == Some(0)) {

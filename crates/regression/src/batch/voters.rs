@@ -8,11 +8,11 @@
 
 use std::sync::Arc;
 
-use cofit_core::{Row, SecureSum, VariantIndex, WithholdingRule};
+use cofit_core::{SecureSum, VariantIndex};
 
 use super::context::{BatchContext, BatchError};
 use crate::null::MIN_VOTERS;
-use crate::{SiteModel, Workers};
+use crate::{DosageCounts, SiteModel, Workers};
 
 /// The privacy groups that other scans may leave out, as one site sees them.
 #[derive(Clone)]
@@ -44,26 +44,21 @@ impl SiteModel {
     }
 }
 
-/// Returns the variants that enough sites carry, and gives the others a withheld row. `counts_here`
-/// says whether this site carries a variant.
+/// Returns whether enough sites carry each variant.
 ///
 /// It takes no round if the minimum-carrier filter alone ensures that.
-pub(super) async fn filter<Counts>(
+pub(super) async fn have_enough_sites(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
-    mut passed: Vec<(VariantIndex, Counts)>,
-    counts_here: impl Fn(&Counts) -> bool,
-    rows: &mut Vec<Row>,
-) -> Result<Vec<(VariantIndex, Counts)>, BatchError> {
+    counted: &[(VariantIndex, DosageCounts)],
+) -> Result<Vec<bool>, BatchError> {
     let model = context.model;
-    let mine = passed.iter().flat_map(|(variant, counts)| {
-        let counts_here = counts_here(counts);
-        model.counted_sets(*variant).map(move |is_member| is_member && counts_here)
+    let mine = counted.iter().flat_map(|(variant, counts)| {
+        model.counted_sets(*variant).map(|is_member| is_member && counts.counted_carriers > 0)
     });
     let mut counts = context.count_sites(mine.collect()).await?.into_iter();
-    passed.retain(|&(variant, _)| {
-        let has_enough = model.has_enough_sites(variant, || counts.next().unwrap_or(0) as f64);
-        rows.extend((!has_enough).then_some(Row::withheld(variant, WithholdingRule::FewCarriers)));
-        has_enough
-    });
-    Ok(passed)
+    let mut next_count = || counts.next().unwrap_or(0) as f64;
+    Ok(counted
+        .iter()
+        .map(|(variant, _)| model.has_enough_sites(*variant, &mut next_count))
+        .collect())
 }

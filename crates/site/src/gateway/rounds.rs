@@ -162,6 +162,9 @@ impl SecureSum for RemoteSum {
     }
 
     async fn sum_fields(&mut self, mine: Fields) -> Vec<i64> {
+        if mine.is_empty() {
+            return Vec::new();
+        }
         if mine.forecasts().iter().all(|forecast| *forecast == Forecast::Any) {
             return self.sum_i64(mine.into_values()).await;
         }

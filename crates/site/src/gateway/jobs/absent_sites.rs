@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cofit_core::defence::Defence;
+use cofit_core::sum::Forecast;
 use cofit_core::{CHUNK_VARIANTS, SecureSum, SiteSet, VariantIndex};
 use cofit_disclosure::MIN_SITES;
 use cofit_regression::{DominanceTests, PrivacyGroups};
@@ -63,7 +64,9 @@ pub(super) async fn rarely_carried(
     let mine = variants.iter().flat_map(|variant| {
         sets.iter().map(|set| i64::from(set.contains(&site.name) && carried.contains(variant)))
     });
-    let totals = sum.sum_i64(mine.collect()).await;
+    let totals = sum
+        .sum_fields(mine.map(|flag| (flag, Forecast::AtMost(plan.sites.len() as u64))).collect())
+        .await;
     let is_too_few = |&sites: &i64| 0 < sites && sites < MIN_SITES as i64;
     let counts = variants.iter().zip(totals.chunks(sets.len()));
     Ok(counts.filter(|(_, counts)| counts.iter().any(is_too_few)).map(|it| *it.0).collect())
