@@ -23,6 +23,10 @@ pub enum Defence {
     FreshKeys,
     /// Job ids must increase within an epoch.
     IncreasingJobIds,
+    /// A job's saved rounds are chained, and their file has one writer.
+    UnmixedRounds,
+    /// A job replays no saved round once the site's inputs have changed.
+    UnchangedInputs,
     /// Each of an epoch's keys is signed by its site.
     SignedOffers,
     /// A request is signed by an analyst of the charter.

@@ -33,6 +33,7 @@
 //! # Ok::<(), cofit_masking::MaskError>(())
 //! ```
 
+mod contribution;
 mod epoch;
 mod error;
 mod fixed_point;
@@ -51,12 +52,13 @@ mod tag;
 mod vectors;
 mod widths;
 
+pub use contribution::{Contribution, Residues};
 pub use epoch::{Epoch, KeyExchange, KeyShare, Offer, PairedExchange};
 pub use error::MaskError;
 pub use identity::{Identity, KeyError, PublicKey, Signature};
 pub use masked::Masked;
 pub use narrow_sum::NarrowSum;
-pub use session::{Contribution, MaskingSession, Residues};
+pub use session::MaskingSession;
 
 const _: () =
     assert!(cfg!(target_endian = "little"), "limbs are sent in their in-memory byte order");

@@ -4,7 +4,6 @@
 //! of every earlier total, so the masks cancel only if all sites have seen the same history.
 
 use std::cmp::Ordering;
-use std::fmt;
 use std::sync::Arc;
 
 use cofit_core::Digest;
@@ -16,42 +15,7 @@ use crate::masked::{VectorShape, WordKind};
 use crate::packing::Layout;
 use crate::stream::{self, Keystream, KeystreamPurpose};
 use crate::tag::{FIELD_TAG_SUMS, tag_of, tag_of_fields};
-use crate::{MaskError, Masked, fixed_point};
-
-/// A site's plaintext vector, or a total that has been checked and unmasked.
-///
-/// It cannot be serialised and its `Debug` output hides the values, so it cannot leak by accident.
-#[derive(Clone, PartialEq)]
-pub enum Contribution {
-    /// Signed integers. A total outside the range of `i64` fails its tag instead of wrapping.
-    Words(Vec<i64>),
-    /// Real numbers, which are added exactly to 2^-256 and rounded once. If any site has a value
-    /// that is not finite or not below 2^240, the whole total is NaN at every site.
-    Reals(Vec<f64>),
-    /// Integers that are each added modulo a power of two.
-    Residues(Residues),
-}
-
-/// One round of a [`NarrowSum`](crate::NarrowSum).
-#[derive(Clone, Default, PartialEq)]
-pub struct Residues {
-    /// The integers. Only the low bits of each are sent, and in a total the others are zero.
-    pub values: Vec<u64>,
-    /// The number of those bits for each, from 0 to 64.
-    pub widths: Vec<u8>,
-    /// One more integer, which is added modulo 2^128. It is masked, but the tag does not cover it.
-    pub checksum: u128,
-}
-
-impl fmt::Debug for Contribution {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Words(words) => write!(f, "Words({} hidden)", words.len()),
-            Self::Reals(reals) => write!(f, "Reals({} hidden)", reals.len()),
-            Self::Residues(residues) => write!(f, "Residues({} hidden)", residues.values.len()),
-        }
-    }
-}
+use crate::{Contribution, MaskError, Masked, Residues, fixed_point};
 
 /// One site's masking state for one job. Each round is a call to [`mask`](Self::mask), followed by
 /// one to [`unmask`](Self::unmask).
@@ -85,6 +49,13 @@ impl MaskingSession {
     /// job, in the same epoch, and have seen the same totals.
     pub fn transcript(&self) -> Digest {
         self.transcript
+    }
+
+    /// Goes on after `rounds` rounds of an earlier attempt, whose last transcript was `earlier`. The
+    /// masks then cancel only if every site has replayed those very rounds.
+    pub fn resume(&mut self, rounds: u32, earlier: Digest) {
+        self.transcript = Digest::of("cofit 1 resumed job", &(self.transcript, rounds, earlier));
+        self.round = rounds.into();
     }
 
     /// Starts a new round, and returns this site's masked and tagged upload.

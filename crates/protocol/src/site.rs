@@ -41,6 +41,8 @@ pub enum ToSite {
         epoch: EpochId,
         /// What the job computes.
         job: Job,
+        /// Where it goes on from, unless it starts afresh.
+        resume: Option<Resumption>,
     },
     /// Gives the sum of all sites' uploads for one round.
     Total {
@@ -53,6 +55,8 @@ pub enum ToSite {
     },
     /// Tells the site to forget a job context, an epoch or a job.
     End(AnyId),
+    /// Ends a job as [`Self::End`] does, but the site keeps its saved rounds for another attempt.
+    Suspend(JobId),
     /// Tells the site that the scan with this digest is over, so that it can delete its columns.
     ScanEnded(Digest),
     /// Warns that another gateway is connecting with this site's key.
@@ -76,6 +80,15 @@ pub enum ToSite {
     RecordedApproval(Box<Signed<Approval>>),
     /// Asks something of the site as a keeper of published rows. The reply repeats the number.
     Keep(u64, KeeperRequest),
+}
+
+/// The rounds of earlier attempts that a job replays from each site's own disk.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Resumption {
+    /// The id of the attempt that started afresh, under which the rounds are saved.
+    pub first: JobId,
+    /// The number of rounds to replay. It is that of the last round that every site uploaded.
+    pub rounds: u32,
 }
 
 /// Signed data that several jobs refer to. The site verifies it once, when it arrives.
@@ -245,6 +258,9 @@ pub enum Reply {
     /// The job was getting no totals, and the site has let another use its history. The job should
     /// start again, and the site is not at fault.
     GaveWay,
+    /// The site lacks the rounds that the job should replay, or they no longer hold. The job should
+    /// start afresh, and the site is not at fault.
+    CannotResume,
 }
 
 /// A site's signature on all of a job's records.

@@ -101,6 +101,11 @@ impl Consents {
         remove(&self.answer(subject))
     }
 
+    /// Returns the paths of the operator's answers, as far as they can be listed.
+    pub(crate) fn answers(&self) -> Vec<PathBuf> {
+        self.files("given").unwrap_or_default()
+    }
+
     fn answer(&self, subject: Digest) -> PathBuf {
         self.0.join(format!("{subject}.given"))
     }

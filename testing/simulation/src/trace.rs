@@ -284,7 +284,7 @@ impl Trace {
                 };
                 self.contexts.extend(scan.map(|scan| ((incarnation, id), scan)));
             }
-            ToSite::Start { id, epoch, job } => {
+            ToSite::Start { id, epoch, job, .. } => {
                 let seen = self.jobs.entry((incarnation, id)).or_default();
                 seen.started.get_or_insert_with(Instant::now);
                 seen.sites = self.epochs[&(incarnation, epoch)].clone();

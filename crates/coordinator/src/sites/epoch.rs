@@ -1,8 +1,8 @@
 //! Sets up epochs, and runs a job's rounds of secure aggregation within one.
 //!
 //! An epoch is a site set with fresh keys. It lasts until one of its connections closes or a check
-//! fails. Its jobs then restart from their first round in a new epoch. Masks are never recovered,
-//! so the uploads of an unfinished round stay masked for ever.
+//! fails. Its jobs then go on in a new epoch, from the rounds that the sites have saved. Masks are never
+//! recovered, so the uploads of an unfinished round stay masked for ever.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -13,7 +13,7 @@ use cofit_core::{SiteName, SiteSet};
 use cofit_masking::{KeyShare, Masked};
 use cofit_protocol::history::HistoryTask;
 use cofit_protocol::site::{
-    DeclineReason, EpochId, Job, JobId, Reply, SignedRecords, ToSite, record_sender,
+    DeclineReason, EpochId, Job, JobId, Reply, Resumption, SignedRecords, ToSite, record_sender,
 };
 use cofit_protocol::{Certified, CharterChain, JobRecord};
 use cofit_transport::Live;
@@ -70,9 +70,11 @@ pub(crate) struct AttemptHistory {
     /// The most rounds that each site has completed in any attempt, in site order. Repeating those
     /// rounds does not count as progress.
     rounds_completed: Vec<u32>,
+    /// The rounds that every site has saved, if the last attempt was interrupted after any.
+    saved: Option<Resumption>,
     failed_checks: u32,
     overruns: JobOverruns,
-    /// The size of one site's upload in each round of the last attempt, in bytes.
+    /// The size of one site's upload in each round so far, in bytes.
     pub upload_bytes: Vec<usize>,
 }
 
@@ -217,7 +219,11 @@ impl EpochManager {
             },
         };
         let failure = match error {
-            ExchangeError::ConnectionClosed | ExchangeError::GaveWay => return Ok(None),
+            ExchangeError::ConnectionClosed
+            | ExchangeError::GaveWay
+            | ExchangeError::CannotResume => {
+                return Ok(None);
+            }
             ExchangeError::Declined(site, reason) => JobFailure::declined(site, reason),
             ExchangeError::DeclinedMembers(site, declines) => {
                 if attempts.switch_to_own_planes(&declines) {
@@ -296,26 +302,53 @@ impl EpochManager {
         })
     }
 
-    /// Adds each round's uploads and broadcasts the total, until every site signs the job's records.
+    /// Runs one attempt, which goes on from the rounds that the sites have saved.
     async fn run<R: JobRecord>(
         &self,
         epoch: &ActiveEpoch,
         attempts: &mut JobAttempts<'_>,
     ) -> Result<Vec<CertifiedOutput<R>>, ExchangeError> {
-        let mut exchange = self.start(epoch, attempts);
-        let (id, site_count) = (JobId::from(exchange.id), exchange.connections.len());
-        attempts.history.rounds_completed.resize(site_count, 0);
-        attempts.history.upload_bytes.clear();
-        let mut round = 0;
+        let resume = attempts.history.saved.take();
+        let mut exchange = self.start(epoch, attempts, resume);
+        let id = JobId::from(exchange.id);
+        let mut saved = resume.unwrap_or(Resumption { first: id, rounds: 0 });
+        match Self::run_rounds(&mut exchange, attempts, &mut saved.rounds).await {
+            Ok(signed) => self.certify(id, signed, attempts),
+            Err(ExchangeError::ConnectionClosed) if saved.rounds > 0 => {
+                (exchange.will_resume, attempts.history.saved) = (true, Some(saved));
+                Err(ExchangeError::ConnectionClosed)
+            }
+            Err(ExchangeError::CannotResume) if resume.is_none() => {
+                Err(ExchangeError::CheckFailed("a site asked to start a new job again".into()))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Adds each round's uploads and broadcasts the total, until every site signs the job's records.
+    /// It starts after the `saved` rounds, and keeps their number up to date.
+    async fn run_rounds(
+        exchange: &mut Exchange,
+        attempts: &mut JobAttempts<'_>,
+        saved: &mut u32,
+    ) -> Result<Vec<SignedRecords>, ExchangeError> {
+        let (id, replayed) = (JobId::from(exchange.id), *saved);
+        attempts.history.rounds_completed.resize(exchange.connections.len(), 0);
+        attempts.history.upload_bytes.truncate(replayed as usize);
+        let mut round = replayed;
         loop {
             let RoundReplies { total, signed } =
-                RoundReplies::collect(&mut exchange, round, attempts).await?;
+                RoundReplies::collect(exchange, round, attempts).await?;
             match total {
                 Some(total) if signed.is_empty() && total.masks_cancel() => {
+                    // A site saves each round when it uploads the next.
+                    *saved = round;
                     attempts.history.upload_bytes.push(total.size_bytes());
                     exchange.broadcast(&ToSite::Total { id, round, total });
                 }
-                None => return self.certify(id, signed.into_values().collect(), attempts),
+                None => return Ok(signed.into_values().collect()),
+                // A site that is back on an old disk may have replayed another attempt.
+                _ if round == replayed && replayed > 0 => return Err(ExchangeError::CannotResume),
                 _ => {
                     return Err(ExchangeError::CheckFailed(format!(
                         "the masks of round {round} do not cancel"
@@ -352,7 +385,12 @@ impl EpochManager {
             .collect())
     }
 
-    fn start(&self, epoch: &ActiveEpoch, attempts: &JobAttempts) -> Exchange {
+    fn start(
+        &self,
+        epoch: &ActiveEpoch,
+        attempts: &JobAttempts,
+        resume: Option<Resumption>,
+    ) -> Exchange {
         let connections = &epoch.key_exchange.connections;
         for context in &attempts.contexts {
             connections.iter().for_each(|connection| context.send_once(connection));
@@ -361,7 +399,7 @@ impl EpochManager {
         let exchange =
             Exchange::open(&self.site_connections, connections.clone(), attempts.purpose.clone());
         let (id, job) = (JobId::from(exchange.id), attempts.job.clone());
-        exchange.broadcast(&ToSite::Start { id, epoch: epoch.key_exchange.id.into(), job });
+        exchange.broadcast(&ToSite::Start { id, epoch: epoch.key_exchange.id.into(), job, resume });
         exchange
     }
 }

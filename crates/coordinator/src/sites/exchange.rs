@@ -18,6 +18,8 @@ pub(crate) struct Exchange {
     pub connections: Arc<[Arc<SiteConnection>]>,
     /// Whether each site has answered the coming round in an earlier attempt, in site order.
     pub repeats: Vec<bool>,
+    /// Whether another attempt will need the rounds that the sites have saved.
+    pub will_resume: bool,
     site_connections: Arc<SiteConnections>,
     replies: mpsc::UnboundedReceiver<RoutedReply>,
     /// Whether each site's reply is outstanding, in site order.
@@ -34,6 +36,8 @@ pub(crate) enum ExchangeError {
     ConnectionClosed,
     /// A site has let another job use its history first.
     GaveWay,
+    /// Some site cannot replay the rounds of the job's earlier attempts.
+    CannotResume,
     /// A site declined to take part.
     Declined(SiteName, DeclineReason),
     /// A site declined these members of a scan group, which it names by their index in the job.
@@ -53,7 +57,17 @@ impl Exchange {
             (site_connections.register_replies(id), vec![false; connections.len()]);
         let (site_connections, debts) = (site_connections.clone(), vec![None; connections.len()]);
         let repeats = vec![false; connections.len()];
-        Self { id, connections, repeats, site_connections, replies, awaited, debts, purpose }
+        Self {
+            id,
+            connections,
+            repeats,
+            will_resume: false,
+            site_connections,
+            replies,
+            awaited,
+            debts,
+            purpose,
+        }
     }
 
     pub(crate) fn broadcast(&self, message: &ToSite) {
@@ -103,6 +117,7 @@ impl Exchange {
                     )));
                 }
                 Reply::GaveWay => return Err(ExchangeError::GaveWay),
+                Reply::CannotResume => return Err(ExchangeError::CannotResume),
                 Reply::AwaitsOthers(awaits_others) => {
                     self.set_owed(site_index, self.awaited[site_index] && !awaits_others);
                 }
@@ -156,7 +171,10 @@ impl Drop for Exchange {
             debt.and_then(|id| lock(&connection.debts).remove(id));
         }
         self.stop_listening();
-        self.broadcast(&ToSite::End(self.id));
+        self.broadcast(&match self.will_resume {
+            true => ToSite::Suspend(self.id.into()),
+            false => ToSite::End(self.id),
+        });
     }
 }
 

@@ -59,8 +59,11 @@ fn error(row: &Row, oracle: &Oracle, expected: Expected, factor: f64) -> f64 {
         _ => return f64::INFINITY,
     };
     let (called, mean) = oracle.calls(row.variant as usize);
+    // A mean that replaces no missing dosage is needed only for the frequency's six decimals.
+    let is_complete = called == cohort.analysed.iter().filter(|&&is| is).count();
+    let allowed = if is_complete { 1e-7 } else { 1e-11 };
     let right =
-        calls.samples as usize == called && (2.0 * calls.alt_frequency - mean).abs() < 1e-11;
+        calls.samples as usize == called && (2.0 * calls.alt_frequency - mean).abs() < allowed;
     if right && !error.is_nan() { error } else { f64::INFINITY }
 }
 

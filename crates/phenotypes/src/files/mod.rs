@@ -220,6 +220,15 @@ impl PhenotypeFiles {
         Ok(combined_digest(tables, recode.as_ref().map(digest).transpose()?))
     }
 
+    /// Returns the path of every file that a scan could read, as far as they can be listed.
+    pub fn paths(&self) -> Vec<PathBuf> {
+        let (mut all, recode) = paths(&self.path);
+        let offsets = crate::offsets::files(cofit_core::durable::folder_of(&self.path));
+        all.extend(recode.into_iter().chain(dictionary_path(&self.path)));
+        all.extend(offsets.into_iter().flat_map(|files| files.into_values().flatten()));
+        all
+    }
+
     /// Returns a digest of the present contents of all files of offsets that a scan could name.
     ///
     /// # Errors
@@ -258,9 +267,13 @@ fn paths(path: &Path) -> (Vec<PathBuf>, Option<PathBuf>) {
 ///
 /// The dictionary changes no value, so it is not part of the files' digest.
 fn read_dictionary(path: &Path) -> Result<Option<FileContents>, TableError> {
+    dictionary_path(path).map(read).transpose()
+}
+
+fn dictionary_path(path: &Path) -> Option<PathBuf> {
     let sites = path.ancestors().nth(2).filter(|folder| folder.ends_with("sites"));
     let mut paths = [path].into_iter().chain(sites).map(|it| it.with_file_name("dictionary.tsv"));
-    paths.find(|path| is_there(path)).map(read).transpose()
+    paths.find(|path| is_there(path))
 }
 
 fn combined_digest(tables: Vec<Digest>, recode: Option<Digest>) -> Digest {

@@ -8,7 +8,7 @@ mod list;
 
 use std::collections::{BTreeMap, HashMap};
 use std::io::{self, BufRead, BufReader, Read};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use cofit_core::{Analysis, Digest, Expression, lines_within};
 use flate2::read::MultiGzDecoder;
@@ -97,20 +97,29 @@ pub(crate) fn is_plain_name(run: &str) -> bool {
 /// Returns a digest of every list in `folder`, and of the offsets that each gives for each trait. A
 /// file that is forbidden or malformed yields no offsets, and counts as absent.
 pub(crate) fn digest(folder: &Path) -> Result<Digest, TableError> {
-    let unlisted = |error| TableError::io(folder, &error);
     let mut digests = BTreeMap::new();
+    for (key, file) in files(folder)? {
+        digests.insert(key, file.as_deref().map(file_digest).transpose()?.flatten());
+    }
+    Ok(Digest::of("cofit files of offsets", &digests))
+}
+
+/// Returns the file of each trait in each list in `folder`, if it can be found.
+pub(crate) fn files(
+    folder: &Path,
+) -> Result<BTreeMap<(String, String), Option<PathBuf>>, TableError> {
+    let unlisted = |error| TableError::io(folder, &error);
+    let mut files = BTreeMap::new();
     for file in std::fs::read_dir(folder).map_err(unlisted)? {
         let list = file.map_err(unlisted)?.path();
         let name = list.file_name().unwrap_or_default().to_string_lossy().into_owned();
         let list = name.ends_with(LIST_SUFFIX).then(|| if_usable(PredictionList::read(&list)));
         let Some(list) = list.transpose()?.flatten() else { continue };
         for phenotype in list.traits() {
-            let file = if_usable(list.find(phenotype))?;
-            let digest = file.as_deref().map(file_digest).transpose()?.flatten();
-            digests.insert((name.clone(), phenotype.to_owned()), digest);
+            files.insert((name.clone(), phenotype.to_owned()), if_usable(list.find(phenotype))?);
         }
     }
-    Ok(Digest::of("cofit files of offsets", &digests))
+    Ok(files)
 }
 
 /// Opens a file of predictions. The checksum of a gzipped one shows that it is whole, so its last

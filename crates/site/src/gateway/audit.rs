@@ -118,7 +118,7 @@ fn update_metrics(message: &FromSite) {
             counter!("cofit_jobs_total", "outcome" => "declined").increment(1)
         }
         Reply::CheckFailed(_) => counter!("cofit_jobs_total", "outcome" => "broken").increment(1),
-        Reply::KeyShares(_) | Reply::AwaitsOthers(_) | Reply::GaveWay => {}
+        Reply::KeyShares(_) | Reply::AwaitsOthers(_) | Reply::GaveWay | Reply::CannotResume => {}
     }
 }
 
@@ -162,6 +162,7 @@ fn describe(message: &FromSite) -> String {
         Reply::AwaitsOthers(true) => "that it waits behind a job that waits for others".into(),
         Reply::AwaitsOthers(false) => "that it no longer waits for others".into(),
         Reply::GaveWay => "that another job goes first".into(),
+        Reply::CannotResume => "that it cannot go on from its saved rounds".into(),
         Reply::Declined(reason) => format!("a refusal: {reason}"),
         Reply::CheckFailed(reason) => format!("an error: {reason}"),
     };

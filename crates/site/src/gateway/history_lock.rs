@@ -23,6 +23,10 @@ const MAX_DOUBLINGS: u32 = 8;
 /// How often a waiting job looks at whether the holder is waiting for other sites.
 const HOLDER_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
+/// How long a job that is replaying its rounds waits for the history. It is far longer than an attempt
+/// that has just been ended needs to let go.
+const REPLAY_PATIENCE: Duration = Duration::from_secs(5);
+
 /// This site's history, behind a lock that the sites of a job take together.
 pub(super) struct HistoryLock {
     history: Mutex<History>,
@@ -84,9 +88,12 @@ impl HistoryLock {
                 report(awaits_others);
             }
         };
+        // Replayed rounds do not order the sites' locks, so such a job must not wait for another.
+        let is_replaying = job.is_replaying.load(Relaxed);
         let guard = tokio::select! {
             biased;
             guard = self.history.lock() => guard,
+            () = tokio::time::sleep(REPLAY_PATIENCE), if is_replaying => job.cannot_resume().await,
             never = self.turns.keep_asking(sites) => match never {},
             never = watch_holder => never,
         };

@@ -1,5 +1,7 @@
 //! Gives jobs the site's phenotypes and withdrawals as the files have them now, or a reason to wait.
 
+use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -17,6 +19,7 @@ use super::decline::DeclineReason;
 use super::withdrawn_scans::Sweeper;
 use super::worker_pool::SiteManifest;
 use super::{Gateway, GatewayState};
+use crate::Consents;
 use crate::blocking::run_blocking;
 
 /// How often an idle gateway reads the withdrawal list, so that it remembers an entry even if no
@@ -206,6 +209,24 @@ fn unknown_withdrawals(error: TableError) -> DeclineReason {
 pub(super) async fn last_withdrawal(site: &Arc<GatewayState>) -> Result<u32, DeclineReason> {
     let site = site.clone();
     run_blocking(move || site.last_withdrawal()).await
+}
+
+/// Returns a digest that changes with any file or setting that a job may read. It reads no large file.
+pub(super) async fn stamp(site: &Arc<GatewayState>) -> Digest {
+    let site = site.clone();
+    run_blocking(move || {
+        let (InputFiles { phenotypes, withdrawals }, own) = (&site.input_files, &site.settings);
+        let paths = phenotypes.paths().into_iter().chain(Consents::new(&own.history_dir).answers());
+        let stamps = BTreeMap::from_iter(paths.map(|path| {
+            let stamp = path.metadata().ok().map(|it| (it.len(), it.ctime(), it.ctime_nsec()));
+            (path.into_os_string(), stamp)
+        }));
+        let settings = (&own.allowed_columns, own.delegates_consent, own.allows_founder_variants);
+        let (genotypes, withdrawn) =
+            (site.pool.known_manifest().map(|it| it.digest), withdrawals.digest().ok());
+        Digest::of("cofit site's inputs", &(stamps, genotypes, withdrawn, settings))
+    })
+    .await
 }
 
 /// Reads the phenotypes once the genotypes are known, so that the site knows whom they list before

@@ -35,6 +35,7 @@ mod membership;
 mod models;
 mod quality;
 mod rounds;
+mod saved_rounds;
 mod session;
 mod store_upkeep;
 mod withdrawn_scans;
@@ -63,6 +64,7 @@ use self::ledger_log::LedgerLog;
 use self::membership::Credentials;
 pub use self::membership::Membership;
 use self::quality::QualityState;
+use self::saved_rounds::RoundStore;
 use self::worker_pool::{SiteManifest, WorkerInventory, WorkerPool};
 use crate::audit_log::AuditLog;
 use crate::blocking::run_blocking;
@@ -133,6 +135,7 @@ struct GatewayState {
     unwritten_controls: std::sync::Mutex<accepted::UnwrittenControls>,
     history: HistoryLock,
     input_files: InputFiles,
+    saved_rounds: Arc<RoundStore>,
     quality: QualityState,
     recent_records: keeper::RecentRecords,
     /// Lets one model be built at a time, because building takes several times the model's memory.
@@ -199,6 +202,7 @@ impl Gateway {
             unwritten_controls: Default::default(),
             history: HistoryLock::new(history),
             input_files: InputFiles::new(&self),
+            saved_rounds: RoundStore::new(&self.state_dir, self.peer_memory_bytes).into(),
             quality: QualityState::default(),
             recent_records: Default::default(),
             model_build_lock: Mutex::default(),
@@ -214,6 +218,7 @@ impl Gateway {
         tasks.spawn(scheduler);
         tasks.spawn(store_upkeep::keep_store(site.clone(), model));
         tasks.spawn(keeper::scrub(site.clone()));
+        tasks.spawn(site.saved_rounds.clone().keep_sweeping());
         tasks.spawn(inputs::read_at_start(site.clone()));
         tasks.spawn(inputs::watch_withdrawals(site.clone()));
         match membership::serve_coordinators(site, dialer).await {}

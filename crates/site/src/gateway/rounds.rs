@@ -1,13 +1,15 @@
 //! Secure aggregation over a link to a coordinator.
 //!
 //! In each round a job masks its vector and uploads it. The coordinator adds all sites' uploads and
-//! returns the total, which the job verifies and unmasks.
+//! returns the total, which the job verifies and unmasks. A job that was interrupted first replays
+//! its [saved rounds](super::saved_rounds).
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use cofit_core::SecureSum;
 use cofit_core::sum::{Fields, Forecast};
+use cofit_core::{Digest, SecureSum};
 use cofit_masking::{Contribution, Masked, MaskingSession, NarrowSum};
 use cofit_protocol::site::{JobId, Reply};
 use cofit_transport::Reservation;
@@ -19,6 +21,7 @@ use super::decline::DeclineReason;
 use super::failed_read::FailedRead;
 use super::inputs::last_withdrawal;
 use super::ledger_withdrawals::LedgerWithdrawals;
+use super::saved_rounds::{CannotResume, RoundFile, SavedRounds};
 
 /// Estimates a job's memory from its upload. Between rounds it keeps the total, and about as much
 /// again that it has derived from it.
@@ -33,6 +36,12 @@ pub(super) struct RemoteSum {
     pub masking: MaskingSession,
     /// The number of the next round.
     pub round: u32,
+    pub round_file: RoundFile,
+    /// The number of rounds that the job replays.
+    pub first_live_round: u32,
+    pub saved: SavedRounds,
+    /// Whether the next round will be replayed.
+    pub is_replaying: Arc<AtomicBool>,
     pub pending_total: PendingTotal,
     /// Counts the job's memory against the coordinator's budget, in proportion to its largest
     /// upload so far.
@@ -82,12 +91,41 @@ pub(super) struct JobHandle {
     pub sender: AuditedSender,
     pub id: JobId,
     pub pending_total: PendingTotal,
+    pub is_replaying: Arc<AtomicBool>,
+}
+
+impl JobHandle {
+    /// Asks the coordinator to start the job afresh, and never returns.
+    pub(super) async fn cannot_resume<T>(&self) -> T {
+        tracing::info!("a job cannot go on from its saved rounds, and starts again");
+        self.sender.reply(self.id, Reply::CannotResume);
+        std::future::pending().await
+    }
 }
 
 impl RemoteSum {
     pub(super) fn handle(&self) -> JobHandle {
         let (sender, pending_total) = (self.sender.clone(), self.pending_total.clone());
-        JobHandle { sender, id: self.id, pending_total }
+        JobHandle { sender, id: self.id, pending_total, is_replaying: self.is_replaying.clone() }
+    }
+
+    /// Reads the rounds that the job replays, and ties its masks to them. `origin` is as in
+    /// [`SavedRounds::open`]. This never returns if they are missing or have another origin.
+    pub(super) async fn open_saved_rounds(&mut self, origin: Digest) {
+        self.saved = match SavedRounds::open(self.round_file.clone(), origin, self.first_live_round)
+        {
+            Ok(saved) => saved,
+            Err(CannotResume) => self.handle().cannot_resume().await,
+        };
+        if let Some(earlier) = self.saved.last_transcript() {
+            self.masking.resume(self.first_live_round, earlier);
+        }
+    }
+
+    /// Returns whether the job has replayed rounds that no live round has confirmed. Only a live round
+    /// shows that all sites replayed the same attempt, so nothing may be signed before one.
+    pub(super) fn is_unconfirmed(&self) -> bool {
+        self.first_live_round > 0 && self.round <= self.first_live_round
     }
 
     /// Tells the coordinator why this site does not finish the job.
@@ -124,7 +162,14 @@ impl RemoteSum {
             self.decline(reason);
             return std::future::pending().await;
         }
-        let masked = self.masking.mask(mine);
+        if let Some(replayed) = self.saved.replay(&mine) {
+            let Ok(total) = replayed else { return self.handle().cannot_resume().await };
+            self.round += 1;
+            self.is_replaying.store(self.round < self.first_live_round, Relaxed);
+            return total;
+        }
+        self.saved.save();
+        let (digest, masked) = (mine.digest(), self.masking.mask(mine));
         let needed = RESERVED_BYTES_PER_UPLOAD_BYTE * masked.size_bytes();
         self.reservation.take_if(|reservation| reservation.bytes() < needed);
         self.reservation.get_or_insert_with(|| self.sender.link.reserve(needed));
@@ -133,7 +178,10 @@ impl RemoteSum {
         self.round += 1;
         if let Ok(total) = total.await {
             match self.masking.unmask(&total) {
-                Ok(total) => return total,
+                Ok(total) => {
+                    self.saved.note(digest, self.masking.transcript(), &total);
+                    return total;
+                }
                 Err(error) => {
                     let coordinator = &self.sender.coordinator;
                     tracing::error!(%coordinator, "a total failed its check: {error}");

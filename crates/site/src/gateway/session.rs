@@ -10,7 +10,9 @@ use std::sync::Arc;
 use cofit_core::SiteSet;
 use cofit_masking::{Epoch, KeyExchange, KeyShare, Offer, PairedExchange};
 use cofit_protocol::log::ToFollower;
-use cofit_protocol::site::{AnyId, EpochId, FromSite, Job, JobId, Reply, ToSite, epoch_context};
+use cofit_protocol::site::{
+    AnyId, EpochId, FromSite, Job, JobId, Reply, Resumption, ToSite, epoch_context,
+};
 use cofit_protocol::{Coordinator, REQUEST_EXPIRED, ScanId};
 use cofit_transport::{AbortOnDrop, Dial, LinkError, MemoryBudget, Reservation, handshake, spawn};
 use tokio::sync::mpsc;
@@ -23,6 +25,7 @@ use super::kept_columns;
 use super::ledger_log;
 use super::ledger_withdrawals::LedgerWithdrawals;
 use super::rounds::{PendingTotal, RemoteSum};
+use super::saved_rounds::{RoundFile, SavedRounds};
 use crate::BoxError;
 use crate::backoff::link_gauge;
 
@@ -140,6 +143,7 @@ struct RunningJob {
     /// The limit that the job counts towards, unless it is a batch.
     limit: Option<usize>,
     task: AbortOnDrop<()>,
+    saved_rounds: RoundFile,
     _reservation: [Reservation; 2],
 }
 
@@ -164,8 +168,9 @@ impl CoordinatorSession {
             ToSite::Propose(id, sites) => (AnyId::from(id), self.offer(id, sites)),
             ToSite::Offers(id, offers) => (AnyId::from(id), self.pair(id, &offers)),
             ToSite::KeyShares(id, shares) => (AnyId::from(id), self.agree(id, &shares)),
-            ToSite::Start { id, epoch, job } => {
-                (AnyId::from(id), self.start(id, epoch, job, reservation))
+            ToSite::Start { id, epoch, job, resume } => {
+                let resume = resume.unwrap_or(Resumption { first: id, rounds: 0 });
+                (AnyId::from(id), self.start(id, epoch, job, resume, reservation))
             }
             ToSite::Total { id, round, total } => {
                 return self
@@ -198,8 +203,9 @@ impl CoordinatorSession {
             ToSite::End(id) => {
                 self.contexts.remove(id.into());
                 self.epochs.remove(&id.into());
-                return drop(self.jobs.remove(&id.into()));
+                return self.jobs.remove(&id.into()).map_or((), |job| job.saved_rounds.delete());
             }
+            ToSite::Suspend(id) => return drop(self.jobs.remove(&id)),
         };
         if let Err(error) = handled {
             tracing::warn!(coordinator = %self.sender.coordinator, "rejected a message: {error}");
@@ -275,6 +281,7 @@ impl CoordinatorSession {
         id: JobId,
         epoch: EpochId,
         job: Job,
+        resume: Resumption,
         reservation: Reservation,
     ) -> Result<(), String> {
         let Some(EpochMembership { sites, site_index, keys: KeyAgreement::Agreed(keys) }) =
@@ -295,7 +302,12 @@ impl CoordinatorSession {
         let job = ResolvedJob::new(&self.contexts, &self.sender, job)?;
         let masking = keys.start_job(id, job.subject()).map_err(|e| e.to_string())?;
         self.sender.audit(&format!("#{id} in epoch #{epoch} is {job}"));
+        if resume.rounds > 0 {
+            self.sender
+                .audit(&format!("#{id} replays {} rounds of #{}", resume.rounds, resume.first));
+        }
         let (sender, pending_total) = (self.sender.clone(), PendingTotal::default());
+        let saved_rounds = sender.site.saved_rounds.file(&sender.coordinator, resume.first);
         let sum = RemoteSum {
             sender,
             id,
@@ -303,6 +315,10 @@ impl CoordinatorSession {
             site_count: sites.len(),
             masking,
             round: 0,
+            round_file: saved_rounds.clone(),
+            first_live_round: resume.rounds,
+            saved: SavedRounds::default(),
+            is_replaying: Arc::new((resume.rounds > 0).into()),
             pending_total: pending_total.clone(),
             reservation: None,
             withdrawals: None,
@@ -310,7 +326,7 @@ impl CoordinatorSession {
         };
         let task = spawn(job.run(sites.clone(), sum));
         let _reservation = [reservation, self.sender.link.reserve(JOB_OVERHEAD_BYTES)];
-        self.jobs.insert(id, RunningJob { pending_total, limit, task, _reservation });
+        self.jobs.insert(id, RunningJob { pending_total, limit, task, saved_rounds, _reservation });
         Ok(())
     }
 }

@@ -368,7 +368,7 @@ impl MaliciousCoordinator {
 
     pub(crate) fn start(&mut self, epoch: Epoch, job: Job) -> JobId {
         let id = self.next_id();
-        self.send_to(epoch.sites, &ToSite::Start { id, epoch: epoch.id, job });
+        self.send_to(epoch.sites, &ToSite::Start { id, epoch: epoch.id, job, resume: None });
         id
     }
 

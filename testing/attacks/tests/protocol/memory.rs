@@ -71,7 +71,10 @@ fn a_coordinator_that_starts_batches_and_never_answers() {
         let plan = attacker.plan(epoch, scan).await.unwrap().id;
         let job = batch_job(plan, COMMON..128, IterationBudget::UntilConverged);
         for id in (1000..3500).map(JobId) {
-            attacker.send_to(&["a"], &ToSite::Start { id, epoch: epoch.id, job: job.clone() });
+            attacker.send_to(
+                &["a"],
+                &ToSite::Start { id, epoch: epoch.id, job: job.clone(), resume: None },
+            );
             attacker.drain("a").await;
         }
     });

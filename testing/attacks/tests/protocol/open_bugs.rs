@@ -55,33 +55,6 @@ fn a_faulty_workers_sums_are_not_used() {
     assert!(is_right, "the sites sign the faulty worker's rows");
 }
 
-/// Returns how many rows a scan has after twelve restarts of sites, with this pause before each.
-async fn published_between_restarts(pause: Duration) -> u64 {
-    let mut testbed = Testbed::with_admission(8);
-    testbed.network.extra_delay = Duration::from_millis(35);
-    testbed.start_sites();
-    let (_coordinator, mut analyst) = (testbed.honest_coordinator(), testbed.analyst("analyst"));
-    let freeze = analyst.freeze(&testbed.list).await.unwrap().digest;
-    let request = ScanRequest { site_timeout: HOUR, ..testbed.request(freeze, "disease") };
-    let id = analyst.submit(request).await.unwrap();
-    for site in SITES.into_iter().cycle().take(12) {
-        sleep(pause).await;
-        testbed.stop(site);
-        testbed.start(site);
-    }
-    analyst.status(&id).await.unwrap().published
-}
-
-/// See `journal/bugs/jobs-outlast-epochs.md`. A round trip takes 80 ms, so each pause has room for
-/// several rounds.
-#[test]
-#[should_panic(expected = "no job outlasts a restart")]
-fn a_scan_advances_while_sites_keep_restarting() {
-    let published = |ms| run(None, published_between_restarts(Duration::from_millis(ms)));
-    assert_eq!(published(6000), 8);
-    assert!(published(1500) > 0, "no job outlasts a restart");
-}
-
 /// Site `a` stops uploading, and a patient scan's admission waits for it. Returns the state of a
 /// later scan after ten of its timeouts.
 async fn state_behind_a_hung_admission(has_second_coordinator: bool) -> ScanState {

@@ -205,7 +205,10 @@ fn replayed_totals_carry_one_site_through_a_job_alone() {
         attacker.run(epoch, plan.batch(COMMON)).await?;
         let earlier = attacker.uploads.clone();
         let id = attacker.next_id();
-        attacker.send_to(&["b"], &ToSite::Start { id, epoch: epoch.id, job: plan.batch(COMMON) });
+        attacker.send_to(
+            &["b"],
+            &ToSite::Start { id, epoch: epoch.id, job: plan.batch(COMMON), resume: None },
+        );
         attacker.relay(&["b"], id, |round, _| add(&earlier[round])).await.map(drop)
     });
 }
@@ -219,7 +222,8 @@ fn different_jobs_for_different_sites_show_a_curious_site_one_sites_part() {
         attacker.run(epoch, plan.batch(COMMON)).await?;
         let before = take_plaintexts();
         let id = attacker.next_id();
-        let start = |variant| ToSite::Start { id, epoch: epoch.id, job: plan.batch(variant) };
+        let start =
+            |variant| ToSite::Start { id, epoch: epoch.id, job: plan.batch(variant), resume: None };
         attacker.send_to(&SITES[..1], &start(COMMON + 1));
         attacker.send_to(&SITES[1..], &start(COMMON));
         let ending = attacker.relay(&SITES, id, |_, all| add(all)).await;

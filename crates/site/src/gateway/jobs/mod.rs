@@ -27,6 +27,7 @@ mod traits;
 use std::fmt;
 use std::sync::Arc;
 
+use cofit_core::defence::Defence;
 use cofit_core::{Digest, SecureSum, SiteSet};
 use cofit_masking::Identity;
 use cofit_protocol::history::{Basis, HistoryJob, HistoryTask, HistoryUpdate};
@@ -39,12 +40,12 @@ use serde::de::DeserializeOwned;
 
 use self::batch::{BatchJob, Declines};
 use self::history::HistoryRun;
-use super::GatewayState;
 use super::audit::AuditedSender;
 use super::context_cache::{ContextCache, VerifiedFreeze, VerifiedPlan, VerifiedScan, take_up};
 use super::decline::DeclineReason;
 use super::failed_read::watch_reads;
 use super::rounds::RemoteSum;
+use super::{GatewayState, inputs};
 use crate::blocking::block_in_place_future;
 use crate::gateway::worker_pool::SiteManifest;
 
@@ -205,6 +206,20 @@ impl ResolvedJob {
         }
     }
 
+    /// Returns a keyed digest of all that the job's rounds depend on, apart from their totals. The
+    /// history is left out, since a job shows its state to the other sites in a round of its own.
+    async fn origin(&self, site: &Arc<GatewayState>, sites: &SiteSet) -> Digest {
+        let inputs = match self {
+            // The subject names the plans, which pin all of a batch's inputs.
+            Self::Batch(_) => None,
+            _ if !Defence::UnchangedInputs.is_enabled() => None,
+            _ => Some(inputs::stamp(site).await),
+        };
+        let (program, charter) = (env!("CARGO_PKG_VERSION"), site.charter().fingerprint());
+        let job = (self.subject(), sites, &site.name);
+        Digest::of("cofit saved rounds", &(site.history_secret(), program, charter, job, inputs))
+    }
+
     async fn run_to_end(&self, sites: SiteSet, mut sum: RemoteSum) {
         let site = sum.sender.site.clone();
         if self.honours_withdrawals() {
@@ -213,6 +228,7 @@ impl ResolvedJob {
                 Err(reason) => return sum.decline(reason),
             }
         }
+        sum.open_saved_rounds(self.origin(&site, &sites).await).await;
         match self {
             Self::Quality(plan) => {
                 let record = block_in_place_future(quality::check(&site, plan, sites, &mut sum));
@@ -324,6 +340,9 @@ async fn finish_group<R: JobRecord>(sum: &RemoteSum, records: Result<Vec<R>, Dec
 
 /// Sends this site's one signature of all the `records`. Each record itself is sent by one of the sites.
 fn sign<R: JobRecord>(sum: &RemoteSum, records: &[R]) {
+    if sum.is_unconfirmed() {
+        return sum.sender.reply(sum.id, Reply::CannotResume);
+    }
     let (site, mut digests, mut sent) = (&sum.sender.site, Vec::new(), Vec::new());
     for (index, record) in records.iter().enumerate() {
         let bytes = postcard::to_stdvec(record).expect("our own records serialise");
