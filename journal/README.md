@@ -64,6 +64,8 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [sittings](sittings.md) | What can scans, and chunks, share at a worker? |
 | [planes](planes.md) | Whose data make the shared pass's planes, and what does a change to them show? |
 | [worker-pool](worker-pool.md) | How does a site outlast a slow worker, or a coordinator's restart, at little cost? |
+| [saved-rounds](saved-rounds.md) | How does a job outlast its epoch, without a mask or a key on any disk? |
+| [narrow-fields](narrow-fields.md) | How are exact totals found from fields too narrow to hold a site's own number? |
 | [look-ups](look-ups.md) | What does a scan of 2,000 variants wait for? |
 | [trade-offs](trade-offs.md) | In whole scans, do lists, layers, float32, light rounds and batches of 512 beat their rivals? |
 | **Genotypes** | |

@@ -22,7 +22,6 @@ They also list some that have no page.
 - [Scans with a site that left under 0.1.0 do not export at first](former-sites-scans-need-old-charter.md)
 - [A frozen coordinator blocks the others of an embedded ledger](frozen-coordinator-blocks-others.md)
 - [A site's hang during another coordinator's admission goes unseen](hang-in-other-admission.md)
-- [A job never finishes while sites keep restarting](jobs-outlast-epochs.md)
 - [A key that is installed while its node is stopped is used at once](key-installed-while-stopped.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
 - [A site on an old disk may not recover its charter](old-disk-cannot-connect.md)
@@ -77,6 +76,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 
 ## Fixed
 
+- [A job never finished while sites kept restarting](jobs-outlast-epochs.md)
 - [A code for missing values can leave out people who are not separated](coded-people-left-out.md)
 - [A coordinator exits if the replicated ledger has no primary within a minute of its start](coordinator-exits-without-primary.md)
 - [A freeze can be published without one of its documents](freeze-outlives-its-document.md)

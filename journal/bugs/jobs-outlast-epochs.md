@@ -1,6 +1,6 @@
-# A job never finishes while sites keep restarting
+# A job never finished while sites kept restarting
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A trial with 100 sites, in the [unreleased work](../../experiments/unreleased-work/README.md) that
 followed 0.2.0.
@@ -13,11 +13,8 @@ published nothing while one site kept reconnecting beside a slow one; that did n
 **Cause.** A restart of any site ends the epoch, and every unfinished job starts again from its first round. No
 job ever gets smaller, and admission takes a round for each privacy group.
 
-**Fix.** None yet. The unreleased work divides such jobs, lets them take turns and gives the reason in the
-status. That is a new scheduler, and it still left 20 rows at 100 sites and 5 s. Only saving a job's finished
-rounds removed the limit, and that changes how masks are derived.
+**Fix.** Sites [save a job's finished rounds](../saved-rounds.md), and replay them in the next epoch.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** Each site hashes its plaintexts, and writes each total to a file that it does not sync.
 
-**Test.** `a_scan_advances_while_sites_keep_restarting` in `testing/attacks`.
-It has six sites, round trips of 80 ms and a restart every 1.5 s, in virtual time. Each site restarts twice there, so the status does name them.
+**Test.** `a_scan_gets_the_same_rows_while_sites_keep_restarting` in `testing/attacks`, and `bench/restarts.py`.

@@ -13,7 +13,7 @@ pub enum Defence {
     PairMasks,
     /// A total carries a group mask that only the sites can remove.
     GroupMask,
-    /// A total must match its linear tag.
+    /// A total must match its linear tag and, if it has narrow fields, its checksum.
     Tag,
     /// A round's header depends on the job's id.
     JobIdInHeader,

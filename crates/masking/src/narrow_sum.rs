@@ -11,6 +11,7 @@
 
 use std::ops::Range;
 
+use cofit_core::defence::Defence;
 use cofit_core::sum::{Fields, Forecast};
 
 use crate::packing::low_bits;
@@ -167,7 +168,7 @@ impl NarrowSum {
         }
         self.sent = next;
         if self.sent.is_empty() {
-            if checksum_of(&self.totals) == checksum {
+            if checksum_of(&self.totals) == checksum || !Defence::Tag.is_enabled() {
                 return Some(std::mem::take(&mut self.totals));
             }
             self.is_in_words = true;

@@ -60,7 +60,7 @@ fn error(row: &Row, oracle: &Oracle, expected: Expected, factor: f64) -> f64 {
     };
     let (called, mean) = oracle.calls(row.variant as usize);
     // A mean that replaces no missing dosage is needed only for the frequency's six decimals.
-    let is_complete = called == cohort.analysed.iter().filter(|&&is| is).count();
+    let is_complete = called == oracle.samples.len();
     let allowed = if is_complete { 1e-7 } else { 1e-11 };
     let right =
         calls.samples as usize == called && (2.0 * calls.alt_frequency - mean).abs() < allowed;

@@ -14,7 +14,7 @@ pub(crate) enum Expected {
 
 pub(crate) struct Oracle<'a> {
     cohort: &'a PooledCohort,
-    samples: Vec<usize>,
+    pub samples: Vec<usize>,
     outcome: Vec<f64>,
     /// An orthonormal basis of the intercepts and the kept covariates.
     basis: Vec<Vec<f64>>,

@@ -54,9 +54,8 @@ async fn read_a_genome() -> AttackResult {
     let variants = COMMON..VARIANTS;
     let id = attacker.start(epoch, batch_job(plan, variants, IterationBudget::FirstPass));
     let mut words = Vec::new();
-    // The three rounds are the minimum-carrier filter, the call statistics, and the first weighted
-    // sums.
-    for round in 0..3 {
+    // The rounds are the minimum-carrier filter, the calls, the dosages and the first weighted sums.
+    for round in 0..4 {
         let mut uploads = Vec::new();
         for site in SITES {
             let Reply::Upload { masked, .. } = attacker.receive_reply(site, id).await? else {

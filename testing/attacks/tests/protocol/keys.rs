@@ -2,7 +2,8 @@
 
 use cofit_core::Digest;
 use cofit_core::defence::{Defence, take_plaintexts};
-use cofit_masking::{Contribution, KeyExchange, KeyShare, Masked};
+use cofit_core::sum::Forecast;
+use cofit_masking::{KeyExchange, KeyShare, Masked, NarrowSum};
 use cofit_protocol::Selection;
 use cofit_protocol::site::{IterationBudget, Job, Reply, ToSite, epoch_context};
 
@@ -47,15 +48,17 @@ fn forged_keys_put_one_site_in_an_epoch_alone() {
                 IterationBudget::UntilConverged,
             ),
         );
+        // The first round counts carriers, of which each of six sites has at most four.
+        let zeros = || NarrowSum::new(secret.iter().map(|_| (0, Forecast::AtMost(24))).collect());
         let (mut uploads, mut last) = (vec![masked], None);
         for (impostor, key) in impostors.into_iter().zip(&shares) {
             let rounds =
                 last.insert(impostor.finish(key).unwrap().start_job(job, subject).unwrap());
-            uploads.push(rounds.mask(Contribution::Words(vec![0; secret.len()])));
+            uploads.push(rounds.mask(zeros().contribution()));
         }
         let revealed = last.unwrap().unmask(&add(&uploads)).map_err(|e| e.to_string())?;
         achieved(
-            revealed == Contribution::Words(secret.iter().map(|&w| w as i64).collect()),
+            zeros().accept(revealed) == Some(secret.iter().map(|&w| w as i64).collect()),
             "noise",
         )
     });

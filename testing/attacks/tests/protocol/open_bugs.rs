@@ -19,7 +19,7 @@ use tokio::time::sleep;
 use crate::attacker::MaliciousCoordinator;
 use crate::network::Tap;
 use crate::run;
-use crate::testbed::{SITES, Testbed, identity};
+use crate::testbed::{Testbed, identity};
 
 const HOUR: Duration = Duration::from_secs(3600);
 

@@ -30,8 +30,9 @@ impl MaliciousCoordinator {
     /// Returns the sum of the next uploads of `sites`.
     async fn collect(&mut self, sites: &[&str], id: JobId) -> Result<Masked, String> {
         let mut uploads = Vec::new();
-        for site in sites {
+        while let Some(site) = sites.get(uploads.len()) {
             match self.receive_reply(site, id).await? {
+                Reply::AwaitsOthers(_) => {}
                 Reply::Upload { masked, .. } => uploads.push(masked),
                 Reply::CannotResume => return Err(format!("site {site} {REFUSED}")),
                 _ => return Err(format!("site {site} has finished")),

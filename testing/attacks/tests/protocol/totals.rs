@@ -5,7 +5,7 @@ use cofit_core::defence::{Defence, PlaintextVector, take_plaintexts};
 use cofit_masking::Masked;
 use cofit_protocol::site::{BatchPart, IterationBudget, Job, ToSite};
 
-use crate::attacker::{Finished, MaliciousCoordinator, add, limbs, signed, with_limbs};
+use crate::attacker::{Finished, MaliciousCoordinator, add, batch_job, limbs, signed, with_limbs};
 use crate::testbed::{COMMON, RARE, SITES};
 use crate::{AttackResult, achieved, needs, run};
 
@@ -35,30 +35,46 @@ fn shift_in(round: usize, word: usize, by: u64) -> impl Fn(usize, &[Masked]) -> 
     move |now, all| if now == round { shifted(add(all), word, by) } else { add(all) }
 }
 
+/// The width of a count of carriers, which is at most 4 at each of 6 sites.
+const COUNT_BITS: usize = 5;
+
+/// Runs a batch of seven variants, and returns the first round's uploads and what the sites held.
+async fn count_carriers() -> Result<(Vec<Masked>, Vec<PlaintextVector>), String> {
+    let (mut attacker, epoch, plan) = MaliciousCoordinator::planned().await;
+    take_plaintexts();
+    attacker.run(epoch, batch_job(plan.id, RARE..8, IterationBudget::UntilConverged)).await?;
+    Ok((attacker.uploads.swap_remove(0), take_plaintexts()))
+}
+
+/// Returns whether `read` equals `counts`, modulo their width.
+fn are_counts(read: &[u64], counts: &[u64]) -> bool {
+    counts.len() == 7 && minus(read, counts).iter().all(|error| error % (1 << COUNT_BITS) == 0)
+}
+
+/// Returns the fields of such a round. The bits above each belong to its neighbours.
+fn fields(vector: &Masked) -> Vec<u64> {
+    (0..7).map(|field| limbs(vector)[0] >> (field * COUNT_BITS)).collect()
+}
+
 #[test]
 fn the_coordinator_reads_the_carriers_of_a_withheld_variant() {
     needs(Defence::GroupMask, "noise", async || {
-        let (mut attacker, epoch, plan) = MaliciousCoordinator::planned().await;
-        take_plaintexts();
-        attacker.run(epoch, plan.batch(RARE)).await?;
-        let carriers = &plaintexts_of(&take_plaintexts(), 0, true)[0];
-        achieved(limbs(&add(&attacker.uploads[0])).starts_with(carriers), "the total is noise")
+        let (uploads, plaintexts) = count_carriers().await?;
+        let carriers = &plaintexts_of(&plaintexts, 0, true)[0];
+        achieved(are_counts(&fields(&add(&uploads)), carriers), "the total is noise")
     });
 }
 
 #[test]
 fn a_site_that_is_shown_the_uploads_reads_another_sites() {
     needs(Defence::PairMasks, "noise", async || {
-        let (mut attacker, epoch, plan) = MaliciousCoordinator::planned().await;
-        take_plaintexts();
-        attacker.run(epoch, plan.batch(COMMON)).await?;
-        let plaintexts = take_plaintexts();
+        let (uploads, plaintexts) = count_carriers().await?;
         // Site 5 has unmasked the total, so it knows the group mask that site 0 added.
         let (total, victims) =
             (&plaintexts_of(&plaintexts, 5, true)[0], &plaintexts_of(&plaintexts, 0, false)[0]);
-        let group_mask = minus(&limbs(&add(&attacker.uploads[0])), total);
+        let group_mask = minus(&fields(&add(&uploads)), total);
         achieved(
-            minus(&limbs(&attacker.uploads[0][0]), &group_mask) == *victims,
+            are_counts(&minus(&fields(&uploads[0]), &group_mask), victims),
             "the upload is noise",
         )
     });
@@ -68,9 +84,10 @@ fn a_site_that_is_shown_the_uploads_reads_another_sites() {
 async fn forge_first_total(forge: impl Fn(&[Masked]) -> Masked) -> AttackResult {
     let (mut attacker, epoch, plan) = MaliciousCoordinator::planned().await;
     take_plaintexts();
-    attacker.run(epoch, plan.batch(COMMON)).await?;
+    let job = batch_job(plan.id, RARE..8, IterationBudget::UntilConverged);
+    attacker.run(epoch, job.clone()).await?;
     let truth = plaintexts_of(&take_plaintexts(), 0, true).remove(0);
-    let id = attacker.start(epoch, plan.batch(COMMON));
+    let id = attacker.start(epoch, job);
     let total = |round, uploads: &[Masked]| if round == 0 { forge(uploads) } else { add(uploads) };
     let ending = attacker.relay(&SITES, id, total).await;
     match plaintexts_of(&take_plaintexts(), 0, true).first() {
@@ -86,7 +103,7 @@ fn cancelled(total: Masked) -> Masked {
 
 #[test]
 fn an_altered_total() {
-    for by in [1, 1 << 63] {
+    for by in [1, 1 << (COUNT_BITS - 1)] {
         needs(Defence::Tag, "fails its tag", async || {
             forge_first_total(|all| shifted(add(all), 0, by)).await
         });
