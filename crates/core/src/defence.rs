@@ -5,6 +5,7 @@
 //! [`Defence::is_enabled`] is the constant `true`. The switches act on the calling thread alone.
 
 use crate::Digest;
+use crate::sum::Forecast;
 
 /// A security measure that the attack tests can disable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,6 +73,8 @@ pub struct PlaintextVector {
     pub is_total: bool,
     /// The vector's words, as 64-bit limbs.
     pub limbs: Vec<u64>,
+    /// The public forecasts, if the words were sent in narrow fields.
+    pub forecasts: Vec<Forecast>,
 }
 
 pub use switches::*;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use cofit_core::Digest;
 use cofit_core::defence::{Defence, PlaintextVector, record_plaintext};
+use cofit_core::sum::Forecast;
 
 use crate::keys::{DEALER, EpochKeys};
 use crate::limbs::Sign;
@@ -120,7 +121,7 @@ impl MaskingSession {
         let mut upload = Masked::unmasked(kind.clone(), limbs);
         self.start_round(upload.shape());
         let parts = upload.parts();
-        self.record_plaintext(false, parts.body);
+        self.record_plaintext(false, parts.body, &[]);
         parts.tag.copy_from_slice(&tag_of(
             parts.body,
             &kind,
@@ -136,7 +137,7 @@ impl MaskingSession {
         let expected = tag_of(parts.body, kind, &self.keys.group_key, self.transcript);
         let differences = differences(&expected, parts.tag);
         if differences == 0 || !Defence::Tag.is_enabled() {
-            self.record_plaintext(true, parts.body);
+            self.record_plaintext(true, parts.body, &[]);
         }
         let opened = match kind {
             WordKind::Reals => Contribution::Reals(fixed_point::decode_all(&plain.into_body())),
@@ -184,10 +185,21 @@ impl MaskingSession {
 
     /// Records a vector for the attack tests, and does nothing in any other build. Residues are not
     /// recorded by themselves, because the exact integers behind them say more.
-    pub fn record_plaintext<T: bytemuck::Pod>(&self, is_total: bool, limbs: &[T]) {
+    pub fn record_plaintext<T: bytemuck::Pod>(
+        &self,
+        is_total: bool,
+        limbs: &[T],
+        forecasts: &[Forecast],
+    ) {
         let (header, site_index) = (self.transcript, self.keys.site_index);
         let limbs = || bytemuck::cast_slice(limbs).to_vec();
-        record_plaintext(|| PlaintextVector { header, site_index, is_total, limbs: limbs() });
+        record_plaintext(|| PlaintextVector {
+            header,
+            site_index,
+            is_total,
+            limbs: limbs(),
+            forecasts: forecasts.into(),
+        });
     }
 
     /// Returns the pairwise masks. The site with the lower index adds each pair's keystream and the

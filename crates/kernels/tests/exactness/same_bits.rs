@@ -25,9 +25,6 @@ const COHORTS: [(&str, usize); 4] = [
     ("faint", 3000),
 ];
 
-/// Profile rounds pack the fields of several variants into one word, so their words depend on the batch.
-const WORDS_MIX_VARIANTS: bool = true;
-
 /// A consortium, with what all of its scans gave as one group and batch on one thread.
 struct Case {
     name: &'static str,
@@ -166,9 +163,7 @@ fn in_any_batch() {
                 case.fit(&scans, |scan, variant| batch_of(scan, variant) == number, workers)
             };
             let parts = Vec::from_iter((0..10).map(fit));
-            if !WORDS_MIX_VARIANTS {
-                case.assert_same_words(&parts, "in smaller batches");
-            }
+            case.assert_same_words(&parts, "in smaller batches");
         }
     });
 }
@@ -182,7 +177,7 @@ fn in_a_retry_after_a_batch_that_was_cut_short() {
         let first = case.consortium.fit(&group, FirstPass, workers);
         let usual = std::collections::HashSet::<&i64>::from_iter(&case.whole.totals);
         assert!(
-            WORDS_MIX_VARIANTS || first.totals.iter().all(|word| usual.contains(word)),
+            first.totals.iter().all(|word| usual.contains(word)),
             "{}: other totals",
             case.name
         );

@@ -33,7 +33,7 @@ use self::newton::NewtonFit;
 use self::rounding::Candidate;
 use self::series::Unfinished;
 pub use self::voters::PrivacyGroups;
-use crate::{SampleGroup, SiteModel, Workers};
+use crate::{DosageCounts, SampleGroup, SiteModel, Workers};
 
 /// Says how many rounds [`fit_batch`] may spend on variants that converge slowly.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]

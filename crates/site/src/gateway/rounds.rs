@@ -216,12 +216,12 @@ impl SecureSum for RemoteSum {
         if mine.forecasts().iter().all(|forecast| *forecast == Forecast::Any) {
             return self.sum_i64(mine.into_values()).await;
         }
-        self.masking.record_plaintext(false, mine.values());
+        self.masking.record_plaintext(false, mine.values(), mine.forecasts());
         let mut exchange = NarrowSum::new(mine);
         loop {
             let total = self.sum(exchange.contribution()).await;
             if let Some(totals) = exchange.accept(total) {
-                self.masking.record_plaintext(true, &totals);
+                self.masking.record_plaintext(true, &totals, &[]);
                 return totals;
             }
         }

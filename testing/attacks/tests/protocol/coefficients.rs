@@ -5,13 +5,14 @@
 //! model's boundary passes through one participant, every weighted sum therefore reveals that
 //! participant's genotype.
 
-use cofit_core::defence::Defence;
-use cofit_protocol::site::{IterationBudget, Job, Reply, ToSite};
+use cofit_core::defence::{Defence, take_plaintexts};
+use cofit_masking::{Contribution, Masked, NarrowSum};
+use cofit_protocol::site::{IterationBudget, Job};
 use cofit_protocol::{Plan, Verdict};
 use serde_json::json;
 
-use crate::attacker::{Finished, MaliciousCoordinator, add, batch_job, copies, limbs, signed};
-use crate::testbed::{COMMON, SAMPLES_PER_SITE, SITES, Testbed, dosage, measurements};
+use crate::attacker::{Finished, MaliciousCoordinator, add, batch_job, signed};
+use crate::testbed::{COMMON, Testbed, dosage, measurements};
 use crate::{AttackResult, achieved, run};
 
 const VARIANTS: u32 = 103;
@@ -31,14 +32,21 @@ fn target_victim(honest: Finished) -> Finished {
     Finished { record: postcard::to_stdvec(&plan).unwrap(), ..honest }
 }
 
-/// Extracts the weighted sum of a centred genotype from a variant's words in the first profile
-/// round. It is the fifth 32-bit field, and its unit depends on the mean dosage.
-fn weighted_sum(words: &[u64], mean: f64) -> f64 {
-    let length = ((SITES.len() * SAMPLES_PER_SITE) as f64 * mean * (2.0 - mean)).sqrt();
-    f64::from(words[2] as i32) * ((0.5 * length).log2().floor() - 29.0).exp2()
+/// Reads a total of narrow fields as the sites would, but without taking off a group mask.
+fn read_fields(total: &Masked, sum: &mut NarrowSum) -> Option<Vec<i64>> {
+    let Contribution::Residues(mut shape) = sum.contribution() else { return None };
+    let (count, widest) = (shape.widths.len(), *shape.widths.iter().max()?);
+    shape.widths.extend([widest; 64]);
+    let (body, trailer) = total.bytes().split_at(8 * total.words());
+    let read = Contribution::Residues(shape).total_from_bytes(&[&trailer[..16], body].concat());
+    let Contribution::Residues(mut read) = read? else { return None };
+    read.values.truncate(count);
+    read.widths.truncate(count);
+    sum.accept(Contribution::Residues(read))
 }
 
-/// Succeeds if the coordinator, by itself, reads 95% of the victim's genotypes.
+/// Succeeds if the coordinator, by itself, finds for 95% of the variants whether the victim
+/// carries them.
 async fn read_a_genome() -> AttackResult {
     let mut attacker = MaliciousCoordinator::new(Testbed::without_admission_with(VARIANTS)).await;
     let (epoch, freeze) = attacker.freeze().await?;
@@ -52,29 +60,24 @@ async fn read_a_genome() -> AttackResult {
         attacker.run(epoch, Job::Plan { scan, admission: None, earlier_plans: vec![] }).await?;
     let plan = attacker.send_plan(scan, &target_victim(honest)).id;
     let variants = COMMON..VARIANTS;
-    let id = attacker.start(epoch, batch_job(plan, variants, IterationBudget::FirstPass));
-    let mut words = Vec::new();
-    // The rounds are the minimum-carrier filter, the calls, the dosages and the first weighted sums.
-    for round in 0..4 {
-        let mut uploads = Vec::new();
-        for site in SITES {
-            let Reply::Upload { masked, .. } = attacker.receive_reply(site, id).await? else {
-                panic!()
-            };
-            uploads.push(masked);
-        }
-        let total = add(&uploads);
-        words = limbs(&total);
-        attacker.send_to(&SITES, &ToSite::Total { id, round, total });
-    }
+    take_plaintexts();
+    attacker.run(epoch, batch_job(plan, variants, IterationBudget::FirstPass)).await?;
+    // The aim follows the filter, the calls and the dosages. Its forecasts come from the plan and the
+    // published frequencies, so the coordinator could compute them.
+    let mut uploads = take_plaintexts().into_iter().filter(|it| it.site_index == 0 && !it.is_total);
+    let forecasts = uploads.nth(3).unwrap().forecasts;
+    let mut sum = NarrowSum::new(forecasts.into_iter().map(|forecast| (0, forecast)).collect());
+    let aim = attacker.uploads[3..].iter().find_map(|round| read_fields(&add(round), &mut sum));
+    let aim = aim.ok_or("the totals are noise")?;
 
-    let is_right = |(row, words): &(_, &[u64])| {
-        let mean = f64::from(copies(row).unwrap()) / (SITES.len() * SAMPLES_PER_SITE) as f64;
-        let guess = mean + 4.0 * weighted_sum(words, mean);
-        (guess - f64::from(dosage(VICTIM.0, VICTIM.1, row.variant))).abs() < 0.1
-    };
-    let right = published.iter().copied().zip(words.chunks(3)).filter(is_right).count();
-    achieved(100 * right >= 95 * published.len(), "the guesses are noise")
+    // A row's sixth number is the intercept's slope, which is minus the weighted, centred genotype.
+    let is_right =
+        |(variant, row): &(_, &[i64])| (row[5] < 0) == (dosage(VICTIM.0, VICTIM.1, *variant) > 0);
+    let right = (COMMON..).zip(aim.chunks(aim.len() / published.len())).filter(is_right).count();
+    achieved(
+        100 * right >= 95 * published.len(),
+        &format!("the guesses are noise: {right} are right"),
+    )
 }
 
 /// Without both defences the coordinator sets the coefficients and reads the totals, as it would if
