@@ -61,11 +61,12 @@ async fn read_a_genome() -> AttackResult {
     let plan = attacker.send_plan(scan, &target_victim(honest)).id;
     let variants = COMMON..VARIANTS;
     take_plaintexts();
-    attacker.run(epoch, batch_job(plan, variants, IterationBudget::FirstPass)).await?;
+    // The fits fail after their aim, which is all that the coordinator needs.
+    let ending = attacker.run(epoch, batch_job(plan, variants, IterationBudget::FirstPass)).await;
     // The aim follows the filter, the calls and the dosages. Its forecasts come from the plan and the
     // published frequencies, so the coordinator could compute them.
     let mut uploads = take_plaintexts().into_iter().filter(|it| it.site_index == 0 && !it.is_total);
-    let forecasts = uploads.nth(3).unwrap().forecasts;
+    let forecasts = uploads.nth(3).ok_or(ending.err().unwrap_or_default())?.forecasts;
     let mut sum = NarrowSum::new(forecasts.into_iter().map(|forecast| (0, forecast)).collect());
     let aim = attacker.uploads[3..].iter().find_map(|round| read_fields(&add(round), &mut sum));
     let aim = aim.ok_or("the totals are noise")?;

@@ -206,7 +206,7 @@ fn a_job_on_the_history_is_not_resumed_while_another_runs() {
     run(None, async {
         let mut attacker = MaliciousCoordinator::new(Testbed::with_admission(8)).await;
         let epoch = attacker.epoch(&SITES).await.unwrap();
-        let task = HistoryTask::Freeze(attacker.freeze_request().into());
+        let task = HistoryTask::Freeze(attacker.freeze_request());
         let (ledger_records, restored) = Default::default();
         let job = HistoryJob { ledger_records, restored, has_earlier_scans: false, task };
         let job = Job::History(job.into());

@@ -38,6 +38,9 @@ fn shift_in(round: usize, word: usize, by: u64) -> impl Fn(usize, &[Masked]) -> 
 /// The width of a count of carriers, which is at most 4 at each of 6 sites.
 const COUNT_BITS: usize = 5;
 
+/// The round that follows those of the carriers, the calls and the dosages.
+const FIRST_FIT_ROUND: usize = 3;
+
 /// Runs a batch of seven variants, and returns the first round's uploads and what the sites held.
 async fn count_carriers() -> Result<(Vec<Masked>, Vec<PlaintextVector>), String> {
     let (mut attacker, epoch, plan) = MaliciousCoordinator::planned().await;
@@ -174,11 +177,11 @@ fn a_moved_total_steers_the_next_step() {
         take_plaintexts();
         attacker.run(epoch, plan.batch(COMMON)).await?;
         let honest = plaintexts_of(&take_plaintexts(), 0, false);
-        // The last round is evaluated where the total before its range check leads.
-        let last = honest.len() - 1;
-        for word in 0..honest[last - 2].len() {
+        // The series is taken where the aim leads, and the verdict follows it.
+        let last = honest.len() - 2;
+        for word in 0..attacker.uploads[FIRST_FIT_ROUND][0].words() {
             let id = attacker.start(epoch, plan.batch(COMMON));
-            attacker.relay(&SITES, id, shift_in(last - 2, word, 1 << 44)).await?;
+            attacker.relay(&SITES, id, shift_in(FIRST_FIT_ROUND, word, 1 << 5)).await?;
             let steered = plaintexts_of(&take_plaintexts(), 0, false);
             if steered
                 .get(last)
@@ -203,10 +206,10 @@ fn sites_sign_an_estimate_that_the_coordinator_has_moved() {
             _ => None,
         };
         let truth = beta(attacker.run(epoch, plan.batch(COMMON)).await?).unwrap();
-        let last = attacker.uploads.len() - 1;
-        for word in 0..attacker.uploads[last][0].words() {
+        for word in 0..attacker.uploads[FIRST_FIT_ROUND][0].words() {
             let id = attacker.start(epoch, plan.batch(COMMON));
-            let batch = attacker.relay(&SITES, id, shift_in(last, word, 1 << 52)).await?;
+            let batch =
+                attacker.relay(&SITES, id, shift_in(FIRST_FIT_ROUND, word, 1 << 20)).await?;
             if beta(batch).is_some_and(|moved| (moved - truth).abs() > 1e-3) {
                 return Ok(());
             }
