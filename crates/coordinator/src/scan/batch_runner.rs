@@ -6,21 +6,12 @@ use std::sync::Arc;
 use cofit_core::{SiteSet, VariantIndex};
 use cofit_ledger::LedgerError;
 use cofit_protocol::site::JobContext;
-use cofit_protocol::{Admitted, BATCH_VARIANTS, Certified, Cohort, Plan, Selection};
+use cofit_protocol::{Admitted, BATCH_VARIANTS, Certified, Plan, Selection};
 
 use super::driver::{RunError, ScanDriver};
 use super::group::{GroupMember, PublishedVariants, Registration, ScanWork};
 use super::throughput::ProgressStats;
 use crate::sites::SharedJobContext;
-
-/// A binary trait is rare if fewer than one in this many people are cases, or controls. The value
-/// is a choice, between a week's rare traits at up to 1% and its common ones from 5%.
-const MIN_PEOPLE_PER_RARE_CASE: u32 = 50;
-
-fn is_rare_trait(cohort: &Cohort) -> bool {
-    let minority = cohort.cases.min(cohort.controls());
-    minority.is_some_and(|minority| minority < cohort.people / MIN_PEOPLE_PER_RARE_CASE)
-}
 
 impl ScanDriver {
     /// Runs and publishes every unpublished variant that `plan` allows on `sites`. The sites then
@@ -44,7 +35,7 @@ impl ScanDriver {
         let progress = self.coordinator.view.ledger.progress(&self.scan.id.0, u64::MAX).await?;
 
         let batches = 0..self.freeze.record.eligibility.variants().div_ceil(BATCH_VARIANTS);
-        let (source, is_rare_trait) = (member.clone(), is_rare_trait(&admitted.cohort()));
+        let source = member.clone();
         let work = ScanWork {
             batches: batches
                 .filter(|&batch| member.variants_to_fit(batch).next().is_some())
@@ -53,7 +44,6 @@ impl ScanDriver {
             row_bytes: Box::new(move |budget| admitted.null_model.expected_row_bytes(budget)),
             priority: self.scan.priority,
             submitted: self.scan.submitted,
-            is_rare_trait,
             is_on_trial: was_declined,
         };
         registration

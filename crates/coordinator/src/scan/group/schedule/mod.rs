@@ -263,7 +263,7 @@ impl Schedule {
     /// Notes that the ledger did not answer a commit. The jobs' own traffic may have starved the
     /// write, so fewer of them run for a while.
     pub(super) fn note_failed_commit(&mut self, now: Instant) {
-        self.window.count_restart(now);
+        self.window.narrow(now);
     }
 
     fn pass_of(&mut self, id: MemberId) -> Option<&mut Pass> {
@@ -329,7 +329,6 @@ impl Schedule {
                 return Some((key.clone(), Lane::Deferred, work));
             }
             let may_start = limits.has_room_for_batch(&load)
-                && pass.load.jobs(Lane::Batches) < self.window.share_for(pass.runnable_count())
                 && !pass.awaits_admission(self.admission_wait, now);
             Some((key.clone(), Lane::Batches, may_start.then(|| pass.next_batch(now))??))
         })

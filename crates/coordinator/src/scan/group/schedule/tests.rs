@@ -48,7 +48,6 @@ impl Sites {
                 row_bytes: Box::new(|_| 100),
                 priority: 0,
                 submitted: id.0,
-                is_rare_trait: false,
                 is_on_trial: false,
             };
             schedule.reserve(id, ("analyst".into(), Digest::of("a freeze", &())));

@@ -17,11 +17,10 @@ const TARGET_LATENCY: Duration = Duration::from_secs(3);
 /// The smallest window in normal operation, before the allowance for worker threads. It is chosen,
 /// not derived: `journal/shared-pass.md` gives the reasons and the measurements.
 const MIN_WINDOW_JOBS: usize = 16;
-/// The smallest share of the window for an analyst with many scans in each job. It is tuned so
-/// that workers read each chunk about once: see `journal/shared-pass.md`.
-const MIN_SHARED_JOBS: usize = 4;
-/// How long the minimum window takes to grow back after a job restarts in a new epoch.
+/// How long the minimum window takes to grow back after it was narrowed.
 const RESTART_RECOVERY_TIME: Duration = Duration::from_secs(60);
+/// The restarts of jobs within this time have one cause. They all follow the closing of one link.
+const FAULT_DURATION: Duration = Duration::from_millis(500);
 
 /// No job starts while each site is expected to upload this much for those in flight. That is 64
 /// batches of thirty scans with twelve covariates.
@@ -81,14 +80,16 @@ pub(super) struct BatchWindow {
     finished: VecDeque<Instant>,
     /// The ratio of recent batches' uploads to their estimates, once there are any.
     upload_factor: Option<f64>,
-    /// When a job last restarted, and how many jobs had recently finished then.
-    last_restart: Option<(Instant, usize)>,
+    /// When a fault last made jobs start again.
+    last_fault: Option<Instant>,
+    /// When the window was last narrowed, and how many jobs had recently finished then.
+    narrowed: Option<(Instant, usize)>,
 }
 
 impl BatchWindow {
     /// Returns the window of a new scheduler, which is narrow for a while after a `setback`.
     pub(super) fn after(setback: Option<Instant>) -> Self {
-        Self { last_restart: setback.map(|at| (at, 0)), ..Self::default() }
+        Self { narrowed: setback.map(|at| (at, 0)), ..Self::default() }
     }
 
     pub(super) fn count_finished(&mut self, now: Instant) {
@@ -104,9 +105,21 @@ impl BatchWindow {
         *factor += surprise / UPLOAD_AVERAGING_BYTES.max(expected as f64);
     }
 
+    /// Notes that a job has to start again. One fault restarts all jobs, and says nothing about the
+    /// next, so only a second fault soon after narrows the window.
     pub(super) fn count_restart(&mut self, now: Instant) {
-        if self.last_restart.is_none_or(|(at, _)| now - at > TARGET_LATENCY) {
-            self.last_restart = Some((now, self.recently_finished(now)));
+        match self.last_fault.map(|at| now - at) {
+            Some(since) if since <= FAULT_DURATION => return,
+            Some(since) if since < RESTART_RECOVERY_TIME => self.narrow(now),
+            _ => {}
+        }
+        self.last_fault = Some(now);
+    }
+
+    /// Narrows the window for a while, to the jobs that have lately been finishing.
+    pub(super) fn narrow(&mut self, now: Instant) {
+        if self.narrowed.is_none_or(|(at, _)| now - at > TARGET_LATENCY) {
+            self.narrowed = Some((now, self.recently_finished(now)));
         }
     }
 
@@ -118,10 +131,10 @@ impl BatchWindow {
     /// Returns the number of jobs that may be in flight.
     ///
     /// The minimum keeps workers busy when batches are slow, but makes each batch take longer. If
-    /// batches took longer than epochs last, none would finish, so a restart suspends the minimum.
+    /// batches took longer than epochs last, none would finish, so repeated restarts suspend the minimum.
     fn size(&mut self, now: Instant) -> usize {
         let minimum = MIN_WINDOW_JOBS + self.thread_allowance();
-        let minimum = match self.last_restart.map(|(at, before)| (now - at, before)) {
+        let minimum = match self.narrowed.map(|(at, before)| (now - at, before)) {
             Some((since, before)) if since < 2 * TARGET_LATENCY => before,
             Some((since, _)) if since < RESTART_RECOVERY_TIME => {
                 (minimum as f64 * since.div_duration_f64(RESTART_RECOVERY_TIME)) as usize
@@ -129,16 +142,6 @@ impl BatchWindow {
             _ => minimum,
         };
         self.recently_finished(now).max(minimum).max(2)
-    }
-
-    /// Returns how many batches an analyst may have in flight when `scans` scans share each.
-    ///
-    /// A shared batch is many times the work, so fewer of them keep the workers busy, and their
-    /// chunks stay in the workers' caches.
-    pub(super) fn share_for(&self, scans: usize) -> usize {
-        let minimum =
-            (MIN_WINDOW_JOBS / scans.max(1)).max(MIN_SHARED_JOBS) + self.thread_allowance();
-        self.finished.len().max(minimum)
     }
 
     /// Returns the jobs that keep the largest site's threads busy. A batch is at the workers for only
@@ -160,8 +163,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_restart_with_nothing_finishing_narrows_the_window_for_a_while() {
+    fn only_a_second_fault_narrows_the_window_for_a_while() {
         let (mut window, now) = (BatchWindow::default(), Instant::now());
+        (0..9).for_each(|_| window.count_restart(now));
+        assert_eq!(window.size(now), MIN_WINDOW_JOBS);
+        let now = now + TARGET_LATENCY;
         window.count_restart(now);
         assert_eq!(window.size(now), 2);
         (0..5).for_each(|_| window.count_finished(now));
@@ -192,7 +198,7 @@ mod tests {
     fn the_bytes_that_sites_really_upload_limit_the_window_even_after_a_burst() {
         let mut window = BatchWindow { worker_threads: 38, ..BatchWindow::default() };
         let now = Instant::now();
-        assert_eq!((window.share_for(30), capacity(&mut window, now)), (64, 17));
+        assert_eq!(capacity(&mut window, now), 17);
         for (row_bytes, batches) in [(80, 66), (600, 11)] {
             for _ in 0..1000 {
                 window.count_finished(now);

@@ -29,12 +29,6 @@ const MAX_JOB_BYTES: usize = 8 << 20;
 /// Nor does it once a round would be this large if every row needed full Newton-Raphson rounds. This
 /// is half of the largest message that a link accepts.
 const MAX_ROUND_BYTES: usize = 128 << 20;
-/// Rare traits share the other scans' jobs if there are this many of those for each. It is chosen so
-/// that a week's 6 rare traits share with its 24 others: see `journal/hard-rows.md`.
-const MIN_SCANS_PER_RARE_TRAIT: usize = 4;
-/// Otherwise each has one batch for this many of the other scans'. It is chosen to exceed the ratio
-/// of their costs.
-const BATCHES_PER_RARE_TRAIT_BATCH: usize = 16;
 
 /// What a scan has left to fit.
 pub(in crate::scan) struct ScanWork {
@@ -45,11 +39,8 @@ pub(in crate::scan) struct ScanWork {
     /// Returns the bytes that a site is expected to upload for a row, while a job holds it.
     pub row_bytes: Box<dyn Fn(IterationBudget) -> usize + Send>,
     pub priority: i32,
-    /// The scan's place in the order of submission. A job lists its members in that order, because
-    /// workers keep what they have prepared for a group under its list of members.
+    /// The scan's place in the order of submission, in which a job lists its members.
     pub submitted: u64,
-    /// Whether the trait has few cases or few controls, so that its rows take more rounds.
-    pub is_rare_trait: bool,
     /// Whether the scan must finish one batch alone before it shares a job. This keeps a scan that a
     /// site declines again and again from making the others' jobs start again.
     pub is_on_trial: bool,
@@ -62,8 +53,6 @@ pub(super) struct Pass {
     in_admission: BTreeSet<MemberId>,
     /// The batch from which the search for the next batch starts.
     cursor: u32,
-    /// The batches that other scans have had, added over them, since the rare traits last had one.
-    rare_trait_credit: usize,
     last_join: Option<Instant>,
     first_job: Option<Instant>,
     /// The jobs that have been made and whose rows are not yet in the ledger.
@@ -182,32 +171,13 @@ impl Pass {
         left.filter(move |(_, scan)| Some(scan.work.priority) == priority).map(|(&id, s)| (id, s))
     }
 
-    pub(super) fn runnable_count(&self) -> usize {
-        self.runnable().count()
-    }
-
-    /// Returns whether the next batch is only for rare traits or only for the others, or `None` if it is
-    /// for all. Rare traits would multiply the time of a few other scans, so those go ahead.
-    fn take_turn(&mut self) -> Option<bool> {
-        let rare = self.runnable().filter(|(_, scan)| scan.work.is_rare_trait).count();
-        let others = self.runnable_count() - rare;
-        if others == 0 || others >= MIN_SCANS_PER_RARE_TRAIT * rare {
-            return None;
-        }
-        let is_due = self.rare_trait_credit >= BATCHES_PER_RARE_TRAIT_BATCH * rare;
-        self.rare_trait_credit = if is_due { 0 } else { self.rare_trait_credit + others };
-        Some(is_due)
-    }
-
-    /// Takes the next batch that a runnable scan needs, for all that need it and whose turn it is.
+    /// Takes the next batch that a runnable scan needs, for all that need it.
     pub(super) fn next_batch(&mut self, now: Instant) -> Option<JobWork> {
-        let (cursor, turn) = (self.cursor, self.take_turn());
+        let cursor = self.cursor;
         let on_trial = self.runnable().find(|(_, scan)| scan.work.is_on_trial);
         let is_trial = on_trial.is_some();
-        let present = self
-            .runnable()
-            .filter(|(_, scan)| turn.is_none_or(|rare| rare == scan.work.is_rare_trait));
-        let candidates: Vec<_> = on_trial.map_or_else(|| present.collect(), |one| vec![one]);
+        let candidates: Vec<_> =
+            on_trial.map_or_else(|| self.runnable().collect(), |one| vec![one]);
         let next = candidates.iter().filter_map(|(_, scan)| scan.next_batch(cursor));
         let batch = next.min_by_key(|batch| batch.wrapping_sub(cursor))?;
         let needs_it = candidates.iter().filter(|(_, scan)| scan.work.batches.contains(&batch));

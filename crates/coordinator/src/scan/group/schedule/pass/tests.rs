@@ -13,7 +13,6 @@ fn work(batches: Range<u32>) -> ScanWork {
         row_bytes: Box::new(|_| 100),
         priority: 0,
         submitted: 0,
-        is_rare_trait: false,
         is_on_trial: false,
     }
 }
@@ -47,24 +46,6 @@ fn a_late_scan_starts_at_the_cursor_and_wraps_around() {
 fn scans_share_the_batches_that_they_have_in_common_and_a_higher_priority_goes_first() {
     let mut pass = pass_of([work(0..2), work(1..3), ScanWork { priority: 1, ..work(7..8) }]);
     assert_eq!(take(&mut pass, 9), [(7, vec![2]), (0, vec![0]), (1, vec![0, 1]), (2, vec![1])]);
-}
-
-fn rare_trait(batches: Range<u32>) -> ScanWork {
-    ScanWork { is_rare_trait: true, ..work(batches) }
-}
-
-#[test]
-fn one_other_scan_goes_ahead_of_a_rare_trait_without_starving_it() {
-    let jobs = take(&mut pass_of([work(0..20), rare_trait(0..20)]), 99);
-    let members = Vec::from_iter(jobs.into_iter().map(|(_, members)| members));
-    let turns = members.chunk_by(|a, b| a == b).map(|jobs| (jobs[0].clone(), jobs.len()));
-    assert_eq!(Vec::from_iter(turns), [(vec![0], 16), (vec![1], 1), (vec![0], 4), (vec![1], 19)]);
-}
-
-#[test]
-fn the_scans_of_a_week_share_every_batch() {
-    let week = (0..30).map(|scan| if scan < 6 { rare_trait(0..9) } else { work(0..9) });
-    assert_eq!(take(&mut pass_of(week), 99).len(), 9);
 }
 
 #[test]
