@@ -39,15 +39,18 @@ pub async fn in_lockstep<I, F: Future>(
             if is_ready { Poll::Ready(()) } else { Poll::Pending }
         })
         .await;
-        let (mut integers, mut reals) = (Vec::new(), Vec::new());
+        let (mut integers, mut reals, mut has_released) = (Vec::new(), Vec::new(), false);
+        let is_round = |pending: &Pending| !matches!(pending, Pending::Others(_));
+        let has_round = tasks.iter().any(|(_, slot)| lock(slot).as_ref().is_some_and(is_round));
         for (_, slot) in &tasks {
-            match lock(slot).take() {
+            match lock(slot).take_if(|pending| is_round(pending) || !has_round) {
+                Some(Pending::Others(reply)) => has_released |= reply.send(Vec::new()).is_ok(),
                 Some(Pending::Integers(mine, reply)) => integers.push((mine, reply)),
                 Some(Pending::Reals(mine, reply)) => reals.push((mine, reply)),
                 None => {}
             }
         }
-        if integers.is_empty() && reals.is_empty() {
+        if !has_round && !has_released {
             let outputs = tasks.iter_mut().map(|(task, _)| MaybeDone::take_output(task.as_mut()));
             return outputs.map(|output| output.expect("every task has finished")).collect();
         }
@@ -81,6 +84,8 @@ type Reply<T> = oneshot::Sender<Vec<T>>;
 enum Pending {
     Integers(Fields, Reply<i64>),
     Reals(Vec<f64>, Reply<f64>),
+    /// The task goes on once no other has a round.
+    Others(Reply<()>),
 }
 
 fn lock(slot: &Mutex<Option<Pending>>) -> std::sync::MutexGuard<'_, Option<Pending>> {
@@ -123,6 +128,10 @@ impl SecureSum for SharedSum {
     async fn sum_f64(&mut self, mine: Vec<f64>) -> Vec<f64> {
         self.add(|reply| Pending::Reals(mine, reply)).await
     }
+
+    async fn wait_for_others(&mut self) {
+        self.add(Pending::Others).await;
+    }
 }
 
 #[cfg(test)]
@@ -132,6 +141,23 @@ mod tests {
 
     use super::*;
     use crate::sum::local_sums;
+
+    #[test]
+    fn tasks_that_wait_for_the_others_go_on_together() {
+        let events = &Mutex::new(String::new());
+        let task = |rounds: usize, mut sum: SharedSum| async move {
+            for _ in 0..rounds {
+                sum.sum_i64(vec![1]).await;
+                events.lock().unwrap().push('r');
+            }
+            if rounds != 1 {
+                sum.wait_for_others().await;
+                events.lock().unwrap().push('w');
+            }
+        };
+        block_on(in_lockstep([0, 3, 1], &mut local_sums(1).remove(0), task));
+        assert_eq!(*events.lock().unwrap(), "rrrrww");
+    }
 
     #[test]
     fn tasks_of_different_lengths_get_their_own_totals() {

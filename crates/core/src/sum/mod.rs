@@ -49,6 +49,12 @@ pub trait SecureSum: Send {
     /// only once, whose scale is not known beforehand.
     fn sum_f64(&mut self, mine: Vec<f64>) -> impl Future<Output = Vec<f64>> + Send;
 
+    /// Waits until every computation that shares these rounds has come here too, or has ended. It takes no
+    /// round, and only [`in_lockstep`] has any to wait for.
+    fn wait_for_others(&mut self) -> impl Future<Output = ()> + Send {
+        async {}
+    }
+
     /// Gives every site each site's short message, in site order. This takes two rounds, or one if all
     /// messages are empty.
     ///

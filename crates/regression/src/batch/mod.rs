@@ -76,6 +76,8 @@ pub async fn fit_batch(
     if null.info && null.male_share.is_none() {
         options::add_info(&mut context, &mut called).await?;
     }
+    // The filters take more rounds for some scans, and all of a group must share their first read.
+    context.sum.wait_for_others().await;
     fit_called(&mut context, called, &own, budget, &mut rows).await?;
     rows.sort_by_key(|row| row.variant);
     Ok(rows)
