@@ -5,7 +5,7 @@
 
 use cofit_core::VariantIndex;
 use cofit_genotypes::{Chunk, Dosages, FloatDecoder, MISSING, QuantisedDecoder, StoreError};
-use cofit_regression::{CarrierLimit, Design, DosageCounts, Partials, SampleGroup, Task, Work};
+use cofit_regression::{CarrierLimit, Design, Partials, SampleGroup, Task, Work};
 
 /// The number of samples that are decoded at a time.
 const BLOCK_SAMPLES: usize = 64;
@@ -36,22 +36,16 @@ impl CarrierLimits {
     }
 }
 
-/// Sets [`DosageCounts::counted_carriers`] in each reply that holds counts. Each task comes with its
+/// Sets the counted carriers in each reply that holds counts. Each task comes with its
 /// chunk and its design's limits.
 pub(crate) fn complete<'a>(
     replies: impl Iterator<Item = (&'a Chunk, &'a CarrierLimits, &'a Task, &'a mut Partials)>,
 ) -> Result<(), StoreError> {
     let mut rows = Vec::new();
     for (chunk, limits, task, reply) in replies {
-        let (group, enough, all_counts): (_, _, Vec<&mut DosageCounts>) = match (task.work(), reply)
-        {
-            (&Work::Count { group, enough }, Partials::Counts(all)) => {
-                (group, enough, all.iter_mut().collect())
-            }
-            (&Work::NullStats { enough }, Partials::NullStats(all)) => {
-                (SampleGroup::All, enough, all.iter_mut().map(|one| &mut one.counts).collect())
-            }
-            _ => continue,
+        let (&Work::Count { group, enough }, Partials::Counts(all_counts)) = (task.work(), reply)
+        else {
+            continue;
         };
         for (&variant, counts) in task.variants().iter().zip(all_counts) {
             counts.counted_carriers = counts.carriers().min(enough);

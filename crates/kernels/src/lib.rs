@@ -126,11 +126,11 @@ impl PreparedDesign {
 
     /// Estimates the memory that this design takes, in bytes.
     pub fn memory_bytes(&self) -> usize {
-        let columns = match &self.layout {
-            DesignLayout::Tiled(layouts, _) => layouts.column_bytes(),
-            _ => 0,
+        let layout = match &self.layout {
+            DesignLayout::Tiled(layouts, _) => layouts.memory_bytes(),
+            _ => self.samples * (self.shape.columns + 2) * size_of::<f64>(),
         };
-        columns + self.samples * (self.shape.columns + self.site_covariates + 3) * size_of::<f64>()
+        layout + self.samples * self.site_covariates * size_of::<f64>()
     }
 }
 
@@ -238,10 +238,7 @@ impl ChunkTask<'_> {
             Work::Count { group: SampleGroup::All, .. } | Work::CrossProducts(_) => true,
             Work::Expand(_) | Work::ExpandAt(_) => true,
             Work::Count { .. } => halves_males,
-            Work::NullStats { .. } => !halves_males,
-            Work::DerivativesAtNull(_) | Work::DerivativesAt(_) | Work::Evaluate(_) => {
-                family == Family::Logistic
-            }
+            Work::Evaluate(_) => family == Family::Logistic,
         };
         let store = self.chunk.sample_count() as usize;
         if !(suits && self.task.suits(shape)) {

@@ -1,5 +1,7 @@
 //! Holds a design in the layouts of the vectorised kernels, and hands each task to the right one.
 
+use std::sync::Arc;
+
 use cofit_genotypes::{Chunk, SimdLevel};
 use cofit_regression::{Design, Expansions, Partials, SampleGroup, SiteBasis, Task, Work};
 
@@ -8,7 +10,7 @@ use crate::first_read::{
     ScanColumns,
 };
 use crate::simd::register::with_registers;
-use crate::tiled::{self, ExpansionTask, RowMajorDesign, SampleBlock, TiledTask};
+use crate::tiled::{self, DesignRows, ExpansionTask, SampleBlock, TiledTask};
 
 /// One thread's buffers for decoded dosages, which are reused from one call to the next.
 #[derive(Default)]
@@ -19,7 +21,7 @@ pub struct Scratch {
 
 /// A design in the layouts of the vectorised kernels.
 pub(crate) struct VectorLayouts {
-    rows: RowMajorDesign,
+    rows: Arc<DesignRows>,
     /// The analysed samples, and then the males and the females if the males' dosages are halved.
     counted: Vec<CountedSamples>,
     /// This is `None` if the scan does not use the shared pass at this site.
@@ -37,15 +39,17 @@ impl VectorLayouts {
                 CountedSamples::new(&Vec::from_iter(chosen))
             }));
         }
-        let basis = SiteBasis::new(&design);
-        let columns = (design.basis_columns > 0 && !basis.columns.is_empty())
-            .then(|| with_registers(level, Preparation(&design, &basis)));
-        Self { rows: RowMajorDesign::new(&design), counted, columns }
+        let basis = (design.basis_columns > 0).then(|| SiteBasis::new(&design));
+        let basis = basis.filter(|basis| !basis.columns.is_empty());
+        let rows = Arc::new(DesignRows::new(&design, basis.as_ref()));
+        let columns =
+            basis.map(|it| with_registers(level, Preparation(&design, &it, rows.clone())));
+        Self { rows, counted, columns }
     }
 
-    /// Returns the memory that the shared pass's columns and rows take.
-    pub(crate) fn column_bytes(&self) -> usize {
-        self.columns.as_ref().map_or(0, ScanColumns::memory_bytes)
+    /// Returns the memory that the rows and columns take.
+    pub(crate) fn memory_bytes(&self) -> usize {
+        self.rows.memory_bytes() + self.columns.as_ref().map_or(0, ScanColumns::memory_bytes)
     }
 }
 
@@ -95,10 +99,7 @@ pub(crate) fn answer(
             }
             Work::ExpandAt(points) => {
                 unread.push(Vec::from_iter(0..points.rows()));
-                Partials::Expansions(Expansions::zeros(
-                    points.rows(),
-                    design.columns.as_ref()?.rows.columns(),
-                ))
+                Partials::Expansions(Expansions::zeros(points.rows(), design.rows.columns()))
             }
             _ => others.next()?,
         });
@@ -106,7 +107,7 @@ pub(crate) fn answer(
     let (mut unread, mut unfinished) = (unread.into_iter(), Vec::new());
     for (&(chunk, design, task), reply) in tasks.iter().zip(&mut replies) {
         if let Partials::Expansions(reply) = reply {
-            let (rows, wanted) = (&design.columns.as_ref()?.rows, unread.next()?);
+            let (rows, wanted) = (design.columns.as_ref().map(|_| &*design.rows)?, unread.next()?);
             unfinished.push(ExpansionTask { chunk, rows, task, wanted, reply });
         }
     }

@@ -15,8 +15,8 @@ use super::recipe::mean_derivatives;
 use super::records::{DecodedSpan, SPAN};
 use super::uncalled::{BATCH, Uncalled, UncalledSamples};
 use crate::simd::register::Register;
-use crate::simd::{SimdVector, Vectorised, dispatch, reals};
-use crate::tiled::{BasisRows, NullSamples};
+use crate::simd::{SimdVector, Vectorised, dispatch};
+use crate::tiled::{DesignRows, NullSamples};
 
 /// A sample's row is prefetched this many batches before it is used. Tuned with 2% of the calls missing.
 const PREFETCH_BATCHES: usize = 6;
@@ -80,7 +80,10 @@ impl<'a> MissingCalls<'a> {
     /// Adds the sums of one reader's row number `place` to those over the samples with a call.
     pub(super) fn complete(&self, reader: usize, place: usize, called: &mut RowSums) {
         if let Some(sums) = self.sums.get(reader) {
-            called.values.add(&sums[place]);
+            // The sums so far are products with the scan's sources.
+            let rows = &self.tasks[self.group.readers[reader][0].0.request].scan.rows;
+            let gamma = sums[place].gamma.each_ref().map(|sums| rows.basis_products(sums));
+            called.values.add(&SumValues { gamma, ..sums[place] });
         }
     }
 }
@@ -97,7 +100,7 @@ impl Vectorised for &mut MissingCalls<'_> {
                 .batches
                 .iter()
                 .take(PREFETCH_BATCHES)
-                .for_each(|batch| prefetch(&scan.rows, batch));
+                .for_each(|batch| scan.rows.prefetch(&batch.samples));
             for (&(row, lane), sums) in
                 rows.iter().zip(sums).filter(|(row, _)| lanes.contains(&row.1))
             {
@@ -123,14 +126,9 @@ impl Vectorised for &mut MissingCalls<'_> {
     }
 }
 
-#[inline(always)]
-fn prefetch(rows: &BasisRows, batch: &Uncalled) {
-    batch.samples.iter().for_each(|&sample| rows.prefetch(sample as usize));
-}
-
 /// One row's samples without a call, in one span.
 struct UncalledRow<'a> {
-    rows: &'a BasisRows,
+    rows: &'a DesignRows,
     mean: f64,
     /// The intercept of the variant's regression, in dosages.
     intercept: f64,
@@ -150,7 +148,8 @@ impl UncalledRow<'_> {
             #[inline(always)]
             || {
                 self.add_scalars::<D, POWERS>(factors, sums);
-                self.add_covariates::<D, POWERS>(factors, sums);
+                let samples = self.batches.iter().map(|batch| &batch.samples);
+                self.rows.add_products::<D, POWERS, 3>(samples, factors, &mut sums.gamma);
             },
         );
     }
@@ -167,9 +166,9 @@ impl UncalledRow<'_> {
             ([zero; 5], [zero; 4], [zero; POWERS], zero);
         for (number, (batch, factors)) in self.batches.iter().zip(factors).enumerate() {
             if let Some(later) = self.upcoming.get(number) {
-                prefetch(self.rows, later);
+                self.rows.prefetch(&later.samples);
             }
-            let NullSamples { sign, residual, weight, q_less_p, leverage } =
+            let NullSamples { sign, residual, weight, q_less_p, leverage, .. } =
                 self.rows.samples::<D>(&batch.samples);
             let dosage = cast::<_, D>(batch.factors) * D::of(self.mean);
             let h = (dosage - cast(batch.fitted)) * sign.abs();
@@ -180,7 +179,7 @@ impl UncalledRow<'_> {
             for power in 0..POWERS {
                 phi[1 + power] = phi[1 + power] + terms[power] * h;
                 totals[power] = totals[power] + terms[power];
-                factors[power] = cast(terms[power] * sign);
+                factors[power] = cast(terms[power]);
             }
             if POWERS > 1 {
                 let (slope, squares, h4) = (c2 * h * leverage, terms[0] * h, h2 * h2);
@@ -200,44 +199,10 @@ impl UncalledRow<'_> {
             *sum += bound.total();
         }
         for (gamma, total) in sums.gamma.iter_mut().zip(&totals) {
-            gamma[0] += total.total() * self.rows.constant();
+            gamma[0] += total.total();
         }
         for size in cast::<_, [f64; BATCH]>(largest) {
             sums.largest = if size > sums.largest { size } else { sums.largest };
-        }
-    }
-
-    /// Adds the covariates' entries of Γ, with a covariate in each lane.
-    #[inline(always)]
-    fn add_covariates<D: SimdVector<Real = f64>, const POWERS: usize>(
-        &self,
-        factors: &[[[f64; BATCH]; 3]],
-        sums: &mut SumValues,
-    ) {
-        const FIRST: usize = BasisRows::FIRST_COLUMN;
-        let (end, width) = (FIRST + self.rows.columns(), 2 * D::COUNT);
-        for start in (0..end).step_by(width) {
-            let mut products = [[D::zeroed(); 2]; POWERS];
-            for (batch, factors) in self.batches.iter().zip(factors) {
-                for (place, &sample) in batch.samples.iter().enumerate() {
-                    let row = &self.rows.row(sample as usize)[start..][..width];
-                    let [low, high] = [
-                        D::from_split(row, &[0; BATCH]),
-                        D::from_split(&row[D::COUNT..], &[0; BATCH]),
-                    ];
-                    for (sums, factors) in products.iter_mut().zip(factors) {
-                        let factor = D::of(factors[place]);
-                        *sums = [low.mul_add(factor, sums[0]), high.mul_add(factor, sums[1])];
-                    }
-                }
-            }
-            let entries = start.max(FIRST + 1)..end.min(start + width);
-            for (gamma, products) in sums.gamma.iter_mut().zip(&products) {
-                let gamma = gamma[entries.start - FIRST..entries.end - FIRST].iter_mut();
-                gamma
-                    .zip(&reals(products)[entries.start - start..])
-                    .for_each(|(sum, more)| *sum += more);
-            }
         }
     }
 }

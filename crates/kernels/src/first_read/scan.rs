@@ -12,7 +12,7 @@ use super::columns::{BLOCK, Columns, Dither, Format, Precision};
 use super::planes::{Plane, ROUNDED_PLANES};
 use super::recipe::{LINEAR, LOGISTIC, Sum, Term, mean_derivatives};
 use crate::simd::register::{OnRegisters, Register};
-use crate::tiled::BasisRows;
+use crate::tiled::DesignRows;
 
 /// Everything that the first read needs of one scan.
 pub(crate) struct ScanColumns {
@@ -28,18 +28,18 @@ pub(crate) struct ScanColumns {
     /// The share of the pooled mean dosage that centres the genotype column.
     pub(super) centring: f64,
     /// Each sample's values without rounding to integers.
-    pub(crate) rows: BasisRows,
+    pub(super) rows: Arc<DesignRows>,
 }
 
 /// The work of rounding a design's columns. The design must be whole, and the basis must be its own and
 /// have a column.
-pub(crate) struct Preparation<'a>(pub &'a Design, pub &'a SiteBasis);
+pub(crate) struct Preparation<'a>(pub &'a Design, pub &'a SiteBasis, pub Arc<DesignRows>);
 
 impl OnRegisters for Preparation<'_> {
     type Output = ScanColumns;
 
     fn run<V: Register>(self) -> ScanColumns {
-        ScanColumns::new::<V>(self.0, self.1)
+        ScanColumns::new::<V>(self.0, self.1, self.2)
     }
 }
 
@@ -57,7 +57,7 @@ pub(super) struct TermColumns {
 }
 
 impl ScanColumns {
-    fn new<V: Register>(design: &Design, basis: &SiteBasis) -> Self {
+    fn new<V: Register>(design: &Design, basis: &SiteBasis, rows: Arc<DesignRows>) -> Self {
         let ancestry = PreparedAncestry::shared(&design.ancestry);
         let recipe = if design.family == Family::Linear { &LINEAR[..] } else { &LOGISTIC };
         let (mut terms, mut formats) = (Vec::new(), Vec::new());
@@ -87,7 +87,7 @@ impl ScanColumns {
             );
         }
         Self {
-            rows: BasisRows::new(design, basis),
+            rows,
             family: design.family,
             ancestry,
             terms: terms.into_iter().map(TermBuilder::finish).collect(),
@@ -100,7 +100,7 @@ impl ScanColumns {
 
     /// Returns the memory that the scan takes, with its share of what it has in common with others.
     pub(crate) fn memory_bytes(&self) -> usize {
-        let own = self.columns.blocks.len() + self.rows.memory_bytes();
+        let own = self.columns.blocks.len();
         own + self.ancestry.memory_bytes() / Arc::strong_count(&self.ancestry)
     }
 }

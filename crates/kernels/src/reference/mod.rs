@@ -2,7 +2,6 @@
 //! samples. The tests use these kernels as a check on the tiled ones.
 
 pub(crate) mod expansion;
-mod profile;
 mod sums;
 
 use cofit_genotypes::{Chunk, Dosages, StoreError};
@@ -11,25 +10,12 @@ use cofit_regression::{Design, Partials, SiteBasis, Task, Work};
 /// Computes the sums that `task` asks for.
 pub(crate) fn answer(chunk: &Chunk, design: &Design, task: &Task) -> Result<Partials, StoreError> {
     let variants = TaskVariants { chunk, design, task };
-    let major_homozygote = |at: usize| f64::from(chunk.major_homozygote(task.variants()[at]));
     Ok(match task.work() {
         Work::Count { group, .. } => {
             Partials::Counts(variants.map(|_, dosages| sums::count(design, *group, dosages))?)
         }
-        Work::NullStats { .. } => Partials::NullStats(
-            variants
-                .map(|at, dosages| profile::null_stats(design, major_homozygote(at), dosages))?,
-        ),
         Work::CrossProducts(genotypes) => Partials::CrossProducts(
             variants.map(|at, dosages| sums::cross_products(design, &genotypes[at], dosages))?,
-        ),
-        Work::DerivativesAtNull(genotypes) => Partials::Derivatives(
-            variants
-                .map(|at, dosages| profile::derivatives_at_null(design, &genotypes[at], dosages))?,
-        ),
-        Work::DerivativesAt(profile_points) => Partials::Derivatives(
-            variants
-                .map(|at, dosages| profile::derivatives_at(design, &profile_points[at], dosages))?,
         ),
         Work::Expand(_) | Work::ExpandAt(_) => {
             Partials::Expansions(expansion::answer(chunk, design, &SiteBasis::new(design), task)?)

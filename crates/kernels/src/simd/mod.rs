@@ -17,7 +17,7 @@ mod x86;
 
 use std::ops::{Add, Div, Mul, Sub};
 
-use bytemuck::Pod;
+use bytemuck::{Pod, Zeroable};
 use cofit_genotypes::SimdLevel;
 
 /// The type of one lane: `f32` or `f64`.
@@ -81,11 +81,8 @@ pub(crate) trait SimdVector:
     fn splat(value: Self::Real) -> Self;
     /// Converts the first `COUNT` dosage codes.
     fn from_codes(codes: &[u16]) -> Self;
-    /// Loads the first `COUNT` numbers that [`split`] took apart. Float32 vectors do not read
-    /// `corrections`.
-    fn from_split(singles: &[f32], corrections: &[i32]) -> Self;
-    /// Transposes the first `COUNT` vectors.
-    fn transpose(rows: &mut [Self; MAX_LANES]);
+    /// Transposes the half lines of `COUNT` rows. Float64 fills only the first four vectors.
+    fn from_rows(row: impl Fn(usize) -> HalfLine) -> [Self; 8];
     fn mul_add(self, factor: Self, addend: Self) -> Self;
     fn min(self, other: Self) -> Self;
     fn max(self, other: Self) -> Self;
@@ -156,7 +153,7 @@ pub(crate) trait SimdVector:
         (series.mul_add(power, power), series.mul_add(power, power - Self::of(1.0)))
     }
 
-    /// Returns e^x - 1 by a Taylor polynomial, for x within ±[`MAX_SMALL_EXPONENT`].
+    /// Returns e^x - 1 by a Taylor polynomial, for x within ±ln 2 / 2.
     #[inline(always)]
     fn small_exp_less_one(self) -> Self {
         let terms = if Self::Real::IS_SINGLE { 7 } else { 13 };
@@ -167,9 +164,6 @@ pub(crate) trait SimdVector:
         series.mul_add(self * self, self)
     }
 }
-
-/// The largest |x| for which the exponential needs no range reduction.
-pub(crate) const MAX_SMALL_EXPONENT: f64 = std::f64::consts::LN_2 / 2.0;
 
 /// The largest |x| in a float64 exponential. It keeps any product of two exponentials within range.
 pub(crate) const MAX_EXPONENT: f64 = 300.0;
@@ -191,21 +185,31 @@ const INVERSE_FACTORIALS: [f64; 14] = {
 /// The number of lanes in the widest vector.
 pub(crate) const MAX_LANES: usize = 16;
 
-/// Splits a number into the nearest float32 and a correction, in units of the last place of a
-/// float64.
-///
-/// No bit is lost, except that a number outside the normal range of float32 becomes zero or the
-/// largest float32.
-pub(crate) fn split(number: f64) -> (f32, i32) {
-    let (least, most) = (f64::from(f32::MIN_POSITIVE), f64::from(f32::MAX));
-    let number = if number.abs() < least { 0.0 } else { number.clamp(-most, most) };
-    (number as f32, number.to_bits().wrapping_sub(f64::from(number as f32).to_bits()) as i32)
-}
+/// Half a cache line, which holds eight float32 or four float64.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(32))]
+pub(crate) struct HalfLine(pub [f32; 8]);
 
-/// Inverts [`split`].
+/// Returns the columns of the half lines `rows[stride * i]`, for the first `COUNT` of `indices`.
+///
+/// # Panics
+///
+/// Panics if there is no such half line.
 #[inline(always)]
-pub(crate) fn join(single: f32, rest: i32) -> f64 {
-    f64::from_bits(f64::from(single).to_bits().wrapping_add_signed(rest.into()))
+#[allow(unsafe_code)]
+pub(crate) fn gather_columns<V: SimdVector>(
+    rows: &[HalfLine],
+    stride: usize,
+    indices: &[u32],
+) -> [V; 8] {
+    let indices = &indices[..V::COUNT];
+    let last = indices.iter().fold(0, |last, &index| index.max(last)) as usize;
+    assert!(last.checked_mul(stride).is_some_and(|last| last < rows.len()));
+    // SAFETY: the greatest index has just been checked.
+    V::from_rows(
+        #[inline(always)]
+        |lane| unsafe { *rows.get_unchecked(indices[lane] as usize * stride) },
+    )
 }
 
 /// A vector of float64 lanes.
@@ -234,11 +238,10 @@ pub(crate) fn reals_mut<V: SimdVector>(vectors: &mut [V]) -> &mut [V::Real] {
     bytemuck::cast_slice_mut(vectors)
 }
 
-/// Prefetches the cache line that is `words` 32-bit words into `items`. It may lie beyond their
-/// end.
+/// Prefetches the cache line of `items[index]`. It may lie beyond their end.
 #[inline(always)]
-pub(crate) fn prefetch<T>(items: &[T], words: usize) {
-    let address = items.as_ptr().cast::<u32>().wrapping_add(words);
+pub(crate) fn prefetch<T>(items: &[T], index: usize) {
+    let address = items.as_ptr().wrapping_add(index).cast::<u32>();
     #[cfg(target_arch = "x86_64")]
     x86::prefetch(address);
     let _ = address;
@@ -294,14 +297,6 @@ mod tests {
 
         fn run<V: SimdVector<Real = f32>>(self) -> [f64; 2] {
             [worst_exp::<V>(), worst_exp::<V::Wide>()]
-        }
-    }
-
-    #[test]
-    fn splitting_loses_nothing() {
-        for number in [0.0, 1.0 / 3.0, -1e-30, 1.0 - 1e-16, -2.0 - 1e-15, 6.02e23] {
-            let (single, rest) = split(number);
-            assert_eq!((single, join(single, rest)), (number as f32, number));
         }
     }
 

@@ -4,7 +4,7 @@ use std::ops::{Add, Div, Mul, Sub};
 
 use bytemuck::{Pod, Zeroable};
 
-use super::{Doubles, MAX_LANES, Real, SimdVector};
+use super::{Doubles, HalfLine, SimdVector};
 
 /// A vector with twice the lanes of `V`.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -59,28 +59,19 @@ impl<V: SimdVector> SimdVector for Pair<V> {
     }
 
     #[inline(always)]
-    fn from_split(singles: &[f32], corrections: &[i32]) -> Self {
-        let singles = &singles[..Self::COUNT];
-        let later = if V::Real::IS_SINGLE { &[] } else { &corrections[V::COUNT..Self::COUNT] };
-        Self([V::from_split(singles, corrections), V::from_split(&singles[V::COUNT..], later)])
-    }
-
-    /// Transposes each quarter of the square, and swaps the two that are off the diagonal.
-    #[inline(always)]
-    fn transpose(rows: &mut [Self; MAX_LANES]) {
-        let before = *rows;
-        for down in 0..2 {
-            for across in 0..2 {
-                let mut quarter = [V::zeroed(); MAX_LANES];
-                for row in 0..V::COUNT {
-                    quarter[row] = before[down * V::COUNT + row].0[across];
-                }
-                V::transpose(&mut quarter);
-                for row in 0..V::COUNT {
-                    rows[across * V::COUNT + row].0[down] = quarter[row];
-                }
-            }
+    fn from_rows(row: impl Fn(usize) -> HalfLine) -> [Self; 8] {
+        let halves = [
+            V::from_rows(&row),
+            V::from_rows(
+                #[inline(always)]
+                |lane| row(V::COUNT + lane),
+            ),
+        ];
+        let mut columns = [Self::zeroed(); 8];
+        for (place, column) in columns.iter_mut().enumerate() {
+            *column = Self([halves[0][place], halves[1][place]]);
         }
+        columns
     }
 }
 

@@ -6,7 +6,7 @@ use std::ops::{Add, Div, Mul, Sub};
 
 use bytemuck::{Pod, Zeroable};
 
-use super::{Doubles, MAX_LANES, Real, SimdVector, join};
+use super::{Doubles, HalfLine, Real, SimdVector};
 
 macro_rules! lanes {
     ($name:ident, $real:ident, $count:literal) => {
@@ -45,17 +45,9 @@ macro_rules! lanes {
                 Self(from_fn(|lane| codes[..$count][lane].into()))
             }
             #[inline(always)]
-            fn from_split(singles: &[f32], corrections: &[i32]) -> Self {
-                let number = |lane: usize| match $count {
-                    8 => Real::of(join(singles[..$count][lane], corrections[..$count][lane])),
-                    _ => singles[..$count][lane].into(),
-                };
-                Self(from_fn(number))
-            }
-            #[inline(always)]
-            fn transpose(rows: &mut [Self; MAX_LANES]) {
-                let columns: [Self; $count] = from_fn(|i| Self(from_fn(|j| rows[j].0[i])));
-                rows[..$count].copy_from_slice(&columns);
+            fn from_rows(row: impl Fn(usize) -> HalfLine) -> [Self; 8] {
+                let rows: [[$real; $count / 2]; $count] = from_fn(|lane| bytemuck::cast(row(lane)));
+                from_fn(|place| Self(rows.map(|row| row[place % row.len()])))
             }
             #[inline(always)]
             fn mul_add(self, factor: Self, addend: Self) -> Self {

@@ -9,7 +9,7 @@ use std::ops::{Add, Div, Mul, Sub};
 
 use bytemuck::{Pod, Zeroable, cast, cast_slice, pod_read_unaligned};
 
-use super::{Doubles, MAX_LANES, SimdVector};
+use super::{Doubles, HalfLine, SimdVector};
 
 pub(super) fn has_avx2() -> bool {
     is_x86_feature_detected!("avx2")
@@ -63,7 +63,7 @@ macro_rules! lanes {
         $name:ident($register:ty): [$real:ident; $count:literal], wide $wide:ty, $enable:ident,
         $splat:ident $fma:ident $shift:expr,
         [$($operator:ident $method:ident $instruction:ident)*], [$($binary:ident $of_two:ident)*],
-        from_codes |$codes:ident| $from_codes:expr, from_split |$singles:ident, $corrections:ident| $from_split:expr,
+        from_codes |$codes:ident| $from_codes:expr,
         $transpose:ident
     ) => {
         #[derive(Clone, Copy, Pod, Zeroable)]
@@ -97,13 +97,8 @@ macro_rules! lanes {
                 Self(unsafe { $from_codes })
             }
             #[inline(always)]
-            #[allow(unused_unsafe)]
-            fn from_split($singles: &[f32], $corrections: &[i32]) -> Self {
-                Self(unsafe { $from_split })
-            }
-            #[inline(always)]
-            fn transpose(rows: &mut [Self; MAX_LANES]) {
-                $transpose(rows)
+            fn from_rows(row: impl Fn(usize) -> HalfLine) -> [Self; 8] {
+                $transpose(row)
             }
             #[inline(always)]
             fn mul_add(self, factor: Self, addend: Self) -> Self {
@@ -131,7 +126,6 @@ lanes!(
     [Add add _mm512_add_ps Sub sub _mm512_sub_ps Mul mul _mm512_mul_ps Div div _mm512_div_ps],
     [min _mm512_min_ps max _mm512_max_ps and _mm512_and_ps or _mm512_or_ps],
     from_codes |codes| _mm512_cvtepi32_ps(_mm512_cvtepu16_epi32(read(codes))),
-    from_split |singles, _rests| read(singles),
     transpose_16
 );
 lanes!(
@@ -140,9 +134,6 @@ lanes!(
     [Add add _mm512_add_pd Sub sub _mm512_sub_pd Mul mul _mm512_mul_pd Div div _mm512_div_pd],
     [min _mm512_min_pd max _mm512_max_pd and _mm512_and_pd or _mm512_or_pd],
     from_codes |codes| _mm512_cvtepi64_pd(_mm512_cvtepu16_epi64(read(codes))),
-    from_split |singles, corrections| {
-        cast(_mm512_add_epi64(cast(_mm512_cvtps_pd(read(singles))), _mm512_cvtepi32_epi64(read(corrections))))
-    },
     transpose_8_doubles
 );
 lanes!(
@@ -151,7 +142,6 @@ lanes!(
     [Add add _mm256_add_ps Sub sub _mm256_sub_ps Mul mul _mm256_mul_ps Div div _mm256_div_ps],
     [min _mm256_min_ps max _mm256_max_ps and _mm256_and_ps or _mm256_or_ps],
     from_codes |codes| _mm256_cvtepi32_ps(_mm256_cvtepu16_epi32(read(codes))),
-    from_split |singles, _rests| read(singles),
     transpose_8_singles
 );
 lanes!(
@@ -160,9 +150,6 @@ lanes!(
     [Add add _mm256_add_pd Sub sub _mm256_sub_pd Mul mul _mm256_mul_pd Div div _mm256_div_pd],
     [min _mm256_min_pd max _mm256_max_pd and _mm256_and_pd or _mm256_or_pd],
     from_codes |codes| _mm256_cvtepi32_pd(_mm_cvtepu16_epi32(_mm_cvtsi64_si128(read(codes)))),
-    from_split |singles, corrections| {
-        cast(_mm256_add_epi64(cast(_mm256_cvtps_pd(read(singles))), _mm256_cvtepi32_epi64(read(corrections))))
-    },
     transpose_4
 );
 
@@ -192,58 +179,75 @@ macro_rules! interleave {
     };
 }
 
+/// Each half of a vector takes one row, and the halves are transposed side by side.
 #[inline(always)]
-fn transpose_16(rows: &mut [F32x16; MAX_LANES]) {
-    let low = cast([0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23]);
-    let high = cast([8, 24, 9, 25, 10, 26, 11, 27, 12, 28, 13, 29, 14, 30, 15, 31]);
-    for _ in 0..4 {
-        interleave!(
-            rows,
-            8,
-            |a, b| _mm512_permutex2var_ps(a, low, b),
-            _mm512_permutex2var_ps(a, high, b)
-        );
+fn transpose_16(row: impl Fn(usize) -> HalfLine) -> [F32x16; 8] {
+    let low = cast([0, 16, 1, 17, 2, 18, 3, 19, 8, 24, 9, 25, 10, 26, 11, 27]);
+    let high = cast([4, 20, 5, 21, 6, 22, 7, 23, 12, 28, 13, 29, 14, 30, 15, 31]);
+    let rows = &mut [F32x16::zeroed(); 8];
+    for (i, both) in rows.iter_mut().enumerate() {
+        both.0 = unsafe {
+            _mm512_insertf32x8::<1>(_mm512_castps256_ps512(cast(row(i))), cast(row(i + 8)))
+        };
     }
-}
-
-#[inline(always)]
-fn transpose_8_doubles(rows: &mut [F64x8; MAX_LANES]) {
-    let (low, high) = (cast([0i64, 8, 1, 9, 2, 10, 3, 11]), cast([4i64, 12, 5, 13, 6, 14, 7, 15]));
     for _ in 0..3 {
         interleave!(
             rows,
             4,
+            |a, b| _mm512_permutex2var_ps(a, low, b),
+            _mm512_permutex2var_ps(a, high, b)
+        );
+    }
+    *rows
+}
+
+#[inline(always)]
+fn transpose_8_doubles(row: impl Fn(usize) -> HalfLine) -> [F64x8; 8] {
+    let (low, high) = (cast([0i64, 8, 1, 9, 4, 12, 5, 13]), cast([2i64, 10, 3, 11, 6, 14, 7, 15]));
+    let rows = &mut [F64x8::zeroed(); 8];
+    for (i, both) in rows[..4].iter_mut().enumerate() {
+        both.0 = unsafe {
+            _mm512_insertf64x4::<1>(_mm512_castpd256_pd512(cast(row(i))), cast(row(i + 4)))
+        };
+    }
+    for _ in 0..2 {
+        interleave!(
+            rows,
+            2,
             |a, b| _mm512_permutex2var_pd(a, low, b),
             _mm512_permutex2var_pd(a, high, b)
         );
     }
+    *rows
 }
 
 /// AVX2 interleaves within each half of a vector, so the halves are sorted out first.
 #[inline(always)]
-fn transpose_8_singles(rows: &mut [F32x8; MAX_LANES]) {
-    let before = *rows;
+fn transpose_8_singles(row: impl Fn(usize) -> HalfLine) -> [F32x8; 8] {
+    let mut rows = [F32x8::zeroed(); 8];
     for i in 0..4 {
-        let (a, b) = (before[i].0, before[i + 4].0);
-        rows[i].0 = unsafe { _mm256_permute2f128_ps::<0x20>(a, b) };
-        rows[i + 4].0 = unsafe { _mm256_permute2f128_ps::<0x31>(a, b) };
+        let [a, b]: [[__m128; 2]; 2] = [cast(row(i)), cast(row(i + 4))];
+        (rows[i].0, rows[i + 4].0) =
+            unsafe { (_mm256_set_m128(b[0], a[0]), _mm256_set_m128(b[1], a[1])) };
     }
-    for four in rows[..8].as_chunks_mut::<4>().0 {
+    for four in rows.as_chunks_mut::<4>().0 {
         for _ in 0..2 {
             interleave!(four, 2, |a, b| _mm256_unpacklo_ps(a, b), _mm256_unpackhi_ps(a, b));
         }
     }
+    rows
 }
 
 #[inline(always)]
-fn transpose_4(rows: &mut [F64x4; MAX_LANES]) {
-    let before = *rows;
+fn transpose_4(row: impl Fn(usize) -> HalfLine) -> [F64x4; 8] {
+    let mut rows = [F64x4::zeroed(); 8];
     for i in 0..2 {
-        let (a, b) = (before[i].0, before[i + 2].0);
-        rows[i].0 = unsafe { _mm256_permute2f128_pd::<0x20>(a, b) };
-        rows[i + 2].0 = unsafe { _mm256_permute2f128_pd::<0x31>(a, b) };
+        let [a, b]: [[__m128d; 2]; 2] = [cast(row(i)), cast(row(i + 2))];
+        (rows[i].0, rows[i + 2].0) =
+            unsafe { (_mm256_set_m128d(b[0], a[0]), _mm256_set_m128d(b[1], a[1])) };
     }
     for two in rows[..4].as_chunks_mut::<2>().0 {
         interleave!(two, 1, |a, b| _mm256_unpacklo_pd(a, b), _mm256_unpackhi_pd(a, b));
     }
+    rows
 }

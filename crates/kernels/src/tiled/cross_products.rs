@@ -9,31 +9,43 @@ use std::ops::{Add, Sub};
 use cofit_core::Family;
 use cofit_regression::{CrossProducts, GenotypeCoding};
 
-use super::decoder::DosageSource;
-use super::design::RowMajorDesign;
-use super::genotype_group::GenotypeGroup;
-use super::products::{TileColumn, add_products, multiply};
-use super::tile::DesignTile;
-use super::tile_loop::{Kernel, TileLoop, zeroed_columns};
-use super::{FusedRun, VariantRequest, VariantResult, VariantResults};
-use crate::simd::{Doubles, reals, reals_mut};
+use super::decoder::SampleBlock;
+use super::products::add_products;
+use super::tile::Tile;
+use super::visits::{Accumulators, Genotype, Sums, Visit, Visitor, Workspace};
+use crate::simd::{Doubles, reals};
 
-/// Adds a visitor for the requests to `fused`. Rare variants get no special treatment.
-pub(super) fn plan<'a, V: Doubles>(
-    design: &'a RowMajorDesign,
-    requests: Vec<VariantRequest<'a, GenotypeCoding>>,
-    fused: &mut FusedRun<'a, '_>,
-) -> Option<()> {
-    let zero = CompensatedSum { rounded: V::zeroed(), lost: V::zeroed() };
-    let variant = |one| Variant {
-        column: GenotypeGroup::new(one, |it| it),
-        with_itself: zero,
-        with_outcome: zero,
-    };
-    let variants = requests.chunks(1).map(variant).collect();
-    let kernel = CrossProductKernel::<V> { design, columns: zeroed_columns() };
-    fused.visitors.extend(TileLoop::new(design, kernel).into_visitor(variants, answer));
-    Some(())
+/// The most variants that are visited together, which limits their accumulators to a few megabytes.
+const MAX_VISITS: usize = 1024;
+
+/// Answers the requests in order. Rare variants get no special treatment.
+pub(super) fn compute<V: Doubles>(
+    visitor: &mut Visitor<V>,
+    requests: &[(Genotype, &GenotypeCoding)],
+    blocks: &mut Vec<SampleBlock>,
+) -> Option<Vec<CrossProducts>> {
+    let mut all = Vec::with_capacity(requests.len());
+    for requests in requests.chunks(MAX_VISITS) {
+        let mut visits = Vec::from_iter(requests.iter().map(|&(genotype, coding)| {
+            let (genotype, zero) =
+                (genotype.centred(), CompensatedSum { rounded: V::zeroed(), lost: V::zeroed() });
+            let sums = ProductSums {
+                family: genotype.rows.family,
+                coding: genotype.to_coding(coding),
+                with_columns: Accumulators::new(genotype.rows.design_columns),
+                with_itself: zero,
+                with_outcome: zero,
+            };
+            Visit { genotype, carriers: None, sums }
+        }));
+        visitor.run(&mut visits, blocks)?;
+        all.extend(visits.into_iter().map(|Visit { mut sums, .. }| CrossProducts {
+            with_columns: sums.with_columns.totals().to_vec(),
+            with_itself: sums.with_itself.total(),
+            with_outcome: sums.with_outcome.total(),
+        }));
+    }
+    Some(all)
 }
 
 /// A sum in each lane, with what rounding has left out of it (Knuth's two-sum).
@@ -61,63 +73,37 @@ impl<V: Doubles> CompensatedSum<V> {
     }
 }
 
-/// One variant's column, and its two compensated sums.
-struct Variant<V: Doubles> {
-    column: GenotypeGroup<V, 1>,
+/// One variant's running sums.
+struct ProductSums<V> {
+    family: Family,
+    /// The combination of the design's columns that is added to the dosages.
+    coding: Vec<f64>,
+    with_columns: Accumulators<V>,
     with_itself: CompensatedSum<V>,
     with_outcome: CompensatedSum<V>,
 }
 
-fn answer<V: Doubles>(variant: &Variant<V>, with_columns: &[f64], results: &mut VariantResults) {
-    for id in variant.column.ids() {
-        results[id] = Some(VariantResult::CrossProducts(CrossProducts {
-            with_columns: with_columns.to_vec(),
-            with_itself: variant.with_itself.total(),
-            with_outcome: variant.with_outcome.total(),
-        }));
-    }
-}
+impl<V: Doubles> Sums<V> for ProductSums<V> {
+    const NEEDS_DESIGN: bool = true;
 
-struct CrossProductKernel<'a, V> {
-    design: &'a RowMajorDesign,
-    /// The indicator of the analysed samples, the outcomes, and the genotypes times that indicator.
-    columns: Box<[TileColumn<V>; 3]>,
-}
-
-impl<V: Doubles> Kernel<V> for CrossProductKernel<'_, V> {
-    type Item = Variant<V>;
-
-    fn sums(&self) -> usize {
-        self.design.columns
-    }
-
-    fn begin(&mut self, tile: &DesignTile<V>) {
-        let [analysed, outcome, _] = &mut *self.columns;
-        for (slot, is_analysed) in reals_mut(analysed).iter_mut().zip(tile.analysed()) {
-            *slot = f64::from(is_analysed);
-        }
-        *outcome = *tile.residual();
-        if self.design.family == Family::Logistic {
-            reals_mut(outcome).iter_mut().for_each(|value| *value = f64::from(*value > 0.0));
-        }
-    }
-
-    #[inline(always)]
-    fn add(
-        &mut self,
-        tile: &mut DesignTile<V>,
-        variant: &mut Self::Item,
-        source: &mut DosageSource,
-        sums: &mut [V],
-    ) -> Option<()> {
-        let [analysed, outcome, genotype] = &mut *self.columns;
-        variant.column.write_into(tile, source)?;
-        multiply(genotype, analysed, tile.genotype(), tile.steps);
-        add_products(sums, [genotype], tile.design(), tile.steps);
-        for (&genotype, &outcome) in genotype[..tile.steps].iter().zip(&*outcome) {
-            variant.with_itself.add(genotype * genotype);
-            variant.with_outcome.add(genotype * outcome);
-        }
-        Some(())
+    fn add(&mut self, tile: &mut Tile<V>, work: &mut Workspace<V>) {
+        tile.set_genotype(&work.genotype, &self.coding);
+        let Some((genotype, design)) = tile.with_genotype().split_last() else { return };
+        add_products(self.with_columns.for_next_tile(), [genotype], design, tile.steps);
+        V::enabled(
+            #[inline(always)]
+            || {
+                let samples = tile.null_fits().iter().zip(&tile.derived().signs);
+                for (&genotype, (&null_fit, &sign)) in genotype[..tile.steps].iter().zip(samples) {
+                    // A case's column is unflipped, and a control's is left out.
+                    let outcome = match self.family {
+                        Family::Logistic => (null_fit.sign() + sign) * V::of(0.5),
+                        Family::Linear => null_fit,
+                    };
+                    self.with_itself.add(genotype * genotype);
+                    self.with_outcome.add(genotype * outcome);
+                }
+            },
+        );
     }
 }

@@ -20,36 +20,9 @@ use crate::simd::MAX_LANES;
 /// the L2 cache. Tuned by timing ten scans together with 1,024, 2,048 and 4,096.
 pub(super) const BLOCK_SAMPLES: usize = 4 * MAX_TILE_SAMPLES;
 
-/// Identifies a variant within a [`DosageSource`].
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// Identifies a variant within a [`SharedDecoder`].
+#[derive(Clone, Copy)]
 pub(super) struct VariantSlot(usize);
-
-/// Where a kernel gets its dosages.
-pub(super) enum DosageSource<'a, 'b> {
-    /// The dosages of all samples in the store.
-    AllSamples(&'a mut SharedDecoder<'b>),
-    /// The dosages of one variant's carriers. Sample ranges then index the list of carriers.
-    OnlyCarriers(&'a CarrierList),
-    /// No dosages, for a kernel that reads only the design.
-    Empty,
-}
-
-impl DosageSource<'_, '_> {
-    /// Returns one variant's dosages for a tile's `samples`. Tiles must be requested in order.
-    /// Returns `None` if the record holds too few.
-    #[inline(always)]
-    pub(crate) fn slice(
-        &mut self,
-        slot: VariantSlot,
-        samples: Range<usize>,
-    ) -> Option<DosageSlice<'_>> {
-        match self {
-            Self::AllSamples(decoder) => decoder.slice(slot, samples),
-            Self::OnlyCarriers(carriers) => Some(carriers.slice(slot, samples)),
-            Self::Empty => None,
-        }
-    }
-}
 
 /// The buffer for one variant's decoded codes in one block of samples.
 #[derive(Clone)]
@@ -70,7 +43,6 @@ struct VariantDecoder<'a> {
     record: StoredDosages<'a>,
     /// The code for one allele copy, or `None` if the dosages are not quantised.
     denominator: Option<u16>,
-    major_homozygote: f64,
     has_missing: bool,
     /// The end of the block of samples that is decoded now.
     end: usize,
@@ -88,7 +60,7 @@ enum StoredDosages<'a> {
 /// A sparse variant: every sample has the dosage `base`, except those at `indices`.
 pub(super) struct CarrierList {
     /// The major homozygote, or NaN if no sample has a dosage.
-    pub base: f64,
+    base: f64,
     pub indices: Vec<u32>,
     /// The listed samples' dosages, padded with zeros so that a whole vector can be read at the
     /// end.
@@ -114,15 +86,14 @@ impl<'a> SharedDecoder<'a> {
             return Some(slot);
         }
         let (slot, record) = (VariantSlot(self.variants.len()), StoredDosages::of(chunk, variant)?);
-        let major_homozygote = chunk.major_homozygote(variant).into();
-        let is_absent =
-            matches!(&record, StoredDosages::Sparse(carriers) if carriers.base.is_nan());
-        let has_missing = is_absent || chunk.has_missing(variant);
+        let has_missing = match &record {
+            StoredDosages::Sparse(list) => list.has_missing,
+            _ => chunk.has_missing(variant),
+        };
         let denominator = record.denominator();
         self.variants.push(VariantDecoder {
             record,
             denominator,
-            major_homozygote,
             has_missing,
             end: 0,
             reals: Vec::new(),
@@ -132,28 +103,8 @@ impl<'a> SharedDecoder<'a> {
         Some(slot)
     }
 
-    /// Returns the dosage of the variant's major homozygote at this site.
-    pub(crate) fn major_homozygote(&self, slot: VariantSlot) -> f64 {
-        self.variants[slot.0].major_homozygote
-    }
-
-    /// Returns the variant's carriers, if it is stored as a list and has at most one in
-    /// `samples_per_carrier` samples.
-    pub(crate) fn rare(
-        &self,
-        slot: VariantSlot,
-        samples_per_carrier: usize,
-    ) -> Option<&CarrierList> {
-        let StoredDosages::Sparse(carriers) = &self.variants[slot.0].record else { return None };
-        (!carriers.base.is_nan() && carriers.indices.len() * samples_per_carrier <= self.samples)
-            .then_some(carriers)
-    }
-
-    /// Returns whether no sample has a dosage for the variant.
-    pub(crate) fn is_absent(&self, slot: VariantSlot) -> bool {
-        matches!(&self.variants[slot.0].record, StoredDosages::Sparse(carriers) if carriers.base.is_nan())
-    }
-
+    /// Returns one variant's dosages for a tile's `samples`. Tiles must be requested in order. Returns
+    /// `None` if the record holds too few.
     #[inline(always)]
     pub(crate) fn slice(
         &mut self,
@@ -191,27 +142,21 @@ impl VariantDecoder<'_> {
             StoredDosages::Sparse(CarrierList {
                 base,
                 indices,
-                dosages: CarrierDosages::Reals(dosages),
-                ..
-            }) => {
-                scatter(*base, indices, dosages, samples, &mut self.reals);
-            }
-            StoredDosages::Sparse(CarrierList {
-                base,
-                indices,
                 dosages: CarrierDosages::Codes { codes: dosages, denominator },
                 ..
             }) => {
                 let base = if base.is_nan() { MISSING } else { *base as u16 * *denominator };
                 scatter(base, indices, dosages, samples, codes);
             }
+            // Floats are always stored densely.
+            StoredDosages::Sparse(_) => return None,
         }
         Some(())
     }
 }
 
 /// Expands the part of a sparse list that falls in `samples` into dense values.
-fn scatter<T: Copy>(base: T, indices: &[u32], dosages: &[T], samples: Range<usize>, to: &mut [T]) {
+fn scatter(base: u16, indices: &[u32], dosages: &[u16], samples: Range<usize>, to: &mut [u16]) {
     to[..samples.len()].fill(base);
     let first = indices.partition_point(|&sample| (sample as usize) < samples.start);
     let listed = indices[first..].iter().map(|&sample| sample as usize).zip(&dosages[first..]);
@@ -222,34 +167,9 @@ fn scatter<T: Copy>(base: T, indices: &[u32], dosages: &[T], samples: Range<usiz
 
 impl<'a> StoredDosages<'a> {
     fn of(chunk: &'a Chunk, variant: VariantIndex) -> Option<Self> {
-        let has_missing = chunk.has_missing(variant);
-        if let Some(decoder) = chunk.quantised_decoder(variant) {
-            return Some(Self::Codes(decoder));
-        } else if let Some((indices, mut dosages)) = chunk.sparse_floats(variant) {
-            dosages.extend([0.0; MAX_LANES]);
-            let base = chunk.major_homozygote(variant).into();
-            return Some(Self::Sparse(CarrierList {
-                base,
-                indices,
-                dosages: CarrierDosages::Reals(dosages),
-                has_missing,
-            }));
-        } else if let Some(decoder) = chunk.float_decoder(variant) {
-            return Some(Self::Reals(decoder));
-        }
-        let mut decoded = Dosages::default();
-        chunk.decode(variant, &mut decoded).ok()?;
-        let Dosages::Sparse { base, indices, mut codes, denominator, .. } = decoded else {
-            return None;
-        };
-        codes.extend([0; MAX_LANES]);
-        let base = if base == MISSING { f64::NAN } else { f64::from(base / denominator) };
-        Some(Self::Sparse(CarrierList {
-            base,
-            indices,
-            dosages: CarrierDosages::Codes { codes, denominator },
-            has_missing,
-        }))
+        let dense = chunk.quantised_decoder(variant).map(Self::Codes);
+        let dense = dense.or_else(|| chunk.float_decoder(variant).map(Self::Reals));
+        dense.or_else(|| CarrierList::of(chunk, variant).map(Self::Sparse))
     }
 
     /// Returns the code for one allele copy, or `None` if the dosages are not quantised.
@@ -270,10 +190,15 @@ impl CarrierList {
     /// variant that has no dosage at all, the list is empty.
     pub(crate) fn of(chunk: &Chunk, variant: VariantIndex) -> Option<Self> {
         if chunk.differing_count(variant).is_none() {
-            let StoredDosages::Sparse(list) = StoredDosages::of(chunk, variant)? else {
-                return None;
-            };
-            return Some(list);
+            let mut decoded = Dosages::default();
+            chunk.decode(variant, &mut decoded).ok()?;
+            let dosages = CarrierDosages::Codes { codes: Vec::new(), denominator: 1 };
+            return matches!(decoded, Dosages::Sparse { base: MISSING, .. }).then_some(Self {
+                base: f64::NAN,
+                indices: Vec::new(),
+                dosages,
+                has_missing: true,
+            });
         }
         let (indices, dosages) = chunk.differing(variant)?;
         let dosages = match dosages {
@@ -291,20 +216,10 @@ impl CarrierList {
         Some(Self { base, indices, dosages, has_missing: chunk.has_missing(variant) })
     }
 
-    /// The slot that gives the carriers' own dosages.
-    pub(crate) const OWN: VariantSlot = VariantSlot(0);
-    /// The slot that gives the major homozygote in place of each carrier's dosage.
-    pub(crate) const BASE: VariantSlot = VariantSlot(1);
-
+    /// Returns the dosages at these places in the list.
     #[inline(always)]
-    pub(crate) fn slice(&self, slot: VariantSlot, samples: Range<usize>) -> DosageSlice<'_> {
-        static HOMOZYGOTES: [[u16; MAX_TILE_SAMPLES]; 2] =
-            [[0; MAX_TILE_SAMPLES], [2; MAX_TILE_SAMPLES]];
+    pub(crate) fn slice(&self, samples: Range<usize>) -> DosageSlice<'_> {
         let values = match &self.dosages {
-            _ if slot == Self::BASE => {
-                let codes = &HOMOZYGOTES[usize::from(self.base > 1.0)][..samples.len()];
-                DosageValues::Codes { codes, denominator: 1 }
-            }
             &CarrierDosages::Codes { ref codes, denominator } => {
                 DosageValues::Codes { codes: &codes[samples], denominator }
             }

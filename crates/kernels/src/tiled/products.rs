@@ -31,10 +31,6 @@ pub(super) fn write_combination<V: SimdVector>(
     );
 }
 
-/// The number of variants that go through a product together, so that each load serves several.
-/// Tuned: see the timings in `journal/kernels.md`.
-pub(super) const GROUP_VARIANTS: usize = 4;
-
 /// Sets `targets[a] = Σ coefficients[j][a] columns[j]`, or adds that sum if `ADDS` is true.
 pub(super) fn combine<V: SimdVector, const G: usize, const ADDS: bool>(
     targets: &mut [TileColumn<V>; G],

@@ -1,314 +1,224 @@
-//! Loads a tile: a few hundred samples' design rows, transposed into columns of vectors. One tile
-//! serves all the variants that a kernel is working on.
-
-use std::ops::Range;
+//! Loads a tile: a few hundred samples' [`DesignRows`], as columns of vectors.
 
 use cofit_core::Family;
 
-use super::decoder::{DosageSource, VariantSlot};
-use super::design::{
-    COVARIATES, MIN_POORLY_FITTED_RESIDUAL, PREDICTOR, RESIDUAL, RowMajorDesign, weight_of,
-};
-use super::dosage_slice::DosageSlice;
-use super::products::{MAX_TILE_SAMPLES, TILE_VECTORS, TileColumn};
-use super::rows::SplitRows;
-use crate::simd::{MAX_LANES, Real, SimdVector, reals, reals_mut};
+use super::design_rows::{DesignRows, LEVERAGE, NULL_FIT, OWN_SOURCES};
+use super::products::{MAX_TILE_SAMPLES, TILE_VECTORS, TileColumn, combine};
+use super::row_matrix::RowMatrix;
+use crate::simd::{HalfLine, Real, SimdVector, gather_columns};
 
 /// How many samples ahead rows are prefetched, so as to hide the memory latency.
-const PREFETCH_DISTANCE_SAMPLES: usize = 32;
+const PREFETCH_DISTANCE_SAMPLES: usize = 64;
+/// The number of design columns that are mixed from the sources together.
+const MIXED_COLUMNS: usize = 4;
 
-/// A pseudo-random code for each sample position, for a whole number of tiles. They are hashed
-/// because the multiples of a number would all be rounded the same way at some allele frequencies.
-static DITHER_CODES: [u16; 16 * MAX_TILE_SAMPLES] = {
-    let (mut codes, mut index) = ([0; 16 * MAX_TILE_SAMPLES], 0);
-    while index < codes.len() {
-        let mixed = (index as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        codes[index] = ((mixed ^ mixed >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9) >> 48) as u16;
-        index += 1;
-    }
-    codes
-};
-
-/// The samples that a kernel visits.
+/// The samples from some point on, of which a tile takes the first.
 #[derive(Clone, Copy)]
-pub(super) enum SampleSelection<'a> {
-    All,
+pub(super) enum Samples<'a> {
+    /// All samples in the store, from this one on.
+    From(usize),
     Listed(&'a [u32]),
 }
 
-impl SampleSelection<'_> {
-    pub(crate) fn count(self, design: &RowMajorDesign) -> usize {
-        match self {
-            Self::All => design.samples(),
-            Self::Listed(list) => list.len(),
-        }
-    }
-
-    /// Returns the row of the selection's sample at `index`. Beyond the last sample it returns the
-    /// row of zeros.
-    #[inline(always)]
-    pub(crate) fn row(self, index: usize, rows: &SplitRows) -> usize {
-        let sample = match self {
-            Self::All => index,
-            Self::Listed(list) => list.get(index).map_or(usize::MAX, |&sample| sample as usize),
-        };
-        sample.min(rows.samples())
-    }
-}
-
-/// The design, null residuals and null weights of one tile of samples.
-pub(super) struct DesignTile<V> {
-    /// The columns of the rows, with the constant inserted before the covariates. After them is
-    /// room for the genotype, and for what the last transposed block reads beyond a row's end.
+/// One tile's columns, in the samples' flipped form. They are zero where nobody is analysed.
+pub(super) struct Tile<V> {
+    /// The null fit, the sources or the design's columns, and one more column for a kernel's use.
     store: Vec<TileColumn<V>>,
+    /// Where the design's columns are mixed.
+    mixed: Vec<TileColumn<V>>,
     columns: usize,
-    family: Family,
-    pub weight: Box<TileColumn<V>>,
-    /// The indicator of males and their pooled share, if their dosages are halved.
-    males: Option<(Box<TileColumn<V>>, f64)>,
-    /// The index of the tile's first sample in the selection.
-    start: usize,
-    /// The number of vectors in use in each column. Unused lanes are filled from the row of zeros.
+    derived: Box<Derived<V>>,
+    /// The tile's samples and those after them. Beyond the last is the row of zeros.
+    samples: Box<[u32; MAX_TILE_SAMPLES + PREFETCH_DISTANCE_SAMPLES]>,
+    /// The number of vectors in use in each column.
     pub steps: usize,
 }
 
-impl<V: SimdVector> DesignTile<V> {
-    pub(crate) const SAMPLES: usize = TILE_VECTORS * V::COUNT;
+/// What a tile computes from each row.
+pub(super) struct Derived<V> {
+    /// A logistic model's null probabilities, which are at most ½.
+    pub probabilities: TileColumn<V>,
+    /// |z|², including the constant's part.
+    pub leverages: TileColumn<V>,
+    pub signs: TileColumn<V>,
+    /// What each dosage is multiplied by: the sign, which is halved if the dosage must be.
+    pub dosage_factors: TileColumn<V>,
+    /// The null residuals. Only a tile of float64 has them.
+    pub residuals: TileColumn<V>,
+}
 
-    pub(crate) fn new(design: &RowMajorDesign) -> Self {
-        let mut store =
-            vec![[V::zeroed(); TILE_VECTORS]; design.rows.width().next_multiple_of(V::COUNT) + 2];
-        store[COVARIATES] = [V::of(design.constant); TILE_VECTORS];
-        let weight = Box::new([V::zeroed(); TILE_VECTORS]);
-        Self {
-            store,
-            columns: design.columns,
-            family: design.family,
-            weight,
-            males: design.males.map(|share| (Box::new([V::zeroed(); TILE_VECTORS]), share)),
-            start: 0,
-            steps: 0,
-        }
-    }
+impl<V: SimdVector> Tile<V> {
+    pub(super) const SAMPLES: usize = TILE_VECTORS * V::COUNT;
 
-    pub(crate) fn residual(&self) -> &TileColumn<V> {
-        &self.store[RESIDUAL]
-    }
-
-    pub(crate) fn predictor(&self) -> &TileColumn<V> {
-        &self.store[PREDICTOR]
-    }
-
-    /// Returns the design's columns, starting with the constant.
-    pub(crate) fn design(&self) -> &[TileColumn<V>] {
-        &self.store[COVARIATES..][..self.columns]
-    }
-
-    /// Returns the design's columns followed by the genotype column.
-    pub(crate) fn with_genotype(&self) -> &[TileColumn<V>] {
-        &self.store[COVARIATES..][..=self.columns]
-    }
-
-    pub(crate) fn genotype(&self) -> &TileColumn<V> {
-        &self.store[COVARIATES + self.columns]
+    pub(super) fn new() -> Self {
+        let zeros = [V::zeroed(); TILE_VECTORS];
+        let derived = Box::new(Derived {
+            probabilities: zeros,
+            leverages: zeros,
+            signs: zeros,
+            dosage_factors: zeros,
+            residuals: zeros,
+        });
+        let samples = Box::new([0; _]);
+        Self { store: Vec::new(), mixed: Vec::new(), columns: 0, derived, samples, steps: 0 }
     }
 
     #[inline(always)]
-    pub(crate) fn parts(&self) -> TileParts<'_, V> {
-        TileParts {
-            design: self.design(),
-            males: &self.males,
-            start: self.start,
-            steps: self.steps,
-        }
+    pub(super) fn derived(&self) -> &Derived<V> {
+        &self.derived
     }
 
-    pub(crate) fn genotype_mut(&mut self) -> (TileParts<'_, V>, &mut TileColumn<V>) {
-        let (design, rest) = self.store[COVARIATES..].split_at_mut(self.columns);
-        (
-            TileParts { design, males: &self.males, start: self.start, steps: self.steps },
-            &mut rest[0],
-        )
-    }
-
-    /// Returns, for each lane, whether it holds an analysed sample.
+    /// Returns the rows' [`NULL_FIT`].
     #[inline(always)]
-    pub(crate) fn analysed(&self) -> impl Iterator<Item = bool> {
-        let indicator = if self.family == Family::Logistic { RESIDUAL } else { PREDICTOR };
-        reals(&self.store[indicator][..self.steps]).iter().map(|number| number.wide() != 0.0)
+    pub(super) fn null_fits(&self) -> &TileColumn<V> {
+        &self.store[NULL_FIT]
     }
 
-    /// Writes w (1 - 2p), the derivative of each null weight.
-    pub(crate) fn write_slopes(&self, to: &mut TileColumn<V>) {
+    /// Returns the sources, or after [`Self::mix_design`] the design's columns.
+    #[inline(always)]
+    pub(super) fn columns(&self) -> &[TileColumn<V>] {
+        &self.store[LEVERAGE..][..self.columns]
+    }
+
+    /// Returns the columns followed by a genotype column.
+    #[inline(always)]
+    pub(super) fn with_genotype(&self) -> &[TileColumn<V>] {
+        &self.store[LEVERAGE..][..=self.columns]
+    }
+
+    /// Sets the genotype column to `dosages` plus a combination of the other columns.
+    pub(super) fn set_genotype(&mut self, dosages: &TileColumn<V>, coefficients: &[V::Real]) {
+        let (columns, rest) = self.store[LEVERAGE..].split_at_mut(self.columns);
+        rest[0][..self.steps].copy_from_slice(&dosages[..self.steps]);
+        let target = std::array::from_mut(&mut rest[0]);
+        combine::<V, 1, true>(target, coefficients.as_chunks().0, columns, self.steps);
+    }
+
+    pub(super) fn load(&mut self, rows: &DesignRows, samples: Samples) {
+        let width = OWN_SOURCES + rows.design_columns;
+        if self.store.len() < width {
+            self.store.resize(width, [V::zeroed(); TILE_VECTORS]);
+        }
+        self.columns = rows.sources.count;
+        let ((own, shared), end) = (rows.matrices::<V::Real>(), rows.end_of_sources());
         V::enabled(
             #[inline(always)]
             move || {
-                for (step, &residual) in self.residual()[..self.steps].iter().enumerate() {
-                    to[step] = self.weight[step] * (residual + residual - residual.sign());
+                self.select(samples, rows.samples as u32);
+                let steps = self.steps.min(TILE_VECTORS);
+                let halves = usize::from(rows.male_share.is_some());
+                transpose(own, &self.samples[..], steps, &mut self.store[..end + halves]);
+                self.derive(rows, steps);
+                if let Some(shared) = shared {
+                    transpose(
+                        shared,
+                        &self.samples[..],
+                        steps,
+                        &mut self.store[end..=self.columns],
+                    );
+                }
+                for column in &mut self.store[OWN_SOURCES..=self.columns] {
+                    for (value, &sign) in column.iter_mut().zip(&self.derived.signs[..steps]) {
+                        *value = *value * sign;
+                    }
                 }
             },
         );
     }
 
-    /// Writes two parts that add up to each residual, in a proportion that differs by sample. This
-    /// is a form of dithering.
-    ///
-    /// Without continuous covariates most terms of a score are equal. In float32 they would all be
-    /// rounded the same way, which has moved BETA by 3e-7.
-    pub(crate) fn split_residuals(&self, [larger, smaller]: [&mut TileColumn<V>; 2]) {
-        V::enabled(
-            #[inline(always)]
-            move || {
-                let codes = &DITHER_CODES[self.start % DITHER_CODES.len()..];
-                for (step, &residual) in self.residual()[..self.steps].iter().enumerate() {
-                    // The quadratic term keeps the shares from being evenly spaced, which would
-                    // also correlate their rounding errors.
-                    let draw = V::from_codes(&codes[step * V::COUNT..]) * V::of(1.0 / 65_537.0);
-                    let share = draw.mul_add(draw.mul_add(V::of(0.2), V::of(0.29)), V::of(0.5));
-                    larger[step] = residual * share;
-                    smaller[step] = residual - larger[step];
-                }
-            },
-        );
-    }
-
-    /// Loads the tile that starts at index `start` of `samples`.
-    pub(crate) fn load(&mut self, design: &RowMajorDesign, samples: SampleSelection, start: usize) {
-        self.start = start;
-        self.steps = (samples.count(design) - start).min(Self::SAMPLES).div_ceil(V::COUNT);
-        let rows = &design.rows;
-        let in_a_row = match samples {
-            SampleSelection::All => ((rows.samples() - start) / V::COUNT).min(self.steps),
-            SampleSelection::Listed(_) => 0,
+    /// Lists the tile's samples and those to prefetch. `none` is the number of the row of zeros.
+    #[inline(always)]
+    fn select(&mut self, samples: Samples, none: u32) {
+        let count = match samples {
+            Samples::From(first) => none as usize - first,
+            Samples::Listed(list) => list.len(),
         };
-        for from in (0..rows.width()).step_by(V::COUNT) {
-            let (store, first) = (&mut self.store[..], |step| start + step * V::COUNT);
-            transpose(
-                store,
-                from,
-                0..in_a_row,
-                #[inline(always)]
-                |step, block| {
-                    if from == 0 {
-                        rows.prefetch_all::<V>(
-                            first(step) + PREFETCH_DISTANCE_SAMPLES
-                                ..first(step + 1) + PREFETCH_DISTANCE_SAMPLES,
-                        );
-                    }
-                    rows.vectors(first(step), from, block);
-                },
-            );
-            transpose(
-                store,
-                from,
-                in_a_row..self.steps,
-                #[inline(always)]
-                |step, block| {
-                    for (index, vector) in (first(step)..).zip(&mut block[..V::COUNT]) {
-                        if from == 0 {
-                            rows.prefetch::<V>(
-                                samples.row(index + PREFETCH_DISTANCE_SAMPLES, rows),
-                            );
-                        }
-                        *vector = rows.vector(samples.row(index, rows), from);
-                    }
-                },
-            );
+        self.steps = count.min(Self::SAMPLES).div_ceil(V::COUNT);
+        let all = &mut self.samples[..self.steps * V::COUNT + PREFETCH_DISTANCE_SAMPLES];
+        let (used, unused) = all.split_at_mut(count.min(all.len()));
+        match samples {
+            Samples::From(first) => {
+                used.iter_mut().enumerate().for_each(|(i, to)| *to = first as u32 + i as u32)
+            }
+            Samples::Listed(list) => used.copy_from_slice(&list[..used.len()]),
         }
-        V::enabled(
-            #[inline(always)]
-            || {
-                for step in 0..self.steps.min(TILE_VECTORS) {
-                    let magnitude = self.store[RESIDUAL][step].abs();
-                    self.weight[step] = match self.family {
-                        Family::Logistic => magnitude * (V::of(1.0) - magnitude),
-                        Family::Linear => self.store[PREDICTOR][step],
-                    };
-                }
-            },
-        );
-        if V::Real::IS_SINGLE && self.family == Family::Logistic {
-            self.correct_weights(rows, samples);
-        }
-        if let Some((males, _)) = &mut self.males {
-            **males = self.store[COVARIATES + self.columns];
-        }
+        unused.fill(none);
     }
 
-    /// Computes the poorly fitted samples' weights again, in float64.
-    ///
-    /// Such a weight is about one minus the residual, which float32 may round to zero. A sample with an
-    /// outlying covariate can have so large a residualised genotype that it matters all the same.
-    fn correct_weights(&mut self, rows: &SplitRows, samples: SampleSelection) {
-        let residuals = reals(&self.store[RESIDUAL][..self.steps]);
-        let lanes = reals_mut(&mut self.weight[..]).iter_mut().zip(residuals);
-        for (index, (weight, residual)) in (self.start..).zip(lanes) {
-            if residual.wide().abs() > MIN_POORLY_FITTED_RESIDUAL
-                && let Some(exact) = rows.get(samples.row(index, rows)).nth(RESIDUAL)
-            {
-                *weight = Real::of(weight_of(exact));
+    /// Computes the derived columns from the own rows' entries, and puts the sign in the leverage's place.
+    #[inline(always)]
+    fn derive(&mut self, rows: &DesignRows, steps: usize) {
+        let (Derived { probabilities, leverages, signs, dosage_factors, residuals }, one) =
+            (&mut *self.derived, V::of(1.0));
+        for step in 0..steps {
+            let (null_fit, signed) = (self.store[NULL_FIT][step], self.store[LEVERAGE][step]);
+            let sign = (signed * V::of(1e30)).max(V::of(-1.0)).min(one);
+            (self.store[LEVERAGE][step], signs[step], leverages[step]) = (sign, sign, signed.abs());
+            dosage_factors[step] = match rows.male_share {
+                Some(_) => sign * self.store[rows.end_of_sources()][step],
+                None => sign,
+            };
+            match rows.family {
+                _ if V::Real::IS_SINGLE => probabilities[step] = null_fit.abs(),
+                Family::Linear => residuals[step] = null_fit,
+                Family::Logistic => {
+                    let odds = null_fit.or(V::of(-0.0)).exp().0 * sign.abs();
+                    let outcome = null_fit.sign().max(V::zeroed()) * sign.abs();
+                    probabilities[step] = odds / (one + odds);
+                    residuals[step] = outcome - probabilities[step];
+                }
             }
         }
     }
-}
 
-/// The parts of a tile that are needed to build a genotype column. They can be borrowed while that
-/// column is written.
-#[derive(Clone, Copy)]
-pub(super) struct TileParts<'a, V> {
-    pub design: &'a [TileColumn<V>],
-    pub males: &'a Option<(Box<TileColumn<V>>, f64)>,
-    start: usize,
-    pub steps: usize,
-}
-
-impl<V: SimdVector> TileParts<'_, V> {
-    #[inline(always)]
-    pub(crate) fn slice<'a>(
-        self,
-        source: &'a mut DosageSource,
-        slot: VariantSlot,
-    ) -> Option<DosageSlice<'a>> {
-        source.slice(slot, self.start..self.start + self.steps * V::COUNT)
-    }
-
-    /// Halves the males' dosages in a centred column, if the design asks for that. Halving also
-    /// moves the mean, so the column is shifted to stay centred.
-    #[inline(always)]
-    pub(crate) fn halve_males(self, mean: f64, centred: &mut TileColumn<V>) {
-        let Some((males, share)) = self.males else { return };
-        V::enabled(
-            #[inline(always)]
-            move || {
-                for (centred, &male) in centred.iter_mut().zip(&males[..self.steps]) {
-                    let shift = male.mul_add(V::of(-0.5 * mean), V::of(0.5 * share * mean));
-                    *centred = centred.mul_add(male.mul_add(V::of(-0.5), V::of(1.0)), shift);
-                }
-            },
-        );
+    /// Replaces the sources by the design's columns.
+    pub(super) fn mix_design(&mut self, rows: &DesignRows) {
+        let (steps, design) = (self.steps, &rows.sources.design);
+        if design.is_empty() {
+            let (constant, signs) = ([[Real::of(rows.design_constant)]], &self.derived.signs);
+            let first = std::array::from_mut(&mut self.store[LEVERAGE]);
+            return combine::<V, 1, false>(first, &constant, std::slice::from_ref(signs), steps);
+        }
+        self.mixed
+            .resize(self.store.len().max(LEVERAGE + design.len() + MIXED_COLUMNS), self.store[0]);
+        self.mixed[NULL_FIT] = self.store[NULL_FIT];
+        let mut factors = Vec::with_capacity(self.columns);
+        for (targets, group) in
+            self.mixed[LEVERAGE..].as_chunks_mut().0.iter_mut().zip(design.chunks(MIXED_COLUMNS))
+        {
+            let is_used = |&source: &usize| group.iter().any(|column| column[source] != 0.0);
+            let of_source = |source: usize| {
+                std::array::from_fn(|i| Real::of(group.get(i).map_or(0.0, |column| column[source])))
+            };
+            factors.clear();
+            factors.extend((0..=(0..self.columns).rfind(is_used).unwrap_or(0)).map(of_source));
+            combine::<V, MIXED_COLUMNS, false>(targets, &factors, &self.store[LEVERAGE..], steps);
+        }
+        std::mem::swap(&mut self.store, &mut self.mixed);
+        self.columns = design.len();
     }
 }
 
-/// Fills the given `steps` of the tile's columns from the rows' entries at `from` and after. `read`
-/// loads one step's rows.
+/// Fills `columns` with the first entries of the rows of `steps` vectors of `samples`.
+#[inline(always)]
 fn transpose<V: SimdVector>(
-    store: &mut [TileColumn<V>],
-    from: usize,
-    steps: Range<usize>,
-    read: impl Fn(usize, &mut [V; MAX_LANES]),
+    matrix: &RowMatrix,
+    samples: &[u32],
+    steps: usize,
+    columns: &mut [TileColumn<V>],
 ) {
-    V::enabled(
-        #[inline(always)]
-        move || {
-            let columns = &mut store[from..][..=V::COUNT];
-            for step in steps.take_while(|&step| step < TILE_VECTORS) {
-                let mut block = [V::zeroed(); MAX_LANES];
-                read(step, &mut block);
-                V::transpose(&mut block);
-                for (lane, &numbers) in block[..V::COUNT].iter().enumerate() {
-                    columns[lane + usize::from(from + lane >= COVARIATES)][step] = numbers;
+    let together = size_of::<HalfLine>() / size_of::<V::Real>();
+    for step in 0..steps {
+        let samples = &samples[step * V::COUNT..];
+        matrix.prefetch(&samples[PREFETCH_DISTANCE_SAMPLES..][..V::COUNT]);
+        for (offset, columns) in columns.chunks_mut(together).enumerate() {
+            let vectors: [V; _] =
+                gather_columns(&matrix.half_lines()[offset..], matrix.stride, samples);
+            for (place, vector) in vectors.into_iter().enumerate().take(together) {
+                if let Some(column) = columns.get_mut(place) {
+                    column[step] = vector;
                 }
             }
-        },
-    );
+        }
+    }
 }

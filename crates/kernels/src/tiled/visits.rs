@@ -9,12 +9,14 @@ use std::rc::Rc;
 
 use cofit_core::VariantIndex;
 use cofit_genotypes::Chunk;
+use cofit_regression::GenotypeCoding;
+use cofit_regression::linalg::add_scaled;
 
-use super::basis_rows::BasisRows;
-use super::basis_tile::{BasisTile, Samples};
 use super::decoder::{BLOCK_SAMPLES, CarrierList, SampleBlock, SharedDecoder};
+use super::design_rows::DesignRows;
 use super::dosage_slice::{Centre, DosageSlice};
 use super::products::{TILE_VECTORS, TileColumn};
+use super::tile::{Samples, Tile};
 use crate::simd::SimdVector;
 
 /// The number of tiles after which the accumulators are added to float64 totals, so that rounding
@@ -29,7 +31,7 @@ const CARRIER_BLOCK_SAMPLES: usize = 4096;
 /// `level` is subtracted.
 #[derive(Clone, Copy)]
 pub(super) struct Genotype<'a> {
-    pub rows: &'a BasisRows,
+    pub rows: &'a DesignRows,
     pub chunk: &'a Chunk,
     pub variant: VariantIndex,
     mean: f64,
@@ -40,7 +42,7 @@ pub(super) struct Genotype<'a> {
 
 impl<'a> Genotype<'a> {
     pub(super) fn new(
-        rows: &'a BasisRows,
+        rows: &'a DesignRows,
         chunk: &'a Chunk,
         variant: VariantIndex,
         mean: f64,
@@ -58,6 +60,24 @@ impl<'a> Genotype<'a> {
     /// Returns the constant that must be added to the column to centre it on the pooled mean.
     pub(super) fn centring(&self) -> f64 {
         self.level - self.mean * (1.0 - 0.5 * self.rows.male_share.unwrap_or(0.0))
+    }
+
+    /// Returns the same dosages for a visit to everybody, centred as far as that needs no constant.
+    pub(super) fn centred(self) -> Self {
+        let level = if self.rows.male_share.is_none() { self.mean } else { 0.0 };
+        Self { level, carrier_count: None, ..self }
+    }
+
+    /// Returns the coefficients of the design's columns that turn this column into that of `coding`.
+    /// Zeros at the end are left out.
+    pub(super) fn to_coding(self, coding: &GenotypeCoding) -> Vec<f64> {
+        let mut coefficients = vec![0.0; self.rows.design_columns];
+        coefficients[0] = self.centring() / self.rows.design_constant;
+        add_scaled(&mut coefficients, -1.0, &coding.projection_coefficients);
+        coefficients.truncate(
+            coefficients.iter().rposition(|&part| part != 0.0).map_or(0, |last| last + 1),
+        );
+        coefficients
     }
 
     /// Returns the column's value for a dosage, before any halving.
@@ -99,8 +119,11 @@ pub(super) struct Workspace<V> {
 
 /// The arithmetic of one visit.
 pub(super) trait Sums<V> {
+    /// Whether the tile must hold the design's columns, and not the sources.
+    const NEEDS_DESIGN: bool = false;
+
     /// Adds one tile's terms.
-    fn add(&mut self, tile: &BasisTile<V>, work: &mut Workspace<V>);
+    fn add(&mut self, tile: &mut Tile<V>, work: &mut Workspace<V>);
 }
 
 /// Running sums in each lane, and their totals in float64.
@@ -150,28 +173,26 @@ pub(super) struct Visit<'a, S> {
 
 /// Carries out visits, and keeps the buffers for them.
 pub(super) struct Visitor<V> {
-    tile: BasisTile<V>,
+    tile: Tile<V>,
     work: Box<Workspace<V>>,
 }
 
 impl<V: SimdVector> Visitor<V> {
     pub(super) fn new() -> Self {
         let zeros = [V::zeroed(); TILE_VECTORS];
-        Self {
-            tile: BasisTile::new(),
-            work: Box::new(Workspace { genotype: zeros, spare: [zeros; 5] }),
-        }
+        Self { tile: Tile::new(), work: Box::new(Workspace { genotype: zeros, spare: [zeros; 5] }) }
     }
 
-    /// Completes the visits, of which those of one scan should be adjacent. Returns `None` if a record
-    /// does not decode.
+    /// Completes the visits. Returns `None` if a record does not decode.
     pub(super) fn run<S: Sums<V>>(
         &mut self,
         visits: &mut [Visit<S>],
         blocks: &mut Vec<SampleBlock>,
     ) -> Option<()> {
+        let mut visits = Vec::from_iter(visits);
+        visits.sort_by_key(|visit| std::ptr::from_ref(visit.genotype.rows));
         let (listed, whole): (Vec<_>, Vec<_>) =
-            visits.iter_mut().partition(|visit| visit.carriers.is_some());
+            visits.into_iter().partition(|visit| visit.carriers.is_some());
         self.visit_carriers(listed);
         if whole.is_empty() { Some(()) } else { self.visit_everybody(whole, blocks) }
     }
@@ -186,16 +207,16 @@ impl<V: SimdVector> Visitor<V> {
                 for ((next, centre), visit) in &mut *scan {
                     let Visit { genotype, carriers: Some(list), sums } = visit else { continue };
                     while let rest @ [_, ..] = &list.indices[*next..]
-                        && let count = rest.len().min(BasisTile::<V>::SAMPLES)
+                        && let count = rest.len().min(Tile::<V>::SAMPLES)
                         && (rest[count - 1] as usize) < block_end
                     {
-                        self.tile.load(rows, Samples::Listed(rest));
+                        self.load::<S>(rows, Samples::Listed(rest));
                         let lanes = *next..*next + self.tile.steps * V::COUNT;
                         V::enabled(
                             #[inline(always)]
-                            || self.write(genotype, centre, list.slice(CarrierList::OWN, lanes)),
+                            || self.write(genotype, centre, list.slice(lanes)),
                         );
-                        sums.add(&self.tile, &mut self.work);
+                        sums.add(&mut self.tile, &mut self.work);
                         *next += count;
                     }
                 }
@@ -216,13 +237,12 @@ impl<V: SimdVector> Visitor<V> {
             started.push((decoder.slot(chunk, variant)?, Centre::at(level), visit));
         }
         for block in (0..samples).step_by(BLOCK_SAMPLES) {
-            let tiles =
-                (block..samples.min(block + BLOCK_SAMPLES)).step_by(BasisTile::<V>::SAMPLES);
+            let tiles = (block..samples.min(block + BLOCK_SAMPLES)).step_by(Tile::<V>::SAMPLES);
             for scan in
                 started.chunk_by_mut(|a, b| std::ptr::eq(a.2.genotype.rows, b.2.genotype.rows))
             {
                 for first in tiles.clone() {
-                    self.tile.load(scan[0].2.genotype.rows, Samples::From(first));
+                    self.load::<S>(scan[0].2.genotype.rows, Samples::From(first));
                     for (slot, centre, visit) in &mut *scan {
                         let lanes = first..first + self.tile.steps * V::COUNT;
                         V::enabled(
@@ -232,12 +252,19 @@ impl<V: SimdVector> Visitor<V> {
                                 Some(())
                             },
                         )?;
-                        visit.sums.add(&self.tile, &mut self.work);
+                        visit.sums.add(&mut self.tile, &mut self.work);
                     }
                 }
             }
         }
         Some(())
+    }
+
+    fn load<S: Sums<V>>(&mut self, rows: &DesignRows, samples: Samples) {
+        self.tile.load(rows, samples);
+        if S::NEEDS_DESIGN {
+            self.tile.mix_design(rows);
+        }
     }
 
     /// Writes the tile's genotype column.
@@ -253,7 +280,8 @@ impl<V: SimdVector> Visitor<V> {
                 column[step] = is_missing[step].mul_add(imputed, column[step]);
             }
         }
-        for (value, &factor) in column.iter_mut().zip(&self.tile.dosage_factors()[..steps]) {
+        for (value, &factor) in column.iter_mut().zip(&self.tile.derived().dosage_factors[..steps])
+        {
             *value = *value * factor;
         }
     }

@@ -116,7 +116,7 @@ impl NullModel {
     }
 
     /// Returns whether workers may treat non-carriers as having the site's major homozygote, as
-    /// [`NullStats`](crate::NullStats) and the non-carriers' Taylor series do. That does not hold
+    /// their Taylor series in Newton-Raphson rounds does. That does not hold
     /// where the males' dosages are halved.
     pub(crate) fn uses_sparse_shortcuts(&self) -> bool {
         self.shortcuts && self.male_share.is_none()

@@ -34,20 +34,3 @@ pub struct NewtonPoint {
     /// non-carrier's linear predictor has changed by more than this. Zero forbids the series.
     pub series_radius: f64,
 }
-
-/// A point at which a profile-likelihood round needs the [`Derivatives`](crate::Derivatives).
-#[derive(Clone, Serialize, Deserialize)]
-pub struct ProfilePoint {
-    /// The coding of the genotype column.
-    pub genotype: GenotypeCoding,
-    /// The coefficient of the genotype column.
-    pub beta: f64,
-    /// The change from the null fit of the coefficients of the design's columns. Empty means zero.
-    pub covariate_change: Vec<f64>,
-    /// Whether the sums must be computed in float64, because float32 would round too much.
-    pub precise: bool,
-    /// The worker may take the non-carriers' sums from a Taylor series at the null fit, if the
-    /// error that this causes in the information is at most this, and that in the gain at most β²
-    /// times this.
-    pub series_tolerance: f64,
-}

@@ -15,8 +15,8 @@ pub use self::expansion::{
     Expansion, ExpansionVectors, Expansions, GAMMA_TERMS, NullPoint, PHI_TERMS, SeriesPoint,
     SeriesPoints,
 };
-pub use self::inputs::{GenotypeCoding, NewtonPoint, ProfilePoint};
-pub use self::sums::{CrossProducts, Derivatives, DosageCounts, Evaluation, NullStats};
+pub use self::inputs::{GenotypeCoding, NewtonPoint};
+pub use self::sums::{CrossProducts, DosageCounts, Evaluation};
 use crate::DesignShape;
 
 /// Computes sums over one site's genotypes, on behalf of [`fit_batch`](crate::fit_batch).
@@ -48,17 +48,8 @@ pub enum Work {
         /// The worker may stop counting carriers once it has found this many.
         enough: u32,
     },
-    /// Asks for the [`NullStats`].
-    NullStats {
-        /// The worker may stop counting carriers once it has found this many.
-        enough: u32,
-    },
     /// Asks for the unweighted [`CrossProducts`] of each coded genotype.
     CrossProducts(Vec<GenotypeCoding>),
-    /// Asks for the [`Derivatives`] at the null fit, in float32. The trait must be binary.
-    DerivativesAtNull(Vec<GenotypeCoding>),
-    /// Asks for the [`Derivatives`] at the given points. The trait must be binary.
-    DerivativesAt(Vec<ProfilePoint>),
     /// Asks for the whole [`Evaluation`] at the given points. The trait must be binary.
     Evaluate(Vec<NewtonPoint>),
     /// Asks for the [`Expansions`] at the null fit. This is the first read of the shared pass.
@@ -83,12 +74,8 @@ pub enum SampleGroup {
 pub enum Partials {
     /// Answers [`Work::Count`].
     Counts(Vec<DosageCounts>),
-    /// Answers [`Work::NullStats`].
-    NullStats(Vec<NullStats>),
     /// Answers [`Work::CrossProducts`].
     CrossProducts(Vec<CrossProducts>),
-    /// Answers [`Work::DerivativesAtNull`] and [`Work::DerivativesAt`].
-    Derivatives(Vec<Derivatives>),
     /// Answers [`Work::Evaluate`].
     Evaluations(Vec<Evaluation>),
     /// Answers [`Work::Expand`] and [`Work::ExpandAt`].
@@ -129,14 +116,8 @@ impl Task {
                 && point.hat_root.as_ref().is_none_or(|root| root.dimension() == columns + 1)
         };
         match self.work() {
-            Work::Count { .. } | Work::NullStats { .. } => true,
-            Work::CrossProducts(genotypes) | Work::DerivativesAtNull(genotypes) => {
-                self.has_one_each(genotypes, genotype_suits)
-            }
-            Work::DerivativesAt(points) => self.has_one_each(points, |point| {
-                genotype_suits(&point.genotype)
-                    && [0, columns].contains(&point.covariate_change.len())
-            }),
+            Work::Count { .. } => true,
+            Work::CrossProducts(genotypes) => self.has_one_each(genotypes, genotype_suits),
             Work::Evaluate(points) => self.has_one_each(points, point_suits),
             Work::Expand(points) => self.has_one_each(points, |_| design.basis_columns > 0),
             Work::ExpandAt(points) => {
@@ -157,17 +138,6 @@ impl Partials {
         match self {
             Self::Expansions(all) => all.size_bytes(),
             Self::Counts(counts) => size_of_val(&counts[..]),
-            Self::NullStats(all) => {
-                all.iter().map(|one| size_of_val(one) + 16 * one.centred.with_columns.len()).sum()
-            }
-            Self::Derivatives(all) => {
-                let numbers = |one: &Derivatives| {
-                    one.covariate_score.len()
-                        + one.cross_information.len()
-                        + one.cross_information_slope.len()
-                };
-                all.iter().map(|one| size_of_val(one) + 8 * numbers(one)).sum()
-            }
             Self::CrossProducts(all) => {
                 all.iter().map(|one| size_of_val(one) + 8 * one.with_columns.len()).sum()
             }
@@ -188,25 +158,8 @@ impl Partials {
                 && one.counted_carriers <= one.carriers()
                 && (0.0..=2.0 * f64::from(one.called)).contains(&one.dosage)
         };
-        let lengths = |one: &Derivatives| {
-            [
-                one.covariate_score.len(),
-                one.cross_information.len(),
-                one.cross_information_slope.len(),
-            ]
-        };
         match (self, task.work()) {
             (Self::Counts(all), Work::Count { .. }) => task.has_one_each(all, possible),
-            (Self::NullStats(all), Work::NullStats { .. }) => task.has_one_each(all, |one| {
-                let mut both = one.missing.iter().chain([&one.centred]);
-                possible(&one.counts) && both.all(|each| each.with_columns.len() == columns)
-            }),
-            (Self::Derivatives(all), Work::DerivativesAtNull(_)) => {
-                task.has_one_each(all, |one| lengths(one) == [0, 0, columns])
-            }
-            (Self::Derivatives(all), Work::DerivativesAt(_)) => {
-                task.has_one_each(all, |one| lengths(one) == [columns; 3])
-            }
             (Self::CrossProducts(all), Work::CrossProducts(_)) => {
                 task.has_one_each(all, |one| one.with_columns.len() == columns)
             }

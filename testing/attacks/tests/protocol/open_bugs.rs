@@ -29,8 +29,8 @@ async fn rows_with_error(error: f64) -> Result<Vec<Row>, String> {
     let [gateway, dialer] = attacker.testbed.dialers("a");
     let edit = Arc::new(move |mut response: WorkerResponse| {
         for output in response.outputs.iter_mut().flatten() {
-            if let TaskOutput::Partials(Partials::NullStats(sums)) = output {
-                sums.iter_mut().for_each(|sums| sums.centred.with_outcome += error);
+            if let TaskOutput::Partials(Partials::Expansions(all)) = output {
+                (0..all.rows()).for_each(|row| all.row_mut(row).0.phi[1] += error);
             }
         }
         Some(response)
@@ -51,7 +51,7 @@ fn a_faulty_workers_sums_are_not_used() {
     let rows = |error| run(None, rows_with_error(error));
     let sound = rows(0.0).unwrap();
     assert!(rows(0.0).unwrap() == sound, "sound workers give other rows each time");
-    let is_right = rows(5.0).ok().is_none_or(|rows| rows == sound);
+    let is_right = rows(0.01).ok().is_none_or(|rows| rows == sound);
     assert!(is_right, "the sites sign the faulty worker's rows");
 }
 

@@ -49,9 +49,9 @@ fn a_variant_that_cannot_be_computed_is_refused_alone_and_can_be_resumed() {
         // Only the unbalanced variant has a single carrier at site d.
         edit_responses(&mut testbed, |mut response| {
             for output in response.outputs.iter_mut().flatten() {
-                if let TaskOutput::Partials(Partials::NullStats(sums)) = output {
-                    let faulty = sums.iter_mut().filter(|sums| sums.counts.away_from_zero == 1);
-                    faulty.for_each(|sums| sums.centred.with_outcome = f64::NAN);
+                if let TaskOutput::Partials(Partials::Counts(all)) = output {
+                    let faulty = all.iter_mut().filter(|counts| counts.away_from_zero == 1);
+                    faulty.for_each(|counts| counts.dosage = f64::NAN);
                 }
             }
             Some(response)

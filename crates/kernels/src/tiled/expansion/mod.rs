@@ -16,14 +16,14 @@ use cofit_genotypes::{Chunk, SimdLevel};
 use cofit_regression::linalg::dot;
 use cofit_regression::{Expansions, NullPoint, Task, Work};
 
-pub(super) use self::moments::Moments;
 use self::moments::{MAX_DEGREE, MIN_DEGREE, add_series};
+pub(super) use self::moments::{Moments, null_derivatives};
 use self::non_carriers::{NonCarriers, Slack, affordable_degrees};
 use self::point::{PointSums, max_drift};
 use self::projection::{Projection, ProjectionSums};
 use self::row::Row;
-use super::basis_rows::BasisRows;
 use super::decoder::SampleBlock;
+use super::design_rows::DesignRows;
 use super::visits::{CarrierLists, Genotype, Visit, Visitor};
 use crate::simd::{Doubles, Real, SimdVector, Vectorised, dispatch};
 
@@ -51,7 +51,7 @@ struct Taylor {
 /// A task that asks for expansions, and its reply.
 pub(crate) struct ExpansionTask<'a> {
     pub chunk: &'a Chunk,
-    pub rows: &'a BasisRows,
+    pub rows: &'a DesignRows,
     pub task: &'a Task,
     /// The rows of the reply that are wanted. They are zero so far.
     pub wanted: Vec<usize>,
@@ -114,7 +114,6 @@ impl<'a> Vectorised for Expander<'a, '_> {
         for rows in batches(in_singles) {
             in_doubles.extend(self.read::<V, V>(&mut singles, rows)?);
         }
-        in_doubles.sort_by_key(|(row, _)| row.place);
         for rows in batches(in_doubles) {
             self.read::<V, V::Wide>(&mut doubles, rows)?;
         }
@@ -123,7 +122,7 @@ impl<'a> Vectorised for Expander<'a, '_> {
 }
 
 impl<'a> Expander<'a, '_> {
-    /// Returns the rows to compute, with those of each scan together.
+    /// Returns the rows to compute. Those of a variant are adjacent, because they read the same shared rows.
     fn rows(&self) -> Vec<Row<'a>> {
         let mut all = Vec::new();
         for (index, &ExpansionTask { chunk, rows, task, ref wanted, .. }) in
@@ -144,7 +143,7 @@ impl<'a> Expander<'a, '_> {
                 }
             }
         }
-        all.sort_by_key(|row| std::ptr::from_ref(row.genotype.rows));
+        all.sort_by_key(|row| row.genotype.variant);
         all
     }
 

@@ -15,9 +15,9 @@ use cofit_regression::linalg::{add_scaled, dot};
 
 use super::Taylor;
 use crate::simd::{MAX_LANES, SimdVector, reals};
-use crate::tiled::basis_rows::BasisRows;
-use crate::tiled::basis_tile::{BasisTile, Samples};
+use crate::tiled::design_rows::DesignRows;
 use crate::tiled::products::{TILE_VECTORS, add_products, multiply};
+use crate::tiled::tile::{Samples, Tile};
 use crate::tiled::visits::Accumulators;
 
 /// The lowest degree that needs moments. Those of degree two are the identity.
@@ -52,7 +52,7 @@ pub(super) fn series_vectors(columns: usize, degree: usize) -> usize {
 /// Adds the series of everybody's loss up to `degree`, where the linear predictors have changed by
 /// z·(`shift` + t `slope`).
 pub(super) fn add_series<V: SimdVector<Real = f32>>(
-    rows: &BasisRows,
+    rows: &DesignRows,
     degree: usize,
     [shift, slope]: [&[f64]; 2],
     to: &mut Taylor,
@@ -60,13 +60,12 @@ pub(super) fn add_series<V: SimdVector<Real = f32>>(
     add_scaled(&mut to.loss, 0.5, &[dot(shift, shift), 2.0 * dot(shift, slope), dot(slope, slope)]);
     add_scaled(&mut to.gradient[0], 1.0, shift);
     add_scaled(&mut to.gradient[1], 1.0, slope);
-    let line =
-        rows.tile_coefficients::<V>(shift).into_iter().zip(rows.tile_coefficients::<V>(slope));
+    let line = rows.sources.coefficients(shift).into_iter().zip(rows.sources.coefficients(slope));
     let line = Vec::from_iter(line.map(|(shift, slope)| [shift as f32, slope as f32]));
     for (n, moments) in (MIN_DEGREE..=degree).zip(&rows.moments.0) {
         let terms = moments.get_or_init(|| Gradient::new::<V>(rows, n)).along::<V>(&line);
         for (power, term) in terms.iter().enumerate() {
-            let term = rows.basis_products::<V>(&term[..rows.columns]);
+            let term = rows.basis_products(&term[..rows.columns()]);
             if power == 0 {
                 // This is Euler's theorem on homogeneous polynomials.
                 to.loss[0] += dot(shift, &term) / n as f64;
@@ -80,7 +79,7 @@ pub(super) fn add_series<V: SimdVector<Real = f32>>(
 }
 
 impl Gradient {
-    fn new<V: SimdVector<Real = f32>>(rows: &BasisRows, degree: usize) -> Self {
+    fn new<V: SimdVector<Real = f32>>(rows: &DesignRows, degree: usize) -> Self {
         let sums = sum_monomials::<V>(rows, degree);
         let coefficient = |monomial: &[u16], column: usize| {
             let mut whole = [monomial, &[column as u16]].concat();
@@ -89,15 +88,15 @@ impl Gradient {
             let orderings: usize = repeats.map(|run| (1..=run.len()).product::<usize>()).product();
             sums.get(&whole).map_or(0.0, |sum| (sum / orderings as f64) as f32)
         };
-        let lower = monomials(rows.columns, degree - 1);
+        let lower = monomials(rows.columns(), degree - 1);
         let block = |first: usize| {
             let line = |of: &Vec<u16>| Line(std::array::from_fn(|i| coefficient(of, first + i)));
             lower.iter().map(line).collect()
         };
         let lasts =
-            |degree| monomials(rows.columns, degree).iter().map(|m| last_column(m)).collect();
+            |degree| monomials(rows.columns(), degree).iter().map(|m| last_column(m)).collect();
         Self {
-            coefficients: (0..rows.columns).step_by(MAX_LANES).map(block).collect(),
+            coefficients: (0..rows.columns()).step_by(MAX_LANES).map(block).collect(),
             last_columns: (0..degree - 1).map(lasts).collect(),
         }
     }
@@ -176,8 +175,8 @@ fn monomials(columns: usize, degree: usize) -> Vec<Vec<u16>> {
 ///
 /// Each is split into a *head* and its last two columns. Heads that end in the same column go with the
 /// same pairs, so their sums are a matrix product.
-fn sum_monomials<V: SimdVector>(rows: &BasisRows, degree: usize) -> BTreeMap<Vec<u16>, f64> {
-    let (pairs, mut heads) = (monomials(rows.columns, 2), monomials(rows.columns, degree - 2));
+fn sum_monomials<V: SimdVector>(rows: &DesignRows, degree: usize) -> BTreeMap<Vec<u16>, f64> {
+    let (pairs, mut heads) = (monomials(rows.columns(), 2), monomials(rows.columns(), degree - 2));
     heads.sort_by_key(|head| last_column(head));
     let groups = heads.chunk_by(|a, b| a.last() == b.last());
     let groups = groups.flat_map(|alike| alike.chunks(GROUP_MONOMIALS));
@@ -187,9 +186,9 @@ fn sum_monomials<V: SimdVector>(rows: &BasisRows, degree: usize) -> BTreeMap<Vec
     let mut sums = Accumulators::new(groups.iter().map(|&(_, first)| count(first)).sum());
 
     let zeros = [V::zeroed(); TILE_VECTORS];
-    let (mut tile, mut pair_columns) = (BasisTile::<V>::new(), vec![zeros; pairs.len()]);
+    let (mut tile, mut pair_columns) = (Tile::<V>::new(), vec![zeros; pairs.len()]);
     let (mut weights, mut head_columns) = (Box::new(zeros), Box::new([zeros; GROUP_MONOMIALS]));
-    for first in (0..rows.samples).step_by(BasisTile::<V>::SAMPLES) {
+    for first in (0..rows.samples).step_by(Tile::<V>::SAMPLES) {
         tile.load(rows, Samples::From(first));
         let (steps, column) =
             (tile.steps.min(TILE_VECTORS), |j: u16| &tile.columns()[usize::from(j)]);
@@ -201,7 +200,8 @@ fn sum_monomials<V: SimdVector>(rows: &BasisRows, degree: usize) -> BTreeMap<Vec
             #[inline(always)]
             || {
                 for step in 0..steps {
-                    weights[step] = null_derivatives(tile.probabilities()[step])[degree - 2];
+                    weights[step] =
+                        null_derivatives(tile.derived().probabilities[step])[degree - 2];
                 }
                 for &(group, first_pair) in &groups {
                     for (product, head) in head_columns.iter_mut().zip(group) {
@@ -232,7 +232,7 @@ fn sum_monomials<V: SimdVector>(rows: &BasisRows, degree: usize) -> BTreeMap<Vec
 
 /// Returns the second to fifth derivatives of the loss of samples with the probability `p`.
 #[inline(always)]
-pub(super) fn null_derivatives<V: SimdVector>(p: V) -> [V; 4] {
+pub(in crate::tiled) fn null_derivatives<V: SimdVector>(p: V) -> [V; 4] {
     let one = V::of(1.0);
     let weight = p * (one - p);
     let slope = weight * p.mul_add(V::of(-2.0), one);

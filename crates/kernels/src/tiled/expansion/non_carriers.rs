@@ -9,7 +9,7 @@ use cofit_regression::linalg::dot;
 use super::moments::{MAX_DEGREE, MIN_DEGREE, series_vectors};
 use super::point::Sizes;
 use super::{FACTORIALS, FLOAT32_ALLOWANCE};
-use crate::tiled::basis_rows::BasisRows;
+use crate::tiled::design_rows::DesignRows;
 use crate::tiled::visits::Genotype;
 
 /// What a visit to a carrier costs, in visits to samples that are read in order. Tuned: see
@@ -23,7 +23,7 @@ pub(super) fn affordable_degrees(genotype: &Genotype) -> impl Iterator<Item = us
     let rows = genotype.rows;
     let carriers = genotype.carrier_count.filter(|_| rows.suits_singles());
     let spare = carriers.map_or(0.0, |count| rows.samples as f64 - CARRIER_COST * count as f64);
-    let (most, columns) = ((spare as usize).min(MAX_SERIES_VECTORS), rows.columns);
+    let (most, columns) = ((spare as usize).min(MAX_SERIES_VECTORS), rows.columns());
     (MIN_DEGREE..=MAX_DEGREE).take_while(move |&degree| series_vectors(columns, degree) <= most)
 }
 
@@ -43,7 +43,7 @@ struct Norms {
 }
 
 impl Norms {
-    fn of(rows: &BasisRows, coefficients: &[f64]) -> Self {
+    fn of(rows: &DesignRows, coefficients: &[f64]) -> Self {
         let (summary, rest) = (&rows.summary, &coefficients[1..]);
         let (first, rest) = (coefficients[0].abs(), dot(rest, rest).sqrt());
         let (constant, root) = (first * rows.constant, summary.fourth.sqrt());
@@ -63,6 +63,8 @@ pub(super) struct NonCarriers {
     h: Norms,
     /// The greatest factor by which a weight has changed.
     growth: f64,
+    /// The allowance for the moments' rounding, as a share of their terms.
+    allowance: f64,
 }
 
 /// Bounds on the errors in the coefficients of φ and of Γ.
@@ -74,14 +76,19 @@ pub(super) struct Slack {
 
 impl NonCarriers {
     /// Takes the bounds where δ is z·`shift` and h is z·`slope`.
-    pub(super) fn new(rows: &BasisRows, [shift, slope]: [&[f64]; 2]) -> Self {
+    pub(super) fn new(rows: &DesignRows, [shift, slope]: [&[f64]; 2]) -> Self {
         let (delta, h) = (Norms::of(rows, shift), Norms::of(rows, slope));
-        Self { delta, h, growth: libm::exp(delta.top.min(300.0)) }
+        Self {
+            delta,
+            h,
+            growth: libm::exp(delta.top.min(300.0)),
+            allowance: FLOAT32_ALLOWANCE * rows.sources.amplification,
+        }
     }
 
     /// Returns the errors of the series of this degree, including an allowance for its float32 moments.
     pub(super) fn slack(&self, degree: usize) -> Slack {
-        let Self { delta, h, growth } = *self;
+        let Self { delta, h, growth, allowance } = *self;
         let power = |base: f64, exponent: usize| (0..exponent).fold(1.0, |power, _| power * base);
         // This is the term of order j in a derivative that has `order` factors of δ or h in all, of
         // which `weighted` go under the fourth roots.
@@ -96,14 +103,14 @@ impl NonCarriers {
                 delta.by_columns * h.second,
                 h.by_columns * h.second,
             ];
-            FLOAT32_ALLOWANCE * growth * sizes[j]
+            allowance * growth * sizes[j]
         };
         let mut slack = Slack {
             phi: std::array::from_fn(|j| remainder(degree + 1, 4, j)),
             gamma: std::array::from_fn(|j| remainder(degree, 2, j) + rounding(j)),
         };
         slack.phi[0] += delta.second * rounding(0);
-        slack.phi[4] += FLOAT32_ALLOWANCE * power(h.fourth, 4);
+        slack.phi[4] += allowance * power(h.fourth, 4);
         for j in 0..3 {
             slack.phi[j + 1] += h.second * rounding(j);
         }
@@ -112,7 +119,7 @@ impl NonCarriers {
 
     /// Adds the non-carriers' parts to the carriers' sizes.
     pub(super) fn add_to(&self, sizes: &mut Sizes) {
-        let Self { delta, h, growth } = *self;
+        let Self { delta, h, growth, .. } = *self;
         sizes.second += growth * h.second * h.second;
         sizes.fourth += growth * (h.fourth * h.fourth) * (h.fourth * h.fourth);
         sizes.second_by_leverage += growth * h.squares_by_columns * h.squares_by_columns;

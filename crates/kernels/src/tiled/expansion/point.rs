@@ -9,9 +9,9 @@ use bytemuck::Zeroable;
 use super::Taylor;
 use super::moments::null_derivatives;
 use crate::simd::{MAX_LANES, Real, SimdVector, reals};
-use crate::tiled::basis_rows::BasisRows;
-use crate::tiled::basis_tile::BasisTile;
+use crate::tiled::design_rows::DesignRows;
 use crate::tiled::products::{TILE_VECTORS, TileColumn, add_products, combine};
+use crate::tiled::tile::Tile;
 use crate::tiled::visits::{Accumulators, Sums, Workspace};
 
 /// The number of vectors whose likelihood ratios are multiplied in the kernel's own precision.
@@ -69,18 +69,18 @@ pub(super) struct PointSums<V: SimdVector> {
 impl<V: SimdVector> PointSums<V> {
     /// Starts the sums where δ is β g + z·`shift`, and h is g + z·`slope`.
     pub(super) fn new(
-        rows: &BasisRows,
+        rows: &DesignRows,
         beta: f64,
         [shift, slope]: [&[f64]; 2],
         series_degree: Option<usize>,
     ) -> Self {
         let both =
-            rows.tile_coefficients::<V>(shift).into_iter().zip(rows.tile_coefficients::<V>(slope));
+            rows.sources.coefficients(shift).into_iter().zip(rows.sources.coefficients(slope));
         Self {
             beta,
             coefficients: both.map(|(shift, slope)| [shift, slope].map(Real::of)).collect(),
             series_degree,
-            sums: Accumulators::new(GRADIENT + 3 * rows.columns),
+            sums: Accumulators::new(GRADIENT + 3 * rows.columns()),
             greatest: [V::zeroed(); 2],
             products: [1.0; MAX_LANES],
             logarithm: 0.0,
@@ -88,7 +88,7 @@ impl<V: SimdVector> PointSums<V> {
     }
 
     /// Returns the loss's polynomial, the sizes, and Σ r g if the sums are in float64.
-    pub(super) fn finish(&mut self, rows: &BasisRows) -> (Taylor, Sizes, f64) {
+    pub(super) fn finish(&mut self, rows: &DesignRows) -> (Taylor, Sizes, f64) {
         self.take_logarithms();
         let sums = self.sums.totals();
         let [
@@ -108,9 +108,7 @@ impl<V: SimdVector> PointSums<V> {
         let loss = std::array::from_fn(|j| (exact[j] - sums[SERIES + j]) / super::FACTORIALS[j]);
         let gradient = std::array::from_fn(|j| {
             let products = sums[GRADIENT + j..].iter().step_by(3);
-            rows.basis_products::<V>(&Vec::from_iter(
-                products.map(|sum| sum / super::FACTORIALS[j]),
-            ))
+            rows.basis_products(&Vec::from_iter(products.map(|sum| sum / super::FACTORIALS[j])))
         });
         let [drift, largest] = self.greatest.map(|squares| {
             reals(&[squares]).iter().map(|square| square.wide()).fold(0.0, f64::max).sqrt()
@@ -143,7 +141,8 @@ impl<V: SimdVector> PointSums<V> {
 }
 
 impl<V: SimdVector> Sums<V> for PointSums<V> {
-    fn add(&mut self, tile: &BasisTile<V>, work: &mut Workspace<V>) {
+    fn add(&mut self, tile: &mut Tile<V>, work: &mut Workspace<V>) {
+        let tile = &*tile;
         let Workspace { genotype, spare: [fitted @ .., first, second, third] } = work;
         combine::<V, 2, false>(fitted, &self.coefficients, tile.columns(), tile.steps);
         let mut ratios = [V::zeroed(); TILE_VECTORS / VECTORS_PER_PRODUCT];
@@ -196,7 +195,7 @@ fn add_parts<V: SimdVector, const N: usize>(sums: &mut [V], part: usize, terms: 
 /// One register's lanes of a tile. The loops are short, so that a processor can overlap their long
 /// chains of dependent operations.
 struct Terms<'a, V> {
-    tile: &'a BasisTile<V>,
+    tile: &'a Tile<V>,
     steps: usize,
     part: usize,
     /// Holds p (e^δ - 1) at first, and the change in p at the end.
@@ -224,7 +223,7 @@ impl<V: SimdVector> Terms<'_, V> {
             let mut product = V::Part::zeroed();
             for step in run * VECTORS_PER_PRODUCT..self.steps.min((run + 1) * VECTORS_PER_PRODUCT) {
                 let (g, p) =
-                    (genotype[step].part(part), self.tile.probabilities()[step].part(part));
+                    (genotype[step].part(part), self.tile.derived().probabilities[step].part(part));
                 let (delta, h) =
                     (g.mul_add(beta, shifts[step].part(part)), g + slopes[step].part(part));
                 let excess = p * delta.exp_within(max_drift::<V>()).1;
@@ -233,7 +232,7 @@ impl<V: SimdVector> Terms<'_, V> {
                 linear = p.mul_add(delta, linear);
                 (drift, largest) = (drift.max(delta * delta), largest.max(h * h));
                 if !V::Real::IS_SINGLE {
-                    score = self.tile.residuals()[step].part(part).mul_add(g, score);
+                    score = self.tile.derived().residuals[step].part(part).mul_add(g, score);
                 }
             }
             *ratio.part_mut(part) = product;
@@ -248,8 +247,8 @@ impl<V: SimdVector> Terms<'_, V> {
         let (part, one, mut sums) = (self.part, V::Part::of(1.0), [V::Part::zeroed(); 9]);
         for step in 0..self.steps {
             let (excess, h) = (self.first[step].part(part), self.second[step].part(part));
-            let null_p = self.tile.probabilities()[step].part(part);
-            let leverage = self.tile.leverages()[step].part(part);
+            let null_p = self.tile.derived().probabilities[step].part(part);
+            let leverage = self.tile.derived().leverages[step].part(part);
             let q = (one - null_p) / (one + excess);
             let moved = q * excess;
             let p = null_p + moved;
@@ -287,7 +286,8 @@ impl<V: SimdVector> Terms<'_, V> {
         let (has_fourth, has_fifth) = (of(f64::from(degree >= 4)), of(f64::from(degree >= 5)));
         for step in 0..self.steps {
             let (delta, h) = (shifts[step].part(part), slopes[step].part(part));
-            let [c2, c3, c4, c5] = null_derivatives(self.tile.probabilities()[step].part(part));
+            let [c2, c3, c4, c5] =
+                null_derivatives(self.tile.derived().probabilities[step].part(part));
             let (c4, c5) = (c4 * has_fourth, c5 * has_fifth * delta);
             let squared = delta * delta;
             let (a3, a4, a5) = (c3 * delta, c4 * squared, c5 * squared);

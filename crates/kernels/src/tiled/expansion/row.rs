@@ -32,7 +32,7 @@ pub(super) struct Row<'a> {
 impl<'a> Row<'a> {
     /// Returns a row at the null fit, which still needs [`Self::project`].
     pub(super) fn at_null(genotype: Genotype<'a>, place: (usize, usize), is_exact: bool) -> Self {
-        let shift = vec![0.0; genotype.rows.columns];
+        let shift = vec![0.0; genotype.rows.columns()];
         let (slope, score) = (Vec::new(), (0.0, 0.0));
         Self { genotype, place, beta: 0.0, shift, slope, score, is_exact, max_slack: None }
     }
@@ -92,7 +92,7 @@ impl<'a> Row<'a> {
         [second, gradient]: [f64; 2],
         slack: &mut Slack,
     ) {
-        let explained = dot(&self.slope, &self.slope);
+        let explained = self.genotype.rows.sources.squared_terms(&self.slope);
         let cancelled =
             0.5 * (explained * second).sqrt() + f64::from(only_carriers) * explained + gradient;
         slack.phi[1] += FLOAT32_ALLOWANCE * cancelled * self.beta.abs();

@@ -92,9 +92,9 @@ mod tests {
         let mut meter = SpeedMeter::default();
         for _ in 0..2 {
             meter.unassigned_seconds = first_seconds;
-            meter.record(discriminant(&Work::NullStats { enough: 1 }), 100, 1);
+            meter.record(discriminant(&Work::Expand(Vec::new())), 100, 1);
             meter.unassigned_seconds = second_seconds;
-            meter.record(discriminant(&Work::DerivativesAt(Vec::new())), second_rows, 1);
+            meter.record(discriminant(&Work::Evaluate(Vec::new())), second_rows, 1);
         }
         meter
     }
@@ -105,7 +105,7 @@ mod tests {
             let mut meter = SpeedMeter { unassigned_seconds: 10.0, ..SpeedMeter::default() };
             for _ in 0..tasks {
                 meter.unassigned_seconds += 1.0;
-                meter.record(discriminant(&Work::NullStats { enough: 1 }), 100, 1);
+                meter.record(discriminant(&Work::Expand(Vec::new())), 100, 1);
             }
             meter
         });

@@ -10,14 +10,14 @@
 //! weight at the null fit, and `w'` the derivative of `w` in the linear predictor.
 
 use cofit_regression::linalg::{PackedTriangle, add_scaled, dot};
-use cofit_regression::{Derivatives, Evaluation, GenotypeCoding, NewtonPoint, ProfilePoint};
+use cofit_regression::{Evaluation, NewtonPoint};
 
 use crate::simd::SimdVector;
 
 /// The moments of a design over all of a site's analysed samples.
 ///
 /// A *pair* is two columns, and pairs are in the order of a packed lower triangle.
-pub(super) struct NonCarrierExpansion {
+pub(in crate::tiled) struct NonCarrierExpansion {
     /// The value of the design's first column.
     pub constant: f64,
     /// The negative log-likelihood at the null fit.
@@ -32,22 +32,9 @@ pub(super) struct NonCarrierExpansion {
     pub fourth: Vec<f64>,
     /// The largest Euclidean norm of any sample's covariates.
     pub max_row_norm: f64,
-    /// The weighted sum of squared leverages, Σ w leverage².
-    pub squared_leverages: f64,
-    /// The smallest w'' / w = 1 - 6w of any sample. It is positive if the trait is rare.
-    pub min_curvature_ratio: f64,
 }
 
 impl NonCarrierExpansion {
-    /// Expresses the genotype column of samples with the dosage `base` as a linear combination of
-    /// the design's columns.
-    fn combination(&self, base: f64, genotype: &GenotypeCoding) -> Vec<f64> {
-        let mut combination = vec![0.0; self.score.len()];
-        combination[0] = (base - genotype.mean) / self.constant;
-        add_scaled(&mut combination, -1.0, &genotype.projection_coefficients);
-        combination
-    }
-
     /// Bounds the absolute value of a linear combination of the design's columns over all samples,
     /// by the Cauchy-Schwarz inequality.
     fn largest(&self, combination: &[f64]) -> f64 {
@@ -55,89 +42,19 @@ impl NonCarrierExpansion {
         constant.abs() + dot(rest, rest).sqrt() * self.max_row_norm
     }
 
-    /// Computes the derivatives at `point` as if every sample had the dosage `base`. Returns `None`
-    /// if the Taylor remainder could exceed the point's tolerance.
-    pub(crate) fn derivatives<V: SimdVector>(
-        &self,
-        base: f64,
-        point: &ProfilePoint,
-    ) -> Option<Derivatives> {
-        let genotype = self.combination(base, &point.genotype);
-        let mut predictor_change: Vec<f64> =
-            genotype.iter().map(|part| part * point.beta).collect();
-        add_scaled(&mut predictor_change, 1.0, &point.covariate_change);
-        let squares = |vector: &[f64]| dot(vector, &times(&self.second, vector)).max(0.0);
-        let (max_change, genotype_squares) = (self.largest(&predictor_change), squares(&genotype));
-        let growth = libm::exp(max_change);
-        if max_change > 0.1 {
-            return None;
-        }
-        let fourth_genotype = contract::<V>(&self.fourth, &outer(&genotype));
-        let by_max_change =
-            growth * max_change.powi(3) / 6.0 * genotype_squares <= point.series_tolerance;
-        // Few samples come near the largest change. If all weights are small, the fourth moments
-        // give a tighter bound on Σ w δ² h².
-        let by_moments = || {
-            let both = dot(&predictor_change, &times(&fourth_genotype, &predictor_change)).abs()
-                / self.min_curvature_ratio;
-            let in_score =
-                max_change * max_change / 24.0 * (both * squares(&predictor_change)).sqrt();
-            growth * max_change / 6.0 * both <= point.series_tolerance
-                && growth * in_score <= point.series_tolerance * point.beta.abs()
-        };
-        if !(by_max_change || (self.min_curvature_ratio > 0.01 && by_moments())) {
-            return None;
-        }
-        let series = self.series::<V>(&predictor_change);
-        // The remainder of the gain is at most Σ w |δ|⁵ / 120.
-        let mut fourth_powers = max_change * max_change * squares(&predictor_change);
-        if self.min_curvature_ratio > 0.01 {
-            let moment = dot(&predictor_change, &times(&series.fourth, &predictor_change));
-            fourth_powers = fourth_powers.min(moment.abs() / self.min_curvature_ratio);
-        }
-        if growth * max_change * fourth_powers / 120.0
-            > point.series_tolerance * point.beta * point.beta
-        {
-            return None;
-        }
-        let covariate_score = series.score(self, &predictor_change);
-        let cross_information = times(&series.terms(self, [1.0, 1.0, 0.5]), &genotype);
-        let mut cross_information_slope = times(&contract::<V>(&self.third, &genotype), &genotype);
-        add_scaled(&mut cross_information_slope, 1.0, &times(&fourth_genotype, &predictor_change));
-        let fourth = dot(&genotype, &times(&fourth_genotype, &genotype));
-        Some(Derivatives {
-            gain: series.gain(self, &predictor_change),
-            score: dot(&genotype, &covariate_score),
-            information: [
-                dot(&genotype, &cross_information),
-                dot(&genotype, &cross_information_slope),
-                fourth,
-                0.0,
-            ],
-            // The last two bounds use the Cauchy-Schwarz inequality.
-            remainder_bound: growth * self.largest(&genotype).powi(3) * genotype_squares,
-            information_slope_bound: growth * (genotype_squares * self.squared_leverages).sqrt(),
-            information_change_bound: growth
-                * (squares(&predictor_change) * self.squared_leverages).sqrt(),
-            covariate_score,
-            cross_information,
-            cross_information_slope,
-        })
-    }
-
-    /// Computes the loss, score and information at `point` as if every sample had the dosage
-    /// `base`. Returns `None` if some linear predictor may change by more than the point's series
+    /// Computes the loss, score and information at `point` as if every sample's genotype column were
+    /// the combination `genotype` of the design's columns. Returns `None` if some linear predictor may change by more than the point's series
     /// radius.
     ///
     /// Firth's hat values enter the score but not the information. There they would only affect the
     /// direction of a step, and not the solution.
     pub(crate) fn evaluate<V: SimdVector>(
         &self,
-        base: f64,
+        mut genotype: Vec<f64>,
         point: &NewtonPoint,
     ) -> Option<Evaluation> {
         let columns = self.score.len();
-        let genotype = self.combination(base, &point.genotype);
+        genotype.resize(columns, 0.0);
         let without_genotype = |coefficients: &[f64]| {
             let mut folded = coefficients.to_vec();
             folded.resize(columns + 1, 0.0);

@@ -1,0 +1,183 @@
+//! Computes the loss, the score and the full information matrix for a Newton-Raphson step, with or
+//! without Firth's terms.
+
+mod moments;
+mod non_carriers;
+
+use std::f64::consts::LN_2;
+
+use cofit_regression::linalg::{PackedTriangle, add_scaled};
+use cofit_regression::{Evaluation, NewtonPoint};
+
+pub(super) use self::non_carriers::NonCarrierExpansion;
+use super::decoder::SampleBlock;
+use super::products::{TILE_VECTORS, TileColumn, WeightedGram, add_products, write_combination};
+use super::tile::Tile;
+use super::visits::{Accumulators, CarrierLists, Genotype, Sums, Visit, Visitor, Workspace};
+use crate::simd::{Doubles, MAX_EXPONENT, reals, reals_mut};
+
+/// Only the carriers are visited if there is at most one in this many samples. Tuned, not derived:
+/// it is roughly the cost of a carrier relative to a sample that is read in order.
+const MIN_SAMPLES_PER_CARRIER: usize = 4;
+/// The approximate limit on the accumulators of the variants that are visited together.
+const MAX_ACCUMULATOR_BYTES: usize = 16 << 20;
+
+// The accumulators hold the loss, then the score, then the information.
+const LOSS: usize = 0;
+const SCORE: usize = 1;
+
+/// Evaluates the points in order.
+///
+/// For a rare variant, it takes the sums as if every sample were a major homozygote from the
+/// [`NonCarrierExpansion`], and corrects them for the carriers.
+pub(super) fn evaluate<V: Doubles>(
+    visitor: &mut Visitor<V>,
+    requests: &[(Genotype, &NewtonPoint)],
+    blocks: &mut Vec<SampleBlock>,
+) -> Option<Vec<Evaluation>> {
+    let (mut all, mut lists) = (Vec::with_capacity(requests.len()), CarrierLists::default());
+    let most = requests.iter().map(|(_, point)| sum_count(point)).max().unwrap_or(1);
+    for requests in requests.chunks(MAX_ACCUMULATOR_BYTES.div_ceil(2 * most * size_of::<V>())) {
+        let mut visits = Vec::with_capacity(requests.len());
+        for &(genotype, point) in requests {
+            let series = non_carriers::<V>(&genotype, point);
+            let (genotype, carriers) = match series {
+                Some(_) => (genotype, Some(lists.of(&genotype)?)),
+                None => (genotype.centred(), None),
+            };
+            let sums = Accumulators::new(sum_count(point) * (1 + usize::from(series.is_some())));
+            let sums =
+                PointSums { point, coding: genotype.to_coding(&point.genotype), series, sums };
+            visits.push(Visit { genotype, carriers, sums });
+        }
+        visitor.run(&mut visits, blocks)?;
+        all.extend(visits.into_iter().map(|visit| visit.sums.finish()));
+    }
+    Some(all)
+}
+
+/// Returns the sums as if nobody were a carrier, if the series gives them and that saves time.
+fn non_carriers<V: Doubles>(genotype: &Genotype, point: &NewtonPoint) -> Option<Evaluation> {
+    let is_few = |count: &usize| count * MIN_SAMPLES_PER_CARRIER <= genotype.rows.samples;
+    genotype.carrier_count.filter(is_few).filter(|_| point.series_radius > 0.0)?;
+    NonCarrierExpansion::of::<V>(genotype.rows)?
+        .evaluate::<V>(genotype.to_coding(&point.genotype), point)
+}
+
+fn sum_count(point: &NewtonPoint) -> usize {
+    let order = point.coefficients.len();
+    SCORE + order + WeightedGram { order }.sums()
+}
+
+/// One variant's running sums.
+struct PointSums<'a, V> {
+    point: &'a NewtonPoint,
+    /// The combination of the design's columns that is added to the dosages.
+    coding: Vec<f64>,
+    /// The sums as if nobody were a carrier, if only the carriers are visited.
+    series: Option<Evaluation>,
+    /// The visited samples' sums. With a series, they are followed by their sums as non-carriers.
+    sums: Accumulators<V>,
+}
+
+impl<V: Doubles> PointSums<'_, V> {
+    fn finish(mut self) -> Evaluation {
+        let (own, as_non_carriers) = self.sums.totals().split_at(sum_count(self.point));
+        let (mut sums, order) = (own.to_vec(), self.point.coefficients.len());
+        add_scaled(&mut sums, -1.0, as_non_carriers);
+        let (score, gram) = sums[SCORE..].split_at(order);
+        let information = PackedTriangle::from_fn(order, |i, j| gram[WeightedGram::index(i, j)]);
+        let mut all = Evaluation { loss: sums[LOSS], score: score.to_vec(), information };
+        self.series.inspect(|series| all.add_scaled(1.0, series));
+        all
+    }
+}
+
+impl<V: Doubles> Sums<V> for PointSums<'_, V> {
+    const NEEDS_DESIGN: bool = true;
+
+    fn add(&mut self, tile: &mut Tile<V>, work: &mut Workspace<V>) {
+        let both = self.sums.for_next_tile().chunks_mut(sum_count(self.point));
+        for (sums, is_subtracted) in both.zip([false, true]) {
+            if is_subtracted {
+                work.genotype[..tile.steps].fill(V::zeroed());
+            }
+            tile.set_genotype(&work.genotype, &self.coding);
+            let (tile, [residuals, weights, _, spare @ ..]) = (&*tile, &mut work.spare);
+            write_combination(
+                &mut spare[0],
+                &self.point.coefficients,
+                tile.with_genotype(),
+                tile.steps,
+            );
+            V::enabled(
+                #[inline(always)]
+                || {
+                    reals_mut(&mut sums[LOSS..])[0] +=
+                        set_weights(tile, &spare[0], residuals, weights);
+                    if let Some(root) = &self.point.hat_root {
+                        penalise(tile, root, is_subtracted, [residuals, weights], spare);
+                    }
+                },
+            );
+            let (score, gram) = sums[SCORE..].split_at_mut(self.point.coefficients.len());
+            add_products(score, [residuals], tile.with_genotype(), tile.steps);
+            WeightedGram::add(gram, tile.with_genotype(), weights, spare, tile.steps);
+        }
+    }
+}
+
+/// Sets the residuals and weights from the changes in the linear predictor, and returns the tile's loss.
+#[inline(always)]
+fn set_weights<V: Doubles>(
+    tile: &Tile<V>,
+    predictor_changes: &TileColumn<V>,
+    residuals: &mut TileColumn<V>,
+    weights: &mut TileColumn<V>,
+) -> f64 {
+    let one = V::of(1.0);
+    // The loss is taken as the logarithm of a product, so a tile needs only one logarithm. The
+    // product's exponent is kept apart so that it cannot overflow.
+    let (mut mantissa, mut exponent, mut beyond) = (one, V::zeroed(), V::zeroed());
+    for step in 0..tile.steps.min(TILE_VECTORS) {
+        let (null_fit, is_analysed) = (tile.null_fits()[step], tile.derived().signs[step].abs());
+        let against = null_fit - null_fit.sign() * predictor_changes[step];
+        let odds = against.exp().0 * is_analysed;
+        let chance = one / (one + odds);
+        residuals[step] = null_fit.sign() * odds * chance;
+        weights[step] = odds * chance * chance;
+        let (scaled, more) = mantissa.mul_add(odds, mantissa).mantissa_and_exponent();
+        (mantissa, exponent) = (scaled, exponent + more);
+        beyond = (against - V::of(MAX_EXPONENT)).max(V::zeroed()).mul_add(is_analysed, beyond);
+    }
+    libm::log(reals(&[mantissa]).iter().product()) + LN_2 * exponent.total() + beyond.total()
+}
+
+/// Adds the terms of Firth's penalty (Firth, 1993) to the residuals and weights. If the sums are
+/// subtracted from the non-carrier expansion, hat values enter as they do there.
+#[inline(always)]
+fn penalise<V: Doubles>(
+    tile: &Tile<V>,
+    root: &PackedTriangle,
+    is_subtracted: bool,
+    [residuals, weights]: [&mut TileColumn<V>; 2],
+    [squares, whitened]: &mut [TileColumn<V>; 2],
+) {
+    let steps = tile.steps.min(TILE_VECTORS);
+    squares[..steps].fill(V::zeroed());
+    for row in 0..root.dimension() {
+        write_combination(whitened, root.row(row), tile.with_genotype(), steps);
+        for step in 0..steps {
+            squares[step] = whitened[step].mul_add(whitened[step], squares[step]);
+        }
+    }
+    // A real sample's hat value can exceed 1 only by rounding. The sums' fixed-point ranges
+    // rely on that limit.
+    let (most, in_weights) = if is_subtracted { (f64::MAX, 0.0) } else { (1.0, 1.0) };
+    for step in 0..steps {
+        let hat = (weights[step] * squares[step]).min(V::of(most));
+        let from_half = tile.null_fits()[step].sign().mul_add(V::of(-0.5), residuals[step]);
+        residuals[step] = hat.mul_add(from_half, residuals[step]);
+        weights[step] = weights[step].mul_add(hat * V::of(in_weights), weights[step]);
+    }
+}

@@ -1,0 +1,227 @@
+//! Chooses the columns that are stored for a scan, so that most of them serve all scans.
+//!
+//! Most of a scan's columns are principal components, which its [`Ancestry`] has too. So the kernels work
+//! on these *sources*: a constant, the few columns that are the scan's own, and the ancestry's columns.
+//! They span the scan's columns, and only coefficients and sums are converted.
+
+use std::sync::{Arc, Mutex, Weak};
+
+use cofit_core::Digest;
+use cofit_regression::linalg::{BLOCK, PackedTriangle, add_scaled, dot};
+use cofit_regression::{Ancestry, Design, SiteBasis};
+
+use super::row_matrix::RowMatrix;
+use crate::simd::Real;
+
+/// The ancestry's columns are sources only if the basis leaves at most this share of each one's sum of
+/// squares. Derived: that is a few units in the last place, as much as the basis's own rounding.
+const MAX_SHARE_OUTSIDE_BASIS: f64 = 1e-29;
+/// Their [`Sources::amplification`] must also be at most this, so that they cost less than a digit.
+const MAX_AMPLIFICATION: f64 = 6.0;
+/// And no sample's |z| may exceed the constant's by more than this factor. Mixing would otherwise drown
+/// its other values.
+const MAX_ROW_LENGTH_RATIO: f64 = 1e4;
+
+/// An ancestry's columns, by rows.
+pub(super) struct AncestryRows {
+    key: Digest,
+    pub singles: RowMatrix,
+    pub doubles: RowMatrix,
+}
+
+impl AncestryRows {
+    /// Returns the rows that other scans already use, or else makes them.
+    fn shared(ancestry: &Ancestry) -> Arc<Self> {
+        static IN_USE: Mutex<Vec<Weak<AncestryRows>>> = Mutex::new(Vec::new());
+        let mut in_use = IN_USE.lock().expect("no holder panicked");
+        in_use.retain(|one| one.strong_count() > 0);
+        let known = in_use.iter().filter_map(Weak::upgrade).find(|one| one.key == ancestry.key);
+        known.unwrap_or_else(|| {
+            let (singles, doubles) = (transposed::<f32>(ancestry), transposed::<f64>(ancestry));
+            let new = Arc::new(Self { key: ancestry.key, singles, doubles });
+            in_use.push(Arc::downgrade(&new));
+            new
+        })
+    }
+}
+
+fn transposed<T: Real>(ancestry: &Ancestry) -> RowMatrix {
+    let mut rows = RowMatrix::zeros::<T>(ancestry.members.len(), ancestry.columns.len());
+    for sample in 0..ancestry.members.len() {
+        let slots = rows.row_mut(sample).iter_mut().zip(&ancestry.columns);
+        slots.for_each(|(slot, column)| *slot = T::of(column[sample]));
+    }
+    rows
+}
+
+/// How one scan's basis and design are made from its sources.
+pub(super) struct Sources {
+    /// The number of sources, including the constant 1.
+    pub count: usize,
+    /// The number of the scan's own sources, which follow the constant.
+    pub own: usize,
+    /// The remaining sources, if there are any.
+    pub shared: Option<Arc<AncestryRows>>,
+    /// Each column of the basis, as a combination of the sources.
+    basis: Vec<Vec<f64>>,
+    /// Each column of the design, likewise. This is empty if the sources are those columns.
+    pub design: Vec<Vec<f64>>,
+    /// Each source's sum of squares under the null weights.
+    squares: Vec<f64>,
+    /// A bound on how much longer the terms of a combination of the sources are than their sum.
+    pub amplification: f64,
+}
+
+impl Sources {
+    /// Returns the sources of a scan that has no basis, and the values of its own. They are the design's
+    /// columns.
+    pub(super) fn of_design(design: &Design) -> (Self, Vec<Vec<f64>>) {
+        let (count, none) = (design.columns.len(), Vec::new);
+        let sources = Self {
+            count,
+            own: count - 1,
+            shared: None,
+            basis: none(),
+            design: none(),
+            squares: Vec::new(),
+            amplification: 1.0,
+        };
+        (sources, design.columns[1..].to_vec())
+    }
+
+    /// Returns the sources of a scan, and the analysed samples' values of its own.
+    pub(super) fn of_basis(design: &Design, basis: &SiteBasis) -> (Self, Vec<Vec<f64>>) {
+        let shared =
+            shared_coordinates(design, basis).and_then(|shared| Self::with(basis, &shared));
+        let (mut sources, own) = shared
+            .filter(|(sources, _)| sources.amplification <= MAX_AMPLIFICATION)
+            .or_else(|| Self::with(basis, &[]))
+            .expect("the basis spans itself");
+        if 1 + sources.own < sources.count {
+            sources.shared = Some(AncestryRows::shared(&design.ancestry));
+        }
+        sources.design = basis.design_columns.iter().map(|it| sources.coefficients(it)).collect();
+        let samples = 0..basis.weights.len();
+        (sources, own.iter().map(|own| combination(basis, own, samples.clone())).collect())
+    }
+
+    /// Completes shared sources with these coordinates on the basis. Returns the own sources' coordinates
+    /// too, or `None` if the shared ones are not clearly independent.
+    fn with(basis: &SiteBasis, shared: &[Vec<f64>]) -> Option<(Self, Vec<Vec<f64>>)> {
+        let count = basis.columns.len();
+        let own_count = count.checked_sub(1 + shared.len())?;
+        let mut constant = vec![0.0; count];
+        constant[0] = basis.columns[0][0].recip();
+        let mut directions = Directions(Vec::new());
+        for (place, coordinates) in
+            [(0, &constant)].into_iter().chain((1 + own_count..).zip(shared))
+        {
+            directions.push(coordinates, place)?;
+        }
+        // The columns' shares outside the directions add up to the number of missing ones, so enough pass.
+        let mut own = Vec::new();
+        for column in 1..count {
+            let rest = directions.rest(&unit_vector(count, column), 0).0;
+            if own.len() < own_count && dot(&rest, &rest) > 0.5 / count as f64 {
+                directions.push(&rest, 1 + own.len())?;
+                own.push(rest);
+            }
+        }
+
+        let of_sources = |column: usize| {
+            let mut sum = vec![0.0; count];
+            directions
+                .0
+                .iter()
+                .for_each(|(unit, sources)| add_scaled(&mut sum, unit[column], sources));
+            sum
+        };
+        let basis = Vec::from_iter((0..count).map(of_sources));
+        let all = std::iter::once(&constant).chain(&own).chain(shared);
+        let squares = Vec::from_iter(all.map(|coordinates| dot(coordinates, coordinates)));
+        let amplification = PackedTriangle::gram(&basis, &squares).norm_bound().sqrt();
+        let (shared, design) = (None, Vec::new());
+        Some((Self { count, own: own_count, shared, basis, design, squares, amplification }, own))
+    }
+
+    /// Turns coefficients of the basis into those of the sources.
+    pub(super) fn coefficients(&self, of_basis: &[f64]) -> Vec<f64> {
+        let mut sum = vec![0.0; self.count];
+        of_basis.iter().zip(&self.basis).for_each(|(&part, z)| add_scaled(&mut sum, part, z));
+        sum
+    }
+
+    /// Turns products with the sources into products with the basis.
+    pub(super) fn products(&self, with_sources: &[f64]) -> Vec<f64> {
+        self.basis.iter().map(|z| dot(z, with_sources)).collect()
+    }
+
+    /// Returns the weighted sum of squares of a combination of the basis, or that of its terms in the
+    /// sources if it is greater. Its rounding error is in proportion to the root of this.
+    pub(super) fn squared_terms(&self, of_basis: &[f64]) -> f64 {
+        let terms = self.coefficients(of_basis).into_iter().zip(&self.squares);
+        terms.map(|(part, squares)| part * part * squares).sum::<f64>().max(dot(of_basis, of_basis))
+    }
+}
+
+/// Returns the coordinates of the ancestry's columns on the basis, if it gives them all to the last bits.
+fn shared_coordinates(design: &Design, basis: &SiteBasis) -> Option<Vec<Vec<f64>>> {
+    let coordinates = |column: &Vec<f64>| {
+        let values = column.iter().zip(&design.analysed).filter(|(_, is)| **is);
+        let values = Vec::from_iter(values.map(|(&value, _)| value));
+        let (coordinates, mut outside) = (basis.coordinates(&values), 0.0);
+        for (start, values) in (0..).step_by(BLOCK).zip(values.chunks(BLOCK)) {
+            let mut errors = combination(basis, &coordinates, start..start + values.len());
+            add_scaled(&mut errors, -1.0, values);
+            outside += dot(&errors, &errors);
+        }
+        (outside <= MAX_SHARE_OUTSIDE_BASIS * dot(&values, &values)).then_some(coordinates)
+    };
+    let is_even = basis.summary.longest <= MAX_ROW_LENGTH_RATIO * basis.columns[0][0];
+    is_even.then(|| design.ancestry.columns.iter().map(coordinates).collect())?
+}
+
+/// Returns some analysed samples' values of a combination of the basis.
+fn combination(
+    basis: &SiteBasis,
+    coordinates: &[f64],
+    samples: std::ops::Range<usize>,
+) -> Vec<f64> {
+    let mut values = vec![0.0; samples.len()];
+    for (&part, z) in coordinates.iter().zip(&basis.columns).filter(|(part, _)| **part != 0.0) {
+        add_scaled(&mut values, part, &z[samples.clone()]);
+    }
+    values
+}
+
+/// Orthonormal combinations of the basis, each also as a combination of the sources (Gram-Schmidt).
+struct Directions(Vec<(Vec<f64>, Vec<f64>)>);
+
+impl Directions {
+    /// Returns what the directions leave of source number `place`, which has these `coordinates`.
+    fn rest(&self, coordinates: &[f64], place: usize) -> (Vec<f64>, Vec<f64>) {
+        let (mut rest, mut of_sources) =
+            (coordinates.to_vec(), unit_vector(coordinates.len(), place));
+        // The second sweep removes what rounding left of the first.
+        for (unit, sources) in self.0.iter().chain(&self.0) {
+            let part = dot(unit, &rest);
+            add_scaled(&mut rest, -part, unit);
+            add_scaled(&mut of_sources, -part, sources);
+        }
+        (rest, of_sources)
+    }
+
+    /// Adds a source, unless it is nearly a combination of the earlier ones.
+    fn push(&mut self, coordinates: &[f64], place: usize) -> Option<()> {
+        let (mut rest, mut of_sources) = self.rest(coordinates, place);
+        let length = dot(&rest, &rest).sqrt();
+        (length * MAX_AMPLIFICATION > dot(coordinates, coordinates).sqrt()).then(|| {
+            rest.iter_mut().chain(&mut of_sources).for_each(|part| *part /= length);
+            self.0.push((rest, of_sources));
+        })
+    }
+}
+
+fn unit_vector(length: usize, place: usize) -> Vec<f64> {
+    (0..length).map(|other| f64::from(other == place)).collect()
+}
