@@ -24,6 +24,14 @@ pub use crate::genotype_settings::{FilePattern, GenotypesConfig};
 /// that are set to the wrong time zone.
 const REQUEST_LIFETIME: std::time::Duration = std::time::Duration::from_secs(24 * 60 * 60);
 
+/// Each former name of a setting, and its present one.
+pub(crate) const RENAMED_SETTINGS: [(&str, &str); 4] = [
+    ("absent_sites", "skip_witnesses"),
+    ("archive", "history_dir"),
+    ("arrays", "imputation"),
+    ("custody", "release_log"),
+];
+
 /// An analyst's settings, which the command line calls a profile.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -59,7 +67,6 @@ pub struct CoordinatorConfig {
     /// The sites whose confirmation of the ledger's position is not awaited after the whole
     /// consortium has restarted. If only they have seen the newest entries, a ledger that was
     /// rolled back goes unnoticed.
-    #[serde(alias = "absent_sites")]
     pub skip_witnesses: Option<cofit_core::SiteSet>,
     /// The address at which to serve the analysts' web page, as `host:port`.
     pub web: Option<String>,
@@ -98,7 +105,6 @@ pub struct GatewayConfig {
     pub allowed_columns: Option<Vec<String>>,
     /// The directory for the history of scans and the operator's consents. Keep it outside
     /// `state_dir`.
-    #[serde(alias = "archive")]
     pub history_dir: PathBuf,
     /// The size in megabytes at which the site's copy of the ledger takes no more rows.
     pub ledger_quota_mb: Option<NonZeroU32>,
@@ -124,7 +130,6 @@ pub struct GatewayConfig {
     /// shared file system.
     pub genotypes: Option<GenotypesConfig>,
     /// If this is set instead of `genotypes`, the gateway has its workers impute that store.
-    #[serde(alias = "arrays")]
     pub imputation: Option<ImputationConfig>,
 }
 
@@ -155,7 +160,6 @@ pub struct WorkerConfig {
     /// If this is set, the worker imports and repairs a store on its own disk.
     pub genotypes: Option<GenotypesConfig>,
     /// If this is set, the worker also imputes. Its gateway must have the same table.
-    #[serde(alias = "arrays")]
     pub imputation: Option<ImputationConfig>,
     /// The directory for imputation's working files. The default is the system's temporary one.
     pub scratch: Option<PathBuf>,
@@ -176,7 +180,6 @@ pub struct CustodianConfig {
     /// The directory in which the custodian keeps the model that it serves.
     pub state_dir: PathBuf,
     /// The log of released models, as given to `cofit panel build --release-log`.
-    #[serde(alias = "custody")]
     pub release_log: PathBuf,
     /// The reference panel's phased haplotypes, as VCF or BCF.
     pub panel: PathBuf,
@@ -245,8 +248,17 @@ impl<T: DeserializeOwned> Loaded<T> {
     pub fn read(path: &Path) -> Result<Self> {
         let context = || format!("cannot read {}", path.display());
         let text = std::fs::read_to_string(path).with_context(context)?;
-        let settings = parse_toml(&text).map_err(anyhow::Error::msg).with_context(context)?;
+        let settings = parse_settings(&text).map_err(anyhow::Error::msg).with_context(context)?;
         Ok(Self { settings, directory: path.parent().unwrap_or(Path::new("")).to_owned() })
+    }
+}
+
+/// Parses a settings file's text. The error for a setting's former name gives the present one.
+fn parse_settings<T: DeserializeOwned>(text: &str) -> Result<T, String> {
+    let table: toml::Table = parse_toml(text)?;
+    match RENAMED_SETTINGS.iter().find(|(former, _)| table.contains_key(*former)) {
+        Some((former, present)) => Err(format!("`{former}` is now called `{present}`; rename it")),
+        None => parse_toml(text),
     }
 }
 
@@ -405,4 +417,17 @@ impl AnalystProfile {
 pub(crate) fn read_charter(path: &Path) -> anyhow::Result<CharterChain> {
     let read = || anyhow::Ok(CharterChain::from_toml(&std::fs::read_to_string(path)?)?);
     read().map_err(|error| anyhow::anyhow!("cannot read the charter {}: {error}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_former_name_is_refused_with_the_present_one() {
+        let gateway = parse_settings::<GatewayConfig>("archive = 'history'").err();
+        assert_eq!(gateway.unwrap(), "`archive` is now called `history_dir`; rename it");
+        let worker = parse_settings::<WorkerConfig>("[arrays]\nfile = 'a.vcf'").err();
+        assert_eq!(worker.unwrap(), "`arrays` is now called `imputation`; rename it");
+    }
 }

@@ -43,7 +43,7 @@ pub struct BuildArgs {
     #[arg(long, default_value_t = DEFAULT_MIN_POOL, value_parser = clap::value_parser!(u32).range(1..))]
     pub min_pool: u32,
     /// Folder that records the models already released [default: .cofit-custody, beside the panel]
-    #[arg(long, alias = "custody", env = "COFIT_RELEASE_LOG", value_name = "DIR")]
+    #[arg(long, env = "COFIT_RELEASE_LOG", value_name = "DIR")]
     pub release_log: Option<PathBuf>,
     /// The custodian's signing key [default: one kept in the release log's folder]
     #[arg(long, value_name = "FILE")]
@@ -123,13 +123,12 @@ impl BuildArgs {
         std::fs::metadata(&self.panel).map_err(Error::io(&self.panel))?;
         let inputs = Vec::from_iter([&self.panel, &self.map].into_iter().chain(&self.key));
         require_not_input(&self.out, &inputs).map_err(Error::io(&self.out))?;
-        // clap allows one variable for each flag, so the former name is read here.
-        let former = || std::env::var_os("COFIT_CUSTODY").map(PathBuf::from);
-        let folder = self.release_log.clone().or_else(former);
-        if folder.as_ref().is_some_and(|folder| folder.as_os_str().is_empty()) {
-            let problem = "the variable is empty; unset it, or name the release log's folder";
+        // Ignoring the variable would start an empty log, and so hide the earlier releases.
+        if self.release_log.is_none() && std::env::var_os("COFIT_CUSTODY").is_some() {
+            let problem = "the variable is now called COFIT_RELEASE_LOG; rename it";
             return Err(Error::input(Path::new("COFIT_CUSTODY"), problem));
         }
+        let folder = &self.release_log;
         let release_log =
             folder.as_deref().map_or_else(|| default_release_log(&self.panel), ReleaseLog::open)?;
         let identity = match &self.key {

@@ -62,9 +62,9 @@ async fn examine(path: &Path, findings: &mut Findings) -> Option<()> {
     let has = |names: &[&str]| names.iter().any(|&name| table.contains_key(name));
     if has(&["gateway", "gateway_key"]) {
         site::worker(&settings(path, "a worker", findings)?, findings).await
-    } else if has(&["phenotypes", "worker_keys", "history_dir", "archive"]) {
+    } else if has(&["phenotypes", "worker_keys", "history_dir"]) {
         gateway(&settings(path, "a gateway", findings)?, findings).await
-    } else if has(&["release_log", "custody", "panel"]) {
+    } else if has(&["release_log", "panel"]) {
         custodian(&settings(path, "a custodian", findings)?, findings).await
     } else if has(&["ledger", "listen"]) {
         coordinator(&settings(path, "a coordinator", findings)?, findings).await

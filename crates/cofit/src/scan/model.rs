@@ -74,7 +74,7 @@ pub(crate) struct ModelArgs {
     info: bool,
     /// Fit every variant by Newton-Raphson without approximations. This is the slow reference for
     /// the default method
-    #[arg(long, alias = "plain")]
+    #[arg(long)]
     full_newton: bool,
 }
 
@@ -292,7 +292,7 @@ mod tests {
         }
         let is_set =
             |flag| <Options as clap::Parser>::parse_from(["submit", flag]).model.full_newton;
-        assert_eq!(["--full-newton", "--plain", "--info"].map(is_set), [true, true, false]);
+        assert_eq!(["--full-newton", "--info"].map(is_set), [true, false]);
     }
 
     #[test]

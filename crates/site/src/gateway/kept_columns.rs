@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
-use cofit_core::format::{self, FormatError, Stored};
+use cofit_core::format::{self, Stored};
 use cofit_core::{Columns, Digest, durable};
 use cofit_protocol::ScanId;
 use serde::{Deserialize, Serialize};
@@ -24,17 +24,13 @@ const MAX_AGE: Duration = Duration::from_secs(30 * 24 * 3600);
 #[derive(Serialize, Deserialize)]
 pub(super) struct KeptColumns {
     pub columns: Columns,
-    /// The id of the sample in each row. Format 1 has none.
+    /// The id of the sample in each row. Every readable file has them.
     pub samples: Option<Vec<String>>,
 }
 
 impl Stored for KeptColumns {
     const NAME: &'static str = "a scan's columns";
     const FORMAT: u8 = 2;
-
-    fn from_earlier(_format: u8, body: &[u8]) -> Result<Self, FormatError> {
-        Ok(Self { columns: format::decode(Self::NAME, body)?, samples: None })
-    }
 }
 
 /// Returns the folder of all that is kept for running scans.

@@ -111,9 +111,7 @@ impl Sweeper {
 /// Rows are matched by id, because the workers may now have other people than the scan's freeze.
 fn withdrawn_rows(kept: &KeptColumns, present: &[String], withdrawn: &[usize]) -> Vec<usize> {
     let analysed = &kept.columns.analysed;
-    // A file without ids is left to the scan's next job, unless it fits the present samples.
-    let fitting = (present.len() == analysed.len()).then_some(present);
-    let samples = kept.samples.as_deref().or(fitting).unwrap_or_default();
+    let samples = kept.samples.as_deref().unwrap_or_default();
     let withdrawn = BTreeSet::from_iter(withdrawn.iter().map(|&sample| &present[sample]));
     let rows = samples.iter().zip(analysed).enumerate();
     let rows = rows.filter(|&(_, (id, &is_analysed))| is_analysed && withdrawn.contains(id));
