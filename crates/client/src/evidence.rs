@@ -153,7 +153,7 @@ impl Evidence {
         let identities = list.proven_identities(&indices, &self.proof);
 
         let mut results = Results::new(Arc::new(list), Provenance::default());
-        if request.analysis.info {
+        if request.analysis.options.info {
             results.keep_info();
         }
         let mut pins = ScanPins::default();
@@ -161,7 +161,7 @@ impl Evidence {
             |bytes: &ByteBuf| Certified::<Batch>::from_bytes(bytes)?.verify_outline(charter);
         for step in self.batches.chunks(BATCHES_PER_STEP) {
             let batches: Result<Vec<_>, _> = step.par_iter().map(verify).collect();
-            for BatchOutline { plan, sites, header, inputs, rows } in batches? {
+            for BatchOutline { plan, sites, header, inputs, mut rows, extra_cells } in batches? {
                 let cohort = match header {
                     Some(header) => {
                         let is_named = Some(header.identities) == identities;
@@ -180,12 +180,12 @@ impl Evidence {
                     .map_err(EvidenceError::Mixed)?;
                 let Cohort { contributing, people, cases } = cohort;
                 let site_set = results.add_site_set(contributing, people, cases);
-                for Row { variant, outcome } in rows {
-                    let is_new = indices.binary_search(&variant).is_ok_and(|place| {
-                        results.insert(site_set, Row { variant: place as u32, outcome }).is_ok()
-                    });
-                    require(is_new, "a row is repeated, or is of a variant that it does not list")?;
+                for Row { variant, .. } in &mut rows {
+                    *variant =
+                        indices.binary_search(variant).map_or(u32::MAX, |place| place as u32);
                 }
+                let are_new = results.insert_all(site_set, &rows, &extra_cells).is_ok();
+                require(are_new, "a row is repeated, or is of a variant that it does not list")?;
             }
         }
         note_mixture(&pins, &mut results);

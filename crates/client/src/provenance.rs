@@ -18,7 +18,7 @@ pub(crate) fn provenance(charter: &CharterChain, snapshot: &Snapshot) -> Provena
         ("freeze", request.freeze.to_string()),
         ("version", env!("CARGO_PKG_VERSION").to_owned()),
     ];
-    let fields = fields.into_iter().chain(request.analysis.options());
+    let fields = fields.into_iter().chain(request.analysis.described_options());
     let approvals = &snapshot.status.approvals;
     let fields =
         fields.chain((!approvals.is_empty()).then(|| ("approved_by", approvals.join("; "))));

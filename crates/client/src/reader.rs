@@ -105,6 +105,7 @@ pub struct CheckedBatch {
     cohort: SiteSetId,
     /// The batch's results, one for each variant.
     pub rows: Vec<Row>,
+    extra_cells: cofit_core::ExtraCells,
     /// The batch with its signatures, as the ledger stores it.
     pub certified: ByteBuf,
 }
@@ -244,7 +245,7 @@ impl ScanReader {
         results.has_had_refusals = snapshot.has_had_refusals;
         results.unplanned_sites = Some(snapshot.request.body.sites.clone());
         results.has_earlier_exports = snapshot.request.is_from_earlier_release();
-        if snapshot.request.body.analysis.info {
+        if snapshot.request.body.analysis.options.info {
             results.keep_info();
         }
         let (plans, pins, contradicting) = Default::default();
@@ -322,7 +323,7 @@ impl ScanReader {
             if !batch.rows.iter().all(|row| request.variants.contains(row.variant)) {
                 return Err(untrusted("a row is of a variant that was not asked for"));
             }
-            Ok(CheckedBatch { cohort, rows: batch.rows, certified })
+            Ok(CheckedBatch { cohort, rows: batch.rows, extra_cells: batch.extra_cells, certified })
         };
         let batches = page.into_par_iter().map(check).collect::<Result<_, _>>()?;
         self.after = last;
@@ -430,6 +431,6 @@ impl CheckedBatch {
     ///
     /// Returns [`Error::Untrusted`] if `results` rejects a row, such as a second one for a variant.
     pub fn add_to(&self, results: &mut Results) -> Result<(), Error> {
-        self.rows.iter().try_for_each(|&row| results.insert(self.cohort, row)).map_err(untrusted)
+        results.insert_all(self.cohort, &self.rows, &self.extra_cells).map_err(untrusted)
     }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Condition, Expression, Filter, VariantIndex};
+use crate::{Condition, Expression, Filter, ModelOptions, VariantIndex};
 
 /// The most names and segments that an analysis may hold, which is far above any real model.
 ///
@@ -50,8 +50,8 @@ pub struct Analysis {
     pub males: Option<ColumnValue>,
     /// The stretches of the genome that have a null model of their own.
     pub segments: Vec<Segment>,
-    /// Whether rows report an imputation quality (INFO) score.
-    pub info: bool,
+    /// All further options. The fields above are stored by position, so add new ones here.
+    pub options: ModelOptions,
 }
 
 /// The kind of regression model.
@@ -225,7 +225,7 @@ impl Analysis {
 
     /// Returns the name and value of each optional model term that is set, for an export's
     /// provenance.
-    pub fn options(&self) -> Vec<(&'static str, String)> {
+    pub fn described_options(&self) -> Vec<(&'static str, String)> {
         let conditioning: Vec<&str> = self.conditioning.iter().map(|one| &one.name[..]).collect();
         let selector = |selector: &Option<ColumnValue>| {
             selector.as_ref().map(ColumnValue::to_string).unwrap_or_default()
@@ -265,14 +265,17 @@ impl fmt::Display for Analysis {
         let model = self.family.map(|family| format!("{family:?}").to_lowercase());
         let basics =
             [("covariates", self.covariates.join(",")), ("model", model.unwrap_or_default())];
-        for (name, value) in basics.into_iter().filter(|(_, v)| !v.is_empty()).chain(self.options())
+        for (name, value) in
+            basics.into_iter().filter(|(_, v)| !v.is_empty()).chain(self.described_options())
         {
             write!(f, "; {name} {value}")?;
         }
+        // A new option must be named, here or in `described_options`.
+        let ModelOptions { info } = self.options;
         let flags = [
             ("site_intercepts", self.site_intercepts),
             ("full_newton", self.full_newton),
-            ("info", self.info),
+            ("info", info),
         ];
         flags.iter().filter(|(_, is_set)| *is_set).try_for_each(|(name, _)| write!(f, "; {name}"))
     }

@@ -2,10 +2,10 @@
 //! consortium.
 
 use cofit_core::format::{FormatError, Stored, decode};
-use cofit_core::{Digest, Row, RowCounts, SiteSet, VariantIndex};
+use cofit_core::{Digest, ExtraCells, ExtraColumn, Row, RowCounts, SiteSet, Tagged, VariantIndex};
 use serde::{Deserialize, Serialize};
 
-use crate::rounding::RoundedOutcome;
+use crate::rounding::{RoundedColumn, RoundedOutcome};
 use crate::{
     Certified, CharterChain, Cohort, InputPin, JobRecord, Selection, Signable, VerificationError,
     format1,
@@ -29,6 +29,8 @@ pub struct Batch {
     outcomes: Vec<RoundedOutcome>,
     /// The plan's [`inputs`](crate::Admitted::inputs).
     inputs: Vec<InputPin>,
+    /// The columns that only this kind of scan has.
+    extra_columns: Tagged<Vec<RoundedColumn>>,
 }
 
 /// The facts from the request, the freeze and the plan that a batch's rows depend on.
@@ -56,6 +58,8 @@ pub struct BatchOutline {
     pub inputs: Vec<InputPin>,
     /// The rows, in genome order.
     pub rows: Vec<Row>,
+    /// The rows' extra columns.
+    pub extra_cells: ExtraCells,
 }
 
 impl Batch {
@@ -70,7 +74,17 @@ impl Batch {
         let round = |row: &Row| RoundedOutcome::new(row.outcome, header.cohort.people);
         let outcomes = rows.iter().map(round).collect();
         let variants = rows.iter().map(|row| row.variant).collect();
-        Self { plan, sites, header, variants, outcomes, inputs }
+        Self { plan, sites, header, variants, outcomes, inputs, extra_columns: Tagged::default() }
+    }
+
+    /// Adds a column, with the rounded `value` of each variant that is not withheld. Add it to every
+    /// batch of the scan, so that all exports have the same columns.
+    pub fn add_column(&mut self, column: ExtraColumn, value: impl Fn(VariantIndex) -> Option<f64>) {
+        let rows = self.variants().zip(&self.outcomes);
+        let cells =
+            rows.map(|(variant, outcome)| value(variant).filter(|_| !outcome.is_withheld()));
+        let rounded = RoundedColumn::new(column, cells);
+        self.extra_columns.0.push(rounded);
     }
 
     /// Returns the variants that have a row, in genome order.
@@ -103,10 +117,9 @@ impl Stored for Batch {
 
     fn from_earlier(format: u8, body: &[u8]) -> Result<Self, FormatError> {
         match format {
-            // Format 2 lacks only the pins at the end. A zero is an empty list.
-            2 => decode(Self::NAME, &[body, &[0]].concat()),
-            // Format 3 differs only in that each batch was signed alone.
-            3 => decode(Self::NAME, body),
+            // Format 3 lacks the extra columns at the end, and format 2 the pins too. A zero is none.
+            2 => decode(Self::NAME, &[body, &[0, 0]].concat()),
+            3 => decode(Self::NAME, &[body, &[0]].concat()),
             _ => Err(FormatError::Retired(Self::NAME, format)),
         }
     }
@@ -128,8 +141,9 @@ fn read(format: u8, body: &[u8]) -> Result<BatchOutline, FormatError> {
     }
     let batch = Batch::from_format(format, body)?;
     let rows = batch.rows();
+    let extra_cells = batch.extra_columns.0.iter().map(RoundedColumn::expand).collect();
     let Batch { plan, sites, header, inputs, .. } = batch;
-    Ok(BatchOutline { plan, sites, header: Some(header), inputs, rows })
+    Ok(BatchOutline { plan, sites, header: Some(header), inputs, rows, extra_cells })
 }
 
 impl Certified<Batch> {
@@ -148,5 +162,31 @@ impl Certified<Batch> {
         charter: &CharterChain,
     ) -> Result<BatchOutline, VerificationError> {
         self.verify_any_release(charter, read, |outline| &outline.sites)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cofit_core::{CallStats, Outcome, WithholdingRule};
+
+    use super::*;
+
+    #[test]
+    fn an_extra_column_is_rounded_and_is_empty_in_withheld_rows() {
+        let calls = CallStats { samples: 9, alt_frequency: 0.5, info: None };
+        let mut rows =
+            [3, 5, 6, 9].map(|variant| Row { variant, outcome: Outcome::Collinear(calls) });
+        rows[1] = Row::withheld(5, WithholdingRule::FewSites);
+        let (digest, sites) = (Digest::default(), SiteSet::default());
+        let cohort = Cohort { contributing: sites.clone(), people: 9, cases: Some(4) };
+        let header = BatchHeader { scan: digest, identities: digest, cohort, freedom: 7 };
+        let mut batch = Batch::new(digest, sites, header, Vec::new(), &rows);
+        let column = ExtraColumn::AltFrequencyInCases;
+        batch.add_column(column, |variant| Some(1.0 / (f64::from(variant) - 9.0).abs()));
+        let outline = read(Batch::FORMAT, &postcard::to_stdvec(&batch).unwrap()).unwrap();
+        assert_eq!(
+            outline.extra_cells,
+            [(column, vec![Some(0.166_667), None, Some(0.333_333), None])]
+        );
     }
 }

@@ -42,6 +42,7 @@ pub mod history;
 mod history_format3;
 mod job_tree;
 pub mod keeping;
+mod labels;
 pub mod log;
 mod membership;
 mod outline;
@@ -61,11 +62,12 @@ pub use charter::{Charter, CharterError, Coordinator, Custodian, Member, parse_t
 pub use control::ControlRequest;
 pub use health::HealthReport;
 pub use job_tree::MerklePath;
+pub use labels::ScanLabels;
 pub use outline::{Cohort, FreezeOutline, PlanOutline};
 pub use pins::{Disagreement, InputPin, PlanPins, PlanePins, ScanPins};
 pub use quality::QualityVerdicts;
 pub use records::{Admitted, Freeze, Plan, SeparatedFit, StandingConsents, Verdict, keys};
-pub use request::{FreezeRequest, OnSiteLoss, ScanId, ScanLabels, ScanRequest, Selection};
+pub use request::{FreezeRequest, OnSiteLoss, ScanId, ScanRequest, Selection};
 pub use signed::{
     Certified, Deadline, DetachedSignature, JobRecord, REQUEST_EXPIRED, Signable, Signed,
     VerificationError,

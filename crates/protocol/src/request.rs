@@ -12,7 +12,7 @@ use cofit_core::format::{FormatError, Stored};
 use cofit_core::{Analysis, Digest, SiteSet, VariantIndex};
 use serde::{Deserialize, Serialize};
 
-use crate::{Signable, Signed, format1};
+use crate::{ScanLabels, Signable, Signed, format1};
 
 /// Asks the sites to fix a variant list and their current genotypes.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -60,34 +60,6 @@ pub struct ScanRequest {
     pub dry_run: bool,
     /// The analyst's labels for the scan.
     pub labels: ScanLabels,
-}
-
-/// The texts by which an analyst refers to a scan. They do not affect its results.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct ScanLabels {
-    /// A name to show in lists of scans.
-    pub name: Option<String>,
-    /// An idempotency key. An analyst's later request with the same key gets this scan.
-    pub request_key: Option<String>,
-}
-
-impl ScanLabels {
-    const MAX_BYTES: usize = 2048;
-
-    /// Checks that the labels can be stored and shown.
-    ///
-    /// # Errors
-    ///
-    /// Fails, with a message for the analyst, if one is empty, too long or has a control character.
-    pub fn check(&self) -> Result<(), String> {
-        let is_valid = |text: &String| {
-            (1..=Self::MAX_BYTES).contains(&text.len()) && !text.contains(char::is_control)
-        };
-        if self.name.iter().chain(&self.request_key).all(is_valid) {
-            return Ok(());
-        }
-        Err(format!("--name and --request-key take one line of 1 to {} bytes", Self::MAX_BYTES))
-    }
 }
 
 impl Stored for ScanRequest {

@@ -3,7 +3,9 @@
 //! Digits beyond the promised accuracy help only someone who wants to subtract one scan from
 //! another. Each number is kept as a decimal, so it prints short and reads back exactly.
 
-use cofit_core::{CallStats, Estimate, Method, Outcome, RowCounts, WithholdingRule};
+use cofit_core::{
+    CallStats, Estimate, ExtraColumn, Method, Outcome, Precision, RowCounts, WithholdingRule,
+};
 use cofit_regression::{normal_log10p, student_log10p};
 use serde::{Deserialize, Serialize};
 
@@ -48,7 +50,41 @@ pub(crate) struct RoundedEstimate {
     chisq: i64,
 }
 
+/// An extra column as a batch stores it.
+#[derive(minicbor::Encode, minicbor::Decode)]
+pub(crate) struct RoundedColumn {
+    #[n(0)]
+    column: ExtraColumn,
+    /// Each row's mantissa, and the power of ten by which it is multiplied.
+    #[n(1)]
+    cells: Vec<Option<(i64, i16)>>,
+}
+
+impl RoundedColumn {
+    /// Rounds each row's cell. One that has no decimal form is left empty.
+    pub(crate) fn new(column: ExtraColumn, cells: impl Iterator<Item = Option<f64>>) -> Self {
+        let round = |value| {
+            let exponent = match column.precision() {
+                Precision::DecimalPlaces(places) => -places,
+                Precision::SignificantDigits(digits) => last_digit(libm::fabs(value), digits),
+            };
+            Some((mantissa(value, exponent)?, exponent))
+        };
+        Self { column, cells: cells.map(|cell| cell.and_then(round)).collect() }
+    }
+
+    /// Returns the column with its published cells.
+    pub(crate) fn expand(&self) -> (ExtraColumn, Vec<Option<f64>>) {
+        let expand = |&(mantissa, exponent): &_| decimal(mantissa, exponent);
+        (self.column, self.cells.iter().map(|cell| cell.as_ref().map(expand)).collect())
+    }
+}
+
 impl RoundedOutcome {
+    pub(crate) fn is_withheld(&self) -> bool {
+        matches!(self, Self::Withheld | Self::WithheldBy(_))
+    }
+
     /// Rounds the outcome of a fit on so many people. An estimate that has no decimal form, such as
     /// an infinite one, counts as not converged.
     pub(crate) fn new(outcome: Outcome, people: u32) -> Self {

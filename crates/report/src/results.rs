@@ -1,10 +1,11 @@
 //! A compact in-memory table of a scan's results, indexed by variant.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cofit_core::{
-    CallStats, Estimate, Method, Outcome, Row, RowCounts, SiteName, SiteSet, VariantIndex,
-    WithholdingRule,
+    CallStats, Estimate, ExtraCells, ExtraColumn, Method, Outcome, Row, RowCounts, SiteName,
+    SiteSet, VariantIndex, WithholdingRule,
 };
 use cofit_genotypes::VariantList;
 
@@ -38,6 +39,8 @@ pub struct Results {
     /// Each variant's imputation quality, or NaN if it has none. `None` unless the scan asked for
     /// it.
     infos: Option<Vec<f64>>,
+    /// Each extra column's cell for each variant, or NaN if it is empty.
+    extra_columns: BTreeMap<ExtraColumn, Vec<f64>>,
     counts: RowCounts,
     refused: u64,
 }
@@ -120,6 +123,7 @@ impl Results {
             site_sets: Vec::new(),
             rows,
             infos: None,
+            extra_columns: BTreeMap::new(),
             counts: RowCounts::default(),
             refused: 0,
         }
@@ -211,6 +215,39 @@ impl Results {
             _ => self.counts.unfitted += 1,
         }
         Ok(())
+    }
+
+    /// Adds a batch's rows as [`Results::insert`] does, and gives the exports its extra columns.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`Results::insert`] does.
+    pub fn insert_all(
+        &mut self,
+        site_set: SiteSetId,
+        rows: &[Row],
+        extra_cells: &ExtraCells,
+    ) -> Result<(), DuplicateRow> {
+        rows.iter().try_for_each(|&row| self.insert(site_set, row))?;
+        for (column, cells) in extra_cells {
+            let empty = || vec![f64::NAN; self.rows.len()];
+            let stored = self.extra_columns.entry(*column).or_insert_with(empty);
+            for (row, cell) in rows.iter().zip(cells) {
+                stored[row.variant as usize] = cell.unwrap_or(f64::NAN);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the scan's extra columns, in the order of its exports.
+    pub fn extra_columns(&self) -> impl Iterator<Item = ExtraColumn> {
+        self.extra_columns.keys().copied()
+    }
+
+    /// Returns a variant's cell in each of [`Results::extra_columns`].
+    pub fn extra_cells(&self, variant: VariantIndex) -> impl Iterator<Item = Option<f64>> {
+        let cell = move |cells: &Vec<f64>| cells.get(variant as usize).copied();
+        self.extra_columns.values().map(move |cells| cell(cells).filter(|value| !value.is_nan()))
     }
 
     /// Marks a pending variant as refused. Any other variant is left as it is.

@@ -143,7 +143,7 @@ pub(crate) fn request(freeze: Digest, options: u8) -> ScanRequest {
         segments,
         stratum: chosen(5).then(|| level("m")),
         firth: if chosen(6) && !chosen(0) { Firth::Below(0.5) } else { Firth::Fallback },
-        info: !chosen(7),
+        options: cofit_core::ModelOptions::with_info(!chosen(7)),
         ..Analysis::default()
     };
     ScanRequest {

@@ -4,7 +4,7 @@ mod export;
 mod follow;
 mod list_file;
 mod model;
-mod nonce;
+mod recorded_options;
 mod selection;
 mod status;
 mod submit;

@@ -180,7 +180,7 @@ impl ModelArgs {
             offsets: self.offsets.clone(),
             males: self.males.clone(),
             segments: Vec::new(),
-            info: self.info,
+            options: cofit_core::ModelOptions { info: self.info },
         };
         if halves || self.offsets.is_some() || !self.condition.is_empty() {
             let needs_segments = halves || self.offsets.is_some();

@@ -10,11 +10,12 @@ use cofit_protocol::analyst::{FreezeSummary, ScanState, ScanStatus};
 use cofit_protocol::{OnSiteLoss, ScanId, ScanLabels, ScanRequest};
 use serde_json::json;
 
+use super::follow;
 use super::list_file::ListFile;
 use super::model::ModelArgs;
+use super::recorded_options::records_others;
 use super::selection::SelectionArgs;
 use super::unconfirmed::AutomaticKey;
-use super::{follow, nonce};
 use crate::output::{Printer, table};
 
 /// The text that follows the options in `cofit scan submit --help`.
@@ -174,8 +175,7 @@ async fn earlier_scan(
         let is_same = |asked: &ScanRequest| {
             asked.analysis.phenotype == phenotype && asked.asks_the_same_as(&earlier.body)
         };
-        let is_reworded =
-            nonce::records_others(earlier.body.nonce, args.freeze_dependent_options()?);
+        let is_reworded = records_others(&earlier.body, args.freeze_dependent_options()?);
         if asked.iter().any(is_same) && !(is_reworded && is_replaced(analyst, summary).await?) {
             return Ok(Some(id));
         }
@@ -272,7 +272,7 @@ async fn requests_on(
         analysis.check_expressions().map(|()| analysis).map_err(anyhow::Error::msg)
     };
     let request = |analysis| ScanRequest {
-        nonce: nonce::recording(options),
+        nonce: cofit_client::fresh_nonce(),
         freeze: freeze.digest,
         analysis,
         sites: sites.clone(),
@@ -283,7 +283,11 @@ async fn requests_on(
         },
         site_timeout: args.site_timeout,
         dry_run: args.dry_run,
-        labels: ScanLabels { name: args.name.clone(), request_key: None },
+        labels: ScanLabels {
+            name: args.name.clone(),
+            request_key: None,
+            selection_options: Some(options),
+        },
     };
     args.phenotypes()?.into_iter().map(|name| analysis_of(name).map(request)).collect()
 }

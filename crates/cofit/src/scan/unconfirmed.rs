@@ -31,8 +31,12 @@ impl AutomaticKey {
     /// file beside `neighbour`, if that folder can be written.
     pub(super) fn new(requests: &[ScanRequest], neighbour: Option<&Path>) -> Self {
         let fresh = format!("{:0KEY_LENGTH$x}", u128::from_le_bytes(fresh_nonce()));
-        let without_nonce =
-            |request: &ScanRequest| ScanRequest { nonce: [0; 16], ..request.clone() };
+        // Commands that are worded differently but ask for the same are one submission.
+        let without_nonce = |request: &ScanRequest| {
+            let mut request = request.clone();
+            (request.nonce, request.labels.selection_options) = ([0; 16], None);
+            request
+        };
         let requests: Vec<_> = requests.iter().map(without_nonce).collect();
         let digest = Digest::of("cofit unconfirmed submission", &requests);
         let path = neighbour.map(|file| file.with_extension(format!("unconfirmed-{digest:.16}")));

@@ -81,7 +81,14 @@ pub(crate) fn batch(body: &[u8]) -> Result<BatchOutline, FormatError> {
     let row = |(variant, old)| Row { variant, outcome: outcome(old) };
     let rows = old.rows.into_iter().map(row).collect();
     let (plan, sites) = (Digest(old.plan), site_set(&old.sites));
-    Ok(BatchOutline { plan, sites, header: None, inputs: Vec::new(), rows })
+    Ok(BatchOutline {
+        plan,
+        sites,
+        header: None,
+        inputs: Vec::new(),
+        rows,
+        extra_cells: Vec::new(),
+    })
 }
 
 fn outcome(old: types::Outcome) -> Outcome {

@@ -1,7 +1,9 @@
 //! Converts the requests, events and ledger positions of format 1.
 
 use cofit_core::format::{FormatError, Stored, decode};
-use cofit_core::{Analysis, ColumnValue, Digest, Family, Firth, NamedVariant, Segment, Test};
+use cofit_core::{
+    Analysis, ColumnValue, Digest, Family, Firth, ModelOptions, NamedVariant, Segment, Test,
+};
 use cofit_masking::{PublicKey, Signature};
 use serde::Serialize;
 
@@ -52,7 +54,7 @@ fn analysis(old: types::Analysis) -> Analysis {
         offsets: old.offsets,
         males: old.males.map(selector),
         segments: old.segments.into_iter().map(segment).collect(),
-        info: old.info,
+        options: ModelOptions::with_info(old.info),
     }
 }
 

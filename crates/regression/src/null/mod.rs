@@ -159,7 +159,7 @@ impl NullModel {
             shortcuts: self.shortcuts && !analysis.full_newton,
             firth: analysis.firth,
             test: analysis.test,
-            info: analysis.info,
+            info: analysis.options.info,
             ..self
         }
     }

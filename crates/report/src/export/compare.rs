@@ -116,19 +116,22 @@ fn compare_file(
         (true, false) => [comparer::<EarlierLayout<false>>(), comparer::<EarlierSsfLayout>()],
         (true, true) => [comparer::<EarlierLayout<true>>(), comparer::<EarlierSsfLayout>()],
     };
-    let layout = layouts.into_iter().find(|(columns, _)| names == *columns);
+    let layout = layouts.into_iter().find(|(columns, _)| names == columns(results));
     let unknown = "its columns are not those of a cofit export of this scan; export the scan again";
     layout.ok_or(unknown)?.1(results, export, checked)
 }
 
+type ListColumns = fn(&Results) -> Vec<&'static str>;
 type CompareRows = fn(&Results, OpenExport, &mut Checked) -> Result<(), String>;
 
 /// Returns a layout's columns, and the function that checks rows in that layout.
-fn comparer<L: Layout>() -> (&'static [&'static str], CompareRows) {
-    (L::COLUMNS, |results, export, checked| {
+fn comparer<L: Layout>() -> (ListColumns, CompareRows) {
+    (L::columns, |results, export, checked| {
         let mut checker = RowChecker::<L>::new(results, checked);
         match export {
-            OpenExport::Table(file) => parquet::for_each_row::<L>(file, |row| checker.check(row))?,
+            OpenExport::Table(file) => {
+                parquet::for_each_row(file, &L::columns(results), |row| checker.check(row))?
+            }
             OpenExport::Lines(lines) => compare_lines(&mut checker, lines)?,
         }
         checker.finish();
@@ -159,8 +162,8 @@ fn compare_lines<L: Layout>(
     for number in 2u64.. {
         let at = |problem| format!("line {number}: {problem}");
         let Some(line) = lines.next().map_err(unreadable).map_err(at)? else { break };
-        let mut cells = Vec::with_capacity(L::COLUMNS.len() + 1);
-        cells.extend(line.splitn(L::COLUMNS.len() + 1, '\t').map(Cell::from));
+        let mut cells = Vec::with_capacity(checker.columns.len() + 1);
+        cells.extend(line.splitn(checker.columns.len() + 1, '\t').map(Cell::from));
         checker.check(&cells).map_err(at)?;
     }
     Ok(())
@@ -170,6 +173,7 @@ fn compare_lines<L: Layout>(
 struct RowChecker<'a, L> {
     results: &'a Results,
     checked: &'a mut Checked,
+    columns: Vec<&'static str>,
     /// Each chromosome's variants.
     chromosomes: BTreeMap<ChromosomeKey, Range<u32>>,
     /// The first variant that the file may still name.
@@ -184,12 +188,21 @@ impl<'a, L: Layout> RowChecker<'a, L> {
         let chromosomes = chromosomes
             .map(|(name, range)| (L::chromosome_key(&cell_text::<L>(&L::chromosome(&name))), range))
             .collect();
-        Self { results, checked, chromosomes, next: 0, expected: Vec::new(), layout: PhantomData }
+        let columns = L::columns(results);
+        Self {
+            results,
+            checked,
+            columns,
+            chromosomes,
+            next: 0,
+            expected: Vec::new(),
+            layout: PhantomData,
+        }
     }
 
     fn check(&mut self, found: &[Cell]) -> Result<(), String> {
-        if found.len() != L::COLUMNS.len() {
-            return Err(format!("the row does not have {} columns", L::COLUMNS.len()));
+        if found.len() != self.columns.len() {
+            return Err(format!("the row does not have {} columns", self.columns.len()));
         }
         if self.next < self.results.list.len() && self.accept(self.next, found) {
             return Ok(());
@@ -202,13 +215,13 @@ impl<'a, L: Layout> RowChecker<'a, L> {
         if self.accept(index, found) {
             return Ok(());
         }
-        L::fill(&self.results.list, index, self.results.get(index), &mut self.expected);
+        L::fill(self.results, index, self.results.get(index), &mut self.expected);
         let column = self.expected.iter().zip(found).position(|(e, f)| !cells_equal::<L>(e, f));
         let Some(column) = column.filter(|_| self.results.get(index).site_set().is_some()) else {
             return Err(format!("the sites have signed no such result for {variant}"));
         };
         let [found, signed] = [&found[column], &self.expected[column]].map(cell_text::<L>);
-        let column = L::COLUMNS[column];
+        let column = self.columns[column];
         Err(format!("{column} of {variant} is {found:.80}, but the sites signed {signed:.80}"))
     }
 
@@ -233,7 +246,7 @@ impl<'a, L: Layout> RowChecker<'a, L> {
     }
 
     fn matches(&mut self, index: VariantIndex, status: VariantStatus<'a>, found: &[Cell]) -> bool {
-        L::fill(&self.results.list, index, status, &mut self.expected);
+        L::fill(self.results, index, status, &mut self.expected);
         !self.expected.is_empty()
             && self.expected.iter().zip(found).all(|(e, f)| cells_equal::<L>(e, f))
     }

@@ -2,10 +2,10 @@
 
 use std::borrow::Cow;
 
-use cofit_core::{Method, VariantIndex};
-use cofit_genotypes::{ChromosomeKey, Variant, VariantList, chromosome_key};
+use cofit_core::{ExtraColumn, Method, VariantIndex};
+use cofit_genotypes::{ChromosomeKey, Variant, chromosome_key};
 
-use crate::VariantStatus;
+use crate::{Results, VariantStatus};
 
 /// One value of an exported row, independent of the file format.
 #[derive(Clone, Debug, PartialEq)]
@@ -64,6 +64,14 @@ pub(super) trait Layout {
     const ALLELES: [usize; 2];
     /// The text of a missing cell.
     const MISSING: &str;
+    /// Whether the scan's extra columns follow [`Layout::COLUMNS`].
+    const HAS_EXTRA_COLUMNS: bool = false;
+
+    /// Returns the names of all columns in an export of `results`.
+    fn columns(results: &Results) -> Vec<&'static str> {
+        let extra = results.extra_columns().filter(|_| Self::HAS_EXTRA_COLUMNS);
+        Self::COLUMNS.iter().copied().chain(extra.map(ExtraColumn::name)).collect()
+    }
 
     fn chromosome(name: &str) -> Cell<'_> {
         name.into()
@@ -82,15 +90,20 @@ pub(super) trait Layout {
 
     /// Replaces `row` with the variant's cells, or with none if this layout leaves it out.
     fn fill<'a>(
-        list: &'a VariantList,
+        results: &'a Results,
         index: VariantIndex,
         status: VariantStatus<'a>,
         row: &mut Vec<Cell<'a>>,
     ) {
         row.clear();
+        let list = &results.list;
         let (variant, is_reference_aligned) = (list.get(index), list.is_reference_aligned());
         if Self::includes(&variant, &status) {
             Self::cells(ListedVariant { variant, is_reference_aligned }, status, row);
+            if Self::HAS_EXTRA_COLUMNS {
+                let published = |cell: Option<f64>| status.site_set().and(cell).into();
+                row.extend(results.extra_cells(index).map(published));
+            }
         }
     }
 }
@@ -105,6 +118,7 @@ impl Layout for NativeLayout {
     ];
     const ALLELES: [usize; 2] = [3, 4];
     const MISSING: &str = "NA";
+    const HAS_EXTRA_COLUMNS: bool = true;
 
     fn includes(_: &Variant, status: &VariantStatus) -> bool {
         !matches!(status, VariantStatus::Unasked | VariantStatus::Pending)
@@ -147,6 +161,7 @@ impl Layout for InfoLayout {
     };
     const ALLELES: [usize; 2] = NativeLayout::ALLELES;
     const MISSING: &str = NativeLayout::MISSING;
+    const HAS_EXTRA_COLUMNS: bool = true;
 
     fn includes(variant: &Variant, status: &VariantStatus) -> bool {
         NativeLayout::includes(variant, status)

@@ -114,7 +114,7 @@ fn write_text<L: Layout>(results: &Results, files: &mut OutputFiles) -> io::Resu
         return tabix::write::<L>(results, files).map(drop);
     }
     files.write(|file| {
-        file.write_all(text::header::<L>().as_bytes())?;
+        file.write_all(text::header::<L>(results).as_bytes())?;
         let variants = 0..results.list.len();
         text::for_each_line::<L>(results, variants, |_, line| file.write_all(line))
     })

@@ -135,8 +135,8 @@ impl ColumnBuffer {
     }
 }
 
-fn empty_columns<L: Layout>() -> Vec<ColumnBuffer> {
-    L::COLUMNS.iter().map(|name| ColumnBuffer::named(name)).collect()
+fn empty_columns(names: &[&str]) -> Vec<ColumnBuffer> {
+    names.iter().map(|name| ColumnBuffer::named(name)).collect()
 }
 
 /// Writes every published or refused variant as Parquet, with the columns of the TSV export.
@@ -156,8 +156,8 @@ fn write<L: Layout>(results: &Results, file: impl Write + Send) -> Result<()> {
     let mut properties = WriterProperties::builder()
         .set_compression(Compression::ZSTD(ZstdLevel::default()))
         .set_key_value_metadata(Some(vec![provenance]));
-    let mut fields = String::new();
-    for &name in L::COLUMNS {
+    let (names, mut fields) = (L::columns(results), String::new());
+    for &name in &names {
         fields += &match ColumnBuffer::named(name).values {
             ColumnValues::Texts(_) => format!("optional binary {name} (STRING);"),
             ColumnValues::Counts(_) => format!("optional int64 {name};"),
@@ -171,9 +171,9 @@ fn write<L: Layout>(results: &Results, file: impl Write + Send) -> Result<()> {
     let mut writer = SerializedFileWriter::new(file, schema, Arc::new(properties.build()))?;
     let (variants, mut row) = (results.list.len(), Vec::new());
     for start in (0..variants).step_by(VARIANTS_PER_ROW_GROUP as usize) {
-        let mut columns = empty_columns::<L>();
+        let mut columns = empty_columns(&names);
         for index in start..variants.min(start + VARIANTS_PER_ROW_GROUP) {
-            L::fill(&results.list, index, results.get(index), &mut row);
+            L::fill(results, index, results.get(index), &mut row);
             columns.iter_mut().zip(&row).for_each(|(column, cell)| column.push(cell));
         }
         if !columns[0].present.is_empty() {
@@ -226,13 +226,14 @@ pub(super) fn column_names(file: &File) -> Result<Vec<String>, String> {
     Ok(columns.iter().map(|column| column.path().string()).collect())
 }
 
-/// Calls `take` with each row of a file whose [`column_names`] are those of `L`, and then checks
+/// Calls `take` with each row of a file whose [`column_names`] are `names`, and then checks
 /// that the footer is true of those rows.
-pub(super) fn for_each_row<L: Layout>(
+pub(super) fn for_each_row(
     file: File,
+    names: &[&str],
     take: impl FnMut(&[Cell]) -> Result<(), String>,
 ) -> Result<(), String> {
-    catch_decoder_panic(|| read_rows::<L>(file, take))
+    catch_decoder_panic(|| read_rows(file, names, take))
         .unwrap_or_else(|| Err(unreadable("it is damaged")))
 }
 
@@ -257,13 +258,14 @@ fn catch_decoder_panic<T>(read: impl FnOnce() -> T) -> Option<T> {
     outcome.ok()
 }
 
-fn read_rows<L: Layout>(
+fn read_rows(
     file: File,
+    names: &[&str],
     mut take: impl FnMut(&[Cell]) -> Result<(), String>,
 ) -> Result<(), String> {
     let footer = SerializedFileReader::new(file.try_clone().map_err(unreadable)?);
     let (footer, file) = (footer.map_err(unreadable)?, Arc::new(file));
-    let (mut columns, mut number) = (empty_columns::<L>(), 0usize);
+    let (mut columns, mut number) = (empty_columns(names), 0usize);
     let mut group_rows = Vec::new();
     for group in footer.metadata().row_groups() {
         let rows_before = number;

@@ -58,7 +58,7 @@ pub(super) fn write_blocks<L: Layout>(
     file: &mut impl Write,
 ) -> io::Result<BgzfSummary> {
     let mut header = noodles_bgzf::io::Writer::new(Vec::new());
-    header.write_all(text::header::<L>().as_bytes())?;
+    header.write_all(text::header::<L>(results).as_bytes())?;
     header.flush()?;
     let (mut md5, mut offset, mut rows) = (Md5::new(), 0, 0);
     let mut put = |blocks: &[u8]| {

@@ -10,8 +10,8 @@ use super::layout::{Cell, Layout};
 use super::p_value;
 use crate::Results;
 
-pub(super) fn header<L: Layout>() -> String {
-    L::COLUMNS.join("\t") + "\n"
+pub(super) fn header<L: Layout>(results: &Results) -> String {
+    L::columns(results).join("\t") + "\n"
 }
 
 /// Calls `take` with the line of each included variant, in genome order. A line includes its
@@ -23,7 +23,7 @@ pub(super) fn for_each_line<L: Layout>(
 ) -> io::Result<()> {
     let (mut row, mut line) = (Vec::new(), Vec::new());
     for index in variants {
-        L::fill(&results.list, index, results.get(index), &mut row);
+        L::fill(results, index, results.get(index), &mut row);
         line.clear();
         for cell in &row {
             print::<L>(cell, &mut line);

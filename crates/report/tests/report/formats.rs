@@ -116,3 +116,28 @@ fn tabix_finds_exactly_the_rows_of_a_region() {
     assert_eq!(rows[rows.len() - 1][0], "23");
     assert!(rows.iter().any(|row| row[7].ends_with("e-442")), "p underflows at z = 45");
 }
+
+#[test]
+fn extra_columns_are_exported_and_verified() {
+    let with_cell = |value| {
+        let list = synthetic::scan(200).list;
+        let mut results = Results::new(list, Default::default());
+        let site_set = results.add_site_set(Default::default(), 9, Some(4));
+        let calls = cofit_core::CallStats { samples: 9, alt_frequency: 0.5, info: None };
+        let rows = [3, 4].map(|variant| Row { variant, outcome: Outcome::Collinear(calls) });
+        let cells = vec![(cofit_core::ExtraColumn::AltFrequencyInCases, vec![Some(value), None])];
+        results.insert_all(site_set, &rows, &cells).unwrap();
+        results
+    };
+    let (results, folder) = (with_cell(0.25), tempfile::tempdir().unwrap());
+    let path = folder.path().join("export");
+    for write in [WRITERS[2], WRITERS[0]] {
+        write(&results, &path);
+        assert_eq!(compare(&results, &path).unwrap().rows, 2);
+        let problem = compare(&with_cell(0.26), &path).unwrap_err().problem;
+        assert!(problem.contains("ALT_FREQ_CASES of"), "{problem}");
+    }
+    let text = fs::read_to_string(&path).unwrap();
+    let last_cells = Vec::from_iter(text.lines().filter_map(|line| line.rsplit('\t').next()));
+    assert_eq!(last_cells, ["ALT_FREQ_CASES", "0.25", "NA"]);
+}

@@ -1,0 +1,40 @@
+//! Tells whether a request was made with other options for its variants and sites.
+//!
+//! A request names only what those options selected from one freeze. `--chr 1-21` and `--chr 1-22`
+//! may select the same there, and differ on a later freeze. A repeated request key must tell such a
+//! changed command from the original one.
+
+use cofit_core::Digest;
+use cofit_protocol::ScanRequest;
+
+/// Returns whether `request` records other options than these. The oldest requests record none.
+pub(super) fn records_others(request: &ScanRequest, options: Digest) -> bool {
+    match request.labels.selection_options {
+        Some(recorded) => recorded != options,
+        None => earlier_nonce_records_others(request.nonce, options),
+    }
+}
+
+/// Reads the nonce of a stored request that has no label for the options. It may have 8 random bytes,
+/// 4 that show that it has this form, and 4 for the options.
+fn earlier_nonce_records_others(nonce: [u8; 16], options: Digest) -> bool {
+    let (random, check) = nonce.split_at(8);
+    check[..4] == Digest::of_bytes("cofit nonce form", random).0[..4]
+        && check[4..] != Digest::of("cofit nonce options", &(random, options)).0[..4]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_nonce_that_records_options_can_differ_from_them() {
+        let ([first, second], random) = ([1, 2].map(|byte| Digest([byte; 32])), &[7; 8][..]);
+        let form = Digest::of_bytes("cofit nonce form", random);
+        let options = Digest::of("cofit nonce options", &(random, first));
+        let nonce = [random, &form.0[..4], &options.0[..4]].concat().try_into().unwrap();
+        assert!(!earlier_nonce_records_others(nonce, first));
+        assert!(earlier_nonce_records_others(nonce, second));
+        assert!(!earlier_nonce_records_others([7; 16], first));
+    }
+}

@@ -1,0 +1,80 @@
+//! Defines the options of a model that are numbered, and so can grow without a new format.
+
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+
+use crate::{Tagged, optional_field};
+
+/// The numbered options of an [`Analysis`](crate::Analysis).
+///
+/// Give a new option the next number, the attribute that `info` has, and a default that means what
+/// requests meant without it. Earlier requests then keep their bytes, their ids and their signatures.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode)]
+#[serde(from = "StoredOptions", into = "StoredOptions")]
+#[cbor(map)]
+pub struct ModelOptions {
+    /// Whether rows report an imputation quality (INFO) score.
+    #[cbor(n(0), with = "optional_field", has_nil)]
+    pub info: bool,
+}
+
+/// The encoding of [`ModelOptions`]. The first two variants have the bytes of the flag that releases
+/// up to 0.2.0 had in this place.
+#[derive(Serialize, Deserialize)]
+enum StoredOptions {
+    Unset,
+    OnlyInfo,
+    Numbered(Tagged<ModelOptions>),
+}
+
+impl ModelOptions {
+    /// Returns the options of which at most `info` is set.
+    pub fn with_info(info: bool) -> Self {
+        Self { info }
+    }
+}
+
+impl From<ModelOptions> for StoredOptions {
+    fn from(options: ModelOptions) -> Self {
+        match options.info {
+            _ if options != ModelOptions::with_info(options.info) => {
+                Self::Numbered(Tagged(options))
+            }
+            true => Self::OnlyInfo,
+            false => Self::Unset,
+        }
+    }
+}
+
+impl From<StoredOptions> for ModelOptions {
+    fn from(stored: StoredOptions) -> Self {
+        match stored {
+            StoredOptions::Unset => Self::default(),
+            StoredOptions::OnlyInfo => Self::with_info(true),
+            StoredOptions::Numbered(Tagged(options)) => options,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_options_of_earlier_requests_keep_their_bytes() {
+        for info in [false, true] {
+            let (options, bytes) = (ModelOptions::with_info(info), [u8::from(info)]);
+            assert_eq!(postcard::to_stdvec(&options).unwrap(), bytes);
+            assert_eq!(postcard::from_bytes(&bytes), Ok(options));
+        }
+    }
+
+    #[test]
+    fn an_option_that_is_not_set_takes_no_bytes() {
+        const EMPTY_MAP: u8 = 0xa0;
+        assert_eq!(minicbor::to_vec(ModelOptions::default()).unwrap(), [EMPTY_MAP]);
+        let numbered = StoredOptions::Numbered(Tagged(ModelOptions::with_info(true)));
+        let bytes = postcard::to_stdvec(&numbered).unwrap();
+        assert_eq!(postcard::from_bytes(&bytes), Ok(ModelOptions::with_info(true)));
+    }
+}

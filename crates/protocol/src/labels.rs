@@ -1,0 +1,95 @@
+//! Defines the parts of a scan request that do not affect its results.
+
+use cofit_core::{Digest, Tagged};
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+
+/// What an analyst and their client note about a scan. A new field takes the next number, and is an
+/// `Option`, so that earlier requests keep their bytes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode)]
+#[serde(from = "StoredLabels", into = "StoredLabels")]
+#[cbor(map)]
+pub struct ScanLabels {
+    /// A name to show in lists of scans.
+    #[n(0)]
+    pub name: Option<String>,
+    /// An idempotency key. An analyst's later request with the same key gets this scan.
+    #[n(1)]
+    pub request_key: Option<String>,
+    /// A digest of the command's options that chose the variants and the sites.
+    #[n(2)]
+    pub selection_options: Option<Digest>,
+}
+
+/// The encoding of [`ScanLabels`]. The first two variants have the bytes of the optional name and key
+/// that releases up to 0.2.0 had in this place.
+#[derive(Serialize, Deserialize)]
+enum StoredLabels {
+    Unnamed(Option<String>),
+    Named(String, Option<String>),
+    Numbered(Tagged<ScanLabels>),
+}
+
+impl ScanLabels {
+    const MAX_BYTES: usize = 2048;
+
+    fn of_texts(name: Option<String>, request_key: Option<String>) -> Self {
+        Self { name, request_key, ..Self::default() }
+    }
+
+    /// Checks that the labels can be stored and shown.
+    ///
+    /// # Errors
+    ///
+    /// Fails, with a message for the analyst, if one is empty, too long or has a control character.
+    pub fn check(&self) -> Result<(), String> {
+        let is_valid = |text: &String| {
+            (1..=Self::MAX_BYTES).contains(&text.len()) && !text.contains(char::is_control)
+        };
+        if self.name.iter().chain(&self.request_key).all(is_valid) {
+            return Ok(());
+        }
+        Err(format!("--name and --request-key take one line of 1 to {} bytes", Self::MAX_BYTES))
+    }
+}
+
+impl From<ScanLabels> for StoredLabels {
+    fn from(labels: ScanLabels) -> Self {
+        if labels != ScanLabels::of_texts(labels.name.clone(), labels.request_key.clone()) {
+            return Self::Numbered(Tagged(labels));
+        }
+        match labels.name {
+            Some(name) => Self::Named(name, labels.request_key),
+            None => Self::Unnamed(labels.request_key),
+        }
+    }
+}
+
+impl From<StoredLabels> for ScanLabels {
+    fn from(stored: StoredLabels) -> Self {
+        match stored {
+            StoredLabels::Unnamed(request_key) => Self::of_texts(None, request_key),
+            StoredLabels::Named(name, request_key) => Self::of_texts(Some(name), request_key),
+            StoredLabels::Numbered(Tagged(labels)) => labels,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn earlier_labels_keep_their_bytes_and_new_ones_are_read_back() {
+        let texts = [None, Some("text".to_owned())];
+        for (name, key) in texts.iter().flat_map(|name| texts.iter().map(move |key| (name, key))) {
+            let earlier = postcard::to_stdvec(&(name, key)).unwrap();
+            let labels: ScanLabels = postcard::from_bytes(&earlier).unwrap();
+            assert_eq!((&labels.name, &labels.request_key), (name, key));
+            assert_eq!(postcard::to_stdvec(&labels).unwrap(), earlier);
+
+            let labels = ScanLabels { selection_options: Some(Digest([7; 32])), ..labels };
+            assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&labels).unwrap()), Ok(labels));
+        }
+    }
+}
