@@ -100,5 +100,7 @@ def restore(fixture, root, program=None, trusted=True):
     set_input_times(root)
     if trusted and program is None:
         for settings in root.glob("state/**/*-gateway.toml"):
+            renamed = re.sub(r"(?m)^archive =", "history_dir =", settings.read_text())
+            settings.write_text(renamed)
             cofit("import", "--gateway", settings, "--trust-earlier")
     return Cluster(root / "data", root / "state", program=program)
