@@ -33,7 +33,7 @@ use self::newton::NewtonFit;
 use self::rounding::Candidate;
 use self::series::Unfinished;
 pub use self::voters::PrivacyGroups;
-use crate::{DosageCounts, SampleGroup, SiteModel, Workers};
+use crate::{SampleGroup, SiteModel, Workers};
 
 /// Says how many rounds [`fit_batch`] may spend on variants that converge slowly.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -71,14 +71,14 @@ pub async fn fit_batch(
     let mut rows = Vec::with_capacity(variants.len());
     let null = &model.null;
     let counts = calls::count(&mut context, thresholds, variants, SampleGroup::All).await?;
-    let own = Vec::from_iter(variants.iter().copied().zip(counts));
-    let mut called = gate::pass(&mut context, thresholds, own.clone(), &mut rows).await?;
+    let counted = Vec::from_iter(variants.iter().copied().zip(counts));
+    let mut called = gate::pass(&mut context, thresholds, counted, &mut rows).await?;
     if null.info && null.male_share.is_none() {
         options::add_info(&mut context, &mut called).await?;
     }
     // The filters take more rounds for some scans, and all of a group must share their first read.
     context.sum.wait_for_others().await;
-    fit_called(&mut context, called, &own, budget, &mut rows).await?;
+    fit_called(&mut context, called, budget, &mut rows).await?;
     rows.sort_by_key(|row| row.variant);
     Ok(rows)
 }
@@ -87,7 +87,6 @@ pub async fn fit_batch(
 async fn fit_called(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
     called: Vec<GenotypeColumn>,
-    own: &[(VariantIndex, DosageCounts)],
     budget: IterationBudget,
     rows: &mut Vec<Row>,
 ) -> Result<(), BatchError> {
@@ -98,7 +97,7 @@ async fn fit_called(
     }
     let for_firth = (is_logistic && matches!(null.firth, Firth::Below(_))).then(|| called.clone());
     let unfinished = match null.shortcuts {
-        true => series::run(context, called, own, budget, rows).await?,
+        true => series::run(context, called, budget, rows).await?,
         false => Unfinished { columns: called, newton_fits: Vec::new() },
     };
     match null.family {

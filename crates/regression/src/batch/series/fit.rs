@@ -6,7 +6,7 @@ use super::lanes::{LANES, Lanes};
 use super::scan::Scan;
 use crate::batch::calls::GenotypeColumn;
 use crate::batch::newton::ExponentialProfile;
-use crate::{DosageCounts, Expansion, ExpansionVectors, Expansions, GAMMA_TERMS};
+use crate::{Expansion, ExpansionVectors, Expansions, GAMMA_TERMS};
 
 /// The number of coefficients of the polynomial that gives the shared coefficients as β moves.
 pub(super) const PATH_TERMS: usize = 3;
@@ -46,8 +46,6 @@ pub(super) struct SeriesFit {
     pub is_exact: bool,
     /// The guess with which a penalised fit would start.
     pub profile: ExponentialProfile,
-    /// This site's share of the tolerance. All sites' shares add up to one.
-    pub share: f64,
     /// The place of this site's latest expansion in [`FitBuffers::replies`].
     pub expansion: (usize, usize),
     /// The place of the fit's path and point in [`FitBuffers`].
@@ -55,26 +53,19 @@ pub(super) struct SeriesFit {
 }
 
 impl SeriesFit {
-    /// Starts a fit at the null fit, with guesses that follow from the pooled calls alone. `own` has this
-    /// site's counts.
-    pub(super) fn new(
-        scan: &Scan,
-        column: GenotypeColumn,
-        own: &DosageCounts,
-        slot: usize,
-    ) -> Self {
+    /// Starts a fit at the null fit, with guesses that follow from the pooled calls alone.
+    pub(super) fn new(scan: &Scan, column: GenotypeColumn, slot: usize) -> Self {
         let (null, mean, called) =
             (scan.null, column.genotype.mean, f64::from(column.calls.samples));
         let called_share = called / f64::from(null.sample_count());
         // This is the variance in Hardy-Weinberg equilibrium. Opening the true one would show homozygotes.
         let variance = 0.5 * mean * (2.0 - mean) * (1.0 - 0.5 * null.male_share.unwrap_or(0.0));
-        let information = null.weight() * called_share * variance;
+        // Imputation shrinks the variance, and that of rare variants most.
+        let quality = (column.minor_mean() + 0.001) / (column.minor_mean() + 0.01);
+        let information = null.weight() * called_share * variance * quality;
         let se = 1.0 / (information * if scan.is_linear { scan.freedom } else { 1.0 }).sqrt();
         let has_own_covariates = f64::from(null.own_rank) > scan.sites && null.male_share.is_none();
         let path_error = if has_own_covariates { 0.02 } else { 0.3 };
-        let major = if mean > 1.0 { 2.0 } else { 0.0 };
-        let minor_share =
-            (own.dosage - major * f64::from(own.called)).abs() / (column.minor_mean() * called);
         let spreads = [0.0, se, 0.15, 0.1, 0.03, 0.01, 0.0];
         let path_spread = path_error * information.sqrt() / (scan.shared.max(1) as f64).sqrt();
         Self {
@@ -82,17 +73,16 @@ impl SeriesFit {
             beta: 0.0,
             se,
             information,
-            step: if scan.is_linear { 5.0 * se } else { (3.0 * se).min(1.0) },
+            step: if scan.is_linear { 12.0 * se } else { (3.0 * se).min(1.0) },
             path_error,
             gain: from_fn(|power| if power == 2 { -0.5 * information } else { 0.0 }),
             gain_spread: spreads.map(|spread| spread * information),
             path_spread: [0.0, path_spread, 0.5 * path_spread],
             is_aiming: !scan.is_linear,
-            needs_read: false,
+            needs_read: true,
             is_at_point: false,
             is_exact: scan.is_linear && se * null.trait_unit() > MAX_ROUNDED_SE,
             profile: ExponentialProfile::default(),
-            share: 0.08 / scan.sites + 0.92 * (1.0 * scan.weight_share + 0.0 * minor_share),
             expansion: (0, 0),
             slot,
         }

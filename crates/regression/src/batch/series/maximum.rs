@@ -107,8 +107,12 @@ impl Maximum {
         }
         let (step, last) = (self.t.abs(), last.map(Lanes::sqrt));
         let factors = [step * step * step, 3.0 * step * step, 6.0 * step];
-        // Each further round starts nearer to the maximum.
-        let nearness = (1..round).fold(1.0, |share, _| share / 3.0);
+        // The best balance is about the root of u's share of its second derivative, which each read shrinks.
+        let nearness = Lanes::of(fits, |fit| match (fit.is_at_point, round) {
+            (false, _) => 1.0,
+            (true, 1) => 0.17,
+            (true, _) => 0.05,
+        });
         Position {
             t,
             u: u.map(|squares| squares.map(Lanes::sqrt)),

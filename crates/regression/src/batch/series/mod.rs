@@ -19,7 +19,7 @@ mod scan;
 mod units;
 mod verdict;
 
-use cofit_core::{CHUNK_VARIANTS, Estimate, Outcome, Row, SecureSum, VariantIndex};
+use cofit_core::{CHUNK_VARIANTS, Estimate, Outcome, Row, SecureSum};
 
 use self::fit::{FitBuffers, SeriesFit};
 use self::round::Finding;
@@ -29,13 +29,13 @@ use super::calls::GenotypeColumn;
 use super::context::{BatchContext, BatchError};
 use super::newton::NewtonFit;
 use crate::p_value::{normal_estimate, student_log10p};
-use crate::{DosageCounts, NullPoint, Partials, SeriesPoint, SeriesPoints, Task, Work, Workers};
+use crate::{NullPoint, Partials, SeriesPoint, SeriesPoints, Task, Work, Workers};
 
 /// A binary trait's row falls back to Newton-Raphson after this many series, counting the aim. Tuned for
 /// speed; it does not affect accuracy.
 const MAX_ROUNDS: usize = 5;
-/// If the aimed |β| exceeds this, every site reads the variant again. Tuned for speed.
-const MAX_BETA_FROM_FIRST_READ: f64 = 0.04;
+/// Beyond this aimed |β|, every site reads the variant again. Tuned for speed.
+const MAX_BETA_FROM_FIRST_READ: f64 = 0.06;
 /// Reads are in float64 once |β| + SE reaches this. Derived: float32's allowance then takes a quarter of the
 /// tolerance.
 const MAX_FLOAT32_SIZE: f64 = 0.8;
@@ -57,12 +57,10 @@ pub(super) struct Unfinished {
     pub newton_fits: Vec<NewtonFit>,
 }
 
-/// Fits the `columns`, and adds a row for each that it finishes. `own` has this site's counts for at least
-/// those variants. Both are in ascending order.
+/// Fits the `columns`, which must be in ascending order, and adds a row for each that it finishes.
 pub(super) async fn run(
     context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
     columns: Vec<GenotypeColumn>,
-    own: &[(VariantIndex, DosageCounts)],
     budget: IterationBudget,
     rows: &mut Vec<Row>,
 ) -> Result<Unfinished, BatchError> {
@@ -70,11 +68,10 @@ pub(super) async fn run(
     let scan = &Scan::new(model, context.sum.site_count());
     let max_se =
         if scan.is_linear { MAX_LINEAR_SE / scan.null.trait_unit() } else { f64::INFINITY };
-    let (mut fits, mut own) = (Vec::with_capacity(columns.len()), own.iter());
+    let mut fits = Vec::with_capacity(columns.len());
     for column in columns {
-        let counts = own.find(|(variant, _)| *variant == column.variant).expect("it has counts");
-        match SeriesFit::new(scan, column, &counts.1, fits.len()) {
-            fit if fit.se < max_se => fits.push(SeriesFit { needs_read: true, ..fit }),
+        match SeriesFit::new(scan, column, fits.len()) {
+            fit if fit.se < max_se => fits.push(fit),
             fit => unfinished.columns.push(fit.column),
         }
     }
@@ -164,10 +161,17 @@ fn next_step(
     }
     // After a failed verdict every site reads again, so two fine totals never differ at one site alone.
     let is_large = fit.beta.abs() + fit.se >= MAX_FLOAT32_SIZE;
-    fit.needs_read = round > 0 || is_large || fit.beta.abs() > MAX_BETA_FROM_FIRST_READ;
+    fit.needs_read = round > 0 || is_large || fit.beta.abs() > reach_of_first_read(scan, fit.se);
     fit.is_exact = is_large || is_stuck && round > 1;
     (fit.is_at_point, fit.is_aiming) = (fit.needs_read, false);
     NextStep::Series
+}
+
+/// Returns the |β| up to which a series from the first read has a fair chance, of about a tenth. It is less
+/// where the sites have few cases, and where a large SE magnifies the planes' rounding. Tuned for speed.
+fn reach_of_first_read(scan: &Scan, se: f64) -> f64 {
+    let by_weight = 1.2e-3 * (scan.null.weight() / scan.sites).sqrt();
+    by_weight.min(MAX_BETA_FROM_FIRST_READ) / (1.0 + 50.0 * se * se)
 }
 
 /// Asks the workers for the expansions of the fits that need a read.
@@ -209,7 +213,7 @@ fn series_point(scan: &Scan, fit: &SeriesFit, buffers: &FitBuffers) -> SeriesPoi
     let earlier = buffers.expansion(fit).0;
     // A worker's shortcuts may take a quarter of the site's usual budget.
     let in_score =
-        0.16 * fit.share * fit.information * scan.beta_tolerance(fit.se, !scan.uses_gain);
+        0.16 * scan.share * fit.information * scan.beta_tolerance(fit.se, !scan.uses_gain);
     SeriesPoint {
         mean: fit.column.genotype.mean,
         beta: fit.beta,

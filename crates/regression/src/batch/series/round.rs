@@ -78,7 +78,7 @@ pub(super) fn advance(
                 let rows = block.map(|fit| buffers.expansion(fit).0);
                 let mut errors = bound::errors(scan, &rows, &position);
                 add_unsent(&mut errors, sent, maximum.t, round);
-                let is_small = budget.allows(&errors, Lanes::of(&block, |fit| fit.share));
+                let is_small = budget.allows(&errors, scan.share);
                 vouches =
                     from_fn(|i| is_small[i] && sent.is_in_range[i] && rows[i].drift < MAX_DRIFT);
             }

@@ -9,8 +9,11 @@ const TOLERANCE: f64 = 9e-7;
 /// An allowance for float64's relative rounding error in a site's sums. It is generous, because the
 /// exact projection has a finer rule.
 const FLOAT64_ALLOWANCE: f64 = 1e-11;
+/// This much of the tolerance is divided equally among the sites, and the rest by their null weights. Tuned
+/// for speed: a small site's people have larger leverages, so its errors are nearly a large site's.
+const EQUAL_SHARE: f64 = 0.65;
 
-/// One scan's constants. All but `basis` and `weight_share` are the same at every site.
+/// One scan's constants. All but `basis` and `share` are the same at every site.
 pub(super) struct Scan<'a> {
     pub null: &'a NullModel,
     pub basis: &'a BasisSummary,
@@ -32,8 +35,8 @@ pub(super) struct Scan<'a> {
     pub float64_error: f64,
     /// The length of the rounding error in a quantitative trait's residuals.
     pub residual_error: f64,
-    /// This site's share of the null weights.
-    pub weight_share: f64,
+    /// This site's share of the tolerance. All sites' shares add up to one.
+    pub share: f64,
 }
 
 impl<'a> Scan<'a> {
@@ -56,7 +59,8 @@ impl<'a> Scan<'a> {
                 true => 4.0 * f64::EPSILON * cancelled / null.loss.sqrt(),
                 false => 0.0,
             },
-            weight_share: model.basis.weight / null.weight(),
+            share: EQUAL_SHARE / site_count as f64
+                + (1.0 - EQUAL_SHARE) * model.basis.weight / null.weight(),
         }
     }
 

@@ -131,10 +131,10 @@ impl Budget {
 
     /// Returns whether this site's errors are within its `share` of the budget.
     #[inline(always)]
-    pub(super) fn allows(&self, errors: &[Errors; 3], share: Lanes) -> [bool; LANES] {
+    pub(super) fn allows(&self, errors: &[Errors; 3], share: f64) -> [bool; LANES] {
         let used =
             self.as_shares(errors).map(|one| one.bound + SIGMAS * (one.variance * share).sqrt());
-        from_fn(|lane| (0..2).all(|i| used[i].0[lane] < self.limits[i].0[lane] * share.0[lane]))
+        from_fn(|lane| (0..2).all(|i| used[i].0[lane] < self.limits[i].0[lane] * share))
     }
 
     /// Returns the errors of β or SE, whichever are worse, and of the gain, as shares of their tolerances.
