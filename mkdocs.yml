@@ -38,6 +38,7 @@ nav:
   - Glossary: glossary.md
   - For analysts:
       - A first scan: analysing.md
+      - Studies: studies.md
       - Models: models.md
       - Exports and reports: results.md
       - Disclosure rules and held scans: disclosure.md

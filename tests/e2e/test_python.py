@@ -198,3 +198,24 @@ def test_waiting_outlasts_a_killed_coordinator(cluster, analyst):
         finally:
             process.kill()
     assert b"1000/1000" in bar.read_bytes()
+
+
+def test_a_study_is_checked_approved_and_exported(cluster, tmp_path):
+    (tmp_path / "plan.csv").write_text(
+        'name,pheno,covar\nplain,height,\nheld,height,"age,lacked"\n'
+    )
+    script = f"""
+        study = consortium.submit_study("plan.csv", name="py", covar=["age", "sex"], info=True)
+        try:
+            study.wait()
+        except cofit.StudyNotComplete as error:
+            held = [status.id for status in error.statuses.values()]
+        verdicts = consortium.check_study("plan.csv", name="py", covar=["age", "sex"], info=True)
+        assert [it.state for it in verdicts.values()] == ["complete", "held"], verdicts
+        approver = cofit.connect({str(cluster.state / "approver.toml")!r})
+        assert approver.study("py").approve("minute 12") == held == [study.scans()["held"].id]
+        assert "age,sex" in study.wait()["plain"].model
+        assert sorted(study.export("out")) == ["held", "plain"]
+    """
+    Analyst(cluster, tmp_path).run("python", "-c", PRELUDE + textwrap.dedent(script))
+    assert "INFO" in pd.read_csv(tmp_path / "out" / "held.tsv", sep="\t")

@@ -1,9 +1,14 @@
 //! The requests that only an approver may make.
 
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use cofit_core::Digest;
 use cofit_protocol::analyst::{Request, ScanState};
-use cofit_protocol::history::{Approval, HistoryUpdate, RebuildReport, RebuildRequest, Ruling};
+use cofit_protocol::history::{
+    Approval, HistoryOutcome, HistoryUpdate, RebuildReport, RebuildRequest, Ruling,
+};
 use cofit_protocol::{Certified, ScanId, Signed, keys};
 
 use crate::{Analyst, Error, ask, fresh_nonce, snapshot, untrusted};
@@ -38,16 +43,67 @@ impl Analyst {
                 return Err(Error::Rejected(problem));
             }
         }
-        let bytes = ask!(self, Request::Document(keys::history_update(&hold)), Document);
-        let update = Certified::<HistoryUpdate>::from_bytes(&bytes)?;
-        let decision = update.verify_published(&self.charter)?.into_decision(scan);
-        let Some(Ruling::Held(cause, _)) =
-            decision.map(|decision| decision.ruling).filter(|_| update.digest() == hold)
-        else {
-            return Err(untrusted("the sites did not sign this hold"));
-        };
+        let cause = self.causes_of_holds(hold).await?.remove(&scan);
+        let cause = cause.ok_or_else(|| untrusted("the sites did not sign this hold"))?;
         self.ask_for_done(Request::Approve(id.clone(), approval)).await?;
         Ok(Some(cause))
+    }
+
+    /// Approves these holds of a study's scans, and returns the cause of each as the sites signed it.
+    /// Every hold is verified before the first approval is sent.
+    ///
+    /// # Errors
+    ///
+    /// Returns [`Error::Rejected`] if this client's key may not approve the scans, and
+    /// [`Error::Untrusted`] if one is not part of the study.
+    pub async fn approve_study(
+        &mut self,
+        study: &str,
+        holds: &[(ScanId, Digest)],
+        reason: &str,
+    ) -> Result<Vec<String>, Error> {
+        let (mut updates, mut first) = (BTreeMap::new(), None);
+        let (mut approvals, mut causes, mut rows) = (Vec::new(), Vec::new(), BTreeSet::new());
+        for (id, hold) in holds {
+            let request = snapshot(self, id).await?.request;
+            let stranger = || untrusted(format!("scan {id} is not part of study {study}"));
+            let place = request.body.study().filter(|it| it.name == study).ok_or_else(stranger)?;
+            let analyst = request.past_analyst(&self.charter).ok().map(String::from);
+            let (known, owner) = first.get_or_insert_with(|| (place.clone(), analyst.clone()));
+            if !place.is_beside(known) || analyst != *owner || !rows.insert(place.row) {
+                return Err(stranger());
+            }
+            let approval = Approval { scan: request.digest(), hold: *hold, reason: reason.into() };
+            let approval = Signed::new(approval, &self.identity);
+            approval.approver_of(&request, &self.charter).map_err(Error::Rejected)?;
+            let held = match updates.entry(hold) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(place) => place.insert(self.causes_of_holds(*hold).await?),
+            };
+            let cause = held.remove(&request.digest());
+            causes.push(cause.ok_or_else(|| untrusted("the sites did not sign this hold"))?);
+            approvals.push(Request::Approve(id.clone(), approval));
+        }
+        for approval in approvals {
+            self.ask_for_done(approval).await?;
+        }
+        Ok(causes)
+    }
+
+    /// Fetches and verifies an update of the history, and returns the cause of each hold in it, by
+    /// the digest of the scan's request.
+    async fn causes_of_holds(&mut self, update: Digest) -> Result<BTreeMap<Digest, String>, Error> {
+        let bytes = ask!(self, Request::Document(keys::history_update(&update)), Document);
+        let certified = Certified::<HistoryUpdate>::from_bytes(&bytes)?;
+        let decisions = match certified.verify_published(&self.charter)?.outcome {
+            HistoryOutcome::Decided(decisions) if certified.digest() == update => decisions,
+            _ => Vec::new(),
+        };
+        let held = decisions.into_iter().filter_map(|decision| match decision.ruling {
+            Ruling::Held(cause, _) => Some((decision.scan, cause)),
+            _ => None,
+        });
+        Ok(held.collect())
     }
 
     /// Has the sites accept their changed data, and returns once the held scans are queued again.

@@ -71,6 +71,7 @@ fn is_small(request: &Request) -> bool {
         | Request::ControlNumber(_)
         | Request::ScanControl(_)
         | Request::WithKey(_)
+        | Request::Study(_)
         | Request::Freezes
         | Request::Position
         | Request::Charter

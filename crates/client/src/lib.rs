@@ -26,6 +26,7 @@ mod position;
 mod provenance;
 mod reader;
 mod results;
+mod study;
 
 use std::path::PathBuf;
 use std::sync::Arc;

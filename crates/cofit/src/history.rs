@@ -1,8 +1,9 @@
 //! `cofit history`, with which an approver accepts changed data and a site's operator consents.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
 use cofit_protocol::analyst::Response;
 use cofit_protocol::history::{ConsentGiven, RebuildReport};
@@ -14,6 +15,7 @@ use serde_json::json;
 
 use crate::config::{AnalystProfile, GatewayConfig, Loaded};
 use crate::output::Printer;
+use crate::shown::{Holds, ShownHolds};
 use crate::waiting::naming_silent_sites;
 
 /// The subcommands of `cofit history`.
@@ -36,6 +38,9 @@ pub(crate) enum HistoryCommand {
         /// or `freeze` for your present genotypes
         #[arg(value_name = "ID|changes|freeze")]
         subject: Option<String>,
+        /// Consent to this study's approved scans that you were last shown, or else to all that ask now
+        #[arg(long, value_name = "NAME", conflicts_with = "subject")]
+        study: Option<String>,
     },
 }
 
@@ -52,14 +57,15 @@ pub(crate) async fn run(
                 naming_silent_sites(observer, approver.rebuild_history_without(without)).await?;
             output.print(&describe(&report), &report)
         }
-        HistoryCommand::Consent { config, subject } => {
+        HistoryCommand::Consent { config, subject, study } => {
             let config = Loaded::<GatewayConfig>::read(&config)?;
             let gateway = crate::node::configured_gateway(&config)?;
             let proxy = ProxyRules::new(config.settings.proxy.as_deref());
             let dialer = TlsDialer::new(gateway.membership.identity.clone()).with_proxy(proxy);
-            match subject {
-                Some(subject) => consent(&gateway, &dialer, &subject, output).await,
-                None => list_requests(&gateway, output),
+            match (subject, study) {
+                (Some(subject), _) => consent(&gateway, &dialer, &subject, output).await,
+                (_, Some(study)) => consent_to_study(&gateway, &dialer, &study, output).await,
+                (None, None) => list_requests(&gateway, output),
             }
         }
     }
@@ -85,14 +91,69 @@ fn describe(RebuildReport { accepted, without_consent, absent }: &RebuildReport)
 
 fn list_requests(gateway: &Gateway, output: &Printer) -> Result<()> {
     let pending = Consents::new(&gateway.history_dir).pending()?;
-    let mut text: String =
-        pending.iter().map(|r| format!("{}: {}\n", r.name, r.description)).collect();
+    let mut text: String = pending.iter().map(describe_request).collect();
+    let mut studies = BTreeMap::<_, Holds>::new();
+    for request @ ConsentRequest { name, subject, .. } in &pending {
+        if let Some(study) = &request.context.0.study {
+            studies.entry(study).or_default().insert(name.clone(), *subject);
+        }
+    }
+    for (study, holds) in studies {
+        ShownHolds::new(&gateway.history_dir, study).record(&holds)?;
+    }
     if pending.is_empty() {
         text += "No scan or freeze has asked for this site's consent. If its files have changed, add \
                  `changes` to this command, so that the next rebuild accepts them.";
     }
-    let names = pending.iter().map(|r| json!({ "name": r.name, "description": r.description }));
+    let names = pending.iter().map(
+        |r| json!({ "name": r.name, "study": r.context.0.study, "description": r.description }),
+    );
     output.print(&text, &json!({ "requests": Vec::from_iter(names) }))
+}
+
+fn describe_request(ConsentRequest { name, description, context, .. }: &ConsentRequest) -> String {
+    let study = context.0.study.as_ref().map_or(String::new(), |it| format!(" of study {it}"));
+    format!("{name}{study}: {description}\n")
+}
+
+/// Consents to each request of a study by itself, so that none that comes later is covered.
+async fn consent_to_study(
+    gateway: &Gateway,
+    dialer: &dyn Dial,
+    study: &str,
+    output: &Printer,
+) -> Result<()> {
+    let consents = Consents::new(&gateway.history_dir);
+    let shown = ShownHolds::new(&gateway.history_dir, study);
+    let is_of_study = |request: &ConsentRequest| request.context.0.study.as_deref() == Some(study);
+    let seen = shown.read()?;
+    let is_seen = |request: &ConsentRequest| {
+        seen.as_ref().is_none_or(|seen| seen.get(&request.name) == Some(&request.subject))
+    };
+    let (given, unseen): (Vec<_>, Vec<_>) =
+        consents.pending()?.into_iter().filter(is_of_study).partition(is_seen);
+    for ConsentRequest { name, subject, .. } in &given {
+        consents.give(name, *subject).context("cannot write to `history_dir`")?;
+    }
+    if consents.requests()?.iter().any(is_of_study) {
+        let announced = announce(gateway, dialer).await;
+        announced.context("the consent is saved, but no coordinator knows; run this again")?;
+    }
+    shown.forget();
+    let text = match String::from_iter(given.iter().map(describe_request)) {
+        none if none.is_empty() && unseen.is_empty() => {
+            format!("No scan of a study called {study} waits for this site's consent.")
+        }
+        list => format!("You have consented to {} scans.\n{list}", given.len()),
+    };
+    output.print(&text, &json!({ "consented": Vec::from_iter(given.iter().map(|r| &r.name)) }))?;
+    ensure!(
+        unseen.is_empty(),
+        "you have not consented to these, which are new or changed since you listed the requests; \
+         list them again, and repeat this command:\n{}",
+        String::from_iter(unseen.iter().map(describe_request)).trim_end()
+    );
+    Ok(())
 }
 
 async fn consent(gateway: &Gateway, dialer: &dyn Dial, name: &str, output: &Printer) -> Result<()> {

@@ -35,8 +35,10 @@ mod presence;
 mod qc;
 mod reload;
 pub mod scan;
+mod shown;
 mod site;
 mod site_check;
+mod study;
 mod variants;
 mod verify;
 mod waiting;
@@ -83,6 +85,9 @@ enum Command {
     /// Submit scans, follow them and export their results
     #[command(subcommand)]
     Scan(scan::ScanCommand),
+    /// Submit, approve, follow and export a table of scans as one
+    #[command(subcommand)]
+    Study(study::StudyCommand),
     /// List the traits and covariates that the sites can scan, with counts rounded to tens
     Traits,
     /// Print a link to the web page: the queue, the sites, and a live Manhattan plot
@@ -175,6 +180,7 @@ fn run(command: Command, profile: &AnalystProfile, output: &Printer) -> Result<(
     match command {
         Command::Demo(args) => block_on(demo::run(args, output)),
         Command::Scan(command) => block_on(scan::run(command, profile, output)),
+        Command::Study(command) => block_on(study::run(command, profile, output)),
         Command::Traits => block_on(phenotypes::traits(profile, output)),
         Command::Phenotypes(command) => phenotypes::run(command, output),
         Command::Withdrawals(command) => withdrawals::run(command, output),

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cofit_core::{SiteName, SiteSet};
+use cofit_core::{Analysis, SiteName, SiteSet};
 use cofit_ledger::{Entry, LedgerError};
 use cofit_masking::PublicKey;
 use cofit_protocol::analyst::{
@@ -169,6 +169,10 @@ impl RequestHandler<'_> {
                 ))
             }
             Request::List => Reply::List(self.list().await.map_err(request_error)?),
+            Request::Study(name) => {
+                let scans = view.registry.borrow().study(&name);
+                Reply::List(self.statuses(scans).await.map_err(request_error)?)
+            }
             Request::Snapshot(id) => Reply::Snapshot(Box::new(self.snapshot(&id).await?)),
             Request::Batches { scan, after, upto } => {
                 if upto > view.watermark().await.map_err(request_error)? {
@@ -239,6 +243,7 @@ impl RequestHandler<'_> {
             | Request::WithKey(_)
             | Request::Freezes
             | Request::Position
+            | Request::Study(_)
             | Request::Variants(..) => Ok(()),
         }
     }
@@ -401,6 +406,7 @@ impl RequestHandler<'_> {
     /// asked for something else.
     fn same_key(&self, request: &ScanRequest) -> Result<Option<ScanId>, RequestError> {
         let registry = self.coordinator.view.registry.borrow();
+        registry.check_study(self.analyst, request).map_err(rejected)?;
         let scans = registry.sharing_key(self.analyst, request);
         if let Some(scan) = scans.iter().find(|scan| scan.request.body.asks_the_same_as(request)) {
             return Ok(Some(scan.id.clone()));
@@ -435,7 +441,11 @@ impl RequestHandler<'_> {
         let view = &self.coordinator.view;
         let mut scans: Vec<_> = view.registry.borrow().scans.values().cloned().collect();
         scans.sort_by_key(|scan| scan.submitted);
-        let upto = view.watermark().await?;
+        self.statuses(scans).await
+    }
+
+    async fn statuses(&self, scans: Vec<RegisteredScan>) -> Result<Vec<ScanStatus>, LedgerError> {
+        let upto = self.coordinator.view.watermark().await?;
         let mut statuses = Vec::new();
         for scan in scans {
             statuses.push(self.status(scan, upto).await?);
@@ -517,7 +527,10 @@ impl RequestHandler<'_> {
                 && self.coordinator.site_connections.health(site).has_duplicate_gateway
         });
         let duplicate_notices: Vec<_> = duplicated.map(duplicate_gateway_notice).collect();
+        let family = cohort.as_ref().map(|cohort| cohort.family()).or(request.analysis.family);
         Ok(ScanStatus {
+            model: Analysis { family, ..request.analysis.clone() }.to_string(),
+            study: request.study(),
             state,
             reason,
             variants,

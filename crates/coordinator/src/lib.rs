@@ -55,6 +55,7 @@ mod scan;
 mod site_records;
 mod sites;
 mod stored_event;
+mod study;
 mod supervisor;
 
 use std::collections::BTreeMap;

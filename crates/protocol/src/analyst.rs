@@ -69,6 +69,8 @@ pub enum Request {
     Remembered(Signed<crate::WitnessedPosition>),
     /// Asks how far the ledger is published, which covers all that was confirmed on this link.
     Position,
+    /// Asks for the status of a study's scans, in their order.
+    Study(String),
 }
 
 /// A change to a scan that was already submitted.
@@ -96,7 +98,7 @@ pub enum Reply {
     Overview(Overview),
     /// The result of [`Request::Status`].
     Status(Box<ScanStatus>),
-    /// The result of [`Request::List`].
+    /// The result of [`Request::List`] or [`Request::Study`].
     List(Vec<ScanStatus>),
     /// The result of [`Request::Snapshot`].
     Snapshot(Box<Snapshot>),
@@ -172,6 +174,7 @@ impl Request {
             | Self::WithKey(_)
             | Self::Freezes
             | Self::Position
+            | Self::Study(_)
             | Self::Variants(..) => false,
         }
     }
@@ -300,6 +303,10 @@ pub struct ScanStatus {
     pub phenotype: String,
     /// The name that the analyst gave the scan.
     pub name: Option<String>,
+    /// The trait and every other part of the model, in words.
+    pub model: String,
+    /// The scan's place in a study, if it has one.
+    pub study: Option<crate::StudyRow>,
     /// The scan's priority among its analyst's scans. A higher value runs first.
     pub priority: i32,
     /// The site that is delaying a running scan the most, if any is.

@@ -53,6 +53,7 @@ mod request;
 mod rounding;
 mod signed;
 pub mod site;
+mod study;
 mod traits;
 mod witness;
 
@@ -72,6 +73,7 @@ pub use signed::{
     Certified, Deadline, DetachedSignature, JobRecord, REQUEST_EXPIRED, Signable, Signed,
     VerificationError,
 };
+pub use study::StudyRow;
 pub use traits::{TraitKind, TraitList, TraitSummary, TraitsRequest};
 pub use witness::{LedgerGeneration, LossAcceptance, WitnessedPosition};
 

@@ -9,8 +9,8 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use cofit_core::format::Stored;
-use cofit_core::{Digest, durable};
+use cofit_core::format::{FormatError, Stored, decode};
+use cofit_core::{Digest, Tagged, durable};
 use serde::{Deserialize, Serialize};
 
 /// Something that needs the operator's consent.
@@ -22,6 +22,16 @@ pub struct ConsentRequest {
     pub subject: Digest,
     /// What the consent would allow, in words.
     pub description: String,
+    /// What the request is a part of.
+    pub context: Tagged<ConsentContext>,
+}
+
+/// Says what a [`ConsentRequest`] is a part of.
+#[derive(Default, minicbor::Encode, minicbor::Decode)]
+pub struct ConsentContext {
+    /// The name of the scan's study.
+    #[n(0)]
+    pub study: Option<String>,
 }
 
 impl ConsentRequest {
@@ -33,7 +43,14 @@ impl ConsentRequest {
 
 impl Stored for ConsentRequest {
     const NAME: &'static str = "a request for consent";
-    const FORMAT: u8 = 2;
+    const FORMAT: u8 = 3;
+
+    fn from_earlier(format: u8, body: &[u8]) -> Result<Self, FormatError> {
+        match format {
+            2 => decode(Self::NAME, &[body, &[0]].concat()),
+            _ => Err(FormatError::Retired(Self::NAME, format)),
+        }
+    }
 }
 
 /// One site's requests for consent and its operator's answers.

@@ -12,6 +12,7 @@ from ._consortium import Consortium, connect
 from ._program import CofitError, CofitWarning
 from ._records import ScanStatus, Trait
 from ._scan import Scan, ScanNotComplete
+from ._study import Study, StudyNotComplete
 
 __all__ = [
     "CofitError",
@@ -20,6 +21,8 @@ __all__ = [
     "Scan",
     "ScanNotComplete",
     "ScanStatus",
+    "Study",
+    "StudyNotComplete",
     "Trait",
     "connect",
 ]

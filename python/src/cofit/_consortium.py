@@ -1,16 +1,19 @@
 """Lists a consortium's traits and scans, and submits new scans."""
 
 import os
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Literal
 
 from ._program import CofitError, Program, StrPath, find_program
 from ._records import ScanStatus, Trait, parse
 from ._scan import Scan
+from ._study import Study, by_name
 
 Names = str | Sequence[str]
-
+Option = Names | bool | float | StrPath | None
+# The options for which an empty string is an error, instead of an empty list.
+_TEXTS = ("pheno", "name", "request_key")
 
 
 class Consortium:
@@ -49,38 +52,67 @@ class Consortium:
         name: str | None = None,
         request_key: str | None = None,
         extra_args: Sequence[str] = (),
+        **options: Option,
     ) -> Scan:
         """Submits a scan of one trait, and returns as soon as the request is durably stored.
 
-        The arguments are the options of `cofit scan submit`, and `extra_args` passes any other,
-        such as `["--firth", "all"]`. Submitting again with the same `request_key` returns the same
-        scan. It is an error to use that key for another model.
+        The arguments are the options of `cofit scan submit`, such as `firth="all"`, and
+        `extra_args` are passed as they are. Submitting again with the same `request_key` returns
+        the same scan. It is an error to use that key for another model.
         """
         if "," in pheno:
             raise ValueError(f"{pheno!r} names several traits; call submit once for each")
-        single = {"model": model, "test": test, "name": name, "request-key": request_key}
-        lists = {
-            "covar": covar,
-            "cat-covar": cat_covar,
-            "site-covar": site_covar,
-            "site-cat-covar": site_cat_covar,
-            "condition": condition,
-            "region": region,
-            "sites": sites,
-        }
-        words = [f"--pheno={pheno}"]
-        words += [f"--{option}={value}" for option, value in single.items() if value is not None]
-        for option, names in lists.items():
-            if joined := ",".join(_as_list(names)):
-                words.append(f"--{option}={joined}")
-        words += [f"--keep-if={text}" for text in _as_list(keep_if)]
-        if site_intercepts:
-            words.append("--site-intercepts")
+        words = _words(
+            pheno=pheno,
+            covar=covar,
+            cat_covar=cat_covar,
+            site_covar=site_covar,
+            site_cat_covar=site_cat_covar,
+            site_intercepts=site_intercepts,
+            keep_if=keep_if,
+            condition=condition,
+            region=region,
+            sites=sites,
+            model=model,
+            test=test,
+            name=name,
+            request_key=request_key,
+            **options,
+        )
         return Scan(self._program, self._program.run("scan", "submit", *words, *extra_args)["id"])
 
+    def study(self, name: str) -> Study:
+        """Returns an earlier study."""
+        return Study(self._program, name)
 
-def _as_list(names: Names) -> list[str]:
-    return [names] if isinstance(names, str) else list(names)
+    def submit_study(self, file: StrPath, *, name: str, **options: Option) -> Study:
+        """Submits a scan for each row of a study's file. Doing so again runs nothing twice.
+
+        `options` are those of `submit`, and fill the file's empty cells.
+        """
+        words = _words(name=name, **options)
+        self._program.run("study", "submit", *words, "--", os.fspath(file))
+        return self.study(name)
+
+    def check_study(self, file: StrPath, *, name: str, **options: Option) -> dict[str, ScanStatus]:
+        """Returns the sites' verdict on each row, and runs nothing. "complete" means admissible."""
+        words = [*_words(name=name, dry_run=True, **options), "--", os.fspath(file)]
+        reply = self._program.run("study", "submit", *words, despite_failure="verdicts")
+        return by_name(reply["verdicts"])
+
+
+def _words(**options: Option) -> list[str]:
+    """Writes keyword arguments as long options. A list repeats its option."""
+    words = []
+    for name, value in options.items():
+        option = "--" + name.replace("_", "-")
+        if value is True:
+            words.append(option)
+        elif isinstance(value, Iterable) and not isinstance(value, str):
+            words += [f"{option}={item}" for item in value]
+        elif value is not None and value is not False and (value != "" or name in _TEXTS):
+            words.append(f"{option}={value}")
+    return words
 
 
 def connect(profile: StrPath | None = None) -> Consortium:

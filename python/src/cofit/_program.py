@@ -57,14 +57,22 @@ class Program:
         except OSError as error:
             raise CofitError(f"cannot run {self.path}: {error.strerror}") from error
 
-    def run(self, *words: str, timeout: float | None = None) -> dict[str, Any]:
-        """Runs a command, passes its notices on as warnings, and returns its JSON object."""
+    def run(
+        self, *words: str, timeout: float | None = None, despite_failure: str | None = None
+    ) -> dict[str, Any]:
+        """Runs a command, passes its notices on as warnings, and returns its JSON object.
+
+        The object of a command that fails is returned too, if it has the key `despite_failure`.
+        """
         with self.start(*words) as process:
             try:
                 stdout, stderr = process.communicate(timeout=timeout)
             finally:
                 process.kill()
         if process.returncode != 0:
+            outcome: dict[str, Any] = json.loads(stdout) if despite_failure and stdout else {}
+            if despite_failure in outcome:
+                return outcome
             raise failure(process.returncode, stderr)
         for line in stderr.splitlines():
             warn(line, stacklevel=3)

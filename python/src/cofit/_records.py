@@ -26,6 +26,7 @@ class ScanStatus:
     id: str
     name: str | None
     phenotype: str
+    model: str
     analyst: str
     state: ScanState
     reason: str | None

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use cofit_client::Analyst;
 use cofit_core::RowCounts;
 use cofit_protocol::ScanId;
@@ -23,9 +23,16 @@ pub(crate) struct ResultsArgs {
     /// The file to write, such as height.tsv or height.tsv.gz
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
-    /// By default tsv, or parquet if FILE ends in .parquet
+    #[command(flatten)]
+    format: FormatArgs,
+}
+
+/// The options that say how results are written.
+#[derive(clap::Args)]
+pub(crate) struct FormatArgs {
+    /// By default tsv, or parquet for a file that ends in .parquet
     #[arg(long, value_enum)]
-    format: Option<ExportFormat>,
+    pub format: Option<ExportFormat>,
     /// The genome build of the consortium's positions, such as GRCh38, for the metadata
     #[arg(long, value_name = "BUILD")]
     assembly: Option<String>,
@@ -33,7 +40,7 @@ pub(crate) struct ResultsArgs {
 
 /// The values of `--format`.
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
-enum ExportFormat {
+pub(crate) enum ExportFormat {
     /// Every row, tab-separated; bgzipped and indexed if FILE ends in .gz
     Tsv,
     /// The GWAS Catalog's GWAS-SSF: the estimates, bgzipped and indexed, with metadata
@@ -80,23 +87,42 @@ pub(crate) async fn results(
     args: ResultsArgs,
     output: &Printer,
 ) -> Result<()> {
-    let ResultsArgs { scan, out: asked, format, assembly } = args;
-    output.keep_out_of(&asked);
-    let id = full_id(analyst, &scan.id).await?;
+    output.keep_out_of(&args.out);
+    let id = full_id(analyst, &args.scan.id).await?;
     require_rows(analyst, &id).await?;
-    let (mut results, evidence, missing) = analyst.results_with_evidence(&id).await?;
-    print_notices(&results, &id);
+    let Exported { text, object, problem } = export(analyst, &id, &args.out, &args.format).await?;
+    output.print(&text, &object)?;
+    problem.map_or(Ok(()), |problem| bail!(problem))
+}
+
+/// What to tell the analyst about a file that has been written.
+pub(crate) struct Exported {
+    pub text: String,
+    pub object: serde_json::Value,
+    /// Why the file is not what was asked for, if it is not.
+    pub problem: Option<String>,
+}
+
+/// Writes a scan's published rows to `asked`, or beside it if that file may have more.
+pub(crate) async fn export(
+    analyst: &mut Analyst,
+    id: &ScanId,
+    asked: &Path,
+    FormatArgs { format, assembly }: &FormatArgs,
+) -> Result<Exported> {
+    let (mut results, evidence, missing) = analyst.results_with_evidence(id).await?;
+    print_notices(&results, id);
     results.provenance.fields.extend(assembly.clone().map(|build| ("assembly".into(), build)));
     let (published, refused) = (results.published(), results.refused());
     let by_name =
-        if extension(&asked) == "parquet" { ExportFormat::Parquet } else { ExportFormat::Tsv };
+        if extension(asked) == "parquet" { ExportFormat::Parquet } else { ExportFormat::Tsv };
     let format = format.unwrap_or(by_name);
     let kind = match format {
         ExportFormat::Tsv => Format::Tsv,
         ExportFormat::Parquet => Format::Parquet,
         ExportFormat::Ssf => Format::Ssf,
     };
-    let out = safe_destination(&results, &asked, missing.is_some());
+    let out = safe_destination(&results, asked, missing.is_some());
     let rows =
         write_export(&results, kind, &out, |digest| analyst.sign_evidence(evidence, digest))?;
     let RowCounts { estimates, withheld, .. } = results.counts();
@@ -118,23 +144,22 @@ pub(crate) async fn results(
     let count = missing.unwrap_or(0);
     let object = json!({ "out": out, "rows": rows, "published": published, "estimates": estimates,
         "withheld": withheld, "refused": refused, "missing": count });
-    output.print(&text, &object)?;
     let (out_name, asked_name) = (out.display(), asked.display());
     let kept =
         format!("{asked_name} was left as it is, since it may be the last copy of some rows");
-    if let Some(known) = missing {
-        let lack = format!("lacks {known} published rows: {}", cofit_client::Error::MissingRows);
-        bail!(
-            "{out_name} {lack}{}",
+    let problem = match missing {
+        Some(known) => Some(format!(
+            "{out_name} lacks {known} published rows: {}{}",
+            cofit_client::Error::MissingRows,
             if out == asked { String::new() } else { format!("; {kept}") }
-        );
-    }
-    ensure!(
-        out == asked,
-        "the ledger has fewer rows of scan {id} than the earlier export; {kept}, and the ledger's \
-         rows are in {out_name}"
-    );
-    Ok(())
+        )),
+        None if out == asked => None,
+        None => Some(format!(
+            "the ledger has fewer rows of scan {id} than the earlier export; {kept}, and the \
+             ledger's rows are in {out_name}"
+        )),
+    };
+    Ok(Exported { text, object, problem })
 }
 
 /// Writes the HTML report or the plots, according to the extension of each output file.

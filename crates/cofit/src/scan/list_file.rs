@@ -1,15 +1,18 @@
 //! A file of names that an option gives.
 
 use std::convert::Infallible;
+use std::fs::File;
+use std::io::Read;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::OnceLock;
 
 use anyhow::{Context, Result};
+use encoding_rs_io::DecodeReaderBytes;
 
 /// A file that is read only once, since it may be a pipe.
 #[derive(Clone)]
-pub(super) struct ListFile {
+pub(crate) struct ListFile {
     pub path: PathBuf,
     text: OnceLock<String>,
 }
@@ -23,12 +26,14 @@ impl FromStr for ListFile {
 }
 
 impl ListFile {
-    pub(super) fn text(&self) -> Result<&str> {
+    pub(crate) fn text(&self) -> Result<&str> {
         if let Some(text) = self.text.get() {
             return Ok(text);
         }
-        let text = std::fs::read_to_string(&self.path)
+        let mut text = String::new();
+        File::open(&self.path)
+            .and_then(|file| DecodeReaderBytes::new(file).read_to_string(&mut text))
             .with_context(|| format!("cannot read {}", self.path.display()))?;
-        Ok(self.text.get_or_init(|| text))
+        Ok(self.text.get_or_init(|| text.trim_start_matches('\u{feff}').into()))
     }
 }

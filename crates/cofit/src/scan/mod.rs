@@ -1,6 +1,6 @@
 //! `cofit scan`, with which an analyst submits, follows, controls and exports scans.
 
-mod export;
+pub(crate) mod export;
 mod follow;
 mod list_file;
 mod model;
@@ -17,6 +17,7 @@ use cofit_protocol::ScanId;
 use cofit_protocol::analyst::{ScanControl, ScanState};
 
 pub(crate) use follow::follow;
+pub(crate) use list_file::ListFile;
 pub(crate) use model::expand_ranges;
 pub use submit::{SubmitArgs, requests};
 

@@ -26,6 +26,8 @@ pub(crate) fn describe(status: &ScanStatus) -> String {
     let lines = [
         ("scan", Some(format!("{id} of {phenotype} by {analyst}"))),
         ("name", status.name.clone()),
+        ("study", status.study.as_ref().map(|place| place.name.clone())),
+        ("model", Some(status.model.clone())),
         ("state", Some(state.to_string())),
         ("people", status.people.map(|people| people.to_string() + &cases_and_controls(status))),
         ("published", Some(progress(status, format!("{published} of {variants} variants")))),
@@ -68,6 +70,7 @@ pub(crate) fn list(scans: &[ScanStatus], output: &Printer) -> Result<()> {
         "PRIORITY",
         "TIME LEFT",
         "NAME",
+        "STUDY",
     ];
     let count = |count: Option<u32>| count.map_or("-".into(), |count| count.to_string());
     let row = |scan: &ScanStatus| {
@@ -83,6 +86,7 @@ pub(crate) fn list(scans: &[ScanStatus], output: &Printer) -> Result<()> {
             scan.priority.to_string(),
             time_left(scan).unwrap_or_default(),
             scan.name.clone().unwrap_or_default(),
+            scan.study.as_ref().map(|place| place.name.clone()).unwrap_or_default(),
         ]
     };
     let rows = [header.map(String::from)].into_iter().chain(scans.iter().map(row));

@@ -48,7 +48,7 @@ pub struct SubmitArgs {
     site_timeout: Duration,
     /// How long the request stays valid. A scan that the sites took up in time is not affected
     #[arg(long, default_value = "30d", value_parser = parse_timeout, value_name = "TIME")]
-    expires_in: Duration,
+    pub(crate) expires_in: Duration,
     /// Ask whether the sites would admit the scan, and run nothing
     #[arg(long)]
     dry_run: bool,

@@ -268,6 +268,9 @@ fn ruling(
                         name: id.0.clone(),
                         subject: consent_subject(&checked),
                         description,
+                        context: cofit_core::Tagged(crate::consent::ConsentContext {
+                            study: applicant.scan.request.study().map(|place| place.name),
+                        }),
                     };
                     run.site.ask_for_consent(&request)?;
                 }

@@ -57,7 +57,12 @@ pub(super) async fn accept(
                                    it with earlier ones could expose this site's own sums, or the \
                                    participants whose genotypes changed";
                 let (name, description) = (ConsentRequest::FREEZE.into(), description.into());
-                site.ask_for_consent(&ConsentRequest { name, subject, description })?;
+                site.ask_for_consent(&ConsentRequest {
+                    name,
+                    subject,
+                    description,
+                    context: Default::default(),
+                })?;
             }
             format!(
                 "the freeze needs the consent of the sites that have changed or joined: {sites}. \

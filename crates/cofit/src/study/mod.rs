@@ -1,0 +1,139 @@
+//! `cofit study`, which submits, approves, follows and exports a list of scans as one.
+
+mod approve;
+mod file;
+mod options;
+mod status;
+mod submit;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::Subcommand;
+use cofit_client::Analyst;
+use cofit_protocol::StudyRow;
+use cofit_protocol::analyst::{ScanState, ScanStatus};
+use serde_json::{Map, json};
+
+use crate::config::AnalystProfile;
+use crate::output::Printer;
+use crate::scan::export::{ExportFormat, FormatArgs, export};
+
+/// The subcommands of `cofit study`.
+#[derive(Subcommand)]
+pub(crate) enum StudyCommand {
+    /// Submit a scan for each row of a table. Doing so again runs nothing twice
+    #[command(after_help = submit::EXAMPLE)]
+    Submit(Box<submit::StudySubmitArgs>),
+    /// Show every scan's state and model, and why any is held
+    Status(StudyName),
+    /// Wait until every scan is held or has ended. Exits 0 only if all are complete
+    Wait(StudyName),
+    /// As an approver, release the holds that `study status` last showed you
+    Approve {
+        #[command(flatten)]
+        study: StudyName,
+        /// Why the risk is acceptable. It goes into the results' provenance and every site's audit log
+        #[arg(long, value_name = "TEXT")]
+        reason: String,
+    },
+    /// Export every complete scan under its name. Exits 0 only if that is all of them
+    Export {
+        #[command(flatten)]
+        study: StudyName,
+        /// The folder to write to
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+        #[command(flatten)]
+        format: FormatArgs,
+    },
+}
+
+/// The argument that names a study.
+#[derive(clap::Args)]
+pub(crate) struct StudyName {
+    /// The name under which the study was submitted
+    name: String,
+}
+
+/// Runs a subcommand of `cofit study`.
+pub(crate) async fn run(
+    command: StudyCommand,
+    profile: &AnalystProfile,
+    output: &Printer,
+) -> Result<()> {
+    let analyst = &mut profile.analyst()?;
+    let show = |analyst: &Analyst, name: &str, scans: &[ScanStatus]| {
+        approve::note_shown(analyst, name, scans);
+        output.print(&status::describe(scans), &json!({ "scans": scans }))
+    };
+    match command {
+        StudyCommand::Submit(args) => submit::run(analyst, *args, output).await,
+        StudyCommand::Status(StudyName { name }) => {
+            let scans = analyst.study(&name).await?;
+            show(analyst, &name, &scans)
+        }
+        StudyCommand::Wait(StudyName { name }) => {
+            let scans = status::follow(analyst, &name, |scan| scan.state.has_ended()).await?;
+            show(analyst, &name, &scans)?;
+            ensure!(scans.iter().all(is_complete), "study {name} has {}", status::tally(&scans));
+            Ok(())
+        }
+        StudyCommand::Approve { study, reason } => {
+            approve::run(analyst, &study.name, &reason, output).await
+        }
+        StudyCommand::Export { study, out, format } => {
+            export_all(analyst, &study.name, &out, &format, output).await
+        }
+    }
+}
+
+/// Returns whether a scan has all its rows. A dry run has none.
+fn is_complete(scan: &ScanStatus) -> bool {
+    scan.state == ScanState::Complete && scan.variants > 0
+}
+
+/// Exports the complete scans. A partial file would be easy to overlook among the others.
+async fn export_all(
+    analyst: &mut Analyst,
+    study: &str,
+    folder: &Path,
+    format: &FormatArgs,
+    output: &Printer,
+) -> Result<()> {
+    let scans = analyst.study(study).await?;
+    let extension = match format.format {
+        None | Some(ExportFormat::Tsv) => "tsv",
+        Some(ExportFormat::Ssf) => "tsv.gz",
+        Some(ExportFormat::Parquet) => "parquet",
+    };
+    std::fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
+    let (mut text, mut files, mut problems) = (String::new(), Map::new(), Vec::new());
+    for scan in &scans {
+        let name = status::name(scan);
+        let exported = async {
+            StudyRow::check_name(name).map_err(anyhow::Error::msg)?;
+            ensure!(!files.contains_key(name), "another scan of the study has this name");
+            ensure!(scan.variants > 0, "it is a dry run");
+            ensure!(is_complete(scan), "it is {}, so it was not exported", scan.state);
+            export(analyst, &scan.id, &folder.join(format!("{name}.{extension}")), format).await
+        };
+        match exported.await {
+            Ok(exported) => {
+                text += &format!("{}\n", exported.text);
+                files.insert(name.into(), exported.object);
+                problems.extend(exported.problem);
+            }
+            Err(error) => {
+                problems.push(format!("{name}: {error:#}"));
+                if matches!(error.downcast_ref(), Some(cofit_client::Error::Unavailable(_))) {
+                    problems.push("the scans after it were not exported".into());
+                    break;
+                }
+            }
+        }
+    }
+    output.print(&text, &json!({ "scans": files }))?;
+    ensure!(problems.is_empty(), problems.join("\n"));
+    Ok(())
+}

@@ -1,0 +1,95 @@
+//! Shows a study's scans, and follows them to their end.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use anyhow::Result;
+use cofit_client::{Analyst, Error};
+use cofit_protocol::analyst::{ScanState, ScanStatus};
+use indicatif::{ProgressBar, ProgressStyle};
+
+use crate::output::table;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// How long no coordinator may answer before the analyst is told.
+const MAX_UNREPORTED_OUTAGE: Duration = Duration::from_secs(5);
+
+pub(super) fn name(scan: &ScanStatus) -> &str {
+    scan.name.as_deref().unwrap_or_default()
+}
+
+/// Returns a scan's state. A dry run that is complete has only been admitted.
+fn state(scan: &ScanStatus) -> String {
+    match (scan.state, scan.variants) {
+        (ScanState::Complete, 0) => "admissible".into(),
+        (state, _) => state.to_string(),
+    }
+}
+
+/// Counts the scans in each state, as in "2 complete, 1 held".
+pub(super) fn tally(scans: &[ScanStatus]) -> String {
+    let mut counts = BTreeMap::<_, usize>::new();
+    scans.iter().for_each(|scan| *counts.entry(state(scan)).or_default() += 1);
+    Vec::from_iter(counts.iter().map(|(state, count)| format!("{count} {state}"))).join(", ")
+}
+
+/// Formats a table of the scans, followed by each reason and notice with the scans that it concerns.
+pub(super) fn describe(scans: &[ScanStatus]) -> String {
+    let header = ["NAME", "ID", "STATE", "PEOPLE", "PUBLISHED", "MODEL"].map(String::from);
+    let row = |scan: &ScanStatus| {
+        let people = scan.people.map_or("-".into(), |people| people.to_string());
+        let published = format!("{}/{}", scan.published, scan.variants);
+        [name(scan).into(), scan.id.to_string(), state(scan), people, published, scan.model.clone()]
+    };
+    let mut text = table([header].into_iter().chain(scans.iter().map(row)));
+    let mut remarks = BTreeMap::<_, Vec<_>>::new();
+    for scan in scans {
+        let reason = scan.reason.iter().map(|reason| (false, state(scan), reason));
+        let notices = scan.notices.iter().map(|notice| (true, "notice".into(), notice));
+        reason.chain(notices).for_each(|it| remarks.entry(it).or_default().push(name(scan)));
+    }
+    for ((_, kind, remark), names) in remarks {
+        let is_of_all = names.len() == scans.len() && names.len() > 1;
+        let names = if is_of_all { "all scans".into() } else { names.join(", ") };
+        text += &format!("\n{names} ({kind}): {remark}\n");
+    }
+    text + &format!("\n{}\n", tally(scans))
+}
+
+/// Polls a study until `is_done` holds for all of its scans at once, and rides out restarts. Releasing
+/// one scan can put another back in the queue, so they cannot be followed one by one.
+pub(super) async fn follow(
+    analyst: &mut Analyst,
+    study: &str,
+    is_done: impl Fn(&ScanStatus) -> bool,
+) -> Result<Vec<ScanStatus>> {
+    let template = "{bar:30} {human_pos}/{human_len} rows  {msg}";
+    let bar = ProgressBar::new(0).with_style(ProgressStyle::with_template(template)?);
+    let mut printed = BTreeSet::new();
+    let mut print_once = |notice: String| {
+        if printed.insert(notice.clone()) {
+            bar.suspend(|| eprintln!("notice: {notice}"));
+        }
+    };
+    analyst.retry_timeout = MAX_UNREPORTED_OUTAGE;
+    loop {
+        let asked = tokio::time::Instant::now();
+        match analyst.study(study).await {
+            Err(error @ Error::Unavailable(_)) => print_once(format!("still trying: {error}")),
+            Err(error) => return Err(error.into()),
+            Ok(scans) if scans.iter().all(&is_done) => {
+                bar.finish_and_clear();
+                return Ok(scans);
+            }
+            Ok(scans) => {
+                let open = scans.iter().filter(|scan| !scan.state.has_ended());
+                open.filter_map(|scan| scan.reason.clone()).for_each(&mut print_once);
+                bar.set_length(scans.iter().map(|scan| scan.variants).sum());
+                bar.set_position(scans.iter().map(|scan| scan.published).sum());
+                bar.set_message(tally(&scans));
+            }
+        }
+        // The status of a large study must not keep its coordinator busy.
+        tokio::time::sleep(POLL_INTERVAL.max(4 * asked.elapsed()).min(MAX_UNREPORTED_OUTAGE)).await;
+    }
+}

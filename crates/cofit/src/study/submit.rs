@@ -1,0 +1,93 @@
+//! `cofit study submit`, which submits a scan for each row of a study's file.
+
+use anyhow::{Context, Result, anyhow, ensure};
+use cofit_client::Analyst;
+use cofit_protocol::analyst::{ScanState, ScanStatus};
+use cofit_protocol::{ScanRequest, StudyRow};
+use serde_json::{Map, Value, json};
+
+use super::options::ScanOptions;
+use super::{file, status};
+use crate::output::{Printer, table};
+use crate::scan::{ListFile, requests};
+
+/// The text that follows the options in `cofit study submit --help`.
+pub(super) const EXAMPLE: &str = "\
+FILE is a table with a header. Its columns are name, pheno, and any long option above:
+
+  name        pheno      stratum       covar
+  ldl-afr     rint(ldl)  ancestry=AFR
+  ckd-women   ckd        sex=2         age,PC1-PC9
+
+An empty cell takes the command line's value, and a flag's cell is yes or no.";
+
+/// The options of `cofit study submit`.
+#[derive(clap::Args)]
+pub(crate) struct StudySubmitArgs {
+    /// A table with a row for each scan
+    file: ListFile,
+    /// The study's name, which no other study may have
+    #[arg(long)]
+    name: String,
+    /// Ask for the sites' verdict on every scan, and run nothing
+    #[arg(long)]
+    dry_run: bool,
+    #[command(flatten)]
+    options: ScanOptions,
+}
+
+/// Submits the study and prints its scans' ids, or for a dry run the sites' verdicts. Nothing is
+/// submitted unless every row is sound.
+pub(super) async fn run(
+    analyst: &mut Analyst,
+    args: StudySubmitArgs,
+    output: &Printer,
+) -> Result<()> {
+    let study = &args.name;
+    StudyRow::check_name(study).map_err(|problem| anyhow!("--name: {problem}"))?;
+    let path = args.file.path.display();
+    let mut all = Vec::new();
+    for row in file::parse(args.file.text()?).with_context(|| path.to_string())? {
+        let place = format!("{path}: line {}", row.line);
+        all.push(request(analyst, row, &args).await.context(place)?);
+    }
+    StudyRow::label(study, &mut all);
+    let mut scans = Vec::new();
+    for request in all {
+        let name = request.labels.name.clone().unwrap_or_default();
+        let id = analyst.submit(request).await.map_err(|error| match scans.len() {
+            0 => anyhow!(error),
+            done => anyhow!("{error}. {done} scans were submitted; the same command adds the rest"),
+        })?;
+        scans.push((name, id));
+    }
+    let ids = Map::from_iter(scans.iter().map(|(name, id)| (name.clone(), Value::from(&*id.0))));
+    if !args.dry_run {
+        let rows = scans.into_iter().map(|(name, id)| [id.0, name]);
+        return output.print(&table(rows), &json!({ "scans": ids }));
+    }
+    let mut verdicts = Vec::new();
+    for (_, id) in &scans {
+        verdicts.push(analyst.wait(id, |_| {}).await?);
+    }
+    output.print(&status::describe(&verdicts), &json!({ "scans": ids, "verdicts": verdicts }))?;
+    let is_admitted = |scan: &ScanStatus| scan.state == ScanState::Complete;
+    ensure!(verdicts.iter().all(is_admitted), "dry run of {study}: {}", status::tally(&verdicts));
+    Ok(())
+}
+
+/// Builds a row's request as `cofit scan submit` would, and checks what a coordinator will.
+async fn request(
+    analyst: &mut Analyst,
+    row: file::Row,
+    study: &StudySubmitArgs,
+) -> Result<ScanRequest> {
+    let args = row.options.parse(&study.options)?;
+    analyst.request_lifetime = Some(args.expires_in);
+    let Ok([mut request]) = <[_; 1]>::try_from(requests(analyst, &args).await?) else {
+        anyhow::bail!("its pheno names several traits; give each a row");
+    };
+    request.analysis.check_size().map_err(anyhow::Error::msg)?;
+    (request.labels.name, request.dry_run) = (Some(row.name), study.dry_run);
+    Ok(request)
+}

@@ -1,0 +1,80 @@
+"""Follows, approves and exports a study: a fixed list of scans under one name."""
+
+import os
+from pathlib import Path
+from typing import Literal
+
+from ._program import CofitError, Program, StrPath, warn
+from ._records import ScanStatus, parse
+from ._scan import Scan
+
+
+class StudyNotComplete(CofitError):
+    """Some scans of a study are held or have stopped early. `statuses` has them by name."""
+
+    def __init__(self, statuses: dict[str, ScanStatus]) -> None:
+        super().__init__(statuses)
+        self.statuses = statuses
+
+    def __str__(self) -> str:
+        return "\n".join(
+            f"{name} is {status.state}: {status.reason or 'see `cofit study status`'}"
+            for name, status in self.statuses.items()
+        )
+
+
+class Study:
+    """A submitted study. It runs in the consortium, whatever happens to this process."""
+
+    def __init__(self, program: Program, name: str) -> None:
+        self._program = program
+        self.name = name
+
+    def __repr__(self) -> str:
+        return f"Study({self.name!r})"
+
+    def status(self) -> dict[str, ScanStatus]:
+        """Returns each scan's status by its name, in the order of the study's rows."""
+        return by_name(self._program.run("study", "status", "--", self.name)["scans"])
+
+    def scans(self) -> dict[str, Scan]:
+        """Returns each scan by its name."""
+        return {name: Scan(self._program, scan.id) for name, scan in self.status().items()}
+
+    def wait(self) -> dict[str, ScanStatus]:
+        """Waits until every scan is complete, also while coordinators restart.
+
+        Raises `StudyNotComplete` once the others are held or have stopped early.
+        """
+        reply = self._program.run("study", "wait", "--", self.name, despite_failure="scans")
+        statuses = by_name(reply["scans"])
+        for name, status in statuses.items():
+            for notice in status.notices:
+                warn(f"{name}: {notice}", stacklevel=2)
+        if others := {name: scan for name, scan in statuses.items() if scan.state != "complete"}:
+            raise StudyNotComplete(others)
+        return statuses
+
+    def approve(self, reason: str) -> list[str]:
+        """Releases the holds that `status` or `wait` last gave, and returns their scans' ids.
+
+        It needs an approver's profile.
+        """
+        reply = self._program.run("study", "approve", f"--reason={reason}", "--", self.name)
+        return list(reply["approved"])
+
+    def export(
+        self, folder: StrPath, *, format: Literal["tsv", "ssf", "parquet"] = "tsv"
+    ) -> dict[str, Path]:
+        """Writes each complete scan to a file that `cofit verify` can check, and returns the paths.
+
+        Raises `CofitError` afterwards if any other scan was left out.
+        """
+        options = [f"--out={os.fspath(folder)}", f"--format={format}"]
+        files = self._program.run("study", "export", *options, "--", self.name)["scans"]
+        return {name: Path(file["out"]) for name, file in files.items()}
+
+
+def by_name(statuses: list[dict[str, object]]) -> dict[str, ScanStatus]:
+    """Parses the statuses of a study's scans."""
+    return {str(status["name"]): parse(ScanStatus, status) for status in statuses}

@@ -1,0 +1,157 @@
+"""A study's one approval and one consent cover the holds that were shown, and nothing else."""
+
+import json
+
+import pytest
+from e2e.cluster import SMALL_GROUPS, Cluster, Failed
+from e2e.settings import amend
+
+from .cohort import (
+    REGISTERED,
+    blank,
+    consent,
+    correct,
+    is_held,
+    restart,
+    wait_for_sites,
+    write_cohorts,
+)
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    """Site e lacks y1. It and f ask their operators for consent."""
+    data = write_cohorts(tmp_path / "data", 300, ["y0", "y1", "y2", "y3"])
+    with Cluster(data, tmp_path / "state", SMALL_GROUPS, register=REGISTERED) as cluster:
+        for site in "ef":
+            amend(cluster.config(f"{site}-gateway"), delegate_consent=False)
+        restart(cluster, "ef")
+        wait_for_sites(cluster)
+        blank(cluster, "e", "y1")
+        yield cluster
+
+
+def submit(cluster, table, *words, name="plan", run=None, check=True):
+    path = cluster.state.parent / "study.tsv"
+    path.write_text(table)
+    words = ("study", "submit", path, "--name", name, "--covar", "age", "--json", *words)
+    return json.loads((run or cluster.run)(*words, check=check).stdout)
+
+
+def outcome(cluster, name="plan"):
+    done = cluster.run("study", "wait", name, "--json", check=False)
+    states = {scan["name"]: scan["state"] for scan in json.loads(done.stdout)["scans"]}
+    assert (done.returncode == 0) == (set(states.values()) == {"complete"})
+    return states
+
+
+def approve(cluster, name="plan"):
+    return cluster.as_approver("study", "approve", name, "--reason", "minute 12")
+
+
+def test_a_study_goes_from_its_file_to_exports_with_one_approval(cluster, tmp_path):
+    table = (
+        "name\tpheno\tcovar\tstratum\tsite-intercepts\n"
+        "all\ty0\nfirst\ty1\t\t\tno\nwomen\ty1\tage, batch\tsex=1\n"
+    )
+    verdicts = submit(cluster, table, "--site-intercepts", "--dry-run", check=False)["verdicts"]
+    assert [verdict["state"] for verdict in verdicts] == ["complete", "held", "complete"]
+    with pytest.raises(Failed, match="only a dry run"):
+        approve(cluster)
+
+    scans = submit(cluster, table, "--site-intercepts")["scans"]
+    assert submit(cluster, table, "--site-intercepts")["scans"] == scans
+    assert outcome(cluster) == {"all": "complete", "first": "held", "women": "complete"}
+    assert [cluster.scan_status(scans[name])["model"] for name in ("all", "first", "women")] == [
+        "trait y0; covariates age; model linear; site_intercepts",
+        "trait y1; covariates age",
+        "trait y1; covariates age,batch; model linear; stratum sex=1; site_intercepts",
+    ]
+    with pytest.raises(Failed, match="first: it is held"):
+        cluster.run("study", "export", "plan", "--out", tmp_path / "out")
+    with pytest.raises(Failed, match="not an approver"):
+        cluster.run("study", "approve", "plan", "--reason", "mine")
+
+    approve(cluster)
+    assert consent(cluster, "f", "--study", "plan") == {"consented": []}
+    assert scans["first"] in consent(cluster, "e", "--study", "plan")["consented"]
+    assert set(outcome(cluster).values()) == {"complete"}
+    cluster.run("study", "export", "plan", "--out", tmp_path / "out")
+    for name, scan_id in scans.items():
+        cluster.run("verify", tmp_path / "out" / f"{name}.tsv")
+        cluster.run("scan", "results", scan_id, "--out", tmp_path / "alone.tsv")
+        assert (tmp_path / "out" / f"{name}.tsv").read_text() == (
+            tmp_path / "alone.tsv"
+        ).read_text()
+
+
+def test_no_scan_joins_a_study_or_shares_its_approval(cluster):
+    blank(cluster, "f", "y2")
+    table = "name pheno\nfirst y1\n"
+    scan_id = submit(cluster, table)["scans"]["first"]
+    plan = cluster.scan_status(scan_id)["study"]["plan"]
+    with pytest.raises(Failed, match="choose a new name"):
+        submit(cluster, table + "second y2\n")
+    with pytest.raises(Failed, match="choose a new name"):
+        submit(cluster, table, run=cluster.as_approver)
+    for place in ("1/1", "2/2"):
+        with pytest.raises(Failed, match="choose a new"):
+            cluster.submit("--pheno=y2", "--name=x", f"--request-key=study:plan/{plan}/{place}")
+    outsider = is_held(cluster, "pair check", "y2", f"--request-key=study:plan/{plan}/01/1")
+    submit(cluster, "name pheno\nsecond y2\n", name="other")
+    assert outcome(cluster, "other") == {"second": "held"}
+
+    approve(cluster, "other")
+    approve(cluster)
+    assert consent(cluster, "f", "--study", "plan") == {"consented": []}
+    consent(cluster, "e", "--study", "plan")
+    assert outcome(cluster) == {"first": "complete"}
+    assert outcome(cluster, "other") == {"second": "held"}
+    status = cluster.outcome(outsider)
+    assert status["state"] == "held" and not status["approvals"]
+
+    cluster.submit("--pheno=y2", "--name=x", "--request-key=study:half/ab/1/2")
+    with pytest.raises(Failed, match="only 1 of the 2 scans"):
+        approve(cluster, "half")
+
+
+def test_an_approval_and_a_consent_cover_only_the_data_that_were_shown(cluster):
+    scan_id = submit(cluster, "name pheno\nfirst y1\n")["scans"]["first"]
+
+    def hold_on_edited_data():
+        correct(cluster, "a", "y1")
+        cluster.run("scan", "resume", scan_id)
+        assert "pair check" in cluster.outcome(scan_id)["reason"]
+
+    assert outcome(cluster) == {"first": "held"}
+    hold_on_edited_data()
+    approve(cluster)
+    assert "no longer applies" in cluster.outcome(scan_id)["reason"]
+
+    approve(cluster)
+    assert [request["study"] for request in consent(cluster, "e")["requests"]] == ["plan"]
+    hold_on_edited_data()
+    approve(cluster)
+    with pytest.raises(Failed, match="new or changed since you listed"):
+        consent(cluster, "e", "--study", "plan")
+    assert outcome(cluster) == {"first": "held"}
+    consent(cluster, "e")
+    consent(cluster, "e", "--study", "plan")
+    assert outcome(cluster) == {"first": "complete"}
+
+
+def test_a_bad_row_is_named_and_nothing_is_submitted(cluster):
+    for row, problem in [
+        ("../x\ty0", "line 3: .* cannot be a name"),
+        ("A\ty0", "lines 2 and 3 have the same name"),
+        ("b\t", "line 3: it has no pheno"),
+        ("b\ty0,y3", "line 3: .*several traits"),
+        ("b\ty0\tmaybe", "line 3: the column info takes yes or no"),
+        ("b\ty0\t\tprobit", "line 3: invalid value 'probit' for '--model"),
+        ("b\ty0\t\t\tage", "line 3: it has 5 cells"),
+    ]:
+        with pytest.raises(Failed, match=problem):
+            submit(cluster, f"name\tpheno\tinfo\tmodel\na\ty0\n{row}\n")
+    with pytest.raises(Failed, match="covars is no column"):
+        submit(cluster, "name pheno covars\na y0 sex\n")
+    assert json.loads(cluster.run("scan", "list", "--json").stdout) == {"scans": []}
