@@ -5,7 +5,7 @@
 
 use cofit_core::VariantIndex;
 use cofit_genotypes::{Chunk, Dosages, FloatDecoder, MISSING, QuantisedDecoder, StoreError};
-use cofit_regression::{CarrierLimit, Design, Partials, SampleGroup, Task, Work};
+use cofit_regression::{CarrierLimit, CovariateRows, Design, Partials, SampleGroup, Task, Work};
 
 /// The number of samples that are decoded at a time.
 const BLOCK_SAMPLES: usize = 64;
@@ -15,16 +15,24 @@ pub(crate) struct CarrierLimits {
     all: CarrierLimit,
     /// The limits for the females and for the males, if the males' dosages are halved.
     by_sex: Option<[CarrierLimit; 2]>,
+    /// The memory that the limits take, apart from what is stored elsewhere.
+    pub memory_bytes: usize,
 }
 
 impl CarrierLimits {
-    /// Prepares the limits for `design`, whose vectors must have consistent lengths.
-    pub(crate) fn new(design: &Design) -> Self {
-        let all = CarrierLimit::new(&design.analysed, design.site_covariates());
+    /// Prepares the limits for `design`, whose vectors must have consistent lengths. Any `stored` rows
+    /// take the place of its site covariates.
+    pub(crate) fn new(design: &Design, stored: Option<CovariateRows>) -> Self {
+        let (analysed, covariates) = (&design.analysed, design.site_covariates());
+        let own_bytes = if stored.is_some() { 0 } else { covariates.len() * size_of::<f64>() };
+        let all = match stored {
+            Some(rows) => CarrierLimit::over(analysed.clone(), rows, covariates.len()),
+            None => CarrierLimit::new(analysed, covariates),
+        };
         let by_sex = design.males.as_ref().map(|males| {
             [0.0, 1.0].map(|sex| all.among(males.indicator.iter().map(|&male| male == sex)))
         });
-        Self { all, by_sex }
+        Self { all, by_sex, memory_bytes: analysed.len() * (1 + own_bytes) }
     }
 
     fn of(&self, group: SampleGroup) -> &CarrierLimit {

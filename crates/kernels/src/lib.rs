@@ -77,7 +77,6 @@ pub struct PreparedDesign {
     layout: DesignLayout,
     /// This is `None` only for a malformed design.
     carrier_limits: Option<CarrierLimits>,
-    site_covariates: usize,
 }
 
 enum DesignLayout {
@@ -108,16 +107,18 @@ impl PreparedDesign {
     pub fn with_engine(engine: Engine, design: Design) -> Self {
         let (family, samples, shape) = (design.family, design.analysed.len(), design.shape());
         let halves_males = design.males.is_some();
-        let carrier_limits = design.is_whole().then(|| CarrierLimits::new(&design));
-        let site_covariates = carrier_limits.as_ref().map_or(0, |_| design.site_covariates().len());
-        let layout = match engine {
-            _ if !design.is_whole() => DesignLayout::Malformed,
-            Engine::Reference => DesignLayout::Reference(design),
+        let (carrier_limits, layout) = match engine {
+            _ if !design.is_whole() => (None, DesignLayout::Malformed),
+            Engine::Reference => {
+                (Some(CarrierLimits::new(&design, None)), DesignLayout::Reference(design))
+            }
             Engine::Tiled(level) => {
-                DesignLayout::Tiled(Box::new(VectorLayouts::new(level, design)), level)
+                let layouts = Box::new(VectorLayouts::new(level, &design));
+                let limits = CarrierLimits::new(&design, layouts.rows.site_covariates(&design));
+                (Some(limits), DesignLayout::Tiled(layouts, level))
             }
         };
-        Self { family, samples, shape, halves_males, layout, carrier_limits, site_covariates }
+        Self { family, samples, shape, halves_males, layout, carrier_limits }
     }
 
     fn level(&self) -> Option<SimdLevel> {
@@ -130,7 +131,7 @@ impl PreparedDesign {
             DesignLayout::Tiled(layouts, _) => layouts.memory_bytes(),
             _ => self.samples * (self.shape.columns + 2) * size_of::<f64>(),
         };
-        layout + self.samples * self.site_covariates * size_of::<f64>()
+        layout + self.carrier_limits.as_ref().map_or(0, |limits| limits.memory_bytes)
     }
 }
 

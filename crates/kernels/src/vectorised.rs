@@ -21,7 +21,7 @@ pub struct Scratch {
 
 /// A design in the layouts of the vectorised kernels.
 pub(crate) struct VectorLayouts {
-    rows: Arc<DesignRows>,
+    pub rows: Arc<DesignRows>,
     /// The analysed samples, and then the males and the females if the males' dosages are halved.
     counted: Vec<CountedSamples>,
     /// This is `None` if the scan does not use the shared pass at this site.
@@ -30,7 +30,7 @@ pub(crate) struct VectorLayouts {
 
 impl VectorLayouts {
     /// Prepares a design that is whole.
-    pub(crate) fn new(level: SimdLevel, design: Design) -> Self {
+    pub(crate) fn new(level: SimdLevel, design: &Design) -> Self {
         let mut counted = vec![CountedSamples::new(&design.analysed)];
         if let Some(males) = &design.males {
             counted.extend([1.0, 0.0].map(|sex| {
@@ -39,11 +39,10 @@ impl VectorLayouts {
                 CountedSamples::new(&Vec::from_iter(chosen))
             }));
         }
-        let basis = (design.basis_columns > 0).then(|| SiteBasis::new(&design));
+        let basis = (design.basis_columns > 0).then(|| SiteBasis::new(design));
         let basis = basis.filter(|basis| !basis.columns.is_empty());
-        let rows = Arc::new(DesignRows::new(&design, basis.as_ref()));
-        let columns =
-            basis.map(|it| with_registers(level, Preparation(&design, &it, rows.clone())));
+        let rows = Arc::new(DesignRows::new(design, basis.as_ref()));
+        let columns = basis.map(|it| with_registers(level, Preparation(design, &it, rows.clone())));
         Self { rows, counted, columns }
     }
 

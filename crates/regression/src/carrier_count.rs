@@ -21,12 +21,15 @@ const ROUNDING_ALLOWANCE: f64 = 1e-6;
 /// The number of samples in the first prefix. Each later one is twice as long. Tuned for speed.
 const FIRST_PREFIX_SAMPLES: usize = 32;
 
+/// Adds up some samples' site covariates, given each one's index in the store and a factor. Any columns
+/// will do that span the same space together with a constant.
+pub type CovariateRows = Arc<dyn Fn(&[(usize, f64)], &mut [f64]) + Send + Sync>;
+
 /// Limits counts of carriers by the RSS of their dosages, for one set of samples.
 pub struct CarrierLimit {
     /// Says for each sample in the store whether it is in the set.
     included: Vec<bool>,
-    /// The site covariates of each sample in the store, row after row.
-    rows: Arc<[f64]>,
+    rows: CovariateRows,
     covariates: usize,
     /// The prefixes' cross products. Each is computed when a variant first needs it.
     prefixes: Vec<OnceLock<Prefix>>,
@@ -49,11 +52,16 @@ impl CarrierLimit {
             let row = rows[sample * covariates..].iter_mut().zip(site_covariates);
             row.for_each(|(value, column)| *value = column[index]);
         }
-        Self::over(analysed.to_vec(), rows.into(), covariates)
+        let add = move |terms: &[(usize, f64)], sums: &mut [f64]| {
+            for &(sample, factor) in terms {
+                add_scaled(sums, factor, &rows[sample * covariates..][..covariates]);
+            }
+        };
+        Self::over(analysed.to_vec(), Arc::new(add), covariates)
     }
 
-    /// Prepares the regression on covariates that have one row for each sample in the store.
-    fn over(included: Vec<bool>, rows: Arc<[f64]>, covariates: usize) -> Self {
+    /// Prepares the regression over the `included` samples, on covariates that are stored elsewhere.
+    pub fn over(included: Vec<bool>, rows: CovariateRows, covariates: usize) -> Self {
         let doublings = included.len().div_ceil(FIRST_PREFIX_SAMPLES).next_power_of_two().ilog2();
         let prefixes = (0..=doublings).map(|_| OnceLock::new()).collect();
         Self { included, rows, covariates, prefixes }
@@ -77,23 +85,29 @@ impl CarrierLimit {
         let mut dosages = dosages.peekable();
         let (mut squares, mut products) = (0.0, vec![0.0; 1 + self.covariates]);
         let mut missing: Option<PackedTriangle> = None;
-        let mut allowed = 0;
+        let (mut allowed, mut row, mut terms) = (0, vec![0.0; self.covariates], Vec::new());
         for (doublings, prefix) in self.prefixes.iter().enumerate() {
             let end = self.included.len().min(FIRST_PREFIX_SAMPLES << doublings);
             while let Some((sample, dosage)) = dosages.next_if(|&(sample, _)| sample < end) {
                 if dosage == 0.0 || !self.included[sample] {
                 } else if dosage.is_nan() {
-                    self.add_sample(missing.get_or_insert_with(|| self.empty_gram()), sample);
+                    self.add_sample(
+                        missing.get_or_insert_with(|| self.empty_gram()),
+                        sample,
+                        &mut row,
+                    );
                 } else {
                     squares += dosage * dosage;
                     products[0] += dosage;
-                    add_scaled(&mut products[1..], dosage, self.row(sample));
+                    terms.push((sample, dosage));
                 }
             }
             // The RSS is at most `squares`, so most prefixes need no regression.
             if end < self.included.len() && Self::count_for(squares) < carriers {
                 continue;
             }
+            (self.rows)(&terms, &mut products[1..]);
+            terms.clear();
             let Prefix { gram, factor } = prefix.get_or_init(|| self.prefix(end));
             let explained = match &missing {
                 None => explained(factor, &products),
@@ -113,17 +127,15 @@ impl CarrierLimit {
         (MAX_CARRIERS_PER_UNIT_RSS * residual_squares + ROUNDING_ALLOWANCE) as u32
     }
 
-    fn row(&self, sample: usize) -> &[f64] {
-        &self.rows[sample * self.covariates..][..self.covariates]
-    }
-
     fn empty_gram(&self) -> PackedTriangle {
         PackedTriangle::zeros(1 + self.covariates)
     }
 
-    /// Adds one sample's cross products to `gram`.
-    fn add_sample(&self, gram: &mut PackedTriangle, sample: usize) {
-        let (row, packed) = (self.row(sample), gram.packed_mut());
+    /// Adds one sample's cross products to `gram`. `row` is working memory.
+    fn add_sample(&self, gram: &mut PackedTriangle, sample: usize, row: &mut [f64]) {
+        row.fill(0.0);
+        (self.rows)(&[(sample, 1.0)], row);
+        let packed = gram.packed_mut();
         packed[0] += 1.0;
         for (i, &value) in row.iter().enumerate().filter(|&(_, &value)| value != 0.0) {
             let entries = &mut packed[(i + 1) * (i + 2) / 2..][..i + 2];
@@ -133,8 +145,10 @@ impl CarrierLimit {
     }
 
     fn prefix(&self, end: usize) -> Prefix {
-        let mut gram = self.empty_gram();
-        (0..end).filter(|&i| self.included[i]).for_each(|i| self.add_sample(&mut gram, i));
+        let (mut gram, mut row) = (self.empty_gram(), vec![0.0; self.covariates]);
+        (0..end)
+            .filter(|&i| self.included[i])
+            .for_each(|i| self.add_sample(&mut gram, i, &mut row));
         Prefix { factor: factor_without(&gram, &self.empty_gram()), gram }
     }
 }

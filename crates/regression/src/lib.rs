@@ -50,7 +50,7 @@ mod task;
 
 pub use ancestry::Ancestry;
 pub use batch::{BatchError, DominanceTests, IterationBudget, PrivacyGroups, fit_batch};
-pub use carrier_count::CarrierLimit;
+pub use carrier_count::{CarrierLimit, CovariateRows};
 pub use conditioning::{dosage_if_no_carriers, mean_if_enough_carriers};
 pub use design::{Design, DesignShape, MaleSamples, raw};
 pub use group::{GroupError, GroupMember, GroupWorkers, fit_group};

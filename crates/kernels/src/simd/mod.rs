@@ -188,9 +188,11 @@ pub(crate) const MAX_LANES: usize = 16;
 /// Half a cache line, which holds eight float32 or four float64.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(32))]
-pub(crate) struct HalfLine(pub [f32; 8]);
+pub(crate) struct HalfLine(pub [f32; HALF_LINE_WORDS]);
 
-/// Returns the columns of the half lines `rows[stride * i]`, for the first `COUNT` of `indices`.
+pub(crate) const HALF_LINE_WORDS: usize = 8;
+
+/// Returns the columns of the half lines that start at `rows[stride * i]`, for the first `COUNT` of `indices`.
 ///
 /// # Panics
 ///
@@ -198,17 +200,22 @@ pub(crate) struct HalfLine(pub [f32; 8]);
 #[inline(always)]
 #[allow(unsafe_code)]
 pub(crate) fn gather_columns<V: SimdVector>(
-    rows: &[HalfLine],
+    rows: &[f32],
     stride: usize,
     indices: &[u32],
 ) -> [V; 8] {
     let indices = &indices[..V::COUNT];
     let last = indices.iter().fold(0, |last, &index| index.max(last)) as usize;
-    assert!(last.checked_mul(stride).is_some_and(|last| last < rows.len()));
+    assert!(
+        last.checked_mul(stride)
+            .is_some_and(|last| rows.len().saturating_sub(last) >= HALF_LINE_WORDS)
+    );
     // SAFETY: the greatest index has just been checked.
     V::from_rows(
         #[inline(always)]
-        |lane| unsafe { *rows.get_unchecked(indices[lane] as usize * stride) },
+        |lane| unsafe {
+            rows.as_ptr().add(indices[lane] as usize * stride).cast::<HalfLine>().read_unaligned()
+        },
     )
 }
 

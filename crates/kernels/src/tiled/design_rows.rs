@@ -7,9 +7,9 @@
 
 use std::sync::{Arc, OnceLock};
 
-use bytemuck::cast;
+use bytemuck::{cast, cast_slice, pod_read_unaligned};
 use cofit_core::Family;
-use cofit_regression::{BasisSummary, Design, SiteBasis};
+use cofit_regression::{BasisSummary, CovariateRows, Design, SiteBasis};
 
 use super::expansion::Moments;
 use super::newton::NonCarrierExpansion;
@@ -138,6 +138,17 @@ impl DesignRows {
         self.singles.memory_bytes() + self.doubles.memory_bytes() + shared
     }
 
+    /// Returns the sources that can stand for the site covariates of `design`, if there are such.
+    pub(crate) fn site_covariates(self: &Arc<Self>, design: &Design) -> Option<CovariateRows> {
+        let (rows, count) = (self.clone(), self.sources.own_among(design.site_covariates().len())?);
+        Some(Arc::new(move |terms, sums| {
+            let ((own, shared), (first, later)) =
+                (rows.matrices::<f64>(), sums.split_at_mut(count));
+            own.add_rows(terms, OWN_SOURCES, first);
+            shared.inspect(|shared| shared.add_rows(terms, 0, later));
+        }))
+    }
+
     /// Returns whether the rows of float32 may be used for sums.
     pub(super) fn suits_singles(&self) -> bool {
         self.summary.weight >= MIN_SINGLE_WEIGHT && self.summary.longest * MIN_SINGLE_WEIGHT <= 1.0
@@ -211,13 +222,13 @@ impl DesignRows {
             let Some(matrix) = matrix else { continue };
             for first in (0..wanted.end).step_by(BATCH) {
                 // Alternate samples have their own sums, so that one addition need not wait for the last.
-                let (half_lines, mut products) =
-                    (&matrix.half_lines()[first / BATCH..], [[D::zeroed(); 2]; N]);
+                let (words, mut products) = (&matrix.words()[first..], [[D::zeroed(); 2]; N]);
                 for (samples, factors) in batches.clone().zip(factors) {
                     for lane in 0..BATCH {
-                        let row =
-                            half_lines[(samples[lane] as usize).min(self.samples) * matrix.stride];
-                        let values: D = cast(row.0.map(f64::from));
+                        let start = (samples[lane] as usize).min(self.samples) * matrix.stride;
+                        let row: [f32; BATCH] =
+                            pod_read_unaligned(cast_slice(&words[start..start + BATCH]));
+                        let values: D = cast(row.map(f64::from));
                         for (products, factors) in products.iter_mut().zip(factors) {
                             products[lane % 2] =
                                 values.mul_add(D::of(factors[lane]), products[lane % 2]);

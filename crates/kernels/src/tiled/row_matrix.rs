@@ -3,11 +3,12 @@
 use bytemuck::{cast_slice, cast_slice_mut};
 use memmap2::MmapMut;
 
-use crate::simd::{HalfLine, Real, prefetch};
+use crate::simd::{HALF_LINE_WORDS, Real, prefetch};
 
 /// A row-major matrix of float32 or float64. One more row follows the samples', which is zero.
 pub(super) struct RowMatrix {
-    /// The distance between rows, which are padded to whole half lines.
+    /// The distance between rows, in words of four bytes. Rows of float32 are padded to whole half lines,
+    /// so that a carrier's lies in as few cache lines as it can.
     pub stride: usize,
     pages: MmapMut,
 }
@@ -15,8 +16,9 @@ pub(super) struct RowMatrix {
 impl RowMatrix {
     /// Returns zeros. It asks for huge pages, because carriers' rows would otherwise miss the TLB.
     pub(super) fn zeros<T: Real>(samples: usize, width: usize) -> Self {
-        let stride = (width * size_of::<T>()).div_ceil(size_of::<HalfLine>());
-        let bytes = (samples + 1) * stride.max(1) * size_of::<HalfLine>();
+        let stride = if T::IS_SINGLE { width.next_multiple_of(HALF_LINE_WORDS) } else { 2 * width };
+        // The last half line of a row may reach beyond it.
+        let bytes = ((samples + 1) * stride + HALF_LINE_WORDS) * size_of::<f32>();
         let pages = MmapMut::map_anon(bytes).expect("there is memory for the design");
         #[cfg(target_os = "linux")]
         let _ = pages.advise(memmap2::Advice::HugePage);
@@ -24,31 +26,45 @@ impl RowMatrix {
     }
 
     pub(super) fn memory_bytes(&self) -> usize {
-        if self.stride == 0 { 0 } else { self.pages.len() }
+        self.pages.len()
     }
 
     #[inline(always)]
-    pub(super) fn half_lines(&self) -> &[HalfLine] {
+    pub(super) fn words(&self) -> &[f32] {
         cast_slice(&self.pages)
     }
 
     /// Returns a sample's row, with its padding.
     #[inline(always)]
     pub(super) fn row<T: Real>(&self, sample: usize) -> &[T] {
-        cast_slice(&self.half_lines()[sample * self.stride..][..self.stride])
+        cast_slice(&self.words()[sample * self.stride..][..self.stride])
     }
 
     pub(super) fn row_mut<T: Real>(&mut self, sample: usize) -> &mut [T] {
-        let all: &mut [HalfLine] = cast_slice_mut(&mut self.pages);
+        let all: &mut [f32] = cast_slice_mut(&mut self.pages);
         cast_slice_mut(&mut all[sample * self.stride..][..self.stride])
+    }
+
+    /// Adds some rows of float64, from the column `first` on and each times its factor, to `sums`.
+    pub(super) fn add_rows(&self, terms: &[(usize, f64)], first: usize, sums: &mut [f64]) {
+        const WIDTH: usize = HALF_LINE_WORDS / 2;
+        let all: &[f64] = cast_slice(&self.pages);
+        for (first, sums) in (first..).step_by(WIDTH).zip(sums.chunks_mut(WIDTH)) {
+            let mut part = [0.0; WIDTH];
+            for &(sample, factor) in terms {
+                let values = &all[sample * self.stride / 2 + first..][..WIDTH];
+                part = std::array::from_fn(|i| part[i] + factor * values[i]);
+            }
+            sums.iter_mut().zip(part).for_each(|(sum, part)| *sum += part);
+        }
     }
 
     /// Prefetches the rows of these samples.
     #[inline(always)]
     pub(super) fn prefetch(&self, samples: &[u32]) {
-        for offset in (0..self.stride).step_by(2) {
+        for offset in (0..self.stride).step_by(2 * HALF_LINE_WORDS) {
             for &sample in samples {
-                prefetch(self.half_lines(), sample as usize * self.stride + offset);
+                prefetch(self.words(), sample as usize * self.stride + offset);
             }
         }
     }

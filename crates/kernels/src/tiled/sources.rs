@@ -14,13 +14,18 @@ use super::row_matrix::RowMatrix;
 use crate::simd::Real;
 
 /// The ancestry's columns are sources only if the basis leaves at most this share of each one's sum of
-/// squares. Derived: that is a few units in the last place, as much as the basis's own rounding.
-const MAX_SHARE_OUTSIDE_BASIS: f64 = 1e-29;
+/// squares. Derived: that is the design's own rounding, which is up to 4e-29 after a whitening over sites
+/// of several ancestries.
+const MAX_SHARE_OUTSIDE_BASIS: f64 = 1e-27;
 /// Their [`Sources::amplification`] must also be at most this, so that they cost less than a digit.
 const MAX_AMPLIFICATION: f64 = 6.0;
 /// And no sample's |z| may exceed the constant's by more than this factor. Mixing would otherwise drown
 /// its other values.
 const MAX_ROW_LENGTH_RATIO: f64 = 1e4;
+
+/// A site covariate lies in the span of some sources if the others hold at most this share of its sum of
+/// squares. Derived: rounding leaves far less, and a count of carriers cannot tell that much.
+const MAX_SHARE_OUTSIDE_SOURCES: f64 = 1e-24;
 
 /// An ancestry's columns, by rows.
 pub(super) struct AncestryRows {
@@ -142,6 +147,19 @@ impl Sources {
         let amplification = PackedTriangle::gram(&basis, &squares).norm_bound().sqrt();
         let (shared, design) = (None, Vec::new());
         Some((Self { count, own: own_count, shared, basis, design, squares, amplification }, own))
+    }
+
+    /// Returns how many own sources span the design's first `count` covariates, together with the
+    /// constant and the shared sources. Returns `None` if no number of them does.
+    pub(super) fn own_among(&self, count: usize) -> Option<usize> {
+        let own = (1 + self.own + count).checked_sub(self.count)?;
+        let is_spanned = |column: &Vec<f64>| {
+            let terms =
+                || column.iter().zip(&self.squares).map(|(part, squares)| part * part * squares);
+            let outside: f64 = terms().take(1 + self.own).skip(1 + own).sum();
+            outside <= MAX_SHARE_OUTSIDE_SOURCES * terms().sum::<f64>()
+        };
+        (own <= self.own && self.design.iter().skip(1).take(count).all(is_spanned)).then_some(own)
     }
 
     /// Turns coefficients of the basis into those of the sources.

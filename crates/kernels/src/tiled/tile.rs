@@ -5,7 +5,7 @@ use cofit_core::Family;
 use super::design_rows::{DesignRows, LEVERAGE, NULL_FIT, OWN_SOURCES};
 use super::products::{MAX_TILE_SAMPLES, TILE_VECTORS, TileColumn, combine};
 use super::row_matrix::RowMatrix;
-use crate::simd::{HalfLine, Real, SimdVector, gather_columns};
+use crate::simd::{HALF_LINE_WORDS, HalfLine, Real, SimdVector, gather_columns};
 
 /// How many samples ahead rows are prefetched, so as to hide the memory latency.
 const PREFETCH_DISTANCE_SAMPLES: usize = 64;
@@ -213,7 +213,7 @@ fn transpose<V: SimdVector>(
         matrix.prefetch(&samples[PREFETCH_DISTANCE_SAMPLES..][..V::COUNT]);
         for (offset, columns) in columns.chunks_mut(together).enumerate() {
             let vectors: [V; _] =
-                gather_columns(&matrix.half_lines()[offset..], matrix.stride, samples);
+                gather_columns(&matrix.words()[offset * HALF_LINE_WORDS..], matrix.stride, samples);
             for (place, vector) in vectors.into_iter().enumerate().take(together) {
                 if let Some(column) = columns.get_mut(place) {
                     column[step] = vector;
