@@ -216,6 +216,10 @@ def test_a_study_is_checked_approved_and_exported(cluster, tmp_path):
         assert approver.study("py").approve("minute 12") == held == [study.scans()["held"].id]
         assert "age,sex" in study.wait()["plain"].model
         assert sorted(study.export("out")) == ["held", "plain"]
+        rows = study.scans()["plain"].to_pandas()
+        found = consortium.lookup(rows.ID[:3], study="py")
+        assert found[found.NAME == "plain"].BETA.equals(rows.BETA[:3]), found
+        assert study.scans()["plain"].loci().LOG10P.max() == rows.LOG10P.max()
     """
     Analyst(cluster, tmp_path).run("python", "-c", PRELUDE + textwrap.dedent(script))
     assert "INFO" in pd.read_csv(tmp_path / "out" / "held.tsv", sep="\t")

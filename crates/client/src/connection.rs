@@ -83,6 +83,7 @@ fn is_small(request: &Request) -> bool {
         | Request::Approve(..)
         | Request::AcceptLoss(_)
         | Request::Batches { .. }
+        | Request::Rows { .. }
         | Request::Document(_)
         | Request::Variants(..) => false,
     }

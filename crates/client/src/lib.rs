@@ -20,6 +20,7 @@
 
 mod approver;
 mod connection;
+mod copied_rows;
 mod evidence;
 mod look_up;
 mod position;

@@ -65,6 +65,7 @@ pub(crate) async fn ask_with_charter(
         | Reply::WebLogin(_)
         | Reply::Charter(_)
         | Reply::Rebuilt(_)
+        | Reply::Rows(_)
         | Reply::WithKey(None)
         | Reply::ControlNumber(_) => false,
     };

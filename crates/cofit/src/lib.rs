@@ -27,6 +27,7 @@ mod genotypes;
 mod history;
 mod ledger;
 mod local;
+mod lookup;
 pub mod node;
 mod outgoing_key;
 mod output;
@@ -88,6 +89,8 @@ enum Command {
     /// Submit, approve, follow and export a table of scans as one
     #[command(subcommand)]
     Study(study::StudyCommand),
+    /// Write the published rows of some variants in every scan
+    Lookup(lookup::LookupArgs),
     /// List the traits and covariates that the sites can scan, with counts rounded to tens
     Traits,
     /// Print a link to the web page: the queue, the sites, and a live Manhattan plot
@@ -181,6 +184,7 @@ fn run(command: Command, profile: &AnalystProfile, output: &Printer) -> Result<(
         Command::Demo(args) => block_on(demo::run(args, output)),
         Command::Scan(command) => block_on(scan::run(command, profile, output)),
         Command::Study(command) => block_on(study::run(command, profile, output)),
+        Command::Lookup(args) => block_on(lookup::run(args, profile, output)),
         Command::Traits => block_on(phenotypes::traits(profile, output)),
         Command::Phenotypes(command) => phenotypes::run(command, output),
         Command::Withdrawals(command) => withdrawals::run(command, output),

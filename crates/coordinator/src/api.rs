@@ -173,6 +173,7 @@ impl RequestHandler<'_> {
                 let scans = view.registry.borrow().study(&name);
                 Reply::List(self.statuses(scans).await.map_err(request_error)?)
             }
+            Request::Rows { scans, variants } => self.coordinator.look_up(scans, &variants).await?,
             Request::Snapshot(id) => Reply::Snapshot(Box::new(self.snapshot(&id).await?)),
             Request::Batches { scan, after, upto } => {
                 if upto > view.watermark().await.map_err(request_error)? {
@@ -244,6 +245,7 @@ impl RequestHandler<'_> {
             | Request::Freezes
             | Request::Position
             | Request::Study(_)
+            | Request::Rows { .. }
             | Request::Variants(..) => Ok(()),
         }
     }
@@ -506,8 +508,10 @@ impl RequestHandler<'_> {
                 self.not_ready(sites).is_empty()
                     && !waits.iter().any(|wait| sites.contains(&wait.site))
             });
-        let variants_per_second = note.variants_per_second.filter(|_| is_progressing);
         let left = variants.saturating_sub(progress.published) as f64;
+        let variants_per_second = note.variants_per_second.filter(|&rate| {
+            is_progressing && !self.coordinator.publications.has_outlived(&scan.id, left / rate)
+        });
         let counts = Some(note.counts).filter(|counts| counts.total() == progress.published);
         let approvals = view.registry.borrow().approvals_of(&scan);
         let mut notices = scan.notices.clone();
@@ -531,6 +535,7 @@ impl RequestHandler<'_> {
         Ok(ScanStatus {
             model: Analysis { family, ..request.analysis.clone() }.to_string(),
             study: request.study(),
+            freeze: request.freeze,
             state,
             reason,
             variants,

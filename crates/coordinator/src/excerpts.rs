@@ -139,7 +139,7 @@ async fn list_bytes(
 }
 
 /// Runs `work` without holding up the runtime's other tasks. The simulation has only one thread.
-fn block_in_place<T>(work: impl FnOnce() -> T) -> T {
+pub(crate) fn block_in_place<T>(work: impl FnOnce() -> T) -> T {
     match Handle::current().runtime_flavor() {
         RuntimeFlavor::MultiThread => tokio::task::block_in_place(work),
         _ => work(),

@@ -41,6 +41,7 @@ mod health;
 mod keepers;
 mod lease;
 mod ledger_view;
+mod lookup;
 mod loss;
 mod pause;
 mod peers;
@@ -108,6 +109,7 @@ pub struct Coordinator {
     epochs: EpochManager,
     freezes: FreezeCache,
     excerpts: excerpts::ExcerptCache,
+    publications: scan::PublicationTimes,
     schedulers: BatchSchedulers,
     admissions: AdmissionQueues,
     quality_permits: scan::QualityPermits,
@@ -164,6 +166,7 @@ impl Coordinator {
             submitting: tokio::sync::Mutex::default(),
             freezes: FreezeCache::default(),
             excerpts: Default::default(),
+            publications: Default::default(),
             quality_permits: Default::default(),
             request_permits: Default::default(),
             schedulers: BatchSchedulers::default(),

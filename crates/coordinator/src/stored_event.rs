@@ -98,7 +98,16 @@ impl Coordinator {
         let Some(sites) = sites.filter(|_| scan.request.is_from_earlier_release()) else {
             return Ok(scan.cohort.clone());
         };
-        let bytes = self.document(&keys::plan(&scan.id, sites)).await?;
+        self.planned_cohort(&scan.id, sites).await
+    }
+
+    /// Returns the people of a scan's plan on `sites`, if that plan can be read.
+    pub(crate) async fn planned_cohort(
+        &self,
+        scan: &cofit_protocol::ScanId,
+        sites: &cofit_core::SiteSet,
+    ) -> Result<Option<Cohort>, LedgerError> {
+        let bytes = self.document(&keys::plan(scan, sites)).await?;
         let plan = Certified::<Plan>::from_bytes(&bytes);
         Ok(plan
             .and_then(|plan| plan.verify_outline(&self.charter.get()))

@@ -312,6 +312,14 @@ impl LedgerRecord {
         }
     }
 
+    /// Returns whether this is a batch with a row of any of these ascending `variants`.
+    pub fn has_any_of(&self, variants: &[u32]) -> bool {
+        self.content.words().into_iter().any(|(word, bits)| {
+            let from = &variants[variants.partition_point(|variant| variant / 64 < word)..];
+            from.iter().take_while(|&it| it / 64 == word).any(|it| bits >> (it % 64) & 1 == 1)
+        })
+    }
+
     /// Returns what to fetch, if this is a sound batch but for a missing or damaged body.
     pub fn missing_body(&self) -> Option<MissingBody> {
         let (scan, digest) = (self.content.name.clone()?, self.content.body_digest?);

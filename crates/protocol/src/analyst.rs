@@ -71,6 +71,13 @@ pub enum Request {
     Position,
     /// Asks for the status of a study's scans, in their order.
     Study(String),
+    /// Asks for the published rows of some variants in each of some scans.
+    Rows {
+        /// The scans, which must be on one freeze.
+        scans: Vec<ScanId>,
+        /// The variants' indices in that freeze, in ascending order.
+        variants: Vec<cofit_core::VariantIndex>,
+    },
 }
 
 /// A change to a scan that was already submitted.
@@ -125,6 +132,8 @@ pub enum Reply {
     Freezes(Vec<Digest>),
     /// The result of [`Request::Position`].
     Position(Box<Signed<crate::WitnessedPosition>>),
+    /// The result of [`Request::Rows`], for each scan in turn.
+    Rows(Vec<Vec<crate::lookup::CopiedRows>>),
 }
 
 /// The reason why a coordinator did not carry out a request, with a message for the analyst.
@@ -175,6 +184,7 @@ impl Request {
             | Self::Freezes
             | Self::Position
             | Self::Study(_)
+            | Self::Rows { .. }
             | Self::Variants(..) => false,
         }
     }
@@ -305,6 +315,8 @@ pub struct ScanStatus {
     pub name: Option<String>,
     /// The trait and every other part of the model, in words.
     pub model: String,
+    /// The digest of the freeze whose genotypes are scanned.
+    pub freeze: Digest,
     /// The scan's place in a study, if it has one.
     pub study: Option<crate::StudyRow>,
     /// The scan's priority among its analyst's scans. A higher value runs first.

@@ -136,12 +136,32 @@ impl JobRecord for Batch {
 }
 
 fn read(format: u8, body: &[u8]) -> Result<BatchOutline, FormatError> {
+    read_some(format, body, |_| true)
+}
+
+/// Reads the rows of the variants that are wanted. The others' p-values are not computed.
+fn read_some(
+    format: u8,
+    body: &[u8],
+    is_wanted: impl Fn(VariantIndex) -> bool,
+) -> Result<BatchOutline, FormatError> {
     if format == 1 {
-        return format1::batch(body);
+        let mut outline = format1::batch(body)?;
+        outline.rows.retain(|row| is_wanted(row.variant));
+        return Ok(outline);
     }
-    let batch = Batch::from_format(format, body)?;
+    let mut batch = Batch::from_format(format, body)?;
+    let mut extra_cells: ExtraCells =
+        batch.extra_columns.0.iter().map(RoundedColumn::expand).collect();
+    for (_, cells) in &mut extra_cells {
+        let mut variants = batch.variants();
+        cells.retain(|_| variants.next().is_some_and(&is_wanted));
+    }
+    let wanted = batch.variants().filter(|&variant| is_wanted(variant)).collect();
+    let all = std::mem::replace(&mut batch.variants, wanted);
+    let mut variants = all.iter();
+    batch.outcomes.retain(|_| variants.next().is_some_and(&is_wanted));
     let rows = batch.rows();
-    let extra_cells = batch.extra_columns.0.iter().map(RoundedColumn::expand).collect();
     let Batch { plan, sites, header, inputs, .. } = batch;
     Ok(BatchOutline { plan, sites, header: Some(header), inputs, rows, extra_cells })
 }
@@ -150,6 +170,12 @@ impl Certified<Batch> {
     /// Returns the sites that a batch of any release names, without checking their signatures.
     pub fn stated_sites(&self) -> Option<SiteSet> {
         self.read_unchecked(read).ok().map(|outline| outline.sites)
+    }
+
+    /// Returns a batch's rows of these ascending `variants`, without checking its signatures.
+    pub fn stated_rows(&self, variants: &[VariantIndex]) -> Option<BatchOutline> {
+        let is_wanted = |variant| variants.binary_search(&variant).is_ok();
+        self.read_unchecked(|format, body| read_some(format, body, is_wanted)).ok()
     }
 
     /// Checks the signatures, and returns the rows of a batch that any release made.

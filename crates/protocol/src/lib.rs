@@ -44,6 +44,7 @@ mod job_tree;
 pub mod keeping;
 mod labels;
 pub mod log;
+pub mod lookup;
 mod membership;
 mod outline;
 mod pins;

@@ -359,7 +359,7 @@ impl<T: JobRecord> Certified<T> {
     }
 
     /// Decodes a record whose signatures were checked before it entered the ledger.
-    pub(crate) fn read_unchecked<R>(&self, read: fn(u8, &[u8]) -> R) -> R {
+    pub(crate) fn read_unchecked<R>(&self, read: impl FnOnce(u8, &[u8]) -> R) -> R {
         read(self.format, &self.record)
     }
 

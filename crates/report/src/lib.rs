@@ -29,6 +29,7 @@
 //! ```
 
 mod export;
+mod genes;
 mod page;
 mod plot;
 mod provenance;
@@ -36,9 +37,10 @@ mod results;
 pub mod summary;
 
 pub use export::{
-    Checked, Format, Mismatch, Sidecar, compare, fits_ssf, read_provenance, read_sidecar,
-    safe_destination, sidecar_path, stream_bgzipped_tsv, write_export,
+    Checked, Format, Mismatch, Sidecar, TableRow, compare, fits_ssf, read_provenance, read_sidecar,
+    safe_destination, sidecar_path, stream_bgzipped_tsv, write_export, write_table,
 };
+pub use genes::Genes;
 pub use page::{Page, Report, rounded};
 pub use plot::{Axis, Figure};
 pub use provenance::Provenance;

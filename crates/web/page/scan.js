@@ -57,7 +57,7 @@ function showStatus(status) {
   fill("phenotype", status.phenotype);
   fill("name", status.name !== status.phenotype && status.name);
   fill("state", badge(status.state));
-  fill("model", describe(status, Object.fromEntries(results?.provenance ?? [])));
+  fill("model", describe(status));
   Object.assign(byId("progress"), { max: status.variants || 1, value: status.published });
   const figure = ([name, value]) => element("div", {}, element("dt", {}, name), element("dd", {}, value));
   fill("figures", figures(status, results).filter(Boolean).map(figure));
@@ -72,29 +72,9 @@ function showStatus(status) {
   fill("loading", `Checking the sites' signatures: ${Math.floor(100 * (share || 0))}%`);
 }
 
-const MODEL_TERMS = {
-  categorical_covariates: "categories",
-  site_covariates: "within each site",
-  site_categorical_covariates: "categories within each site",
-  conditioned_on: "conditioned on",
-  stratum: "stratum",
-  keep_if: "keeping",
-  offsets: "offsets",
-  males_coded_0_1_on_x: "0/1 on X for",
-  firth: "Firth for",
-  test: "test",
-};
-
-function describe(status, { model, covariates, site_intercepts, ...options }) {
-  const terms = Object.entries(MODEL_TERMS).filter(([field]) => options[field]);
-  const parts = [
-    model && `${model} model`,
-    covariates?.replaceAll(",", ", "),
-    site_intercepts === "true" && "site intercepts",
-    ...terms.map(([field, words]) => `${words} ${options[field].replaceAll(",", ", ")}`),
-    `scan ${status.id} by ${status.analyst}`,
-  ];
-  return parts.filter(Boolean).join(" · ");
+function describe({ model, study, id, analyst }) {
+  const parts = [...model.replaceAll(",", ", ").split("; "), study && `study ${study.name}`];
+  return [...parts, `scan ${id} by ${analyst}`].filter(Boolean).join(" · ");
 }
 
 function figures(status, results) {

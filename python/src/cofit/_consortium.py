@@ -1,14 +1,18 @@
 """Lists a consortium's traits and scans, and submits new scans."""
 
 import os
+import tempfile
 from collections.abc import Iterable, Sequence
 from pathlib import Path
-from typing import Literal
+from typing import TYPE_CHECKING, Literal
 
 from ._program import CofitError, Program, StrPath, find_program
 from ._records import ScanStatus, Trait, parse
 from ._scan import Scan
 from ._study import Study, by_name
+
+if TYPE_CHECKING:
+    import pandas
 
 Names = str | Sequence[str]
 Option = Names | bool | float | StrPath | None
@@ -80,6 +84,16 @@ class Consortium:
             **options,
         )
         return Scan(self._program, self._program.run("scan", "submit", *words, *extra_args)["id"])
+
+    def lookup(self, variants: Names, *, study: str | None = None) -> "pandas.DataFrame":
+        """Returns the published rows of some variants, in every scan or in those of one study.
+
+        Each variant is an ID or CHR:POS:REF:ALT.
+        """
+        with tempfile.NamedTemporaryFile("w", encoding="utf-8", prefix="cofit-") as file:
+            file.write(variants if isinstance(variants, str) else "\n".join(variants))
+            file.flush()
+            return self._program.table("lookup", file.name, *_words(study=study))
 
     def study(self, name: str) -> Study:
         """Returns an earlier study."""

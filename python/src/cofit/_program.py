@@ -5,12 +5,16 @@ import os
 import shutil
 import subprocess
 import sys
+import tempfile
 import warnings
 from contextlib import suppress
 from dataclasses import dataclass
 from importlib import metadata
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    import pandas
 
 StrPath = str | os.PathLike[str]
 
@@ -78,6 +82,23 @@ class Program:
             warn(line, stacklevel=3)
         reply: dict[str, Any] = json.loads(stdout)
         return reply
+
+    def table(self, *words: str) -> "pandas.DataFrame":
+        """Runs a command that writes a table to `--out`, and returns that table."""
+        import pandas
+
+        texts = ["SCAN", "NAME", "TRAIT", "CHROM", "ID", "REF", "ALT", "SITES", "GENE"]
+        with tempfile.TemporaryDirectory(prefix="cofit-") as folder:
+            path = Path(folder, "table.tsv")
+            self.run(*words, f"--out={path}")
+            return pandas.read_csv(
+                path,
+                sep="\t",
+                dtype=dict.fromkeys(texts, "string"),
+                keep_default_na=False,
+                na_values=["NA"],
+                float_precision="round_trip",
+            )
 
 
 def warn(text: str, stacklevel: int) -> None:

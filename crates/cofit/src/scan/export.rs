@@ -64,14 +64,22 @@ fn extension(path: &Path) -> &str {
     path.extension().and_then(|extension| extension.to_str()).unwrap_or_default()
 }
 
+/// Checks the name of a table that is always tab-separated text, and is made from these `inputs`.
+pub(crate) fn check_table_name(out: &Path, inputs: &[impl AsRef<Path>]) -> Result<()> {
+    if ["parquet", "csv", "xlsx"].contains(&extension(out)) {
+        bail!("the table is tab-separated text; end {} in .tsv or .tsv.gz", out.display());
+    }
+    Ok(cofit_core::durable::require_not_input(out, inputs)?)
+}
+
 /// Fails if the scan has no rows and is not about to get any.
-async fn require_rows(analyst: &mut Analyst, id: &ScanId) -> Result<()> {
+pub(super) async fn require_rows(analyst: &mut Analyst, id: &ScanId) -> Result<()> {
     analyst.status(id).await?.why_not_exportable().map_or(Ok(()), |why| Err(anyhow::anyhow!(why)))
 }
 
 /// Prints the scan's notices, and one more if it is not complete, because missing rows are easy to
 /// overlook in a file of millions.
-fn print_notices(results: &Results, id: &ScanId) {
+pub(super) fn print_notices(results: &Results, id: &ScanId) {
     let state = results.provenance.field("state").unwrap_or_default();
     if state != ScanState::Complete.to_string() {
         eprintln!("notice: the scan is {state}, so it lacks rows; see `cofit scan status {id}`");

@@ -3,6 +3,7 @@
 pub(crate) mod export;
 mod follow;
 mod list_file;
+mod loci;
 mod model;
 mod recorded_options;
 mod selection;
@@ -44,6 +45,8 @@ pub(crate) enum ScanCommand {
     Results(export::ResultsArgs),
     /// Write a report with Manhattan and QQ plots, inflation and lead variants
     Report(export::ReportArgs),
+    /// Write the lead variant and the nearest gene of each significant locus
+    Loci(loci::LociArgs),
     /// Run the refused batches again, continue a cancelled scan, or check a held one again
     Resume(ScanIdArg),
     /// As an approver, run a held scan exactly as it was asked for
@@ -87,6 +90,7 @@ pub(crate) async fn run(
         ScanCommand::List => return status::list(&analyst.list().await?, output),
         ScanCommand::Results(args) => return export::results(analyst, args, output).await,
         ScanCommand::Report(args) => return export::report(analyst, args, output).await,
+        ScanCommand::Loci(args) => return loci::run(analyst, args, output).await,
         ScanCommand::Approve { scan, reason } => {
             approve(analyst, &scan.id, &reason).await?;
             (scan, None)

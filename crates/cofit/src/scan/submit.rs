@@ -315,6 +315,13 @@ impl SubmitArgs {
         let names = lines.filter(|line| !line.is_empty() && !line.starts_with('#'));
         let names: Vec<_> = names.map(String::from).collect();
         ensure!(!names.is_empty(), "{} names no trait; put one on each line", path.display());
+        if let Some(row) = names.iter().find(|name| name.contains('\t')) {
+            anyhow::bail!(
+                "{} has several columns ({row:.60?}); put one name a line, or give a table of \
+                 scans to `cofit study submit`",
+                path.display()
+            );
+        }
         Ok(names)
     }
 }

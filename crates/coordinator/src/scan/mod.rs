@@ -22,5 +22,5 @@ pub(crate) use driver::{RunError, drive};
 pub(crate) use freeze_cache::FreezeCache;
 pub(crate) use group::BatchSchedulers;
 pub(crate) use quality::QualityPermits;
-pub(crate) use throughput::ProgressStats;
+pub(crate) use throughput::{ProgressStats, PublicationTimes};
 pub(crate) use waits::{SiteWait, WaitCause, duplicate_gateway_notice};

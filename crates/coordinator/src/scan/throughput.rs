@@ -2,16 +2,22 @@
 //! coordinator can report it.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use cofit_core::format::{FormatError, decode, encode, split};
 use cofit_core::{RowCounts, SiteName, SiteSet};
 use cofit_ledger::LedgerError;
+use cofit_protocol::ScanId;
 use minicbor::{Decode, Encode};
 use tokio::time::Instant;
 
+use crate::lock;
+
 const AVERAGING_PERIOD: Duration = Duration::from_secs(60);
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// How long an estimate of the time left is still shown once it has passed. The value is a choice.
+const ESTIMATE_GRACE: Duration = Duration::from_secs(5);
 
 /// What messages call a note.
 const NOTE_NAME: &str = "a batch's note";
@@ -85,6 +91,29 @@ impl ProgressStats {
     }
 }
 
+/// When this coordinator last published rows of each scan, or else first reported its throughput.
+#[derive(Default)]
+pub(crate) struct PublicationTimes(Mutex<BTreeMap<ScanId, (Instant, Option<f64>)>>);
+
+impl PublicationTimes {
+    /// Notes that a scan has new rows.
+    pub(crate) fn note(&self, scan: &ScanId) {
+        lock(&self.0).insert(scan.clone(), (Instant::now(), None));
+    }
+
+    /// Returns whether a scan has had no new row for longer than its estimate of `seconds_left`. A
+    /// scan's last rows are the hard ones, whose time its throughput does not predict.
+    pub(crate) fn has_outlived(&self, scan: &ScanId, seconds_left: f64) -> bool {
+        let mut times = lock(&self.0);
+        let (since, estimate) = times.entry(scan.clone()).or_insert((Instant::now(), None));
+        // Another coordinator's rows show here only as a new estimate.
+        if estimate.replace(seconds_left).is_some_and(|earlier| earlier != seconds_left) {
+            *since = Instant::now();
+        }
+        since.elapsed().as_secs_f64() > seconds_left + ESTIMATE_GRACE.as_secs_f64()
+    }
+}
+
 /// Computes a moving average of variants per second over [`AVERAGING_PERIOD`].
 pub(crate) struct ThroughputMeter {
     variants: usize,
@@ -130,6 +159,19 @@ mod tests {
         for note in [note, earlier] {
             assert_eq!(ProgressStats::from_note(&note, &sites).unwrap(), stats);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_estimate_lapses_once_it_has_passed_without_a_new_row() {
+        let (times, scan) = (PublicationTimes::default(), ScanId("a".into()));
+        times.note(&scan);
+        tokio::time::advance(Duration::from_secs(10)).await;
+        assert!(times.has_outlived(&scan, 1.0));
+        assert!(!times.has_outlived(&scan, 60.0));
+        tokio::time::advance(Duration::from_secs(60)).await;
+        assert!(!times.has_outlived(&scan, 60.0));
+        tokio::time::advance(Duration::from_secs(10)).await;
+        assert!(times.has_outlived(&scan, 60.0));
     }
 
     #[tokio::test(start_paused = true)]

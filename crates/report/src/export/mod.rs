@@ -16,6 +16,7 @@ mod sidecar;
 mod ssf;
 mod structures;
 mod tabix;
+mod table;
 mod text;
 mod thrift;
 
@@ -32,6 +33,7 @@ use output::{OutputFiles, with_prefix};
 pub use sidecar::{Sidecar, read_provenance, read_sidecar, sidecar_path};
 pub use ssf::fits_ssf;
 pub(crate) use ssf::p_value;
+pub use table::{TableRow, write_table};
 
 use crate::Results;
 

@@ -1,0 +1,118 @@
+//! `cofit lookup`, which writes the published rows of some variants in every scan.
+
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Result, ensure};
+use cofit_client::FoundVariants;
+use cofit_core::names_by_line;
+use cofit_genotypes::VariantNames;
+use cofit_protocol::analyst::{ScanState, ScanStatus};
+use cofit_report::{TableRow, VariantStatus, write_table};
+use serde_json::json;
+
+use crate::config::AnalystProfile;
+use crate::output::Printer;
+use crate::scan::ListFile;
+use crate::scan::export::check_table_name;
+
+/// The most variants in a look-up. With 1,000 scans, their rows take 500 MB of memory.
+const MAX_VARIANTS: usize = 10_000;
+
+/// The options of `cofit lookup`.
+#[derive(clap::Args)]
+pub(crate) struct LookupArgs {
+    /// A file of variants, by ID or as CHR:POS:REF:ALT
+    variants: ListFile,
+    /// The table to write, such as known.tsv
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// Look only in this study's scans
+    #[arg(long, value_name = "NAME")]
+    study: Option<String>,
+}
+
+/// Writes the rows, by scan and then in genome order.
+pub(crate) async fn run(
+    args: LookupArgs,
+    profile: &AnalystProfile,
+    output: &Printer,
+) -> Result<()> {
+    output.keep_out_of(&args.out);
+    check_table_name(&args.out, &[&args.variants.path])?;
+    let (path, text) = (args.variants.path.display(), args.variants.text()?);
+    let too_many = format!(
+        "{path} names over {MAX_VARIANTS} variants; split it, or export the scans that you need"
+    );
+    // An ID with a comma is known as one only from the list, so the query has both readings.
+    let readings = [true, false].map(|is_id| names_by_line(text, |_| is_id));
+    ensure!(!readings[1].is_empty(), "{path} names no variant; put one on each line");
+    ensure!(readings[1].len() <= MAX_VARIANTS + 1, too_many);
+    let query = VariantNames::from_iter(readings.concat().concat()).query();
+
+    let analyst = &mut profile.analyst()?;
+    let mut scans = match &args.study {
+        Some(study) => analyst.study(study).await?,
+        None => analyst.list().await?,
+    };
+    scans.retain(|scan| scan.variants > 0);
+    let mut by_freeze = BTreeMap::<_, Vec<_>>::new();
+    for scan in scans.iter().filter(|scan| scan.published > 0) {
+        by_freeze.entry(scan.freeze).or_default().push(scan.id.clone());
+    }
+    let (mut found, mut unmatched) = (BTreeMap::new(), None::<BTreeSet<String>>);
+    for (freeze, ids) in by_freeze {
+        let FoundVariants { list, indices } =
+            analyst.find_variants(freeze, Some(query.clone())).await?;
+        let listed = LazyCell::new(|| BTreeSet::from_iter(list.iter().map(|variant| variant.id)));
+        let names = VariantNames::from_iter(names_by_line(text, |it| listed.contains(it)).concat());
+        let (mut chosen, mut matched) = (Vec::new(), BTreeSet::new());
+        for (variant, index) in list.iter().zip(indices) {
+            if names.naming(&variant).inspect(|&name| _ = matched.insert(name)).count() > 0 {
+                chosen.push((variant, index));
+            }
+        }
+        ensure!(chosen.len() <= MAX_VARIANTS, too_many);
+        let lacking = names.iter().filter(|(name, number)| {
+            !matched.contains(number) && unmatched.as_ref().is_none_or(|it| it.contains(*name))
+        });
+        unmatched = Some(lacking.map(|(name, _)| name.into()).collect());
+        let (variants, indices): (Vec<_>, Vec<_>) = chosen.into_iter().unzip();
+        if !indices.is_empty() {
+            let list = Arc::new(variants.into_iter().collect());
+            found.extend(ids.iter().cloned().zip(analyst.copied_rows(&ids, list, &indices).await?));
+        }
+    }
+    let unmatched = unmatched.unwrap_or_default();
+    if let Some(example) = unmatched.first() {
+        let notice =
+            format!("{} names in {path} match no variant, such as {example}", unmatched.len());
+        ensure!(!found.is_empty(), "{notice}; name them as in the results");
+        eprintln!("notice: {notice}");
+    }
+    let is_partial = |scan: &&ScanStatus| {
+        scan.state != ScanState::Complete && (scan.published > 0 || args.study.is_some())
+    };
+    if let partial @ 1.. = scans.iter().filter(is_partial).count() {
+        eprintln!("notice: {partial} scans are not complete, so they may lack rows");
+    }
+
+    let with_rows = scans.iter().filter_map(|scan| Some((scan, found.get(&scan.id)?)));
+    let rows = with_rows.flat_map(|(scan, results)| {
+        let is_published = |&at: &u32| matches!(results.get(at), VariantStatus::Published(..));
+        let before = vec![Some(&*scan.id.0), scan.name.as_deref(), Some(&*scan.phenotype)];
+        let row =
+            move |variant| TableRow { before: before.clone(), results, variant, after: Vec::new() };
+        (0..results.list.len()).filter(is_published).map(row)
+    });
+    let all = Vec::from_iter(found.values());
+    write_table(&args.out, (&["SCAN", "NAME", "TRAIT"], &[]), &all, rows)?;
+    let counts = all.iter().map(|results| results.published()).filter(|&count| count > 0);
+    let (scans, rows) = (counts.clone().count(), counts.sum::<u64>());
+    output.print(
+        &format!("{rows} rows of {scans} scans in {}", args.out.display()),
+        &json!({ "out": args.out, "rows": rows, "scans": scans, "unmatched": unmatched }),
+    )
+}

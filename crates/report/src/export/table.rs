@@ -1,0 +1,87 @@
+//! Writes chosen rows of one or many scans as one table, between columns of the caller's own.
+
+use std::collections::BTreeSet;
+use std::io::{self, Write};
+use std::path::Path;
+
+use cofit_core::{ExtraColumn, VariantIndex};
+
+use super::layout::{Cell, InfoLayout, Layout, NativeLayout};
+use super::{text, write_atomically};
+use crate::Results;
+
+/// One row of a table.
+pub struct TableRow<'a> {
+    /// The cells before the usual columns. `None` is written as `NA`.
+    pub before: Vec<Option<&'a str>>,
+    /// The scan.
+    pub results: &'a Results,
+    /// The variant, which must have a row in an export.
+    pub variant: VariantIndex,
+    /// The cells after the usual columns. A column for which there is none gets the scan's own
+    /// extra column of that name, or else `NA`.
+    pub after: Vec<Option<&'a str>>,
+}
+
+/// Writes `rows` under the headings `before`, the usual columns and `after`. The usual columns are
+/// those that an export of any of the `scans` has. The file is bgzipped if its name ends in `.gz`.
+///
+/// # Errors
+///
+/// Fails if the file cannot be written. An earlier file at `path` is then as it was.
+pub fn write_table<'a>(
+    path: &Path,
+    (before, after): (&[&str], &[&str]),
+    scans: &[&Results],
+    rows: impl Iterator<Item = TableRow<'a>>,
+) -> io::Result<()> {
+    let has_info = scans.iter().any(|scan| scan.has_info());
+    let fixed = if has_info { InfoLayout::COLUMNS } else { NativeLayout::COLUMNS };
+    let extra = BTreeSet::from_iter(scans.iter().flat_map(|scan| scan.extra_columns()));
+    let extra = extra.into_iter().map(ExtraColumn::name).filter(|name| !after.contains(name));
+    let extra = Vec::from_iter(extra);
+    let write = |out: &mut dyn Write| {
+        writeln!(out, "{}", [before, fixed, &extra, after].concat().join("\t"))?;
+        let (mut usual, mut line) = (Vec::new(), Vec::new());
+        for row in rows {
+            let TableRow { results, variant, .. } = row;
+            InfoLayout::fill(results, variant, results.get(variant), &mut usual);
+            let of_scan = |name: &&str| {
+                let mut cells = results.extra_columns().zip(results.extra_cells(variant));
+                Cell::from(cells.find(|(column, _)| column.name() == *name).and_then(|it| it.1))
+            };
+            let own = |text: &Option<&'a str>| text.map_or(Cell::Missing, as_text);
+            let cells = (row.before.iter().map(own))
+                .chain(usual.drain(..).take(fixed.len()))
+                .chain(extra.iter().map(of_scan))
+                .chain(row.after.iter().map(own))
+                .chain(after.iter().skip(row.after.len()).map(of_scan));
+            line.clear();
+            for cell in cells {
+                text::print::<NativeLayout>(&cell, &mut line);
+                line.push(b'\t');
+            }
+            line.pop();
+            line.push(b'\n');
+            out.write_all(&line)?;
+        }
+        Ok(())
+    };
+    write_atomically(path, |file| match path.extension().is_some_and(|it| it == "gz") {
+        true => {
+            let mut compressed = noodles_bgzf::io::Writer::new(file);
+            write(&mut compressed).and_then(|()| compressed.finish().map(drop))
+        }
+        false => write(file),
+    })
+}
+
+/// Returns a user's text as one cell, which a spreadsheet does not take for a formula.
+fn as_text(text: &str) -> Cell<'_> {
+    let mark = if text.trim_start().starts_with(['=', '+', '-', '@']) { "'" } else { "" };
+    match (text.contains(['"', '\t', '\r', '\n']), mark) {
+        (false, "") => text.into(),
+        (false, _) => Cell::Text(format!("{mark}{text}").into()),
+        (true, _) => Cell::Text(format!("\"{mark}{}\"", text.replace('"', "\"\"")).into()),
+    }
+}

@@ -1,0 +1,108 @@
+//! Reads genes from a GTF file, and finds the nearest to a position.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::{self, BufReader, Read};
+use std::path::Path;
+
+use cofit_core::lines_within;
+use cofit_genotypes::{ChromosomeKey, chromosome_key};
+use flate2::read::MultiGzDecoder;
+
+/// The longest line of a GTF file. GENCODE's have under a kilobyte.
+const MAX_LINE_BYTES: u64 = 1 << 20;
+
+/// The genes of a genome: on each chromosome, the first and last base and the name of each.
+pub struct Genes(BTreeMap<ChromosomeKey, BTreeSet<(u32, u32, String)>>);
+
+impl Genes {
+    /// Reads a GTF file, which is gzipped if its name ends in `.gz`.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the file cannot be read, if a line is not GTF, or if it has no gene or transcript.
+    pub fn read(path: &Path) -> io::Result<Self> {
+        let file = File::open(path)?;
+        match path.extension().is_some_and(|extension| extension == "gz") {
+            true => Self::parse(MultiGzDecoder::new(file)),
+            false => Self::parse(file),
+        }
+    }
+
+    fn parse(text: impl Read) -> io::Result<Self> {
+        let (mut genes, mut transcripts) = (Self(BTreeMap::new()), Self(BTreeMap::new()));
+        for (number, line) in (1..).zip(lines_within(BufReader::new(text), MAX_LINE_BYTES)) {
+            let line = line?;
+            let line = line.trim_start_matches('\u{feff}');
+            if line.starts_with('#') || line.trim().is_empty() {
+                continue;
+            }
+            let fault = |what| io::Error::other(format!("line {number} {what}; is it a GTF file?"));
+            let [chromosome, _, feature, start, end, _, _, _, attributes] =
+                Vec::from_iter(line.splitn(9, '\t'))[..]
+            else {
+                return Err(fault("does not have nine columns with tabs between them"));
+            };
+            let found = match feature {
+                "gene" => &mut genes,
+                "transcript" => &mut transcripts,
+                _ => continue,
+            };
+            let span = start.parse().ok().zip(end.parse().ok()).filter(|(start, end)| start <= end);
+            let (start, end) = span.ok_or_else(|| fault("has no valid start and end"))?;
+            let name =
+                ["gene_name", "gene", "gene_id"].iter().find_map(|key| value(attributes, key));
+            let name = name.ok_or_else(|| fault("has neither a gene_name nor a gene_id"))?;
+            found.0.entry(chromosome_key(chromosome)).or_default().insert((
+                start,
+                end,
+                name.into(),
+            ));
+        }
+        // UCSC's files have only transcripts.
+        let found = [genes, transcripts].into_iter().find(|found| !found.0.is_empty());
+        found.ok_or_else(|| io::Error::other("it has no gene and no transcript; is it a GTF file?"))
+    }
+
+    /// Returns the names of the genes that contain a position, or else of those whose nearer end is
+    /// closest to it, with commas between them. Returns `None` if the chromosome has no gene.
+    pub fn nearest(&self, chromosome: &str, position: u32) -> Option<String> {
+        let genes = self.0.get(&chromosome_key(chromosome))?;
+        let distance =
+            |(start, end, _): &(u32, u32, _)| position.abs_diff(position.clamp(*start, *end));
+        let least = genes.iter().map(distance).min()?;
+        let names = genes.iter().filter(|gene| distance(gene) == least).map(|gene| gene.2.as_str());
+        Some(Vec::from_iter(BTreeSet::from_iter(names)).join(","))
+    }
+}
+
+/// Returns an attribute's value from a text such as `gene_id "ENSG1"; gene_name "APOE";`.
+fn value<'a>(attributes: &'a str, key: &str) -> Option<&'a str> {
+    let mut pairs = attributes.split(';').filter_map(|pair| pair.trim().split_once(' '));
+    let (_, value) = pairs.find(|(name, _)| *name == key)?;
+    Some(value.trim().trim_matches('"')).filter(|value| !value.is_empty())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_nearest_gene_is_measured_from_its_ends() {
+        let line = |feature, start, end, attributes| {
+            format!("chr1\tx\t{feature}\t{start}\t{end}\t.\t+\t.\t{attributes}\r\n")
+        };
+        let lines = [
+            line("gene", 100, 900, r#"gene_id "E1"; gene_name "LONG";"#),
+            line("gene", 200, 210, r#"gene_id "E2";"#),
+            line("exon", 940, 960, r#"gene_id "E9";"#),
+            line("gene", 1000, 1010, r#"gene_id "E3"; gene_name "NEXT";"#),
+        ];
+        let genes = Genes::parse(lines.concat().as_bytes()).unwrap();
+        let nearest = [1, 205, 211, 949, 950, 951].map(|at| genes.nearest("1", at).unwrap());
+        assert_eq!(nearest, ["LONG", "E2,LONG", "LONG", "LONG", "LONG,NEXT", "NEXT"]);
+        assert_eq!(genes.nearest("2", 205), None);
+        assert!(Genes::parse(lines[2].as_bytes()).is_err());
+        assert!(Genes::parse(&b"1\t100\t900\tLONG\n"[..]).is_err());
+    }
+}
