@@ -65,24 +65,20 @@ def test_a_look_up_and_a_timeout_do_not_wait_for_a_slot(cluster):
         return found and datetime.fromisoformat(found[1])
 
     cluster.kill("site02-gateway")
-    # These keep their slots for hours, and the next scan cannot start before one is cancelled.
+    # These keep their slots for hours, so the next scan never gets one.
     long = [cluster.submit(*HEIGHT) for _ in range(32)]
     queued = cluster.submit(*HEIGHT, "--site-timeout", "16s")
     look_up = cluster.submit(*HEIGHT, "--chr", "22", "--site-timeout", "20s")
     until(lambda: logged_at("running", look_up), "the look-up to start")
     assert cluster.outcome(look_up)["state"] == "incomplete"
-    assert not logged_at("running", queued)
-    cluster.run("scan", "cancel", long[0])
-    until(lambda: logged_at("running", queued), "the queued scan to start")
-    # The queued scan has waited out its timeout already, and gives the site only a moment more. So it
-    # ends before one that has a shorter timeout. A slow machine only starts that one later.
-    fresh = cluster.submit(*HEIGHT, "--chr", "22", "--site-timeout", "13s")
-    for scan in (queued, fresh):
-        assert "site site02 did not respond" in cluster.outcome(scan)["reason"]
-    until(lambda: logged_at("ended", queued) and logged_at("ended", fresh), "the log to have both")
-    assert logged_at("ended", queued) < logged_at("ended", fresh)
+    # The queued scan ends by its own timeout, while the others keep every slot.
+    assert "site site02 did not respond" in cluster.outcome(queued)["reason"]
+    assert all(cluster.scan_status(scan)["state"] == "queued" for scan in long)
+    # It has waited out its timeout before it gets a driver, which gives the site only a moment more.
+    until(lambda: logged_at("ended", queued), "the log to have its end")
+    assert (logged_at("ended", queued) - logged_at("running", queued)).total_seconds() < 13
     cluster.start("site02-gateway")
-    cluster.run("scan", "wait", *long[1:])
+    cluster.run("scan", "wait", *long)
     cluster.run("scan", "resume", queued)
     cluster.run("scan", "wait", queued)
 

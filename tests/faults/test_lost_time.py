@@ -101,6 +101,14 @@ def test_a_hung_site_costs_one_timeout_although_it_answers_other_requests(rig):
     rig.check()
 
 
+def test_a_hung_site_is_lost_before_one_that_restarts(rig):
+    assert rig.client.wait(submit(rig, *LINEAR))
+    with reads_hang(rig, "site01"), rig.crash_looping("site02-gateway", life_s=1):
+        scan = rig.cluster.submit(*LOGISTIC, "--site-timeout", "8s")
+        reason = rig.cluster.outcome(scan)["reason"]
+    assert "site site01" in reason.split("(")[0], reason
+
+
 def test_a_site_is_not_blamed_for_waiting_behind_another_scans_admission(rig):
     def count_in_audit(site, text):
         days = (rig.disk(f"{site}-gateway") / "audit").iterdir()

@@ -10,21 +10,11 @@ from pathlib import Path
 
 from e2e.cluster import until
 from faults.rig import signal_all
-from faults.test_lost_time import reads_hang
 
 from .marker import inconclusive, known_issue, require
 from .support import DISEASE, HEIGHT, answers_soon, finish, ledger_helpers
 
 GATEWAY, SECOND_COORDINATOR = "site02-gateway", "coordinator-2"
-
-
-@known_issue("between another site's restarts, a hang looks like a slow round", strict=False)
-def test_a_hung_site_is_lost_before_one_that_restarts(start_rig):
-    rig = start_rig(variants=200)
-    finish(rig.cluster, *HEIGHT)
-    with reads_hang(rig, "site01"), rig.crash_looping(GATEWAY, life_s=1):
-        status = rig.cluster.outcome(rig.cluster.submit(*DISEASE, "--site-timeout", "8s"))
-    require("site site01" in status["reason"].split("(")[0], status["reason"])
 
 
 @known_issue("a paused helper keeps the embedded ledger's write lock", strict=False)

@@ -7,7 +7,7 @@ from e2e.cluster import SMALL_GROUPS
 from e2e.settings import amend, settings_of
 from operating.support import restart
 
-from .marker import SHORT_LIMIT_S, known_issue, require
+from .marker import known_issue, require
 from .study import Study
 from .support import (
     DISEASE,
@@ -17,8 +17,6 @@ from .support import (
     completes_soon,
     finish,
     own_charter,
-    soon,
-    state,
 )
 
 GATEWAY = "site01-gateway"
@@ -55,13 +53,3 @@ def test_a_site_covariate_that_separates_people_does_not_hold_a_scan(start, tmp_
     finish(cluster, "--pheno", "y", "--site-intercepts")
     status = cluster.outcome(cluster.submit("--pheno", "y", "--site-cat-covar", "batch"))
     require(status["state"] == "complete", status["reason"])
-
-
-@known_issue("only a scan with a slot can end", strict=False, limit_s=SHORT_LIMIT_S)
-def test_a_short_timeout_ends_a_scan_behind_others_with_a_long_one(start):
-    cluster = start(workers=1)
-    cluster.kill(WORKER)
-    for _ in range(32):
-        cluster.submit(*HEIGHT)
-    scan = cluster.submit(*HEIGHT, "--site-timeout", "1s")
-    require(soon(lambda: state(cluster, scan) == "incomplete"), "the scan outlasts its timeout")

@@ -1,7 +1,8 @@
 //! Counts a site's lost time for the scans that wait for a slot, and so have no driver to count it.
 //!
 //! A site that keeps a running scan waiting also keeps the scans behind it waiting. Each of those is
-//! charged what the running scan has recorded, but no more than the time that it has been queued.
+//! charged what the running scan has recorded, but no more than the time that it has been queued. A
+//! scan whose charge has reached its timeout gets a driver without a slot, which ends or reduces it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -47,8 +48,18 @@ impl QueuedScans {
     }
 
     /// Returns the waits with which a scan's driver starts.
-    pub(crate) fn take(&mut self, id: &ScanId) -> Vec<SiteWait> {
-        self.0.remove(id).map(|(_, waits)| waits).unwrap_or_default()
+    pub(crate) fn waits(&self, id: &ScanId) -> Vec<SiteWait> {
+        self.0.get(id).map(|(_, waits)| waits.clone()).unwrap_or_default()
+    }
+
+    /// Returns the scans that one site has cost their `timeout`.
+    pub(crate) fn overdue(
+        &self,
+        timeout: impl Fn(&ScanId) -> Option<Duration>,
+    ) -> impl Iterator<Item = &ScanId> {
+        self.0.iter().filter_map(move |(id, (_, waits))| {
+            (waits.iter().map(|wait| wait.waited).max()? >= timeout(id)?).then_some(id)
+        })
     }
 }
 
@@ -105,10 +116,12 @@ mod tests {
         queued.charge([(&late, &sites)], []);
         tokio::time::advance(Duration::from_secs(10)).await;
         queued.charge([(&early, &sites), (&late, &sites), (&last, &sites)], &waits);
-        assert_eq!(queued.take(&early), [wait("a", WaitCause::Unreachable, 50)]);
-        assert_eq!(queued.take(&late), [wait("a", WaitCause::Unreachable, 10)]);
+        assert_eq!(queued.waits(&early), [wait("a", WaitCause::Unreachable, 50)]);
+        assert_eq!(queued.waits(&late), [wait("a", WaitCause::Unreachable, 10)]);
+        let overdue = queued.overdue(|_| Some(Duration::from_secs(50)));
+        assert_eq!(Vec::from_iter(overdue), [&early, &last]);
         queued.charge([(&last, &sites)], []);
-        assert_eq!(queued.take(&last), []);
+        assert_eq!(queued.waits(&last), []);
     }
 
     #[tokio::test(start_paused = true)]

@@ -156,8 +156,7 @@ impl Coordinator {
         loop {
             sleep(POLL_INTERVAL).await;
             for (site, (owed, silence)) in sites.iter().zip(&mut accounts) {
-                let now =
-                    self.site_connections.activity(site, |debts| debts.to_scan(request, sites));
+                let now = self.site_connections.state(site);
                 if now.health.worker_threads == 0 {
                     return SiteFault::Lost(site.clone());
                 }
@@ -166,7 +165,7 @@ impl Coordinator {
                 if *silence >= limit {
                     return SiteFault::Silent(site.clone(), limit);
                 }
-                *owed = now.debts;
+                *owed = now.debts(|debts| debts.to_scan(request, sites));
             }
         }
     }

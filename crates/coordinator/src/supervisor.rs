@@ -32,6 +32,8 @@ const MAX_DECLINED_SCANS: usize = 64;
 /// The most scans that have given up their slots because they have only deferred variants left. With
 /// the others, their contexts just fit in a gateway's cache.
 const MAX_FINISHING_SCANS: usize = 12;
+/// The most scans that run without a slot, because a site has used up their timeout in the queue.
+const MAX_OVERDUE_SCANS: usize = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a scan is left to its assigned coordinator before a busier one may take it.
 const MAX_UNCLAIMED_TIME: Duration = Duration::from_secs(2);
@@ -46,6 +48,7 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
         coordinator,
         drivers: BTreeMap::new(),
         unclaimed: BTreeMap::new(),
+        had_slots: BTreeSet::new(),
         queued: QueuedScans::default(),
         absences: Absences::default(),
         presence: None,
@@ -160,6 +163,8 @@ struct Supervisor {
     drivers: BTreeMap<ScanId, (Lease, AbortOnDrop<()>)>,
     /// When each scan was first seen without a driver.
     unclaimed: BTreeMap<ScanId, Instant>,
+    /// The scans that had slots at the last look.
+    had_slots: BTreeSet<ScanId>,
     queued: QueuedScans,
     absences: Absences,
     /// A lease whose name tells other coordinators how many sites this one is connected to, and
@@ -174,6 +179,7 @@ impl Supervisor {
     /// Stops the drivers that should not run here, and starts those of `wanted` that should.
     async fn reconcile(&mut self, wanted: &[ScanId]) -> Result<(), LedgerError> {
         self.drivers.retain(|_, (_, driver)| !driver.is_finished());
+        let wanted = &[wanted, &self.overdue_scans(wanted)].concat();
         // A coordinator that was removed may still run, and must see that others have the sites.
         let charter = self.coordinator.charter();
         let mut ever_listed = charter.editions().iter().flat_map(|e| &e.charter.coordinators);
@@ -203,7 +209,6 @@ impl Supervisor {
             .filter(|id| !self.drivers.contains_key(id) && !is_held_by_other(id))
             .collect();
         self.unclaimed.retain(|id, _| free.contains(&id));
-        self.charge_queued_scans(wanted, &free);
         let passes = pass_keys(&self.coordinator.view.registry.borrow(), wanted);
         let holder = |id: &ScanId| {
             let (_, by) = leases.iter().find(|(name, _)| *name == lease_name(id))?;
@@ -227,8 +232,8 @@ impl Supervisor {
         Ok(())
     }
 
-    /// Updates the lost time of the scans without a slot. Those that are `free` have just got one.
-    fn charge_queued_scans(&mut self, wanted: &[ScanId], free: &[&ScanId]) {
+    /// Updates the lost time of the scans without a slot, and returns some whose timeout has passed.
+    fn overdue_scans(&mut self, wanted: &[ScanId]) -> Vec<ScanId> {
         let (sites, connections) =
             (self.coordinator.charter().site_set(), &self.coordinator.site_connections);
         self.absences.observe(sites.iter().filter(|site| !connections.health(site).is_ready()));
@@ -238,7 +243,14 @@ impl Supervisor {
             .filter(|scan| !wanted.contains(&scan.id))
             .map(|scan| (&scan.id, &scan.request.body.sites))
             .collect();
-        self.queued.retain(|id| queued.contains_key(id) || free.contains(&id));
+        // A scan that has just got a slot keeps its charge until it has a driver, here or elsewhere.
+        let is_starting = |id: &ScanId| {
+            wanted.contains(id)
+                && (!self.had_slots.contains(id) || self.unclaimed.contains_key(id))
+                && !self.drivers.contains_key(id)
+        };
+        self.queued.retain(|id| queued.contains_key(id) || is_starting(id));
+        self.had_slots = wanted.iter().cloned().collect();
         let running = wanted.iter().filter_map(|id| registry.scans.get(id));
         let mut waits = Vec::new();
         for scan in running {
@@ -249,11 +261,16 @@ impl Supervisor {
             waits.extend(scan.waits.iter().filter_map(lasting_part));
         }
         self.queued.charge(queued, &waits);
+        let timeout = |id: &ScanId| Some(registry.scans.get(id)?.request.body.site_timeout);
+        let mut overdue =
+            Vec::from_iter(self.queued.overdue(timeout).filter(|id| !wanted.contains(id)));
+        overdue.sort_by_key(|id| !self.drivers.contains_key(id));
+        overdue.into_iter().take(MAX_OVERDUE_SCANS).cloned().collect()
     }
 
     async fn drive(&mut self, id: &ScanId) -> Result<(), LedgerError> {
         if let Some(lease) = self.coordinator.take_lease(&lease_name(id)).await? {
-            let (coordinator, waits) = (self.coordinator.clone(), self.queued.take(id));
+            let (coordinator, waits) = (self.coordinator.clone(), self.queued.waits(id));
             let driver = spawn(scan::drive(coordinator, id.clone(), lease.clone(), waits));
             self.drivers.insert(id.clone(), (lease, driver));
         }

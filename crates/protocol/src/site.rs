@@ -196,6 +196,9 @@ pub enum FromSite {
     WithdrawalsLabel(Digest),
     /// Reports or replies as a keeper of published rows.
     Keep(FromKeeper),
+    /// Reports whether the site's workers have tasks and have stopped answering. That tells a hung site
+    /// from a slow one when another site keeps breaking off the jobs.
+    WorkersSilent(bool),
 }
 
 /// A part of a site's record of withdrawals, which is padded, and which only that site can decrypt.
@@ -289,6 +292,9 @@ pub enum DeclineReason {
     /// The site no longer has the people or the values of a plan's [`PlanePins`](crate::PlanePins), as
     /// after the withdrawal of somebody whom the scan leaves out. The scan goes on with its own planes.
     PlanesChanged,
+    /// The request has expired by the site's clock. The scan waits, unless the coordinator's clock
+    /// agrees.
+    Expired,
 }
 
 /// A plain text is a problem that the operator can fix.
@@ -303,6 +309,7 @@ impl std::fmt::Display for DeclineReason {
         f.write_str(match self {
             Self::UntilFixed(text) | Self::Permanent(text) | Self::Miscomputed(text) => text,
             Self::PlanesChanged => "its people or their principal components have changed",
+            Self::Expired => crate::REQUEST_EXPIRED,
         })
     }
 }

@@ -16,7 +16,7 @@ use cofit_protocol::{
     CharterChain, Member, OnSiteLoss, REQUEST_EXPIRED, ScanId, ScanRequest, Verdict,
 };
 
-use super::failure_detector::{FailureDetector, TICK};
+use super::failure_detector::FailureDetector;
 use super::freeze_cache::CachedFreeze;
 use super::observation::Advances;
 use super::throughput::ProgressStats;
@@ -25,7 +25,7 @@ use super::waits::WaitRecorder;
 use super::waits::{SiteWait, WaitCause};
 use crate::Coordinator;
 use crate::ledger_view::{LedgerEvent, RegisteredScan, TerminalStatus};
-use crate::sites::{JobFailure, SharedJobContext, UploadedBytes};
+use crate::sites::{JobFailure, SharedJobContext, TICK, UploadedBytes};
 
 const LEDGER_RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How often a scan without a plan looks whether its request has expired.
@@ -177,7 +177,7 @@ impl ScanDriver {
     /// Returns once the scan can never begin because its request has expired. That takes a site's
     /// word and this coordinator's clock, since either clock alone may be wrong.
     async fn wait_for_expiry(&self) {
-        let says_expired = |wait: &SiteWait| matches!(&wait.cause, WaitCause::Declined { reason, .. } if reason == REQUEST_EXPIRED);
+        let says_expired = |wait: &SiteWait| matches!(wait.cause, WaitCause::Expired { .. });
         loop {
             let scan = self.coordinator.view.scan(&self.scan.id);
             let Some(scan) = scan.filter(|scan| scan.site_sets.is_empty()) else {
@@ -253,12 +253,18 @@ impl ScanDriver {
                 self.run_on(&sites, was_declined).await
             };
             let site_set_changes = async {
-                while self.site_set(&detector).as_ref() == Some(&sites) {
-                    tokio::time::sleep(TICK).await;
+                // Nearly always no site is lost, and the site set need not be worked out each tick.
+                let (is_whole, mut is_amended) = (sites == self.request().sites, false);
+                while (is_whole && !is_amended && !detector.has_losses())
+                    || self.site_set(&detector).as_ref() == Some(&sites)
+                {
+                    let census = self.coordinator.site_connections.next_census().await;
                     let newest = self.coordinator.charter();
                     detector.note_advances(&sites, &mut advances, self.advances(&sites));
-                    detector.tick(&sites, self.observe(&sites));
-                    if std::mem::replace(&mut charter, newest) != charter {
+                    detector.tick(self.observe(&sites, &census));
+                    let before = std::mem::replace(&mut charter, newest);
+                    is_amended = !Arc::ptr_eq(&before, &charter) && before != charter;
+                    if is_amended {
                         detector.excuse_disconnections();
                     }
                     // The next tick tries again, and the scan's own writes report a ledger error.
@@ -290,7 +296,14 @@ impl ScanDriver {
                 Err(RunError::Job(JobFailure::Declined(site, reason))) => {
                     let published = self.count_published().await?;
                     tracing::warn!(scan = %self.scan.id, %site, "declined: {reason}");
-                    retry_pause = detector.decline(&site, reason, published);
+                    retry_pause =
+                        detector.decline(&site, WaitCause::Declined { reason, published });
+                    self.record_waits(&detector, &mut recorder).await?;
+                }
+                Err(RunError::Job(JobFailure::Expired(site))) => {
+                    let published = self.count_published().await?;
+                    tracing::warn!(scan = %self.scan.id, %site, "declined: {REQUEST_EXPIRED}");
+                    retry_pause = detector.decline(&site, WaitCause::Expired { published });
                     self.record_waits(&detector, &mut recorder).await?;
                 }
                 Err(RunError::Job(failure @ JobFailure::Stopped(..))) => {

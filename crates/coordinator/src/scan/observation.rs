@@ -1,13 +1,13 @@
 //! Observes what each site owes one scan and how far the scan has come, for its failure detector.
 
-use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 
 use cofit_core::{SiteName, SiteSet};
 
 use super::driver::ScanDriver;
+use super::waits::WaitCause;
 use crate::lock;
-use crate::sites::{Queue, SiteActivity};
+use crate::sites::{Census, Queue, Receipt, SiteState};
 
 /// Counts the steps that a scan has taken. No fault undoes them, since they are in the ledger.
 #[derive(Clone, Copy, Default)]
@@ -21,9 +21,34 @@ pub(super) struct Advances {
 /// The state of a scan's sites at one moment.
 #[derive(Clone)]
 pub(super) struct Observation {
-    pub sites: BTreeMap<SiteName, SiteActivity>,
+    /// Each of the requested sites, in site order.
+    pub sites: Vec<SiteActivity>,
     /// Whether the scan has its plan, and waits for other scans' batches.
     pub is_queued: bool,
+}
+
+/// What one site is doing for one scan.
+#[derive(Clone, Default)]
+pub(super) struct SiteActivity {
+    /// Whether the scan is now running on the site.
+    pub is_in_use: bool,
+    /// Why the site is not ready, if it is not.
+    pub unready: Option<WaitCause>,
+    /// How many of its connections have closed since the coordinator started.
+    pub disconnections: u64,
+    /// The replies that the scan is waiting for from this site.
+    pub debts: Vec<Receipt>,
+    /// An answer that the scan needs, and that stays owed when the scan's jobs start again.
+    pub lasting_debt: Option<LastingDebt>,
+}
+
+/// An answer that a site owes outside this coordinator's jobs.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum LastingDebt {
+    /// Its workers have tasks, and answer none. A worker keeps its tasks when their job ends.
+    Workers,
+    /// Another coordinator runs the admission that the scan waits for, and the site does not answer it.
+    Admission,
 }
 
 impl ScanDriver {
@@ -42,27 +67,76 @@ impl ScanDriver {
 
     /// Observes all of the scan's sites while it runs on `running`. A site owes the scan its replies
     /// in the scan's own jobs or, if no site owes any, in the jobs that the scan waits behind.
-    pub(super) fn observe(&self, running: &SiteSet) -> Observation {
-        let observe_all = |queue: Option<&Queue>| -> BTreeMap<_, _> {
-            let observe = |site: &SiteName| {
-                self.coordinator.site_connections.activity(site, |debts| match queue {
-                    _ if !running.contains(site) => Vec::new(),
+    pub(super) fn observe(&self, running: &SiteSet, census: &Census) -> Observation {
+        let (requested, is_planned) = (&self.request().sites, self.is_planned.load(Relaxed));
+        let is_reduced = running.len() < requested.len();
+        let states = Vec::from_iter(requested.iter().map(|site| census.get(site)));
+        let observe = |(site, state): (&SiteName, &Option<&SiteState>)| {
+            let is_in_use = !is_reduced || running.contains(site);
+            let Some(state) = state else {
+                let unready = Some(WaitCause::Unreachable);
+                return SiteActivity { is_in_use, unready, ..SiteActivity::default() };
+            };
+            let needs_workers = is_in_use && is_planned;
+            SiteActivity {
+                is_in_use,
+                unready: WaitCause::of_unready(&state.health),
+                disconnections: state.disconnections,
+                debts: Vec::new(),
+                lasting_debt: (needs_workers && state.are_workers_silent)
+                    .then_some(LastingDebt::Workers),
+            }
+        };
+        let mut sites = Vec::from_iter(requested.iter().zip(&states).map(observe));
+        let mut find_debts = |queue: Option<&Queue>| {
+            for (site, state) in sites.iter_mut().zip(&states) {
+                let Some(state) = state.filter(|_| site.is_in_use) else { continue };
+                site.debts = state.debts(|debts| match queue {
                     None => debts.to_scan(self.digest, running),
                     Some(queue) => debts.to_queue(queue),
-                })
-            };
-            self.request().sites.iter().map(|site| (site.clone(), observe(site))).collect()
+                });
+            }
+            sites.iter().any(|site| !site.debts.is_empty())
         };
-        let sites = observe_all(None);
-        if sites.values().any(|site| !site.debts.is_empty()) {
+        if find_debts(None) {
             return Observation { sites, is_queued: false };
         }
-        let is_planned = self.is_planned.load(Relaxed);
-        let queue = if is_planned { Queue::Batches(running.clone()) } else { Queue::History };
-        let sites = observe_all(Some(&queue));
         // With no batch in flight, the scan's pass is waiting for admissions, which a site that
         // declines them can keep going.
-        let is_queued = is_planned && sites.values().any(|site| !site.debts.is_empty());
-        Observation { sites, is_queued }
+        let queue = if is_planned { Queue::Batches(running.clone()) } else { Queue::History };
+        let is_behind_jobs = find_debts(Some(&queue));
+        if !is_planned && !is_behind_jobs {
+            let silent = self.silent_in_other_admissions(running);
+            for (site, _) in
+                sites.iter_mut().zip(requested.iter()).filter(|it| silent.contains(it.1))
+            {
+                site.lasting_debt = Some(LastingDebt::Admission);
+            }
+        }
+        Observation { sites, is_queued: is_planned && is_behind_jobs }
+    }
+
+    /// Returns the sites that do not answer the admission of other scans on `running`, as the drivers
+    /// of those scans have recorded. One coordinator at a time runs the admissions of a site set.
+    fn silent_in_other_admissions(&self, running: &SiteSet) -> SiteSet {
+        if self.coordinator.charter().coordinators.len() == 1 {
+            return SiteSet::default();
+        }
+        let registry = self.coordinator.view.registry.borrow();
+        let awaits_admission = |scan: &&crate::ledger_view::RegisteredScan| {
+            scan.terminal_status.is_none()
+                && scan.request.body.sites == *running
+                && !scan.admission.admitted.contains_key(running)
+        };
+        if registry.scans.get(&self.scan.id).filter(awaits_admission).is_none() {
+            return SiteSet::default();
+        }
+        let others =
+            registry.scans.values().filter(|it| !it.waits.is_empty() && it.id != self.scan.id);
+        let waits = others.filter(awaits_admission).flat_map(|scan| &scan.waits);
+        waits
+            .filter(|wait| wait.cause == WaitCause::NoReply)
+            .map(|wait| wait.site.clone())
+            .collect()
     }
 }

@@ -12,8 +12,8 @@ use cofit_protocol::site::Job;
 use tokio::sync::Semaphore;
 
 use super::driver::ScanDriver;
-use super::failure_detector::TICK;
 use crate::ledger_view::LedgerEvent;
+use crate::sites::TICK;
 use crate::sites::{JobAttempts, SharedJobContext};
 
 /// The longest that the checks may take. They need about a second for each scan at a large site, and

@@ -7,6 +7,7 @@ use std::fmt;
 use std::time::Duration;
 
 use cofit_core::SiteName;
+use cofit_protocol::REQUEST_EXPIRED;
 use cofit_protocol::analyst::SiteHealth;
 use serde::{Deserialize, Serialize};
 
@@ -24,7 +25,8 @@ pub(crate) struct SiteWait {
     pub waited: Duration,
 }
 
-/// The reason that a site keeps a scan waiting.
+/// The reason that a site keeps a scan waiting. The ledger stores variants by index, so add new ones
+/// only at the end.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum WaitCause {
     /// The gateway is not connected, or has stopped sending heartbeats.
@@ -41,6 +43,10 @@ pub(crate) enum WaitCause {
     NoReply,
     /// The site declined a job when the scan had published this many variants.
     Declined { reason: String, published: u64 },
+    /// The site declined because the request had expired by its clock.
+    Expired { published: u64 },
+    /// The gateway is ready, but has not answered an admission that another coordinator runs.
+    NoReplyElsewhere,
 }
 
 impl WaitCause {
@@ -56,12 +62,12 @@ impl WaitCause {
     }
 
     pub(crate) fn is_decline(&self) -> bool {
-        matches!(self, Self::Declined { .. })
+        matches!(self, Self::Declined { .. } | Self::Expired { .. })
     }
 
     /// Returns whether this is a decline that the scan has since got past.
     pub(crate) fn is_outdated(&self, now_published: u64) -> bool {
-        matches!(self, Self::Declined { published, .. } if *published < now_published)
+        matches!(self, Self::Declined { published, .. } | Self::Expired { published } if *published < now_published)
     }
 }
 
@@ -89,13 +95,14 @@ impl fmt::Display for SiteWait {
                 "the gateway of site {site} keeps reconnecting, which restarts the unfinished \
                  work; its operator should read its log"
             ),
-            WaitCause::NoReply => write!(
+            WaitCause::NoReply | WaitCause::NoReplyElsewhere => write!(
                 f,
                 "site {site} is connected, but has not answered a round for {} s or more; its \
                  workers or a file read may be slow or hung",
                 self.waited.as_secs()
             ),
             WaitCause::Declined { reason, .. } => write!(f, "site {site} declined: {reason}"),
+            WaitCause::Expired { .. } => write!(f, "site {site} declined: {REQUEST_EXPIRED}"),
         }
     }
 }

@@ -14,7 +14,8 @@ use cofit_transport::{Frame, Link, LinkError, Reservation, Sender};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
-use super::debts::{DebtId, Debts, Receipt};
+use super::census::{LastCensus, SiteState};
+use super::debts::{DebtId, Debts};
 use super::steadiness::Steadiness;
 use crate::keepers::Keepers;
 use crate::lock;
@@ -37,6 +38,7 @@ pub(crate) struct SiteConnections {
     id_counter: AtomicU64,
     debt_counter: AtomicU64,
     keepers: Arc<Keepers>,
+    pub(super) last_census: LastCensus,
 }
 
 /// One link to one site. A site that reconnects gets a new one.
@@ -48,6 +50,7 @@ pub(crate) struct SiteConnection {
     /// The replies that exchanges are waiting for on this connection.
     pub debts: Mutex<Debts>,
     worker_threads: AtomicU32,
+    are_workers_silent: AtomicBool,
     is_open: AtomicBool,
 }
 
@@ -73,16 +76,6 @@ pub(super) struct Overruns {
     pub at_coordinator: u64,
 }
 
-/// One observation of a site, for one scan's failure detector.
-#[derive(Clone)]
-pub(crate) struct SiteActivity {
-    pub health: SiteHealth,
-    /// The replies that the scan is waiting for from this site.
-    pub debts: Vec<Receipt>,
-    /// How many of its connections have closed since the coordinator started.
-    pub disconnections: u64,
-}
-
 /// A message for the exchange that registered an id.
 pub(crate) enum RoutedReply {
     /// A site's reply, with its size and its share of the site's memory budget.
@@ -105,6 +98,7 @@ impl SiteConnections {
     pub(crate) fn new(sites: &SiteSet, keepers: Arc<Keepers>) -> Self {
         Self {
             keepers,
+            last_census: LastCensus::default(),
             counters: Mutex::new(sites.iter().map(|site| (site.clone(), Arc::default())).collect()),
             connections: watch::Sender::default(),
             reply_channels: Mutex::default(),
@@ -151,6 +145,7 @@ impl SiteConnections {
             sender,
             debts: Mutex::default(),
             worker_threads: AtomicU32::new(0),
+            are_workers_silent: AtomicBool::default(),
             is_open: AtomicBool::new(true),
         });
         tracing::info!(site = %connection.site, "connected");
@@ -183,6 +178,7 @@ impl SiteConnections {
                     *lock(&connection.counters.last_disk_error) = Some(Instant::now())
                 }
                 FromSite::Keep(message) => keeper.receive(message, receiver.keep_last()),
+                FromSite::WorkersSilent(are) => connection.are_workers_silent.store(are, Relaxed),
                 FromSite::Capacity(threads) => {
                     self.connections
                         .send_modify(|_| connection.worker_threads.store(threads, Relaxed));
@@ -314,18 +310,22 @@ impl SiteConnections {
         sites.iter().for_each(|site| lock(&site.steadiness).record_yield());
     }
 
-    /// Observes a site. `select` chooses the debts that concern the observer.
-    pub(crate) fn activity(
-        &self,
-        site: &SiteName,
-        select: impl Fn(&Debts) -> Vec<Receipt>,
-    ) -> SiteActivity {
+    /// Returns the sites of the first charter, and all that have connected since.
+    pub(super) fn known_sites(&self) -> Vec<SiteName> {
+        lock(&self.counters).keys().cloned().collect()
+    }
+
+    /// Observes a site now.
+    pub(crate) fn state(&self, site: &SiteName) -> SiteState {
         let connection = self.connections.borrow().get(site).cloned();
         let counters = lock(&self.counters).get(site).cloned().unwrap_or_default();
-        SiteActivity {
+        SiteState {
             health: self.health(site),
-            debts: connection.map_or_else(Vec::new, |connection| select(&lock(&connection.debts))),
             disconnections: counters.disconnections.load(Relaxed),
+            are_workers_silent: connection
+                .as_ref()
+                .is_some_and(|it| it.are_workers_silent.load(Relaxed)),
+            connection,
         }
     }
 

@@ -31,7 +31,11 @@ pub(super) struct DebtId(pub u64);
 
 /// Tells an observer whether an awaited reply has come. It never does if its job was abandoned.
 #[derive(Clone, Default)]
-pub(crate) struct Receipt(Arc<AtomicBool>);
+pub(crate) struct Receipt {
+    is_answered: Arc<AtomicBool>,
+    /// Whether the reply takes a job further than the site has taken it before.
+    pub is_progress: bool,
+}
 
 /// One awaited reply.
 struct Debt {
@@ -49,11 +53,11 @@ pub(crate) struct Debts(BTreeMap<DebtId, Debt>);
 
 impl Receipt {
     pub(crate) fn mark_answered(&self) {
-        self.0.store(true, Relaxed);
+        self.is_answered.store(true, Relaxed);
     }
 
     pub(crate) fn is_answered(&self) -> bool {
-        self.0.load(Relaxed)
+        self.is_answered.load(Relaxed)
     }
 }
 
@@ -65,7 +69,9 @@ impl Debts {
         purpose: Arc<Purpose>,
         is_repeat: bool,
     ) {
-        self.0.insert(id, Debt { id, exchange, purpose, is_repeat, receipt: Receipt::default() });
+        let is_progress = !is_repeat && matches!(*purpose, Purpose::Job { .. });
+        let receipt = Receipt { is_progress, ..Receipt::default() };
+        self.0.insert(id, Debt { id, exchange, purpose, is_repeat, receipt });
     }
 
     pub(super) fn remove(&mut self, id: DebtId) -> Option<Receipt> {

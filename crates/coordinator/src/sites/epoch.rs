@@ -96,6 +96,9 @@ pub(crate) struct CertifiedOutput<R> {
 pub(crate) enum JobFailure {
     #[error("site {0} declined: {1}")]
     Declined(SiteName, String),
+    /// The request has expired by the site's clock. This is handled as a decline.
+    #[error("site {0} declined: {reason}", reason = DeclineReason::Expired)]
+    Expired(SiteName),
     #[error("site {0} cannot continue: {1}")]
     Stopped(SiteName, String),
     #[error("a job keeps failing its checks ({0})")]
@@ -117,6 +120,7 @@ impl JobFailure {
             DeclineReason::UntilFixed(reason) | DeclineReason::Miscomputed(reason) => {
                 Self::Declined(site, sanitise(reason))
             }
+            DeclineReason::Expired => Self::Expired(site),
             DeclineReason::PlanesChanged => Self::Declined(site, reason.to_string()),
             DeclineReason::Permanent(reason) => Self::Stopped(site, sanitise(reason)),
         }

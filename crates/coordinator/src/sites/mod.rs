@@ -4,6 +4,7 @@
 //! [`epoch`] uses both to run a job's rounds of secure aggregation. [`debts`] lists the replies that
 //! are still awaited.
 
+mod census;
 mod connections;
 mod debts;
 mod epoch;
@@ -12,7 +13,8 @@ mod job_context;
 mod overruns;
 mod steadiness;
 
-pub(crate) use connections::{MAX_SILENCE, SiteActivity, SiteConnections};
+pub(crate) use census::{Census, SiteState, TICK};
+pub(crate) use connections::{MAX_SILENCE, SiteConnections};
 pub(crate) use debts::{Queue, Receipt};
 pub(crate) use epoch::{
     AttemptHistory, CertifiedOutput, EpochManager, JobAttempts, JobFailure, UploadedBytes,

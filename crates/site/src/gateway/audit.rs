@@ -127,6 +127,9 @@ fn describe(message: &FromSite) -> String {
     let (id, reply) = match message {
         FromSite::Log(message) => return super::ledger_log::describe(message),
         FromSite::Capacity(threads) => return format!("sent its worker threads: {threads}"),
+        FromSite::WorkersSilent(are) => {
+            return format!("sent whether its workers are silent: {are}");
+        }
         FromSite::Instance(_) => return "sent the random number of this process".into(),
         FromSite::Charter(charter) => {
             return format!("sent that it has accepted charter {}", charter.fingerprint());

@@ -16,6 +16,7 @@ use cofit_transport::{Reservation, Sender};
 
 use super::GatewayState;
 use super::audit::AuditedSender;
+use super::decline::Rejection;
 use super::models::ModelCache;
 
 /// The most contexts that one coordinator can make the gateway keep. A job that names a further one
@@ -104,13 +105,13 @@ pub(super) fn take_up(
     site: &GatewayState,
     request: Digest,
     deadline: Deadline,
-) -> Result<(), &'static str> {
+) -> Result<(), Rejection> {
     // Either folder may be lost, so both have the note.
     let folders =
         [&site.settings.history_dir, &site.settings.state_dir].map(|d| d.join("requests"));
     let name = request.to_string();
     if !folders.iter().any(|folder| folder.join(&name).exists()) {
-        deadline.check()?;
+        deadline.check().or(Err(Rejection::Expired))?;
     }
     for folder in folders.iter().filter(|folder| !folder.join(&name).exists()) {
         // Losing the notes can only make the site decline the request once it has expired.

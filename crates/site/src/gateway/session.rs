@@ -13,13 +13,14 @@ use cofit_protocol::log::ToFollower;
 use cofit_protocol::site::{
     AnyId, EpochId, FromSite, Job, JobId, Reply, Resumption, ToSite, epoch_context,
 };
-use cofit_protocol::{Coordinator, REQUEST_EXPIRED, ScanId};
+use cofit_protocol::{Coordinator, ScanId};
 use cofit_transport::{AbortOnDrop, Dial, LinkError, MemoryBudget, Reservation, handshake, spawn};
 use tokio::sync::mpsc;
 
 use super::GatewayState;
 use super::audit::AuditedSender;
 use super::context_cache::ContextCache;
+use super::decline::{DeclineReason, Rejection};
 use super::jobs::ResolvedJob;
 use super::kept_columns;
 use super::ledger_log;
@@ -72,6 +73,7 @@ pub(super) async fn serve(
     let (to_log, log_messages) = mpsc::unbounded_channel();
     let _copying = spawn(ledger_log::serve(sender.clone(), log_messages));
     let _reporting = spawn(report_capacity(sender.clone()));
+    let _reporting_silence = spawn(report_silence(sender.clone()));
     let ledger_withdrawals = Arc::<LedgerWithdrawals>::default();
     let _following = spawn(ledger_withdrawals.clone().follow(sender.clone()));
     let (to_keeper, requests) = tokio::sync::mpsc::unbounded_channel();
@@ -99,6 +101,15 @@ async fn report_capacity(sender: AuditedSender) {
     while capacity.changed().await.is_ok() {
         let threads = *capacity.borrow_and_update();
         sender.send(&FromSite::Capacity(threads));
+    }
+}
+
+/// Tells the coordinator when the workers stop answering, and when they answer again.
+async fn report_silence(sender: AuditedSender) {
+    let (mut silence, mut reported) = (sender.site.pool.silence(), false);
+    while silence.wait_for(|&is_silent| is_silent != reported).await.is_ok() {
+        reported = !reported;
+        sender.send(&FromSite::WorkersSilent(reported));
     }
 }
 
@@ -165,9 +176,15 @@ impl CoordinatorSession {
             ToSite::JobContext(id, context) => {
                 return self.contexts.verify_and_insert(&self.sender, id, *context, reservation);
             }
-            ToSite::Propose(id, sites) => (AnyId::from(id), self.offer(id, sites)),
-            ToSite::Offers(id, offers) => (AnyId::from(id), self.pair(id, &offers)),
-            ToSite::KeyShares(id, shares) => (AnyId::from(id), self.agree(id, &shares)),
+            ToSite::Propose(id, sites) => {
+                (AnyId::from(id), self.offer(id, sites).map_err(Rejection::from))
+            }
+            ToSite::Offers(id, offers) => {
+                (AnyId::from(id), self.pair(id, &offers).map_err(Rejection::from))
+            }
+            ToSite::KeyShares(id, shares) => {
+                (AnyId::from(id), self.agree(id, &shares).map_err(Rejection::from))
+            }
             ToSite::Start { id, epoch, job, resume } => {
                 let resume = resume.unwrap_or(Resumption { first: id, rounds: 0 });
                 (AnyId::from(id), self.start(id, epoch, job, resume, reservation))
@@ -210,10 +227,9 @@ impl CoordinatorSession {
         if let Err(error) = handled {
             tracing::warn!(coordinator = %self.sender.coordinator, "rejected a message: {error}");
             // This site's clock may be wrong, which its operator can fix while the scan waits.
-            let reply = if error == REQUEST_EXPIRED {
-                Reply::Declined(error.into())
-            } else {
-                self.sender.site.settings.membership.rejection(error)
+            let reply = match error {
+                Rejection::Expired => Reply::Declined(DeclineReason::Expired),
+                Rejection::Invalid(error) => self.sender.site.settings.membership.rejection(error),
             };
             self.sender.reply(id, reply);
         }
@@ -283,7 +299,7 @@ impl CoordinatorSession {
         job: Job,
         resume: Resumption,
         reservation: Reservation,
-    ) -> Result<(), String> {
+    ) -> Result<(), Rejection> {
         let Some(EpochMembership { sites, site_index, keys: KeyAgreement::Agreed(keys) }) =
             self.epochs.get_mut(&epoch)
         else {

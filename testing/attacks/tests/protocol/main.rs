@@ -26,6 +26,7 @@ mod saved_rounds;
 mod scan_groups;
 mod scheduling;
 mod scope;
+mod timeouts;
 mod totals;
 mod witnesses;
 

@@ -1,32 +1,28 @@
-//! Decides when a scan treats a site as lost, and when the site may rejoin.
+//! Decides when a scan treats a site as lost, and when the site may rejoin. This is a state machine
+//! without I/O, which is given one [`Observation`] a tick.
 //!
-//! A site's **lost time** is the time that it has kept the scan waiting since the scan last advanced
-//! with it. The scan advances when an admission, a plan or some rows reach the ledger. A site keeps
-//! it waiting:
+//! A site is lost when it has owed an answer that the scan needs for longer than the scan's site
+//! timeout, and still does. That **lost time** starts again when the scan advances with the site, which
+//! is when an admission, a plan or some rows reach the ledger. A site owes an answer:
 //!
 //! - while it is not ready, or during the pause after it has declined;
-//! - while it is silent: it owes the scan a reply, and sends neither that nor one that is ahead of
-//!   it. A reply cancels the silence, and so does another site's setback. A slow site therefore
-//!   gathers no lost time;
-//! - for the time between two of its own setbacks, which are disconnections and declines, since each
-//!   discards the unfinished work.
+//! - while it is silent: a reply is awaited, and it sends neither that nor one that is ahead of it. A
+//!   reply cancels the silence, so a slow site gathers no lost time. So does another site's setback,
+//!   which discards the question, unless the answer is a [`LastingDebt`];
+//! - between two of its own setbacks, which are disconnections and declines, since each discards its
+//!   answers. That does not hold while the scan was waiting for a lasting debt anyway.
 //!
-//! A site is lost when its lost time is over the scan's site timeout and it is still at fault. Work
-//! for other requests neither adds to that time nor clears it. `journal/site-timeout.md` has the
-//! reasons.
+//! `journal/site-timeout.md` has the reasons.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cofit_core::{SiteName, SiteSet};
 
-use super::observation::{Advances, Observation};
+use super::observation::{Advances, LastingDebt, Observation, SiteActivity};
 use super::waits::{SiteWait, WaitCause};
-use crate::sites::{Receipt, SiteActivity};
+use crate::sites::{Receipt, TICK};
 
-/// The interval between observations. Time is counted in ticks instead of read from a clock, so
-/// that a coordinator that was itself paused does not count the pause against the sites.
-pub(super) const TICK: Duration = Duration::from_millis(100);
 /// How long a site must stay ready to rejoin after its first loss. Each further loss multiplies the
 /// delay by four, up to the seventh. This is also the shortest pause after a site declines.
 const MIN_REJOIN_DELAY: Duration = Duration::from_millis(500);
@@ -95,6 +91,8 @@ enum ScanActivity {
     Working,
     /// They could, but the scan waits behind other scans.
     Queued,
+    /// They could, but one of them owes the scan a [`LastingDebt`].
+    Stalled,
     /// One of them is not ready.
     Blocked,
     /// One of them has just disconnected, so the jobs will start again.
@@ -134,8 +132,11 @@ impl FailureDetector {
         now: Advances,
     ) {
         let before = std::mem::replace(before, now);
+        if (now.own, now.in_queue) == (before.own, before.in_queue) {
+            return;
+        }
         for (name, site) in self.sites.iter_mut().filter(|(_, site)| site.loss.is_none()) {
-            let is_ready = site.last.as_ref().is_some_and(|last| last.health.is_ready());
+            let is_ready = site.last.as_ref().is_some_and(|last| last.unready.is_none());
             // Other scans' rows show that the site works, but not that it accepts this scan.
             let has_advanced = now.own != before.own
                 || (now.in_queue != before.in_queue && site.account.declined.is_none());
@@ -145,31 +146,29 @@ impl FailureDetector {
         }
     }
 
-    /// Takes an observation, one [`TICK`] after the last. The scan is running on `running`.
-    pub(super) fn tick(
-        &mut self,
-        running: &SiteSet,
-        Observation { sites, is_queued }: Observation,
-    ) {
-        let in_use = || sites.iter().filter(|(name, _)| running.contains(*name));
-        let activity = if in_use().any(|(name, now)| self.sites[name].has_disconnected(now)) {
+    /// Takes an observation, one [`TICK`] after the last.
+    pub(super) fn tick(&mut self, Observation { sites, is_queued }: Observation) {
+        let in_use = || self.sites.values().zip(&sites).filter(|(_, now)| now.is_in_use);
+        let activity = if in_use().any(|(site, now)| site.has_disconnected(now)) {
             ScanActivity::Interrupted
-        } else if in_use().any(|(_, now)| !now.health.is_ready()) {
+        } else if in_use().any(|(_, now)| now.unready.is_some()) {
             ScanActivity::Blocked
+        } else if in_use().any(|(site, now)| site.owes_lastingly(now)) {
+            ScanActivity::Stalled
         } else if is_queued {
             ScanActivity::Queued
         } else {
             ScanActivity::Working
         };
-        let is_held_up = activity == ScanActivity::Blocked
-            || in_use().any(|(name, _)| !self.sites[name].account.pause.is_zero());
-        for ((name, site), now) in self.sites.iter_mut().zip(sites.into_values()) {
-            if site.has_disconnected(&now) || !now.health.is_ready() {
+        let is_held_up = matches!(activity, ScanActivity::Blocked | ScanActivity::Stalled)
+            || in_use().any(|(site, _)| !site.account.pause.is_zero());
+        for (site, now) in self.sites.values_mut().zip(sites) {
+            if site.has_disconnected(&now) || now.unready.is_some() {
                 site.account.idle = Duration::ZERO;
             } else if is_held_up {
                 site.account.idle += TICK;
             }
-            let activity = if running.contains(name) { activity } else { ScanActivity::Blocked };
+            let activity = if now.is_in_use { activity } else { ScanActivity::Blocked };
             site.tick(now, activity, self.timeout);
         }
     }
@@ -182,17 +181,15 @@ impl FailureDetector {
 
     /// Records that a site declined. Returns the pause before asking again, or `None` if it is now
     /// lost.
-    pub(super) fn decline(
-        &mut self,
-        site: &SiteName,
-        reason: String,
-        published: u64,
-    ) -> Option<Duration> {
+    pub(super) fn decline(&mut self, site: &SiteName, cause: WaitCause) -> Option<Duration> {
         // The decline has discarded the work that the other sites were doing.
-        let others = self.sites.iter_mut().filter(|(name, _)| *name != site);
+        let others = self
+            .sites
+            .iter_mut()
+            .filter(|(name, other)| *name != site && other.lasting_debt().is_none());
         others.for_each(|(_, other)| other.account.silence = Duration::ZERO);
         let Some(site) = self.sites.get_mut(site) else { return Some(MIN_REJOIN_DELAY) };
-        let (account, cause) = (&mut site.account, WaitCause::Declined { reason, published });
+        let account = &mut site.account;
         account.charge_setback(self.timeout);
         account.declined = Some(cause.clone());
         let left = self.timeout.saturating_sub(account.lost_time);
@@ -203,6 +200,10 @@ impl FailureDetector {
         let pause = (account.lost_time / 4).clamp(MIN_REJOIN_DELAY, MAX_RETRY_PAUSE);
         account.pause = pause.min(left.saturating_add(TICK));
         Some(account.pause)
+    }
+
+    pub(super) fn has_losses(&self) -> bool {
+        self.sites.values().any(|site| site.loss.is_some())
     }
 
     pub(super) fn is_lost(&self, site: &SiteName) -> bool {
@@ -217,7 +218,7 @@ impl FailureDetector {
             let (cause, waited) = match (&site.loss, site.absence_cause()) {
                 (Some(loss), _) => (Some(loss.cause.clone()), self.timeout),
                 (None, None) if is_silent => {
-                    (Some(WaitCause::NoReply), account.lost_time + account.silence)
+                    (Some(site.silence_cause()), account.lost_time + account.silence)
                 }
                 (None, cause) => (cause, account.lost_time),
             };
@@ -269,8 +270,28 @@ impl SiteLiveness {
         self.last.as_ref().is_some_and(|last| last.disconnections != now.disconnections)
     }
 
+    fn lasting_debt(&self) -> Option<LastingDebt> {
+        self.last.as_ref()?.lasting_debt
+    }
+
+    /// Returns whether the site has a lasting debt that the scan waits for. Its workers may also be
+    /// stuck on others' tasks, before this scan has asked for anything.
+    fn owes_lastingly(&self, now: &SiteActivity) -> bool {
+        now.lasting_debt.is_some_and(|debt| match debt {
+            LastingDebt::Workers => !self.account.silence.is_zero(),
+            LastingDebt::Admission => true,
+        })
+    }
+
+    fn silence_cause(&self) -> WaitCause {
+        match self.lasting_debt() {
+            Some(LastingDebt::Admission) => WaitCause::NoReplyElsewhere,
+            Some(LastingDebt::Workers) | None => WaitCause::NoReply,
+        }
+    }
+
     fn absence_cause(&self) -> Option<WaitCause> {
-        let unready = self.last.as_ref().and_then(|last| WaitCause::of_unready(&last.health));
+        let unready = self.last.as_ref().and_then(|last| last.unready.clone());
         let is_reconnecting = self.account.is_flapping
             && self.account.silence <= MAX_UNREPORTED_SILENCE
             && matches!(unready, None | Some(WaitCause::Unreachable | WaitCause::NoWorkers));
@@ -278,17 +299,21 @@ impl SiteLiveness {
     }
 
     fn lose(&mut self, cause: WaitCause) {
-        let looks_ready = cause.is_decline() || cause == WaitCause::NoReply;
+        let looks_ready = cause.is_decline() || cause == self.silence_cause();
         self.account.lost_time += std::mem::take(&mut self.account.silence);
         self.loss = Some(Loss { cause, ready_for: (!looks_ready).then_some(Duration::ZERO) });
         self.losses += 1;
     }
 
     fn tick(&mut self, now: SiteActivity, activity: ScanActivity, timeout: Duration) {
-        let (has_disconnected, is_ready) = (self.has_disconnected(&now), now.health.is_ready());
+        let (has_disconnected, is_ready) = (self.has_disconnected(&now), now.unready.is_none());
         let is_away = has_disconnected || !is_ready;
-        let owed = self.last.replace(now).map(|last| last.debts).unwrap_or_default();
-        let has_answered = owed.iter().any(Receipt::is_answered);
+        let (lasting_debt, owes_lastingly) = (now.lasting_debt, self.owes_lastingly(&now));
+        let last = self.last.replace(now).unwrap_or_default();
+        // A site whose workers hang can still exchange keys, and repeat its saved rounds.
+        let pays = |reply: &&Receipt| reply.is_progress || lasting_debt.is_none();
+        let has_answered = last.debts.iter().filter(pays).any(Receipt::is_answered)
+            || (last.lasting_debt == Some(LastingDebt::Admission) && lasting_debt.is_none());
         if let Some(Loss { ready_for, .. }) = &mut self.loss {
             *ready_for = if is_away { Some(Duration::ZERO) } else { ready_for.map(|t| t + TICK) };
             // The delay grows exponentially, so that a site which keeps failing leaves the others
@@ -305,7 +330,7 @@ impl SiteLiveness {
             account.is_flapping = account.since_setback.is_some();
             account.charge_setback(timeout);
         }
-        if activity == ScanActivity::Interrupted || has_answered {
+        if (activity == ScanActivity::Interrupted && !owes_lastingly) || has_answered {
             let silence = std::mem::take(&mut account.silence);
             if activity == ScanActivity::Interrupted && silence > unreported_silence(timeout) {
                 account.interrupted_silence += silence;
@@ -314,12 +339,15 @@ impl SiteLiveness {
         if !is_ready || !account.pause.is_zero() {
             account.lost_time += TICK;
             account.pause = account.pause.saturating_sub(TICK);
-        } else if matches!(activity, ScanActivity::Working | ScanActivity::Queued) {
-            if !owed.is_empty() && !has_answered {
+        } else {
+            let is_asked = !last.debts.is_empty()
+                && !matches!(activity, ScanActivity::Blocked | ScanActivity::Interrupted);
+            if owes_lastingly || (is_asked && !has_answered) {
                 account.silence += TICK;
             }
             // A queued scan is not asking the site whether it still declines.
-            if activity == ScanActivity::Working || account.declined.is_none() {
+            let is_queued = activity == ScanActivity::Queued && account.declined.is_none();
+            if activity == ScanActivity::Working || is_queued {
                 account.since_setback = account.since_setback.map(|time| time + TICK);
             }
         }
@@ -328,7 +356,7 @@ impl SiteLiveness {
         if is_away && lost_time > timeout {
             self.lose(self.absence_cause().unwrap_or(WaitCause::Unreachable));
         } else if silence > MAX_EXCUSED_SILENCE.min(timeout / 2) && lost_time + silence > timeout {
-            self.lose(WaitCause::NoReply);
+            self.lose(self.silence_cause());
         }
     }
 }

@@ -1,9 +1,11 @@
-use cofit_protocol::analyst::SiteHealth;
-
 use super::*;
 
 /// This is 50 ticks.
 const TIMEOUT: Duration = Duration::from_secs(5);
+
+fn decline() -> WaitCause {
+    WaitCause::Declined { reason: "its file changed".into(), published: 0 }
+}
 
 /// A detector of the sites `a` and `b`, which start ready and owe nothing.
 struct Fixture {
@@ -15,24 +17,9 @@ struct Fixture {
 
 impl Fixture {
     fn new(recorded: &[SiteWait]) -> Self {
-        let ready = |name: &str| SiteActivity {
-            health: SiteHealth {
-                is_catching_up: false,
-                ledger_space: None,
-                name: name.into(),
-                reachable: true,
-                has_disk_error: false,
-                has_duplicate_gateway: false,
-                worker_threads: 1,
-                pending_rounds: 0,
-                useful_uploads: 0,
-                bytes_up: 0,
-            },
-            debts: Vec::new(),
-            disconnections: 0,
-        };
+        let ready = || SiteActivity { is_in_use: true, ..SiteActivity::default() };
         let detector = FailureDetector::new(&Self::sites(), TIMEOUT, recorded, 0);
-        let mut fixture = Self { detector, a: ready("a"), b: ready("b"), is_queued: false };
+        let mut fixture = Self { detector, a: ready(), b: ready(), is_queued: false };
         fixture.wait(1);
         fixture
     }
@@ -42,9 +29,9 @@ impl Fixture {
     }
 
     fn wait(&mut self, ticks: u32) {
-        let sites = [("a".into(), self.a.clone()), ("b".into(), self.b.clone())].into();
+        let sites = vec![self.a.clone(), self.b.clone()];
         let observation = Observation { sites, is_queued: self.is_queued };
-        (0..ticks).for_each(|_| self.detector.tick(&Self::sites(), observation.clone()));
+        (0..ticks).for_each(|_| self.detector.tick(observation.clone()));
     }
 
     /// Has `a` owe a new reply, in place of any earlier one, which is abandoned.
@@ -55,9 +42,9 @@ impl Fixture {
     /// Disconnects `b` for this many ticks, which also ends the jobs.
     fn interrupt_b(&mut self, ticks: u32) {
         self.b.disconnections += 1;
-        self.b.health.reachable = false;
+        self.b.unready = Some(WaitCause::Unreachable);
         self.wait(ticks);
-        self.b.health.reachable = true;
+        self.b.unready = None;
     }
 
     fn advance(&mut self, own: usize, in_queue: usize) {
@@ -67,7 +54,7 @@ impl Fixture {
 
     /// Has `a` decline, and waits for the pause. Returns whether it is asked again.
     fn decline_a(&mut self) -> bool {
-        let pause = self.detector.decline(&"a".into(), "its file changed".into(), 0);
+        let pause = self.detector.decline(&"a".into(), decline());
         pause.inspect(|pause| self.wait(pause.div_duration_f64(TICK).ceil() as u32)).is_some()
     }
 
@@ -99,7 +86,7 @@ fn a_site_that_has_settled_is_not_blamed_while_the_scan_waits_for_another() {
     let is_b_blamed = |fixture: &Fixture| {
         fixture.detector.waits().iter().any(|wait| wait.site == SiteName::from("b"))
     };
-    fixture.a.health.reachable = false;
+    fixture.a.unready = Some(WaitCause::Unreachable);
     for restarts in [2, 1] {
         (0..restarts).for_each(|_| fixture.interrupt_b(1));
         fixture.wait(50);
@@ -157,6 +144,70 @@ fn a_hung_site_is_lost_or_named_although_another_restarts() {
         }
         assert_eq!(fixture.losses(), losses);
         assert!(fixture.detector.describe().contains("site a is connected, but has not answered"));
+    }
+}
+
+#[test]
+fn silent_workers_lose_their_site_however_often_another_restarts() {
+    // The first task is overdue after 20 ticks. A slow site's workers then answer, and a hung one's do not.
+    for (is_hung, losses) in [(true, [1, 0]), (false, [0, 1])] {
+        let mut fixture = Fixture::new(&[]);
+        for restarts in 0..100 {
+            let is_silent = restarts >= 2 && (is_hung || restarts % 3 != 0);
+            fixture.a.lasting_debt = is_silent.then_some(LastingDebt::Workers);
+            fixture.ask_a();
+            fixture.wait(2);
+            fixture.a.debts.iter().for_each(Receipt::mark_answered);
+            fixture.ask_a();
+            fixture.wait(8);
+            fixture.interrupt_b(2);
+            if fixture.detector.has_losses() {
+                break;
+            }
+        }
+        assert_eq!(fixture.losses(), losses);
+    }
+}
+
+#[test]
+fn only_progress_pays_while_the_workers_are_silent() {
+    for (is_progress, losses) in [(true, [0, 0]), (false, [1, 0])] {
+        let mut fixture = Fixture::new(&[]);
+        for _ in 0..4 {
+            fixture.ask_a();
+            fixture.a.debts[0].is_progress = is_progress;
+            // The workers answer other scans' tasks now and then.
+            fixture.a.lasting_debt = None;
+            fixture.wait(20);
+            fixture.a.lasting_debt = Some(LastingDebt::Workers);
+            fixture.wait(20);
+            fixture.a.debts[0].mark_answered();
+            fixture.wait(1);
+            fixture.ask_a();
+            fixture.wait(1);
+        }
+        assert_eq!(fixture.losses(), losses);
+    }
+}
+
+#[test]
+fn silent_workers_cost_nothing_until_the_scan_asks_their_site() {
+    let mut fixture = Fixture::new(&[]);
+    fixture.a.lasting_debt = Some(LastingDebt::Workers);
+    fixture.wait(500);
+    assert_eq!(fixture.losses(), [0, 0]);
+}
+
+#[test]
+fn a_silence_in_another_coordinators_admission_counts_until_it_ends() {
+    let mut fixture = Fixture::new(&[]);
+    for (ticks, losses) in [(45, [0, 0]), (45, [0, 0]), (55, [1, 0])] {
+        fixture.a.lasting_debt = Some(LastingDebt::Admission);
+        fixture.wait(ticks);
+        assert_eq!(fixture.losses(), losses);
+        assert_eq!(fixture.detector.waits()[0].cause, WaitCause::NoReplyElsewhere);
+        fixture.a.lasting_debt = None;
+        fixture.wait(1);
     }
 }
 
@@ -254,5 +305,5 @@ fn short_declines_far_apart_lose_nobody() {
 #[test]
 fn the_longest_timeout_overflows_nothing() {
     let mut detector = FailureDetector::new(&Fixture::sites(), Duration::MAX, &[], 0);
-    assert_eq!(detector.decline(&"a".into(), String::new(), 0), Some(MIN_REJOIN_DELAY));
+    assert_eq!(detector.decline(&"a".into(), decline()), Some(MIN_REJOIN_DELAY));
 }

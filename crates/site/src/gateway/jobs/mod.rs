@@ -42,7 +42,7 @@ use self::batch::{BatchJob, Declines};
 use self::history::HistoryRun;
 use super::audit::AuditedSender;
 use super::context_cache::{ContextCache, VerifiedFreeze, VerifiedPlan, VerifiedScan, take_up};
-use super::decline::DeclineReason;
+use super::decline::{DeclineReason, Rejection};
 use super::failed_read::watch_reads;
 use super::rounds::RemoteSum;
 use super::{GatewayState, inputs};
@@ -72,7 +72,7 @@ impl ResolvedJob {
         contexts: &ContextCache,
         sender: &AuditedSender,
         job: Job,
-    ) -> Result<Self, String> {
+    ) -> Result<Self, Rejection> {
         Ok(match job {
             Job::Quality { plan } => Self::Quality(contexts.plan(plan)?),
             Job::Traits(request) => Self::Traits(request),

@@ -56,6 +56,7 @@ pub(super) struct WorkerPool {
     manifest: watch::Receiver<Option<Arc<SiteManifest>>>,
     capacity: watch::Receiver<u32>,
     has_disagreement: watch::Receiver<bool>,
+    silence: watch::Receiver<bool>,
     /// Describes each worker that is much slower than the others.
     slow_workers: watch::Receiver<Vec<String>>,
     unreadable: broadcast::Sender<u32>,
@@ -120,6 +121,11 @@ impl WorkerPool {
     /// read all of the site's genotypes.
     pub(super) fn capacity(&self) -> watch::Receiver<u32> {
         self.capacity.clone()
+    }
+
+    /// Returns a receiver of whether a request is overdue, while no worker answers any.
+    pub(super) fn silence(&self) -> watch::Receiver<bool> {
+        self.silence.clone()
     }
 
     /// Waits until a chunk for which `is_needed` holds has failed at every worker and resisted

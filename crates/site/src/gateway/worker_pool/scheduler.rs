@@ -77,6 +77,9 @@ pub(super) struct Scheduler {
     /// Whether two connected workers hold different versions of the genotypes.
     has_disagreement: watch::Sender<bool>,
     slow_workers: watch::Sender<Vec<String>>,
+    /// When a worker last answered.
+    last_answer: Instant,
+    silence: watch::Sender<bool>,
     /// Announces the number of a chunk each time that it fails beyond repair.
     unreadable: broadcast::Sender<u32>,
     /// Repairs damaged chunks. It is `None` if the gateway does not maintain the store.
@@ -96,6 +99,8 @@ impl Scheduler {
             loans: Loans::default(),
             stand_ins: StandIns::new(manifest_path),
             slow_workers: watch::Sender::default(),
+            last_answer: Instant::now(),
+            silence: watch::Sender::new(false),
             models: Arc::default(),
             last_id: 0,
             cache: Arc::default(),
@@ -116,6 +121,7 @@ impl Scheduler {
             capacity: self.capacity.subscribe(),
             has_disagreement: self.has_disagreement.subscribe(),
             slow_workers: self.slow_workers.subscribe(),
+            silence: self.silence.subscribe(),
             unreadable: self.unreadable.clone(),
             cache: self.cache.clone(),
             models: self.models.clone(),
@@ -132,6 +138,7 @@ impl Scheduler {
             let now = Instant::now();
             if now >= next_check {
                 self.requeue_overdue(now);
+                self.publish_silence(now);
                 self.review_stand_ins(now);
                 self.slow_workers.send_replace(compare_speeds(&mut self.workers));
                 next_check = now + OVERDUE_CHECK_INTERVAL;
@@ -166,7 +173,11 @@ impl Scheduler {
                 self.workers.insert(worker, WorkerState::new(sender, hello, now));
                 self.refresh_manifest(now);
             }
-            PoolEvent::Responded(worker, response) => self.handle_response(worker, response, now),
+            PoolEvent::Responded(worker, response) => {
+                self.last_answer = now;
+                self.publish_silence(now);
+                self.handle_response(worker, response, now);
+            }
             PoolEvent::Left(worker) => {
                 let Some(state) = self.workers.remove(&worker) else { return };
                 state.publish_speed(f64::NAN);
@@ -248,6 +259,12 @@ impl Scheduler {
 
     fn can_read_all(&self, manifest: &SiteManifest) -> bool {
         manifest.chunks().iter().all(|&chunk| self.workers.values().any(|it| it.can_read(chunk)))
+    }
+
+    fn publish_silence(&self, now: Instant) {
+        let is_silent = now - self.last_answer > GRACE_PERIOD
+            && self.workers.values().any(WorkerState::is_stuck);
+        self.silence.send_if_modified(|known| std::mem::replace(known, is_silent) != is_silent);
     }
 
     fn publish_capacity(&self) {

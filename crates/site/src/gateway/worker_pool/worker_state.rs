@@ -130,7 +130,8 @@ impl WorkerState {
         overdue.any(|since| now - since > MAX_OVERDUE_TIME)
     }
 
-    fn is_stuck(&self) -> bool {
+    /// Returns whether the worker has an overdue request.
+    pub(super) fn is_stuck(&self) -> bool {
         self.requests.values().any(|request| request.overdue_since.is_some())
     }
 
