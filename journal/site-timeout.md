@@ -1,6 +1,6 @@
 # When a site is lost
 
-The first sections describe two rules that failed. [The last](#lost-time) has the one in force.
+The first sections describe two rules that failed. [The last two](#lost-time) have the one in force.
 
 ## The problem
 
@@ -106,7 +106,31 @@ again costs no second timeout: it is lost at its next absence, or after five min
 rejoins only after it has been away, since looking ready proves nothing about it. We considered a trial batch on all sites beside the rerun.
 It would let such a site rejoin by itself, but a scan would then need two site sets at once.
 
-**What remains.** If one site hangs while another restarts five times or more, always within a timeout, a hang cannot be told from a slow
-round. The site that restarts is then lost, and the reason names the silent one too. A scan that waits while another coordinator runs
-its admission sees only absences there, and not silences. A scan that waits for a slot has no driver, and
-[takes over the running scans' lost time](bugs/queued-scans-have-no-timeout.md).
+## Lasting debts
+
+Three bugs remained, all because a scan counted only the replies that its own coordinator awaited in the present epoch. A hang was forgotten at
+[each restart of another site](bugs/restarts-hide-hung-site.md), was unseen in [another coordinator's admission](bugs/hang-in-other-admission.md), and
+did not end [a scan without a slot](bugs/short-timeout-waits-for-slot.md).
+
+The aim was one clock for each site, with no accounting for setbacks. That cannot work on what a coordinator sees. A slow site beside one that
+restarts every second never answers, and must not be lost. A hung one beside it never answers either, and must be. The two tests give the
+detector the same observations, so it needs another one.
+
+| option | outcome |
+|---|---|
+| Let the other sites finish their round after an epoch has broken. | A slow site would then answer. But two attempts at one job would run at once, which the saved rounds must forbid. Ruled out on paper. |
+| Treat a site with silent workers as not ready. | One hung chunk would stop admissions, and scans that never read it. Ruled out on paper. |
+| **Let the gateway say that its workers are silent.** | Chosen. Workers keep their tasks when a job ends, so this debt outlives the epoch. |
+
+While that report stands, the site's silence goes on through other sites' setbacks, and only a reply that takes a job further ends it. The site that
+restarts is then charged only for its absences, since the scan would not have advanced anyway. A first draft took the end of the report as an
+answer. Other scans' tasks could then have hidden a hung chunk for ever.
+
+A scan that waits for another coordinator's admission takes the recorded silence as a debt of the same kind. It records that under a cause of its own,
+so two scans cannot keep each other's records alive. A queued scan [is charged what the running ones record](bugs/queued-scans-have-no-timeout.md), and
+gets a driver when that reaches its timeout.
+
+All drivers now wake on one tick and share one census of the sites. Before, each computed every site's health and its own site set ten times a second.
+The gain has not been measured.
+
+**What remains.** If a gateway itself hangs while another site restarts five times or more, the one that restarts is lost, and the reason names both.

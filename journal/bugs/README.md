@@ -21,7 +21,6 @@ They also list some that have no page.
 - [A scan on a former group is not recognised under another trait's name](former-group-under-another-name.md)
 - [Scans with a site that left under 0.1.0 do not export at first](former-sites-scans-need-old-charter.md)
 - [A frozen coordinator blocks the others of an embedded ledger](frozen-coordinator-blocks-others.md)
-- [A site's hang during another coordinator's admission goes unseen](hang-in-other-admission.md)
 - [A key that is installed while its node is stopped is used at once](key-installed-while-stopped.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
 - [A site on an old disk may not recover its charter](old-disk-cannot-connect.md)
@@ -36,12 +35,10 @@ They also list some that have no page.
 - [After most nodes restart, one lost site blocks all results](restart-needs-every-site.md)
 - [A coordinator cannot restart if root has filled the ledger's disk](restart-on-disk-filled-by-root.md)
 - [A newer backup is set aside once old disks have begun a second history](second-history-outranks-backup.md)
-- [A site that restarts often is lost instead of one that hangs](restarts-hide-hung-site.md)
 - [A replaced key can work for longer than it should](retired-keys-linger.md)
 - [Root follows some links that another user has planted](root-follows-planted-links.md)
 - [A row can be nearly one site's own where the other large sites lack the variant](row-dominated-where-sites-lack-variant.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
-- [A short timeout does not end a scan that has no slot](short-timeout-waits-for-slot.md)
 - [Three sites that leave are not counted at each variant](sites-that-leave-together.md)
 - [A GWAS-SSF export does not say that some rows are penalised](ssf-omits-penalty.md)
 - [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
@@ -76,6 +73,9 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 
 ## Fixed
 
+- [A site's hang during another coordinator's admission goes unseen](hang-in-other-admission.md)
+- [A site that restarts often is lost instead of one that hangs](restarts-hide-hung-site.md)
+- [A short timeout does not end a scan that has no slot](short-timeout-waits-for-slot.md)
 - [A job never finished while sites kept restarting](jobs-outlast-epochs.md)
 - [A code for missing values can leave out people who are not separated](coded-people-left-out.md)
 - [A coordinator exits if the replicated ledger has no primary within a minute of its start](coordinator-exits-without-primary.md)

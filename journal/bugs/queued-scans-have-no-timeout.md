@@ -14,8 +14,8 @@ to the time that it has been queued. Its driver starts from that, as one that ta
 not passed on, and the charge goes when the running scans advance.
 
 **Cost.** Each further 32 scans still wait for what was not recorded yet, at most a tenth of the timeout, and
-then 3 s for a site that is away or up to five minutes for one that is silent. A scan ends only once it has a
-slot, even if its timeout is shorter than those ahead of it, which [is an open bug](short-timeout-waits-for-slot.md). A coordinator that restarts forgets how long
+then 3 s for a site that is away or up to five minutes for one that is silent. A scan with a shorter
+timeout than those ahead of it needed [a further fix](short-timeout-waits-for-slot.md). A coordinator that restarts forgets how long
 scans have been queued.
 
 **Test.** `tests/faults/test_blocking.py::test_a_look_up_and_a_timeout_do_not_wait_for_a_slot`, and the test

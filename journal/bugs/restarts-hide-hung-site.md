@@ -1,6 +1,6 @@
 # A site that restarts often is lost instead of one that hangs
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** The fix for [the site timeout](site-timeout-counts-other-work.md).
 
@@ -10,9 +10,9 @@ site that restarts.
 **Cause.** Between another site's restarts, [a hang cannot be told from a slow
 round](../site-timeout.md#lost-time).
 
-**Fix.** None yet.
+**Fix.** A gateway reports when its workers have an overdue request and answer none. That is a
+[lasting debt](../site-timeout.md#lasting-debts), which another site's restart does not cancel.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** One message when the workers fall silent, and one when they answer. A gateway that hangs in a read of its own is only named in the reason.
 
-**Test.** `tests/known_issues/test_site_faults.py::test_a_hung_site_is_lost_before_one_that_restarts`, which is
-expected to fail.
+**Test.** `tests/faults/test_lost_time.py::test_a_hung_site_is_lost_before_one_that_restarts`.

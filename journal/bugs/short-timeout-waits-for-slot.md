@@ -1,6 +1,6 @@
 # A short timeout does not end a scan that has no slot
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of scans under load and faults.
 
@@ -10,9 +10,8 @@
 **Cause.** A queued scan [is charged its lost time](queued-scans-have-no-timeout.md), but only a driver ends a scan, and only a
 scan with a slot has one.
 
-**Fix.** None has been tried. A scan whose charge has reached its timeout could be given a driver beyond the slots.
+**Fix.** A queued scan whose charge has reached its timeout gets a driver without a slot, which ends or reduces it.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** Up to four more scans run at once. The charge is what the running scans have recorded, so it can be up to half too low.
 
-**Test.** `tests/known_issues/test_stuck_scans.py::test_a_short_timeout_ends_a_scan_behind_others_with_a_long_one`, which is
-expected to fail.
+**Test.** `tests/faults/test_blocking.py::test_a_look_up_and_a_timeout_do_not_wait_for_a_slot`.
