@@ -127,6 +127,8 @@ impl Analysis {
 
     /// Returns the columns without which a site analyses nobody: all but the site covariates.
     pub fn required_columns(&self) -> impl Iterator<Item = &str> {
+        // An option that names a column must be listed, since sites check these against what they allow.
+        let ModelOptions { info: _ } = self.options;
         let labels = self.categorical.iter().chain(self.selecting_columns());
         self.shared_terms().flat_map(|text| inputs(text)).chain(labels.map(String::as_str))
     }
@@ -180,6 +182,8 @@ impl Analysis {
     ///
     /// Returns a message for the analyst if there are too many names, or if one is too long.
     pub fn check_size(&self) -> Result<(), String> {
+        // An option that holds a name must be counted.
+        let ModelOptions { info: _ } = self.options;
         let selectors =
             [&self.stratum, &self.males].into_iter().flatten().map(|selector| &selector.label);
         let variants = self.conditioning.iter().map(|variant| &variant.name);

@@ -155,11 +155,12 @@ impl NullModel {
 
     /// Copies the options of `analysis` that affect the variants' fits but not the null fit.
     pub fn with_options(self, analysis: &Analysis) -> Self {
+        let cofit_core::ModelOptions { info } = analysis.options;
         Self {
             shortcuts: self.shortcuts && !analysis.full_newton,
             firth: analysis.firth,
             test: analysis.test,
-            info: analysis.options.info,
+            info,
             ..self
         }
     }

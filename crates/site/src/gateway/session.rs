@@ -21,7 +21,6 @@ use super::GatewayState;
 use super::audit::AuditedSender;
 use super::context_cache::ContextCache;
 use super::decline::{DeclineReason, Rejection};
-use super::jobs::ResolvedJob;
 use super::kept_columns;
 use super::ledger_log;
 use super::ledger_withdrawals::LedgerWithdrawals;
@@ -309,15 +308,15 @@ impl CoordinatorSession {
             Job::Batch { .. } => None,
             Job::Plan { .. } => Some(MAX_PLAN_JOBS),
             Job::Traits(_) => Some(MAX_TRAITS_JOBS),
-            _ => Some(MAX_LARGE_JOBS),
+            Job::Freeze(_) | Job::History(_) | Job::Quality { .. } => Some(MAX_LARGE_JOBS),
         };
         let alike = self.jobs.values().filter(|job| job.limit == limit && !job.task.is_finished());
         if self.jobs.len() >= MAX_JOBS || limit.is_some_and(|limit| alike.count() >= limit) {
             return Err("too many jobs".into());
         }
-        let job = ResolvedJob::new(&self.contexts, &self.sender, job)?;
-        let masking = keys.start_job(id, job.subject()).map_err(|e| e.to_string())?;
-        self.sender.audit(&format!("#{id} in epoch #{epoch} is {job}"));
+        let job = super::jobs::resolve(&self.contexts, &self.sender, job)?;
+        let masking = keys.start_job(id, job.subject).map_err(|e| e.to_string())?;
+        self.sender.audit(&format!("#{id} in epoch #{epoch} is {}", job.description));
         if resume.rounds > 0 {
             self.sender
                 .audit(&format!("#{id} replays {} rounds of #{}", resume.rounds, resume.first));

@@ -11,17 +11,19 @@ use std::sync::Arc;
 use cofit_core::WithholdingRule::{FewCarriers, FewSites};
 use cofit_core::defence::Defence;
 use cofit_core::{CHUNK_VARIANTS, Digest, Outcome, Row, SecureSum, SiteSet, VariantIndex};
-use cofit_protocol::site::{BatchPart, MAX_GROUP_MEMBERS};
+use cofit_protocol::site::{BatchPart, MAX_GROUP_MEMBERS, Reply};
 use cofit_protocol::{BATCH_VARIANTS, Batch, BatchHeader, Selection};
 use cofit_regression::{BatchError, GroupError, GroupMember, IterationBudget, fit_group};
 
 use super::absent_sites::{lacks_a_group, rarely_carried};
 use super::earlier_plans::PLANNED_BY_EARLIER_RELEASE;
 use super::recipe::{disallowed_column, is_eligible};
+use super::site_job::SiteJob;
 use super::{DeclineReason, GatewayState, VerifiedPlan, model};
 use crate::blocking::block_in_place_future;
 use crate::gateway::context_cache::{ContextCache, VerifiedFreeze};
 use crate::gateway::models::ModelChoice;
+use crate::gateway::rounds::RemoteSum;
 use crate::gateway::worker_pool::SharedModel;
 use crate::worker::messages::Urgency;
 
@@ -43,6 +45,40 @@ struct Member {
     plan: Arc<VerifiedPlan>,
     variants: Selection,
     has_own_planes: bool,
+}
+
+impl SiteJob for BatchJob {
+    fn subject(&self) -> Digest {
+        let parts: Vec<_> =
+            self.members.iter().map(|m| (m.plan.digest, &m.variants, m.has_own_planes)).collect();
+        Digest::of("cofit batch job", &(parts, self.budget))
+    }
+
+    fn freeze(&self) -> Option<&VerifiedFreeze> {
+        Some(&self.members[0].plan.scan.freeze)
+    }
+
+    fn reads(&self, chunk: u32) -> bool {
+        self.readers_of(chunk).next().is_some()
+    }
+
+    fn decline_for_chunk(&self, chunk: u32, reason: DeclineReason) -> Reply {
+        Reply::DeclinedMembers(self.readers_of(chunk).map(|it| (it, reason.clone())).collect())
+    }
+
+    /// The subject names the plans, which pin all of a batch's inputs.
+    fn pins_its_inputs(&self) -> bool {
+        true
+    }
+
+    async fn run(&self, sites: SiteSet, sum: &mut RemoteSum) {
+        let site = sum.sender.site.clone();
+        let fit = async {
+            let records = self.fit(&site, &sites, sum).await;
+            super::finish_group(sum, records).await;
+        };
+        if self.is_large() { block_in_place_future(fit).await } else { fit.await }
+    }
 }
 
 impl BatchJob {
@@ -70,18 +106,6 @@ impl BatchJob {
             return Err("a scan group must consist of different scans of one freeze".into());
         }
         Ok(Self { members, budget })
-    }
-
-    /// Returns a digest of what the job computes.
-    pub(super) fn subject(&self) -> Digest {
-        let parts: Vec<_> =
-            self.members.iter().map(|m| (m.plan.digest, &m.variants, m.has_own_planes)).collect();
-        Digest::of("cofit batch job", &(parts, self.budget))
-    }
-
-    /// Returns the freeze that all members share.
-    pub(super) fn freeze(&self) -> &VerifiedFreeze {
-        &self.members[0].plan.scan.freeze
     }
 
     /// Returns the indices of the members that read this chunk of the store.

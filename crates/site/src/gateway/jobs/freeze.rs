@@ -73,7 +73,40 @@ pub(super) async fn accept(
     };
     Ok((None, HistoryOutcome::Freeze(Err(refusal))))
 }
-use crate::blocking::run_blocking;
+use super::site_job::SiteJob;
+use crate::blocking::{block_in_place_future, run_blocking};
+use crate::gateway::context_cache::VerifiedFreeze;
+use crate::gateway::rounds::RemoteSum;
+
+/// Pins every site's genotypes, and finds which variants are eligible.
+pub(super) struct FreezeJob(pub Signed<FreezeRequest>);
+
+impl SiteJob for FreezeJob {
+    fn subject(&self) -> Digest {
+        cofit_protocol::Signable::digest(&self.0.body)
+    }
+
+    fn freeze(&self) -> Option<&VerifiedFreeze> {
+        None
+    }
+
+    /// A freeze describes the stores, whoever has withdrawn.
+    fn honours_withdrawals(&self) -> bool {
+        false
+    }
+
+    async fn run(&self, sites: SiteSet, sum: &mut RemoteSum) {
+        let (site, handle) = (sum.sender.site.clone(), sum.handle());
+        let record = block_in_place_future(take(&site, self.0.clone(), sites, &handle, sum)).await;
+        super::finish(sum, record).await;
+    }
+}
+
+impl std::fmt::Display for FreezeJob {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("a freeze")
+    }
+}
 
 /// Takes a freeze: gathers every site's genotype fingerprint, and
 /// determines which variants are eligible for scans.

@@ -10,9 +10,14 @@ use cofit_protocol::history::{HistoryJob, HistoryOutcome, HistoryTask, HistoryUp
 use cofit_protocol::site::Reply;
 use tokio::sync::MutexGuard;
 
+use super::site_job::{SiteJob, conditions_on};
 use super::{DeclineReason, GatewayState, VerifiedScan, admit, freeze, rebuild};
+use crate::blocking::block_in_place_future;
 use crate::gateway::audit::AuditedSender;
+use crate::gateway::context_cache::VerifiedFreeze;
+use crate::gateway::failed_read::watch_reads;
 use crate::gateway::rounds::JobHandle;
+use crate::gateway::rounds::RemoteSum;
 
 /// The most lost records that a site asks for at once, so that all requests fit one gather.
 const MAX_LACKING: usize = 4096;
@@ -31,6 +36,49 @@ pub(super) enum Interruption {
 impl<T: Into<DeclineReason>> From<T> for Interruption {
     fn from(reason: T) -> Self {
         Self::Declined(reason.into())
+    }
+}
+
+/// A job that uses the history of scans.
+pub(super) struct VerifiedHistoryJob {
+    pub job: HistoryJob,
+    /// The verified request of each candidate, if the job is an admission.
+    pub scans: Vec<Arc<VerifiedScan>>,
+}
+
+impl SiteJob for VerifiedHistoryJob {
+    fn subject(&self) -> Digest {
+        Digest::of("cofit history job", &self.job)
+    }
+
+    fn freeze(&self) -> Option<&VerifiedFreeze> {
+        self.scans.first().map(|scan| &*scan.freeze)
+    }
+
+    fn reads(&self, chunk: u32) -> bool {
+        self.scans.is_empty() || self.scans.iter().any(|scan| conditions_on(scan, chunk))
+    }
+
+    fn honours_withdrawals(&self) -> bool {
+        !matches!(self.job.task, HistoryTask::Freeze(_))
+    }
+
+    async fn run(&self, sites: SiteSet, sum: &mut RemoteSum) {
+        let handle = &sum.handle();
+        let (sender, job) = (&handle.sender, &self.job);
+        let run = HistoryRun { site: &sender.site, sender, handle, sites: &sites, job };
+        let record = block_in_place_future(watch_reads(run.run(&self.scans, sum))).await;
+        super::finish(sum, record).await;
+    }
+}
+
+impl std::fmt::Display for VerifiedHistoryJob {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self.job.task {
+            HistoryTask::Admit { .. } => write!(f, "the admission of {} scans", self.scans.len()),
+            HistoryTask::Rebuild { .. } => f.write_str("a rebuild of the history"),
+            HistoryTask::Freeze(_) => f.write_str("the acceptance of a freeze"),
+        }
     }
 }
 

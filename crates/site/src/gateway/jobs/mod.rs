@@ -2,7 +2,7 @@
 //! fitting a batch of variants, and checking the sites' data against the rows.
 //!
 //! Every site runs the same code on its own data, and sees the same totals. All sites therefore
-//! arrive at the same record, which each of them signs.
+//! arrive at the same record, which each of them signs. Each kind is a [`site_job::SiteJob`].
 
 mod absent_sites;
 mod admit;
@@ -21,281 +21,65 @@ mod quality;
 mod rebuild;
 mod recipe;
 mod registered;
+mod site_job;
 mod strand;
 mod traits;
 
-use std::fmt;
 use std::sync::Arc;
 
-use cofit_core::defence::Defence;
-use cofit_core::{Digest, SecureSum, SiteSet};
+use cofit_core::{Digest, SecureSum};
 use cofit_masking::Identity;
-use cofit_protocol::history::{Basis, HistoryJob, HistoryTask, HistoryUpdate};
+use cofit_protocol::history::{Basis, HistoryTask};
 use cofit_protocol::site::{Job, Reply, SignedRecords, record_sender};
-use cofit_protocol::{
-    Certified, FreezeRequest, JobRecord, MerklePath, Plan, Signable, Signed, TraitsRequest,
-};
+use cofit_protocol::{JobRecord, MerklePath};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use self::batch::{BatchJob, Declines};
-use self::history::HistoryRun;
+use self::site_job::ResolvedJob;
+use super::GatewayState;
 use super::audit::AuditedSender;
 use super::context_cache::{ContextCache, VerifiedFreeze, VerifiedPlan, VerifiedScan, take_up};
 use super::decline::{DeclineReason, Rejection};
-use super::failed_read::watch_reads;
 use super::rounds::RemoteSum;
-use super::{GatewayState, inputs};
-use crate::blocking::block_in_place_future;
 use crate::gateway::worker_pool::SiteManifest;
 
-/// A job whose context ids have been replaced by the verified contexts.
-pub(super) enum ResolvedJob {
-    /// Pins every site's genotypes, and finds which variants are eligible.
-    Freeze(Box<Signed<FreezeRequest>>),
-    /// Uses the history of scans. An admission has the verified request of each candidate.
-    History(Box<HistoryJob>, Vec<Arc<VerifiedScan>>),
-    /// Fits the null model of a scan, which this update has admitted, and which already has these
-    /// plans.
-    Plan(Arc<VerifiedScan>, Option<Certified<HistoryUpdate>>, Vec<Certified<Plan>>),
-    /// Fits some variants for each scan of a scan group.
-    Batch(BatchJob),
-    /// Checks the sites' data against the rows of this plan's scan.
-    Quality(Arc<VerifiedPlan>),
-    /// Lists the columns that the sites can scan.
-    Traits(Box<Signed<TraitsRequest>>),
-}
-
-impl ResolvedJob {
-    /// Looks up the context that `job` names. Fails if it is missing or was rejected.
-    pub(super) fn new(
-        contexts: &ContextCache,
-        sender: &AuditedSender,
-        job: Job,
-    ) -> Result<Self, Rejection> {
-        Ok(match job {
-            Job::Quality { plan } => Self::Quality(contexts.plan(plan)?),
-            Job::Traits(request) => Self::Traits(request),
-            Job::Freeze(request) => Self::Freeze(request),
-            Job::History(job) => {
-                let mut scans = Vec::new();
-                if let HistoryTask::Admit { freeze, candidates } = &job.task {
-                    for candidate in candidates {
-                        let reservation = sender.link.reserve(candidate.request.size_bytes());
-                        let scan = contexts.verify_scan(
-                            sender,
-                            *freeze,
-                            candidate.request.clone(),
-                            reservation,
-                        )?;
-                        // The other bases are records that show the scan to have come in time.
-                        if matches!(candidate.basis, Basis::Request) {
-                            take_up(&sender.site, scan.digest, scan.deadline)?;
-                        }
-                        scans.push(scan);
+/// Looks up the contexts that `job` names. Fails if one is missing or was rejected.
+pub(super) fn resolve(
+    contexts: &ContextCache,
+    sender: &AuditedSender,
+    job: Job,
+) -> Result<ResolvedJob, Rejection> {
+    Ok(match job {
+        Job::Quality { plan } => ResolvedJob::of(quality::QualityJob(contexts.plan(plan)?)),
+        Job::Traits(request) => ResolvedJob::of(traits::TraitsJob(*request)),
+        Job::Freeze(request) => ResolvedJob::of(freeze::FreezeJob(*request)),
+        Job::History(job) => {
+            let mut scans = Vec::new();
+            if let HistoryTask::Admit { freeze, candidates } = &job.task {
+                for candidate in candidates {
+                    let reservation = sender.link.reserve(candidate.request.size_bytes());
+                    let request = candidate.request.clone();
+                    let scan = contexts.verify_scan(sender, *freeze, request, reservation)?;
+                    // The other bases are records that show the scan to have come in time.
+                    if matches!(candidate.basis, Basis::Request) {
+                        take_up(&sender.site, scan.digest, scan.deadline)?;
                     }
+                    scans.push(scan);
                 }
-                Self::History(job, scans)
             }
-            Job::Plan { scan, admission, earlier_plans } => {
-                let scan = contexts.scan(scan)?;
-                // Without checks there is no admission, and the plan is the scan's first job.
-                if !sender.site.charter().rules.policy.has_checks() {
-                    take_up(&sender.site, scan.digest, scan.deadline)?;
-                }
-                Self::Plan(scan, admission, earlier_plans)
-            }
-            Job::Batch { parts, budget } => Self::Batch(BatchJob::new(contexts, parts, budget)?),
-        })
-    }
-
-    /// Returns a digest of what the job computes.
-    ///
-    /// The masks depend on it, so they cancel only if every site was told to run the same job.
-    pub(super) fn subject(&self) -> Digest {
-        match self {
-            Self::Quality(plan) => Digest::of("cofit quality job", &plan.digest),
-            Self::Traits(request) => request.digest(),
-            Self::Freeze(request) => request.body.digest(),
-            Self::History(job, _) => Digest::of("cofit history job", job),
-            Self::Plan(scan, admission, earlier_plans) => {
-                Digest::of("cofit plan job", &(scan.digest, admission, earlier_plans))
-            }
-            Self::Batch(job) => job.subject(),
+            ResolvedJob::of(history::VerifiedHistoryJob { job: *job, scans })
         }
-    }
-
-    /// Runs the job, and replies with this site's signature of the record, or its reason to
-    /// decline.
-    ///
-    /// # Cancel safety
-    ///
-    /// The session drops this future whenever the coordinator ends the job or the link fails.
-    pub(super) async fn run(self, sites: SiteSet, sum: RemoteSum) {
-        let (sender, id) = (sum.sender.clone(), sum.id);
-        // The capacity is announced whenever a worker joins or leaves.
-        let mut workers = sender.site.pool.capacity();
-        workers.mark_unchanged();
-        // This comes first, because the withdrawals are compared with the genotypes that are in use.
-        if let Err(reason) = self.use_frozen_genotypes(&sender.site).await {
-            return sum.decline(reason);
+        Job::Plan { scan, admission, earlier_plans } => {
+            let scan = contexts.scan(scan)?;
+            // Without checks there is no admission, and the plan is the scan's first job.
+            if !sender.site.charter().rules.policy.has_checks() {
+                take_up(&sender.site, scan.digest, scan.deadline)?;
+            }
+            ResolvedJob::of(plan::PlanJob { scan, admission, earlier_plans })
         }
-        let genotypes_replaced = async {
-            while workers.changed().await.is_ok() {
-                self.use_frozen_genotypes(&sender.site).await?;
-            }
-            Ok::<_, DeclineReason>(())
-        };
-        tokio::select! {
-            biased;
-            Err(reason) = genotypes_replaced => {
-                tracing::warn!("declined a job: {reason}");
-                sender.reply(id, Reply::Declined(reason));
-            }
-            chunk = sender.site.pool.unreadable_chunk(|chunk| self.reads(chunk)) => {
-                let reason = DeclineReason::from(format!(
-                    "chunk {chunk} of its genotype store is damaged or unreadable, and could not be \
-                     repaired; its operator should restore the store or the genotype files"
-                ));
-                tracing::error!("declined a job: {reason}");
-                sender.reply(id, match &self {
-                    Self::Batch(job) => Reply::DeclinedMembers(
-                        job.readers_of(chunk).map(|member| (member, reason.clone())).collect(),
-                    ),
-                    _ => Reply::Declined(reason),
-                });
-            }
-            () = self.run_to_end(sites, sum) => {}
-        }
-    }
-
-    /// Puts the genotypes of the job's freeze in use, and declines if the workers have only others.
-    /// It does nothing for a job without a freeze, or before the site has had any genotypes.
-    async fn use_frozen_genotypes(&self, site: &GatewayState) -> Result<(), DeclineReason> {
-        let freeze = match self {
-            Self::Batch(job) => Some(job.freeze()),
-            Self::Plan(scan, ..) => Some(&*scan.freeze),
-            Self::Quality(plan) => Some(&*plan.scan.freeze),
-            Self::History(_, scans) => scans.first().map(|scan| &*scan.freeze),
-            Self::Freeze(_) | Self::Traits(_) => None,
-        };
-        match freeze.filter(|_| site.pool.known_manifest().is_some()) {
-            Some(freeze) => frozen_genotypes(site, freeze).await.map(drop),
-            None => Ok(()),
-        }
-    }
-
-    /// Returns whether the job may read this chunk of the store.
-    fn reads(&self, chunk: u32) -> bool {
-        let scans = match self {
-            Self::Batch(job) => return job.readers_of(chunk).next().is_some(),
-            Self::Plan(scan, ..) => std::slice::from_ref(scan),
-            Self::History(_, scans) if !scans.is_empty() => scans,
-            _ => return true,
-        };
-        let mut conditioning = scans.iter().flat_map(|scan| &scan.request.analysis.conditioning);
-        conditioning.any(|named| named.variant / cofit_core::CHUNK_VARIANTS == chunk)
-    }
-
-    /// Returns whether the job's uploads depend on who has withdrawn. A freeze describes the stores.
-    fn honours_withdrawals(&self) -> bool {
-        match self {
-            Self::Freeze(_) => false,
-            Self::History(job, _) => !matches!(job.task, HistoryTask::Freeze(_)),
-            _ => true,
-        }
-    }
-
-    /// Returns a keyed digest of all that the job's rounds depend on, apart from their totals. The
-    /// history is left out, since a job shows its state to the other sites in a round of its own.
-    async fn origin(&self, site: &Arc<GatewayState>, sites: &SiteSet) -> Digest {
-        let inputs = match self {
-            // The subject names the plans, which pin all of a batch's inputs.
-            Self::Batch(_) => None,
-            _ if !Defence::UnchangedInputs.is_enabled() => None,
-            _ => Some(inputs::stamp(site).await),
-        };
-        let (program, charter) = (env!("CARGO_PKG_VERSION"), site.charter().fingerprint());
-        let job = (self.subject(), sites, &site.name);
-        Digest::of("cofit saved rounds", &(site.history_secret(), program, charter, job, inputs))
-    }
-
-    async fn run_to_end(&self, sites: SiteSet, mut sum: RemoteSum) {
-        let site = sum.sender.site.clone();
-        if self.honours_withdrawals() {
-            match sum.agree_withdrawals().await {
-                Ok(edit) => sum.withdrawals = Some(edit),
-                Err(reason) => return sum.decline(reason),
-            }
-        }
-        sum.open_saved_rounds(self.origin(&site, &sites).await).await;
-        match self {
-            Self::Quality(plan) => {
-                let record = block_in_place_future(quality::check(&site, plan, sites, &mut sum));
-                let record = record.await;
-                finish(&sum, record).await;
-            }
-            Self::Traits(request) => {
-                let list = traits::list(&site, request, sites, &mut sum);
-                let record = block_in_place_future(list).await;
-                finish(&sum, record).await;
-            }
-            Self::Freeze(request) => {
-                let handle = sum.handle();
-                let record = block_in_place_future(freeze::take(
-                    &site,
-                    (**request).clone(),
-                    sites,
-                    &handle,
-                    &mut sum,
-                ))
-                .await;
-                finish(&sum, record).await;
-            }
-            Self::History(job, scans) => {
-                let handle = &sum.handle();
-                let sender = &handle.sender;
-                let run = HistoryRun { site: &site, sender, handle, sites: &sites, job };
-                let record = block_in_place_future(watch_reads(run.run(scans, &mut sum))).await;
-                finish(&sum, record).await;
-            }
-            Self::Plan(scan, admission, earlier_plans) => {
-                let plan =
-                    plan::make(&site, scan, admission.clone(), earlier_plans, sites, &mut sum);
-                let record = block_in_place_future(watch_reads(plan)).await;
-                if let Ok(Plan { verdict, .. }) = &record {
-                    sum.sender.audit(&format!("verdict on {}: {verdict}", scan.request.id()));
-                }
-                finish(&sum, record).await;
-            }
-            Self::Batch(job) => {
-                let fit = async {
-                    let records = job.fit(&site, &sites, &mut sum).await;
-                    finish_group(&sum, records).await;
-                };
-                if job.is_large() { block_in_place_future(fit).await } else { fit.await }
-            }
-        }
-    }
-}
-
-impl fmt::Display for ResolvedJob {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Quality(plan) => {
-                write!(f, "the quality control of scan {:.12}", plan.scan.digest)
-            }
-            Self::Traits(_) => write!(f, "the list of traits"),
-            Self::Freeze(_) => write!(f, "a freeze"),
-            Self::History(job, scans) => match job.task {
-                HistoryTask::Admit { .. } => write!(f, "the admission of {} scans", scans.len()),
-                HistoryTask::Rebuild { .. } => write!(f, "a rebuild of the history"),
-                HistoryTask::Freeze(_) => write!(f, "the acceptance of a freeze"),
-            },
-            Self::Plan(scan, ..) => write!(f, "the null fit of scan {:.12}", scan.digest),
-            Self::Batch(job) => job.fmt(f),
-        }
-    }
+        Job::Batch { parts, budget } => ResolvedJob::of(BatchJob::new(contexts, parts, budget)?),
+    })
 }
 
 /// Sends the last reply of a job that has one record.

@@ -16,9 +16,52 @@ use cofit_regression::{
 use super::columns::SiteData;
 use super::earlier_plans::{EarlierPlans, INPUTS_CHANGED, input_pin};
 use super::recipe::{self, Rejection};
+use super::site_job::{SiteJob, conditions_on};
 use super::{DeclineReason, GatewayState, VerifiedScan, frozen_genotypes, gather, notices, planes};
-use crate::blocking::poll_with_permit;
+use crate::blocking::{block_in_place_future, poll_with_permit};
+use crate::gateway::context_cache::VerifiedFreeze;
+use crate::gateway::failed_read::watch_reads;
 use crate::gateway::kept_tables;
+use crate::gateway::rounds::RemoteSum;
+
+/// Fits the null model of a scan.
+pub(super) struct PlanJob {
+    pub scan: std::sync::Arc<VerifiedScan>,
+    /// The update that admitted the scan.
+    pub admission: Option<Certified<HistoryUpdate>>,
+    /// The plans that the scan already has.
+    pub earlier_plans: Vec<Certified<Plan>>,
+}
+
+impl SiteJob for PlanJob {
+    fn subject(&self) -> Digest {
+        Digest::of("cofit plan job", &(self.scan.digest, &self.admission, &self.earlier_plans))
+    }
+
+    fn freeze(&self) -> Option<&VerifiedFreeze> {
+        Some(&self.scan.freeze)
+    }
+
+    fn reads(&self, chunk: u32) -> bool {
+        conditions_on(&self.scan, chunk)
+    }
+
+    async fn run(&self, sites: SiteSet, sum: &mut RemoteSum) {
+        let (Self { scan, admission, earlier_plans }, site) = (self, sum.sender.site.clone());
+        let plan = make(&site, scan, admission.clone(), earlier_plans, sites, sum);
+        let record = block_in_place_future(watch_reads(plan)).await;
+        if let Ok(Plan { verdict, .. }) = &record {
+            sum.sender.audit(&format!("verdict on {}: {verdict}", scan.request.id()));
+        }
+        super::finish(sum, record).await;
+    }
+}
+
+impl std::fmt::Display for PlanJob {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "the null fit of scan {:.12}", self.scan.digest)
+    }
+}
 
 /// Plans `scan` on `sites`. A scan that is refused or cannot be fitted still gets a plan, whose
 /// verdict says so.

@@ -7,9 +7,38 @@ use cofit_protocol::QualityVerdicts;
 use cofit_qc::{OwnEffect, ScanDigest, SexColumn, Survey, TraitFindings};
 
 use super::recipe::disallowed_column;
+use super::site_job::SiteJob;
 use super::{DeclineReason, GatewayState, VerifiedPlan, VerifiedScan};
 use super::{admitted_columns, frozen_genotypes, notices};
+use crate::blocking::block_in_place_future;
+use crate::gateway::context_cache::VerifiedFreeze;
+use crate::gateway::rounds::RemoteSum;
 use crate::gateway::worker_pool::SiteManifest;
+
+/// Checks the sites' data against the rows of this plan's scan.
+pub(super) struct QualityJob(pub std::sync::Arc<VerifiedPlan>);
+
+impl SiteJob for QualityJob {
+    fn subject(&self) -> cofit_core::Digest {
+        cofit_core::Digest::of("cofit quality job", &self.0.digest)
+    }
+
+    fn freeze(&self) -> Option<&VerifiedFreeze> {
+        Some(&self.0.scan.freeze)
+    }
+
+    async fn run(&self, sites: SiteSet, sum: &mut RemoteSum) {
+        let site = sum.sender.site.clone();
+        let record = block_in_place_future(check(&site, &self.0, sites, sum)).await;
+        super::finish(sum, record).await;
+    }
+}
+
+impl std::fmt::Display for QualityJob {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "the quality control of scan {:.12}", self.0.scan.digest)
+    }
+}
 
 /// Makes every check that the scan of `plan` allows, and gathers the sites' verdicts.
 ///

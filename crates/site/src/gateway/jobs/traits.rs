@@ -8,9 +8,12 @@ use cofit_phenotypes::OwnTraits;
 use cofit_protocol::{Signed, TraitList, TraitsRequest};
 use tokio::time::timeout;
 
+use super::site_job::SiteJob;
 use super::{DeclineReason, GatewayState};
-use crate::blocking::run_blocking;
+use crate::blocking::{block_in_place_future, run_blocking};
+use crate::gateway::context_cache::VerifiedFreeze;
 use crate::gateway::inputs::Inputs;
+use crate::gateway::rounds::RemoteSum;
 
 /// How many other people a site leaves out of the counts along with those who have withdrawn, so
 /// that two lists do not show one person's traits. It is chosen to match the rounding to tens.
@@ -18,6 +21,31 @@ const HIDDEN_WITH_WITHDRAWN: usize = 10;
 /// How often a site that is still counting takes part in a round. A coordinator takes a site for hung
 /// after 30 s without a reply.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Lists the columns that the sites can scan.
+pub(super) struct TraitsJob(pub Signed<TraitsRequest>);
+
+impl SiteJob for TraitsJob {
+    fn subject(&self) -> cofit_core::Digest {
+        self.0.digest()
+    }
+
+    fn freeze(&self) -> Option<&VerifiedFreeze> {
+        None
+    }
+
+    async fn run(&self, sites: SiteSet, sum: &mut RemoteSum) {
+        let site = sum.sender.site.clone();
+        let record = block_in_place_future(list(&site, &self.0, sites, sum)).await;
+        super::finish(sum, record).await;
+    }
+}
+
+impl std::fmt::Display for TraitsJob {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("the list of traits")
+    }
+}
 
 /// Lists the traits of `sites`, of which this site contributes those that it allows.
 ///

@@ -1,0 +1,159 @@
+//! Defines what a kind of job must provide, and the steps that all kinds share.
+
+use std::fmt;
+use std::pin::Pin;
+use std::sync::Arc;
+
+use cofit_core::defence::Defence;
+use cofit_core::{CHUNK_VARIANTS, Digest, SiteSet};
+use cofit_protocol::site::Reply;
+
+use super::{DeclineReason, GatewayState, frozen_genotypes};
+use crate::gateway::context_cache::{VerifiedFreeze, VerifiedScan};
+use crate::gateway::inputs;
+use crate::gateway::rounds::RemoteSum;
+
+/// One kind of job, whose contexts have been verified. It is displayed in the audit log.
+///
+/// A new kind is a module that implements this, a variant of [`Job`](cofit_protocol::site::Job), and
+/// an arm of [`resolve`](super::resolve). The provided methods make the cautious choice.
+pub(super) trait SiteJob: fmt::Display + Send + Sync + 'static {
+    /// Returns a digest of what the job computes.
+    ///
+    /// The masks depend on it, so they cancel only if every site was told to run the same job.
+    fn subject(&self) -> Digest;
+
+    /// Returns the freeze whose genotypes the job uses, if it has one.
+    fn freeze(&self) -> Option<&VerifiedFreeze>;
+
+    /// Runs the job's rounds, and sends its last reply.
+    fn run(&self, sites: SiteSet, sum: &mut RemoteSum) -> impl Future<Output = ()> + Send;
+
+    /// Returns whether the job may read this chunk of the store.
+    fn reads(&self, _chunk: u32) -> bool {
+        true
+    }
+
+    /// Returns the reply when a chunk that the job reads is beyond repair.
+    fn decline_for_chunk(&self, _chunk: u32, reason: DeclineReason) -> Reply {
+        Reply::Declined(reason)
+    }
+
+    /// Returns whether the job's uploads depend on who has withdrawn.
+    fn honours_withdrawals(&self) -> bool {
+        true
+    }
+
+    /// Returns whether the subject pins all that the job takes from the site's files.
+    fn pins_its_inputs(&self) -> bool {
+        false
+    }
+}
+
+type Running = Pin<Box<dyn Future<Output = ()> + Send>>;
+
+/// A [`SiteJob`] of any kind, which is ready to start.
+pub(in crate::gateway) struct ResolvedJob {
+    /// The job's [`SiteJob::subject`].
+    pub subject: Digest,
+    /// What the audit log calls the job.
+    pub description: String,
+    start: Box<dyn FnOnce(SiteSet, RemoteSum) -> Running + Send>,
+}
+
+impl ResolvedJob {
+    pub(super) fn of(job: impl SiteJob) -> Self {
+        let (subject, description) = (job.subject(), job.to_string());
+        let start = move |sites, sum| Box::pin(supervise(job, subject, sites, sum)) as Running;
+        Self { subject, description, start: Box::new(start) }
+    }
+
+    /// Runs the job, and replies with this site's signature of the record, or its reason to decline.
+    ///
+    /// # Cancel safety
+    ///
+    /// The session drops this future whenever the coordinator ends the job or the link fails.
+    pub(in crate::gateway) fn run(self, sites: SiteSet, sum: RemoteSum) -> Running {
+        (self.start)(sites, sum)
+    }
+}
+
+/// Returns whether `scan` conditions on a variant in this chunk of the store.
+pub(super) fn conditions_on(scan: &VerifiedScan, chunk: u32) -> bool {
+    scan.request.analysis.conditioning.iter().any(|named| named.variant / CHUNK_VARIANTS == chunk)
+}
+
+/// Runs `job`, and declines it as soon as the genotypes that it needs are gone or unreadable.
+async fn supervise(job: impl SiteJob, subject: Digest, sites: SiteSet, sum: RemoteSum) {
+    let (sender, id) = (sum.sender.clone(), sum.id);
+    // The capacity is announced whenever a worker joins or leaves.
+    let mut workers = sender.site.pool.capacity();
+    workers.mark_unchanged();
+    // This comes first, because the withdrawals are compared with the genotypes that are in use.
+    if let Err(reason) = use_frozen_genotypes(&job, &sender.site).await {
+        return sum.decline(reason);
+    }
+    let genotypes_replaced = async {
+        while workers.changed().await.is_ok() {
+            use_frozen_genotypes(&job, &sender.site).await?;
+        }
+        Ok::<_, DeclineReason>(())
+    };
+    tokio::select! {
+        biased;
+        Err(reason) = genotypes_replaced => {
+            tracing::warn!("declined a job: {reason}");
+            sender.reply(id, Reply::Declined(reason));
+        }
+        chunk = sender.site.pool.unreadable_chunk(|chunk| job.reads(chunk)) => {
+            let reason = DeclineReason::from(format!(
+                "chunk {chunk} of its genotype store is damaged or unreadable, and could not be \
+                 repaired; its operator should restore the store or the genotype files"
+            ));
+            tracing::error!("declined a job: {reason}");
+            sender.reply(id, job.decline_for_chunk(chunk, reason));
+        }
+        () = run_to_end(&job, subject, sites, sum) => {}
+    }
+}
+
+/// Puts the genotypes of the job's freeze in use, and declines if the workers have only others.
+/// It does nothing for a job without a freeze, or before the site has had any genotypes.
+async fn use_frozen_genotypes(
+    job: &impl SiteJob,
+    site: &GatewayState,
+) -> Result<(), DeclineReason> {
+    match job.freeze().filter(|_| site.pool.known_manifest().is_some()) {
+        Some(freeze) => frozen_genotypes(site, freeze).await.map(drop),
+        None => Ok(()),
+    }
+}
+
+async fn run_to_end(job: &impl SiteJob, subject: Digest, sites: SiteSet, mut sum: RemoteSum) {
+    let site = sum.sender.site.clone();
+    if job.honours_withdrawals() {
+        match sum.agree_withdrawals().await {
+            Ok(edit) => sum.withdrawals = Some(edit),
+            Err(reason) => return sum.decline(reason),
+        }
+    }
+    sum.open_saved_rounds(origin(job, subject, &site, &sites).await).await;
+    job.run(sites, &mut sum).await;
+}
+
+/// Returns a keyed digest of all that the job's rounds depend on, apart from their totals. The
+/// history is left out, since a job shows its state to the other sites in a round of its own.
+async fn origin(
+    job: &impl SiteJob,
+    subject: Digest,
+    site: &Arc<GatewayState>,
+    sites: &SiteSet,
+) -> Digest {
+    let inputs = match job.pins_its_inputs() || !Defence::UnchangedInputs.is_enabled() {
+        true => None,
+        false => Some(inputs::stamp(site).await),
+    };
+    let (program, charter) = (env!("CARGO_PKG_VERSION"), site.charter().fingerprint());
+    let job = (subject, sites, &site.name);
+    Digest::of("cofit saved rounds", &(site.history_secret(), program, charter, job, inputs))
+}
