@@ -1,9 +1,9 @@
 //! The fixed-point encoding of per-variant sums, which secure aggregation adds as 64-bit integers.
 //!
 //! For each number, all sites know beforehand a proved bound on the sum of their absolute values.
-//! The number gets every fraction bit that this bound leaves.
+//! The number gets every fraction bit that this bound leaves, unless a [`Guess`] asks for fewer.
 
-use std::ops::Range;
+use cofit_core::sum::{Fields, Forecast};
 
 /// The number of 64-bit words that encode one number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,13 +19,27 @@ pub(crate) enum WordCount {
 /// A site's second word is at most half of this, so the sum over 4,096 sites cannot overflow.
 const SECOND_WORD_SCALE: f64 = (1u64 << 51) as f64;
 
+/// What all sites expect of one number's total.
+#[derive(Clone, Copy)]
+pub(crate) struct Guess {
+    pub centre: f64,
+    /// The likely distance from `centre`.
+    pub spread: f64,
+    /// The coarsest unit that would do.
+    pub unit: f64,
+    /// The same as in [`Forecast::Near`].
+    pub kind: u8,
+}
+
 /// The scale and the size of each number that is sent for one variant in one round.
 pub(crate) struct FixedPointLayout {
-    /// The value of one unit of each number's first word: a power of two.
+    /// The finest unit that each number's bound allows in one word: a power of two.
+    finest_units: Vec<f64>,
+    /// The value of one unit of each number's first word, which is a power of two as well.
     units: Vec<f64>,
+    /// The forecast of each number's first word.
+    forecasts: Vec<Forecast>,
     word_count: WordCount,
-    /// These numbers take 32 bits each, so that two share a word.
-    short_fields: Range<usize>,
 }
 
 impl FixedPointLayout {
@@ -33,20 +47,33 @@ impl FixedPointLayout {
     pub(crate) fn new(bounds: impl IntoIterator<Item = f64>, word_count: WordCount) -> Self {
         // The spare bit absorbs the rounding in the bound itself.
         let unit = |bound: f64| power_of_two_below(bound.max(1e-100)) / (1u64 << 61) as f64;
-        Self { units: bounds.into_iter().map(unit).collect(), word_count, short_fields: 0..0 }
+        let units = Vec::from_iter(bounds.into_iter().map(unit));
+        let forecasts = vec![Forecast::Any; units.len()];
+        Self { finest_units: units.clone(), units, forecasts, word_count }
     }
 
-    /// Packs the given numbers two to a word, which leaves each 30 bits of precision. The layout
-    /// must use [`WordCount::One`].
-    pub(crate) fn with_32_bit_fields(mut self, short_fields: Range<usize>) -> Self {
-        self.units[short_fields.clone()].iter_mut().for_each(|unit| *unit *= (1u64 << 32) as f64);
-        Self { short_fields, ..self }
+    /// Lets the numbers travel in narrow fields, given a guess for each.
+    pub(crate) fn with_guesses(
+        mut self,
+        guesses: impl IntoIterator<Item = Guess>,
+        site_count: usize,
+    ) -> Self {
+        let rounding = 0.5 * (site_count as f64).sqrt();
+        let numbers = self.units.iter_mut().zip(&mut self.forecasts);
+        for ((unit, forecast), Guess { centre, spread, unit: wanted, kind }) in numbers.zip(guesses)
+        {
+            if wanted.is_finite() && wanted > *unit {
+                *unit = power_of_two_below(wanted);
+            }
+            let (centre, spread) = ((centre / *unit) as i64, (spread / *unit + rounding) as f32);
+            *forecast = Forecast::Near { centre, spread, kind };
+        }
+        self
     }
 
     /// Returns how many words the encoded numbers take.
     pub(crate) fn words(&self) -> usize {
         self.units.len() * if self.word_count == WordCount::Two { 2 } else { 1 }
-            - self.short_fields.len() / 2
     }
 
     /// Returns the largest rounding error in the total of number `index` over `site_count` sites.
@@ -59,52 +86,31 @@ impl FixedPointLayout {
     /// Returns whether there are as many numbers as the layout has, and each is within its bound.
     /// Encoding never clips a number, so callers check this first.
     pub(crate) fn holds(&self, numbers: &[f64]) -> bool {
-        let fits = |(index, (number, unit)): (usize, (&f64, &f64))| {
-            let bits = if self.short_fields.contains(&index) { 30 } else { 62 };
-            number.abs() < 1.5 * (1u64 << bits) as f64 * unit
-        };
-        numbers.len() == self.units.len() && numbers.iter().zip(&self.units).enumerate().all(fits)
+        let fits = |(number, unit): (&f64, &f64)| number.abs() < 1.5 * (1u64 << 62) as f64 * unit;
+        numbers.len() == self.units.len() && numbers.iter().zip(&self.finest_units).all(fits)
     }
 
-    /// Returns whether number `index` shares the word of the number before it.
-    fn is_upper_half(&self, index: usize) -> bool {
-        self.short_fields.contains(&index) && (index - self.short_fields.start) % 2 == 1
-    }
-
-    /// Appends the encoded `numbers` to `words`.
-    pub(crate) fn encode(&self, numbers: &[f64], words: &mut Vec<i64>) {
-        for (index, (number, unit)) in numbers.iter().zip(&self.units).enumerate() {
+    /// Appends the encoded `numbers` to `fields`.
+    pub(crate) fn encode(&self, numbers: &[f64], fields: &mut Fields) {
+        for ((number, unit), &forecast) in numbers.iter().zip(&self.units).zip(&self.forecasts) {
             let scaled = number / unit;
             let first = nearest(scaled);
-            match words.last_mut() {
-                // A negative lower half borrows from this one, which decoding gives back.
-                Some(word) if self.is_upper_half(index) => *word += (first as i64) << 32,
-                _ => words.push(first as i64),
-            }
+            fields.push(first as i64, forecast);
             if self.word_count == WordCount::Two {
-                words.push(nearest((scaled - first) * SECOND_WORD_SCALE) as i64);
+                fields.push(nearest((scaled - first) * SECOND_WORD_SCALE) as i64, Forecast::Any);
             }
         }
     }
 
     /// Decodes one site's words, or their sum over the sites.
     pub(crate) fn decode(&self, words: &[i64]) -> Vec<f64> {
-        let (mut words, mut word) = (words.iter().copied(), 0i64);
-        let number = |(index, unit): (usize, &f64)| {
-            if self.is_upper_half(index) {
-                return (word.wrapping_sub((word as i32).into()) >> 32) as f64 * unit;
-            }
-            word = words.next().unwrap_or(0);
-            let scaled = match self.word_count {
-                WordCount::Two => {
-                    word as f64 + words.next().unwrap_or(0) as f64 / SECOND_WORD_SCALE
-                }
-                WordCount::One if self.short_fields.contains(&index) => f64::from(word as i32),
-                WordCount::One => word as f64,
-            };
-            scaled * unit
+        let mut words = words.iter().copied();
+        let mut next = || words.next().unwrap_or(0) as f64;
+        let number = |unit: &f64| match self.word_count {
+            WordCount::One => next() * unit,
+            WordCount::Two => (next() + next() / SECOND_WORD_SCALE) * unit,
         };
-        self.units.iter().enumerate().map(number).collect()
+        self.units.iter().map(number).collect()
     }
 }
 
@@ -136,9 +142,9 @@ mod tests {
     fn a_second_word_keeps_what_the_first_loses() {
         for (word_count, tolerance) in [(WordCount::One, 2e-10), (WordCount::Two, 1e-25)] {
             let layout = FixedPointLayout::new([1e9, 1e9], word_count);
-            let mut words = Vec::new();
+            let mut words = Fields::default();
             layout.encode(&[-1e9, 1.234e-11], &mut words);
-            let numbers = layout.decode(&words);
+            let numbers = layout.decode(words.values());
             assert_eq!((words.len(), numbers[0]), (layout.words(), -1e9));
             assert!((numbers[1] - 1.234e-11).abs() <= layout.error(1, 1));
             assert!(layout.error(1, 1) < tolerance);
@@ -146,13 +152,15 @@ mod tests {
     }
 
     #[test]
-    fn fields_of_32_bits_add_up_whatever_their_signs() {
-        let layout = FixedPointLayout::new([8.0; 4], WordCount::One).with_32_bit_fields(0..3);
-        let (mut first, mut second) = (Vec::new(), Vec::new());
-        layout.encode(&[1.0, -3.0, 2.5, -7.0], &mut first);
-        layout.encode(&[0.5, 1.0, -4.0, 7.25], &mut second);
-        let total: Vec<i64> = first.iter().zip(second).map(|(a, b)| a + b).collect();
-        assert_eq!((total.len(), layout.decode(&total)), (3, vec![1.5, -2.0, -1.5, 0.25]));
+    fn a_guess_coarsens_a_unit_but_not_its_bound() {
+        let guess = |unit| Guess { centre: 3.0, spread: 1.0, unit, kind: 0 };
+        let layout = FixedPointLayout::new([8.0; 3], WordCount::One)
+            .with_guesses([0.3, 0.0, f64::NAN].map(guess), 4);
+        let mut fields = Fields::default();
+        layout.encode(&[2.8; 3], &mut fields);
+        assert_eq!(layout.decode(fields.values()), [2.75, 2.8, 2.8]);
+        assert_eq!(fields.forecasts()[0], Forecast::Near { centre: 12, spread: 5.0, kind: 0 });
+        assert!(layout.error(0, 4) == 0.5 && !layout.holds(&[32.0, 0.0, 0.0]));
     }
 
     #[test]

@@ -48,7 +48,7 @@ impl Fields {
         self.forecasts.push(forecast);
     }
 
-    /// Appends another computation's fields as a part, whose kinds are its own.
+    /// Appends another computation's fields as a part, whose spreads may be wrong by factors of their own.
     pub fn append(&mut self, part: &Self) {
         self.part_starts.push(self.len());
         self.values.extend(&part.values);

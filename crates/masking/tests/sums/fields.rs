@@ -109,6 +109,18 @@ fn each_part_and_kind_gets_the_width_that_its_sample_shows() {
     assert!(sizes.len() <= 3 && bits < 7.0 + 2.0, "{bits} bits a field, in {sizes:?}");
 }
 
+#[test]
+fn short_parts_learn_together_and_an_outlier_widens_nothing() {
+    let mut parts =
+        vec![Vec::from_iter((0..64).map(|at| (noise(at, 8) - 4, near(0, 3e3, at as u8)))); 999];
+    // An odd number of blocks in each part puts every kind in the sample.
+    parts.iter_mut().for_each(|part| part.extend([(0, near(0, 3e3, 0)); 32]));
+    parts[0][5].0 = 40_000;
+    let sizes = upload_bytes(3, &parts);
+    let bits = 8.0 * sizes[1] as f64 / (999.0 * 96.0);
+    assert!(sizes.len() == 2 && bits < 4.0, "{bits} bits a field, in {sizes:?}");
+}
+
 fn residues(values: [i64; 3], checksum: u128) -> Contribution {
     let values = values.map(|value| value as u64).into();
     Contribution::Residues(Residues { values, widths: vec![4, 4, 1], checksum })

@@ -91,9 +91,9 @@ impl<S: SecureSum, W: Workers> BatchContext<'_, S, W> {
         if !layouts.iter().zip(&mine).all(|(layout, numbers)| layout.holds(numbers)) {
             return Err(BatchError::SumOutOfRange);
         }
-        let mut words = Vec::with_capacity(layouts.iter().map(|layout| layout.words()).sum());
+        let mut words = Fields::with_capacity(layouts.iter().map(|layout| layout.words()).sum());
         layouts.iter().zip(mine).for_each(|(layout, mine)| layout.encode(&mine, &mut words));
-        let totals = self.add_words(words).await?;
+        let totals = self.add_fields(words).await?;
         let mut rest = &totals[..];
         let decode = |layout: &FixedPointLayout| {
             layout.decode(rest.split_off(..layout.words()).expect("the length was checked"))
@@ -146,11 +146,6 @@ impl<S: SecureSum, W: Workers> BatchContext<'_, S, W> {
     ) -> Result<Vec<i64>, BatchError> {
         let field = |count: u32| (count.into(), Forecast::AtMost(max_total));
         self.add_fields(counts.into_iter().map(field).collect()).await
-    }
-
-    /// Adds `mine` across the sites, in whole words.
-    pub(super) async fn add_words(&mut self, mine: Vec<i64>) -> Result<Vec<i64>, BatchError> {
-        self.add_fields(mine.into_iter().map(|word| (word, Forecast::Any)).collect()).await
     }
 
     /// Adds `mine` across the sites. Without fields it takes no round, but still keeps this scan in

@@ -1,4 +1,4 @@
-//! Pooled bounds on the samples' leverages, which the error bounds of profile rounds need.
+//! Pooled bounds on the samples' leverages, which the shortcuts and Firth's steps need.
 //!
 //! A sample's leverage is the squared length of its row in the whitened design, including the
 //! site's own columns. One extreme person can decide a maximum or a sum of high powers, so each site
@@ -17,7 +17,7 @@ const LENGTH_EXPONENTS: std::ops::RangeInclusive<i32> = -12..=24;
 /// The significant bits that a site keeps of its sum of squared leverages.
 const KURTOSIS_BITS: u32 = 3;
 /// The most that one site adds to the kurtosis, which keeps the secure sum in range. Such a sum
-/// comes with an infinite row, and no profile round then ends a fit.
+/// comes with an infinite row, which turns the shortcuts off.
 const MAX_SITE_KURTOSIS: f64 = 1e60;
 
 /// The pooled bounds on the leverages at the null fit.

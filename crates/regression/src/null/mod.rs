@@ -64,7 +64,7 @@ pub struct NullModel {
     /// The pooled, unweighted length of each shared column.
     pub(crate) lengths: Vec<f64>,
     pub(crate) leverage: LeverageMoments,
-    /// Whether variants may be fitted by profile rounds and Taylor series, where the error bounds
+    /// Whether variants may be fitted by the shared pass and Taylor series, where the error bounds
     /// allow.
     pub(crate) shortcuts: bool,
     pub(crate) firth: Firth,
@@ -109,7 +109,7 @@ impl NullModel {
         self.outcome_scale.spread * self.loss.sqrt()
     }
 
-    /// Turns off profile rounds and Taylor series, so that every logistic fit takes Newton-Raphson
+    /// Turns off the shared pass and Taylor series, so that every logistic fit takes Newton-Raphson
     /// rounds from the null fit. Tests use this as the reference.
     pub fn without_shortcuts(self) -> Self {
         Self { shortcuts: false, ..self }

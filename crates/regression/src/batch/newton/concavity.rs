@@ -42,8 +42,7 @@ pub(super) async fn holds_at_null(
         return Ok(false);
     }
     let holds_here = holds_at_site(context.model, context.sum.site_count());
-    Ok(bounds.kurtosis <= MAX_KURTOSIS
-        || context.add_words(vec![(!holds_here).into()]).await? == [0])
+    Ok(bounds.kurtosis <= MAX_KURTOSIS || context.count_sites(vec![!holds_here]).await? == [0])
 }
 
 /// Returns whether this site's people take no more than their share from the curvature.

@@ -31,9 +31,9 @@ pub(super) const PENALISED_NULL_DECREMENT: f64 = 2e-5;
 /// The approximate stage ends at a Newton decrement this small, in standard errors. Tuned for
 /// speed.
 pub(super) const APPROXIMATE_STAGE_DECREMENT: f64 = 5e-4;
-/// The approximate stage uses 32-bit fields while their rounding error is below this, and in Firth's
-/// fit while the Newton decrement is above it, both in standard errors. Tuned for bandwidth.
-pub(super) const MIN_32_BIT_DECREMENT: f64 = 1e-2;
+/// Coarse units are used while their rounding error is below this, and in Firth's fit while the Newton
+/// decrement is above it, both in standard errors. Tuned for bandwidth.
+pub(super) const MAX_COARSE_ROUNDING: f64 = 1e-2;
 /// The tolerance, in units of β, once rounding keeps Firth's steps from shrinking. Tuned.
 pub(super) const STALLED_TOLERANCE: f64 = 1e-7;
 /// Firth's fit counts as stalled after this many rounds without a new shortest step. Tuned.

@@ -5,6 +5,8 @@
 //! every other column. The objective is therefore strictly concave. Every site adds that person's
 //! terms to the totals, so the penalty opens nothing.
 
+use crate::NullModel;
+use crate::batch::calls::GenotypeColumn;
 use crate::logistic::LogisticTerms;
 
 /// The penalty's terms at one value of β. The default is no penalty.
@@ -53,6 +55,19 @@ impl ExponentialProfile {
     pub(crate) fn score_drop(self, beta: f64) -> f64 {
         let change = self.growth.clamp(-2.0, 2.0) * beta;
         if change == 0.0 { beta } else { beta * libm::expm1(change) / change }
+    }
+
+    /// Guesses the information at `beta`. Without a profile, the guess is from the column's length.
+    pub(super) fn information_at(
+        self,
+        beta: f64,
+        null: &NullModel,
+        column: &GenotypeColumn,
+    ) -> f64 {
+        match self.information > 0.0 {
+            true => self.information * libm::exp((self.growth * beta).clamp(-8.0, 8.0)),
+            false => null.weight() / f64::from(null.sample_count()) * column.length * column.length,
+        }
     }
 
     /// Returns the β that maximises this profile with the log-F penalty, by bisection.

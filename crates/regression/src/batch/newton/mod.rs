@@ -1,6 +1,6 @@
 //! Newton-Raphson rounds, in which every site sends its whole score and information matrix.
 //!
-//! They cost O(k²) numbers per variant for k covariates. They fit the variants that profile rounds
+//! They cost O(k²) numbers per variant for k covariates. They fit the variants that the shared pass
 //! cannot, and compute all fits with the log-F penalty or Firth's.
 
 mod approximation;
@@ -11,6 +11,7 @@ mod lbfgs;
 mod likelihood_ratio;
 mod limits;
 mod log_f;
+mod precision;
 mod remainder;
 mod system;
 

@@ -12,8 +12,8 @@ use crate::{Evaluation, NullModel, SiteModel};
 // These are the positions of the first numbers that a site sends. The score and then the
 // information follow.
 const LOSS: usize = 0;
-const LOCAL_LOG_INFORMATION: usize = 1;
-const LOCAL_DECREMENT: usize = 2;
+pub(super) const LOCAL_LOG_INFORMATION: usize = 1;
+pub(super) const LOCAL_DECREMENT: usize = 2;
 
 /// A point is out of range if the Newton decrement in a site's own columns, or the log determinant
 /// of their information, is larger than this. It is far beyond the values at any useful point.
@@ -21,7 +21,7 @@ const MAX_LOCAL_MAGNITUDE: f64 = 1e5;
 
 /// Returns the position of the score. The two numbers about own columns are sent only if the
 /// sites have their own intercepts.
-fn score_start(null: &NullModel) -> usize {
+pub(super) fn score_start(null: &NullModel) -> usize {
     if null.site_intercepts { LOCAL_DECREMENT + 1 } else { LOSS + 1 }
 }
 
@@ -54,18 +54,6 @@ pub(crate) fn layout(
     let bounds = head[..score_start(null)].iter().copied();
     let bounds = bounds.chain(lengths.iter().map(|length| residuals * length));
     FixedPointLayout::new(bounds.chain(Vec::from(information)), word_count)
-}
-
-/// Is like [`layout`], but with 32-bit fields for the information of the design's columns.
-pub(crate) fn coarse_layout(
-    null: &NullModel,
-    genotype_length: f64,
-    site_count: usize,
-) -> FixedPointLayout {
-    let columns = null.lengths.len();
-    let first = score_start(null) + columns + 1;
-    layout(null, genotype_length, WordCount::One, site_count)
-        .with_32_bit_fields(first..first + columns * (columns + 1) / 2)
 }
 
 /// The part of an evaluation that concerns this site's own columns, and stays at the site.
@@ -108,6 +96,9 @@ pub(crate) struct NewtonSystem {
     /// A bound on the part of the Newton decrement that lies in the sites' own columns.
     pub local_decrement: f64,
     pub score: Vec<f64>,
+    pub information: PackedTriangle,
+    /// The standard error of each coefficient.
+    pub deviations: Vec<f64>,
     /// The Cholesky factor of the information matrix.
     pub factor: PackedTriangle,
     /// The inverse of `factor`.
@@ -115,6 +106,8 @@ pub(crate) struct NewtonSystem {
     /// A bound on the fixed-point error in the Newton decrement, and on the relative error of the
     /// SE.
     pub rounding: f64,
+    /// The same, given that the information's error acts only through this step and on the genotype's SE.
+    pub rounding_in_estimate: f64,
 }
 
 impl NewtonSystem {
@@ -131,7 +124,8 @@ impl NewtonSystem {
         totals[LOSS] += penalty.loss;
         totals[start + shared - 1] += penalty.score;
         *totals.last_mut()? += penalty.information;
-        let factor = PackedTriangle::try_from(totals.split_off(start + shared)).ok()?.cholesky()?;
+        let information = PackedTriangle::try_from(totals.split_off(start + shared)).ok()?;
+        let factor = information.cholesky()?;
         let score = totals.split_off(start);
         let inverse_factor = factor.inverse();
         let pivots: f64 = (0..shared).map(|j| libm::log(factor[(j, j)])).sum();
@@ -145,17 +139,27 @@ impl NewtonSystem {
             .collect();
         let error = |j: usize| layout.error(start + j, site_count);
         let from_score: f64 = (0..shared).map(|j| error(j) * deviations[j]).sum();
-        let diagonal = |j: usize| error(shared + j * (j + 3) / 2).sqrt() * deviations[j];
-        let from_information: f64 = (0..shared).map(diagonal).sum();
+        // No entry's error exceeds the geometric mean of those on the diagonal.
+        let along = |direction: &[f64]| {
+            let root =
+                |(j, part): (usize, &f64)| error(shared + j * (j + 3) / 2).sqrt() * part.abs();
+            let sum: f64 = direction.iter().enumerate().map(root).sum();
+            sum * sum
+        };
+        let (relative, in_se) = (along(&deviations), along(inverse_factor.row(shared - 1)));
+        let whitened = inverse_factor.times(&score);
         Some(Self {
             local,
             loss: totals[LOSS],
             log_determinant: 2.0 * pivots + totals.get(LOCAL_LOG_INFORMATION).unwrap_or(&0.0),
             local_decrement: *totals.get(LOCAL_DECREMENT).unwrap_or(&0.0),
             score,
+            information,
+            deviations,
             factor,
             inverse_factor,
-            rounding: from_score + from_information * from_information,
+            rounding: from_score + relative,
+            rounding_in_estimate: from_score + relative * dot(&whitened, &whitened).sqrt() + in_se,
         })
     }
 
@@ -174,6 +178,12 @@ impl NewtonSystem {
     pub(crate) fn se(&self) -> f64 {
         let last = self.score.len() - 1;
         self.inverse_factor[(last, last)]
+    }
+
+    /// Returns a bound on the Newton decrement, which is the whole step's length in standard errors.
+    pub(crate) fn decrement(&self) -> f64 {
+        let whitened = self.inverse_factor.times(&self.score);
+        dot(&whitened, &whitened).sqrt() + self.local_decrement
     }
 
     /// Returns the length of a step in the shared coordinates, in standard errors.

@@ -15,7 +15,7 @@ pub(super) const GAIN_TERMS: usize = 2 * GAMMA_TERMS - 1;
 
 /// A quantitative trait's row starts in float64 if its guessed SE exceeds this, in the trait's unit.
 /// The planes' rounding would fail it, and the exact round would then differ by that rounding.
-const MAX_ROUNDED_SE: f64 = 1.0;
+const MAX_ROUNDED_SE: f64 = 0.65;
 
 /// One variant's fit. The numbers are the same at every site, unless their comments say otherwise.
 pub(super) struct SeriesFit {
@@ -64,8 +64,7 @@ impl SeriesFit {
         let quality = (column.minor_mean() + 0.001) / (column.minor_mean() + 0.01);
         let information = null.weight() * called_share * variance * quality;
         let se = 1.0 / (information * if scan.is_linear { scan.freedom } else { 1.0 }).sqrt();
-        let has_own_covariates = f64::from(null.own_rank) > scan.sites && null.male_share.is_none();
-        let path_error = if has_own_covariates { 0.02 } else { 0.3 };
+        let path_error = if scan.has_own_covariates { 0.02 } else { 0.3 };
         let spreads = [0.0, se, 0.15, 0.1, 0.03, 0.01, 0.0];
         let path_spread = path_error * information.sqrt() / (scan.shared.max(1) as f64).sqrt();
         Self {

@@ -29,6 +29,11 @@ const RANDOM_BITS: u32 = 51;
 /// A total beyond this shows that some site has done so.
 const MAX_TOTAL_UNITS: u64 = 1 << 45;
 
+/// The first of the kinds that each belong to one shared column. Newton-Raphson rounds have those just below.
+const FIRST_COLUMN_KIND: usize = 70;
+/// The number of shared columns that have kinds of their own.
+const COLUMNS_WITH_KINDS: usize = 60;
+
 /// A block's polynomials, either one site's or their totals.
 pub(super) struct Series {
     pub scalars: [Lanes; GAIN_TERMS],
@@ -153,26 +158,37 @@ impl Series {
         let noise = 0.5 * scan.sites.sqrt();
         for (lane, fit) in fits.iter().enumerate() {
             let class = match (fit.is_aiming, fit.is_at_point, fit.beta.abs() > 0.15) {
+                _ if scan.is_linear => 4,
                 (true, ..) => 0,
                 (false, false, _) => 1,
-                (false, true, is_far) => 2 + u8::from(is_far),
+                (false, true, is_far) => 2 + usize::from(is_far),
             };
-            let forecast = |centre: f64, spread: f64, term: usize| Forecast::Near {
+            let first_kind = class * (GAIN_TERMS + PATH_TERMS);
+            let forecast = |centre: f64, spread: f64, kind: usize| Forecast::Near {
                 centre: centre.clamp(-MAX_UNITS, MAX_UNITS) as i64,
                 spread: (spread.min(MAX_UNITS) + noise) as f32,
-                kind: class * (GAIN_TERMS + PATH_TERMS) as u8 + term as u8,
+                kind: kind as u8,
             };
             let mut row = upload.row(fit.column.variant, is_in_range[lane]);
             for power in (0..GAIN_TERMS).filter(|&power| units.scalars[power].0[lane] != 0.0) {
                 let per_unit = per_scalar[power].0[lane];
                 let (centre, spread) =
                     (fit.gain[power] * per_unit, fit.gain_spread[power] * per_unit);
-                row.push(self.scalars[power].0[lane], forecast(centre, spread, power));
+                row.push(self.scalars[power].0[lane], forecast(centre, spread, first_kind + power));
             }
             for power in (0..PATH_TERMS).filter(|&power| units.vectors[power].0[lane] != 0.0) {
                 let spread = fit.path_spread[power] * per_vector[power].0[lane];
-                let forecast = forecast(0.0, spread, GAIN_TERMS + power);
-                self.vectors.iter().for_each(|vector| row.push(vector[power].0[lane], forecast));
+                // At the null fit, a leading component's products are a hundred times those of age.
+                let (kind, more) = match (scan.is_linear, fit.is_aiming) {
+                    (true, _) => (FIRST_COLUMN_KIND, COLUMNS_WITH_KINDS - 1),
+                    (_, true) => {
+                        (FIRST_COLUMN_KIND + power * COLUMNS_WITH_KINDS, COLUMNS_WITH_KINDS - 1)
+                    }
+                    _ => (first_kind + GAIN_TERMS + power, 0),
+                };
+                for (column, vector) in self.vectors.iter().enumerate() {
+                    row.push(vector[power].0[lane], forecast(0.0, spread, kind + column.min(more)));
+                }
             }
         }
         Sent { units, unsent, is_in_range }

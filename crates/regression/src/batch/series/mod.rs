@@ -36,6 +36,8 @@ use crate::{NullPoint, Partials, SeriesPoint, SeriesPoints, Task, Work, Workers}
 const MAX_ROUNDS: usize = 5;
 /// Beyond this aimed |β|, every site reads the variant again. Tuned for speed.
 const MAX_BETA_FROM_FIRST_READ: f64 = 0.06;
+/// Beyond this aimed |β|, a third read nearly always follows, so the second is in float32. Tuned for speed.
+const MAX_BETA_FROM_SECOND_READ: f64 = 0.8;
 /// Reads are in float64 once |β| + SE reaches this. Derived: float32's allowance then takes a quarter of the
 /// tolerance.
 const MAX_FLOAT32_SIZE: f64 = 0.8;
@@ -83,10 +85,7 @@ pub(super) async fn run(
         read(context, scan, &mut fits, &mut buffers).await?;
         let (fields, sent) =
             round::message(scan, (&fits, &buffers), model.design().dither_key, round);
-        let (count, totals) = (fields.len(), context.sum.sum_fields(fields).await);
-        if totals.len() != count {
-            return Err(BatchError::MalformedTotal);
-        }
+        let totals = context.add_fields(fields).await?;
         let findings = round::advance(scan, (&mut fits, &mut buffers), (&sent, &totals), round);
         drop((sent, totals));
         let votes = findings.iter().filter(|one| one.candidate.is_some()).map(|one| one.objects);
@@ -162,16 +161,19 @@ fn next_step(
     // After a failed verdict every site reads again, so two fine totals never differ at one site alone.
     let is_large = fit.beta.abs() + fit.se >= MAX_FLOAT32_SIZE;
     fit.needs_read = round > 0 || is_large || fit.beta.abs() > reach_of_first_read(scan, fit.se);
-    fit.is_exact = is_large || is_stuck && round > 1;
+    let is_far = round == 0 && fit.beta.abs() > MAX_BETA_FROM_SECOND_READ;
+    fit.is_exact = is_large && !is_far || is_stuck && round > 1;
     (fit.is_at_point, fit.is_aiming) = (fit.needs_read, false);
     NextStep::Series
 }
 
-/// Returns the |β| up to which a series from the first read has a fair chance, of about a tenth. It is less
-/// where the sites have few cases, and where a large SE magnifies the planes' rounding. Tuned for speed.
+/// Returns the |β| up to which a series from the first read is worth its bytes. It is less where the sites
+/// have few cases, where a shared ancestry takes them off their own tangents, and where a large SE magnifies
+/// the planes' rounding. Tuned for speed.
 fn reach_of_first_read(scan: &Scan, se: f64) -> f64 {
     let by_weight = 1.2e-3 * (scan.null.weight() / scan.sites).sqrt();
-    by_weight.min(MAX_BETA_FROM_FIRST_READ) / (1.0 + 50.0 * se * se)
+    let by_tangent = 0.5 * se + if scan.has_own_covariates { 0.036 } else { 0.019 };
+    by_tangent.min(by_weight.min(MAX_BETA_FROM_FIRST_READ) / (1.0 + 100.0 * se * se))
 }
 
 /// Asks the workers for the expansions of the fits that need a read.

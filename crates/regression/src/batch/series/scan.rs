@@ -20,6 +20,8 @@ pub(super) struct Scan<'a> {
     pub is_linear: bool,
     /// Whether the p-value comes from the gain in likelihood, and not from β / SE.
     pub uses_gain: bool,
+    /// Whether the sites have covariates of their own, which are then taken to be their ancestry.
+    pub has_own_covariates: bool,
     /// The number of sites.
     pub sites: f64,
     /// The number of columns of this site's basis.
@@ -49,6 +51,7 @@ impl<'a> Scan<'a> {
             basis: &model.basis,
             is_linear,
             uses_gain: !is_linear && null.test == Test::LikelihoodRatio,
+            has_own_covariates: null.own_rank as usize > site_count && null.male_share.is_none(),
             sites: site_count as f64,
             columns: model.basis.null_score.len(),
             shared: null.coefficients.len(),

@@ -6,6 +6,7 @@ use cofit_core::Firth;
 use super::super::likelihood_ratio::Maximum;
 use super::super::limits::{MAX_ML_BETA_OR_SE, MAX_SE_CHANGE_RATE, MAX_STEP_BEYOND_LIMIT};
 use super::super::log_f::{ExponentialProfile, LogFPenalty};
+use super::super::precision::Outlook;
 use super::super::system::NewtonSystem;
 use super::{NewtonFit, NewtonPhase, last};
 use crate::batch::calls::GenotypeColumn;
@@ -51,7 +52,7 @@ impl NewtonFit {
         let mut whitened = system.inverse_factor.times(&system.score);
         let (beta, se) = (last(&self.best_point), system.se());
         let change = last(&whitened) * se;
-        let decrement = dot(&whitened, &whitened).sqrt() + system.local_decrement;
+        let decrement = system.decrement();
         let converged = decrement <= self.tolerated_decrement(system);
         let is_within = (beta + change).abs() <= MAX_ML_BETA_OR_SE && se <= MAX_ML_BETA_OR_SE;
         let too_flat =
@@ -65,7 +66,9 @@ impl NewtonFit {
         // coefficients' remaining step.
         let (along_genotype, others) = whitened.split_last_mut()?;
         let unsettled = dot(others, others).sqrt() + system.local_decrement;
-        let slope_error = 10.0 * unsettled * unsettled * se * se + self.policy.max_discontinuity();
+        let slope_error = 10.0 * unsettled * unsettled * se * se
+            + system.rounding_in_estimate * se
+            + self.policy.max_discontinuity();
         let exceeds_limit = beta.abs() >= MAX_ML_BETA_OR_SE
             && unsettled < 0.1
             && change * beta.signum() > slope_error;
@@ -106,6 +109,8 @@ impl NewtonFit {
             start.push(beta);
         }
         let restarted = Self::with(self.policy.restarted(), self.column.clone(), start);
-        *self = Self { phase: NewtonPhase::LogF, ..restarted };
+        let outlook =
+            Some(Outlook::at_start(null, profile.information_at(beta, null, &self.column)));
+        *self = Self { phase: NewtonPhase::LogF, outlook, ..restarted };
     }
 }

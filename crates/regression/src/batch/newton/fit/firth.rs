@@ -6,13 +6,13 @@ use super::super::approximation::ApproximationStage;
 use super::super::lbfgs::Lbfgs;
 use super::super::likelihood_ratio::Maximum;
 use super::super::limits::{
-    MAX_ROUNDS_WITHOUT_PROGRESS, MAX_SCORING_ROUNDS, MAX_SE_GROWTH, MIN_32_BIT_DECREMENT,
+    MAX_COARSE_ROUNDING, MAX_ROUNDS_WITHOUT_PROGRESS, MAX_SCORING_ROUNDS, MAX_SE_GROWTH,
     MIN_COVARIATE_STEP_SHARE, MIN_SCORING_STEP_SE, PERTURBATION_SHARE, STALLED_TOLERANCE,
 };
+use super::super::precision::Precision;
 use super::super::system::NewtonSystem;
 use super::{NewtonFit, last};
 use crate::NullModel;
-use crate::fixed_point::WordCount;
 use crate::linalg::{PackedTriangle, add_scaled, dot};
 
 impl NewtonFit {
@@ -36,7 +36,9 @@ impl NewtonFit {
         }
         self.scoring = is_scoring.then(PackedTriangle::default);
         let decrement = penalised.length_of(&step) + penalised.local_decrement;
-        self.uses_32_bit_fields &= decrement > MIN_32_BIT_DECREMENT;
+        if decrement <= MAX_COARSE_ROUNDING {
+            self.precision = self.precision.max(Precision::OneWord);
+        }
         if decrement < self.least_decrement {
             (self.least_decrement, self.last_progress) = (decrement, self.round_count);
         }
@@ -104,8 +106,8 @@ impl NewtonFit {
         let shared = projection_coefficients.iter().rev().zip(null.lengths.iter().rev());
         let from_shared: f64 = shared.map(|(part, length)| part.abs() * length).sum();
         self.column.length = (4.0 + 2.0 * from_shared) * f64::from(null.sample_count()).sqrt();
-        (self.word_count, self.objective, self.lbfgs) =
-            (WordCount::Two, f64::NEG_INFINITY, Lbfgs::default());
+        (self.precision, self.objective, self.lbfgs) =
+            (Precision::TwoWords, f64::NEG_INFINITY, Lbfgs::default());
         (self.column_se, self.least_decrement) = (Some(fisher.se()), f64::INFINITY);
         self.concavity.skip_next_step();
         true

@@ -22,11 +22,12 @@ use super::concavity::Concavity;
 use super::lbfgs::Lbfgs;
 use super::likelihood_ratio::Maximum;
 use super::limits::{
-    APPROXIMATE_STAGE_DECREMENT, BOUNDED_STAGE_TOLERANCE, FIRTH_TOLERANCE, MAX_FINAL_DECREMENT,
-    MAX_ML_ROUNDS, MAX_PENALISED_ROUNDS, MAX_SE_GROWTH, MAX_UNTRACED_SE, MIN_32_BIT_DECREMENT,
+    APPROXIMATE_STAGE_DECREMENT, BOUNDED_STAGE_TOLERANCE, FIRTH_TOLERANCE, MAX_COARSE_ROUNDING,
+    MAX_FINAL_DECREMENT, MAX_ML_ROUNDS, MAX_PENALISED_ROUNDS, MAX_SE_GROWTH, MAX_UNTRACED_SE,
     MIN_CURVATURE_SHARE, MIN_DECREMENT, ML_TOLERANCE, PENALISED_NULL_DECREMENT, SMALL_SE_TOLERANCE,
 };
 use super::log_f::ExponentialProfile;
+use super::precision::{Outlook, Precision};
 use super::remainder::{EvaluationRequest, RemainderCorrections};
 use super::system::{self, NewtonSystem};
 use crate::batch::calls::GenotypeColumn;
@@ -41,10 +42,9 @@ pub(crate) struct NewtonFit {
     profile: ExponentialProfile,
     /// A non-carrier's value in `column`, as a multiple of the design's first column.
     baseline: f64,
-    word_count: WordCount,
-    /// Whether most of the information matrix is sent in 32-bit fields, which is enough while an
-    /// approximate fit is far from the maximum.
-    uses_32_bit_fields: bool,
+    precision: Precision,
+    /// What the next round is expected to give, except at the start of Firth's fit.
+    outlook: Option<Outlook>,
     phase: NewtonPhase,
     policy: ApproximationPolicy,
     corrections: RemainderCorrections,
@@ -99,7 +99,9 @@ impl NewtonFit {
         let shift =
             column.genotype.projection_coefficients.first().filter(|_| policy.is_approximate());
         let baseline = profile.baseline / model.constant - shift.unwrap_or(&0.0);
-        Self { profile, baseline, ..Self::with(policy, column, start) }
+        let information = profile.information_at(last(&start), &model.null, &column);
+        let outlook = Some(Outlook::at_start(&model.null, information));
+        Self { profile, baseline, outlook, ..Self::with(policy, column, start) }
     }
 
     /// Starts a maximum-likelihood fit at the null fit.
@@ -119,8 +121,8 @@ impl NewtonFit {
             baseline: 0.0,
             policy,
             corrections: RemainderCorrections::default(),
-            word_count: WordCount::One,
-            uses_32_bit_fields: policy.is_approximate(),
+            precision: Precision::Adaptive,
+            outlook: None,
             phase: NewtonPhase::Likelihood,
             round_count: 0,
             best_point: vec![0.0; start.len()],
@@ -153,9 +155,18 @@ impl NewtonFit {
 
     /// Returns the fixed-point layout for the next round.
     pub(crate) fn layout(&self, null: &NullModel, site_count: usize) -> FixedPointLayout {
-        match self.uses_32_bit_fields {
-            true => system::coarse_layout(null, self.column.length, site_count),
-            false => system::layout(null, self.column.length, self.word_count, site_count),
+        let words =
+            if self.precision == Precision::TwoWords { WordCount::Two } else { WordCount::One };
+        let layout = system::layout(null, self.column.length, words, site_count);
+        let penalty = (!self.is_firth()).then(|| self.log_f_penalty());
+        // Firth's precise rounds would gain a few bits, and can be thousands.
+        match self
+            .outlook
+            .as_ref()
+            .filter(|_| !self.is_firth() || self.precision == Precision::Adaptive)
+        {
+            Some(outlook) => outlook.narrow(layout, (null, site_count), self.precision, penalty),
+            None => layout,
         }
     }
 
@@ -202,6 +213,7 @@ impl NewtonFit {
         system: Option<NewtonSystem>,
     ) -> Option<Outcome> {
         self.round_count += 1;
+        self.outlook = system.as_ref().map(Outlook::after).or(self.outlook.take());
         if self.raise_precision(system.as_ref()) {
             return None;
         }
@@ -303,27 +315,33 @@ impl NewtonFit {
 
     /// Gives later rounds more bits if this round had too few. Returns whether to repeat the round.
     fn raise_precision(&mut self, system: Option<&NewtonSystem>) -> bool {
-        if self.uses_32_bit_fields {
-            self.uses_32_bit_fields =
-                system.is_some_and(|system| system.rounding < MIN_32_BIT_DECREMENT);
-            return system.is_none();
-        }
-        let too_coarse =
-            |system: &NewtonSystem| system.rounding > 0.25 * self.tolerated_decrement(system);
-        let widens = self.word_count == WordCount::One && system.is_none_or(too_coarse);
-        if widens {
-            self.word_count = WordCount::Two;
-        }
-        widens
+        let is_too_coarse = system.is_none_or(|system| {
+            let at_end = 0.25 * self.tolerated_decrement(system);
+            match self.precision {
+                Precision::Adaptive if system.rounding > MAX_COARSE_ROUNDING => true,
+                Precision::Adaptive if self.is_firth() => false,
+                Precision::Adaptive => {
+                    system.rounding_in_estimate > at_end.max(0.25 * system.decrement())
+                }
+                _ => system.rounding > at_end,
+            }
+        });
+        let before = self.precision;
+        self.precision = match before {
+            _ if !is_too_coarse => before,
+            Precision::Adaptive => Precision::OneWord,
+            _ => Precision::TwoWords,
+        };
+        self.precision != before
     }
 
     /// Continues from the current point in the bounded stage, whose objective differs slightly.
     fn leave_approximate_stage(&mut self, se: f64) {
-        (self.policy, self.objective, self.uses_32_bit_fields) =
-            (self.policy.bounded(se), f64::NEG_INFINITY, false);
+        (self.policy, self.objective) = (self.policy.bounded(se), f64::NEG_INFINITY);
         self.least_decrement = f64::INFINITY;
         if self.is_firth() {
-            self.phase = NewtonPhase::Penalty;
+            (self.phase, self.precision) =
+                (NewtonPhase::Penalty, self.precision.max(Precision::OneWord));
         }
         self.lbfgs.skip_next_pair();
         self.concavity.skip_next_step();
@@ -398,9 +416,11 @@ impl NewtonFit {
             self.column.clone(),
             vec![0.0; self.best_point.len()],
         );
-        let word_count =
-            if restarted.uses_32_bit_fields { WordCount::One } else { self.word_count };
-        *self = Self { phase: NewtonPhase::Penalty, word_count, ..restarted };
+        let precision = match restarted.policy.is_approximate() {
+            true => Precision::Adaptive,
+            false => self.precision.max(Precision::OneWord),
+        };
+        *self = Self { phase: NewtonPhase::Penalty, precision, ..restarted };
     }
 }
 
