@@ -69,5 +69,4 @@ nav:
       - Performance: performance.md
       - Scale: scale.md
   - Numerical methods:
-      - Profile-likelihood rounds: profile-rounds.md
       - The shared pass: shared-pass.md

@@ -63,6 +63,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [byte-kernel](byte-kernel.md) | How does a worker compute that series for 30 scans at once? |
 | [sittings](sittings.md) | What can scans, and chunks, share at a worker? |
 | [planes](planes.md) | Whose data make the shared pass's planes, and what does a change to them show? |
+| [series-bytes](series-bytes.md) | Which rows need a second read or the fallback, and where do a row's bytes go? |
 | [worker-pool](worker-pool.md) | How does a site outlast a slow worker, or a coordinator's restart, at little cost? |
 | [saved-rounds](saved-rounds.md) | How does a job outlast its epoch, without a mask or a key on any disk? |
 | [narrow-fields](narrow-fields.md) | How are exact totals found from fields too narrow to hold a site's own number? |

@@ -10,7 +10,7 @@ comparing hostile scan groups with the pooled fit.
 ## On paper
 
 The review covers [the first visit](first-visit.md), the packed words, the rounding bound of a
-[profile round](../docs/profile-rounds.md) and the sparse kernel. For [the byte kernel](byte-kernel.md) it covers
+profile round and the sparse kernel. For [the byte kernel](byte-kernel.md) it covers
 only the document: that kernel's reported variances were tested, and its code was not read.
 
 | what was derived again | finding |

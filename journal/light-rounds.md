@@ -1,7 +1,7 @@
 # Light rounds
 
 The baseline cost 230 ns a dosage and 3,000 bytes a variant, about what pooled plink2 costs. Nearly all
-of it was three or four full information matrices per variant. [docs/profile-rounds.md](../docs/profile-rounds.md)
+of it was three or four full information matrices per variant. `docs/profile-rounds.md`, since deleted,
 says what replaced them; this says why. Timings are from `experiments/light-rounds`, which runs all 14
 sites of a Borealis cohort on one thread. Unless one says otherwise, **the machine had a load of 25 to
 110 on 32 cores**, so times are high and differences under a fifth mean little. Counts of rounds and

@@ -22,7 +22,7 @@ scan's point differs anyway. So we kept the round, its kernel and its truncation
 ## The wire
 
 The range check already cost a round. It now also carries sizes, from which the widths follow
-([the derivation](../docs/profile-rounds.md#widths-and-rounding)). The figures are for three traits (10%, 0.68% and 0.2% cases) and 512 variants.
+(the derivation was in `docs/profile-rounds.md`). The figures are for three traits (10%, 0.68% and 0.2% cases) and 512 variants.
 
 | design | bytes for a second visit | rows that need a third, of 824 |
 |---|---|---|

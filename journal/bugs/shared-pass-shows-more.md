@@ -13,7 +13,7 @@ one site. And a site with a large sum sent the cap of its size, so that the tota
 kernel's units came from the people of all members. The first visit's sizes and shares were capped, and so were the sizes
 in the profile rounds of every binary trait, also of one that ran alone.
 
-**Fix.** [Scans share no arithmetic](../../docs/shared-pass.md), so a scan's totals are those that it has alone. The first visit and its
+**Fix.** [No total depends on the group](../../docs/shared-pass.md#what-is-revealed), so a scan's totals are those that it has alone. The first visit and its
 kernels are deleted, and commit `91c75f3` has them. [Earlier fixes](leader-singles-out-site.md) restricted who could share, and each left another
 case. To be independent of the group, each scan would need its own residualised genotype and its own units, and sharing those was the whole gain.
 
