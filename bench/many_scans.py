@@ -1,15 +1,19 @@
-"""Measures whether the nodes grow or slow down over many small scans.
+#!/usr/bin/env python3
+"""Times one analyst's scans of many traits, from their submission to the last row.
 
-    .venv/bin/python bench/many_scans.py --scans 900
+    COFIT_BIN=target/release/cofit bench/many_scans.py --waves 30,300,1000
 
-Each scan has a trait of its own, so each adds to the history of scans. After every hundred, it
-prints the nodes' resident memory, and what one small scan costs when it runs alone.
+The waves run one after another on one consortium, so each finds the earlier ones in the history.
+Half of the traits are binary, and each is missing for its own random tenth of the people. After
+each wave one more trait is scanned alone, and some rows are compared with the pooled fit.
 """
 
 import argparse
-import statistics
+import json
 import sys
 import tempfile
+import time
+from collections import Counter
 from pathlib import Path
 
 import numpy as np
@@ -18,61 +22,102 @@ import pandas as pd
 sys.path.insert(1, str(Path(__file__).resolve().parents[1] / "tests"))
 
 from e2e.cluster import Cluster, synth  # noqa: E402
-from meter import Meter, status_bytes  # noqa: E402
+from meter import Meter  # noqa: E402
+from oracle import Data, Scan, compare, read_results  # noqa: E402
 
-SITES = 4
-SCANS_PER_STEP = 100
-# These scans of each step run one at a time, and are timed.
-TIMED_SCANS = 10
-# The other scans of each step are submitted this many at a time.
-SCANS_PER_WAVE = 5
+COVARIATES = ["age", "sex", "PC1", "PC2", "PC3", "PC4"]
+MISSING_SHARE = 0.1
+CHECKED_SCANS, CHECKED_ROWS = 4, 20
+POLL_INTERVAL_S = 1
 
 
-def add_traits(data, count):
+def add_traits(data: Path, count: int) -> None:
     random = np.random.default_rng(0)
     for path in sorted(data.glob("sites/*/phenotypes.tsv")):
         table = pd.read_csv(path, sep="\t", dtype=str, keep_default_na=False)
-        traits = pd.DataFrame(random.integers(2, size=(len(table), count))).add_prefix("trait")
-        pd.concat([table, traits], axis=1).to_csv(path, sep="\t", index=False)
+        values = random.normal(size=(len(table), count))
+        values[:, ::2] = values[:, ::2] > 0.5
+        values[random.random(values.shape) < MISSING_SHARE] = np.nan
+        traits = pd.DataFrame(values).add_prefix("trait")
+        table = pd.concat([table, traits], axis=1)
+        table.to_csv(path, sep="\t", index=False, na_rep="NA", float_format="%.4g")
 
 
-def run_together(cluster, traits):
-    model = ["--covar", "age,sex", "--site-intercepts"]
-    for scan_id in [cluster.submit("--pheno", f"trait{trait}", *model) for trait in traits]:
-        cluster.wait(scan_id)
+def count_checks(gateway: dict) -> int:
+    logs = Path(gateway["state_dir"], "audit").glob("*.log")
+    return sum(log.read_bytes().count(b"\tchecks of ") for log in logs)
 
 
-def report(cluster, traits, scans_before):
-    nodes, meters = cluster.nodes(), []
-    for trait in traits:
-        with Meter(nodes) as meter:
-            run_together(cluster, [trait])
-        meters.append(meter)
-    columns = [f"{statistics.median(meter.wall for meter in meters):5.2f} s"]
-    for role in ("gateway", "coordinator", "worker"):
-        pids = [node["pid"] for node in nodes if node["role"] == role]
-        cpu = statistics.median(meter.cpu[role] for meter in meters) / len(pids)
-        memory = max(status_bytes(pid, "RssAnon") for pid in pids)
-        columns.append(f"{role} {1000 * cpu:4.0f} ms CPU {memory / 1e6:5.1f} MB")
-    print(f"after {scans_before:4} scans:", *columns, sep="  ", flush=True)
+def run_wave(cluster: Cluster, traits: list[str]) -> tuple[list[str], str]:
+    """Returns the scans' ids, and a line that says when each stage was over and what it cost."""
+    nodes, names = cluster.nodes(), cluster.state.parent / "traits.txt"
+    gateway = next(node for node in nodes if node["role"] == "gateway")
+    names.write_text("\n".join(traits))
+    model = ("--covar", ",".join(COVARIATES), "--site-intercepts")
+    checks, stages, slowest_list = count_checks(gateway) + len(traits), {}, 0.0
+    with Meter(nodes) as meter:
+        start = time.monotonic()
+        done = cluster.run("scan", "submit", "--traits", names, *model, "--json")
+        ids, stages["submitted"] = json.loads(done.stdout)["ids"], time.monotonic() - start
+        if len(ids) == 1:
+            cluster.wait(ids[0])
+        while "ended" not in stages:
+            asked, wanted = time.monotonic(), set(ids)
+            scans = json.loads(cluster.run("scan", "list", "--json").stdout)["scans"]
+            slowest_list = max(slowest_list, time.monotonic() - asked)
+            states = Counter(scan["state"] for scan in scans if scan["id"] in wanted)
+            reached = {
+                "admitted": count_checks(gateway) >= checks,
+                "planned": not states["queued"],
+                "ended": not states["queued"] + states["running"],
+            }
+            for stage in filter(reached.get, reached):
+                stages.setdefault(stage, asked - start)
+            time.sleep(0 if "ended" in stages else POLL_INTERVAL_S)
+    assert states == {"complete": len(ids)}, states
+    times = ", ".join(f"{stage} {seconds:.1f}" for stage, seconds in stages.items())
+    cpu = ", ".join(f"{role} {1000 * used / len(ids):.0f}" for role, used in meter.cpu.items())
+    memory = ", ".join(f"{role} {peak / 1e6:.0f}" for role, peak in meter.peak.items())
+    return ids, (
+        f"{times} s; slowest list {slowest_list:.2f} s; CPU ms a scan: {cpu}; peak MB: {memory}; "
+        f"workers read {meter.read / 1e6:.0f} MB"
+    )
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--scans", type=int, default=900)
-    parser.add_argument("--people", type=int, default=4000)
+def check_rows(cluster: Cluster, traits: list[str], ids: list[str]) -> None:
+    data = Data(cluster.data)
+    for trait, scan_id in list(zip(traits, ids, strict=True))[-CHECKED_SCANS:]:
+        rows = read_results(cluster.results(scan_id))
+        scan = Scan(pheno=trait, covar=COVARIATES, site_intercepts=True)
+        report = compare(data, scan, rows[:: len(rows) // CHECKED_ROWS], partial=True, jobs=1)
+        assert not report.problems, report.problems
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("--waves", default="30,300,1000", help="the number of traits in each")
+    parser.add_argument("--sites", type=int, default=5)
+    parser.add_argument("--people", type=int, default=5000)
+    parser.add_argument("--variants", type=int, default=2000)
     parser.add_argument("--policy", default="standard")
+    parser.add_argument("--register", action="store_true", help="register the covariates")
     parser.add_argument("--scratch", type=Path, help="where to put the data; default: $TMPDIR")
     options = parser.parse_args()
+    waves = [size for wave in options.waves.split(",") for size in (int(wave), 1)]
     with tempfile.TemporaryDirectory(dir=options.scratch) as scratch:
-        data = synth(Path(scratch, "data"), sites=SITES, people=options.people, variants=100)
-        add_traits(data, options.scans + TIMED_SCANS)
-        with Cluster(data, Path(scratch, "state"), policy=options.policy) as cluster:
-            for first in range(0, options.scans + 1, SCANS_PER_STEP):
-                report(cluster, range(first, first + TIMED_SCANS), first)
-                end = min(first + SCANS_PER_STEP, options.scans)
-                for wave in range(first + TIMED_SCANS, end, SCANS_PER_WAVE):
-                    run_together(cluster, range(wave, min(wave + SCANS_PER_WAVE, end)))
+        sizes = {name: getattr(options, name) for name in ("sites", "people", "variants")}
+        data = synth(Path(scratch, "data"), **sizes)
+        add_traits(data, sum(waves))
+        settings = {"policy": options.policy, "workers": 1, "timeout": None}
+        settings["register"] = ",".join(COVARIATES) if options.register else None
+        with Cluster(data, Path(scratch, "state"), **settings) as cluster:
+            for index, size in enumerate(waves):
+                earlier = sum(waves[:index])
+                traits = [f"trait{number}" for number in range(earlier, earlier + size)]
+                ids, figures = run_wave(cluster, traits)
+                print(f"{size} after {earlier}: {figures}", flush=True)
+                check_rows(cluster, traits, ids)
 
 
-main()
+if __name__ == "__main__":
+    main()

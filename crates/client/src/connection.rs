@@ -72,6 +72,7 @@ fn is_small(request: &Request) -> bool {
         | Request::ScanControl(_)
         | Request::WithKey(_)
         | Request::Study(_)
+        | Request::UsedKeys(_)
         | Request::Freezes
         | Request::Position
         | Request::Charter

@@ -52,6 +52,8 @@ pub use results::read_results;
 /// The largest part in which a variant list is uploaded. It is well under the limit on a request,
 /// and takes a few seconds on a slow link.
 const MAX_LIST_PART_BYTES: usize = 16 << 20;
+/// The most memory that the requests of one submission take, unless a single one takes more.
+const MAX_SUBMISSION_BYTES: usize = 4 << 20;
 /// How often a change to a scan is signed again because another came first. This only ends the loop.
 const MAX_CONTROL_ATTEMPTS: usize = 100;
 
@@ -263,8 +265,33 @@ impl Analyst {
     ///
     /// Returns [`Error::Rejected`] if the request is invalid or does not name the newest freeze.
     pub async fn submit(&mut self, request: ScanRequest) -> Result<ScanId, Error> {
-        let request = Box::new(self.sign(request));
-        Ok(ask!(self, Request::Submit(request), Submitted))
+        Ok(self.submit_some(&[request]).await?.remove(0))
+    }
+
+    /// Submits as many of the first `requests` as fit in one message, and returns their ids. That is
+    /// at least one, if there are any.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`Self::submit`] does. If one request is rejected, this call has submitted none.
+    pub async fn submit_some(&mut self, requests: &[ScanRequest]) -> Result<Vec<ScanId>, Error> {
+        let (mut signed, mut bytes) = (Vec::new(), 0);
+        for request in requests.iter().take(cofit_protocol::analyst::MAX_SUBMISSIONS) {
+            let request = self.sign(request.clone());
+            bytes += request.size_bytes();
+            if bytes > MAX_SUBMISSION_BYTES && !signed.is_empty() {
+                break;
+            }
+            signed.push(request);
+        }
+        let count = signed.len();
+        let ids = ask!(self, Request::Submit(signed), Submitted);
+        if ids.len() == count { Ok(ids) } else { Err(untrusted("it names other scans")) }
+    }
+
+    /// Returns those of the request `keys` that this analyst has used.
+    pub async fn used_keys(&mut self, keys: Vec<String>) -> Result<Vec<String>, Error> {
+        Ok(ask!(self, Request::UsedKeys(keys), UsedKeys))
     }
 
     /// Signs and records an approver's decision to carry on with a ledger that was rolled back.

@@ -67,6 +67,7 @@ pub(crate) async fn ask_with_charter(
         | Reply::Rebuilt(_)
         | Reply::Rows(_)
         | Reply::WithKey(None)
+        | Reply::UsedKeys(_)
         | Reply::ControlNumber(_) => false,
     };
     if is_charter_needed {

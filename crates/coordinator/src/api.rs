@@ -15,22 +15,18 @@ use cofit_protocol::analyst::{
 };
 use cofit_protocol::site::Job;
 use cofit_protocol::{
-    Freeze, FreezeRequest, ScanId, ScanRequest, Signable, Signed, TraitsRequest, WitnessedPosition,
-    keys,
+    Freeze, FreezeRequest, ScanId, Signable, Signed, TraitsRequest, WitnessedPosition, keys,
 };
 
 use crate::Coordinator;
 use crate::ledger_view::{LedgerEvent, LedgerStatus, RegisteredScan};
 use crate::recording::after_recording;
-use crate::request_key::event_key;
 use crate::request_limits::{SiteFault, SiteRequest};
 use crate::scan::{ProgressStats, SiteWait, WaitCause, duplicate_gateway_notice};
 use crate::sites::{CertifiedOutput, JobAttempts, UploadedBytes};
 
 /// The most bytes of batches in one reply, unless a single batch is larger.
 const MAX_PAGE_BYTES: usize = 8 << 20;
-/// How often a submission may lose its place in the ledger before the client has to ask again.
-const MAX_SUBMISSION_TRIES: usize = 100;
 
 /// Answers one request, provided that the sites have confirmed the ledger's position.
 pub(crate) async fn answer(
@@ -149,7 +145,15 @@ impl RequestHandler<'_> {
                 let upto = *view.witnessed.borrow();
                 Reply::Position(Box::new(self.signed_position(upto).await?))
             }
-            Request::Submit(request) => self.submit(request).await?,
+            Request::Submit(requests) => {
+                Reply::Submitted(self.coordinator.submit(self.analyst, &requests).await?)
+            }
+            Request::UsedKeys(mut keys) => {
+                let registry = view.registry.borrow();
+                let used = registry.request_keys(self.analyst);
+                keys.retain(|key| used.contains(key));
+                Reply::UsedKeys(keys)
+            }
             Request::ControlNumber(id) => {
                 Reply::ControlNumber(self.scan(&id).await?.controls.next_number())
             }
@@ -224,7 +228,7 @@ impl RequestHandler<'_> {
     fn check_signer(&self, request: &Request) -> Result<(), RequestError> {
         match request {
             Request::Freeze(signed) => self.check_signature(signed),
-            Request::Submit(signed) => self.check_signature(signed),
+            Request::Submit(all) => all.iter().try_for_each(|signed| self.check_signature(signed)),
             Request::Traits(signed) => self.check_signature(signed),
             Request::ScanControl(signed) => self.check_signature(signed),
             Request::Approve(_, signed) => self.check_signature(signed),
@@ -242,6 +246,7 @@ impl RequestHandler<'_> {
             | Request::Charter
             | Request::Remembered(_)
             | Request::WithKey(_)
+            | Request::UsedKeys(_)
             | Request::Freezes
             | Request::Position
             | Request::Study(_)
@@ -343,100 +348,6 @@ impl RequestHandler<'_> {
                 Err(lost) => return Err(lost.into()),
             }
         }
-    }
-
-    async fn submit(&self, signed: Box<Signed<ScanRequest>>) -> Response {
-        self.coordinator.charter().check_policy_is_chosen().map_err(rejected)?;
-        let (view, charter) = (&self.coordinator.view, self.coordinator.charter());
-        let (request, id) = (&signed.body, signed.id());
-        charter.check_site_set(&request.sites).map_err(rejected)?;
-        request.analysis.check_size().map_err(rejected)?;
-        request.labels.check().map_err(rejected)?;
-        let request = request.clone();
-        if let Some(earlier) = self.same_key(&request)? {
-            return self.confirm_submission(earlier).await;
-        } else if view.scan(&id).is_none() {
-            self.coordinator.check_room()?;
-            self.check_memory_limit(signed.size_bytes())?;
-            let freeze = self.coordinator.usable_freeze().await.map_err(request_error)?;
-            let freeze = freeze.filter(|freeze| freeze.digest == request.freeze);
-            let freeze =
-                freeze.ok_or_else(|| rejected("there is a newer freeze; submit the scan again"))?;
-            if request.variants.count() == 0 || !request.variants.is_within(freeze.variants) {
-                return Err(rejected("the scan selects no variants of the freeze"));
-            }
-        }
-        let id = self.record_submission(signed).await?;
-        self.confirm_submission(id).await
-    }
-
-    /// Gives out a scan's id only once its request is published.
-    async fn confirm_submission(&self, id: ScanId) -> Response {
-        self.coordinator.confirm_entry(self.scan(&id).await?.submitted).await?;
-        Ok(Reply::Submitted(id))
-    }
-
-    /// Records a request, unless an earlier one has its key. Returns the scan that answers it.
-    async fn record_submission(
-        &self,
-        signed: Box<Signed<ScanRequest>>,
-    ) -> Result<ScanId, RequestError> {
-        let (view, request, id) = (&self.coordinator.view, &signed.body, signed.id());
-        self.coordinator.record_charter().await.map_err(request_error)?;
-        // Only submissions at different coordinators then compete for a place.
-        let _turn = self.coordinator.submitting.lock().await;
-        let mut place = 0;
-        for _ in 0..MAX_SUBMISSION_TRIES {
-            // The place is chosen first, so that the comparison covers every scan before it.
-            place = place.max(view.registry.borrow().next_place(request));
-            if let Some(earlier) = self.same_key(request)? {
-                return Ok(earlier);
-            } else if view.scan(&id).is_some() {
-                return Ok(id);
-            }
-            let key = event_key(request, place).unwrap_or_else(|| format!("scan/{id}"));
-            let entry = LedgerEvent::Submitted(signed.clone()).entry(Some(key));
-            self.coordinator.record_request(vec![entry]).await?;
-            place += 1;
-        }
-        Err(RequestError::Unavailable(
-            "too many scans with similar request keys are being submitted; submit again".into(),
-        ))
-    }
-
-    /// Returns the analyst's scan that has this request's key, if there is one. Fails if that scan
-    /// asked for something else.
-    fn same_key(&self, request: &ScanRequest) -> Result<Option<ScanId>, RequestError> {
-        let registry = self.coordinator.view.registry.borrow();
-        registry.check_study(self.analyst, request).map_err(rejected)?;
-        let scans = registry.sharing_key(self.analyst, request);
-        if let Some(scan) = scans.iter().find(|scan| scan.request.body.asks_the_same_as(request)) {
-            return Ok(Some(scan.id.clone()));
-        }
-        let key = &request.labels.request_key;
-        match scans.iter().find(|scan| scan.request.body.labels.request_key == *key) {
-            None => Ok(None),
-            Some(scan) => Err(rejected(format!(
-                "that request key belongs to scan {}, which has another model, freeze, sites, \
-                 variants or rule for lost sites; choose a new key",
-                scan.id
-            ))),
-        }
-    }
-
-    /// Rejects a request that would take the analyst's stored requests over the memory limit. Every
-    /// coordinator keeps every submitted request in memory, also after a restart.
-    fn check_memory_limit(&self, size_bytes: usize) -> Result<(), RequestError> {
-        let registry = self.coordinator.view.registry.borrow();
-        let own = registry.scans.values().filter(|scan| scan.analyst == self.analyst);
-        let kept: usize = own.map(|scan| scan.size_bytes).sum();
-        if kept + size_bytes > self.coordinator.peer_memory_bytes() {
-            return Err(rejected(
-                "your requests fill the memory that the coordinator allows one analyst; \
-                 ask its operator to raise `peer_memory_mb`",
-            ));
-        }
-        Ok(())
     }
 
     async fn list(&self) -> Result<Vec<ScanStatus>, LedgerError> {

@@ -70,6 +70,9 @@ pub(crate) enum LedgerEvent {
     PossibleLoss(PossibleLoss),
     /// A site added to the copy of its withdrawals.
     Withdrawals(SiteName, SealedWithdrawals),
+    /// An analyst submitted a scan together with the named one. It counts only if the entry before
+    /// this one submitted that.
+    SubmittedAfter(ScanId, Box<Signed<ScanRequest>>),
 }
 
 /// The state in which a scan ended, and the reason to show to the analyst.
@@ -491,6 +494,11 @@ impl ScanRegistry {
                 self.withdrawals.entry(site).or_default().push(part)
             }
             LedgerEvent::Admission(event) => self.apply_admission(event, charter),
+            LedgerEvent::SubmittedAfter(previous, request) => {
+                if self.scans.get(&previous).is_some_and(|scan| scan.submitted + 1 == sequence) {
+                    self.apply(sequence, LedgerEvent::Submitted(request), charter);
+                }
+            }
             LedgerEvent::Submitted(request) => {
                 let scan = RegisteredScan {
                     id: request.id(),

@@ -57,6 +57,7 @@ mod site_records;
 mod sites;
 mod stored_event;
 mod study;
+mod submission;
 mod supervisor;
 
 use std::collections::BTreeMap;

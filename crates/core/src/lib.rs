@@ -64,7 +64,7 @@ pub use name_list::names_by_line;
 pub use row::{CallStats, Estimate, Method, Outcome, Row};
 pub use row_counts::RowCounts;
 pub use sites::{SiteName, SiteSet};
-pub use sum::{SecureSum, in_lockstep};
+pub use sum::{SecureSum, in_lockstep, side_by_side};
 pub use tagged::Tagged;
 pub use thresholds::{DisclosureThresholds, MIN_SITE_SHARE, Policy};
 pub use warning::SiteWarning;

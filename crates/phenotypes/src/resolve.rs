@@ -14,6 +14,9 @@ use crate::{ModelError, PhenotypeTable, ResolvedModel, coding, own_components};
 
 const TOO_LARGE: &str = "the model has too many columns. Use fewer covariates or categories";
 
+/// The length of a site's name and its report, unless that has notices or levels.
+const USUAL_REPORT_BYTES: usize = 48;
+
 /// The end of the notice that a site lacks a column which the scan needs.
 pub(crate) const ANALYSES_NOBODY: &str = "it analyses nobody";
 
@@ -74,7 +77,7 @@ async fn resolve(
     };
     let mine = postcard::to_stdvec(&(site, mine)).expect("our own types serialise");
     let mut reports = Vec::new();
-    for bytes in sum.all_gather(mine).await {
+    for bytes in sum.all_gather_within(mine, USUAL_REPORT_BYTES).await {
         let (site, report): (SiteName, Result<ColumnReport, String>) =
             decode_within(&bytes, MAX_MESSAGE_BYTES).ok_or(ModelError::UndecodableMessage)?;
         let report = report.map_err(|error| ModelError::Table { site: site.clone(), error })?;

@@ -14,6 +14,9 @@ use crate::{
     CharterChain, ControlRequest, FreezeRequest, LossAcceptance, ScanId, ScanRequest, Signed,
 };
 
+/// The most scans in one [`Request::Submit`]. It bounds the work of comparing their request keys.
+pub const MAX_SUBMISSIONS: usize = 256;
+
 /// A request from an analyst to a coordinator.
 #[derive(Serialize, Deserialize)]
 pub enum Request {
@@ -23,8 +26,8 @@ pub enum Request {
     PutListPart(ByteBuf),
     /// Asks the sites to freeze the variant list and their genotypes.
     Freeze(Signed<FreezeRequest>),
-    /// Submits a scan.
-    Submit(Box<Signed<ScanRequest>>),
+    /// Submits up to [`MAX_SUBMISSIONS`] scans. If one of them is rejected, none is submitted.
+    Submit(Vec<Signed<ScanRequest>>),
     /// Asks for one scan's status.
     Status(ScanId),
     /// Asks for the status of every scan.
@@ -78,6 +81,8 @@ pub enum Request {
         /// The variants' indices in that freeze, in ascending order.
         variants: Vec<cofit_core::VariantIndex>,
     },
+    /// Asks which of these request keys this analyst has used.
+    UsedKeys(Vec<String>),
 }
 
 /// A change to a scan that was already submitted.
@@ -99,8 +104,8 @@ pub type Response = Result<Reply, RequestError>;
 pub enum Reply {
     /// The request was carried out, and has no result.
     Done,
-    /// The result of [`Request::Submit`]: the new scan, or the earlier one with its request key.
-    Submitted(ScanId),
+    /// The result of [`Request::Submit`]: each new scan, or the earlier one with its request key.
+    Submitted(Vec<ScanId>),
     /// The result of [`Request::Overview`].
     Overview(Overview),
     /// The result of [`Request::Status`].
@@ -134,6 +139,8 @@ pub enum Reply {
     Position(Box<Signed<crate::WitnessedPosition>>),
     /// The result of [`Request::Rows`], for each scan in turn.
     Rows(Vec<Vec<crate::lookup::CopiedRows>>),
+    /// The result of [`Request::UsedKeys`].
+    UsedKeys(Vec<String>),
 }
 
 /// The reason why a coordinator did not carry out a request, with a message for the analyst.
@@ -181,6 +188,7 @@ impl Request {
             | Self::Charter
             | Self::Remembered(_)
             | Self::WithKey(_)
+            | Self::UsedKeys(_)
             | Self::Freezes
             | Self::Position
             | Self::Study(_)

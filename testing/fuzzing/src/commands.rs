@@ -31,7 +31,7 @@ pub(crate) fn analyst(mut input: &[u8]) {
             input = rest;
             let Some(request) = command(kind, edits, &scan) else { continue };
             if let Request::Submit(submitted) = &request {
-                scan = submitted.id();
+                scan = submitted[0].id();
             }
             let answer = consortium.coordinator.answer(&key, request);
             drop(timeout(Duration::from_secs(5), answer).await);
@@ -80,7 +80,7 @@ fn command(kind: u8, edits: &[u8], scan: &ScanId) -> Option<Request> {
             analysis.filters = ["age>=3", "sex!=x"].map(filter).into();
             request.analysis = edited(&request.analysis, edits)?;
             request.labels.request_key = kind.is_multiple_of(2).then_some(reason);
-            Some(Request::Submit(Box::new(signed(request, &[])?)))
+            Some(Request::Submit(vec![signed(request, &[])?]))
         }
     }
 }

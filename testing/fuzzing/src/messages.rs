@@ -27,8 +27,8 @@ pub(crate) fn link(input: &[u8]) {
         0 => receive(stream, at_site),
         1 => receive(stream, at_coordinator),
         2 => receive(stream, |request| {
-            if let Request::Submit(request) = request {
-                examine(&request.body);
+            if let Request::Submit(requests) = request {
+                requests.iter().for_each(|request| examine(&request.body));
             }
         }),
         3 => receive(stream, drop::<Response>),

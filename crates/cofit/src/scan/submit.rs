@@ -84,12 +84,12 @@ fn parse_timeout(text: &str) -> Result<Duration, String> {
 
 /// Submits the scans and prints their ids. For a dry run it prints the sites' verdicts instead.
 pub(crate) async fn run(analyst: &mut Analyst, args: &SubmitArgs, output: &Printer) -> Result<()> {
-    let mut scans = Vec::new();
     let phenotypes = args.phenotypes()?;
     // Every trait's key is checked before anything is submitted.
     let (mut earlier, mut current) = (Vec::new(), None);
+    let used = used_keys(analyst, args, &phenotypes).await?;
     for phenotype in &phenotypes {
-        earlier.push(earlier_scan(analyst, args, phenotype, phenotypes.len() == 1).await?);
+        earlier.push(earlier_scan(analyst, args, &used, phenotype, phenotypes.len() == 1).await?);
     }
     if earlier.contains(&None) {
         current = Some(requests(analyst, args).await?);
@@ -99,24 +99,34 @@ pub(crate) async fn run(analyst: &mut Analyst, args: &SubmitArgs, output: &Print
     let automatic = AutomaticKey::new(current.as_deref().unwrap_or_default(), neighbour);
     let key = args.request_key.as_ref().unwrap_or(&automatic.key).clone();
     analyst.request_lifetime = Some(args.expires_in);
-    for (phenotype, earlier) in phenotypes.iter().cloned().zip(earlier) {
-        if let Some(id) = earlier {
-            scans.push((phenotype, id));
-            continue;
-        }
-        let request = current.iter().flatten().find(|one| one.analysis.phenotype == phenotype);
+    let mut new = Vec::new();
+    for (phenotype, _) in phenotypes.iter().zip(&earlier).filter(|(_, id)| id.is_none()) {
+        let request = current.iter().flatten().find(|one| one.analysis.phenotype == *phenotype);
         let mut request = request.context("the file of traits changed; submit again")?.clone();
         request.labels.request_key =
             Some(if phenotypes.len() == 1 { key.clone() } else { format!("{key}/{phenotype}") });
-        let id = match analyst.submit(request).await {
-            Err(error @ Error::Rejected(_)) if scans.is_empty() && !automatic.is_repeated => {
-                automatic.forget();
-                return Err(error.into());
-            }
-            Err(error) if !args.dry_run => return Err(stopped(error, &scans, &key)),
-            id => id?,
-        };
-        scans.push((phenotype, id));
+        new.push(request);
+    }
+    let (mut ids, mut failure) = (Vec::new(), None);
+    while ids.len() < new.len() && failure.is_none() {
+        match analyst.submit_some(&new[ids.len()..]).await {
+            Ok(more) => ids.extend(more),
+            Err(error) => failure = Some(error),
+        }
+    }
+    let mut ids = ids.into_iter();
+    let known = phenotypes.into_iter().zip(earlier);
+    let scans = Vec::from_iter(
+        known.filter_map(|(phenotype, earlier)| Some((phenotype, earlier.or_else(|| ids.next())?))),
+    );
+    match failure {
+        Some(error @ Error::Rejected(_)) if scans.is_empty() && !automatic.is_repeated => {
+            automatic.forget();
+            return Err(error.into());
+        }
+        Some(error) if args.dry_run => return Err(error.into()),
+        Some(error) => return Err(stopped(error, &scans, &key)),
+        None => {}
     }
     automatic.forget();
     if !args.dry_run && std::io::stderr().is_terminal() {
@@ -133,6 +143,17 @@ pub(crate) async fn run(analyst: &mut Analyst, args: &SubmitArgs, output: &Print
     }
 }
 
+/// Returns the forms of the command's request key that earlier scans have.
+async fn used_keys(
+    analyst: &mut Analyst,
+    args: &SubmitArgs,
+    phenotypes: &[String],
+) -> Result<Vec<String>> {
+    let Some(key) = &args.request_key else { return Ok(Vec::new()) };
+    let with_traits = phenotypes.iter().map(|phenotype| format!("{key}/{phenotype}"));
+    Ok(analyst.used_keys(with_traits.chain([key.clone()]).collect()).await?)
+}
+
 /// Returns the scan of this trait that already has the command's request key, if there is one.
 ///
 /// The options are applied to that scan's own freeze, since a later one may have other sites and
@@ -141,6 +162,7 @@ pub(crate) async fn run(analyst: &mut Analyst, args: &SubmitArgs, output: &Print
 async fn earlier_scan(
     analyst: &mut Analyst,
     args: &SubmitArgs,
+    used_keys: &[String],
     phenotype: &str,
     is_alone: bool,
 ) -> Result<Option<ScanId>> {
@@ -150,6 +172,9 @@ async fn earlier_scan(
     for (stored, may_be_another_trait) in
         [(format!("{key}/{phenotype}"), true), (key.clone(), !is_alone)]
     {
+        if !used_keys.contains(&stored) {
+            continue;
+        }
         let Some((earlier, freeze)) = analyst.request_with_key(&stored).await? else { continue };
         if may_be_another_trait && earlier.body.analysis.phenotype != phenotype {
             continue;

@@ -162,13 +162,24 @@ impl Applicant<'_> {
             self.coordinator.view.catch_up().await?;
             let scans = self.waiting_scans()?;
             let is_new = |scan: &RegisteredScan| scan.admission.hold.is_none();
+            let is_full = scans.len() >= MAX_CANDIDATES;
             let new = scans.iter().filter(|scan| is_new(scan)).count();
-            if new <= count || began.elapsed() > MAX_GATHERING_TIME {
+            if new <= count
+                || is_full
+                || self.is_lone_look_up(&scans)
+                || began.elapsed() > MAX_GATHERING_TIME
+            {
                 return Ok(scans);
             }
             count = new;
             sleep(GATHERING_PAUSE * count.min(2) as u32).await;
         }
+    }
+
+    /// Returns whether the only one of `scans` is a look-up, whose analyst is waiting for it.
+    fn is_lone_look_up(&self, scans: &[RegisteredScan]) -> bool {
+        let freeze = self.coordinator.view.registry.borrow().freeze;
+        matches!((scans, freeze), ([scan], Some(freeze)) if scan.request.body.is_look_up(freeze.variants))
     }
 
     fn waiting_scans(&self) -> Result<Vec<RegisteredScan>, LedgerError> {
@@ -200,7 +211,7 @@ impl Applicant<'_> {
         scans.retain(|scan| {
             (count, bytes) = (count + 1, bytes + scan.size_bytes);
             columns += checked_columns(scan);
-            let fits = count < MAX_CANDIDATES
+            let fits = count <= MAX_CANDIDATES
                 && bytes < MAX_CANDIDATE_BYTES
                 && columns < MAX_CANDIDATE_COLUMNS;
             fits || scan.id == *self.scan

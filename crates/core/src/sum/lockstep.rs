@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::task::Poll;
 
 use futures::channel::oneshot;
-use futures::future::{MaybeDone, maybe_done};
+use futures::future::{Either, FutureExt, MaybeDone, maybe_done};
 
 use super::{Fields, Forecast, SecureSum};
 
@@ -68,6 +68,24 @@ pub async fn in_lockstep<I, F: Future>(
             let replies = reals.into_iter().map(|(mine, reply)| (mine.len(), reply)).collect();
             deliver(replies, sum.sum_f64(all).await);
         }
+    }
+}
+
+/// Runs two different computations as [`in_lockstep`] does. Neither may open a total that a check in
+/// the other is meant to guard.
+pub async fn side_by_side<A: Future, B: Future>(
+    sum: &mut impl SecureSum,
+    first: impl FnOnce(SharedSum) -> A,
+    second: impl FnOnce(SharedSum) -> B,
+) -> (A::Output, B::Output) {
+    let tasks = [Either::Left(first), Either::Right(second)];
+    let outputs = in_lockstep(tasks, sum, |task, sum| match task {
+        Either::Left(first) => Either::Left(first(sum).map(Either::Left)),
+        Either::Right(second) => Either::Right(second(sum).map(Either::Right)),
+    });
+    match <[_; 2]>::try_from(outputs.await) {
+        Ok([Either::Left(first), Either::Right(second)]) => (first, second),
+        _ => unreachable!("the outputs are in the order of the tasks"),
     }
 }
 

@@ -11,7 +11,7 @@ mod lockstep;
 
 pub use fields::{Fields, Forecast};
 pub use local::{LocalSum, local_sums};
-pub use lockstep::{SharedSum, in_lockstep};
+pub use lockstep::{SharedSum, in_lockstep, side_by_side};
 
 /// Adds vectors across sites, so that every site learns the total and nothing else.
 ///
@@ -60,33 +60,64 @@ pub trait SecureSum: Send {
     ///
     /// The coordinator can neither read nor alter the messages, but it sees their total length.
     fn all_gather(&mut self, mine: Vec<u8>) -> impl Future<Output = Vec<Vec<u8>>> + Send {
+        self.all_gather_within(mine, 0)
+    }
+
+    /// Does what [`Self::all_gather`] does, but in one round if no message has more than `usual_bytes`.
+    ///
+    /// That number must be the same at all sites. Each uploads as many bytes for every site.
+    fn all_gather_within(
+        &mut self,
+        mine: Vec<u8>,
+        usual_bytes: usize,
+    ) -> impl Future<Output = Vec<Vec<u8>>> + Send {
         async move {
-            let mut lengths = vec![0; self.site_count()];
-            lengths[self.site_index()] = mine.len() as i64;
-            let lengths = self.sum_i64(lengths).await;
-            let lengths: Vec<usize> =
-                lengths.iter().map(|&bytes| bytes.clamp(0, MAX_GATHERED_BYTES) as usize).collect();
-            if lengths.iter().all(|&length| length == 0) {
-                return vec![Vec::new(); lengths.len()];
+            let (sites, me) = (self.site_count(), self.site_index());
+            // Each site has a slot for its message's length, and for as much of the message as fits.
+            let slot_words = 1 + usual_bytes.min(MAX_SLOTS_BYTES / sites).div_ceil(8);
+            let (head, tail) = mine.split_at(mine.len().min(8 * (slot_words - 1)));
+            let mut slots = vec![0; sites * slot_words];
+            slots[me * slot_words] = mine.len() as i64;
+            pack(head, slots.iter_mut().skip(me * slot_words + 1));
+            let (mut messages, mut tails) = (Vec::new(), Vec::new());
+            for slot in self.sum_i64(slots).await.chunks(slot_words) {
+                let length = slot[0].clamp(0, MAX_GATHERED_BYTES) as usize;
+                let head = Vec::from_iter(unpack(slot[1..].iter().copied(), length));
+                tails.push(length - head.len());
+                messages.push(head);
+            }
+            if tails.iter().all(|&length| length == 0) {
+                return messages;
             }
             let words_in = |lengths: &[usize]| lengths.iter().map(|n| n.div_ceil(8)).sum::<usize>();
-
-            let mut words = vec![0; words_in(&lengths).min(MAX_GATHERED_BYTES as usize / 8)];
-            let my_words = words.iter_mut().skip(words_in(&lengths[..self.site_index()]));
-            for (word, bytes) in my_words.zip(mine.chunks(8)) {
-                let mut padded = [0; 8];
-                padded[..bytes.len()].copy_from_slice(bytes);
-                *word = i64::from_le_bytes(padded);
-            }
+            let mut words = vec![0; words_in(&tails).min(MAX_GATHERED_BYTES as usize / 8)];
+            pack(tail, words.iter_mut().skip(words_in(&tails[..me])));
             let mut words = self.sum_i64(words).await.into_iter();
-            let mut message = |length: usize| {
-                let words = words.by_ref().take(length.div_ceil(8));
-                words.flat_map(i64::to_le_bytes).take(length).collect()
-            };
-            lengths.iter().map(|&length| message(length)).collect()
+            for (message, length) in messages.iter_mut().zip(tails) {
+                message.extend(unpack(words.by_ref().take(length.div_ceil(8)), length));
+            }
+            messages
         }
     }
 }
+
+/// Writes `bytes` to the first of `words`, eight to each.
+fn pack<'a>(bytes: &[u8], words: impl Iterator<Item = &'a mut i64>) {
+    for (word, bytes) in words.zip(bytes.chunks(8)) {
+        let mut padded = [0; 8];
+        padded[..bytes.len()].copy_from_slice(bytes);
+        *word = i64::from_le_bytes(padded);
+    }
+}
+
+/// Returns up to `length` bytes from `words`.
+fn unpack(words: impl Iterator<Item = i64>, length: usize) -> impl Iterator<Item = u8> {
+    words.flat_map(i64::to_le_bytes).take(length)
+}
+
+/// The most bytes of all sites' slots in the first round of a gather. Beyond that, empty slots would take
+/// longer to upload than a second round.
+const MAX_SLOTS_BYTES: usize = 64 << 10;
 
 /// The total length at which gathered messages are truncated, so that a peer cannot make this site
 /// allocate without limit.
@@ -102,10 +133,12 @@ mod tests {
     #[test]
     fn every_site_sees_every_message() {
         let messages = [b"nine byte".to_vec(), Vec::new(), vec![255; 16]];
-        let sites = local_sums(3).into_iter().zip(messages.clone());
-        let seen = block_on(join_all(
-            sites.map(|(mut sum, mine)| async move { sum.all_gather(mine).await }),
-        ));
-        assert!(seen.iter().all(|all| *all == messages));
+        for usual_bytes in [0, 8, 9, 16, 100] {
+            let sites = local_sums(3).into_iter().zip(messages.clone());
+            let seen = block_on(join_all(sites.map(|(mut sum, mine)| async move {
+                sum.all_gather_within(mine, usual_bytes).await
+            })));
+            assert!(seen.iter().all(|all| *all == messages));
+        }
     }
 }

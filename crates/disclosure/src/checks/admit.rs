@@ -18,12 +18,15 @@ use super::history::{
     agree,
 };
 use super::job::{CheckJob, Submission, Target};
-use super::messages::gather;
+use super::messages::gather_within;
 use super::outlier::find_outliers;
 use super::pair::{Comparer, Pairs};
 use super::share::{Shares, find_exposures};
 use super::verdict::{Cause, CheckResult, CheckVerdict, Hold};
 use crate::Consortium;
+
+/// About how much a [`ClosingStatement`] takes for each scan and for each new entry.
+const CLOSING_BYTES_PER_ITEM: usize = 36;
 
 /// The result of an admission job, which is the same at every site.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -112,7 +115,8 @@ pub async fn admit(
             .collect(),
         part: if has_record { history.seal(&part, &body, max_consents) } else { ByteBuf::new() },
     };
-    let reports = gather(report, sum).await?;
+    let usual_bytes = CLOSING_BYTES_PER_ITEM * (4 + submissions.len() + body.entries.len());
+    let reports = gather_within(report, usual_bytes, sum).await?;
     if reports.iter().any(|report| report.scans.len() != submissions.len()) {
         return Err(HistoryError::Peer);
     }

@@ -13,7 +13,7 @@ use super::column::{Column, ColumnSource, ColumnSpec, Role, ScanDefinition};
 use super::digest::{ColumnDigest, Digester, Digests, Pseudonym, analysed_of};
 use super::distance::{self, Scale, Values};
 use super::history::{History, HistoryError, Known, View};
-use super::messages::gather;
+use super::messages::gather_within;
 use super::outlier::Spread;
 use crate::Consortium;
 
@@ -128,7 +128,9 @@ impl<'a> Evaluator<'a> {
             Err(message) => Err(format!("site {}: {message}", self.consortium.me)),
         };
         let mine: Vec<_> = local.iter().map(|scan| scan.as_ref().map(specs_of)).collect();
-        let all = gather(mine, sum).await?;
+        // A recipe names most of its columns, so it is seldom shorter than their list.
+        let usual_bytes = scans.iter().map(|scan| 2 * scan.recipe.len()).sum();
+        let all = gather_within(mine, usual_bytes, sum).await?;
         let agreed = local.into_iter().enumerate().map(|(index, local)| {
             let answers = || all.iter().filter_map(|site| site.get(index)?.as_ref());
             let specs = answers().flatten().next().cloned().unwrap_or_default();

@@ -13,10 +13,21 @@ use crate::counts::MAX_ROUND_BYTES;
 const MAX_GATHERED_BYTES: usize = 1 << 30;
 /// How many times larger than its encoding a decoded message may be.
 const MAX_DECODED_RATIO: usize = 256;
+/// The length up to which any message takes one round. It holds a digest and a few flags.
+const SHORT_MESSAGE_BYTES: usize = 40;
 
 /// Gives every site each site's message, in site order, in as many rounds as their length needs.
 pub(crate) async fn gather<T: Serialize + DeserializeOwned + Send>(
     mine: T,
+    sum: &mut impl SecureSum,
+) -> Result<Vec<T>, HistoryError> {
+    gather_within(mine, SHORT_MESSAGE_BYTES, sum).await
+}
+
+/// Does the same, in one round if no message has more than `usual_bytes`, which all sites agree on.
+pub(crate) async fn gather_within<T: Serialize + DeserializeOwned + Send>(
+    mine: T,
+    usual_bytes: usize,
     sum: &mut impl SecureSum,
 ) -> Result<Vec<T>, HistoryError> {
     let bytes = encode(&mine);
@@ -27,7 +38,8 @@ pub(crate) async fn gather<T: Serialize + DeserializeOwned + Send>(
         let piece = pieces.next().unwrap_or_default();
         let framed = [&[u8::from(pieces.peek().is_some())], piece].concat();
         any_has_more = false;
-        for (message, framed) in messages.iter_mut().zip(sum.all_gather(framed).await) {
+        let all = sum.all_gather_within(framed, usual_bytes).await;
+        for (message, framed) in messages.iter_mut().zip(all) {
             let (&has_more, piece) = framed.split_first().ok_or(HistoryError::Peer)?;
             any_has_more |= has_more != 0;
             message.extend(piece);

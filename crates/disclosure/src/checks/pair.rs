@@ -16,7 +16,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cofit_core::{Digest, SecureSum, SiteSet};
+use cofit_core::{Digest, SecureSum, SiteSet, side_by_side};
 
 use super::approval::Check;
 use super::changes::Changes;
@@ -180,9 +180,16 @@ impl Pairs {
             sites_among(&known.body.groups, &known.entry.nonzero, &members)[1]
         };
         let outside: Vec<_> = entries.iter().map(outside_of).collect();
+        let of_outside = &outside;
+        let (totals, changes) = side_by_side(
+            sum,
+            |mut sum| async move { mine.sum(&mut sum).await },
+            |mut sum| async move { Changes::sum(job, of_outside, &mut sum).await },
+        )
+        .await;
         let mut pairs = Self {
-            totals: mine.sum(sum).await,
-            changes: Changes::sum(job, &outside, sum).await,
+            totals,
+            changes,
             starts,
             groups: groups.len(),
             outside,

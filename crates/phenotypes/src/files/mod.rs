@@ -4,6 +4,7 @@
 //! `withdrawn.txt`. Any of them can be away, half copied or saved wrongly at the moment when a scan needs it. The site
 //! therefore remembers what it has seen, and an error from this module means "wait until it is fixed".
 
+mod digests;
 mod entries;
 mod remembered;
 mod whole;
@@ -13,18 +14,23 @@ mod withdrawals;
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
+use std::time::{Duration, Instant};
 
 use cofit_core::{Digest, SiteWarning};
 
+use self::digests::FileDigests;
+use self::whole::Seen;
 pub use self::withdrawal_copy::WithdrawalCopy;
 pub use self::withdrawal_record::WithdrawalDoubt;
 pub use self::withdrawals::{WithdrawalList, Withdrawn};
 use crate::table::{FileContents, TableErrorKind, TableFile};
 use crate::{PhenotypeTable, TableError, text};
 
-/// The largest files whose table is kept. This limits the memory that a gateway holds between scans.
-const MAX_CACHED_BYTES: usize = 128 << 20;
+/// The largest files whose table is kept while no scan needs it.
+const MAX_IDLE_BYTES: usize = 128 << 20;
+/// How long a larger table is kept after its last use.
+const MAX_IDLE_TIME: Duration = Duration::from_secs(60);
 /// What warnings call each of a table's files.
 const ROLES: [&str; 2] = ["phenotype file", "covariate file"];
 
@@ -89,9 +95,17 @@ fn is_there(path: &Path) -> bool {
 pub struct PhenotypeFiles {
     path: PathBuf,
     memory_dir: PathBuf,
-    /// The last table, and the digests of the files, the dictionary, the cohort and the withdrawals that
-    /// it was made for.
-    cache: Mutex<Option<([Digest; 4], Arc<PhenotypeTable>)>>,
+    digests: FileDigests,
+    /// The last table, and when it was last used.
+    cache: Mutex<Option<(Arc<ParsedFiles>, Instant)>>,
+}
+
+/// A table, and what it was made from.
+struct ParsedFiles {
+    /// The digests of the files, the dictionary, the cohort and the withdrawals.
+    key: [Digest; 4],
+    table: Arc<PhenotypeTable>,
+    seen: OnceLock<Seen>,
 }
 
 /// The hash domain of one file's contents.
@@ -111,6 +125,7 @@ impl PhenotypeFiles {
         Self {
             path: path.into(),
             memory_dir: remembered::folder(history_dir),
+            digests: FileDigests::default(),
             cache: Mutex::default(),
         }
     }
@@ -128,8 +143,8 @@ impl PhenotypeFiles {
         table.check_ids().map(|()| table)
     }
 
-    /// Returns the table that the files hold now, and remembers whom they list. It always reads the
-    /// files, and parses them again only if a byte has changed.
+    /// Returns the table that the files hold now, and remembers whom they list. It parses them
+    /// again only if a byte has changed.
     ///
     /// # Errors
     ///
@@ -160,49 +175,64 @@ impl PhenotypeFiles {
         withdrawn: &[bool],
         remembers: bool,
     ) -> Result<Arc<PhenotypeTable>, TableError> {
-        let (digest, table) = self.table(cohort, withdrawn)?;
+        let ParsedFiles { key: [digest, ..], table, seen } = &*self.table(cohort, withdrawn)?;
         if table.check_ids().is_err() {
             // No column can be read, so the scan fails and names the line. Copying never causes this.
-            return Ok(table);
+            return Ok(table.clone());
         }
-        let new = whole::check(&self.memory_dir, digest, &table, cohort.samples, withdrawn)?;
-        if let Some(seen) = new.filter(|_| remembers) {
-            whole::remember(&self.memory_dir, &seen)?;
+        let seen = seen.get_or_init(|| Seen::new(table));
+        let is_new =
+            whole::check(&self.memory_dir, *digest, table, seen, cohort.samples, withdrawn)?;
+        if is_new && remembers {
+            whole::remember(&self.memory_dir, seen)?;
         }
-        Ok(table)
+        Ok(table.clone())
     }
 
-    /// Returns the files' digest and their table.
+    /// Returns the files' table.
     ///
-    /// Files that have not changed are only hashed, a piece at a time. The allocator would keep a
+    /// Files that have not changed are at most hashed, a piece at a time. The allocator would keep a
     /// buffer of their size for every thread that had read them whole.
     fn table(
         &self,
         cohort: GenotypedSamples,
         withdrawn: &[bool],
-    ) -> Result<(Digest, Arc<PhenotypeTable>), TableError> {
+    ) -> Result<Arc<ParsedFiles>, TableError> {
         let cache = || self.cache.lock().unwrap_or_else(PoisonError::into_inner);
-        let (cached, flags) = (cache().clone(), Digest::of("cofit withdrawn flags", withdrawn));
+        let cached = cache().as_mut().map(|(parsed, last_used)| {
+            *last_used = Instant::now();
+            parsed.clone()
+        });
+        let flags = Digest::of("cofit withdrawn flags", withdrawn);
         let dictionary = read_dictionary(&self.path)?;
         let entries = Digest::of(FILE_DOMAIN, &dictionary.as_ref().map(|(_, bytes)| bytes));
-        if let Some((key, table)) = cached
-            && key == [self.digest()?, entries, cohort.digest, flags]
+        if let Some(parsed) = cached
+            && parsed.key == [self.digest()?, entries, cohort.digest, flags]
         {
-            return Ok((key[0], table));
+            return Ok(parsed);
         }
         let InputBytes { tables, recode, digest } = InputBytes::take(&self.path)?;
-        let is_small =
-            tables.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() <= MAX_CACHED_BYTES;
         let (key, mut cache) = ([digest, entries, cohort.digest, flags], cache());
-        let table = match cache.take().filter(|(cached, _)| *cached == key) {
-            Some((_, table)) => table,
+        let parsed = match cache.take().filter(|(cached, _)| cached.key == key) {
+            Some((parsed, _)) => parsed,
             None => {
                 let table = PhenotypeTable::new(tables, recode, cohort.families.into())?;
-                Arc::new(table.with_dictionary(dictionary)?.for_people(cohort.samples, withdrawn))
+                let table =
+                    table.with_dictionary(dictionary)?.for_people(cohort.samples, withdrawn);
+                Arc::new(ParsedFiles { key, table: table.into(), seen: OnceLock::new() })
             }
         };
-        *cache = is_small.then(|| (key, table.clone()));
-        Ok((digest, table))
+        *cache = Some((parsed.clone(), Instant::now()));
+        Ok(parsed)
+    }
+
+    /// Frees a large table that no scan has used for a while. It never waits.
+    pub fn free_idle_table(&self) {
+        let Ok(mut cache) = self.cache.try_lock() else { return };
+        cache.take_if(|(parsed, last_used)| {
+            let bytes: usize = parsed.table.files().iter().map(|file| file.text.len()).sum();
+            bytes > MAX_IDLE_BYTES && last_used.elapsed() > MAX_IDLE_TIME
+        });
     }
 
     /// Returns a digest of the files' present contents.
@@ -211,10 +241,8 @@ impl PhenotypeFiles {
     ///
     /// Fails if a file cannot be read.
     pub fn digest(&self) -> Result<Digest, TableError> {
-        let digest = |path: &PathBuf| {
-            let digest = text::open(path).and_then(|file| Digest::of_reader(FILE_DOMAIN, file));
-            digest.map_err(|error| TableError::io(path, &error))
-        };
+        let digest =
+            |path: &PathBuf| self.digests.of(path).map_err(|error| TableError::io(path, &error));
         let (tables, recode) = paths(&self.path);
         let tables = tables.iter().map(digest).collect::<Result<_, _>>()?;
         Ok(combined_digest(tables, recode.as_ref().map(digest).transpose()?))

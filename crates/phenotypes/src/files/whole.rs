@@ -74,7 +74,7 @@ impl Stored for Confirmation {
 }
 
 impl Seen {
-    fn new(table: &PhenotypeTable) -> Self {
+    pub(super) fn new(table: &PhenotypeTable) -> Self {
         let recode = table.recodings().map(|recodings| recodings.columns.clone());
         let named = recode.iter().flat_map(BTreeMap::keys);
         let absent_columns = named.filter(|name| !table.has(name)).cloned().collect();
@@ -223,28 +223,28 @@ fn last_cell(file: &TableFile) -> &str {
 }
 
 /// Fails if the files, which have this `digest` and hold `table`, are in doubt and not confirmed.
-/// Otherwise it returns what there is to [`remember`], if anything is new.
+/// Otherwise it returns whether `now`, which describes `table`, is new and should be [`remember`]ed.
 pub(super) fn check(
     memory_dir: &Path,
     digest: Digest,
     table: &PhenotypeTable,
+    now: &Seen,
     samples: &[String],
     withdrawn: &[bool],
-) -> Result<Option<Seen>, TableError> {
-    let now = Seen::new(table);
+) -> Result<bool, TableError> {
     if remembered::load(&memory_dir.join(CONFIRMATION_FILE)) == Ok(Some(Confirmation(digest))) {
-        return Ok(Some(now));
+        return Ok(true);
     }
     let doubtful = |doubt| table.error(TableErrorKind::Doubtful(doubt));
     let before = remembered::load::<Seen>(&memory_dir.join(SEEN_FILE)).map_err(|_| {
         doubtful("the site cannot read its record of the rows that it had. Check that the files are whole".into())
     })?;
     let before = before.unwrap_or_default();
-    if before == now {
-        return Ok(None);
+    if before == *now {
+        return Ok(false);
     }
-    match &before.doubts(&now, table, samples, withdrawn)[..] {
-        [] => Ok(Some(now)),
+    match &before.doubts(now, table, samples, withdrawn)[..] {
+        [] => Ok(true),
         doubts => Err(doubtful(doubts[..doubts.len().min(MAX_DOUBTS)].join(". Also, "))),
     }
 }

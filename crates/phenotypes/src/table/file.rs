@@ -11,6 +11,10 @@ use super::separators::with_tabs;
 use super::{TableError, TableErrorKind};
 use crate::text;
 
+/// How many cells may be passed over to reach one. Without marks, reading a column would take longer
+/// the more traits the file has.
+const CELLS_PER_MARK: usize = 32;
+
 /// One file's text, with tabs between its cells.
 pub(crate) struct TableFile {
     pub path: PathBuf,
@@ -27,6 +31,8 @@ pub(crate) struct TableFile {
 pub(crate) struct Line {
     pub number: usize,
     bytes: Range<usize>,
+    /// Where every [`CELLS_PER_MARK`]th cell starts, apart from the first.
+    marks: Box<[usize]>,
 }
 
 impl TableFile {
@@ -86,6 +92,11 @@ impl TableFile {
                 return Err((text, ragged));
             }
         }
+        for line in lines.iter_mut().filter(|_| names.len() > CELLS_PER_MARK) {
+            let tabs = memchr_iter(b'\t', text[line.bytes.clone()].as_bytes());
+            let marked = tabs.skip(CELLS_PER_MARK - 1).step_by(CELLS_PER_MARK);
+            line.marks = marked.map(|tab| line.bytes.start + tab + 1).collect();
+        }
         let mut file = Self {
             path: path.into(),
             names,
@@ -106,9 +117,33 @@ impl TableFile {
         self.text.as_bytes()[line.bytes.clone()].split(|&byte| byte == b'\t')
     }
 
+    /// Returns the cells of a line in the ascending `columns`, still with any padding and quotes.
+    pub(super) fn raw_cells_in<'a>(
+        &'a self,
+        line: &'a Line,
+        columns: &'a [usize],
+    ) -> impl Iterator<Item = &'a [u8]> {
+        let is_tab = |&byte: &u8| byte == b'\t';
+        let (mut cells, mut next) = (self.text.as_bytes()[line.bytes.clone()].split(is_tab), 0);
+        columns.iter().map(move |&column| {
+            let marked = column - column % CELLS_PER_MARK;
+            if marked > next {
+                (cells, next) = (self.text_from(line, marked).as_bytes().split(is_tab), marked);
+            }
+            cells.nth(column - std::mem::replace(&mut next, column + 1)).unwrap_or_default()
+        })
+    }
+
     /// Returns one cell of a line, without padding or quotes.
     pub(crate) fn cell(&self, line: &Line, column: usize) -> &str {
-        unquoted(self.text[line.bytes.clone()].split('\t').nth(column).unwrap_or_default())
+        let mut cells = self.text_from(line, column).split('\t');
+        unquoted(cells.nth(column % CELLS_PER_MARK).unwrap_or_default())
+    }
+
+    /// Returns the rest of a line, from the last marked cell up to `column`.
+    fn text_from(&self, line: &Line, column: usize) -> &str {
+        let mark = (column / CELLS_PER_MARK).checked_sub(1);
+        &self.text[mark.map_or(line.bytes.start, |mark| line.marks[mark])..line.bytes.end]
     }
 
     /// Returns each line's FID, which is empty if the file has none, and its IID.
@@ -170,7 +205,7 @@ fn lines_of(text: &str) -> Vec<Line> {
     for (before, end) in memchr_iter(b'\n', text.as_bytes()).chain([text.len()]).enumerate() {
         let line = text[start..end].trim_ascii();
         if !line.is_empty() && !line.starts_with("##") {
-            lines.push(Line { number: before + 1, bytes: start..end });
+            lines.push(Line { number: before + 1, bytes: start..end, marks: Box::default() });
         }
         start = end + 1;
     }

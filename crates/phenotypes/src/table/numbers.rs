@@ -140,12 +140,8 @@ impl PhenotypeTable {
             columns.iter().map(|&column| self.recodings.columns.get(&file.names[column])).collect();
         let mut parsed = vec![Ok(Vec::new()); columns.len()];
         for (at, line) in file.lines.iter().enumerate().filter(|_| !columns.is_empty()) {
-            let (mut cells, mut next) = (file.raw_cells(line), 0);
-            for ((&column, values), replacements) in
-                columns.iter().zip(&mut parsed).zip(&replacements)
-            {
-                let cell = unquoted(cells.nth(column - next).unwrap_or_default());
-                next = column + 1;
+            let cells = file.raw_cells_in(line, columns).map(unquoted);
+            for ((cell, values), replacements) in cells.zip(&mut parsed).zip(&replacements) {
                 let value = match replacements.and_then(|all| all.get(&code_of(cell))) {
                     Some(replacement) => number(replacement.as_deref().unwrap_or("NA").as_bytes()),
                     None => number(cell),

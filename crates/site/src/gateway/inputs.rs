@@ -241,6 +241,7 @@ pub(super) async fn read_at_start(site: Arc<GatewayState>) {
 }
 
 /// Reads the withdrawal list again and again, for ever, and deletes the columns that it affects.
+/// It also frees a large table of phenotypes once that is idle.
 pub(super) async fn watch_withdrawals(site: Arc<GatewayState>) {
     let (mut last_error, mut sweeper) = (None, Sweeper::default());
     loop {
@@ -252,6 +253,7 @@ pub(super) async fn watch_withdrawals(site: Arc<GatewayState>) {
         let swept = site.clone();
         let sweep = move || {
             sweeper.sweep(&swept);
+            swept.input_files.phenotypes.free_idle_table();
             sweeper
         };
         sweeper = run_blocking(sweep).await;

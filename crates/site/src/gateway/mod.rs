@@ -33,6 +33,7 @@ mod ledger_log;
 mod ledger_withdrawals;
 mod membership;
 mod models;
+mod null_fits;
 mod quality;
 mod rounds;
 mod saved_rounds;
@@ -137,6 +138,7 @@ struct GatewayState {
     input_files: InputFiles,
     saved_rounds: Arc<RoundStore>,
     quality: QualityState,
+    null_fits: null_fits::NullFits,
     recent_records: keeper::RecentRecords,
     /// Lets one model be built at a time, because building takes several times the model's memory.
     model_build_lock: Mutex<()>,
@@ -203,6 +205,7 @@ impl Gateway {
             history: HistoryLock::new(history),
             input_files: InputFiles::new(&self),
             saved_rounds: RoundStore::new(&self.state_dir, self.peer_memory_bytes).into(),
+            null_fits: null_fits::NullFits::default(),
             quality: QualityState::default(),
             recent_records: Default::default(),
             model_build_lock: Mutex::default(),

@@ -71,10 +71,7 @@ fn an_analyst_acts_only_in_their_own_name() {
 
         let mut colleague = connect(&testbed, "colleague").await.unwrap();
         let signed_by = |name| {
-            Request::Submit(Box::new(Signed::new(
-                testbed.request(freeze, "height"),
-                &identity(name),
-            )))
+            Request::Submit(vec![Signed::new(testbed.request(freeze, "height"), &identity(name))])
         };
         for (request, is_allowed) in [
             (signed_by("colleague"), true),

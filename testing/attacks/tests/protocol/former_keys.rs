@@ -60,7 +60,7 @@ fn a_coordinator_takes_no_request_under_a_former_key() {
                 Request::Approve(id.clone(), Signed::new(approval, &old)),
                 Request::Rebuild(rebuild_request(&old)),
                 Request::AcceptLoss(Signed::new(loss, &old)),
-                Request::Submit(Signed::new(testbed.request(freeze, "height"), &old).into()),
+                Request::Submit(vec![Signed::new(testbed.request(freeze, "height"), &old)]),
             ] {
                 link.sender.send(&request);
                 let answer: Response = link.receiver.recv().await.unwrap();

@@ -198,7 +198,7 @@ fn an_analyst_who_submits_without_end() {
         for _ in 0..120 {
             let mut request = testbed.request(freeze, "disease");
             request.analysis.covariates = vec!["x".repeat(100); 4000];
-            link.sender.send(&Request::Submit(Box::new(signed(request))));
+            link.sender.send(&Request::Submit(vec![signed(request)]));
             if let Err(error) = link.receiver.recv::<Response>().await.unwrap()
                 && !matches!(error, RequestError::Unpublished(_))
             {

@@ -35,7 +35,7 @@ fn a_coordinator_takes_no_padded_request() {
         let id = analyst.submit(testbed.request(freeze, "disease")).await.unwrap();
         let mut link = connect(&testbed, "analyst").await.unwrap();
         for request in [
-            Request::Submit(padded(signed(testbed.request(freeze, "height"))).into()),
+            Request::Submit(vec![padded(signed(testbed.request(freeze, "height")))]),
             Request::ScanControl(padded(control("analyst", &id, 0, ScanControl::Cancel))),
         ] {
             link.sender.send(&request);

@@ -10,7 +10,7 @@ use crate::checks::messages::gather;
 /// The most records that are sent at once, which bounds the memory of a site that lost them all.
 const MAX_RECORDS_PER_GATHER: usize = 32;
 
-/// Gives every site each record that any of them holds. This takes two rounds if none is missing.
+/// Gives every site each record that any of them holds. This takes one round if none is missing.
 ///
 /// # Errors
 ///

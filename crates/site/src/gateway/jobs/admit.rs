@@ -6,7 +6,9 @@ use std::sync::Arc;
 use cofit_core::defence::Defence;
 use cofit_core::format::Stored;
 use cofit_core::{Digest, SecureSum, SiteSet, in_lockstep};
-use cofit_disclosure::checks::{self, Cause, CheckVerdict, Hold, ScanDefinition, Submission};
+use cofit_disclosure::checks::{
+    self, Cause, CheckVerdict, History, Hold, ScanDefinition, Submission,
+};
 use cofit_protocol::history::{Basis, Candidate, CheckedScan, Decision, HistoryOutcome, Ruling};
 
 use super::columns::SiteData;
@@ -83,10 +85,9 @@ pub(super) async fn decide(
     // The lock is taken only once every site has read its files.
     sum.sum_i64(vec![0]).await;
 
-    let mut history = run.history(sum).await?;
     let has_earlier_scans = run.job.has_earlier_scans || site.has_earlier_history();
-    let must_wait =
-        sum.sum_i64(vec![(has_earlier_scans && !history.carried_over()).into()]).await != [0];
+    let lacks_earlier_scans = |history: &History| has_earlier_scans && !history.carried_over();
+    let (mut history, must_wait) = run.history_and_vote(lacks_earlier_scans, sum).await?;
     let (mut verdicts, mut record) = (Vec::new().into_iter(), None);
     if !must_wait && !submissions.is_empty() {
         let consortium = site.consortium(run.sites);

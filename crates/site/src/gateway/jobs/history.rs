@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cofit_core::{Digest, SecureSum, SiteSet};
+use cofit_core::{Digest, SecureSum, SiteSet, side_by_side};
 use cofit_disclosure::checks::{History, HistoryError, HistoryRecord};
 use cofit_protocol::history::{HistoryJob, HistoryOutcome, HistoryTask, HistoryUpdate};
 use cofit_protocol::site::Reply;
@@ -133,6 +133,15 @@ impl<'a> HistoryRun<'a> {
         &self,
         sum: &mut impl SecureSum,
     ) -> Result<MutexGuard<'a, History>, Interruption> {
+        Ok(self.history_and_vote(|_| false, sum).await?.0)
+    }
+
+    /// Does the same, and finds in the same round whether `holds` is true of any site's history.
+    pub(super) async fn history_and_vote(
+        &self,
+        holds: impl FnOnce(&History) -> bool,
+        sum: &mut impl SecureSum,
+    ) -> Result<(MutexGuard<'a, History>, bool), Interruption> {
         let consortium = self.site.consortium(self.sites);
         let mut history = self.site.history.lock(&consortium, self.handle, sum).await;
         for update in &self.job.restored {
@@ -145,13 +154,17 @@ impl<'a> HistoryRun<'a> {
                 lacking.push(id);
             }
         }
-        let all = sum
-            .all_gather(lacking.iter().take(MAX_LACKING).flat_map(|id| id.0).collect())
-            .await
-            .concat();
+        let lacking = lacking.iter().take(MAX_LACKING).flat_map(|id| id.0).collect();
+        let vote = vec![holds(&history).into()];
+        let (all, votes) = side_by_side(
+            sum,
+            |mut sum| async move { sum.all_gather(lacking).await.concat() },
+            |mut sum| async move { sum.sum_i64(vote).await },
+        )
+        .await;
         let lacking: BTreeSet<_> = all.as_chunks().0.iter().copied().map(Digest).collect();
         match lacking.is_empty() {
-            true => Ok(history),
+            true => Ok((history, votes != [0])),
             false => Err(Interruption::Lacking(Vec::from_iter(lacking))),
         }
     }

@@ -168,12 +168,14 @@ async fn frozen_genotypes(
     })
 }
 
-/// Returns every site's value, in site order. `T` must always serialise to the same length. A value
+/// Returns every site's value, in site order, in one round. `T` must always serialise to the same length. A value
 /// that cannot be decoded is replaced by the default.
 async fn gather<T: Serialize + DeserializeOwned + Default + Copy>(
     mine: T,
     sum: &mut impl SecureSum,
 ) -> Vec<T> {
-    let all = sum.all_gather(postcard::to_stdvec(&mine).expect("our own types serialise")).await;
+    let mine = postcard::to_stdvec(&mine).expect("our own types serialise");
+    let length = mine.len();
+    let all = sum.all_gather_within(mine, length).await;
     all.iter().map(|bytes| postcard::from_bytes(bytes).unwrap_or_default()).collect()
 }

@@ -4,7 +4,8 @@
 //! it runs only on columns that every site has signed into the history.
 
 use cofit_core::defence::Defence;
-use cofit_core::{Analysis, Columns, Digest, SecureSum, SiteSet};
+use cofit_core::format::Stored;
+use cofit_core::{Analysis, Columns, Digest, SecureSum, SiteSet, side_by_side};
 use cofit_disclosure::checks::{ColumnSource, fingerprint};
 use cofit_protocol::history::{CheckedScan, Decision, HistoryUpdate, Ruling};
 use cofit_protocol::{Admitted, Certified, InputPin, Plan, SeparatedFit, Verdict};
@@ -22,6 +23,7 @@ use crate::blocking::{block_in_place_future, poll_with_permit};
 use crate::gateway::context_cache::VerifiedFreeze;
 use crate::gateway::failed_read::watch_reads;
 use crate::gateway::kept_tables;
+use crate::gateway::null_fits::NullFit;
 use crate::gateway::rounds::RemoteSum;
 
 /// Fits the null model of a scan.
@@ -158,12 +160,26 @@ async fn fit(
     let problem =
         pinned.is_none().then(|| data.inputs.report_value_problem(&data.manifest, analysis));
     let problem = problem.flatten().map(|problem| format!("at site {}, {problem}", site.name));
-    if sum.sum_i64(vec![(is_outdated || problem.is_some()).into()]).await != [0] {
+    let identify = async {
+        let columns = columns.as_ref().ok().map(|it| &it.0);
+        null_fit_inputs(site, data, &checked, sites, columns)
+    };
+    let fit_inputs = poll_with_permit(&site.planning_permits, identify).await;
+    let noise = Digest::of("cofit no null fit", &(site.history_secret(), scan.digest, fit_inputs));
+    let objects = vec![(is_outdated || problem.is_some()).into()];
+    let (objections, mut earlier_fit) = side_by_side(
+        sum,
+        |mut sum| async move { sum.sum_i64(objects).await },
+        |mut sum| async move { site.null_fits.agreed(fit_inputs, noise, &mut sum).await },
+    )
+    .await;
+    if objections != [0] {
         let problems = sum.all_gather(problem.unwrap_or_default().into_bytes()).await;
         let problem = problems.iter().find(|text| !text.is_empty());
         let problem = problem.map(|text| String::from_utf8_lossy(text).into());
         return Ok(problem.map_or(Verdict::Outdated, Verdict::Failed));
     }
+    let known_separations = checked.recipe.separations.len();
     loop {
         let (mut fitted, pin) = columns?;
         if pinned.is_some_and(|pinned| pinned != pin) {
@@ -174,9 +190,18 @@ async fn fit(
             Err(refusal) => return Ok(Verdict::Refused(refusal)),
         };
         data.add_conditioning(analysis, &conditioning_means, &mut fitted)?;
-        let fits =
-            poll_with_permit(&site.planning_permits, fit_nulls(site, analysis, &fitted, sum));
-        let (null_model, segment_models) = match fits.await {
+        let fits = match earlier_fit.take().filter(|it| it.conditioning_means == conditioning_means)
+        {
+            Some(earlier) => {
+                tracing::info!(scan = %scan.request.id(), "reuses the null fit of an earlier scan");
+                Ok(earlier.models)
+            }
+            None => {
+                let fits = fit_nulls(site, analysis, &fitted, sum);
+                poll_with_permit(&site.planning_permits, fits).await
+            }
+        };
+        let (null_model, segment_models) = match fits {
             Ok(models) => models,
             Err(NullFitError::Separated(separation)) => {
                 checked.recipe.separations.push(SeparatedFit { conditioning_means, separation });
@@ -191,23 +216,34 @@ async fn fit(
         };
         let permit = site.planning_permits.acquire().await;
         let digest = columns_digest(site, scan, &fitted);
-        let mine = ((digest, pin), fitted.analysed_count() > 0);
+        let mine =
+            ((digest, pin), [fitted.analysed_count() > 0, site.settings.allows_founder_variants]);
         if pinned.is_none() {
             kept_tables::discard(site, scan.digest)?;
         }
         data.keep(site, scan, digest, &fitted)?;
+        let plane_inputs = planes::digests(site, scan, &data.inputs, data.people())?;
         drop((fitted, permit));
-        let ((digests, inputs), analyses_anybody): ((Vec<_>, Vec<_>), Vec<_>) =
-            gather(mine, sum).await.into_iter().unzip();
-        let contributing = sites.iter().zip(analyses_anybody).filter(|&(_, does)| does);
-        let contributing: SiteSet = contributing.map(|(site, _)| site.clone()).collect();
+        let (all, planes) = side_by_side(
+            sum,
+            |mut sum| async move { gather(mine, &mut sum).await },
+            |mut sum| async move { planes::pin(scan, plane_inputs, &mut sum).await },
+        )
+        .await;
+        let ((digests, inputs), flags): ((Vec<_>, Vec<_>), Vec<_>) = all.into_iter().unzip();
+        let [contributing, founder_variants]: [SiteSet; 2] = [0, 1].map(|flag| {
+            sites.iter().zip(&flags).filter(|it| it.1[flag]).map(|it| it.0.clone()).collect()
+        });
+        if checked.recipe.separations.len() == known_separations {
+            let models = (null_model.clone(), segment_models.clone());
+            let id = Digest::of("cofit null fit", &(&digests, &models));
+            let conditioning_means = conditioning_means.clone();
+            site.null_fits.remember(fit_inputs, NullFit { id, conditioning_means, models });
+        }
         let CheckedScan { mut recipe, voters, approvals, .. } = checked;
         notices.extend(approvals);
         recipe.model.add_notices(notices);
         recipe.model.note_empty_sites(sites.difference(&contributing));
-        let allowing = sites.iter().zip(gather(site.settings.allows_founder_variants, sum).await);
-        let founder_variants = allowing.filter(|it| it.1).map(|it| it.0.clone()).collect();
-        let planes = planes::pin(site, scan, &data.inputs, data.people(), sum).await?;
         return Ok(Verdict::Admitted(Box::new(Admitted {
             recipe,
             contributing,
@@ -221,6 +257,19 @@ async fn fit(
             planes: cofit_core::Tagged(planes),
         })));
     }
+}
+
+/// Returns a digest of all that this site puts into a null fit and its tests. The genotypes stand for
+/// the dosages of any conditioning variants.
+fn null_fit_inputs(
+    site: &GatewayState,
+    data: &SiteData,
+    checked: &CheckedScan,
+    sites: &SiteSet,
+    columns: Option<&Columns>,
+) -> Digest {
+    let public = (site.charter().fingerprint(), sites, checked.recipe.to_stored());
+    Digest::of("cofit inputs of a null fit", &(public, data.manifest.digest, columns))
 }
 
 /// Returns whether this site's `columns` are those that passed the checks, and are still allowed.

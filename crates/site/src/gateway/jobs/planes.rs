@@ -134,32 +134,40 @@ fn pin_of(scan: &VerifiedScan, digest: Digest) -> InputPin {
     InputPin::of(Digest::of("cofit plane pin", &(scan.digest, digest)))
 }
 
-/// Agrees on the pins of a scan's planes, in one round for each kind of planes that it has: ordinary
-/// ones, and those where males are hemizygous. The other sites learn a keyed digest of this site's
-/// inputs, and so whether those have changed since an earlier scan.
-pub(super) async fn pin(
+/// Returns a keyed digest of this site's inputs for each kind of planes that a scan has: ordinary ones,
+/// and those where males are hemizygous.
+pub(super) fn digests(
     site: &GatewayState,
     scan: &VerifiedScan,
     inputs: &Inputs,
     samples: &[String],
-    sum: &mut impl SecureSum,
-) -> Result<Vec<PlanePins>, DeclineReason> {
+) -> Result<Vec<Digest>, DeclineReason> {
     let analysis = &scan.request.analysis;
-    let (columns, mut pins) = (ancestry_columns(analysis), Vec::new());
+    let columns = ancestry_columns(analysis);
     let has_hemizygous = analysis.segments.iter().any(|segment| segment.hemizygous);
-    for is_hemizygous in [false, true].into_iter().filter(|&is| !is || has_hemizygous) {
-        let mine = {
-            let _permit = site.planning_permits.acquire().await;
-            let read = PlaneInputs::of_site(inputs, samples, analysis, &columns, is_hemizygous);
-            read.map_err(|error| error.to_string())?.digest(site)
-        };
+    let digest = |is_hemizygous| {
+        let read = PlaneInputs::of_site(inputs, samples, analysis, &columns, is_hemizygous);
+        Ok(read.map_err(|error| error.to_string())?.digest(site))
+    };
+    [false, true].into_iter().filter(|&is| !is || has_hemizygous).map(digest).collect()
+}
+
+/// Agrees on the pins of a scan's planes, in one round for each of this site's [`digests`]. The other
+/// sites learn whether its inputs have changed since an earlier scan.
+pub(super) async fn pin(
+    scan: &VerifiedScan,
+    digests: Vec<Digest>,
+    sum: &mut impl SecureSum,
+) -> Vec<PlanePins> {
+    let (columns, mut pins) = (ancestry_columns(&scan.request.analysis), Vec::new());
+    for mine in digests {
         let shown = Digest::of("cofit share of a dither seed", &mine);
         let (shares, inputs): (Vec<_>, Vec<_>) =
             gather((shown, pin_of(scan, mine)), sum).await.into_iter().unzip();
         let seed = Digest::of("cofit dither seed", &shares);
         pins.push(PlanePins { columns: columns.clone(), seed, inputs });
     }
-    Ok(pins)
+    pins
 }
 
 /// The planes of one of a plan's models.
