@@ -17,6 +17,7 @@ use cofit_protocol::site::Job;
 use cofit_protocol::{
     Freeze, FreezeRequest, ScanId, Signable, Signed, TraitsRequest, WitnessedPosition, keys,
 };
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::Coordinator;
 use crate::ledger_view::{LedgerEvent, LedgerStatus, RegisteredScan};
@@ -27,6 +28,8 @@ use crate::sites::{CertifiedOutput, JobAttempts, UploadedBytes};
 
 /// The most bytes of batches in one reply, unless a single batch is larger.
 const MAX_PAGE_BYTES: usize = 8 << 20;
+/// How many scans of a list read their progress at once. Each read otherwise waits behind a commit.
+const MAX_STATUSES_AT_ONCE: usize = 16;
 
 /// Answers one request, provided that the sites have confirmed the ledger's position.
 pub(crate) async fn answer(
@@ -359,11 +362,9 @@ impl RequestHandler<'_> {
 
     async fn statuses(&self, scans: Vec<RegisteredScan>) -> Result<Vec<ScanStatus>, LedgerError> {
         let upto = self.coordinator.view.watermark().await?;
-        let mut statuses = Vec::new();
-        for scan in scans {
-            statuses.push(self.status(scan, upto).await?);
-        }
-        Ok(statuses)
+        let upto = view.watermark().await?;
+        let statuses = stream::iter(scans).map(|scan| self.status(scan, upto));
+        statuses.buffered(MAX_STATUSES_AT_ONCE).try_collect().await
     }
 
     async fn snapshot(&self, id: &ScanId) -> Result<Snapshot, RequestError> {

@@ -29,7 +29,7 @@ pub(crate) fn candidates(job: &CheckJob, pairs: &Pairs, column: usize) -> Vec<us
     let spec = &job.columns[column].spec;
     let is_candidate = |&index: &usize| {
         let known = &job.view.entries[index];
-        let Some(earlier) = known.scan().filter(|_| known.entry.standing.outliers_approved) else {
+        let Some(earlier) = known.scan() else {
             return false;
         };
         let is_repeat = earlier.sites == own.sites
@@ -41,7 +41,7 @@ pub(crate) fn candidates(job: &CheckJob, pairs: &Pairs, column: usize) -> Vec<us
             && known.entry.spec == *spec;
         is_repeat || is_rerun
     };
-    (0..job.view.entries.len()).filter(is_candidate).collect()
+    job.view.with_approved_outliers.iter().copied().filter(is_candidate).collect()
 }
 
 /// Returns whether this site's values of a column, its analysed people or its variants are not those that

@@ -110,8 +110,8 @@ impl Decider<'_> {
     /// Returns the pairs that count for a scan, with the latest target of each column first.
     fn visible_pairs(&self, scan: &Scan) -> impl Iterator<Item = (usize, Target)> {
         let own = scan.columns.clone();
-        let pairs =
-            own.clone().flat_map(|c| self.job.targets(c).rev().map(move |target| (c, target)));
+        let targets = |column| self.evidence.pairs.notable_targets(column).rev();
+        let pairs = own.clone().flat_map(move |c| targets(c).map(move |target| (c, target)));
         pairs.filter(move |(_, target)| match *target {
             Target::Column(index) => own.contains(&index) || self.standings[index].is_some(),
             Target::Zero | Target::Entry(_) => true,
@@ -273,7 +273,9 @@ impl Decider<'_> {
     }
 
     fn repeats(&self, column: usize) -> impl Iterator<Item = Target> {
-        self.job.targets(column).filter(move |&t| self.evidence.pairs.pair(column, t).differs == 0)
+        self.job
+            .similar_targets(column)
+            .filter(move |&t| self.evidence.pairs.pair(column, t).differs == 0)
     }
 
     fn standing_of(&self, target: Target) -> Option<&Standing> {

@@ -4,7 +4,7 @@
 //! the job, and each says that the pair differs. The difference there is the other column alone, so the
 //! group counts for no more sites than that column has in it: for one, if a site dominates it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cofit_core::{SecureSum, SiteSet};
 
@@ -22,11 +22,24 @@ pub(crate) async fn isolating(
     sum: &mut impl SecureSum,
 ) -> BTreeSet<(usize, Target)> {
     let (mut candidates, mut mine) = (Vec::new(), Vec::new());
+    let mut entries_by_counts = BTreeMap::new();
     for column in (0..job.columns.len()).filter(|&column| !is_repeat(job, pairs, column)) {
         let own = counts_by_group(job, pairs, Target::Column(column));
+        // Whether a pair has such a group depends only on the counts, which most columns share.
+        let entries = entries_by_counts.entry(own.1.clone()).or_insert_with(|| {
+            let has_such_group = |&index: &usize| {
+                let other = counts_by_group(job, pairs, Target::Entry(index));
+                thin_groups(job, &own, &other)
+                    .chain(thin_groups(job, &other, &own))
+                    .next()
+                    .is_some()
+            };
+            Vec::from_iter((0..job.view.entries.len()).filter(has_such_group))
+        });
+        let targets = Target::before(column, entries.iter().copied());
         let comparer = Comparer::new(job, column);
         // The share check compares a column with zero.
-        for target in job.targets(column).filter(|&target| target != Target::Zero) {
+        for target in targets.filter(|&target| target != Target::Zero) {
             let totals = pairs.pair(column, target);
             if totals.counts < MIN_SITES {
                 continue;

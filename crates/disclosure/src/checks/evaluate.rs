@@ -128,8 +128,8 @@ impl<'a> Evaluator<'a> {
             Err(message) => Err(format!("site {}: {message}", self.consortium.me)),
         };
         let mine: Vec<_> = local.iter().map(|scan| scan.as_ref().map(specs_of)).collect();
-        // A recipe names most of its columns, so it is seldom shorter than their list.
-        let usual_bytes = scans.iter().map(|scan| 2 * scan.recipe.len()).sum();
+        // A recipe names most of its columns, so it tells about how long their list is.
+        let usual_bytes = scans.iter().map(|scan| 64 + 2 * scan.recipe.len()).sum();
         let all = gather_within(mine, usual_bytes, sum).await?;
         let agreed = local.into_iter().enumerate().map(|(index, local)| {
             let answers = || all.iter().filter_map(|site| site.get(index)?.as_ref());

@@ -1,14 +1,16 @@
 //! The scans and columns of one admission job, beside the history that they are compared with.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use cofit_core::defence::Defence;
-use cofit_core::{Digest, Policy, SecureSum};
+use cofit_core::{Digest, Policy, SecureSum, SiteSet};
 
 use super::approval::{ApprovedHold, Check, TestedVariants};
 use super::column::{ColumnSpec, Role, ScanDefinition};
 use super::evaluate::{Evaluated, Summary};
 use super::history::{Known, View};
+use super::screen::similar_entries;
 use super::verdict::{Cause, CheckVerdict, Hold};
 use crate::counts::count_sites;
 use crate::{Consortium, MIN_SITES};
@@ -42,6 +44,8 @@ pub(crate) struct CheckJob<'a> {
     /// The columns of the scans that passed the size check, in order. They follow the column of
     /// everyone if this is the first job on its site set.
     pub(crate) columns: Vec<NewColumn>,
+    /// The entries of the history that are not [plainly different](super::screen) from all `columns`.
+    pub(crate) similar_entries: Vec<usize>,
 }
 
 /// One scan of a job.
@@ -75,6 +79,17 @@ pub(crate) enum Target {
     Column(usize),
 }
 
+impl Target {
+    /// Returns zero, then `entries`, and then the job's columns before `column`.
+    pub(crate) fn before(
+        column: usize,
+        entries: impl DoubleEndedIterator<Item = usize> + Clone,
+    ) -> impl DoubleEndedIterator<Item = Self> + Clone {
+        let entries = entries.map(Self::Entry);
+        [Self::Zero].into_iter().chain(entries).chain((0..column).map(Self::Column))
+    }
+}
+
 impl Scan<'_> {
     /// Returns whether the scan's own approval lifts `check`, for `column` if one is given.
     pub(crate) fn is_exempt_from(&self, check: Check, column: Option<&ColumnSpec>) -> bool {
@@ -96,7 +111,7 @@ impl Scan<'_> {
 
 impl<'a> CheckJob<'a> {
     /// Applies the size check and verifies the approvals, in one round, and lists the columns of
-    /// the scans that go on. `everyone` is asked for only if the history lacks that column, and
+    /// the scans that go on. A second round screens the history. `everyone` is asked for only if the history lacks that column, and
     /// `fingerprint_of` only for the recipe of an approval.
     pub(crate) async fn new(
         consortium: &'a Consortium<'a>,
@@ -121,7 +136,8 @@ impl<'a> CheckJob<'a> {
         });
         let totals = count_sites(flags.collect(), sum).await;
 
-        let mut job = Self { consortium, view, scans: Vec::new(), columns: Vec::new() };
+        let (scans, columns) = (Vec::new(), Vec::new());
+        let mut job = Self { consortium, view, scans, columns, similar_entries: Vec::new() };
         let is_everyone =
             |known: &Known| known.scan().is_none() && known.sites() == consortium.sites;
         if !view.entries.iter().any(is_everyone) {
@@ -141,7 +157,7 @@ impl<'a> CheckJob<'a> {
                 scan.early_verdict = Some(CheckVerdict::Failed(failure.clone()));
             } else if large_sites < MIN_SITES && !scan.is_exempt_from(Check::Size, None) {
                 scan.early_verdict = Some(scan.held(Cause::TooFewPeople));
-            } else if !job.has_room_for(evaluated.specs.len()) {
+            } else if !job.has_room_for(&(start..start + evaluated.specs.len())) {
                 scan.early_verdict = Some(CheckVerdict::Deferred);
             } else {
                 let columns =
@@ -155,14 +171,27 @@ impl<'a> CheckJob<'a> {
             }
             job.scans.push(scan);
         }
+        job.similar_entries = similar_entries(&job, sum).await;
+        job.defer_excess_scans();
         job
     }
 
-    /// Returns whether the job can take a scan with this many columns. It always takes one.
-    fn has_room_for(&self, columns: usize) -> bool {
-        let columns = self.columns.len() + columns;
-        self.columns.iter().all(|column| column.scan.is_none())
-            || columns * (self.view.entries.len() + columns / 2) <= MAX_PAIRS
+    /// Returns whether the job can take a scan with these columns. It always takes one.
+    fn has_room_for(&self, Range { start, end }: &Range<usize>) -> bool {
+        self.columns[..*start].iter().all(|column| column.scan.is_none())
+            || end * (self.similar_entries.len() + end / 2) <= MAX_PAIRS
+    }
+
+    /// Leaves the first scan that has too many pairs, and all after it, to a later job.
+    fn defer_excess_scans(&mut self) {
+        let is_excess = |scan: &Scan| !scan.columns.is_empty() && !self.has_room_for(&scan.columns);
+        let Some(first) = self.scans.iter().position(is_excess) else { return };
+        let end = self.scans[first].columns.start;
+        self.columns.truncate(end);
+        for scan in &mut self.scans[first..] {
+            scan.columns = end..end;
+            scan.early_verdict.get_or_insert(CheckVerdict::Deferred);
+        }
     }
 
     pub(crate) fn is_strict(&self) -> bool {
@@ -170,12 +199,13 @@ impl<'a> CheckJob<'a> {
     }
 
     /// Returns everything that comes before a column: zero, the history and the job's earlier columns.
-    pub(crate) fn targets(
-        &self,
-        column: usize,
-    ) -> impl DoubleEndedIterator<Item = Target> + Clone + use<> {
-        let entries = (0..self.view.entries.len()).map(Target::Entry);
-        [Target::Zero].into_iter().chain(entries).chain((0..column).map(Target::Column))
+    pub(crate) fn targets(&self, column: usize) -> impl Iterator<Item = Target> + use<> {
+        Target::before(column, 0..self.view.entries.len())
+    }
+
+    /// Returns those of a column's [`targets`](Self::targets) that it may not be plainly different from.
+    pub(crate) fn similar_targets(&self, column: usize) -> impl Iterator<Item = Target> + Clone {
+        Target::before(column, self.similar_entries.iter().copied())
     }
 
     /// Returns a column's scan, or `None` for the column of everyone.
@@ -196,10 +226,34 @@ impl<'a> CheckJob<'a> {
         spec: &ColumnSpec,
         scan: Option<&ScanDefinition>,
     ) -> bool {
-        let own = self.scan_of(column).map(|scan| &scan.submission.scan);
-        self.columns[column].spec == *spec
-            && own.zip(scan).is_some_and(|(own, other)| {
-                own.sites == other.sites && (spec.registered || own.recipe == other.recipe)
-            })
+        let own = self.definition_of(column);
+        own.is_some() && own == definition(spec, scan)
     }
+
+    fn definition_of(&self, column: usize) -> Option<Definition<'_>> {
+        definition(&self.columns[column].spec, self.scan_of(column).map(|it| &it.submission.scan))
+    }
+
+    /// Returns, for each column, the latest entry of the history that has its definition.
+    pub(crate) fn latest_with_definitions(&self) -> Vec<Option<usize>> {
+        let own = Vec::from_iter((0..self.columns.len()).map(|column| self.definition_of(column)));
+        let mut latest = BTreeMap::from_iter(own.iter().flatten().map(|&key| (key, None)));
+        for (index, known) in self.view.entries.iter().enumerate() {
+            let key = definition(&known.entry.spec, known.scan());
+            if let Some(latest) = key.and_then(|key| latest.get_mut(&key)) {
+                *latest = Some(index);
+            }
+        }
+        own.into_iter().map(|key| latest[&key?]).collect()
+    }
+}
+
+/// How a scan's column is computed: the recipe unless it is registered, its description and its sites.
+type Definition<'a> = (&'a [u8], &'a ColumnSpec, &'a SiteSet);
+
+fn definition<'a>(
+    spec: &'a ColumnSpec,
+    scan: Option<&'a ScanDefinition>,
+) -> Option<Definition<'a>> {
+    scan.map(|scan| (if spec.registered { &[] } else { &scan.recipe[..] }, spec, &scan.sites))
 }

@@ -19,6 +19,7 @@ mod messages;
 mod outlier;
 mod pair;
 mod rebuild;
+mod screen;
 mod share;
 mod site_sets;
 mod verdict;

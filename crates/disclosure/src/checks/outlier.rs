@@ -210,9 +210,9 @@ pub(crate) fn approved_versions<'a>(
     column: usize,
 ) -> impl Iterator<Item = (usize, &'a Known<'a>)> {
     let spec = &job.columns[column].spec;
-    job.view.entries.iter().enumerate().filter(move |(_, Known { entry, .. })| {
-        entry.standing.outliers_approved
-            && (&entry.spec.name, entry.spec.role) == (&spec.name, spec.role)
+    let approved = job.view.with_approved_outliers.iter().map(|&at| (at, &job.view.entries[at]));
+    approved.filter(move |(_, Known { entry, .. })| {
+        (&entry.spec.name, entry.spec.role) == (&spec.name, spec.role)
     })
 }
 

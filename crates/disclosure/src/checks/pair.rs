@@ -35,6 +35,12 @@ pub(crate) struct Pairs {
     /// Where each column's totals start. Its own [`ColumnTotals`] come first, and then its pairs.
     starts: Vec<usize>,
     groups: usize,
+    site_count: usize,
+    /// Each entry's position among [`CheckJob::similar_entries`]. The others' pairs are not in `totals`.
+    ranks: Vec<Option<usize>>,
+    similar_count: usize,
+    /// The entries that are similar, or that isolate sites together with some column.
+    notable_entries: Vec<usize>,
     /// What the sites outside the job add for each entry of the history.
     outside: Vec<PairTotals>,
     /// For each entry, how many of the sites that object outside the job are still members.
@@ -93,12 +99,27 @@ pub(crate) struct Comparer<'a> {
     job: &'a CheckJob<'a>,
     digests: Digests,
     consented: BTreeSet<ColumnDigest>,
+    /// Whether this site agrees to all differences that the column's own scan makes.
+    pub(crate) has_consent: bool,
 }
 
 impl<'a> Comparer<'a> {
     pub(crate) fn new(job: &'a CheckJob<'a>, column: usize) -> Self {
         let (digests, role) = (job.columns[column].summary.digests, job.columns[column].spec.role);
-        Self { job, digests, consented: job.view.consented_against(digests.used, role) }
+        let has_consent = job.scan_of(column).is_some_and(|scan| scan.has_consent());
+        let consented = job.view.consented_against(digests.used, role);
+        Self { job, digests, consented, has_consent }
+    }
+
+    /// Returns every digest for which a version of an earlier column can clear one of a pair's bits.
+    pub(crate) fn digests(&self) -> impl Iterator<Item = ColumnDigest> {
+        [self.digests.used, self.digests.baseline].into_iter().chain(self.consented.iter().copied())
+    }
+
+    /// Returns this site's three bits of a pair, with the consent to the column's own scan.
+    pub(crate) fn vote(&self, target: Target) -> [bool; 3] {
+        let [differs, counts, objects] = self.compare(target);
+        [differs, counts, objects && !self.has_consent]
     }
 
     /// Returns whether the pair differs, counts and is objected to at this site, by the consents
@@ -144,16 +165,14 @@ impl Pairs {
         let entries = &job.view.entries;
         let dominates = dominates_its_group(job.consortium, &job.columns, sum).await;
         let mut mine = Counts::new(sum.site_count());
-        let (mut starts, mut same_definition) = (vec![0], Vec::new());
+        let (mut starts, same_definition) = (vec![0], job.latest_with_definitions());
+        let similar_count = job.similar_entries.len();
         for (index, column) in job.columns.iter().enumerate() {
             let used = column.summary.digests.used;
-            let same =
-                entries.iter().rposition(|e| job.has_definition(index, &e.entry.spec, e.scan()));
-            let original = same
+            let original = same_definition[index]
                 .map(|entry| &entries[entry])
                 .filter(|known| known.is_in_ledger)
                 .and_then(|known| known.original);
-            same_definition.push(same);
             mine.push(original.is_none_or(|digests| digests.used != used).into());
             mine.push(
                 (column.summary.spread.is_quantitative() && !column.spec.role.is_local()).into(),
@@ -162,14 +181,10 @@ impl Pairs {
                 .for_each(|flag| mine.push(flag.into()));
 
             let comparer = Comparer::new(job, index);
-            let has_consent = job.scan_of(index).is_some_and(|scan| scan.has_consent());
-            for target in job.targets(index) {
-                let [differs, counts, objects] = comparer.compare(target);
-                [differs, counts, objects && !has_consent]
-                    .into_iter()
-                    .for_each(|bit| mine.push(bit.into()));
+            for target in job.similar_targets(index) {
+                comparer.vote(target).into_iter().for_each(|bit| mine.push(bit.into()));
             }
-            starts.push(starts[index] + 2 + 3 * groups.len() + 3 * (1 + entries.len() + index));
+            starts.push(starts[index] + 2 + 3 * groups.len() + 3 * (1 + similar_count + index));
         }
         let has_all_sites = !job.consortium.is_reduced();
         let outside_of =
@@ -187,7 +202,13 @@ impl Pairs {
             |mut sum| async move { Changes::sum(job, of_outside, &mut sum).await },
         )
         .await;
+        let mut ranks = vec![None; entries.len()];
+        job.similar_entries.iter().enumerate().for_each(|(rank, &at)| ranks[at] = Some(rank));
         let mut pairs = Self {
+            site_count: sum.site_count(),
+            ranks,
+            similar_count,
+            notable_entries: Vec::new(),
             totals,
             changes,
             starts,
@@ -200,9 +221,7 @@ impl Pairs {
             site_sets: SiteSets::default(),
         };
         for column in 0..job.columns.len() {
-            let is_repeat = entries.iter().enumerate().any(|(index, known)| {
-                known.scan().is_some() && pairs.pair(column, Target::Entry(index)).differs == 0
-            });
+            let is_repeat = site_sets::is_repeat(job, &pairs, column);
             // Only a job of all sites can tell a site that has left from one that was renamed.
             let is_approved = has_all_sites
                 && job.scan_of(column).is_some_and(|scan| scan.is_exempt_from(Check::Pair, None));
@@ -210,18 +229,28 @@ impl Pairs {
         }
         let mut site_sets = site_sets::compare(job, &pairs, sum).await;
         site_sets.isolating.extend(empty_groups::isolating(job, &pairs, sum).await);
-        Self { site_sets, ..pairs }
+        let isolating = site_sets.isolating.iter().filter_map(|&(_, target)| match target {
+            Target::Entry(index) => Some(index),
+            Target::Zero | Target::Column(_) => None,
+        });
+        let notable = BTreeSet::from_iter(isolating.chain(job.similar_entries.iter().copied()));
+        Self { site_sets, notable_entries: Vec::from_iter(notable), ..pairs }
+    }
+
+    /// Returns those of a column's targets whose pair with it may fail or need consent.
+    pub(crate) fn notable_targets(&self, column: usize) -> impl DoubleEndedIterator<Item = Target> {
+        Target::before(column, self.notable_entries.iter().copied())
     }
 
     /// Returns the totals of a pair, including what the sites outside the job add.
     pub(crate) fn pair(&self, column: usize, target: Target) -> PairTotals {
         let (position, outside) = match target {
-            Target::Zero => (0, PairTotals::default()),
-            Target::Entry(index) => (1 + index, self.outside[index]),
-            Target::Column(index) => (1 + self.outside.len() + index, PairTotals::default()),
+            Target::Zero => (Some(0), PairTotals::default()),
+            Target::Entry(index) => (self.ranks[index].map(|rank| 1 + rank), self.outside[index]),
+            Target::Column(index) => (Some(1 + self.similar_count + index), PairTotals::default()),
         };
-        let start = self.starts[column] + 2 + 3 * self.groups + 3 * position;
-        let total = |field| self.totals.get(start + field);
+        let start = position.map(|at| self.starts[column] + 2 + 3 * self.groups + 3 * at);
+        let total = |field| start.map_or(self.site_count, |start| self.totals.get(start + field));
         let objectors = match target {
             Target::Entry(index) if self.excuses_former_sites[column] => {
                 self.absent_objectors[index]

@@ -43,10 +43,17 @@ pub(crate) async fn compare(
 ) -> SiteSets {
     let everyone: SiteSet = job.consortium.groups.iter().flat_map(|g| g.iter().cloned()).collect();
     let (mut others, mut mine) = (Vec::new(), Vec::new());
+    let mut entries_elsewhere = BTreeMap::new();
     for column in 0..job.columns.len() {
         let own = sites_of(job, &everyone, Target::Column(column));
+        let entries = entries_elsewhere.entry(own).or_insert_with(|| {
+            let is_elsewhere =
+                |&index: &usize| sites_of(job, &everyone, Target::Entry(index)) != own;
+            Vec::from_iter((0..job.view.entries.len()).filter(is_elsewhere))
+        });
+        let targets = Target::before(column, entries.iter().copied());
         let comparer = Comparer::new(job, column);
-        for target in job.targets(column).filter(|&target| target != Target::Zero) {
+        for target in targets.filter(|&target| target != Target::Zero) {
             let sites = sites_of(job, &everyone, target);
             if sites != own {
                 let is_shared = [own, sites].iter().all(|set| set.contains(job.consortium.me));
@@ -75,8 +82,9 @@ pub(crate) async fn compare(
 
 /// Returns whether an admitted scan has had the column, so that it allows no new combination.
 pub(crate) fn is_repeat(job: &CheckJob, pairs: &Pairs, column: usize) -> bool {
-    job.view.entries.iter().enumerate().any(|(index, known)| {
-        known.scan().is_some() && pairs.pair(column, Target::Entry(index)).differs == 0
+    job.similar_entries.iter().any(|&index| {
+        job.view.entries[index].scan().is_some()
+            && pairs.pair(column, Target::Entry(index)).differs == 0
     })
 }
 

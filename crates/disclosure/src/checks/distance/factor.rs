@@ -16,6 +16,8 @@ use crate::checks::history::HistoryError;
 
 /// How many columns are in memory at once, on each side of a product.
 const BATCH_COLUMNS: usize = 64;
+/// How many columns share one pass over the factor, which outgrows the processor's cache.
+const SOLVED_TOGETHER: usize = 8;
 /// How many people are multiplied at once, so that two batches fit in the processor's cache.
 const BLOCK_PEOPLE: usize = 512;
 /// How many people one thread takes at a time.
@@ -67,13 +69,13 @@ impl Factor {
                 products.iter_mut().zip(block.rows()).for_each(|(all, more)| all.extend(more));
             }
             let old_rank = self.basis.len();
-            products.par_iter_mut().for_each(|products| self.solve_forward(products, 0));
+            products.par_chunks_mut(SOLVED_TOGETHER).for_each(|some| self.solve_forward(some, 0));
             let gram = cross_products(&batch, &batch, people);
             for (index, mut coordinates) in products.into_iter().enumerate() {
                 coordinates.extend(
                     self.basis[old_rank..].iter().map(|at| gram[(index, at - positions[0])]),
                 );
-                self.solve_forward(&mut coordinates, old_rank);
+                self.solve_forward(std::slice::from_mut(&mut coordinates), old_rank);
                 let squares = gram[(index, index)];
                 let left = squares - dot(&coordinates, &coordinates);
                 let is_independent = left > MIN_RESIDUAL_SHARE * squares;
@@ -146,12 +148,14 @@ impl Factor {
         Ok(counts)
     }
 
-    /// Turns a column's products with the basis into its coordinates, from index `start` on.
-    fn solve_forward(&self, products: &mut [f64], start: usize) {
-        for index in start..products.len() {
-            let row = &self.rows[self.basis[index]];
-            products[index] =
-                (products[index] - dot(&row.coordinates, &products[..index])) / row.residual_length;
+    /// Turns some columns' products with the basis into their coordinates, from index `start` on.
+    fn solve_forward(&self, columns: &mut [Vec<f64>], start: usize) {
+        for (index, &position) in self.basis.iter().enumerate().skip(start) {
+            let FactorRow { coordinates, residual_length } = &self.rows[position];
+            for products in &mut *columns {
+                products[index] =
+                    (products[index] - dot(coordinates, &products[..index])) / residual_length;
+            }
         }
     }
 }
@@ -162,6 +166,12 @@ fn read_all(positions: &[usize], read: &impl Reader) -> Result<Vec<Vector>, Hist
 
 /// Returns the inner product of each of `left` with each of `right`.
 fn cross_products(left: &[Vector], right: &[Vector], people: usize) -> Array2<f64> {
+    let [left_sets, right_sets] = [left, right]
+        .map(|vectors| vectors.iter().map(Vector::as_bits).collect::<Option<Vec<_>>>());
+    if let Some((left, right)) = left_sets.zip(right_sets) {
+        let common = |(row, column): (usize, usize)| common_people(left[row], right[column]).into();
+        return Array2::from_shape_fn((left.len(), right.len()), common);
+    }
     let zeros = || Array2::zeros((left.len(), right.len()));
     let of_stripe = |stripe: Range<usize>| {
         ranges(stripe, BLOCK_PEOPLE).fold(zeros(), |mut products, block| {
@@ -178,6 +188,15 @@ fn cross_products(left: &[Vector], right: &[Vector], people: usize) -> Array2<f6
     let stripes: Vec<_> = ranges(0..people, STRIPE_PEOPLE).collect();
     let products: Vec<_> = stripes.into_par_iter().map(of_stripe).collect();
     products.iter().fold(zeros(), |total, products| total + products)
+}
+
+/// Returns the inner product of two columns of zeros and ones, which have eight people to a byte.
+fn common_people(left: &[u8], right: &[u8]) -> u32 {
+    let ((left, left_rest), (right, right_rest)) = (left.as_chunks(), right.as_chunks());
+    let words =
+        left.iter().zip(right).map(|(&a, &b)| u64::from_le_bytes(a) & u64::from_le_bytes(b));
+    let rest = left_rest.iter().zip(right_rest).map(|(a, b)| u64::from(a & b));
+    words.map(u64::count_ones).sum::<u32>() + rest.map(u64::count_ones).sum::<u32>()
 }
 
 /// Returns the values of `people`, with one row for each vector.

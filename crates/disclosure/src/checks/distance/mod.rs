@@ -24,7 +24,7 @@ use super::column::Role;
 use super::evaluate::Evaluator;
 use super::history::HistoryError;
 use super::job::{CheckJob, Target};
-use super::messages::gather;
+use super::messages::gather_within;
 use super::outlier::Spread;
 use super::pair::Pairs;
 use super::verdict::Voters;
@@ -63,7 +63,7 @@ pub(crate) fn must_retest(job: &CheckJob, pairs: &Pairs, column: usize, target: 
     let Target::Entry(index) = target else { return false };
     let known = &job.view.entries[index];
     let own = job.scan_of(column).map(|scan| &scan.submission.scan.id);
-    let history = job.targets(column).filter(|target| !matches!(target, Target::Column(_)));
+    let history = job.similar_targets(column).filter(|target| !matches!(target, Target::Column(_)));
     let totals = history.map(|other| pairs.pair(column, other));
     let lacks_votes = job.is_strict()
         && known.scan().is_some_and(|scan| Some(&scan.id) != own)
@@ -156,7 +156,7 @@ impl Distances {
         let tests: Vec<(usize, f64)> = tested.iter().copied().zip(thresholds).collect();
 
         let voter = Voter::new(job, pairs, &columns, evaluator, values)?;
-        let ballots = gather(voter.ballots(&tests)?, sum).await?;
+        let ballots = gather_within(voter.ballots(&tests)?, usual_bytes(tests.len()), sum).await?;
         if ballots.iter().any(|ballots| ballots.len() != tests.len()) {
             return Err(HistoryError::Peer);
         }
@@ -199,6 +199,11 @@ impl Distances {
     }
 }
 
+/// Returns the length of a site's votes on this many columns, with room for a few combinations.
+fn usual_bytes(columns: usize) -> usize {
+    32 + 2 * columns
+}
+
 /// Returns those of `columns` that need a test of their own, and which test serves each column.
 fn choose_tested(
     job: &CheckJob,
@@ -216,7 +221,8 @@ fn choose_tested(
             }
             Target::Column(index) => job.columns[index].scan.is_none(),
         };
-        if !job.targets(column).any(|target| repeats(target) && always_lends_votes(target)) {
+        if !job.similar_targets(column).any(|target| repeats(target) && always_lends_votes(target))
+        {
             let first = tested.iter().position(|&earlier| repeats(Target::Column(earlier)));
             indices.insert(column, first.unwrap_or(tested.len()));
             tested.extend(first.is_none().then_some(column));

@@ -15,14 +15,14 @@ use cofit_core::{SecureSum, SiteSet};
 use super::ballot::{Combination, MAX_TERMS};
 use super::span::{Span, update_span};
 use super::values::{Values, Vector};
-use super::{Distance, Distances, choose_tested};
+use super::{Distance, Distances, choose_tested, usual_bytes};
 use crate::MIN_SITES;
 use crate::checks::column::Role;
 use crate::checks::digest::ColumnDigest;
 use crate::checks::evaluate::Evaluator;
 use crate::checks::history::HistoryError;
 use crate::checks::job::{CheckJob, Target};
-use crate::checks::messages::gather;
+use crate::checks::messages::gather_within;
 use crate::checks::pair::{Comparer, Pairs};
 use crate::checks::site_sets::sites_of;
 use crate::checks::verdict::Voters;
@@ -66,7 +66,8 @@ pub(super) async fn sum(
         return Ok(Distances { results: Vec::new(), indices });
     }
     let sets = Sets::new(job, pairs, columns, span, values);
-    let proposals = gather(Vec::from_iter(tested.iter().map(|&c| sets.propose(c))), sum).await?;
+    let mine = Vec::from_iter(tested.iter().map(|&column| sets.propose(column)));
+    let proposals = gather_within(mine, usual_bytes(tested.len()), sum).await?;
     if proposals.iter().any(|of_site| of_site.len() != tested.len()) {
         return Err(HistoryError::Peer);
     }

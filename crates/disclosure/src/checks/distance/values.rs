@@ -41,6 +41,10 @@ impl Vector {
         }
     }
 
+    pub(crate) fn as_bits(&self) -> Option<&[u8]> {
+        if let Self::Bits(bytes) = self { Some(bytes) } else { None }
+    }
+
     pub(crate) fn to_vec(&self, people: usize) -> Vec<f64> {
         let mut values = vec![0.0; people];
         self.expand(0..people, &mut values);

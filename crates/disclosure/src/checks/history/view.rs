@@ -14,6 +14,8 @@ use crate::checks::verdict::Voters;
 pub(crate) struct View<'a> {
     /// The entries of all records, in an order on which the sites agree.
     pub(crate) entries: Vec<Known<'a>>,
+    /// The indices of the entries whose outliers were approved.
+    pub(crate) with_approved_outliers: Vec<usize>,
     /// For each difference that this site has agreed to, the role of the approved scan's column, and
     /// the versions of that column and of the one from which it differs.
     consents: Vec<(Role, [Vec<ColumnDigest>; 2])>,
@@ -92,6 +94,7 @@ impl<'a> View<'a> {
         records.sort_by_key(|(id, record)| (record.body.number, **id));
         let mut view = Self {
             entries: Vec::new(),
+            with_approved_outliers: Vec::new(),
             consents: Vec::new(),
             withdrawals: None,
             withdrawals_in_ledger: false,
@@ -128,6 +131,8 @@ impl<'a> View<'a> {
                 }
             }
         }
+        let is_approved = |&index: &usize| view.entries[index].entry.standing.outliers_approved;
+        view.with_approved_outliers = (0..view.entries.len()).filter(is_approved).collect();
         let mut consents = Vec::new();
         for (&id, opened) in records {
             let Some(part) = &opened.part else {
