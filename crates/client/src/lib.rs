@@ -268,12 +268,12 @@ impl Analyst {
         Ok(self.submit_some(&[request]).await?.remove(0))
     }
 
-    /// Submits as many of the first `requests` as fit in one message, and returns their ids. That is
-    /// at least one, if there are any.
+    /// Submits some of the first `requests` together, and returns their ids. That is at least one, if
+    /// there are any, and it stops before one that is rejected.
     ///
     /// # Errors
     ///
-    /// Fails as [`Self::submit`] does. If one request is rejected, this call has submitted none.
+    /// Fails as [`Self::submit`] does for the first request.
     pub async fn submit_some(&mut self, requests: &[ScanRequest]) -> Result<Vec<ScanId>, Error> {
         let (mut signed, mut bytes) = (Vec::new(), 0);
         for request in requests.iter().take(cofit_protocol::analyst::MAX_SUBMISSIONS) {
@@ -284,9 +284,14 @@ impl Analyst {
             }
             signed.push(request);
         }
-        let count = signed.len();
-        let ids = ask!(self, Request::Submit(signed), Submitted);
-        if ids.len() == count { Ok(ids) } else { Err(untrusted("it names other scans")) }
+        loop {
+            match self.ask(Request::Submit(signed.clone())).await {
+                Ok(Reply::Submitted(ids)) if ids.len() == signed.len() => return Ok(ids),
+                Ok(_) => return Err(untrusted("the reply does not match the request")),
+                Err(Error::Rejected(_)) if signed.len() > 1 => signed.truncate(signed.len() / 2),
+                Err(error) => return Err(error),
+            }
+        }
     }
 
     /// Returns those of the request `keys` that this analyst has used.

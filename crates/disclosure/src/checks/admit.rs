@@ -26,7 +26,7 @@ use super::verdict::{Cause, CheckResult, CheckVerdict, Hold};
 use crate::Consortium;
 
 /// About how much a [`ClosingStatement`] takes for each scan and for each new entry.
-const CLOSING_BYTES_PER_ITEM: usize = 36;
+const CLOSING_BYTES_PER_ITEM: usize = 48;
 
 /// The result of an admission job, which is the same at every site.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
