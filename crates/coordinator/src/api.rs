@@ -362,7 +362,6 @@ impl RequestHandler<'_> {
 
     async fn statuses(&self, scans: Vec<RegisteredScan>) -> Result<Vec<ScanStatus>, LedgerError> {
         let upto = self.coordinator.view.watermark().await?;
-        let upto = view.watermark().await?;
         let statuses = stream::iter(scans).map(|scan| self.status(scan, upto));
         statuses.buffered(MAX_STATUSES_AT_ONCE).try_collect().await
     }

@@ -38,7 +38,9 @@ impl Coordinator {
             request.analysis.check_size().map_err(rejected)?;
             request.labels.check().map_err(rejected)?;
             if !go_together(request, &requests[0].body) {
-                return Err(rejected("scans of several request keys or studies were sent together"));
+                return Err(rejected(
+                    "scans of several request keys or studies were sent together",
+                ));
             }
         }
         let Comparison { mut ids, new, .. } = self.compare(analyst, requests)?;

@@ -30,6 +30,9 @@ const ADJUSTMENT_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_ADMISSION_WAIT: Duration = Duration::from_secs(20);
 /// The same for look-ups, which have little to gain from sharing.
 const MAX_LOOK_UP_ADMISSION_WAIT: Duration = Duration::from_secs(3);
+/// The first budget of a look-up that has a job to itself. Its analyst waits for every row, so
+/// deferring one would only repeat that row's rounds.
+const LOOK_UP_BUDGET: IterationBudget = IterationBudget::NewtonRounds(64);
 
 /// A change in a scan's registration.
 pub(super) enum Event {
@@ -47,6 +50,7 @@ type Outcome = oneshot::Sender<Result<(), RunError>>;
 pub(super) struct Scheduler {
     coordinator: Arc<Coordinator>,
     sites: SiteSet,
+    is_for_look_ups: bool,
     schedule: Schedule,
     /// The scans that have joined their pass.
     scans: BTreeMap<MemberId, JoinedScan>,
@@ -92,6 +96,7 @@ impl Scheduler {
         Self {
             coordinator,
             sites,
+            is_for_look_ups,
             schedule,
             scans: BTreeMap::new(),
             jobs: BTreeMap::new(),
@@ -159,6 +164,11 @@ impl Scheduler {
                     Some(started) => started.history,
                     None if confirms_failure => AttemptHistory::default(),
                     None => AttemptHistory::without_retries(),
+                };
+                let is_lone_look_up = self.is_for_look_ups && parts.len() == 1;
+                let budget = match budget {
+                    IterationBudget::FirstPass if is_lone_look_up => LOOK_UP_BUDGET,
+                    budget => budget,
                 };
                 self.start_attempt(job, budget, parts, history);
             }
