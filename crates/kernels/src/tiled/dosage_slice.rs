@@ -3,7 +3,7 @@
 use cofit_genotypes::MISSING;
 
 use super::products::TileColumn;
-use crate::simd::{Real, SimdVector, reals_mut};
+use crate::simd::{Real, SimdVector, reals, reals_mut};
 
 /// One variant's dosages for one tile. They fill whole vectors, and those beyond the tile's samples
 /// are unspecified.
@@ -35,48 +35,36 @@ impl<'a> DosageSlice<'a> {
         Self { values, any_missing }
     }
 
-    /// Writes `dosage - centre`, and zero where the dosage is missing.
+    /// Writes `dosage - centre`, or `imputed` where the dosage is missing, times the `factors`.
     #[inline(always)]
-    pub(crate) fn centre<V: SimdVector>(
+    pub(crate) fn write<V: SimdVector>(
         self,
-        centre: &mut Centre<V::Real>,
+        (centre, imputed): (&mut Centre<V::Real>, f64),
+        factors: &[V],
         to: &mut TileColumn<V>,
     ) {
         match self.values {
             DosageValues::Codes { codes, denominator } => {
-                let centring = centre.quantised::<V>(denominator);
-                let slots = to.iter_mut().zip(codes.chunks_exact(V::COUNT));
+                let (centring, imputed) = (centre.quantised::<V>(denominator), V::of(imputed));
+                let slots = to.iter_mut().zip(factors).zip(codes.chunks_exact(V::COUNT));
                 if self.any_missing {
-                    for (slot, codes) in slots {
+                    for ((slot, &factor), codes) in slots {
                         let codes = V::from_codes(codes);
-                        *slot = centring.apply(codes) * (V::of(1.0) - is_missing(codes));
+                        let called = centring.apply(codes) * (V::of(1.0) - is_missing(codes));
+                        *slot = is_missing(codes).mul_add(imputed, called) * factor;
                     }
                 } else {
-                    for (slot, codes) in slots {
-                        *slot = centring.apply(V::from_codes(codes));
+                    for ((slot, &factor), codes) in slots {
+                        *slot = centring.apply(V::from_codes(codes)) * factor;
                     }
                 }
             }
             DosageValues::Reals(values) => {
-                for (slot, &value) in reals_mut(to).iter_mut().zip(values) {
-                    *slot = Real::of(if value.is_nan() { 0.0 } else { value - centre.dosage });
-                }
-            }
-        }
-    }
-
-    /// Writes one where the dosage is missing, and zero elsewhere.
-    #[inline(always)]
-    pub(crate) fn mark_missing<V: SimdVector>(self, to: &mut TileColumn<V>) {
-        match self.values {
-            DosageValues::Codes { codes, .. } => {
-                for (slot, codes) in to.iter_mut().zip(codes.chunks_exact(V::COUNT)) {
-                    *slot = is_missing(V::from_codes(codes));
-                }
-            }
-            DosageValues::Reals(values) => {
-                for (slot, value) in reals_mut(to).iter_mut().zip(values) {
-                    *slot = Real::of(if value.is_nan() { 1.0 } else { 0.0 });
+                for ((slot, factor), &value) in
+                    reals_mut(to).iter_mut().zip(reals(factors)).zip(values)
+                {
+                    let centred = if value.is_nan() { imputed } else { value - centre.dosage };
+                    *slot = Real::of(centred * factor.wide());
                 }
             }
         }

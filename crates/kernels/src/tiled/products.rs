@@ -82,17 +82,27 @@ fn combine_in_runs<V: SimdVector, const G: usize, const R: usize, const ADDS: bo
 pub(super) fn add_products<V: SimdVector, const A: usize>(
     sums: &mut [V],
     left: [&TileColumn<V>; A],
+    right: &[TileColumn<V>],
+    steps: usize,
+) {
+    add_weighted_products::<V, A, false>(sums, (left, left[0]), right, steps);
+}
+
+/// Is like [`add_products`], but first multiplies the left columns by the weights that follow them if `WEIGHS` is true.
+fn add_weighted_products<V: SimdVector, const A: usize, const WEIGHS: bool>(
+    sums: &mut [V],
+    left: ([&TileColumn<V>; A], &TileColumn<V>),
     mut right: &[TileColumn<V>],
     steps: usize,
 ) {
     let mut sums = sums.as_chunks_mut::<A>().0;
-    let widest = if A == 1 { 14 } else { (V::SUMS / A).min(8) };
+    let widest = if A == 1 { 14 } else { (V::SUMS + usize::from(V::SUMS > 12) * 2) / A };
     while !right.is_empty() {
         let width = right.len().div_ceil(right.len().div_ceil(widest));
         macro_rules! blocks {
             ($($width:literal)*) => {
                 match width {
-                    $($width if $width <= widest => block::<V, A, $width>(sums, left, right, steps),)*
+                    $($width if $width <= widest => block::<V, A, $width, WEIGHS>(sums, left, right, steps),)*
                     _ => unreachable!("no block is that wide"),
                 }
             };
@@ -104,9 +114,9 @@ pub(super) fn add_products<V: SimdVector, const A: usize>(
 
 /// Computes `A` by `B` dot products, with all their accumulators in registers.
 #[inline(always)]
-fn block<V: SimdVector, const A: usize, const B: usize>(
+fn block<V: SimdVector, const A: usize, const B: usize, const WEIGHS: bool>(
     sums: &mut [[V; A]],
-    left: [&TileColumn<V>; A],
+    (left, weights): ([&TileColumn<V>; A], &TileColumn<V>),
     right: &[TileColumn<V>],
     steps: usize,
 ) {
@@ -118,12 +128,17 @@ fn block<V: SimdVector, const A: usize, const B: usize>(
             for part in 0..V::PARTS {
                 let mut partial = [[V::Part::zeroed(); A]; B];
                 for step in 0..steps.min(TILE_VECTORS) {
+                    let mut lefts = [V::Part::zeroed(); A];
+                    for a in 0..A {
+                        let x = left[a][step].part(part);
+                        lefts[a] = if WEIGHS { weights[step].part(part) * x } else { x };
+                    }
                     // The side with fewer columns is held in registers, while the other side is
                     // streamed.
                     for outer in 0..A.max(B) {
                         for inner in 0..A.min(B) {
                             let (a, b) = if A < B { (inner, outer) } else { (outer, inner) };
-                            let (x, y) = (left[a][step].part(part), right[b][step].part(part));
+                            let (x, y) = (lefts[a], right[b][step].part(part));
                             partial[b][a] = x.mul_add(y, partial[b][a]);
                         }
                     }
@@ -165,40 +180,44 @@ pub(super) fn multiply<V: SimdVector>(
 }
 
 /// The layout of a weighted Gram matrix X'WX among a kernel's accumulators. Its lower triangle is
-/// computed two rows at a time.
+/// computed two rows at a time, after the first row if the order is odd.
+#[derive(Clone, Copy)]
 pub(super) struct WeightedGram {
     pub order: usize,
 }
 
 impl WeightedGram {
     /// Returns the number of accumulators that the matrix takes.
-    pub(crate) fn sums(&self) -> usize {
-        Self::start_of(self.order.next_multiple_of(2))
-    }
-
-    /// Returns the index of the first accumulator of the two rows that include row `i`.
-    fn start_of(i: usize) -> usize {
-        2 * (i / 2) * (i / 2 + 1)
+    pub(crate) fn sums(self) -> usize {
+        self.index(self.order, 0)
     }
 
     /// Returns the index of the accumulator of entry (i, j), for j <= i.
-    pub(crate) fn index(i: usize, j: usize) -> usize {
-        Self::start_of(i) + 2 * j + i % 2
+    pub(crate) fn index(self, i: usize, j: usize) -> usize {
+        let odd = self.order % 2;
+        let Some(later) = i.checked_sub(odd) else { return 0 };
+        odd + 2 * (later / 2) * (later / 2 + 1 + odd) + 2 * j + later % 2
     }
 
-    /// Adds one tile's terms. `upper` and `lower` are temporary columns.
+    /// Adds one tile's terms.
     pub(crate) fn add<V: SimdVector>(
         sums: &mut [V],
         columns: &[TileColumn<V>],
         weights: &TileColumn<V>,
-        [upper, lower]: &mut [TileColumn<V>; 2],
         steps: usize,
     ) {
-        for i in (0..columns.len()).step_by(2) {
-            let next = (i + 1).min(columns.len() - 1);
-            multiply(upper, weights, &columns[i], steps);
-            multiply(lower, weights, &columns[next], steps);
-            add_products(&mut sums[Self::start_of(i)..], [upper, lower], &columns[..=next], steps);
+        let gram = Self { order: columns.len() };
+        if gram.order % 2 == 1 {
+            add_weighted_products::<V, 1, true>(
+                sums,
+                ([&columns[0]], weights),
+                &columns[..1],
+                steps,
+            );
+        }
+        for i in (gram.order % 2..gram.order).step_by(2) {
+            let (sums, rows) = (&mut sums[gram.index(i, 0)..], [&columns[i], &columns[i + 1]]);
+            add_weighted_products::<V, 2, true>(sums, (rows, weights), &columns[..i + 2], steps);
         }
     }
 }

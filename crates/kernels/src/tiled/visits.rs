@@ -270,19 +270,7 @@ impl<V: SimdVector> Visitor<V> {
     /// Writes the tile's genotype column.
     #[inline(always)]
     fn write(&mut self, genotype: &Genotype, level: &mut Centre<V::Real>, dosages: DosageSlice) {
-        let Workspace { genotype: column, spare: [is_missing, ..] } = &mut *self.work;
-        let steps = self.tile.steps.min(TILE_VECTORS);
-        dosages.centre(level, column);
-        if dosages.any_missing {
-            dosages.mark_missing(is_missing);
-            let imputed = V::of(genotype.value(f64::NAN));
-            for step in 0..steps {
-                column[step] = is_missing[step].mul_add(imputed, column[step]);
-            }
-        }
-        for (value, &factor) in column.iter_mut().zip(&self.tile.derived().dosage_factors[..steps])
-        {
-            *value = *value * factor;
-        }
+        let factors = &self.tile.derived().dosage_factors[..self.tile.steps.min(TILE_VECTORS)];
+        dosages.write((level, genotype.value(f64::NAN)), factors, &mut self.work.genotype);
     }
 }

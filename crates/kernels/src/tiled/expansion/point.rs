@@ -17,6 +17,9 @@ use crate::tiled::visits::{Accumulators, Sums, Workspace};
 /// The number of vectors whose likelihood ratios are multiplied in the kernel's own precision.
 const VECTORS_PER_PRODUCT: usize = 8;
 
+/// After this many tiles with only small δ, the next is first tried without range reduction. Tuned.
+const MIN_SMALL_TILES: usize = 4;
+
 /// Returns the largest |δ| for which the sums are right. Derived: it keeps a product of
 /// [`VECTORS_PER_PRODUCT`] exponentials within range.
 pub(super) const fn max_drift<V: SimdVector>() -> f64 {
@@ -64,6 +67,8 @@ pub(super) struct PointSums<V: SimdVector> {
     /// The sum of ln(1 + p (e^δ - 1)) is `logarithm` plus the logarithms of `products`.
     products: [f64; MAX_LANES],
     logarithm: f64,
+    /// The number of tiles, or of their parts, since one had a δ that is not [small](is_small).
+    small_tiles: usize,
 }
 
 impl<V: SimdVector> PointSums<V> {
@@ -84,6 +89,7 @@ impl<V: SimdVector> PointSums<V> {
             greatest: [V::zeroed(); 2],
             products: [1.0; MAX_LANES],
             logarithm: 0.0,
+            small_tiles: 0,
         }
     }
 
@@ -153,8 +159,16 @@ impl<V: SimdVector> Sums<V> for PointSums<V> {
                 for part in 0..V::PARTS {
                     let steps = tile.steps.min(TILE_VECTORS);
                     let mut terms = Terms { tile, steps, part, first, second, third };
-                    let (linear, greatest) =
-                        terms.exponentiate(genotype, fitted, self.beta, &mut ratios);
+                    let (beta, ratios) = (self.beta, &mut ratios);
+                    let small = (self.small_tiles >= MIN_SMALL_TILES).then(
+                        #[inline(always)]
+                        || terms.exponentiate::<true>(genotype, fitted, beta, ratios),
+                    );
+                    let (linear, greatest) = match small {
+                        Some(sums @ (_, [drift, _])) if is_small(drift) => sums,
+                        _ => terms.exponentiate::<false>(genotype, fitted, beta, ratios),
+                    };
+                    self.small_tiles = if is_small(greatest[0]) { self.small_tiles + 1 } else { 0 };
                     for (most, other) in self.greatest.iter_mut().zip(greatest) {
                         *most.part_mut(part) = most.part(part).max(other);
                     }
@@ -170,12 +184,21 @@ impl<V: SimdVector> Sums<V> for PointSums<V> {
         V::enabled(
             #[inline(always)]
             || {
-                for lanes in reals(&ratios).chunks_exact(V::COUNT) {
-                    let mut is_in_range = true;
-                    for (product, excess) in self.products.iter_mut().zip(lanes) {
-                        *product *= 1.0 + excess.wide();
+                // In float32, a whole tile's ratios cannot take a product out of range.
+                for run in reals(&ratios)
+                    .chunks_exact(V::COUNT * if V::Real::IS_SINGLE { ratios.len() } else { 1 })
+                {
+                    let (mut products, mut is_in_range) = (self.products, true);
+                    for lanes in run.chunks_exact(V::COUNT) {
+                        products
+                            .iter_mut()
+                            .zip(lanes)
+                            .for_each(|(product, excess)| *product *= 1.0 + excess.wide());
+                    }
+                    for product in &products[..V::COUNT] {
                         is_in_range &= (*product > 1e-100) & (*product < 1e100);
                     }
+                    self.products = products;
                     if !is_in_range {
                         self.take_logarithms();
                     }
@@ -183,6 +206,13 @@ impl<V: SimdVector> Sums<V> for PointSums<V> {
             },
         );
     }
+}
+
+/// Returns whether every |δ| is below ln 2 / 2, given their squares. Range reduction then changes no bit
+/// of an exponential.
+#[inline(always)]
+fn is_small<V: SimdVector>(squares: V) -> bool {
+    reals(&[squares]).iter().fold(true, |all, square| all & (*square < Real::of(0.12)))
 }
 
 #[inline(always)]
@@ -210,7 +240,7 @@ impl<V: SimdVector> Terms<'_, V> {
     /// Returns the [`LINEAR`] sums, and the greatest δ² and h². For each run of vectors, `ratios` gets
     /// the product of 1 + p (e^δ - 1), less one so that small terms keep their precision.
     #[inline(always)]
-    fn exponentiate(
+    fn exponentiate<const IS_SMALL: bool>(
         &mut self,
         genotype: &TileColumn<V>,
         [shifts, slopes]: &[TileColumn<V>; 2],
@@ -226,7 +256,11 @@ impl<V: SimdVector> Terms<'_, V> {
                     (genotype[step].part(part), self.tile.derived().probabilities[step].part(part));
                 let (delta, h) =
                     (g.mul_add(beta, shifts[step].part(part)), g + slopes[step].part(part));
-                let excess = p * delta.exp_within(max_drift::<V>()).1;
+                let excess = p * if IS_SMALL {
+                    delta.small_exp_less_one()
+                } else {
+                    delta.exp_within(max_drift::<V>()).1
+                };
                 (*self.first[step].part_mut(part), *self.second[step].part_mut(part)) = (excess, h);
                 product = product.mul_add(excess, product + excess);
                 linear = p.mul_add(delta, linear);

@@ -86,7 +86,8 @@ impl<V: Doubles> PointSums<'_, V> {
         let (mut sums, order) = (own.to_vec(), self.point.coefficients.len());
         add_scaled(&mut sums, -1.0, as_non_carriers);
         let (score, gram) = sums[SCORE..].split_at(order);
-        let information = PackedTriangle::from_fn(order, |i, j| gram[WeightedGram::index(i, j)]);
+        let information =
+            PackedTriangle::from_fn(order, |i, j| gram[WeightedGram { order }.index(i, j)]);
         let mut all = Evaluation { loss: sums[LOSS], score: score.to_vec(), information };
         self.series.inspect(|series| all.add_scaled(1.0, series));
         all
@@ -122,7 +123,7 @@ impl<V: Doubles> Sums<V> for PointSums<'_, V> {
             );
             let (score, gram) = sums[SCORE..].split_at_mut(self.point.coefficients.len());
             add_products(score, [residuals], tile.with_genotype(), tile.steps);
-            WeightedGram::add(gram, tile.with_genotype(), weights, spare, tile.steps);
+            WeightedGram::add(gram, tile.with_genotype(), weights, tile.steps);
         }
     }
 }

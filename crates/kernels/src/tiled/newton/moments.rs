@@ -35,7 +35,7 @@ impl NonCarrierExpansion {
             columns + (1 + columns) * pairs + WeightedGram { order: pairs }.sums(),
         );
         let (mut tile, mut products) = (Tile::<V>::new(), vec![zeros; pairs]);
-        let [weights, slopes, curvatures, spare @ ..] = &mut *Box::new([zeros; 5]);
+        let [weights, slopes, curvatures, spare] = &mut *Box::new([zeros; 4]);
         let (mut losses, mut longest) = (Vec::new(), V::zeroed());
         for first in (0..rows.samples).step_by(Tile::<V>::SAMPLES) {
             tile.load(rows, Samples::From(first));
@@ -70,10 +70,10 @@ impl NonCarrierExpansion {
             add_products(second, [weights], &products, steps);
             let (third, fourth) = sums.split_at_mut(columns * pairs);
             for (sums, column) in third.chunks_mut(pairs).zip(design) {
-                multiply(&mut spare[0], slopes, column, steps);
-                add_products(sums, [&spare[0]], &products, steps);
+                multiply(spare, slopes, column, steps);
+                add_products(sums, [spare], &products, steps);
             }
-            WeightedGram::add(fourth, &products, curvatures, spare, steps);
+            WeightedGram::add(fourth, &products, curvatures, steps);
         }
 
         let (score, sums) = sums.totals().split_at(columns);
@@ -86,7 +86,9 @@ impl NonCarrierExpansion {
             score: score.to_vec(),
             second: second.to_vec(),
             third: third.to_vec(),
-            fourth: entries.map(|(i, j)| gram[WeightedGram::index(i.max(j), i.min(j))]).collect(),
+            fourth: entries
+                .map(|(i, j)| gram[WeightedGram { order: pairs }.index(i.max(j), i.min(j))])
+                .collect(),
             max_row_norm: reals(&[longest]).iter().copied().fold(0.0, f64::max).sqrt(),
         }
     }
