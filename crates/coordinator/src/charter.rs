@@ -284,16 +284,17 @@ impl Coordinator {
 
     /// Sends another node the charter whenever it changes, and closes the link once `key` is no longer
     /// that node's. It never returns.
-    pub(crate) async fn send_charters(
+    pub(crate) async fn send_charters<M: serde::Serialize>(
         &self,
         link: Sender,
         key: PublicKey,
         site: Option<&SiteName>,
+        message: fn(Box<CharterChain>) -> M,
     ) {
         loop {
             let charter = self.charter();
             if charter.editions().len() > 1 {
-                link.send(&ToSite::Charter(Box::new((*charter).clone())));
+                link.send(&message(Box::new((*charter).clone())));
             }
             // A link counts for the name under which it was opened.
             let is_renamed = charter.site_using(&key).as_ref() != site;

@@ -49,6 +49,7 @@ mod queued_scans;
 mod quota;
 mod recording;
 mod refill;
+mod relays;
 mod replication;
 mod request_key;
 mod request_limits;
@@ -70,7 +71,8 @@ use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::CharterChain;
 use cofit_protocol::analyst::{Request, Response};
 use cofit_protocol::history::ConsentGiven;
-use cofit_protocol::site::StoppedScans;
+use cofit_protocol::peer::FromRelay;
+use cofit_protocol::site::{StoppedScans, ToSite};
 use cofit_transport::{HandshakeError, Link, Live, MemoryBudget, handshake};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -108,6 +110,7 @@ pub struct Coordinator {
     site_connections: Arc<SiteConnections>,
     keepers: Arc<keepers::Keepers>,
     epochs: EpochManager,
+    relays: relays::Relays,
     freezes: FreezeCache,
     excerpts: excerpts::ExcerptCache,
     publications: scan::PublicationTimes,
@@ -159,6 +162,7 @@ impl Coordinator {
             replication: Replication::default(),
             replaced_in_term: AtomicU64::default(),
             epochs: EpochManager::new(site_connections.clone(), charter.clone()),
+            relays: Default::default(),
             site_connections,
             keepers,
             charter,
@@ -281,7 +285,12 @@ impl Coordinator {
         }
         match site {
             Some(site) => {
-                let sending = self.send_charters(link.sender.clone(), link.peer, Some(&site));
+                let sending = self.send_charters(
+                    link.sender.clone(),
+                    link.peer,
+                    Some(&site),
+                    ToSite::Charter,
+                );
                 let showing = self.send_controls(link.sender.clone());
                 let reports = WithdrawalReports::default();
                 let keeping = self.keep_in_step(&site, link.sender.clone(), &reports);
@@ -294,10 +303,17 @@ impl Coordinator {
                     () = self.site_connections.serve(site.clone(), link, &self.replication, &reports, hear) => {}
                 }
             }
-            None if matches!(role, "custodian" | "coordinator") => {
+            None if role == "coordinator" => {
                 tokio::select! {
                     biased;
-                    () = self.send_charters(link.sender.clone(), link.peer, None) => {}
+                    () = self.send_charters(link.sender.clone(), link.peer, None, FromRelay::Charter) => {}
+                    _ = relays::serve(&self, link) => {}
+                }
+            }
+            None if role == "custodian" => {
+                tokio::select! {
+                    biased;
+                    () = self.send_charters(link.sender.clone(), link.peer, None, ToSite::Charter) => {}
                     _ = link.receiver.recv::<()>() => {}
                 }
             }

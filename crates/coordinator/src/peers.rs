@@ -1,4 +1,4 @@
-//! Takes editions of the charter straight from the other coordinators.
+//! Keeps a link to each other coordinator, which shows its charter and serves as a [relay](crate::relays).
 //!
 //! The ledger carries an edition only to a coordinator that reads it, and only while the sites confirm
 //! it and its disk has room. A revocation must not wait for any of that. Trusting another coordinator
@@ -9,19 +9,20 @@ use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cofit_protocol::site::ToSite;
+use cofit_protocol::peer::FromRelay;
 use cofit_protocol::{CharterChain, Coordinator as Peer};
-use cofit_transport::{Dial, handshake};
+use cofit_transport::{Dial, MemoryBudget, handshake};
 use futures::future::join_all;
 
 use crate::Coordinator;
 use crate::charter::logged;
+use crate::relays::POLL_INTERVAL;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 impl Coordinator {
-    /// Keeps a link to every other coordinator of the charter, and takes the editions that it shows. It
-    /// never returns.
+    /// Keeps a link to every other coordinator of the charter, to take the editions that it shows
+    /// and to share jobs with it. It never returns.
     pub async fn follow_peers(self: Arc<Self>, dialer: Arc<dyn Dial>) {
         loop {
             let listed = self.charter().coordinators.clone();
@@ -40,7 +41,10 @@ impl Coordinator {
         loop {
             let Err(error) = self.listen_to(peer, dialer).await;
             if std::mem::replace(&mut last_error, error.to_string()) != last_error {
-                tracing::info!("cannot hear of amendments from {}: {error}", peer.name);
+                tracing::info!(
+                    "cannot hear of amendments from {}, or share jobs: {error}",
+                    peer.name
+                );
             }
             tokio::time::sleep(RETRY_PAUSE).await;
         }
@@ -53,13 +57,29 @@ impl Coordinator {
     ) -> Result<Infallible, Box<dyn Error + Send + Sync>> {
         let charter = self.charter();
         let mut link = dialer.dial_any(&peer.address, &charter.coordinator_keys(peer)).await?;
+        link.set_budget(&MemoryBudget::new(self.peer_memory_bytes()));
         handshake(&mut link, Some(charter.root())).await?;
+        let relay = self.relays.connect(&peer.name, link.sender);
+        let mut poll = tokio::time::interval(POLL_INTERVAL);
         loop {
-            let ToSite::Charter(shown) = link.receiver.recv().await? else { continue };
+            let message = tokio::select! {
+                biased;
+                _ = poll.tick() => {
+                    relay.end_unused_contexts();
+                    continue;
+                }
+                message = link.receiver.recv() => message?,
+            };
             if !matches!(self.charter().user_of(&link.peer), Some(("coordinator", _))) {
                 return Err("its key is no longer in use".into());
             }
-            self.charter.update(|own| with_editions_of(own, &shown));
+            match message {
+                FromRelay::Charter(shown) => {
+                    self.charter.update(|own| with_editions_of(own, &shown))
+                }
+                FromRelay::ReadySites(sites) => relay.set_ready_sites(sites),
+                FromRelay::Finished(id, rows) => relay.finish(id, rows),
+            }
         }
     }
 }

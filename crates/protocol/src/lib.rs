@@ -47,6 +47,7 @@ pub mod log;
 pub mod lookup;
 mod membership;
 mod outline;
+pub mod peer;
 mod pins;
 mod quality;
 mod records;

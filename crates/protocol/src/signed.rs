@@ -333,6 +333,11 @@ impl<T: JobRecord> Certified<T> {
         Ok(Self { format, record: record.into_vec(), signatures, path, kind: PhantomData })
     }
 
+    /// Returns the encoded record, as [`Self::verify_job`] takes it.
+    pub fn into_record(self) -> Vec<u8> {
+        self.record
+    }
+
     /// Encodes the record, its signatures and its path if it has one, as the ledger stores them.
     pub fn to_bytes(&self) -> Vec<u8> {
         let signed = (serde_bytes::Bytes::new(&self.record), &self.signatures);

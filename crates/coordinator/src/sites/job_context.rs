@@ -15,8 +15,11 @@ pub(crate) struct SharedJobContext {
     pub id: ContextId,
     /// The digest of the scan that the context belongs to, unless it is a freeze.
     pub(super) scan: Option<Digest>,
+    /// The digest of the plan, if the context is one.
+    pub plan: Option<Digest>,
+    pub content: JobContext,
     frame: Frame,
-    parent: Option<Arc<SharedJobContext>>,
+    pub parent: Option<Arc<SharedJobContext>>,
     sent_to: Mutex<Vec<Arc<SiteConnection>>>,
 }
 
@@ -32,8 +35,20 @@ impl SharedJobContext {
             JobContext::Scan { request, .. } => Some(request.digest()),
             _ => parent.as_ref().and_then(|parent| parent.scan),
         };
-        let frame = Frame::of(&ToSite::JobContext(id, Box::new(context)));
-        Arc::new(Self { id, scan, frame, parent, sent_to: Mutex::default() })
+        let plan = match &context {
+            JobContext::Plan { plan, .. } => Some(plan.digest()),
+            _ => None,
+        };
+        let frame = Frame::of(&ToSite::JobContext(id, Box::new(context.clone())));
+        Arc::new(Self {
+            id,
+            scan,
+            plan,
+            content: context,
+            frame,
+            parent,
+            sent_to: Mutex::default(),
+        })
     }
 
     /// Sends the context, after its parent, unless this connection has already received it.

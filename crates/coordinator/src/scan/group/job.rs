@@ -1,17 +1,23 @@
 //! Runs one attempt at a scan group's job, and divides its records and its bytes among the members.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use cofit_core::{RowCounts, SiteSet, VariantIndex};
+use cofit_core::{RowCounts, SiteName, SiteSet, VariantIndex};
 use cofit_protocol::keeping::RowSet;
+use cofit_protocol::peer::RelayedRows;
 use cofit_protocol::site::{BatchPart, IterationBudget, Job};
-use cofit_protocol::{Batch, Selection};
+use cofit_protocol::{Batch, Certified, Selection};
 
 use super::{GroupMember, MemberId};
 use crate::keepers::NewBatch;
+use crate::relays::RelayedAttempt;
 use crate::sites::{AttemptHistory, CertifiedOutput, JobAttempts, JobFailure, UploadedBytes};
 use crate::{Coordinator, lock};
+
+/// A relay's count of a site's bytes in one job is ignored above this, so that no sum overflows.
+const MAX_RELAYED_BYTES: u64 = 1 << 32;
 
 /// One member's variants in a job.
 #[derive(Clone)]
@@ -34,23 +40,39 @@ pub(super) struct FittedPart {
 /// The outcome of an attempt. `Ok(None)` means that the job should run again.
 pub(super) type AttemptOutcome = Result<Option<Vec<FittedPart>>, JobFailure>;
 
-/// Runs the job once, in the current epoch of `sites`, and has its rows stored by their keepers.
+/// Runs the job once, at its `relay` or else in the current epoch of `sites`, and has its rows stored
+/// by their keepers.
 pub(super) async fn attempt(
     coordinator: &Coordinator,
     sites: &SiteSet,
     parts: &[JobPart],
     budget: IterationBudget,
     history: &mut AttemptHistory,
+    relay: Option<RelayedAttempt>,
 ) -> AttemptOutcome {
     if let Some(first) = parts.iter().find_map(|part| part.variants.iter().next()) {
         crate::pause::point("batch", first).await;
     }
-    let on_wire = |part: &JobPart| BatchPart {
-        plan: part.member.plan.id,
-        variants: part.variants.clone(),
-        has_own_planes: part.member.has_own_planes.load(SeqCst),
+    let fitted = match relay {
+        Some(relay) => fit_at_relay(coordinator, sites, parts, history, relay).await,
+        None => fit_here(coordinator, sites, parts, budget, history).await?,
     };
-    let job = Job::Batch { parts: parts.iter().map(on_wire).collect(), budget };
+    let Some((fitted, batches)) = fitted else { return Ok(None) };
+    coordinator.keepers.store(sites, &batches).await?;
+    Ok(Some(fitted))
+}
+
+/// Each member's outcome, and the batches that the keepers must store.
+type FittedJob = (Vec<FittedPart>, Vec<NewBatch>);
+
+async fn fit_here(
+    coordinator: &Coordinator,
+    sites: &SiteSet,
+    parts: &[JobPart],
+    budget: IterationBudget,
+    history: &mut AttemptHistory,
+) -> Result<Option<FittedJob>, JobFailure> {
+    let job = Job::Batch { parts: parts.iter().map(JobPart::on_wire).collect(), budget };
     let uploaded = UploadedBytes::default();
     let plans = parts.iter().map(|part| &*part.member.plan);
     let mut attempts = JobAttempts::new(sites, job, plans, &uploaded);
@@ -62,32 +84,77 @@ pub(super) async fn attempt(
             part.member.has_own_planes.fetch_or(sent.has_own_planes, SeqCst);
         }
     }
-    share_bytes(&uploaded, parts);
-    let Some(records) = outcome? else { return Ok(None) };
-    let new_batch = |(part, output): (&JobPart, &CertifiedOutput<Batch>)| {
-        let (scan, batch) = (&part.member.driver.scan, output.certified.clone());
-        NewBatch { set: RowSet::new(&scan.id, sites), submitted: scan.submitted, batch }
-    };
-    let with_rows =
-        parts.iter().zip(&records).filter(|(_, it)| it.record.variants().next().is_some());
-    let batches: Vec<_> = with_rows.map(new_batch).collect();
+    share_bytes(&lock(&uploaded), parts);
     let may_defer = match budget {
         IterationBudget::FirstPass => true,
         IterationBudget::NewtonRounds(max) => history.upload_bytes.len() >= max as usize,
         IterationBudget::UntilConverged => false,
     };
-    let fitted = parts.iter().zip(records).map(|(part, record)| part.fitted(record, may_defer));
-    let fitted = fitted.collect::<Result<_, _>>()?;
-    coordinator.keepers.store(sites, &batches).await?;
-    Ok(Some(fitted))
+    outcome?.map(|records| divide(sites, parts, records, may_defer)).transpose()
+}
+
+/// Has a relay run the first pass. Its rows count only if the sites signed them under these very plans.
+async fn fit_at_relay(
+    coordinator: &Coordinator,
+    sites: &SiteSet,
+    parts: &[JobPart],
+    history: &mut AttemptHistory,
+    relay: RelayedAttempt,
+) -> Option<FittedJob> {
+    let accept = |RelayedRows { records, signatures, mut site_bytes, round_bytes }| {
+        let records = records.into_iter().map(|record| record.into_vec()).collect();
+        let records = Certified::<Batch>::verify_job(records, &signatures, &coordinator.charter());
+        let output = |(certified, record)| CertifiedOutput { certified, record };
+        let records = Vec::from_iter(records.ok()?.into_iter().map(output));
+        let is_its = |(part, output): (&JobPart, &CertifiedOutput<Batch>)| {
+            output.record.sites == *sites && Some(output.record.plan) == part.member.plan.plan
+        };
+        if records.len() != parts.len() || !parts.iter().zip(&records).all(is_its) {
+            return None;
+        }
+        let fitted = divide(sites, parts, records, true).ok()?;
+        site_bytes.retain(|site, &mut bytes| sites.contains(site) && bytes <= MAX_RELAYED_BYTES);
+        share_bytes(&site_bytes, parts);
+        history.upload_bytes = round_bytes.into_iter().map(|bytes| bytes as usize).collect();
+        Some(fitted)
+    };
+    let plans = Vec::from_iter(parts.iter().map(|part| &part.member.plan));
+    relay.run(sites, parts.iter().map(JobPart::on_wire).collect(), &plans, accept).await
+}
+
+/// Gives each member its record. They `may_defer` variants as in [`JobPart::fitted`].
+fn divide(
+    sites: &SiteSet,
+    parts: &[JobPart],
+    records: Vec<CertifiedOutput<Batch>>,
+    may_defer: bool,
+) -> Result<FittedJob, JobFailure> {
+    let (mut fitted, mut batches) = (Vec::new(), Vec::new());
+    for (part, output) in parts.iter().zip(records) {
+        fitted.push(part.fitted(&output, may_defer)?);
+        if output.record.variants().next().is_some() {
+            let (scan, batch) = (&part.member.driver.scan, output.certified);
+            let set = RowSet::new(&scan.id, sites);
+            batches.push(NewBatch { set, submitted: scan.submitted, batch });
+        }
+    }
+    Ok((fitted, batches))
 }
 
 impl JobPart {
+    fn on_wire(&self) -> BatchPart {
+        BatchPart {
+            plan: self.member.plan.id,
+            variants: self.variants.clone(),
+            has_own_planes: self.member.has_own_planes.load(SeqCst),
+        }
+    }
+
     /// Checks that the sites signed rows for this part, and finds the variants that they deferred.
     /// They `may_defer` some only if the job can have exhausted its budget.
     fn fitted(
         &self,
-        CertifiedOutput { certified, record }: CertifiedOutput<Batch>,
+        CertifiedOutput { certified, record }: &CertifiedOutput<Batch>,
         may_defer: bool,
     ) -> Result<FittedPart, JobFailure> {
         let done: Vec<_> = record.variants().collect();
@@ -110,12 +177,12 @@ impl JobPart {
 }
 
 /// Charges each member with a share of every site's bytes, in proportion to its variants.
-fn share_bytes(uploaded: &UploadedBytes, parts: &[JobPart]) {
-    let (uploaded, sizes) = (lock(uploaded), parts.iter().map(|part| part.variants.count()));
+fn share_bytes(uploaded: &BTreeMap<SiteName, u64>, parts: &[JobPart]) {
+    let sizes = parts.iter().map(|part| part.variants.count());
     let (all, mut before) = (sizes.clone().sum(), 0);
     for (part, size) in parts.iter().zip(sizes) {
         let mut charged = lock(&part.member.driver.uploaded);
-        for (site, &bytes) in uploaded.iter() {
+        for (site, &bytes) in uploaded {
             *charged.entry(site.clone()).or_default() += share(bytes, before..before + size, all);
         }
         before += size;

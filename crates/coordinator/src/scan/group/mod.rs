@@ -6,6 +6,7 @@
 
 mod job;
 mod member;
+mod own_jobs;
 mod publisher;
 mod schedule;
 mod scheduler;

@@ -15,9 +15,11 @@ use tokio::task::{AbortHandle, JoinError, JoinSet};
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use super::job::{self, AttemptOutcome, FittedPart, JobPart};
+use super::own_jobs::OwnJobs;
 use super::publisher::{self, ScanEntries};
 use super::schedule::{Action, AttemptEnd, Ending, JobSerial, Parts, ScanWork, Schedule};
 use super::{GroupMember, MemberId, PassKey};
+use crate::relays::RelayedAttempt;
 use crate::scan::driver::RunError;
 use crate::scan::throughput::{ProgressStats, ThroughputMeter};
 use crate::sites::{AttemptHistory, JobFailure};
@@ -52,6 +54,7 @@ pub(super) struct Scheduler {
     sites: SiteSet,
     is_for_look_ups: bool,
     schedule: Schedule,
+    own_jobs: OwnJobs,
     /// The scans that have joined their pass.
     scans: BTreeMap<MemberId, JoinedScan>,
     /// The jobs that have had an attempt, and whose rows are not yet in the ledger.
@@ -70,11 +73,14 @@ struct JoinedScan {
     counts: RowCounts,
     throughput: ThroughputMeter,
     outcome: Outcome,
+    /// Whether a job has fitted some of its rows, and so the sites have built its model.
+    has_model: bool,
 }
 
 struct StartedJob {
     history: AttemptHistory,
     last_attempt: AbortHandle,
+    is_relayed: bool,
 }
 
 /// Returns a task's output, or `None` if it was aborted.
@@ -98,6 +104,7 @@ impl Scheduler {
             sites,
             is_for_look_ups,
             schedule,
+            own_jobs: OwnJobs::default(),
             scans: BTreeMap::new(),
             jobs: BTreeMap::new(),
             attempts: JoinSet::new(),
@@ -138,7 +145,10 @@ impl Scheduler {
             Event::Reserve(pass) => self.schedule.reserve(id, pass),
             Event::Join { member, work, counts, outcome } => {
                 let throughput = ThroughputMeter::start();
-                self.scans.insert(id, JoinedScan { member, counts, throughput, outcome });
+                self.scans.insert(
+                    id,
+                    JoinedScan { member, counts, throughput, outcome, has_model: false },
+                );
                 self.schedule.join(id, work, Instant::now());
                 self.adjust();
             }
@@ -147,9 +157,10 @@ impl Scheduler {
     }
 
     fn adjust(&mut self) {
-        let Coordinator { site_connections, view, .. } = &*self.coordinator;
+        let Coordinator { site_connections, view, relays, .. } = &*self.coordinator;
         let threads = self.sites.iter().map(|site| site_connections.health(site).worker_threads);
-        self.schedule.set_worker_threads(threads.max().unwrap_or(0) as usize);
+        self.schedule.set_capacity(threads.max().unwrap_or(0) as usize, relays.count(&self.sites));
+        relays.take_back(&self.sites, self.own_jobs.max_relayed_age(Instant::now()));
         let registry = view.registry.borrow();
         for (&id, scan) in &self.scans {
             let priority = registry.scans.get(&scan.member.driver.scan.id).map(|s| s.priority);
@@ -160,6 +171,8 @@ impl Scheduler {
     fn act(&mut self, action: Action) {
         match action {
             Action::Attempt { job, budget, parts, confirms_failure } => {
+                let is_new = confirms_failure && !self.jobs.contains_key(&job);
+                let relay = is_new.then(|| self.choose_relay(budget, &parts)).flatten();
                 let history = match self.jobs.remove(&job) {
                     Some(started) => started.history,
                     None if confirms_failure => AttemptHistory::default(),
@@ -170,9 +183,10 @@ impl Scheduler {
                     IterationBudget::FirstPass if is_lone_look_up => LOOK_UP_BUDGET,
                     budget => budget,
                 };
-                self.start_attempt(job, budget, parts, history);
+                self.start_attempt(job, budget, parts, history, relay);
             }
             Action::Forget(job) => {
+                self.own_jobs.end(job, false, Instant::now());
                 self.jobs.remove(&job).inspect(|job| job.last_attempt.abort());
             }
             Action::FreeSlot(id) => {
@@ -195,32 +209,59 @@ impl Scheduler {
         }
     }
 
+    /// Returns a place at a relay for a new job, unless this coordinator has no more jobs than they do.
+    ///
+    /// Only batches have many bytes for each round trip. A scan's first ones stay here, since a site
+    /// would build its model once for each coordinator that asks at the same time.
+    fn choose_relay(&self, budget: IterationBudget, parts: &Parts) -> Option<RelayedAttempt> {
+        let Coordinator { relays, site_connections, .. } = &*self.coordinator;
+        let may_relay = !self.is_for_look_ups
+            && budget == IterationBudget::FirstPass
+            && parts.iter().all(|(id, _)| self.scans[id].has_model);
+        let next_id = || site_connections.next_id().into();
+        may_relay.then(|| relays.place(next_id, &self.sites, self.own_jobs.count()))?
+    }
+
     fn start_attempt(
         &mut self,
         serial: JobSerial,
         budget: IterationBudget,
         parts: Parts,
         mut history: AttemptHistory,
+        relay: Option<RelayedAttempt>,
     ) {
+        let is_relayed = relay.is_some();
+        if !is_relayed && budget == IterationBudget::FirstPass {
+            self.own_jobs.begin(serial, Instant::now());
+        }
         let (coordinator, sites) = (self.coordinator.clone(), self.sites.clone());
         let part =
             |(id, variants)| JobPart { id, member: self.scans[&id].member.clone(), variants };
         let parts: Vec<_> = parts.into_iter().map(part).collect();
         let last_attempt = self.attempts.spawn(async move {
-            let outcome = job::attempt(&coordinator, &sites, &parts, budget, &mut history).await;
+            let outcome =
+                job::attempt(&coordinator, &sites, &parts, budget, &mut history, relay).await;
             (serial, history, outcome)
         });
-        self.jobs.insert(serial, StartedJob { history: AttemptHistory::default(), last_attempt });
+        self.jobs.insert(
+            serial,
+            StartedJob { history: AttemptHistory::default(), last_attempt, is_relayed },
+        );
     }
 
     fn end_attempt(&mut self, serial: JobSerial, history: AttemptHistory, outcome: AttemptOutcome) {
         let Some(job) = self.jobs.get_mut(&serial) else { return };
         job.history = history;
+        self.own_jobs.end(serial, matches!(outcome, Ok(Some(_))), Instant::now());
         let end = match outcome {
             Ok(Some(fitted)) => {
+                for part in &fitted {
+                    self.scans.entry(part.id).and_modify(|scan| scan.has_model = true);
+                }
                 self.fitted.push((serial, fitted));
                 AttemptEnd::Fitted
             }
+            Ok(None) if job.is_relayed => AttemptEnd::Returned,
             Ok(None) => AttemptEnd::Interrupted,
             Err(failure) => AttemptEnd::Failed(failure),
         };

@@ -41,7 +41,7 @@ const MAX_REFUSALS_IN_A_ROW: u32 = 32;
 
 /// Identifies a job within its schedule, through all of its attempts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct JobSerial(u64);
+pub(super) struct JobSerial(pub u64);
 
 /// The variants of each member of a job.
 pub(super) type Parts = Vec<(MemberId, Selection)>;
@@ -84,6 +84,8 @@ pub(super) enum AttemptEnd {
     Fitted,
     /// The job should run again, as after its epoch has ended.
     Interrupted,
+    /// A relay did not finish the job, which says nothing about this coordinator's links.
+    Returned,
     /// An immediate retry would not help.
     Failed(JobFailure),
 }
@@ -191,9 +193,9 @@ impl Schedule {
         self.pass_of(id).into_iter().for_each(|pass| pass.set_priority(id, priority));
     }
 
-    /// Sets the largest number of worker threads at any site.
-    pub(super) fn set_worker_threads(&mut self, threads: usize) {
-        self.window.worker_threads = threads;
+    /// Sets the largest number of worker threads at any site, and the number of relays.
+    pub(super) fn set_capacity(&mut self, worker_threads: usize, relays: usize) {
+        (self.window.worker_threads, self.window.relays) = (worker_threads, relays);
     }
 
     /// Returns whether a scan is in a job whose rows are not yet in the ledger.
@@ -224,6 +226,7 @@ impl Schedule {
         self.running.remove(job.lane, 0);
         match end {
             AttemptEnd::Fitted => {}
+            AttemptEnd::Returned => drop(self.waiting.insert(serial)),
             AttemptEnd::Interrupted => {
                 self.waiting.insert(serial);
                 // The retries of a job that is expected to fail say nothing about the links.

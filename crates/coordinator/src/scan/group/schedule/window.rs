@@ -77,6 +77,8 @@ impl Limits {
 pub(super) struct BatchWindow {
     /// The largest number of worker threads at any site.
     pub worker_threads: usize,
+    /// The number of other coordinators that take jobs, each of which has a link to fill.
+    pub relays: usize,
     finished: VecDeque<Instant>,
     /// The ratio of recent batches' uploads to their estimates, once there are any.
     upload_factor: Option<f64>,
@@ -133,7 +135,7 @@ impl BatchWindow {
     /// The minimum keeps workers busy when batches are slow, but makes each batch take longer. If
     /// batches took longer than epochs last, none would finish, so repeated restarts suspend the minimum.
     fn size(&mut self, now: Instant) -> usize {
-        let minimum = MIN_WINDOW_JOBS + self.thread_allowance();
+        let minimum = MIN_WINDOW_JOBS * (1 + self.relays) + self.thread_allowance();
         let minimum = match self.narrowed.map(|(at, before)| (now - at, before)) {
             Some((since, before)) if since < 2 * TARGET_LATENCY => before,
             Some((since, _)) if since < RESTART_RECOVERY_TIME => {
