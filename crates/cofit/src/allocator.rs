@@ -16,8 +16,17 @@ pub(crate) fn limit_retained_memory() {
     /// How often free pages are returned. Tuned: faulting them in again then costs little.
     const TRIM_INTERVAL: std::time::Duration = std::time::Duration::from_secs(5);
 
-    // SAFETY: the call takes no pointers, and no other thread is allocating yet.
-    unsafe { libc::mallopt(libc::M_ARENA_MAX, MAX_ARENAS) };
+    /// Smaller blocks come from the arenas, whose free pages only that thread returns. A batch takes and
+    /// frees megabytes in each round, and would otherwise fault them in each time.
+    const MIN_MAPPED_BYTES: libc::c_int = 32 << 20;
+
+    // SAFETY: the calls take no pointers, and no other thread is allocating yet.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, MAX_ARENAS);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, MIN_MAPPED_BYTES);
+        libc::mallopt(libc::M_TOP_PAD, 2 * MIN_MAPPED_BYTES);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 2 * MIN_MAPPED_BYTES);
+    }
     std::thread::spawn(|| {
         loop {
             std::thread::sleep(TRIM_INTERVAL);

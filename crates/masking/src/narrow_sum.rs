@@ -15,6 +15,7 @@ use cofit_core::defence::Defence;
 use cofit_core::sum::{Fields, Forecast};
 
 use crate::packing::low_bits;
+use crate::tag::FIELD_TAG_SUMS;
 use crate::widths::{LearntSpreads, width_for};
 use crate::{Contribution, Residues};
 
@@ -62,7 +63,8 @@ struct Block {
 impl NarrowSum {
     /// Prepares the first round. All sites must have the same forecasts.
     pub fn new(fields: Fields) -> Self {
-        let (mut proved, mut near, mut blocks) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut proved, mut blocks) = (Vec::new(), Vec::new());
+        let mut near = Vec::with_capacity(fields.len());
         for (part, indices) in fields.parts().enumerate() {
             let start = near.len();
             for index in indices {
@@ -99,7 +101,14 @@ impl NarrowSum {
             return Contribution::Words(values.to_vec());
         }
         let checksum = if self.checksum.is_none() { checksum_of(values) } else { 0 };
-        let mut mine = Residues { checksum, ..Residues::default() };
+        let count = self.proved.len() + self.sent.iter().map(|it| it.range.len()).sum::<usize>();
+        // The masking appends its tag to both vectors.
+        let room = count + FIELD_TAG_SUMS;
+        let mut mine = Residues {
+            values: Vec::with_capacity(room),
+            widths: Vec::with_capacity(room),
+            checksum,
+        };
         for &index in &self.proved {
             mine.values.push(values[index as usize] as u64);
             mine.widths.push(match forecasts[index as usize] {

@@ -66,6 +66,7 @@ impl Fields {
     }
 
     /// Returns this site's integers.
+    #[inline]
     pub fn values(&self) -> &[i64] {
         &self.values
     }
@@ -76,6 +77,7 @@ impl Fields {
     }
 
     /// Returns the forecast of each total.
+    #[inline]
     pub fn forecasts(&self) -> &[Forecast] {
         &self.forecasts
     }

@@ -111,10 +111,12 @@ fn lock(slot: &Mutex<Option<Pending>>) -> std::sync::MutexGuard<'_, Option<Pendi
 }
 
 /// Gives each task as many of the totals as it has asked for.
-fn deliver<T>(replies: Vec<(usize, Reply<T>)>, total: Vec<T>) {
-    let mut total = total.into_iter();
+fn deliver<T: Copy>(replies: Vec<(usize, Reply<T>)>, total: Vec<T>) {
+    let mut rest = &total[..];
     for (length, reply) in replies {
-        drop(reply.send(total.by_ref().take(length).collect()));
+        drop(
+            reply.send(rest.split_off(..length).expect("a total has its upload's length").to_vec()),
+        );
     }
 }
 

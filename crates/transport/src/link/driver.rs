@@ -17,8 +17,8 @@ const BUFFER_BYTES: usize = 64 << 10;
 /// The memory that is charged for a link's two buffers and those of TLS.
 const LINK_BYTES: usize = 4 * BUFFER_BYTES;
 /// The most memory that is allocated on the strength of a frame's length prefix. Beyond it, the
-/// buffer grows only as the bytes arrive.
-const MAX_PREALLOCATED_BYTES: usize = 256 << 10;
+/// buffer grows only as the bytes arrive. It holds a worker's reply for one chunk of a week's scans.
+const MAX_PREALLOCATED_BYTES: usize = 8 << 20;
 /// How long a closed link may go on writing the messages that were already queued.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 

@@ -20,7 +20,7 @@ use super::earlier_plans::PLANNED_BY_EARLIER_RELEASE;
 use super::recipe::{disallowed_column, is_eligible};
 use super::site_job::SiteJob;
 use super::{DeclineReason, GatewayState, VerifiedPlan, model};
-use crate::blocking::block_in_place_future;
+use crate::blocking::{block_in_place_future, poll_with_permit};
 use crate::gateway::context_cache::{ContextCache, VerifiedFreeze};
 use crate::gateway::models::ModelChoice;
 use crate::gateway::rounds::RemoteSum;
@@ -77,7 +77,10 @@ impl SiteJob for BatchJob {
             let records = self.fit(&site, &sites, sum).await;
             super::finish_group(sum, records).await;
         };
-        if self.is_large() { block_in_place_future(fit).await } else { fit.await }
+        match self.is_large() {
+            true => poll_with_permit(&site.batch_permits, block_in_place_future(fit)).await,
+            false => fit.await,
+        }
     }
 }
 

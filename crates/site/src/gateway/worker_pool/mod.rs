@@ -366,9 +366,11 @@ fn pending_tasks(
     let (tasks, pending): (Vec<_>, Vec<_>) = tasks.into_iter().map(pending_task).unzip();
     (tasks, async {
         let mut outputs = Vec::with_capacity(pending.len());
-        for output in pending {
+        // The last task usually ends last, so the job is woken about once, and not once for each.
+        for output in pending.into_iter().rev() {
             outputs.push(or_pending(output.await.ok()).await);
         }
+        outputs.reverse();
         outputs
     })
 }

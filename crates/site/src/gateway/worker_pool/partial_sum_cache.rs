@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use cofit_core::Digest;
+use cofit_regression::Partials;
 
 use crate::worker::messages::TaskOutput;
 
@@ -15,9 +16,8 @@ const MAX_BYTES: usize = 384 << 20;
 /// A first-in, first-out cache of partial sums, keyed by the digest of a plan and a task.
 #[derive(Default)]
 pub(super) struct PartialSumCache {
-    /// Each entry's insertion number and serialised sums. Few entries are ever read, and one block
-    /// of bytes is far cheaper to keep and to free than hundreds of vectors.
-    partials: BTreeMap<Digest, (u64, Vec<u8>)>,
+    /// Each entry's insertion number and sums.
+    partials: BTreeMap<Digest, (u64, Partials)>,
     by_age: BTreeMap<u64, Digest>,
     insertions: u64,
     bytes: usize,
@@ -26,19 +26,17 @@ pub(super) struct PartialSumCache {
 impl PartialSumCache {
     /// Returns the partial sums of `task`, if they are cached.
     pub(super) fn get(&self, task: &Digest) -> Option<TaskOutput> {
-        self.partials.get(task).and_then(|(_, partials)| postcard::from_bytes(partials).ok())
+        self.partials.get(task).map(|(_, partials)| TaskOutput::Partials(partials.clone()))
     }
 
     /// Caches the partial sums of `task`.
     pub(super) fn insert(&mut self, task: Digest, partials: &TaskOutput) {
-        let TaskOutput::Partials(sums) = partials else { return };
-        let buffer = Vec::with_capacity(sums.size_bytes());
-        let partials = postcard::to_io(partials, buffer).expect("our own types serialise");
+        let TaskOutput::Partials(partials) = partials else { return };
         self.remove(&task);
         self.insertions += 1;
-        self.bytes += partials.capacity();
+        self.bytes += partials.size_bytes();
         self.by_age.insert(self.insertions, task);
-        self.partials.insert(task, (self.insertions, partials));
+        self.partials.insert(task, (self.insertions, partials.clone()));
         while self.bytes > MAX_BYTES
             && let Some((_, &oldest)) = self.by_age.first_key_value()
         {
@@ -50,7 +48,7 @@ impl PartialSumCache {
     pub(super) fn remove(&mut self, task: &Digest) {
         if let Some((age, partials)) = self.partials.remove(task) {
             self.by_age.remove(&age);
-            self.bytes -= partials.capacity();
+            self.bytes -= partials.size_bytes();
         }
     }
 }
