@@ -13,7 +13,10 @@
 pub(crate) fn limit_retained_memory() {
     /// The most arenas. Tuned: there is one for each of a gateway's usual runtime threads.
     const MAX_ARENAS: libc::c_int = 4;
-    /// How often free pages are returned. Tuned: faulting them in again then costs little.
+    /// A busy gateway keeps its free pages up to this size, which is half of what it may need. Returning
+    /// them and faulting them in again took a sixth of its time.
+    const MAX_UNTRIMMED_BYTES: usize = 1 << 30;
+    /// How often free pages are returned, if they are.
     const TRIM_INTERVAL: std::time::Duration = std::time::Duration::from_secs(5);
 
     /// Smaller blocks come from the arenas, whose free pages only that thread returns. A batch takes and
@@ -29,11 +32,27 @@ pub(crate) fn limit_retained_memory() {
     }
     std::thread::spawn(|| {
         loop {
+            let before = cpu_time();
             std::thread::sleep(TRIM_INTERVAL);
-            // SAFETY: the call takes no pointers, and locks each arena while it works on it.
-            unsafe { libc::malloc_trim(0) };
+            let is_idle = cpu_time() - before < TRIM_INTERVAL / 20;
+            if is_idle || resident_bytes().is_none_or(|bytes| bytes > MAX_UNTRIMMED_BYTES) {
+                // SAFETY: the call takes no pointers, and locks each arena while it works on it.
+                unsafe { libc::malloc_trim(0) };
+            }
         }
     });
+}
+
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+fn cpu_time() -> std::time::Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    time.try_into().unwrap_or_default()
+}
+
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+fn resident_bytes() -> Option<usize> {
+    let sizes = std::fs::read_to_string("/proc/self/statm").ok()?;
+    Some(sizes.split(' ').nth(1)?.parse::<usize>().ok()? * rustix::param::page_size())
 }
 
 /// Does nothing, because other allocators have no such settings.

@@ -1,25 +1,19 @@
 //! Builds a variant list from variants in any order.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use super::chromosome::{ChromosomeKey, chromosome_key, is_pseudoautosomal};
-use super::{Annotation, Annotations, NameTable, Variant, VariantList};
+use super::{Annotation, Variant, VariantList};
 use crate::alleles::ListIndex;
 
 /// Collects variants in any order, to be sorted into a [`VariantList`].
 #[derive(Default)]
 pub struct VariantListBuilder {
-    chromosomes: BTreeMap<ChromosomeKey, UnsortedChromosome>,
-    names: NameTable,
-    annotations: Annotations,
-}
-
-#[derive(Default)]
-struct UnsortedChromosome {
-    /// The first spelling seen of the chromosome, and of each of its pseudoautosomal regions.
-    spellings: Vec<String>,
-    /// Each variant's position, its index in the builder's `names`, and its index in `spellings`.
-    variants: Vec<(u32, u32, u8)>,
+    /// The first spelling seen of each chromosome, and of each of its pseudoautosomal regions.
+    spellings: BTreeMap<ChromosomeKey, Vec<String>>,
+    /// The variants in the order in which they came.
+    unsorted: VariantList,
 }
 
 impl VariantListBuilder {
@@ -36,8 +30,7 @@ impl VariantListBuilder {
             return self.push_annotated(Variant { chromosome, ..variant }, annotation);
         }
         let name = variant.chromosome;
-        let UnsortedChromosome { spellings, variants } =
-            self.chromosomes.entry(chromosome_key(name)).or_default();
+        let spellings = self.spellings.entry(chromosome_key(name)).or_default();
         let is_same = |other: &String| {
             other.eq_ignore_ascii_case(name)
                 || !(is_pseudoautosomal(name) || is_pseudoautosomal(other))
@@ -46,9 +39,8 @@ impl VariantListBuilder {
             spellings.push(name.into());
             spellings.len() - 1
         });
-        variants.push((variant.position, self.names.ends.len() as u32, spelling as u8));
-        self.annotations.push(self.names.ends.len() as u32, annotation);
-        self.names.push(&variant);
+        let chromosome = &spellings[spelling];
+        self.unsorted.push_annotated(&Variant { chromosome, ..variant }, annotation);
     }
 
     /// Adds a record of a site's files in its trimmed form, unless it names no variant because it
@@ -69,25 +61,33 @@ impl VariantListBuilder {
     }
 
     pub(super) fn len(&self) -> usize {
-        self.names.ends.len()
+        self.unsorted.positions.len()
     }
 
     /// Sorts the variants into genome order. Of several with the same position and alleles, it
     /// keeps the first.
     pub fn finish(self) -> VariantList {
+        let Self { unsorted, .. } = self;
+        if unsorted.is_sorted_and_distinct() {
+            return unsorted;
+        }
+        let mut chromosomes = BTreeMap::<_, Vec<_>>::new();
+        for (name, run) in &unsorted.chromosomes {
+            let places = run.clone().map(|index| (unsorted.position(index), index));
+            chromosomes.entry(chromosome_key(name)).or_default().extend(places);
+        }
         let mut list = VariantList::default();
-        list.positions.reserve_exact(self.len());
-        list.names.ends.reserve_exact(self.len());
-        list.names.text.reserve_exact(self.names.text.len());
-        for UnsortedChromosome { spellings, mut variants } in self.chromosomes.into_values() {
-            variants.sort_unstable();
-            for locus in variants.chunk_by(|a, b| a.0 == b.0) {
+        list.positions.reserve_exact(unsorted.positions.len());
+        list.names.ends.reserve_exact(unsorted.positions.len());
+        list.names.text.reserve_exact(unsorted.names.text.len());
+        for mut places in chromosomes.into_values() {
+            places.sort_unstable();
+            for locus in places.chunk_by(|a, b| a.0 == b.0) {
                 let mut seen = BTreeSet::new();
-                for &(position, place, spelling) in locus {
-                    let name = &spellings[usize::from(spelling)];
-                    let variant = self.names.variant(place as usize, name, position);
+                for &(_, index) in locus {
+                    let variant = unsorted.get(index);
                     if locus.len() == 1 || seen.insert(variant.alleles_key()) {
-                        list.push_annotated(&variant, self.annotations.get(place));
+                        list.push_annotated(&variant, unsorted.annotations.get(index));
                     }
                 }
             }
@@ -97,6 +97,23 @@ impl VariantListBuilder {
 }
 
 impl VariantList {
+    /// Returns whether the variants are already what a list must be. Most files are, and then need no
+    /// second copy in memory.
+    fn is_sorted_and_distinct(&self) -> bool {
+        let keys = self.chromosomes.iter().map(|(name, _)| chromosome_key(name));
+        let is_distinct = |chromosome: Range<u32>| {
+            let positions = &self.positions[chromosome.start as usize..chromosome.end as usize];
+            let mut indices = chromosome;
+            positions.is_sorted()
+                && positions.chunk_by(|a, b| a == b).all(|locus| {
+                    let mut seen = BTreeSet::new();
+                    let mut here = indices.by_ref().take(locus.len());
+                    here.all(|at| locus.len() == 1 || seen.insert(self.get(at).alleles_key()))
+                })
+        };
+        keys.is_sorted() && self.chromosomes_by_key().into_values().all(is_distinct)
+    }
+
     /// Removes each SNP that the list already has with its alleles exchanged. A site's record would
     /// supply only one of the two, so each would have the dosages of some of the sites.
     pub(crate) fn with_each_snp_once(self) -> Self {

@@ -1,6 +1,6 @@
 //! The serialised form of a variant list, which is hashed and is sent between machines.
 
-use std::io::Read;
+use std::io::{BufWriter, Read, Write};
 use std::path::Path;
 
 use cofit_core::Digest;
@@ -37,14 +37,17 @@ impl VariantList {
     /// Returns the digest that identifies the list. It is computed once, from the uncompressed
     /// bytes.
     pub fn digest(&self) -> Digest {
-        *self
-            .digest
-            .get_or_init(|| Digest::of_bytes("cofit variant list", &self.uncompressed_bytes()))
+        *self.digest.get_or_init(|| {
+            let hasher = blake3::Hasher::new_derive_key("cofit variant list");
+            let mut hasher = self.write_uncompressed(BufWriter::with_capacity(1 << 16, hasher));
+            hasher.flush().expect("hashing cannot fail");
+            Digest(hasher.get_ref().finalize().into())
+        })
     }
 
     /// Serialises the list and compresses it with zstd.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let uncompressed = self.uncompressed_bytes();
+        let uncompressed = self.write_uncompressed(Vec::new());
         let mut bytes =
             zstd::bulk::compress(&uncompressed, 3).expect("compressing in memory cannot fail");
         if uncompressed.len() > decode_limit(&bytes) {
@@ -73,18 +76,19 @@ impl VariantList {
         })
     }
 
-    fn uncompressed_bytes(&self) -> Vec<u8> {
+    /// Writes the list to `out`, which must not fail.
+    fn write_uncompressed<W: Write>(&self, out: W) -> W {
         let chromosomes = self.chromosomes.iter().map(|(name, range)| {
             let positions = &self.positions[range.start as usize..range.end as usize];
             let before = std::iter::once(&0).chain(positions);
             (name.as_str(), positions.iter().zip(before).map(|(at, before)| at - before).collect())
         });
         let wire = WireList { chromosomes: chromosomes.collect(), names: &self.names.text };
-        let mut bytes = postcard::to_stdvec(&wire).expect("our own types serialise");
+        let mut out = postcard::to_io(&wire, out).expect("our own types serialise");
         if self.is_reference_aligned {
-            bytes.push(REFERENCE_ALIGNED);
+            out.write_all(&[REFERENCE_ALIGNED]).expect("writing to memory cannot fail");
         }
-        bytes
+        out
     }
 
     fn parse(bytes: &[u8]) -> Option<Self> {
@@ -119,7 +123,12 @@ impl VariantList {
             }
             ends.push(ends.last().unwrap_or(&0) + line.len());
         }
-        list.names = NameTable { text: wire.names.into(), ends };
+        // The names are nearly all of the bytes, so they stay where they are.
+        let end = uncompressed.len() - decoded.rest.len();
+        let start = end - wire.names.len();
+        uncompressed.truncate(end);
+        uncompressed.drain(..start);
+        list.names = NameTable { text: String::from_utf8(uncompressed).ok()?, ends };
         (list.names.ends.len() == list.positions.len()).then_some(list)
     }
 }

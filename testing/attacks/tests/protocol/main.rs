@@ -22,6 +22,7 @@ mod open_bugs;
 mod oracles;
 mod padding;
 mod readers;
+mod relays;
 mod saved_rounds;
 mod scan_groups;
 mod scheduling;

@@ -108,8 +108,9 @@ where
                 for link in [&mut node, &mut listener] {
                     handshake(link, pinned).await.ok()?;
                 }
-                listener.sender.send(&node.receiver.recv::<First>().await.ok()?);
                 let up = async {
+                    let Ok(first) = node.receiver.recv::<First>().await else { return };
+                    listener.sender.send(&first);
                     while let Ok(message) = node.receiver.recv::<Up>().await {
                         edit(message).inspect(|message| listener.sender.send(message));
                     }

@@ -159,7 +159,9 @@ impl Scheduler {
     fn adjust(&mut self) {
         let Coordinator { site_connections, view, relays, .. } = &*self.coordinator;
         let threads = self.sites.iter().map(|site| site_connections.health(site).worker_threads);
-        self.schedule.set_capacity(threads.max().unwrap_or(0) as usize, relays.count(&self.sites));
+        let may_relay = !self.is_for_look_ups && self.scans.values().any(|scan| scan.has_model);
+        let usable = if may_relay { relays.count(&self.sites) } else { 0 };
+        self.schedule.set_capacity(threads.max().unwrap_or(0) as usize, usable);
         relays.take_back(&self.sites, self.own_jobs.max_relayed_age(Instant::now()));
         let registry = view.registry.borrow();
         for (&id, scan) in &self.scans {

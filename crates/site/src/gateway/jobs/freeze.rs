@@ -157,6 +157,7 @@ pub(super) async fn take(
     let counts: Vec<_> = summaries.into_iter().map(counts).collect();
 
     let eligibility = take_census(&site.consortium(&sites), &counts, sum).await;
+    drop(counts);
     let autosomes = request.body.layout.autosomes.clone();
     super::strand::check(site, &manifest, &sites, &eligibility, autosomes, sum).await?;
     let (terms, model) = (site.charter().terms(), site.charter().model().map(String::from));
