@@ -60,6 +60,7 @@ def workloads() -> Iterator[Workload]:
         yield Workload(f"memory {setting}", cohort, scans, {"threads": 1})
         for kind, scan in zip(LONE_TRAITS, scans):
             yield Workload(f"lone {setting} {kind}", cohort, [scan])
+        yield Workload(f"pair {setting}", cohort, scans[:2])
         yield Workload(f"filtered {setting}", cohort, scans[1:2], {"min_carriers": MANY_CARRIERS})
     for size in ("large", "small"):
         for name, cohort, scans in _options(Cohort("diverse", is_small=size == "small")):

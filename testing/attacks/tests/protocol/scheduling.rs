@@ -46,12 +46,12 @@ fn a_variant_that_cannot_be_computed_is_refused_alone_and_can_be_resumed() {
     run(None, async {
         let mut testbed = Testbed::without_admission_with(40);
         testbed.start_sites();
-        // Only the unbalanced variant has a single carrier at site d.
+        // Only the unbalanced variant hardly varies at site d: its squares are 23, and the others' 111.
         edit_responses(&mut testbed, |mut response| {
             for output in response.outputs.iter_mut().flatten() {
-                if let TaskOutput::Partials(Partials::Counts(all)) = output {
-                    let faulty = all.iter_mut().filter(|counts| counts.away_from_zero == 1);
-                    faulty.for_each(|counts| counts.dosage = f64::NAN);
+                if let TaskOutput::Partials(Partials::CrossProducts(all)) = output {
+                    let faulty = all.iter_mut().filter(|sums| sums.with_itself < 50.0);
+                    faulty.for_each(|sums| sums.with_outcome = f64::NAN);
                 }
             }
             Some(response)
@@ -59,7 +59,9 @@ fn a_variant_that_cannot_be_computed_is_refused_alone_and_can_be_resumed() {
         let (_coordinator, mut analyst) =
             (testbed.honest_coordinator(), testbed.analyst("analyst"));
         let freeze = analyst.freeze(&testbed.list).await.unwrap().digest;
-        let id = analyst.submit(testbed.request(freeze, "height")).await.unwrap();
+        let mut request = testbed.request(freeze, "height");
+        request.analysis.full_newton = true;
+        let id = analyst.submit(request).await.unwrap();
         let status = analyst.wait(&id, |_| {}).await.unwrap();
         assert_eq!((status.state, status.published), (ScanState::Incomplete, 39));
         assert!(status.reason.unwrap().contains("keeps failing at site d"));
