@@ -62,8 +62,8 @@ pub use p_value::{normal_log10p, student_log10p};
 pub use site_basis::{BasisSummary, SiteBasis};
 pub use task::{
     CrossProducts, DosageCounts, Evaluation, Expansion, ExpansionVectors, Expansions, GAMMA_TERMS,
-    GenotypeCoding, NewtonPoint, NullPoint, PHI_TERMS, Partials, SampleGroup, SeriesPoint,
-    SeriesPoints, Task, Work, Workers,
+    GenotypeCoding, NewtonPoint, NullPoint, PHI_TERMS, PackedExpansions, Partials, SampleGroup,
+    SeriesPoint, SeriesPoints, Task, Work, Workers,
 };
 
 /// A covariate or a variant is collinear if 1 - R² on the columns before it is below this.

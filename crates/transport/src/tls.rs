@@ -18,7 +18,7 @@ use rustls::{
     AlertDescription, CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName,
     Error, PeerIncompatible, ServerConfig, SignatureAlgorithm, SignatureScheme,
 };
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::{Link, UnexpectedKey};
@@ -33,6 +33,11 @@ const KEY_INFO_PREFIX: [u8; 12] = [0x30, 0x2a, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 
 /// its handshake before that check, so it waits for this byte or for an alert.
 const KEY_ACCEPTED: u8 = 1;
 
+/// Reads ahead of rustls, which would otherwise make a system call for every 4 KiB.
+fn buffered<S: AsyncRead>(stream: S) -> BufReader<S> {
+    BufReader::with_capacity(crate::link::BUFFER_BYTES, stream)
+}
+
 /// Runs the client's side of the TLS handshake, and accepts only the key `peer`.
 pub(crate) async fn connect(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
@@ -43,7 +48,7 @@ pub(crate) async fn connect(
     let config = client_config(pin.clone(), certified_key(identity))?;
     let name = ServerName::try_from("cofit").expect("a valid name");
     let handshake = async {
-        let mut stream = TlsConnector::from(config).connect(name, stream).await?;
+        let mut stream = TlsConnector::from(config).connect(name, buffered(stream)).await?;
         match stream.read_u8().await? {
             KEY_ACCEPTED => Ok(Link::over(stream, peer)),
             _ => Err(io::Error::other("it runs another version of cofit")),
@@ -67,7 +72,7 @@ pub(crate) async fn accept(
     let pin = KeyPin::new(allowed);
     let config = server_config(pin.clone(), certified_key(identity))?;
     let handshake = async {
-        let mut stream = TlsAcceptor::from(config).accept(stream).await?;
+        let mut stream = TlsAcceptor::from(config).accept(buffered(stream)).await?;
         let peer = pin.accepted().ok_or_else(|| io::Error::other("it showed no key"))?;
         stream.write_u8(KEY_ACCEPTED).await?;
         stream.flush().await?;

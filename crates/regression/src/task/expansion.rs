@@ -23,7 +23,7 @@ pub const PHI_TERMS: usize = 6;
 /// The number of coefficients of Γ, each of which is a vector.
 pub const GAMMA_TERMS: usize = 4;
 /// The number of vectors in an expansion: Γ's coefficients, `base` and `tangent`.
-const VECTORS: usize = GAMMA_TERMS + 2;
+pub(super) const VECTORS: usize = GAMMA_TERMS + 2;
 
 /// The scalar part of one variant's expansion. Whatever does not apply is zero.
 ///
@@ -95,6 +95,10 @@ impl Expansions {
     /// Returns the number of expansions.
     pub fn rows(&self) -> usize {
         self.scalars.len()
+    }
+
+    pub(super) fn columns(&self) -> usize {
+        self.columns
     }
 
     /// Returns one expansion.

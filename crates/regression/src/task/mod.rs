@@ -4,6 +4,7 @@
 
 mod expansion;
 mod inputs;
+mod packed;
 mod sums;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ pub use self::expansion::{
     SeriesPoints,
 };
 pub use self::inputs::{GenotypeCoding, NewtonPoint};
+pub use self::packed::PackedExpansions;
 pub use self::sums::{CrossProducts, DosageCounts, Evaluation};
 use crate::DesignShape;
 

@@ -13,9 +13,9 @@ use super::queues::LinkQueues;
 use crate::frame::{HEARTBEAT_PREFIX, PREFIX_BYTES};
 use crate::{HEARTBEAT_INTERVAL, LinkError, SILENCE_TIMEOUT};
 
-const BUFFER_BYTES: usize = 64 << 10;
+pub(crate) const BUFFER_BYTES: usize = 64 << 10;
 /// The memory that is charged for a link's two buffers and those of TLS.
-const LINK_BYTES: usize = 4 * BUFFER_BYTES;
+const LINK_BYTES: usize = 5 * BUFFER_BYTES;
 /// The most memory that is allocated on the strength of a frame's length prefix. Beyond it, the
 /// buffer grows only as the bytes arrive. It holds a worker's reply for one chunk of a week's scans.
 const MAX_PREALLOCATED_BYTES: usize = 8 << 20;

@@ -14,6 +14,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncWrite};
 
+pub(crate) use self::driver::BUFFER_BYTES;
 use crate::frame::{self, Frame, PREFIX_BYTES};
 use crate::{HEARTBEAT_INTERVAL, LinkError};
 pub use budget::{MemoryBudget, Reservation};

@@ -30,6 +30,10 @@ const MAX_JOB_BYTES: usize = 8 << 20;
 /// is half of the largest message that a link accepts.
 const MAX_ROUND_BYTES: usize = 128 << 20;
 
+/// A row counts for at least this many bytes, since a gateway holds about 2.5 KB for it however little it
+/// uploads. The window then has at most 500,000 rows, or 4.5 s of a week's.
+const MIN_ROW_BYTES: usize = 200;
+
 /// What a scan has left to fit.
 pub(in crate::scan) struct ScanWork {
     /// The batches that no job has taken.
@@ -224,7 +228,7 @@ impl Pass {
             let variants = take(scan);
             let variants = scan.defer_excess(stage, variants);
             let rows = variants.count() as usize;
-            bytes += rows * (scan.work.row_bytes)(stage.budget());
+            bytes += rows * (scan.work.row_bytes)(stage.budget()).max(MIN_ROW_BYTES);
             worst_bytes += rows * (scan.work.row_bytes)(IterationBudget::UntilConverged);
             parts.push((*id, variants));
         }
