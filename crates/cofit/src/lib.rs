@@ -15,7 +15,6 @@
 //! assert!(Cli::try_parse_from(&submit[..3]).is_err());
 //! ```
 
-mod allocator;
 mod audit;
 mod charter;
 pub mod config;

@@ -109,7 +109,6 @@ pub(crate) fn coordinator(args: &NodeArgs) -> Result<()> {
 
 /// Runs a site's gateway until it fails or the process is killed.
 pub(crate) fn gateway(args: &NodeArgs) -> Result<()> {
-    crate::allocator::limit_retained_memory();
     let mut config = Loaded::<GatewayConfig>::read(&args.config)?;
     let GatewayConfig { key, listen: address, metrics, imputation, .. } = &config.settings;
     let for_imputing = imputation.as_ref().map(|imputation| &imputation.address);
