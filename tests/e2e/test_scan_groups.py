@@ -29,7 +29,8 @@ def cluster(tmp_path_factory):
         table = read_phenotypes(site)
         leaver = table.dropna(subset=["height", "age"])["IID"].iloc[0]
         height = table["height"].where(table["IID"] != leaver)
-        write_phenotypes(site, table.assign(one=height, two=height**2, three=height**3))
+        # A trait's unit sets its rows' bytes, so `one` and `two` have the same.
+        write_phenotypes(site, table.assign(one=-(height**2), two=height**2, three=height**3))
     options = {"workers": 1, "threads": 1, "coordinators": 2}
     with Cluster(folder / "data", folder / "state", NO_ADMISSION, **options) as cluster:
         cluster.leaver = leaver

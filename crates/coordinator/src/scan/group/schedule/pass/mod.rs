@@ -31,8 +31,8 @@ const MAX_JOB_BYTES: usize = 8 << 20;
 const MAX_ROUND_BYTES: usize = 128 << 20;
 
 /// A row counts for at least this many bytes, since a gateway holds about 2.5 KB for it however little it
-/// uploads. The window then has at most 500,000 rows, or 4.5 s of a week's.
-const MIN_ROW_BYTES: usize = 200;
+/// uploads. The window then has at most 720,000 rows, or 6.5 s of a week's.
+const MIN_ROW_BYTES: usize = 140;
 
 /// What a scan has left to fit.
 pub(in crate::scan) struct ScanWork {
