@@ -1,0 +1,22 @@
+# What a row costs a gateway
+
+**The problem.** At full size the shared pass left each gateway 19 µs a row, 9 more in the network, and 2.4 to 2.9 GB. Two cores then carried 45,000 rows a
+second, and the week needs 110,000. Its workers sent it 1.3 KB for each row. The profile was flat: a third in the allocator and page faults, a quarter in the series.
+
+These are single runs of `bench/row_cost.py` at 4 sites and 20,000 people, on a machine with seven times as many threads as cores.
+
+| change | µs a row | outcome |
+|---|---|---|
+| before | 13.8 | |
+| one batch computes for each core; a job wakes once for a read; sums are cached without serialising them; glibc maps less | 14.0 | no gain here, where every process waits for a core anyway |
+| and glibc's free pages are kept while the gateway is busy | 12.4 | replaced by the next |
+| mimalloc, packed expansions and buffered reads under TLS, together | 10.3 | kept; peak memory rose from 420 to 557 MB, and the coordinator's from 55 to 124 |
+
+**A wrong guess.** The first profile had only eleven jobs, all in flight at once. It showed first touches of memory, and not the steady state.
+
+**mimalloc** was [dropped twice](shared-pass.md), when the allocator was 6% of a profile that workers led.
+
+**Packed expansions** have one rule: each number travels as its leading bytes. Float32 would have needed a case for each range. They are unpacked by the job, so
+the cache for restarts shares the packed bytes, and a worker cannot make the gateway allocate more than the task asked for.
+
+**The window** counts a row as at least 140 bytes. Narrow fields had made uploads so small that its limit on bytes no longer bounded memory.
