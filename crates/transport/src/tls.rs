@@ -112,19 +112,26 @@ fn server_config(pin: Arc<KeyPin>, own: Arc<CertifiedKey>) -> io::Result<Arc<Ser
 fn explain(error: io::Error, identity: &Identity) -> io::Error {
     match error.get_ref().and_then(|inner| inner.downcast_ref()) {
         Some(Error::AlertReceived(AlertDescription::AccessDenied)) => {
-            wrong_key(refusal(identity.public()))
+            let key = identity.public();
+            let error = wrong_key(format!("it does not accept our key {key}"));
+            io::Error::new(error.kind(), RefusedKey { key, message: error.to_string() })
         }
         _ => error,
     }
 }
 
-fn refusal(key: PublicKey) -> String {
-    format!("it does not accept our key {key}")
+/// The error of a handshake in which the peer turned this node's key away.
+#[derive(Debug, thiserror::Error)]
+#[error("{message}")]
+struct RefusedKey {
+    key: PublicKey,
+    message: String,
 }
 
-/// Returns whether a handshake failed because the peer turned `key` away.
+/// Returns whether an incoming handshake failed because the peer turned `key` away.
 pub fn is_refusal_of(error: &io::Error, key: PublicKey) -> bool {
-    error.kind() == io::ErrorKind::PermissionDenied && error.to_string().contains(&refusal(key))
+    let refused = error.get_ref().and_then(|inner| inner.downcast_ref::<RefusedKey>());
+    refused.is_some_and(|refused| refused.key == key)
 }
 
 fn wrong_key(what: String) -> io::Error {

@@ -8,7 +8,6 @@
 //! port of a host.
 
 use std::collections::VecDeque;
-use std::sync::Mutex;
 use std::time::{Duration, SystemTime};
 
 use cofit_client::fresh_nonce;
@@ -16,9 +15,8 @@ use cofit_core::Digest;
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::CharterChain;
 use cofit_transport::Live;
+use parking_lot::Mutex;
 use tokio::time::Instant;
-
-use crate::lock;
 
 const TOKEN_LIFETIME: Duration = Duration::from_secs(10 * 60);
 const SESSION_LIFETIME: Duration = Duration::from_secs(12 * 60 * 60);
@@ -56,7 +54,7 @@ impl AccessControl {
 
     /// Issues a one-time token for an analyst.
     pub(crate) fn issue_token(&self, analyst: PublicKey, purpose: TokenPurpose) -> String {
-        let (text, mut tokens) = (hex::encode(fresh_nonce()), lock(&self.tokens));
+        let (text, mut tokens) = (hex::encode(fresh_nonce()), self.tokens.lock());
         if tokens.len() == MAX_UNUSED_TOKENS {
             tokens.pop_front();
         }
@@ -68,7 +66,7 @@ impl AccessControl {
     /// Consumes a one-time token, and returns its analyst if it is valid for `purpose` and has not
     /// expired.
     pub(crate) fn redeem(&self, text: &str, purpose: TokenPurpose) -> Option<PublicKey> {
-        let (secret, mut tokens) = (blake3::hash(text.as_bytes()), lock(&self.tokens));
+        let (secret, mut tokens) = (blake3::hash(text.as_bytes()), self.tokens.lock());
         let index = tokens.iter().position(|token| token.secret == secret)?;
         let token = tokens.remove(index)?;
         (token.purpose == purpose && token.issued.elapsed() < TOKEN_LIFETIME)

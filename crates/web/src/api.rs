@@ -23,7 +23,7 @@ use crate::local_client::LocalClient;
 use crate::plot_index::Viewport;
 use crate::replica::{ReplicaContents, ScanReplica};
 use crate::search::{SearchResult, search};
-use crate::{AppState, download, lock};
+use crate::{AppState, download};
 
 /// The number of loci that the page lists.
 const MAX_LOCI: usize = 100;
@@ -127,7 +127,7 @@ async fn scan(rows: ScanRows) -> ApiResult {
             "loci": loci.collect::<Vec<_>>(),
         })
     };
-    let stale_reason = lock(&rows.1.stale_reason).clone();
+    let stale_reason = rows.1.stale_reason.lock().clone();
     Ok(Json(json!({ "trouble": stale_reason, "results": rows.read(describe).await.ok() })))
 }
 

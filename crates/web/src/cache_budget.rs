@@ -1,14 +1,14 @@
 //! Limits the memory that cached scans take, and shares each freeze's variant list among its scans.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Weak};
 
 use cofit_client::{Error, FrozenVariants, freeze, frozen};
 use cofit_protocol::analyst::Snapshot;
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::local_client::LocalClient;
-use crate::lock;
 
 /// The total budget. A variant list and a scan each take about 40 bytes for each variant, so this
 /// is 1.1 GB: one list of nine million variants and two of its scans.
@@ -104,11 +104,11 @@ impl CacheBudget {
         if let Ok(permit) = self.capacity.clone().try_acquire_many_owned(size) {
             return permit;
         }
-        *lock(stale_reason) =
+        *stale_reason.lock() =
             Some("waiting for memory, which other open scans have for now".into());
         let _waiting = WaiterGuard::new(&self.waiting);
         let permit = self.capacity.clone().acquire_many_owned(size).await;
-        *lock(stale_reason) = None;
+        *stale_reason.lock() = None;
         permit.expect("the semaphore is never closed")
     }
 }

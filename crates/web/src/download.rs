@@ -101,7 +101,7 @@ async fn wait_for_rows(
         }
         // Waiting for rows that will not come would hold up the downloads of other scans.
         if replica.is_stuck.load(Ordering::Relaxed)
-            && let Some(reason) = crate::lock(&replica.stale_reason).clone()
+            && let Some(reason) = replica.stale_reason.lock().clone()
         {
             return Err(HttpError::unavailable(reason));
         }

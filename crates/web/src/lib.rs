@@ -107,7 +107,3 @@ pub async fn serve(
     }));
     listener.run(socket, assets::with_page(api::routes()).with_state(state)).await
 }
-
-fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
-    mutex.lock().expect("no holder panicked")
-}

@@ -1,12 +1,13 @@
 //! Sends analysts' requests directly to the coordinator in this process.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use cofit_client::{CoordinatorApi, Error};
 use cofit_coordinator::Coordinator;
 use cofit_masking::PublicKey;
 use cofit_protocol::analyst::{Overview, Reply, Request, RequestError, ScanStatus};
 use cofit_protocol::{CharterChain, ScanId};
+use parking_lot::Mutex;
 
 /// A client of the coordinator in this process, which makes requests in one analyst's name.
 #[derive(Clone)]
@@ -46,7 +47,7 @@ impl CoordinatorApi for LocalClient {
 
 impl LocalClient {
     pub(crate) fn analyst(&self) -> PublicKey {
-        *crate::lock(&self.analyst)
+        *self.analyst.lock()
     }
 
     pub(crate) async fn overview(&mut self) -> Result<Overview, Error> {

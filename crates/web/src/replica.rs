@@ -1,7 +1,7 @@
 //! Keeps a verified copy of one scan's rows up to date while a browser is viewing it.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use cofit_client::{Error, ScanReader, snapshot};
@@ -9,13 +9,13 @@ use cofit_masking::PublicKey;
 use cofit_protocol::ScanId;
 use cofit_report::Results;
 use cofit_report::summary::{GENOME_WIDE_LOG10P, Locus, StatusCounts, inflation, loci};
+use parking_lot::Mutex;
 use tokio::sync::{RwLock, RwLockWriteGuard};
 use tokio::time::{Instant, sleep};
 
 use crate::cache_budget::{CacheBudget, CachePermit};
 use crate::genome::{AxisChromosome, lay_out};
 use crate::local_client::LocalClient;
-use crate::lock;
 use crate::plot_index::PlotIndex;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -89,8 +89,8 @@ impl ScanReplica {
 
     /// Notes a request from an analyst whom the coordinator has just answered.
     pub(crate) fn note_access(&self, client: &LocalClient) {
-        *lock(&self.last_access) = Instant::now();
-        let earlier = std::mem::replace(&mut *lock(&self.viewer), client.analyst());
+        *self.last_access.lock() = Instant::now();
+        let earlier = std::mem::replace(&mut *self.viewer.lock(), client.analyst());
         // The coordinator's refusal of that viewer says nothing about the scan.
         if client.charter.analyst_with_key(&earlier).is_none()
             && self.is_refused.load(Ordering::Relaxed)
@@ -100,7 +100,7 @@ impl ScanReplica {
     }
 
     fn set_failure(&self, failure: Option<&Error>) {
-        *lock(&self.stale_reason) = failure.map(Error::to_string);
+        *self.stale_reason.lock() = failure.map(Error::to_string);
         let is_stuck = failure.is_some_and(|error| !matches!(error, Error::Unavailable(_)));
         self.is_stuck.store(is_stuck, Ordering::Relaxed);
         self.is_refused.store(matches!(failure, Some(Error::Rejected(_))), Ordering::Relaxed);

@@ -1,17 +1,17 @@
 //! Keeps the scans that browsers are viewing in memory, and evicts those that are idle.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use cofit_client::Error;
 use cofit_protocol::ScanId;
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::sleep;
 
 use crate::cache_budget::CacheBudget;
 use crate::local_client::LocalClient;
-use crate::lock;
 use crate::replica::ScanReplica;
 
 /// The maximum number of scans that are loaded or waiting for memory. Each has a thread.
@@ -38,7 +38,7 @@ impl ScanCache {
         // Ask on every request, so that nothing is shown from a ledger that was found to be rolled
         // back.
         let status = client.status(&id).await?;
-        let mut replicas = lock(&self.replicas);
+        let mut replicas = self.replicas.lock();
         let basis = (client.coordinator.recorded_losses(), status.approvals);
         replicas.retain(|held, replica| *held != id || replica.basis == basis);
         if let Some(replica) = replicas.get(&id) {
@@ -56,11 +56,11 @@ impl ScanCache {
     }
 
     async fn update_until_idle(self: Arc<Self>, replica: Arc<ScanReplica>, client: LocalClient) {
-        let is_current = || lock(&self.replicas).values().any(|held| Arc::ptr_eq(held, &replica));
+        let is_current = || self.replicas.lock().values().any(|held| Arc::ptr_eq(held, &replica));
         let expired = async {
             let idle_timeout =
                 || if self.budget.has_waiters() { IDLE_TIMEOUT_WHEN_FULL } else { IDLE_TIMEOUT };
-            let idle_time = || lock(&replica.last_access).elapsed();
+            let idle_time = || replica.last_access.lock().elapsed();
             while idle_time() < idle_timeout() && is_current() {
                 sleep(IDLE_TIMEOUT_WHEN_FULL / 6).await;
             }
@@ -69,6 +69,6 @@ impl ScanCache {
             () = expired => {}
             () = replica.keep_updated(&self.budget, client) => {}
         }
-        lock(&self.replicas).retain(|_, held| !Arc::ptr_eq(held, &replica));
+        self.replicas.lock().retain(|_, held| !Arc::ptr_eq(held, &replica));
     }
 }

@@ -10,15 +10,15 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use cofit_core::defence::Defence;
 use cofit_core::{CHUNK_VARIANTS, Digest, VariantIndex};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
 use super::frequency::RoughFrequency;
-use super::locked;
 use crate::record::{self, FloatDecoder, QuantisedDecoder, RecordEncoder, RecordStats};
 use crate::{Dosages, StoreError};
 
@@ -207,7 +207,7 @@ impl SpareBuffers {
     /// Returns a buffer of at least `length` bytes plus padding, with arbitrary contents.
     pub(super) fn take(&self, length: usize) -> Vec<u8> {
         let length = length + PADDING_BYTES;
-        let mut spare = locked(&self.0);
+        let mut spare = self.0.lock();
         // A read of a few records must not occupy a buffer that is large enough for a whole chunk.
         let suits = |buffer: &Vec<u8>| (length..=4 * length).contains(&buffer.len());
         if let Some(position) = spare.iter().rposition(suits) {
@@ -225,13 +225,13 @@ impl SpareBuffers {
     }
 
     pub(super) fn free(&self) {
-        locked(&self.0).clear();
+        self.0.lock().clear();
     }
 }
 
 impl Drop for Chunk {
     fn drop(&mut self) {
-        locked(&self.spare_buffers.0).push(std::mem::take(&mut self.bytes));
+        self.spare_buffers.0.lock().push(std::mem::take(&mut self.bytes));
     }
 }
 

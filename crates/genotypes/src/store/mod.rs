@@ -13,8 +13,6 @@ mod reader;
 mod repair;
 mod writer;
 
-use std::sync::{Mutex, MutexGuard, PoisonError};
-
 pub use chunk::{Chunk, EncodedChunk, VariantSummary};
 pub use earlier::{TRUSTED_IMPORT, UNCONFIRMED_IMPORT, trust_earlier_import};
 pub use frequency::RoughFrequency;
@@ -22,9 +20,3 @@ pub use index::{IMPORTER_VERSION, Inventory, Shard};
 pub use reader::Store;
 pub use repair::StoreRepair;
 pub use writer::StoreWriter;
-
-/// Locks a mutex and ignores poisoning, since a panic cannot leave any of the store's updates half
-/// done.
-fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
-}

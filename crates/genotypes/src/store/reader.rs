@@ -4,13 +4,13 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use cofit_core::{Digest, VariantIndex};
+use parking_lot::Mutex;
 
 use super::chunk::{Chunk, EncodedChunk, SpareBuffers, TableEntry, VariantSummary, table_digest};
 use super::index::{DataLayout, INDEX_FILE, Inventory, StoreIndex, data_path};
-use super::locked;
 use crate::StoreError;
 
 /// A finished store, open for reading.
@@ -195,7 +195,7 @@ impl Store {
         let not_held = || StoreError::NotHeld { store: self.dir.to_path_buf(), chunk };
         let position = self.inventory.position_of(chunk).ok_or_else(not_held)?;
         let (path, offset) = {
-            let (layout, _) = &*locked(&self.layout);
+            let (layout, _) = &*self.layout.lock();
             (data_path(&self.dir, layout.generation), layout.offsets[position])
         };
         let file = File::open(path).map_err(|error| self.unreadable(chunk, error))?;
@@ -218,14 +218,14 @@ impl Store {
         read: impl Fn() -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
         loop {
-            let version = locked(&self.layout).1;
+            let version = self.layout.lock().1;
             let error = match read() {
                 Err(error) if error.is_corrupt() => error,
                 result => return result,
             };
             // The lock is held while the index is read, so that an older layout never replaces a
             // newer one.
-            let mut layout = locked(&self.layout);
+            let mut layout = self.layout.lock();
             if layout.1 == version {
                 let Ok(index) = StoreIndex::read(&self.dir.join(INDEX_FILE)) else {
                     return Err(error);

@@ -4,9 +4,9 @@ use std::borrow::Borrow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
 
 use cofit_core::{Digest, SiteWarning};
+use parking_lot::Mutex;
 
 use super::chunk::EncodedChunk;
 use super::files::{lock, open_for_writing, remove_all_but};
@@ -14,7 +14,6 @@ use super::index::{
     CHECKPOINT_FILE, DataLayout, IMPORTER_VERSION, INDEX_FILE, Inventory, Shard, StoreIndex,
     data_path,
 };
-use super::locked;
 use crate::{Dosages, StoreError};
 
 /// The number of bytes after which a resumable writer saves a checkpoint. It limits the work that a
@@ -160,18 +159,18 @@ impl StoreWriter {
 
     /// Keeps a warning with the store, from where it reaches every scan that it concerns.
     pub fn warn(&self, warning: SiteWarning) {
-        warning.add_to(&mut locked(&self.written).warnings);
+        warning.add_to(&mut self.written.lock().warnings);
     }
 
     /// Leaves a chunk out of every checkpoint, so that a resumed writer lacks it. Call this before
     /// the chunk is written.
     pub(crate) fn keep_out_of_checkpoints(&self, chunk: u32) {
-        locked(&self.written).not_checkpointed.insert(chunk);
+        self.written.lock().not_checkpointed.insert(chunk);
     }
 
     /// Returns the shard's chunks that have not been written yet, in ascending order.
     pub fn missing_chunks(&self) -> Vec<u32> {
-        let written = locked(&self.written);
+        let written = self.written.lock();
         let chunks = self.shard.chunks(self.inventory.variants);
         chunks.filter(|chunk| !written.chunks.contains_key(chunk)).collect()
     }
@@ -189,13 +188,13 @@ impl StoreWriter {
         chunk: u32,
         variants: impl IntoIterator<Item = V>,
     ) -> Result<(), StoreError> {
-        let spare = locked(&self.spare_chunks).pop();
+        let spare = self.spare_chunks.lock().pop();
         let mut encoded =
             spare.unwrap_or_else(|| EncodedChunk::new(self.inventory.sample_ids.len()));
         encoded.clear();
         encoded.push_all(variants).map_err(|why| self.invalid(format!("chunk {chunk}, {why}")))?;
         self.put_encoded(chunk, &encoded)?;
-        locked(&self.spare_chunks).push(encoded);
+        self.spare_chunks.lock().push(encoded);
         Ok(())
     }
 
@@ -214,13 +213,13 @@ impl StoreWriter {
         }
         let length = encoded.size_bytes();
         let offset = {
-            let mut written = locked(&self.written);
+            let mut written = self.written.lock();
             written.end += length;
             written.end - length
         };
         encoded.write_at(&self.data, offset).map_err(StoreError::io(&self.dir))?;
         let digest = encoded.digest(chunk);
-        let mut written = locked(&self.written);
+        let mut written = self.written.lock();
         written.chunks.insert(chunk, (offset, digest));
         written.unsaved_bytes += length;
         if self.source.is_some() && written.unsaved_bytes >= CHECKPOINT_BYTES {
@@ -239,7 +238,7 @@ impl StoreWriter {
     ///
     /// Fails if the data file cannot be synced or the checkpoint cannot be written.
     pub fn checkpoint(&self) -> Result<(), StoreError> {
-        let _guard = locked(&self.checkpointing);
+        let _guard = self.checkpointing.lock();
         self.save_index(CHECKPOINT_FILE)
     }
 
@@ -263,14 +262,14 @@ impl StoreWriter {
     fn save_index(&self, name: &str) -> Result<(), StoreError> {
         // The list is copied before the sync, so that the index names only chunks that are on the
         // disk.
-        let written = locked(&self.written);
+        let written = self.written.lock();
         let (chunks, offsets) = (written.chunks.iter())
             .filter(|(chunk, _)| name == INDEX_FILE || !written.not_checkpointed.contains(chunk))
             .map(|(&chunk, &(at, digest))| ((chunk, digest), at))
             .unzip();
         drop(written);
         self.data.sync_data().map_err(StoreError::io(&self.dir))?;
-        let warnings = locked(&self.written).warnings.clone();
+        let warnings = self.written.lock().warnings.clone();
         let inventory = Inventory { chunks, warnings, ..self.inventory.clone() };
         let layout = DataLayout { generation: self.generation, offsets };
         StoreIndex { inventory, layout, source: self.source }.write(&self.dir.join(name))

@@ -4,9 +4,9 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
-use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use cofit_core::durable::folder_of;
+use parking_lot::Mutex;
 use rusqlite::backup::Backup;
 use rusqlite::{Connection, ErrorCode};
 
@@ -74,7 +74,7 @@ impl Database {
         &self,
         work: impl FnOnce(&mut Connection) -> Result<T, CopyError>,
     ) -> Result<T, CopyError> {
-        let mut slot = self.lock();
+        let mut slot = self.open.lock();
         let open = match &mut *slot {
             Some(open) => open,
             None => slot.insert(match self.connect() {
@@ -94,7 +94,7 @@ impl Database {
 
     /// Sets the database aside, so that the next call finds an empty one.
     pub(super) fn reset(&self) -> Result<(), CopyError> {
-        let mut slot = self.lock();
+        let mut slot = self.open.lock();
         *slot = None;
         Ok(self.set_aside()?)
     }
@@ -103,10 +103,6 @@ impl Database {
         let copy = Self::new(Location::Memory, self.prepare);
         self.with(|from| copy.with(|to| Ok(Backup::new(from, to)?.step(-1)?)))?;
         Ok(copy)
-    }
-
-    fn lock(&self) -> MutexGuard<'_, Option<OpenDatabase>> {
-        self.open.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn inode(&self) -> io::Result<Option<u64>> {

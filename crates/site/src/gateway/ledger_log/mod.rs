@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use cofit_core::LedgerPosition;
@@ -16,6 +15,7 @@ use cofit_protocol::log::{FromFollower, ToFollower};
 use cofit_protocol::site::FromSite;
 use cofit_replication::{ReplyBody, RequestBody, Term};
 use cofit_transport::{Reservation, Sender};
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
 use self::lost::LostPosition;
@@ -58,7 +58,7 @@ struct ListedLink<'a>(&'a LedgerLog, u64);
 
 impl Drop for ListedLink<'_> {
     fn drop(&mut self) {
-        lock(&self.0.links).remove(&self.1);
+        self.0.links.lock().remove(&self.1);
         self.0.leadership.send_modify(|_| {});
     }
 }
@@ -71,7 +71,7 @@ pub(super) async fn serve(
 ) {
     let log = &sender.site.ledger_log;
     let link = log.link_counter.fetch_add(1, Relaxed);
-    lock(&log.links).insert(link, sender.link.clone());
+    log.links.lock().insert(link, sender.link.clone());
     let _listed = ListedLink(log, link);
     let mut changes = log.leadership.subscribe();
     // What the last reply was based on, unless the coordinator has been told of a change since.
@@ -124,14 +124,14 @@ fn answer(
     message: ToFollower,
 ) -> Result<(Option<FromFollower>, Option<Leadership>), LogError> {
     let log = &site.ledger_log;
-    let mut follower = lock(&log.follower);
+    let mut follower = log.follower.lock();
     let answered = answer_with(&mut follower, site, link, message);
     if let Err(LogError::Disk(error)) = &answered {
         *follower = None;
         let is_damaged = matches!(error, CopyError::Damaged(_));
         // Unless the damage heals, this link reports the error before it ends.
         let ends = |&(&id, _): &(&u64, &Sender)| is_damaged || id != link;
-        lock(&log.links).iter().filter(ends).for_each(|(_, sender)| sender.close());
+        log.links.lock().iter().filter(ends).for_each(|(_, sender)| sender.close());
         if is_damaged {
             tracing::error!("{error}; it is set aside, and a coordinator sends the log again");
             site.settings.ledger_copy.log.reset()?;
@@ -181,7 +181,7 @@ fn answer_with(
 impl LedgerLog {
     fn is_alive(&self, link: u64) -> bool {
         let is_heard = |link: &Sender| !link.is_closed() && link.silent_for() < MAX_LEADER_SILENCE;
-        lock(&self.links).get(&link).is_some_and(is_heard)
+        self.links.lock().get(&link).is_some_and(is_heard)
     }
 }
 
@@ -220,8 +220,4 @@ pub(super) fn describe(message: &FromFollower) -> String {
         }
         FromFollower::Changed => "sent that it has news of another coordinator".into(),
     }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no holder panicked")
 }
