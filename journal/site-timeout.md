@@ -123,7 +123,9 @@ detector the same observations, so it needs another one.
 | **Let the gateway say that its workers are silent.** | Chosen. Workers keep their tasks when a job ends, so this debt outlives the epoch. |
 
 While that report stands, the site's silence goes on through other sites' setbacks, and only a reply that takes a job further ends it. The site that
-restarts is then charged only for its absences, since the scan would not have advanced anyway. A first draft took the end of the report as an
+restarts is then charged only for its absences, since the scan would not have advanced anyway. That was not enough under load: a gateway that lives for a
+second had no workers for most of it, so its absences alone reached the timeout 2 s before the hang did. A site that keeps coming back is therefore not lost
+while another has a lasting debt, which can cost a second timeout if both faults occur. A dead site is still lost in time. A first draft took the end of the report as an
 answer. Other scans' tasks could then have hidden a hung chunk for ever.
 
 A scan that waits for another coordinator's admission takes the recorded silence as a debt of the same kind. It records that under a cause of its own,

@@ -10,7 +10,8 @@
 //!   reply cancels the silence, so a slow site gathers no lost time. So does another site's setback,
 //!   which discards the question, unless the answer is a [`LastingDebt`];
 //! - between two of its own setbacks, which are disconnections and declines, since each discards its
-//!   answers. That does not hold while the scan was waiting for a lasting debt anyway.
+//!   answers. That does not hold while the scan was waiting for a lasting debt anyway, and the
+//!   site with that debt is lost first.
 //!
 //! `journal/site-timeout.md` has the reasons.
 
@@ -63,6 +64,8 @@ struct Account {
     /// The lost time, apart from `silence`.
     lost_time: Duration,
     silence: Duration,
+    /// Whether the site has been asked for a reply since it last took a job further.
+    is_asked: bool,
     /// The sum of the long silences that other sites' setbacks have cut short.
     interrupted_silence: Duration,
     /// How long the scan has been able to work since the site's last setback, if it has had one.
@@ -160,6 +163,8 @@ impl FailureDetector {
         } else {
             ScanActivity::Working
         };
+        let is_another_hung =
+            in_use().any(|(site, now)| site.owes_lastingly(now) && !site.account.is_flapping);
         let is_held_up = matches!(activity, ScanActivity::Blocked | ScanActivity::Stalled)
             || in_use().any(|(site, _)| !site.account.pause.is_zero());
         for (site, now) in self.sites.values_mut().zip(sites) {
@@ -169,7 +174,7 @@ impl FailureDetector {
                 site.account.idle += TICK;
             }
             let activity = if now.is_in_use { activity } else { ScanActivity::Blocked };
-            site.tick(now, activity, self.timeout);
+            site.tick(now, activity, is_another_hung, self.timeout);
         }
     }
 
@@ -278,7 +283,7 @@ impl SiteLiveness {
     /// stuck on others' tasks, before this scan has asked for anything.
     fn owes_lastingly(&self, now: &SiteActivity) -> bool {
         now.lasting_debt.is_some_and(|debt| match debt {
-            LastingDebt::Workers => !self.account.silence.is_zero(),
+            LastingDebt::Workers => self.account.is_asked,
             LastingDebt::Admission => true,
         })
     }
@@ -305,7 +310,13 @@ impl SiteLiveness {
         self.losses += 1;
     }
 
-    fn tick(&mut self, now: SiteActivity, activity: ScanActivity, timeout: Duration) {
+    fn tick(
+        &mut self,
+        now: SiteActivity,
+        activity: ScanActivity,
+        is_another_hung: bool,
+        timeout: Duration,
+    ) {
         let (has_disconnected, is_ready) = (self.has_disconnected(&now), now.unready.is_none());
         let is_away = has_disconnected || !is_ready;
         let (lasting_debt, owes_lastingly) = (now.lasting_debt, self.owes_lastingly(&now));
@@ -326,6 +337,8 @@ impl SiteLiveness {
         }
 
         let account = &mut self.account;
+        account.is_asked = (account.is_asked || !last.debts.is_empty())
+            && !last.debts.iter().any(|reply| reply.is_progress && reply.is_answered());
         if has_disconnected {
             account.is_flapping = account.since_setback.is_some();
             account.charge_setback(timeout);
@@ -340,9 +353,9 @@ impl SiteLiveness {
             account.lost_time += TICK;
             account.pause = account.pause.saturating_sub(TICK);
         } else {
-            let is_asked = !last.debts.is_empty()
+            let is_awaited = !last.debts.is_empty()
                 && !matches!(activity, ScanActivity::Blocked | ScanActivity::Interrupted);
-            if owes_lastingly || (is_asked && !has_answered) {
+            if owes_lastingly || (is_awaited && !has_answered) {
                 account.silence += TICK;
             }
             // A queued scan is not asking the site whether it still declines.
@@ -352,8 +365,10 @@ impl SiteLiveness {
             }
         }
 
-        let Account { lost_time, silence, .. } = *account;
-        if is_away && lost_time > timeout {
+        let Account { lost_time, silence, is_flapping, .. } = *account;
+        // A site that keeps coming back might have given its answers, if the hung one had.
+        let may_be_lost = !(is_flapping && is_another_hung);
+        if is_away && lost_time > timeout && may_be_lost {
             self.lose(self.absence_cause().unwrap_or(WaitCause::Unreachable));
         } else if silence > MAX_EXCUSED_SILENCE.min(timeout / 2) && lost_time + silence > timeout {
             self.lose(self.silence_cause());

@@ -170,6 +170,34 @@ fn silent_workers_lose_their_site_however_often_another_restarts() {
 }
 
 #[test]
+fn a_hung_site_is_lost_first_although_the_other_is_nearly_always_away() {
+    let mut fixture = Fixture::new(&[]);
+    fixture.ask_a();
+    fixture.wait(2);
+    fixture.a.debts.clear();
+    for restarts in 0..20 {
+        fixture.a.lasting_debt = (restarts >= 3).then_some(LastingDebt::Workers);
+        fixture.interrupt_b(9);
+        fixture.wait(1);
+        if fixture.detector.has_losses() {
+            break;
+        }
+    }
+    assert_eq!(fixture.losses(), [1, 0]);
+}
+
+#[test]
+fn a_dead_site_is_lost_in_time_although_another_hangs() {
+    let mut fixture = Fixture::new(&[]);
+    fixture.ask_a();
+    fixture.interrupt_b(30);
+    fixture.a.lasting_debt = Some(LastingDebt::Workers);
+    fixture.b.unready = Some(WaitCause::Unreachable);
+    fixture.wait(21);
+    assert_eq!(fixture.losses(), [0, 1]);
+}
+
+#[test]
 fn only_progress_pays_while_the_workers_are_silent() {
     for (is_progress, losses) in [(true, [0, 0]), (false, [1, 0])] {
         let mut fixture = Fixture::new(&[]);
