@@ -10,7 +10,7 @@ published.
 
 **Cause.** That check is part of the null fit, and a dry run stops before it.
 
-**Fix.** None yet. A dry run leaves nothing in the history, so the null fit's exact sums from two of them could be
+**Fix.** Only a trait that fewer than three sites have is now refused at admission, since that needs no sum. A dry run leaves nothing in the history, so the null fit's exact sums from two of them could be
 subtracted unchecked. The check would need a form that reveals only its verdict.
 
 **Cost.** None so far.

@@ -11,6 +11,7 @@ from .cohort import (
     blank,
     consent,
     correct,
+    edit,
     is_held,
     restart,
     wait_for_sites,
@@ -155,3 +156,31 @@ def test_a_bad_row_is_named_and_nothing_is_submitted(cluster):
     with pytest.raises(Failed, match="covars is no column"):
         submit(cluster, "name pheno covars\na y0 sex\n")
     assert json.loads(cluster.run("scan", "list", "--json").stdout) == {"scans": []}
+
+
+def test_a_dry_run_gives_the_verdicts_of_the_study(cluster):
+    """Each of y2 and its copy would pass alone."""
+    edit(cluster, "abcdef", lambda table: table.insert(1, "copy", table.y2))
+    correct(cluster, "a", "copy")
+    blank(cluster, "abcd", "y3")
+    table = "name pheno covar\ny2 y2 age\ncopy copy age\nrare y3 age\nown rint(y0) y0\n"
+    verdicts = submit(cluster, table, "--dry-run", check=False)["verdicts"]
+    expected = {"y2": "complete", "copy": "held", "rare": "refused", "own": "failed"}
+    assert {verdict["name"]: verdict["state"] for verdict in verdicts} == expected
+    submit(cluster, table)
+    assert outcome(cluster) == expected
+
+
+def test_one_hold_names_an_outlier_and_an_uneven_share(cluster):
+    def change(table):
+        table["y2"] *= 6
+        table.loc[3, "y3"] = 1e6
+
+    edit(cluster, "a", change)
+    edit(cluster, "bcdef", lambda table: table.update(table.y2 / 2))
+    scan_id = submit(cluster, "name pheno site-covar\nboth y2 y3\n")["scans"]["both"]
+    reason = cluster.outcome(scan_id)["reason"]
+    assert "y3 has an extreme value" in reason and "share check: the trait y2" in reason
+    approve(cluster)
+    assert outcome(cluster) == {"both": "complete"}
+    assert any("outlier" in it and "share" in it for it in cluster.scan_status(scan_id)["notices"])

@@ -159,6 +159,18 @@ impl Analysis {
         texts.try_for_each(|text| Expression::parse(text).map(drop))
     }
 
+    /// Returns a numeric covariate that is computed from the same single column as the trait, as `bmi`
+    /// is beside `rint(bmi)`.
+    pub fn covariate_of_the_trait(&self) -> Option<&String> {
+        let only_input = |text| {
+            let inputs = inputs(text);
+            inputs.first().copied().filter(|first| inputs.iter().all(|other| other == first))
+        };
+        let column = only_input(&self.phenotype)?;
+        let mut covariates = self.covariates.iter().chain(&self.site_covariates);
+        covariates.find(|text| only_input(text) == Some(column))
+    }
+
     /// Returns whether the model makes sense only with site intercepts, because it has site
     /// covariates or ranks people within each site.
     pub fn needs_site_intercepts(&self) -> bool {

@@ -54,6 +54,6 @@ pub use files::{
 };
 pub use input_digest::input_digest;
 pub use model::{OF_ONE_CLASS, ResolvedModel, columns, count_left_out, has_level, levels, values};
-pub use resolve::{resolve_model, resolve_model_again};
+pub use resolve::{resolve_model, resolve_model_again, resolve_model_counting_sites};
 pub use table::{PhenotypeTable, TableCopy, TableError, ValueProblem};
 pub use traits::{OwnTraits, TraitKind, TraitSummary, list_traits};

@@ -40,6 +40,21 @@ pub async fn resolve_model(
     analysis: &Analysis,
     sum: &mut impl SecureSum,
 ) -> Result<ResolvedModel, ModelError> {
+    Ok(resolve(table, site, samples, analysis, true, sum).await?.0)
+}
+
+/// Does what [`resolve_model`] does, and also returns at how many sites anybody has the trait.
+///
+/// # Errors
+///
+/// It fails as [`resolve_model`] does.
+pub async fn resolve_model_counting_sites(
+    table: &PhenotypeTable,
+    site: &SiteName,
+    samples: &[String],
+    analysis: &Analysis,
+    sum: &mut impl SecureSum,
+) -> Result<(ResolvedModel, usize), ModelError> {
     resolve(table, site, samples, analysis, true, sum).await
 }
 
@@ -56,7 +71,7 @@ pub async fn resolve_model_again(
     analysis: &Analysis,
     sum: &mut impl SecureSum,
 ) -> Result<ResolvedModel, ModelError> {
-    resolve(table, site, samples, analysis, false, sum).await
+    Ok(resolve(table, site, samples, analysis, false, sum).await?.0)
 }
 
 async fn resolve(
@@ -66,8 +81,15 @@ async fn resolve(
     analysis: &Analysis,
     is_new: bool,
     sum: &mut impl SecureSum,
-) -> Result<ResolvedModel, ModelError> {
+) -> Result<(ResolvedModel, usize), ModelError> {
     check(analysis)?;
+    if let Some(covariate) = analysis.covariate_of_the_trait().filter(|_| is_new) {
+        return Err(ModelError::Unsupported(format!(
+            "the trait {} and the covariate {covariate} are the same column, so nothing is left to \
+             test: remove that covariate",
+            analysis.phenotype
+        )));
+    }
     let matches = table.matches(samples);
     let samples = &matches.samples[..];
     let (mine, private) = match ColumnReport::new(table, samples, analysis) {
@@ -105,7 +127,8 @@ async fn resolve(
     }
     notices.extend(own_components::notice(table, samples, analysis, sum).await);
     let levels = levels.into_iter().map(Vec::from_iter).collect();
-    Ok(ResolvedModel { analysis: analysis.clone(), family, levels, notices })
+    let with_trait = codings.iter().filter(|(_, own)| *own != coding::TraitCoding::Empty).count();
+    Ok((ResolvedModel { analysis: analysis.clone(), family, levels, notices }, with_trait))
 }
 
 /// Checks the parts of `analysis` that do not depend on any site's data.

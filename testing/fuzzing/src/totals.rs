@@ -214,6 +214,7 @@ async fn admit_twice(
         .await
         .ok()?;
     let submissions = scans.map(|scan| Submission {
+        study: None,
         scan,
         variants: Default::default(),
         dry_run: false,

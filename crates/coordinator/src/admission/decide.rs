@@ -197,6 +197,13 @@ impl Applicant<'_> {
             |id: &ScanId| registry.scans.get(id).is_some_and(|s| !s.site_sets.is_empty());
         scans
             .retain(|scan| scan.id == *self.scan || !(has_begun(self.scan) || has_begun(&scan.id)));
+        // A study's dry runs have a job to themselves, in which the sites compare them with each other.
+        let dry_run_of = |scan: &RegisteredScan| {
+            let study = scan.request.body.study().filter(|_| scan.request.body.dry_run);
+            study.map(|place| (place.plan, scan.analyst.clone()))
+        };
+        let own = registry.scans.get(self.scan).and_then(dry_run_of);
+        scans.retain(|scan| dry_run_of(scan) == own);
         scans.sort_by_key(|scan| scan.submitted);
         // Each analyst has an equal share of a job, so one's wide scans do not keep another's out.
         let mut columns_by_analyst = BTreeMap::<_, usize>::new();

@@ -131,5 +131,6 @@ fn check_name(cause: &Cause) -> &'static str {
         Cause::Share { .. } => "share",
         Cause::Distance { .. } => "distance",
         Cause::Outlier { .. } => "outlier",
+        Cause::Several(causes) => check_name(&causes[0]),
     }
 }

@@ -96,7 +96,7 @@ pub async fn admit(
     let columns = passing_columns(&job, evidence);
     let outliers = find_outliers(&job, &pairs, columns, evaluator.values.as_ref(), sum).await;
     evidence.outliers = Some(&outliers);
-    let shares = find_exposures(&job, &pairs, passing_columns(&job, evidence), source, sum).await;
+    let shares = find_exposures(&job, &pairs, columns_to_weigh(&job, evidence), source, sum).await;
     let mut outcome = decide(&job, CheckTotals { shares: Some(&shares), ..evidence });
     add_voters(&job, &pairs, &mut outcome, sum).await?;
 
@@ -131,6 +131,24 @@ fn passing_columns(job: &CheckJob, evidence: CheckTotals) -> Vec<usize> {
     let scans = job.scans.iter().zip(decide(job, evidence).verdicts);
     let passing = scans.filter(|(_, verdict)| matches!(verdict, CheckVerdict::Admitted(_)));
     passing.flat_map(|(scan, _)| scan.columns.clone()).collect()
+}
+
+/// Returns the columns for the share check: those of the scans that would be admitted, and those without
+/// an outlier in the scans that only outliers hold. A column's weight could show an outlier's size.
+fn columns_to_weigh(job: &CheckJob, evidence: CheckTotals) -> Vec<usize> {
+    let is_clean =
+        |column: &usize| evidence.outliers.and_then(|it| it.found.get(column)) == Some(&false);
+    let mut columns = Vec::new();
+    for (scan, verdict) in job.scans.iter().zip(decide(job, evidence).verdicts) {
+        match verdict {
+            CheckVerdict::Admitted(_) => columns.extend(scan.columns.clone()),
+            CheckVerdict::Held(Hold { cause: Cause::Outlier { .. }, .. }) => {
+                columns.extend(scan.columns.clone().filter(is_clean));
+            }
+            _ => {}
+        }
+    }
+    columns
 }
 
 /// Adds the admitted columns to `body`. Returns this site's part, and the most consents that any

@@ -75,6 +75,7 @@ impl Cause {
             Self::Share { columns } => {
                 columns.iter().map(|(name, role, _)| finding(Check::Share, name, *role)).collect()
             }
+            Self::Several(causes) => causes.iter().flat_map(Self::findings).collect(),
             Self::Consent { .. } => Vec::new(),
         }
     }

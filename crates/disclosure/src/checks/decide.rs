@@ -8,14 +8,15 @@ use std::collections::BTreeSet;
 use cofit_core::SiteSet;
 
 use super::approval::Check;
+use super::column::Role;
 use super::coverage;
 use super::distance::{self, Distances};
 use super::history::Standing;
 use super::job::{CheckJob, Scan, Target};
 use super::outlier::{Outliers, approved_versions};
 use super::pair::Pairs;
-use super::share::Shares;
-use super::verdict::{Cause, CheckVerdict, CoveredColumn, Earlier, Voters};
+use super::share::{Exposure, Shares};
+use super::verdict::{Cause, CheckVerdict, Concentration, CoveredColumn, Earlier, Voters};
 
 static NO_VOTERS_NEEDED: Voters = Voters(Vec::new());
 
@@ -62,12 +63,13 @@ pub(crate) fn decide(job: &CheckJob, evidence: CheckTotals) -> JobVerdicts {
     let mut decider =
         Decider { job, evidence, standings: built_in.collect(), has_dropped_columns: false };
     let (mut verdicts, mut consent_pairs, mut covered) = (Vec::new(), Vec::new(), Vec::new());
+    let keeps_dry_runs = job.is_dry_run_of_study();
     for scan in &job.scans {
         let pairs = decider.visible_pairs(scan).filter(|_| scan.is_exempt_from(Check::Pair, None));
         consent_pairs
             .push(pairs.filter(|&(c, t)| evidence.pairs.pair(c, t).needs_consent()).collect());
         let verdict = scan.early_verdict.clone().map_or_else(|| decider.admit(scan), Err);
-        if verdict.is_err() || scan.submission.dry_run {
+        if verdict.is_err() || scan.submission.dry_run && !keeps_dry_runs {
             decider.standings[scan.columns.clone()].fill(None);
             decider.has_dropped_columns |= !scan.columns.is_empty();
         }
@@ -198,7 +200,8 @@ impl Decider<'_> {
     }
 
     /// Records which of a scan's columns have approved outliers, or returns the scan's verdict if
-    /// others stop it. The hold names every such column, since an approval would cover them all.
+    /// others stop it. The hold names every such column, and any that fails the share check, so that one
+    /// approval can cover them all.
     fn check_outliers(&mut self, scan: &Scan) -> Result<(), CheckVerdict> {
         let Some(outliers) = self.evidence.outliers else { return Ok(()) };
         let mut columns = Vec::new();
@@ -210,23 +213,37 @@ impl Decider<'_> {
             columns.extend((has_outlier && !is_approved).then(|| (spec.name.clone(), spec.role)));
             self.standings[column].iter_mut().for_each(|s| s.outliers_approved = is_approved);
         }
-        if columns.is_empty() { Ok(()) } else { Err(scan.held(Cause::Outlier { columns })) }
+        if columns.is_empty() {
+            return Ok(());
+        }
+        let mut holds = vec![Cause::Outlier { columns }];
+        let columns = self.unapproved_shares(scan);
+        holds.extend((!columns.is_empty()).then_some(Cause::Share { columns }));
+        Err(scan.held(if holds.len() == 1 { holds.remove(0) } else { Cause::Several(holds) }))
+    }
+
+    /// Returns those of a scan's columns that are known to need an approval of their shares.
+    fn unapproved_shares(&self, scan: &Scan) -> Vec<(String, Role, Concentration)> {
+        let shares = self.evidence.shares.into_iter();
+        let exposures = shares.flat_map(|shares| shares.0.range(scan.columns.clone()));
+        let describe = |(&column, exposure): (&usize, &Option<Exposure>)| {
+            let exposure = exposure.as_ref().filter(|it| it.is_objected_to && !it.is_approved)?;
+            let spec = &self.job.columns[column].spec;
+            Some((spec.name.clone(), spec.role, exposure.concentration))
+        };
+        exposures.filter_map(describe).collect()
     }
 
     /// Returns a scan's verdict if it would expose a site that has not consented. The hold names every
     /// such column, since an approval would cover them all.
     fn check_shares(&self, scan: &Scan) -> Result<(), CheckVerdict> {
         let Some(shares) = self.evidence.shares else { return Ok(()) };
-        let (mut columns, mut lacks_consent) = (Vec::new(), false);
+        let mut lacks_consent = false;
         for column in scan.columns.clone() {
             let exposure = shares.0.get(&column).ok_or(CheckVerdict::Deferred)?;
-            let Some(exposure) = exposure.as_ref().filter(|it| it.is_objected_to) else { continue };
-            let spec = &self.job.columns[column].spec;
-            lacks_consent = true;
-            if !exposure.is_approved {
-                columns.push((spec.name.clone(), spec.role, exposure.concentration));
-            }
+            lacks_consent |= exposure.as_ref().is_some_and(|it| it.is_objected_to);
         }
+        let columns = self.unapproved_shares(scan);
         let (sites, absent) = Default::default();
         match (columns.is_empty(), lacks_consent) {
             (false, _) => Err(scan.held(Cause::Share { columns })),

@@ -32,6 +32,8 @@ pub struct Submission {
     pub variants: TestedVariants,
     /// Whether the scan is only checked, and leaves no trace in the history.
     pub dry_run: bool,
+    /// Identifies the scan's study, if it has one.
+    pub study: Option<String>,
     /// The approval of an earlier hold of this scan, if it has one.
     pub approval: Option<ApprovedHold>,
 }
@@ -192,6 +194,14 @@ impl<'a> CheckJob<'a> {
             scan.columns = end..end;
             scan.early_verdict.get_or_insert(CheckVerdict::Deferred);
         }
+    }
+
+    /// Returns whether the job has only dry runs of one study. They are then compared with each other,
+    /// as the study's scans will be, and still leave nothing in the history.
+    pub(crate) fn is_dry_run_of_study(&self) -> bool {
+        let study = self.scans.first().and_then(|scan| scan.submission.study.as_ref());
+        let is_of_it = |it: &Submission| it.dry_run && it.study.as_ref() == study;
+        study.is_some() && self.scans.iter().all(|scan| is_of_it(scan.submission))
     }
 
     pub(crate) fn is_strict(&self) -> bool {

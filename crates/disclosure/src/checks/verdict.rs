@@ -161,6 +161,8 @@ pub enum Cause {
         /// The sites outside the job that may have to. They can answer only in a job on all sites.
         absent: SiteSet,
     },
+    /// The scan fails each of these checks.
+    Several(Vec<Cause>),
 }
 
 /// How a column fails the share check.
@@ -305,6 +307,14 @@ impl fmt::Display for Hold {
                         "Use log() or rint() of it, ask the sites to look for mistyped values"
                     },
                 )
+            }
+            Cause::Several(causes) => {
+                let text = |cause: &Cause| Self { cause: cause.clone(), approval_lapsed: false };
+                let texts = Vec::from_iter(causes.iter().map(|cause| text(cause).to_string()));
+                // The findings come first, since the notice of an approval ends before ", so ".
+                let (findings, advice): (Vec<_>, Vec<_>) =
+                    texts.iter().filter_map(|text| text.split_once(", so ")).unzip();
+                write!(f, "{}, so {}", findings.join("; and "), advice.join(". Also, "))
             }
             Cause::Consent { sites, absent } => {
                 let all: SiteSet = sites.union(absent).cloned().collect();

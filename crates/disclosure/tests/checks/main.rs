@@ -58,6 +58,11 @@ fn summary(verdict: &CheckVerdict) -> String {
             let names = Vec::from_iter(columns.iter().map(|(name, _)| &**name));
             format!("outlier {}", names.join(", "))
         }
+        Cause::Several(causes) => {
+            let held = |cause: &Cause| Hold { cause: cause.clone(), approval_lapsed: false };
+            Vec::from_iter(causes.iter().map(|it| summary(&CheckVerdict::Held(held(it)))))
+                .join("; ")
+        }
         Cause::Consent { sites, absent } => format!("consent {sites}; absent {absent}"),
     }
 }

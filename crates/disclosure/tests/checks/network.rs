@@ -189,6 +189,7 @@ impl Network {
         let (id, recipe) = (format!("scan{}", self.requests), postcard::to_stdvec(model).unwrap());
         let scan = ScanDefinition { id, recipe, sites: self.present.clone() };
         Submission {
+            study: None,
             scan,
             variants: TestedVariants::new(Digest::default(), 0..10),
             dry_run: false,

@@ -232,7 +232,8 @@ fn submission(
         applicant.scan.freeze.record.request.list,
         request.variants.iter(),
     );
-    Submission { scan, variants, dry_run: request.dry_run, approval }
+    let study = request.study().map(|place| place.plan);
+    Submission { scan, variants, study, dry_run: request.dry_run, approval }
 }
 
 /// Turns the verdict of the checks into a ruling, and asks this site's operator for any consent.

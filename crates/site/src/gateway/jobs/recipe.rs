@@ -3,6 +3,7 @@
 //! disclosure checks.
 
 use cofit_core::{Analysis, Family, NamedVariant, Policy, SecureSum, SiteSet, VariantIndex};
+use cofit_disclosure::MIN_SITES;
 use cofit_phenotypes::ModelError;
 use cofit_protocol::history::Recipe;
 
@@ -39,7 +40,12 @@ pub(super) async fn for_scan(
     }
     let is_new = family.is_none() && *sites == scan.request.sites;
     let Some(family) = family.filter(|_| analysis.family.is_none()) else {
-        return resolve(site, data, analysis, is_new, sum).await.map_err(Rejection::Failed);
+        let resolved = resolve_counting_sites(site, data, analysis, is_new, sum).await;
+        let (recipe, sites_with_trait) = resolved.map_err(Rejection::Failed)?;
+        if let Some(count) = sites_with_trait.filter(|_| site.charter().rules.policy.has_checks()) {
+            check_sharing(analysis, count).map_err(Rejection::Refused)?;
+        }
+        return Ok(recipe);
     };
     let analysis = Analysis { family: Some(family), ..analysis.clone() };
     resolve(site, data, &analysis, is_new, sum).await.map_err(|error| {
@@ -60,12 +66,26 @@ pub(super) async fn resolve(
     is_new: bool,
     sum: &mut impl SecureSum,
 ) -> Result<Recipe, String> {
+    Ok(resolve_counting_sites(site, data, analysis, is_new, sum).await?.0)
+}
+
+/// Does what [`resolve`] does, and for a new scan also returns how many sites have the trait.
+async fn resolve_counting_sites(
+    site: &GatewayState,
+    data: &SiteData,
+    analysis: &Analysis,
+    is_new: bool,
+    sum: &mut impl SecureSum,
+) -> Result<(Recipe, Option<usize>), String> {
     let samples = &data.inputs.withdrawn.without_values(&data.manifest.samples, 0);
     let (table, name) = (&data.inputs.table, &site.name);
     let model = if is_new {
-        cofit_phenotypes::resolve_model(table, name, samples, analysis, sum).await
+        let model =
+            cofit_phenotypes::resolve_model_counting_sites(table, name, samples, analysis, sum);
+        model.await.map(|(model, sites)| (model, Some(sites)))
     } else {
-        cofit_phenotypes::resolve_model_again(table, name, samples, analysis, sum).await
+        let model = cofit_phenotypes::resolve_model_again(table, name, samples, analysis, sum);
+        model.await.map(|model| (model, None))
     };
     if let Err(ModelError::FailedRead(error)) = &model {
         data.failed_read.note(error);
@@ -74,7 +94,22 @@ pub(super) async fn resolve(
         data.inputs.report_value_problem(&data.manifest, analysis);
     }
     let list = (!analysis.conditioning.is_empty()).then_some(data.manifest.list);
-    Ok(Recipe { model: model.map_err(|e| e.to_string())?, separations: Vec::new(), list })
+    let (model, sites_with_trait) = model.map_err(|e| e.to_string())?;
+    Ok((Recipe { model, separations: Vec::new(), list }, sites_with_trait))
+}
+
+/// Refuses shared covariates if too few sites have the trait to share them. The null fit would too,
+/// but only after an approver and those sites had signed.
+fn check_sharing(analysis: &Analysis, sites_with_trait: usize) -> Result<(), String> {
+    match analysis.covariates.iter().chain(&analysis.categorical).next() {
+        Some(covariate) if (1..MIN_SITES).contains(&sites_with_trait) => Err(format!(
+            "the covariate {covariate} is not shared: fewer than {MIN_SITES} sites have the trait \
+             {}, so a total would be those sites' own sum. No approval allows that. Have more sites \
+             supply the trait, or give every covariate with --site-covar or --site-cat-covar",
+            analysis.phenotype
+        )),
+        _ => Ok(()),
+    }
 }
 
 fn check_charter(site: &GatewayState, analysis: &Analysis) -> Result<(), String> {
