@@ -1,5 +1,7 @@
 //! `cofit study submit`, which submits a scan for each row of a study's file.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, anyhow, ensure};
 use cofit_client::Analyst;
 use cofit_protocol::analyst::{ScanState, ScanStatus};
@@ -46,20 +48,23 @@ pub(super) async fn run(
     let study = &args.name;
     StudyRow::check_name(study).map_err(|problem| anyhow!("--name: {problem}"))?;
     let path = args.file.path.display();
-    let mut all = Vec::new();
+    let (mut all, mut lifetimes) = (Vec::new(), Vec::new());
     for row in file::parse(args.file.text()?).with_context(|| path.to_string())? {
         let place = format!("{path}: line {}", row.line);
-        all.push(request(analyst, row, &args).await.context(place)?);
+        let (request, lifetime) = request(analyst, row, &args).await.context(place)?;
+        all.push(request);
+        lifetimes.push(lifetime);
     }
     StudyRow::label(study, &mut all);
     let mut scans = Vec::new();
-    for request in all {
-        let name = request.labels.name.clone().unwrap_or_default();
-        let id = analyst.submit(request).await.map_err(|error| match scans.len() {
+    while let Some(alike) = lifetimes[scans.len()..].chunk_by(|a, b| a == b).next() {
+        let (done, next) = (scans.len(), &all[scans.len()..][..alike.len()]);
+        analyst.request_lifetime = Some(alike[0]);
+        let ids = analyst.submit_some(next).await.map_err(|error| match done {
             0 => anyhow!(error),
-            done => anyhow!("{error}. {done} scans were submitted; the same command adds the rest"),
+            _ => anyhow!("{error}. {done} scans were submitted; the same command adds the rest"),
         })?;
-        scans.push((name, id));
+        scans.extend(next.iter().map(|it| it.labels.name.clone().unwrap_or_default()).zip(ids));
     }
     let ids = Map::from_iter(scans.iter().map(|(name, id)| (name.clone(), Value::from(&*id.0))));
     if !args.dry_run {
@@ -76,18 +81,17 @@ pub(super) async fn run(
     Ok(())
 }
 
-/// Builds a row's request as `cofit scan submit` would, and checks what a coordinator will.
+/// Builds a row's request as `cofit scan submit` would, and returns it with its lifetime.
 async fn request(
     analyst: &mut Analyst,
     row: file::Row,
     study: &StudySubmitArgs,
-) -> Result<ScanRequest> {
+) -> Result<(ScanRequest, Duration)> {
     let args = row.options.parse(&study.options)?;
-    analyst.request_lifetime = Some(args.expires_in);
     let Ok([mut request]) = <[_; 1]>::try_from(requests(analyst, &args).await?) else {
         anyhow::bail!("its pheno names several traits; give each a row");
     };
     request.analysis.check_size().map_err(anyhow::Error::msg)?;
     (request.labels.name, request.dry_run) = (Some(row.name), study.dry_run);
-    Ok(request)
+    Ok((request, args.expires_in))
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use cofit_core::{Digest, SiteSet};
 use cofit_ledger::LedgerError;
-use cofit_protocol::analyst::ScanState;
+use cofit_protocol::analyst::{MAX_SUBMISSIONS, ScanState};
 use cofit_protocol::history::{Approval, Basis, Candidate, HistoryOutcome, HistoryTask, Ruling};
 use cofit_protocol::{Certified, Plan, ScanId, Signed};
 use tokio::time::{Instant, sleep, timeout};
@@ -21,7 +21,7 @@ use crate::scan::RunError;
 use crate::sites::{JobFailure, SharedJobContext, UploadedBytes};
 use crate::{Coordinator, lock};
 
-/// The most scans in one job, and the most bytes of their requests.
+/// The most scans in one job other than a study's dry run, and the most bytes of their requests.
 const MAX_CANDIDATES: usize = 64;
 const MAX_CANDIDATE_BYTES: usize = 16 << 20;
 /// The most columns of one job's scans. The sites compare every pair of them.
@@ -218,7 +218,7 @@ impl Applicant<'_> {
         scans.retain(|scan| {
             (count, bytes) = (count + 1, bytes + scan.size_bytes);
             columns += checked_columns(scan);
-            let fits = count <= MAX_CANDIDATES
+            let fits = count <= if own.is_some() { MAX_SUBMISSIONS } else { MAX_CANDIDATES }
                 && bytes < MAX_CANDIDATE_BYTES
                 && columns < MAX_CANDIDATE_COLUMNS;
             fits || scan.id == *self.scan

@@ -1,0 +1,53 @@
+# Studies and look-ups
+
+Thirty traits in three ancestries were projected to take about 90 approvals and 360 consents. A committee approves a plan once.
+
+## What a study is
+
+| option | why it lost or won |
+|---|---|
+| A signed record of the study, with one signed approval of it | It would be a second way to lift a check, beside the approval of one hold, whose leaks took several fixes. |
+| A free label on each scan | Whoever can submit could add a scan between the approver's reading and signing. |
+| **The request key `study:NAME/PLAN/ROW/ROWS`** | The analyst signs it, a repeat runs nothing twice, and no stored format changes. |
+
+`PLAN` is a digest of all the requests. A name belongs to its first scan's analyst and plan, and each place has one key, so a full
+study can gain no scan. A study that is not full cannot be approved. `study approve` signs one ordinary approval for each hold, and
+`consent --study` writes one ordinary consent for each request, so neither can lift more than the single commands.
+
+A hold can still appear, or move to edited data, between reading and signing. So each listing saves the digests that it showed, and the
+signing command uses those. A digest to copy from one command to the next would do the same, but only for those who pass it. Somebody
+who has listed nothing signs what waits, as with `scan approve`.
+
+## One approval
+
+The trial was `synth --preset diverse --sites 6 --people 30000 --variants 4000`, with 30 traits in each of three k-means clusters of
+PC1 to PC3, and `--covar age,sex --site-covar sitePC1-sitePC4`. The sites delegated their consent.
+
+| | held at first | held after one approval | complete | refused after approval |
+|---|---|---|---|---|
+| each hold names one check | 86 | 27 | 87, after two | 3 |
+| outliers and shares together | 86 | 0 | 87 | 3 |
+
+The 27 had an outlier in a site covariate, and then too few sites. The share check now also weighs the columns without an outlier
+of a scan that only outliers hold. Those columns have passed every earlier check. A scan that the pair or the distance check holds is
+still not tested further, because the later checks open rounded totals of its columns, which could be subtracted from earlier ones.
+
+The three refusals were first held by the size check. The guess was that their trait was at two sites, so such a trait's shared
+covariates are now refused at admission. That changed nothing here: it is the stratum that leaves too few sites. Saying so before the approval
+would tell an analyst whether a filter keeps anybody, which the size check's fixed message hides.
+
+Dry runs leave no history, so a trait and its near copy both passed, and the second was then held. A study's dry runs now get a job of
+their own, in which they count for each other.
+
+## Look-ups
+
+The sites sign batches of 512 rows. Verifying 200 variants in 1,000 whole-genome scans would take 200,000 batches, at the 9 KB each of
+the trial below about 2 GB. So the coordinator copies the rows out, and the reader trusts it. A Merkle tree over each batch's rows would allow proofs, but
+changes what the sites sign. It was not built.
+
+With 1,000 scans of 20,000 variants on SQLite, 200 variants took 3.4 to 3.8 s, and 0.2 s of the client's CPU, on a shared machine
+with three times more busy threads than cores. Every one of the 40,000 batches had a wanted variant.
+
+The coordinator lists each scan's batches without their rows, and then reads the wanted ones. A scan of 9 million variants has 17,600
+to list, so 1,000 such scans should take minutes. That was not measured. SQLite's table of claims would need the batch's sequence number,
+as PostgreSQL's has, to find a batch directly.
