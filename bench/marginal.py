@@ -4,6 +4,10 @@ A run that fits one machine has few variants, so its fixed costs would hide the 
 coordinator's pause point therefore divides it into three phases: planning, which is admission and
 the null fits; the jobs that hold the first variant, in which the sites build their models; and the
 rest, which gives the rate.
+
+Quality control is a fixed cost too, but would fall in the last phase. So a scan of one variant goes
+first, and has the sites survey their genotypes. The measured scans leave that variant out, and get
+none of the checks of a genome-wide scan.
 """
 
 import csv
@@ -75,12 +79,12 @@ def fresh_cluster(
     shutil.rmtree(state)
 
 
-def submit(cluster: Cluster, scans: list[Scan]) -> list[str]:
+def submit(cluster: Cluster, scans: list[Scan], *more: str | Path) -> list[str]:
     """Submits neighbouring scans that differ only in their trait by one command."""
     ids = []
     for model, alike in groupby(scans, lambda scan: replace(scan, pheno="")):
         options = ["--pheno", *(scan.pheno for scan in alike), *model.arguments()[2:], "--json"]
-        answer = json.loads(cluster.run("scan", "submit", *options).stdout)
+        answer = json.loads(cluster.run("scan", "submit", *options, *more).stdout)
         ids += answer.get("ids") or [answer["id"]]
     return ids
 
@@ -113,12 +117,24 @@ def _settle(cluster: Cluster, ids: list[str], is_ready: Callable[[list[dict]], b
                 return
 
 
+def _split_list(cluster: Cluster) -> tuple[Path, Path]:
+    """Writes two files for `--extract`: all variants but the last, and the last."""
+    with open(cluster.data / "variants.tsv", newline="") as file:
+        names = [row["ID"] for row in csv.DictReader(file, delimiter="\t")]
+    most, last = cluster.state / "most.txt", cluster.state / "last.txt"
+    most.write_text("\n".join(names[:-1]))
+    last.write_text(names[-1])
+    return most, last
+
+
 def measure(cluster: Cluster, scans: list[Scan]) -> Cost:
-    """Runs the scans together over the whole list, which must be longer than one job."""
+    """Runs the scans together. The variant list must be longer than one job."""
+    most, last = _split_list(cluster)
+    cluster.wait(*submit(cluster, scans[:1], "--extract", last))
     nodes, point = cluster.nodes(), cluster.state / "pause-points" / "batch"
     point.mkdir(parents=True)
     with Meter(nodes) as planning:
-        ids = submit(cluster, scans)
+        ids = submit(cluster, scans, "--extract", most)
         _settle(cluster, ids, lambda scans: all(it["state"] == "running" for it in scans))
     with Meter(nodes) as starting:
         (point / "0").touch()
