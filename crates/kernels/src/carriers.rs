@@ -3,12 +3,16 @@
 //! [`CarrierLimit`] defines the count, and usually needs only the first few dozen samples. So this
 //! decodes a record a block at a time, once for all scans, after a kernel has counted the carriers.
 
+use std::rc::Rc;
+
 use cofit_core::VariantIndex;
 use cofit_genotypes::{Chunk, Dosages, FloatDecoder, MISSING, QuantisedDecoder, StoreError};
 use cofit_regression::{CarrierLimit, CovariateRows, Design, Partials, SampleGroup, Task, Work};
 
 /// The number of samples that are decoded at a time.
 const BLOCK_SAMPLES: usize = 64;
+/// The same in a search for carriers, which may be far apart.
+const SEARCH_BLOCK_SAMPLES: usize = 1024;
 
 /// A design's [`CarrierLimit`] for each [`SampleGroup`].
 pub(crate) struct CarrierLimits {
@@ -64,7 +68,7 @@ pub(crate) fn complete<'a>(
     let record = |(chunk, variant): (&Chunk, VariantIndex)| (std::ptr::from_ref(chunk), variant);
     rows.sort_unstable_by_key(|row| record(row.0));
     for rows in rows.chunk_by_mut(|a, b| record(a.0) == record(b.0)) {
-        let mut dosages = MinorDosages::of(rows[0].0.0, rows[0].0.1)?;
+        let mut dosages = RecordDosages::of(rows[0].0.0, rows[0].0.1)?;
         for (_, limit, carriers) in rows {
             **carriers = dosages.limit(limit, **carriers)?;
         }
@@ -83,27 +87,16 @@ pub fn limit_carriers(
     variant: VariantIndex,
     carriers: u32,
 ) -> Result<u32, StoreError> {
-    if carriers == 0 { Ok(0) } else { MinorDosages::of(chunk, variant)?.limit(limit, carriers) }
+    if carriers == 0 { Ok(0) } else { RecordDosages::of(chunk, variant)?.limit(limit, carriers) }
 }
 
-/// The samples that differ from a variant's major homozygote, decoded only as far as they are read.
-struct MinorDosages<'a> {
-    chunk: &'a Chunk,
-    variant: VariantIndex,
-    source: Source<'a>,
-    /// The number of samples that are decoded, or of listed ones if the record is sparse.
-    decoded: usize,
-    /// Each such sample's index, and its dosage less the homozygote's, or NaN.
-    entries: Vec<(usize, f64)>,
+/// What a [`CarrierLimit`] reads of one record.
+struct RecordDosages<'a> {
+    all: MinorDosages<'a, BLOCK_SAMPLES>,
+    carriers: MinorDosages<'a, SEARCH_BLOCK_SAMPLES>,
 }
 
-enum Source<'a> {
-    Codes(QuantisedDecoder<'a>),
-    Floats(FloatDecoder<'a>),
-    Listed { indices: Vec<u32>, codes: Vec<u16>, denominator: u16 },
-}
-
-impl<'a> MinorDosages<'a> {
+impl<'a> RecordDosages<'a> {
     fn of(chunk: &'a Chunk, variant: VariantIndex) -> Result<Self, StoreError> {
         let dense = chunk.quantised_decoder(variant).map(Source::Codes);
         let source = match dense.or_else(|| chunk.float_decoder(variant).map(Source::Floats)) {
@@ -114,62 +107,110 @@ impl<'a> MinorDosages<'a> {
                 let Dosages::Sparse { indices, codes, denominator, .. } = decoded else {
                     unreachable!("a dense record that decodes has a decoder")
                 };
-                Source::Listed { indices, codes, denominator }
+                Source::Listed { entries: Rc::new((indices, codes)), denominator }
             }
         };
-        Ok(Self { chunk, variant, source, decoded: 0, entries: Vec::new() })
+        Ok(Self {
+            all: MinorDosages::new(chunk, variant, source.clone(), false),
+            carriers: MinorDosages::new(chunk, variant, source, true),
+        })
     }
 
     /// Returns how many of `carriers` may be counted under `limit`.
     fn limit(&mut self, limit: &CarrierLimit, carriers: u32) -> Result<u32, StoreError> {
-        let mut is_sound = true;
-        let dosages = (0..).map_while(|number| {
+        let counted = limit.apply(carriers, self.all.iter(), self.carriers.iter());
+        if self.all.is_malformed || self.carriers.is_malformed {
+            // This gives the store's own error.
+            self.all.chunk.decode(self.all.variant, &mut Dosages::default())?;
+        }
+        Ok(counted)
+    }
+}
+
+/// The samples that differ from a variant's major homozygote, decoded only as far as they are read, and
+/// `BLOCK` at a time.
+struct MinorDosages<'a, const BLOCK: usize> {
+    chunk: &'a Chunk,
+    variant: VariantIndex,
+    source: Source<'a>,
+    /// Whether a sample needs a call that differs by at least 0.5.
+    has_only_carriers: bool,
+    /// The number of samples that are decoded, or of listed ones if the record is sparse.
+    decoded: usize,
+    /// Each such sample's index, and its dosage less the homozygote's, or NaN.
+    entries: Vec<(usize, f64)>,
+    is_malformed: bool,
+}
+
+#[derive(Clone)]
+enum Source<'a> {
+    Codes(QuantisedDecoder<'a>),
+    Floats(FloatDecoder<'a>),
+    Listed { entries: Rc<(Vec<u32>, Vec<u16>)>, denominator: u16 },
+}
+
+impl<'a, const BLOCK: usize> MinorDosages<'a, BLOCK> {
+    fn new(
+        chunk: &'a Chunk,
+        variant: VariantIndex,
+        source: Source<'a>,
+        has_only_carriers: bool,
+    ) -> Self {
+        let (decoded, entries, is_malformed) = Default::default();
+        Self { chunk, variant, source, has_only_carriers, decoded, entries, is_malformed }
+    }
+
+    fn iter(&mut self) -> impl Iterator<Item = (usize, f64)> {
+        let entry = |number| {
             while number == self.entries.len() {
                 let has_more = self.decode_more();
-                is_sound &= has_more.is_some();
+                self.is_malformed |= has_more.is_none();
                 has_more?.then_some(())?;
             }
             Some(self.entries[number])
-        });
-        let counted = limit.apply(carriers, dosages.fuse());
-        if !is_sound {
-            // This gives the store's own error.
-            self.chunk.decode(self.variant, &mut Dosages::default())?;
-        }
-        Ok(counted)
+        };
+        (0..).map_while(entry).fuse()
     }
 
     /// Decodes the next block. Returns whether there was one, or `None` if the record is malformed.
     #[cold]
     fn decode_more(&mut self) -> Option<bool> {
-        let base = f64::from(self.chunk.major_homozygote(self.variant));
+        let homozygote = self.chunk.major_homozygote(self.variant);
         let dosage = |code: u16, denominator: u16| match code {
             MISSING => f64::NAN,
             _ => f64::from(code) / f64::from(denominator),
         };
         let length = match &self.source {
-            Source::Listed { indices, .. } => indices.len(),
+            Source::Listed { entries, .. } => entries.0.len(),
             _ => self.chunk.sample_count() as usize,
         };
-        let block = self.decoded..length.min(self.decoded + BLOCK_SAMPLES);
+        let block = self.decoded..length.min(self.decoded + BLOCK);
         let mut add = |sample: usize, dosage: f64| {
-            self.entries.extend((dosage != base).then_some((sample, dosage - base)));
+            let minor = dosage - f64::from(homozygote);
+            if if self.has_only_carriers { minor.abs() >= 0.5 } else { minor != 0.0 } {
+                self.entries.push((sample, minor));
+            }
         };
         match &mut self.source {
             Source::Codes(decoder) => {
-                let codes = &mut [0; BLOCK_SAMPLES][..block.len()];
+                let (codes, one) = (&mut [0; BLOCK][..block.len()], decoder.denominator());
                 decoder.next_codes(codes)?;
-                block
-                    .clone()
-                    .zip(codes)
-                    .for_each(|(i, code)| add(i, dosage(*code, decoder.denominator())));
+                let base = u16::from(homozygote) * one;
+                let least = if self.has_only_carriers { one.div_ceil(2) } else { 1 };
+                for (first, codes) in block.clone().step_by(32).zip(codes.chunks(32)) {
+                    // This test is vectorised, and few of a rare variant's samples pass it.
+                    if codes.iter().fold(false, |any, code| any | (code.abs_diff(base) >= least)) {
+                        (first..).zip(codes).for_each(|(i, &code)| add(i, dosage(code, one)));
+                    }
+                }
             }
             Source::Floats(decoder) => {
-                let dosages = &mut [0.0; BLOCK_SAMPLES][..block.len()];
+                let dosages = &mut [0.0; BLOCK][..block.len()];
                 decoder.next_floats(dosages)?;
                 block.clone().zip(dosages).for_each(|(i, dosage)| add(i, *dosage));
             }
-            Source::Listed { indices, codes, denominator } => {
+            Source::Listed { entries, denominator } => {
+                let (indices, codes) = &**entries;
                 block
                     .clone()
                     .for_each(|i| add(indices[i] as usize, dosage(codes[i], *denominator)));

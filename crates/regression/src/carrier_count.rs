@@ -6,7 +6,8 @@
 //! regression on an intercept and its site covariates, over the samples that have a dosage.
 //!
 //! The RSS of some samples is a lower bound on that of all. So the count reads ever longer prefixes
-//! of the samples, and stops at the first whose RSS allows every carrier to be counted.
+//! of the samples, and stops at the first whose RSS allows every carrier to be counted. A rare
+//! variant would need a long prefix, so the first one is also tried together with a few later carriers.
 
 use std::sync::{Arc, OnceLock};
 
@@ -20,6 +21,9 @@ const MAX_CARRIERS_PER_UNIT_RSS: f64 = 8.0;
 const ROUNDING_ALLOWANCE: f64 = 1e-6;
 /// The number of samples in the first prefix. Each later one is twice as long. Tuned for speed.
 const FIRST_PREFIX_SAMPLES: usize = 32;
+/// Later carriers join the first prefix until the squares are this many times the RSS that is needed,
+/// because a regression on so few samples explains part of them. It affects only the speed.
+const SQUARES_MARGIN: f64 = 3.0;
 
 /// Adds up some samples' site covariates, given each one's index in the store and a factor. Any columns
 /// will do that span the same space together with a constant.
@@ -77,45 +81,36 @@ impl CarrierLimit {
     ///
     /// `dosages` gives samples' indices in the store, in ascending order, each with its dosage minus
     /// any one constant, or NaN if it is missing. Zeros may be left out. It is read only as far as
-    /// needed.
-    pub fn apply(&self, carriers: u32, dosages: impl Iterator<Item = (usize, f64)>) -> u32 {
+    /// needed. `large` gives any of those with a call in the same way, and should give the carriers.
+    pub fn apply(
+        &self,
+        carriers: u32,
+        dosages: impl Iterator<Item = (usize, f64)>,
+        large: impl Iterator<Item = (usize, f64)>,
+    ) -> u32 {
         if carriers == 0 {
             return 0;
         }
-        let mut dosages = dosages.peekable();
-        let (mut squares, mut products) = (0.0, vec![0.0; 1 + self.covariates]);
-        let mut missing: Option<PackedTriangle> = None;
-        let (mut allowed, mut row, mut terms) = (0, vec![0.0; self.covariates], Vec::new());
+        let (mut dosages, mut large) = (dosages.peekable(), Some(large));
+        let (mut sums, mut allowed) = (DosageSums::new(self), 0);
         for (doublings, prefix) in self.prefixes.iter().enumerate() {
             let end = self.included.len().min(FIRST_PREFIX_SAMPLES << doublings);
+            let prefix = || prefix.get_or_init(|| self.prefix(end));
             while let Some((sample, dosage)) = dosages.next_if(|&(sample, _)| sample < end) {
-                if dosage == 0.0 || !self.included[sample] {
-                } else if dosage.is_nan() {
-                    self.add_sample(
-                        missing.get_or_insert_with(|| self.empty_gram()),
-                        sample,
-                        &mut row,
-                    );
-                } else {
-                    squares += dosage * dosage;
-                    products[0] += dosage;
-                    terms.push((sample, dosage));
-                }
+                sums.add(sample, dosage);
             }
-            // The RSS is at most `squares`, so most prefixes need no regression.
-            if end < self.included.len() && Self::count_for(squares) < carriers {
-                continue;
+            // The RSS is at most the sum of squares, so most prefixes need no regression.
+            if end == self.included.len() || Self::count_for(sums.squares) >= carriers {
+                allowed = sums.allowed(&prefix().gram, Some(&prefix().factor));
             }
-            (self.rows)(&terms, &mut products[1..]);
-            terms.clear();
-            let Prefix { gram, factor } = prefix.get_or_init(|| self.prefix(end));
-            let explained = match &missing {
-                None => explained(factor, &products),
-                Some(missing) => explained(&factor_without(gram, missing), &products),
-            };
-            allowed = Self::count_for(squares - explained);
             if allowed >= carriers {
                 break;
+            }
+            if let Some(large) = large.take() {
+                let later = large.filter(|&(sample, _)| sample >= end && self.included[sample]);
+                if sums.clone().allowed_with(prefix(), later, carriers) >= carriers {
+                    return carriers;
+                }
             }
         }
         allowed.min(carriers)
@@ -153,6 +148,75 @@ impl CarrierLimit {
     }
 }
 
+/// One variant's sums over some of a limit's samples.
+#[derive(Clone)]
+struct DosageSums<'a> {
+    limit: &'a CarrierLimit,
+    squares: f64,
+    /// The products with the intercept and the site covariates.
+    products: Vec<f64>,
+    /// The samples and dosages that the site covariates' `products` do not have yet.
+    pending: Vec<(usize, f64)>,
+    /// The cross products of the samples without a call, if there are any.
+    missing: Option<PackedTriangle>,
+    /// Working memory for one sample's site covariates.
+    row: Vec<f64>,
+}
+
+impl<'a> DosageSums<'a> {
+    fn new(limit: &'a CarrierLimit) -> Self {
+        let (products, row) = (vec![0.0; 1 + limit.covariates], vec![0.0; limit.covariates]);
+        let pending = Vec::with_capacity(FIRST_PREFIX_SAMPLES);
+        Self { limit, squares: 0.0, products, pending, missing: None, row }
+    }
+
+    #[inline]
+    fn add(&mut self, sample: usize, dosage: f64) {
+        if dosage == 0.0 || !self.limit.included[sample] {
+        } else if dosage.is_nan() {
+            let missing = self.missing.get_or_insert_with(|| self.limit.empty_gram());
+            self.limit.add_sample(missing, sample, &mut self.row);
+        } else {
+            self.squares += dosage * dosage;
+            self.products[0] += dosage;
+            self.pending.push((sample, dosage));
+        }
+    }
+
+    /// Returns the count that the RSS allows. `gram` must be over exactly the samples so far, and
+    /// `factor` may give its Cholesky factor.
+    fn allowed(&mut self, gram: &PackedTriangle, factor: Option<&PackedTriangle>) -> u32 {
+        (self.limit.rows)(&self.pending, &mut self.products[1..]);
+        self.pending.clear();
+        let explained = match (&self.missing, factor) {
+            (Some(missing), _) => explained(&factor_without(gram, missing), &self.products),
+            (None, Some(factor)) => explained(factor, &self.products),
+            (None, None) => {
+                explained(&factor_without(gram, &self.limit.empty_gram()), &self.products)
+            }
+        };
+        CarrierLimit::count_for(self.squares - explained)
+    }
+
+    /// Returns the count that `prefix` allows together with the first few `later` samples.
+    fn allowed_with(
+        mut self,
+        prefix: &Prefix,
+        later: impl Iterator<Item = (usize, f64)>,
+        wanted: u32,
+    ) -> u32 {
+        let mut gram = prefix.gram.clone();
+        for (sample, dosage) in later {
+            self.limit.add_sample(&mut gram, sample, &mut self.row);
+            self.add(sample, dosage);
+            if CarrierLimit::count_for(self.squares / SQUARES_MARGIN) >= wanted {
+                break;
+            }
+        }
+        self.allowed(&gram, None)
+    }
+}
+
 /// Returns the Cholesky factor of `gram - missing`.
 ///
 /// A column that is aliased among the remaining samples gets an infinite pivot, which removes it from
@@ -184,7 +248,8 @@ mod tests {
     const SAMPLES: usize = 3000;
 
     fn count(limit: &CarrierLimit, dosage: impl Fn(usize) -> f64) -> u32 {
-        limit.apply(1000, (0..SAMPLES).map(|sample| (sample, dosage(sample))))
+        let dosages = (0..SAMPLES).map(|sample| (sample, dosage(sample)));
+        limit.apply(1000, dosages.clone(), dosages.filter(|&(_, dosage)| dosage >= 0.5))
     }
 
     /// Returns the limit for three batches of 1,000 samples, one after another.
@@ -215,6 +280,13 @@ mod tests {
     #[test]
     fn a_common_variant_is_read_only_until_the_count_is_reached() {
         let dosages = (0..SAMPLES).map(|i| (i, (i % 3) as f64)).inspect(|&(i, _)| assert!(i < 300));
-        assert_eq!(with_batches().apply(1000, dosages), 1000);
+        assert_eq!(with_batches().apply(1000, dosages, std::iter::empty()), 1000);
+    }
+
+    #[test]
+    fn a_rare_variant_needs_only_the_first_prefix_and_its_carriers() {
+        let dosages = (0..SAMPLES).map(|i| (i, 0.01)).inspect(|&(i, _)| assert!(i < 40));
+        let carriers = [(500, 1.0), (700, 1.0), (2900, 1.0)];
+        assert_eq!(with_batches().apply(3, dosages, carriers.into_iter()), 3);
     }
 }

@@ -65,8 +65,11 @@ pub async fn mean_if_enough_carriers(
             analysed.iter().zip(&chosen).filter_map(|(&d, &is_in)| is_in.then_some(d)).collect();
         let carriers =
             DosageCounts::of(&mut part).carriers().min(thresholds.carriers_counted_per_site());
-        let counted =
-            all.among(chosen.into_iter()).apply(carriers, dosages.iter().copied().enumerate());
+        let counted = all.among(chosen.into_iter()).apply(
+            carriers,
+            dosages.iter().copied().enumerate(),
+            std::iter::empty(),
+        );
         let totals = add(sum, vec![counted.into(), part.len() as f64]).await;
         if totals[0] < f64::from(thresholds.min_carriers) && totals[1] > 0.0 {
             return None;
