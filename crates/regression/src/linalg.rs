@@ -15,6 +15,17 @@ pub fn dot(a: &[f64], b: &[f64]) -> f64 {
     a.chunks(BLOCK).zip(b.chunks(BLOCK)).map(|(a, b)| block_dot(a, b)).sum()
 }
 
+/// Returns the [`dot`] of each column with `values`, which are read from memory only once.
+pub(crate) fn dots(columns: &[Vec<f64>], values: &[f64]) -> Vec<f64> {
+    let mut products = vec![0.0; columns.len()];
+    for (start, values) in (0..).step_by(BLOCK).zip(values.chunks(BLOCK)) {
+        for (product, column) in products.iter_mut().zip(columns) {
+            *product += block_dot(&column[start..], values);
+        }
+    }
+    products
+}
+
 fn block_dot(a: &[f64], b: &[f64]) -> f64 {
     let length = a.len().min(b.len());
     let ((a, a_rest), (b, b_rest)) = (a[..length].as_chunks::<8>(), b[..length].as_chunks::<8>());
@@ -47,6 +58,15 @@ pub(crate) fn compensated_total(values: &[f64]) -> f64 {
 #[inline]
 pub fn add_scaled(target: &mut [f64], factor: f64, source: &[f64]) {
     target.iter_mut().zip(source).for_each(|(t, s)| *t += factor * s);
+}
+
+/// Adds each column times its factor to `target`, which is read from memory only once.
+pub(crate) fn add_combination(target: &mut [f64], factors: &[f64], columns: &[Vec<f64>]) {
+    for (start, target) in (0..).step_by(BLOCK).zip(target.chunks_mut(BLOCK)) {
+        for (&factor, column) in factors.iter().zip(columns) {
+            add_scaled(target, factor, &column[start..]);
+        }
+    }
 }
 
 /// A lower triangle, packed by rows. It holds a triangular matrix or half of a symmetric one.

@@ -3,7 +3,7 @@
 use cofit_core::Family;
 
 use crate::Design;
-use crate::linalg::{PackedTriangle, add_scaled, dot, total};
+use crate::linalg::{PackedTriangle, add_combination, add_scaled, dot, dots, total};
 
 /// A column is left out of the basis if the ones before it leave less than this share of its sum of
 /// squares, which is then rounding error. A covariate that is constant at the site is the usual case.
@@ -96,7 +96,7 @@ impl SiteBasis {
         let slopes = Vec::from_iter(both.zip(&weights).map(|((p, q), w)| (w * (q - p)).abs()));
         let summary = BasisSummary {
             own,
-            null_score: columns.iter().map(|column| dot(column, &residuals)).collect(),
+            null_score: dots(&columns, &residuals),
             weight: total(&weights),
             longest: leverages.iter().copied().fold(0.0, f64::max).sqrt(),
             fourth: PackedTriangle::gram(others, &weighted(&weights, &leverages)).norm_bound(),
@@ -108,8 +108,7 @@ impl SiteBasis {
 
     /// Returns Σ w z x for a column x of the analysed samples. These are its coefficients on the basis.
     pub fn coordinates(&self, column: &[f64]) -> Vec<f64> {
-        let column = weighted(&self.weights, column);
-        self.columns.iter().map(|z| dot(z, &column)).collect()
+        dots(&self.columns, &weighted(&self.weights, column))
     }
 }
 
@@ -122,12 +121,10 @@ fn remove_span(basis: &[Vec<f64>], weights: &[f64], column: &mut [f64]) -> Vec<f
     let mut coordinates = vec![0.0; basis.len()];
     // The second sweep removes what rounding left of the first.
     for _ in 0..2 {
-        let times_weights = weighted(weights, column);
-        for (z, coordinate) in basis.iter().zip(&mut coordinates) {
-            let part = dot(z, &times_weights);
-            add_scaled(column, -part, z);
-            *coordinate += part;
-        }
+        let mut parts = dots(basis, &weighted(weights, column));
+        add_scaled(&mut coordinates, 1.0, &parts);
+        parts.iter_mut().for_each(|part| *part = -*part);
+        add_combination(column, &parts, basis);
     }
     coordinates
 }

@@ -9,7 +9,7 @@ use cofit_core::{Columns, SiteValues};
 
 use crate::MIN_INDEPENDENT_SHARE;
 use crate::elimination::Elimination;
-use crate::linalg::{PackedTriangle, add_scaled, dot, total};
+use crate::linalg::{PackedTriangle, add_combination, add_scaled, dot, dots, total};
 use crate::logistic::LogisticTerms;
 
 /// The most Newton-Raphson steps, halved ones included, in a fit of the own columns.
@@ -131,6 +131,16 @@ impl OwnColumns {
 
     /// Returns the inner product of each column with `values`, under `weights`.
     fn products(&self, values: &[f64], weights: &[f64]) -> Vec<f64> {
+        let mut products = self.indicator_products(values, weights);
+        if !self.numeric.is_empty() {
+            let weighted: Vec<f64> = values.iter().zip(weights).map(|(v, w)| v * w).collect();
+            products.extend(dots(&self.numeric, &weighted));
+        }
+        products
+    }
+
+    /// Does the same for the indicator columns alone.
+    fn indicator_products(&self, values: &[f64], weights: &[f64]) -> Vec<f64> {
         let mut products = vec![0.0; self.indicators];
         if let Some(intercept) = products.first_mut() {
             *intercept = dot(values, weights);
@@ -141,10 +151,6 @@ impl OwnColumns {
                     products[*column as usize] += value * weight;
                 }
             }
-        }
-        if !self.numeric.is_empty() {
-            let weighted: Vec<f64> = values.iter().zip(weights).map(|(v, w)| v * w).collect();
-            products.extend(self.numeric.iter().map(|column| dot(column, &weighted)));
         }
         products
     }
@@ -157,8 +163,7 @@ impl OwnColumns {
                 *value += column.map_or(0.0, |column| coefficients[column as usize]);
             }
         }
-        let numeric = self.numeric.iter().zip(&coefficients[self.indicators..]);
-        numeric.for_each(|(column, &coefficient)| add_scaled(&mut values, coefficient, column));
+        add_combination(&mut values, &coefficients[self.indicators..], &self.numeric);
         values
     }
 
@@ -178,9 +183,11 @@ impl OwnColumns {
         }
         // An indicator's product with the intercept is its product with itself.
         (1..self.indicators).for_each(|i| gram[(i, 0)] = gram[(i, i)]);
-        for (i, column) in (self.indicators..).zip(&self.numeric) {
-            for (j, &product) in self.products(column, weights)[..=i].iter().enumerate() {
-                gram[(i, j)] = product;
+        let numeric = PackedTriangle::gram(&self.numeric, weights);
+        for (place, column) in self.numeric.iter().enumerate() {
+            let indicators = self.indicator_products(column, weights);
+            for (j, &product) in indicators.iter().chain(numeric.row(place)).enumerate() {
+                gram[(self.indicators + place, j)] = product;
             }
         }
         gram
