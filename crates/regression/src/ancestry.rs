@@ -7,7 +7,7 @@ use cofit_core::Digest;
 use serde::{Deserialize, Serialize};
 
 use crate::design::raw;
-use crate::linalg::{add_scaled, dot, total};
+use crate::linalg::{add_combination, add_scaled, dot, dots, total};
 
 /// A column is dropped if those before it leave less than this share of its variance. It is far above
 /// the model's own limit, so that what remains has nearly all of its digits.
@@ -96,7 +96,8 @@ impl Ancestry {
             let mut rest = Vec::from_iter(values.map(|(&value, _)| value));
             let weighted = Vec::from_iter(rest.iter().zip(weights).map(|(x, w)| x * w));
             let squares = dot(&rest, &weighted);
-            basis.iter().for_each(|unit| add_scaled(&mut rest, -dot(unit, &weighted), unit));
+            let parts = Vec::from_iter(dots(basis, &weighted).into_iter().map(|part| -part));
+            add_combination(&mut rest, &parts, basis);
             rest.iter_mut().for_each(|value| *value *= *value);
             dot(&rest, weights) <= MAX_SHARE_OUTSIDE_SPAN * squares
         };

@@ -55,7 +55,7 @@ pub use conditioning::{dosage_if_no_carriers, mean_if_enough_carriers};
 pub use design::{Design, DesignShape, MaleSamples, raw};
 pub use group::{GroupError, GroupMember, GroupWorkers, fit_group};
 pub use null::{
-    NullFitError, NullModel, Separation, SiteModel, fit_null, fit_null_if_shared,
+    DesignChoices, NullFitError, NullModel, Separation, SiteModel, fit_null, fit_null_if_shared,
     leave_out_separated,
 };
 pub use p_value::{normal_log10p, student_log10p};

@@ -31,7 +31,7 @@ use self::segments::ChromosomeOffset;
 pub use self::separation::{Separation, leave_out_separated};
 pub use self::sharing::fit_null_if_shared;
 pub(crate) use self::sharing::{MIN_VOTERS, offset_votes};
-pub use self::site_model::SiteModel;
+pub use self::site_model::{DesignChoices, SiteModel};
 use crate::linalg::{PackedTriangle, add_scaled, dot};
 
 /// The largest value of (y - p)² / loss for a binary outcome. Derived.

@@ -1,8 +1,12 @@
 //! Computes a site's outcome, weights and design columns at the pooled null fit.
 
-use cofit_core::Family;
+use std::sync::Arc;
+
+use cofit_core::{Columns, Digest, Family};
 
 use super::{AnalysedData, NullModel};
+use crate::Ancestry;
+use crate::design::{Design, MaleSamples};
 use crate::linalg::{PackedTriangle, add_scaled};
 use crate::logistic::LogisticTerms;
 
@@ -47,6 +51,30 @@ impl NullColumns {
         let own = columns.len();
         columns.extend(shared);
         Self { outcome, predictor, weights: regression.weights().to_vec(), columns, own }
+    }
+
+    /// Returns the design of the `columns` that these were made from. It has no basis and no dither yet.
+    pub(super) fn into_design(
+        self,
+        null: &NullModel,
+        columns: &Columns,
+        ancestry: Arc<Ancestry>,
+    ) -> Design {
+        let males = columns.male.as_ref().zip(null.male_share);
+        Design {
+            family: null.family,
+            site_intercepts: null.site_intercepts,
+            analysed: columns.analysed.clone(),
+            outcome: self.outcome,
+            predictor: self.predictor,
+            columns: self.columns,
+            site_covariate_count: self.own.saturating_sub(1),
+            males: males
+                .map(|(male, share)| MaleSamples { indicator: columns.of_analysed(male), share }),
+            basis_columns: 0,
+            ancestry,
+            dither_key: Digest::default(),
+        }
     }
 
     /// Returns the shared columns.

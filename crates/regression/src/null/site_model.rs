@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use cofit_core::{Columns, Digest, Firth};
+use serde::{Deserialize, Serialize};
 
 use super::leverage::{curvature_margin, longest, squared_lengths};
 use super::null_columns::NullColumns;
 use super::sharing::votes_for_partly_shared;
 use super::{AnalysedData, NullModel};
-use crate::design::{Design, DesignShape, MaleSamples};
+use crate::design::{Design, DesignShape};
 use crate::elimination::Elimination;
 use crate::linalg::PackedTriangle;
 use crate::{Ancestry, BasisSummary, DominanceTests, PrivacyGroups, SiteBasis};
@@ -63,32 +64,14 @@ impl SiteModel {
         let samples = at_null.outcome.len();
         let curvature_margin =
             (null.firth != Firth::Off && samples > 0).then(|| curvature_margin(&at_null));
-        let NullColumns { outcome, predictor, columns: all, own, .. } = at_null;
-        let ones = vec![1.0; samples];
+        let (own, all) = (at_null.own, &at_null.columns);
         let gram = if own > 0 {
-            PackedTriangle::gram(&all, &ones)
+            PackedTriangle::gram(all, &vec![1.0; samples])
         } else {
             PackedTriangle::zeros(all.len())
         };
         let longest_row = longest(&squared_lengths(&all[1..], samples));
-        let analysed = columns.analysed.clone();
-        let males = columns.male.as_ref().zip(null.male_share);
-        let males =
-            males.map(|(male, share)| MaleSamples { indicator: columns.of_analysed(male), share });
-        let (family, site_intercepts) = (null.family, null.site_intercepts);
-        let mut design = Design {
-            family,
-            site_intercepts,
-            analysed,
-            outcome,
-            predictor,
-            columns: all,
-            site_covariate_count: own.saturating_sub(1),
-            males,
-            basis_columns: 0,
-            ancestry,
-            dither_key: Digest::default(),
-        };
+        let mut design = at_null.into_design(null, columns, ancestry);
         let basis = SiteBasis::new(&design);
         design.basis_columns = basis.columns.len();
         if !design.ancestry.serves(&design.analysed, &basis.weights, &basis.columns) {
@@ -141,9 +124,14 @@ impl SiteModel {
         &self.design
     }
 
-    /// Returns the design, which is all that a worker needs of the model.
-    pub fn into_design(self) -> Design {
-        self.design
+    /// Returns what lets a worker compute the design without the rest of the model.
+    pub fn design_choices(&self) -> DesignChoices {
+        let Design { basis_columns, ancestry, dither_key, .. } = &self.design;
+        DesignChoices {
+            basis_columns: *basis_columns,
+            ancestry_key: ancestry.key,
+            dither_key: *dither_key,
+        }
     }
 
     /// Returns the design's shape, which stays valid after [`Self::drop_design_values`].
@@ -161,5 +149,29 @@ impl SiteModel {
     /// Returns the number of analysed samples at this site.
     pub(crate) fn sample_count(&self) -> usize {
         self.shape.samples
+    }
+}
+
+/// What a [`SiteModel`] has found out about its design. Finding it again would cost more than the design.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct DesignChoices {
+    basis_columns: usize,
+    /// The key of the ancestry that the scan uses, which has no columns if the site's do not serve it.
+    ancestry_key: Digest,
+    dither_key: Digest,
+}
+
+impl DesignChoices {
+    /// Returns the model's design, given the arguments of its [`SiteModel::with_ancestry`].
+    ///
+    /// # Panics
+    ///
+    /// May panic if `columns` has fewer covariates than `null` was fitted to.
+    pub fn design(self, null: &NullModel, columns: &Columns, ancestry: Arc<Ancestry>) -> Design {
+        let Self { basis_columns, ancestry_key, dither_key } = self;
+        let serves = ancestry.key == ancestry_key;
+        let ancestry = if serves { ancestry } else { ancestry.without_columns().into() };
+        let at_null = NullColumns::new(null, &AnalysedData::of(columns, null.offset));
+        Design { basis_columns, dither_key, ..at_null.into_design(null, columns, ancestry) }
     }
 }

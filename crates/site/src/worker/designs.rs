@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use cofit_kernels::PreparedDesign;
-use cofit_regression::{Ancestry, Design, SiteModel};
+use cofit_regression::{Ancestry, Design};
 
 use super::messages::{FitTask, ModelPart, PartId};
 use super::model_inputs::{ModelInputs, covariates_mut};
@@ -149,13 +149,12 @@ impl HeldDesign {
 
     /// Computes the design, with the same bits as at the gateway.
     fn design(&self) -> Design {
-        let ModelInputs { null, columns, dither_key, .. } = &*self.inputs;
+        let ModelInputs { null, columns, choices, .. } = &*self.inputs;
         let mut columns = columns.clone();
         for ((_, values), shared) in covariates_mut(&mut columns).zip(&self.covariates) {
             values.clone_from(shared);
         }
         columns.restore_invariants();
-        let model = SiteModel::with_ancestry(null, &columns, self.ancestry.clone());
-        model.with_dither_key(*dither_key).into_design()
+        choices.design(null, &columns, self.ancestry.clone())
     }
 }

@@ -3,8 +3,8 @@
 //! A design has a dozen whitened columns that no other scan has, although most scans have the same
 //! covariates. So each covariate travels once, and a worker computes the design as its gateway does.
 
-use cofit_core::{Columns, Digest, SiteValues};
-use cofit_regression::NullModel;
+use cofit_core::{Columns, SiteValues};
+use cofit_regression::{DesignChoices, NullModel};
 use serde::{Deserialize, Serialize};
 
 use super::messages::PartId;
@@ -20,8 +20,8 @@ pub struct ModelInputs {
     pub covariates: Vec<PartId>,
     /// The part that holds the ancestry.
     pub ancestry: PartId,
-    /// The secret that rounds the scan's columns.
-    pub dither_key: Digest,
+    /// What the gateway has found out about the design, and the secret that rounds its columns.
+    pub choices: DesignChoices,
 }
 
 /// Iterates over the names and values of the numeric covariates, the shared ones first.

@@ -63,7 +63,7 @@ pub(super) async fn build(
         columns,
         covariates,
         ancestry: ancestry_part.id,
-        dither_key,
+        choices: model.design_choices(),
     };
     parts.push(ancestry_part);
     let key = (plan.digest, choice);
