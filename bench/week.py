@@ -194,7 +194,7 @@ def benchmark(options: argparse.Namespace, chosen: list[Workload]) -> list[str]:
         olds = costs[name][options.old][-1].results if options.old else []
         for scan, ours, old in zip(scans, cost.results, olds):
             problems += disagreements(f"{name}, {scan.pheno}", ours, old)
-    print(*machine().values(), f"seed {options.seed}", sep="; ")
+    print(machine()["machine"], f"seed {options.seed}", sep="; ")
     show(costs, reports)
     if plink:
         ratio = plink.result() / median(map(Cost.ns, costs[PLINK_WORKLOAD][programs[-1]]))
