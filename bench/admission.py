@@ -10,6 +10,7 @@ the gateways' processor time is printed too.
 import argparse
 import json
 import os
+import re
 import sys
 import tempfile
 import time
@@ -31,12 +32,21 @@ def processor_seconds(pid):
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-def time_of_last_check(gateway):
+def audit_lines(gateway):
     logs = sorted(Path(gateway["state_dir"], "audit").glob("*.log"))
-    lines = [
-        line for log in logs for line in log.read_text().splitlines() if "\tchecks of " in line
-    ]
+    return [line for log in logs for line in log.read_text().splitlines()]
+
+
+def time_of_last_check(gateway):
+    lines = [line for line in audit_lines(gateway) if "\tchecks of " in line]
     return datetime.fromisoformat(lines[-1].split("\t")[0]).timestamp()
+
+
+def rounds_of_last(gateway, kind):
+    """Returns the number of rounds in the last job whose description starts with `kind`."""
+    text = "\n".join(audit_lines(gateway))
+    job = re.findall(rf"#(\d+) in epoch #\d+ is {kind}", text)[-1]
+    return len(re.findall(rf"#{job} sent round", text.rpartition(f"#{job} in epoch")[2]))
 
 
 def measure(rig, traits, round_trip_s):
@@ -56,17 +66,21 @@ def measure(rig, traits, round_trip_s):
     cluster.run("scan", "wait", *ids, check=False)
     print(f"{time_of_last_check(gateways[0]) - start:.1f} s for the checks,", end=" ")
     print(f"{seconds:.1f} s in all; busiest gateway {max(used):.1f} core-seconds; {dict(states)}")
+    for kind in ("the admission", "the null fit"):
+        print(f"  {kind}: {rounds_of_last(gateways[0], kind)} rounds")
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--policy", default="standard", choices=["standard", "strict"])
     parser.add_argument("--people", type=int, default=620_000)
+    parser.add_argument("--sites", type=int, default=14)
     parser.add_argument("--round-trip-ms", type=float, default=80)
     parser.add_argument("--repeats", type=int, default=2, help="later ones repeat the same scans")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
-        data = synth(Path(scratch, "data"), preset="borealis", people=options.people, variants=8)
+        sizes = {"sites": options.sites, "people": options.people, "variants": 8}
+        data = synth(Path(scratch, "data"), preset="borealis", **sizes)
         header = next(data.glob("sites/*/phenotypes.tsv")).open().readline().split()
         traits = [name for name in header[1:] if name not in [*COVARIATES, "PC10", "bmi"]][:SCANS]
         settings = {"policy": options.policy, "register": ",".join(COVARIATES), "old_disks": False}

@@ -47,7 +47,9 @@ def simulate() -> None:
         cells = []
         for mean in NOISE_MEANS:
             noisy = np.where(calls > 0, calls, random.exponential(mean, len(calls)))
-            verdict, share = judge(dict(zip("abc", np.split(noisy, [30_000, 325_000]), strict=True)))
+            verdict, share = judge(
+                dict(zip("abc", np.split(noisy, [30_000, 325_000]), strict=True))
+            )
             cells.append(f"{np.sqrt(share):.3f}" if verdict == "published" else "-")
         print(frequency, *cells, sep="\t")
 

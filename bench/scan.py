@@ -115,7 +115,9 @@ def plink_figures(data, scan, rows, count, scratch, our_ns):
 def machine():
     lines = Path("/proc/cpuinfo").read_text().splitlines()
     info = {line.partition(":")[0].strip(): line.partition(":")[2].strip() for line in lines}
-    simd = [flag for flag in ("avx2", "avx512f", "avx512_vnni") if flag in info.get("flags", "").split()]
+    simd = [
+        flag for flag in ("avx2", "avx512f", "avx512_vnni") if flag in info.get("flags", "").split()
+    ]
     return {
         "machine": f"{info.get('model name')}, {os.cpu_count()} cores, {' '.join(simd)}",
         "load before starting": os.getloadavg()[0],

@@ -63,7 +63,9 @@ class BlockModel:
                 weight = mean * (1 - mean) if self.logistic else 1
                 score[places] += x @ (y - mean)
                 information[np.ix_(places, places)] += (x * weight) @ x.T
-                loss = np.logaddexp(0, (1 - 2 * y) * predictor) if self.logistic else (y - mean) ** 2
+                loss = (
+                    np.logaddexp(0, (1 - 2 * y) * predictor) if self.logistic else (y - mean) ** 2
+                )
                 objective -= loss.sum()
             if log_f:
                 score[-1] += 0.5 - expit(at[-1])

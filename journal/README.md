@@ -68,6 +68,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [worker-pool](worker-pool.md) | How does a site outlast a slow worker, or a coordinator's restart, at little cost? |
 | [saved-rounds](saved-rounds.md) | How does a job outlast its epoch, without a mask or a key on any disk? |
 | [narrow-fields](narrow-fields.md) | How are exact totals found from fields too narrow to hold a site's own number? |
+| [many-traits](many-traits.md) | What do a thousand traits, a long history and a repeated model cost? |
 | [look-ups](look-ups.md) | What does a scan of 2,000 variants wait for? |
 | [trade-offs](trade-offs.md) | In whole scans, do lists, layers, float32, light rounds and batches of 512 beat their rivals? |
 | **Genotypes** | |

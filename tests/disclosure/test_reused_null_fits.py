@@ -5,10 +5,11 @@ import json
 import pandas as pd
 import pytest
 from e2e.cluster import SMALL_GROUPS, Cluster, cofit, until
-from e2e.settings import settings_of
+from e2e.settings import amend, settings_of
 from operating.test_charter import is_accepted, new_analyst
 
 from .cohort import (
+    consent,
     correct,
     edit,
     is_held,
@@ -66,6 +67,29 @@ def test_edited_files_are_checked_and_fitted_again(cluster, first):
 def test_a_withdrawal_is_checked_again(cluster, first):
     withdraw(cluster, "a7")
     is_held(cluster, "pair check", "y")
+
+
+def test_an_approved_difference_waits_for_its_sites_consent(cluster):
+    amend(cluster.config("a-gateway"), delegate_consent=False)
+    restart(cluster, ["a"])
+    passes(cluster, "y")
+    assert is_reused(cluster, passes(cluster, "y"))
+    correct(cluster, "a", "y")
+    scan = is_held(cluster, "pair check", "y")
+    cluster.approve(scan)
+    status = cluster.outcome(scan)
+    assert status["state"] == "held" and "cofit history consent" in status["reason"]
+    consent(cluster, "a", scan)
+    until(lambda: cluster.scan_status(scan)["state"] == "complete", "the scan")
+    assert not is_reused(cluster, {"id": scan})
+
+
+def test_a_new_freeze_gives_the_scan_its_own_variants(cluster, first):
+    cluster.run("freeze", "--variants", cluster.state / "variants.tsv")
+    again = passes(cluster, "y", "--region", "1:3-6")
+    assert is_reused(cluster, again)
+    expected = rows(cluster, first)[2:].reset_index(drop=True)
+    pd.testing.assert_frame_equal(rows(cluster, again), expected)
 
 
 def test_another_site_set_has_its_own_fit(cluster, first):

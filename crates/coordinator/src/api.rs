@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cofit_core::{Analysis, SiteName, SiteSet};
-use cofit_ledger::{Entry, LedgerError};
+use cofit_ledger::{Entry, LedgerError, PublishedCount};
 use cofit_masking::PublicKey;
 use cofit_protocol::analyst::{
     FreezeSummary, Overview, Reply, Request, RequestError, Response, ScanState, ScanStatus,
@@ -28,7 +28,7 @@ use crate::sites::{CertifiedOutput, JobAttempts, UploadedBytes};
 
 /// The most bytes of batches in one reply, unless a single batch is larger.
 const MAX_PAGE_BYTES: usize = 8 << 20;
-/// How many scans of a list read their progress at once. Each read otherwise waits behind a commit.
+/// How many scans of a list read their progress at once.
 const MAX_STATUSES_AT_ONCE: usize = 16;
 
 /// Answers one request, provided that the sites have confirmed the ledger's position.
@@ -362,7 +362,10 @@ impl RequestHandler<'_> {
 
     async fn statuses(&self, scans: Vec<RegisteredScan>) -> Result<Vec<ScanStatus>, LedgerError> {
         let upto = self.coordinator.view.watermark().await?;
-        let statuses = stream::iter(scans).map(|scan| self.status(scan, upto));
+        let statuses = stream::iter(scans).map(|scan| async move {
+            let progress = self.coordinator.view.listed_progress(&scan, upto).await?;
+            self.status_with(scan, progress, upto).await
+        });
         statuses.buffered(MAX_STATUSES_AT_ONCE).try_collect().await
     }
 
@@ -394,9 +397,17 @@ impl RequestHandler<'_> {
     }
 
     async fn status(&self, scan: RegisteredScan, upto: u64) -> Result<ScanStatus, LedgerError> {
+        let progress = self.coordinator.view.progress(&scan.id, upto).await?;
+        self.status_with(scan, progress, upto).await
+    }
+
+    async fn status_with(
+        &self,
+        scan: RegisteredScan,
+        mut progress: PublishedCount,
+        upto: u64,
+    ) -> Result<ScanStatus, LedgerError> {
         let (view, request) = (&self.coordinator.view, &scan.request.body);
-        let progress = view.ledger.progress(&scan.id.0, upto).await;
-        let mut progress = progress.map_err(|error| view.invalidate_if_corrupt(error))?;
         let cohort = self.coordinator.cohort(&scan).await?;
         let variants = if request.dry_run { 0 } else { request.variants.count() };
         let mut note = ProgressStats::from_note(&progress.note, &request.sites)?;

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use cofit_core::format::Stored;
 use cofit_core::{LedgerPosition, SiteName, SiteSet};
-use cofit_ledger::{Entry, Lease, Ledger, LedgerError};
+use cofit_ledger::{Entry, Lease, Ledger, LedgerError, PublishedCount};
 use cofit_protocol::analyst::{FreezeSummary, ScanControl, ScanState};
 use cofit_protocol::site::SealedWithdrawals;
 use cofit_protocol::{
@@ -173,6 +173,8 @@ pub(crate) struct LedgerView {
     write_error: Mutex<Option<(String, Instant)>>,
     /// The newest entry that was in the ledger when a full disk last kept the view from catching up.
     unread: Mutex<u64>,
+    /// The progress of complete scans, which never changes, by the number of resets when it was read.
+    final_progress: Mutex<BTreeMap<(u64, ScanId), PublishedCount>>,
 }
 
 impl LedgerView {
@@ -192,11 +194,41 @@ impl LedgerView {
             reading: tokio::sync::Mutex::default(),
             write_error: Mutex::default(),
             unread: Mutex::default(),
+            final_progress: Mutex::default(),
         }
     }
 
     pub(crate) fn scan(&self, id: &ScanId) -> Option<RegisteredScan> {
         self.registry.borrow().scans.get(id).cloned()
+    }
+
+    /// Reads how many rows a scan has up to entry `upto`.
+    pub(crate) async fn progress(
+        &self,
+        id: &ScanId,
+        upto: u64,
+    ) -> Result<PublishedCount, LedgerError> {
+        self.ledger.progress(&id.0, upto).await.map_err(|error| self.invalidate_if_corrupt(error))
+    }
+
+    /// Does the same for a list of scans, but reads the database only for those that may have new rows.
+    pub(crate) async fn listed_progress(
+        &self,
+        scan: &RegisteredScan,
+        upto: u64,
+    ) -> Result<PublishedCount, LedgerError> {
+        if scan.site_sets.is_empty() {
+            return Ok(PublishedCount::default());
+        } else if scan.state() != ScanState::Complete || scan.ended > upto {
+            return self.progress(&scan.id, upto).await;
+        }
+        let key = (self.resets(), scan.id.clone());
+        if let Some(progress) = lock(&self.final_progress).get(&key) {
+            return Ok(progress.clone());
+        }
+        let progress = self.progress(&scan.id, upto).await?;
+        lock(&self.final_progress).insert(key, progress.clone());
+        Ok(progress)
     }
 
     pub(crate) fn write_error(&self) -> Option<String> {
@@ -392,6 +424,7 @@ impl LedgerView {
         self.registry.send_replace(ScanRegistry::default());
         *lock(&self.recorded_charter) = RecordedCharter::default();
         *lock(&self.unread) = 0;
+        lock(&self.final_progress).clear();
         *lock(&self.write_error) = None;
         *lock(&self.fault) = None;
         self.is_fault_lasting.store(false, SeqCst);

@@ -35,6 +35,28 @@ fn thirty_scans_take_as_many_rounds_as_one() {
 }
 
 #[test]
+fn a_long_history_adds_few_bytes_to_a_job_and_still_holds_a_near_copy() {
+    let mut network = Network::new(Standard, &[300; 3], 1);
+    let names = Vec::from_iter((0..220).map(|index| format!("trait{index}")));
+    for name in &names {
+        network.add(name, |r, _, _| if r.chance(0.2) { f64::NAN } else { r.normal() });
+    }
+    let mut bytes_of = |names: &[String]| {
+        let (models, before) =
+            (Vec::from_iter(names.iter().map(|n| Model::of(n))), network.cost.bytes);
+        assert_eq!(network.check_all(&models), vec!["admitted"; names.len()]);
+        network.cost.bytes - before
+    };
+    let [_, early, _, late] =
+        [0..10, 10..20, 20..210, 210..220].map(|range| bytes_of(&names[range]));
+    // The 190 sets of people take about 3,000 bytes. Comparing all pairs would take 6,000 more.
+    assert!(late < early + 4500, "{early} bytes, and then {late}");
+
+    network.sites[0].files.columns.get_mut("trait30").unwrap().iter_mut().for_each(|y| *y += 1.0);
+    assert_ne!(network.check_all(&[Model::of("trait30")]), ["admitted"]);
+}
+
+#[test]
 fn a_job_leaves_scans_for_later_once_it_has_too_many_pairs_of_columns() {
     let mut network = Network::new(Standard, &[100; 3], 1);
     network.add("y", |r, _, _| r.uniform());
