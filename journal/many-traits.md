@@ -65,7 +65,8 @@ site has *some* fit would be wrong, since they could come from different states 
   Submitting and exporting take a second each. Every second Newton-Raphson round only counts the sites that are out of range.
   Look-ups during the week were not timed.
 - **The history still costs more as it grows.** A lone scan cost the gateways 0.6 s of CPU after 30 others and 1.2 s after 1,332, against 0.6 and
-  1.5 s at e75d93ed. The Cholesky factor of the distinct sets of people is read and written whole by each job. Scans of the same people
+  1.5 s at e75d93ed. At three sites of 1,500 people in all, a job of 64 scans took 0.3 s at first and 1.8 s after 5,400, where we stopped.
+  The Cholesky factor of the distinct sets of people is read and written whole by each job. Scans of the same people
   have entries that no screen removes. The coordinator also walks all scans at every change.
 - **An analyst still runs 32 scans at once,** so 1,000 read the genotypes 32 times. More needs the sites to report their memory, and larger limits
   on contexts and members of a job.

@@ -58,6 +58,18 @@ impl MaliciousCoordinator {
             if is_missing { text.replace(&age, "NA") } else { text }
         });
     }
+
+    /// Runs the plan `job` without one of site `b`'s cases. The other sites then remember a null fit
+    /// that no later job can reuse.
+    async fn displace_null_fit(&mut self, epoch: Epoch, job: &Job) {
+        self.testbed.write_phenotypes("b", |text| {
+            let case = text.lines().skip(1).position(|line| line.ends_with("\t1")).unwrap();
+            let [age, ..] = measurements("b", case);
+            text.replace(&age, "NA")
+        });
+        self.run(epoch, job.clone()).await.unwrap();
+        self.set_missing_age(false);
+    }
 }
 
 /// Returns a coordinator with a freeze, and the job that plans a logistic scan from the sites' files.
@@ -88,7 +100,10 @@ fn two_attempts_that_share_a_file_show_one_sites_number_of_cases() {
             fresh.push(take_plaintexts());
         }
         let [new, old] = [0, 1].map(|run| plaintexts_of(&fresh[run], 0, false));
-        let deviations = new.iter().zip(&old).position(|(new, old)| new != old).unwrap();
+        // The first round that differs is the one that asks for an earlier null fit.
+        let mut differing = (0..new.len().min(old.len())).filter(|&round| new[round] != old[round]);
+        let deviations = differing.nth(1).unwrap();
+        attacker.displace_null_fit(epoch, &job).await;
         let (people, sums) = (deviations - 2, deviations - 1);
 
         let first = attacker.start(epoch, job.clone());
@@ -125,7 +140,9 @@ fn the_coordinator_finds_the_first_round_that_an_edit_affects() {
     needs(Defence::UnchangedInputs, "every replay is refused", async || {
         let (mut attacker, epoch, job) = with_plan_job().await;
         attacker.run(epoch, job.clone()).await?;
-        let (first, rounds) = (attacker.start(epoch, job.clone()), attacker.uploads.len() - 1);
+        let rounds = attacker.uploads.len() - 1;
+        attacker.displace_null_fit(epoch, &job).await;
+        let first = attacker.start(epoch, job.clone());
         attacker.advance(first, 0..rounds).await?;
         attacker.set_missing_age(true);
         let mut replies = BTreeSet::new();
