@@ -163,3 +163,15 @@ def test_thirty_scans_that_end_together_all_get_their_quality_control(cluster):
         assert "could not be compared" not in str(cluster.outcome(scan)["notices"])
     for node in cluster.nodes(role="coordinator"):
         assert "too many jobs" not in cluster.log(node["name"])
+
+
+def test_a_long_scans_jobs_take_several_batches_and_give_the_same_rows(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=600, variants=140 * BATCH, format="bed")
+    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+        cluster.audit = Path(cluster.node(name="site01-gateway")["state_dir"]) / "audit"
+        whole = read_results(cluster.scan("--pheno", "disease", "--covar", "age"))
+        first_job = next(filter(None, map(MEMBER.findall, audit_log(cluster).splitlines())))
+        assert [int(first) for _, first in first_job] == EVERY_BATCH[:8]
+        part = read_results(cluster.scan("--pheno", "disease", "--covar", "age", "--region", "1"))
+    assert len(whole) == 140 * BATCH and len(part) > 8 * BATCH
+    assert whole[: len(part)] == part

@@ -129,7 +129,7 @@ pub enum Job {
     /// Fits some variants for each member of a scan group, and produces one [`Batch`](crate::Batch)
     /// for each member.
     Batch {
-        /// The members' parts. They are of different scans, with one freeze and one site set.
+        /// The members' parts. They have one freeze and one site set, and those of one scan ascend.
         parts: Vec<BatchPart>,
         /// Whether variants that converge slowly are deferred or fitted to the end.
         budget: IterationBudget,
@@ -153,7 +153,7 @@ impl Job {
     }
 }
 
-/// The most scans in one batch job.
+/// The most parts in one batch job.
 pub const MAX_GROUP_MEMBERS: usize = 64;
 
 /// One scan's part of a batch job.

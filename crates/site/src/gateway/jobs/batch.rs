@@ -4,7 +4,7 @@
 //! some do not, the site names them and stops before its next upload, and the coordinator starts
 //! the job again without them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
@@ -85,8 +85,8 @@ impl SiteJob for BatchJob {
 }
 
 impl BatchJob {
-    /// Looks up the plan of each part. Fails unless the parts are well formed, and are of different
-    /// scans of one freeze.
+    /// Looks up the plan of each part. Fails unless the parts are well formed, and are of one
+    /// freeze. The parts of one scan must have ascending variants.
     pub(super) fn new(
         contexts: &ContextCache,
         parts: Vec<BatchPart>,
@@ -103,10 +103,17 @@ impl BatchJob {
         };
         let members: Vec<_> = parts.into_iter().map(resolve).collect::<Result<_, String>>()?;
         let scans = || members.iter().map(|member| &member.plan.scan);
-        if scans().map(|scan| scan.digest).collect::<BTreeSet<_>>().len() != members.len()
+        let mut last_variants = BTreeMap::new();
+        let follows_earlier_parts = |Member { plan, variants, .. }: &Member| {
+            let before = last_variants.insert(plan.scan.digest, variants.iter().last());
+            before.is_none_or(|last| last.is_some() && last < variants.iter().next())
+        };
+        if !members.iter().all(follows_earlier_parts)
             || scans().map(|scan| scan.request.freeze).collect::<BTreeSet<_>>().len() != 1
         {
-            return Err("a scan group must consist of different scans of one freeze".into());
+            return Err(
+                "a job's parts must be of one freeze, and of different scans or variants".into()
+            );
         }
         Ok(Self { members, budget })
     }

@@ -34,6 +34,13 @@ const MAX_ROUND_BYTES: usize = 128 << 20;
 /// uploads. The window then has at most 720,000 rows, or 6.5 s of a week's.
 const MIN_ROW_BYTES: usize = 140;
 
+/// A job takes further batches up to this many parts. Its twenty rounds cost the nodes as much as three
+/// parts' rows do, and take seconds whatever they carry.
+const MAX_BUNDLED_PARTS: usize = 8;
+/// It does so only for scans that have this many batches left, so that a scan's end, or a short scan,
+/// is still spread over many workers. That is a minimal window of full jobs.
+const MIN_BATCHES_TO_BUNDLE: usize = 128;
+
 /// What a scan has left to fit.
 pub(in crate::scan) struct ScanWork {
     /// The batches that no job has taken.
@@ -175,8 +182,27 @@ impl Pass {
         left.filter(move |(_, scan)| Some(scan.work.priority) == priority).map(|(&id, s)| (id, s))
     }
 
-    /// Takes the next batch that a runnable scan needs, for all that need it.
+    /// Takes the next batch, and more of them while the job is small and the end is far.
     pub(super) fn next_batch(&mut self, now: Instant) -> Option<JobWork> {
+        let mut work = self.take_batch(now)?;
+        let is_long = |(_, scan): (_, &ScanInPass)| {
+            scan.work.batches.len() >= MIN_BATCHES_TO_BUNDLE && !scan.work.is_on_trial
+        };
+        let has_short_rows = work.bytes <= MIN_ROW_BYTES * work.rows() as usize;
+        let may_bundle = has_short_rows && work.members().all(|id| is_long((id, &self.scans[&id])));
+        while may_bundle
+            && work.parts.len() + self.runnable().count() <= MAX_BUNDLED_PARTS
+            && self.runnable().all(is_long)
+            && let Some(more) = self.take_batch(now)
+        {
+            work.parts.extend(more.parts);
+            work.bytes += more.bytes;
+        }
+        Some(work)
+    }
+
+    /// Takes the next batch that a runnable scan needs, for all that need it.
+    fn take_batch(&mut self, now: Instant) -> Option<JobWork> {
         let cursor = self.cursor;
         let on_trial = self.runnable().find(|(_, scan)| scan.work.is_on_trial);
         let is_trial = on_trial.is_some();

@@ -49,6 +49,18 @@ fn scans_share_the_batches_that_they_have_in_common_and_a_higher_priority_goes_f
 }
 
 #[test]
+fn a_job_takes_several_batches_of_a_few_long_scans_until_they_near_their_end() {
+    let sizes = |scans: u32, batches: u32| {
+        let jobs = take(&mut pass_of((0..scans).map(|_| work(0..batches))), 999);
+        Vec::from_iter(jobs.into_iter().map(|(batch, parts)| (batch, parts.len())))
+    };
+    assert_eq!(sizes(1, 140)[..3], [(0, 8), (8, 5), (13, 1)]);
+    assert_eq!(sizes(1, 140).iter().map(|job| job.1).sum::<usize>(), 140);
+    assert_eq!(sizes(3, 140)[..2], [(0, 6), (2, 6)]);
+    assert_eq!(sizes(5, 140)[..2], [(0, 5), (1, 5)]);
+}
+
+#[test]
 fn a_scan_on_trial_shares_no_job_until_one_of_its_own_has_finished() {
     let mut pass = pass_of([work(0..9), ScanWork { is_on_trial: true, ..work(0..9) }]);
     assert_eq!(take(&mut pass, 3), [(0, vec![1]), (0, vec![0]), (1, vec![0])]);
