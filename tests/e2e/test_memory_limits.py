@@ -14,8 +14,8 @@ COORDINATOR, GATEWAY, WORKER = "coordinator-1", "site02-gateway", "site01-worker
 HEIGHT = ("--pheno", "height")
 # These make a request of nearly a megabyte.
 LONG_FILTERS = ["--keep-if", "age!=" + "x" * 1000] * 900
-NOISE = [f"noise{index}" for index in range(30)]
-# A batch of this scan has rounds of about two megabytes.
+NOISE = [f"noise{index}" for index in range(48)]
+# A batch of this scan has rounds of over a megabyte.
 LARGE_ROUNDS = ("--pheno", "disease", "--covar", ",".join(NOISE), "--full-newton")
 AMPLE_MB = 4000
 

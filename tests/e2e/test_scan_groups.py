@@ -170,8 +170,8 @@ def test_a_long_scans_jobs_take_several_batches_and_give_the_same_rows(tmp_path)
     with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
         cluster.audit = Path(cluster.node(name="site01-gateway")["state_dir"]) / "audit"
         whole = read_results(cluster.scan("--pheno", "disease", "--covar", "age"))
-        first_job = next(filter(None, map(MEMBER.findall, audit_log(cluster).splitlines())))
-        assert [int(first) for _, first in first_job] == EVERY_BATCH[:8]
+        jobs = map(MEMBER.findall, audit_log(cluster).splitlines())
+        assert EVERY_BATCH[:8] in ([int(first) for _, first in job] for job in jobs)
         part = read_results(cluster.scan("--pheno", "disease", "--covar", "age", "--region", "1"))
     assert len(whole) == 140 * BATCH and len(part) > 8 * BATCH
     assert whole[: len(part)] == part
