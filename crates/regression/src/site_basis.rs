@@ -46,6 +46,10 @@ pub struct BasisSummary {
     pub fourth: f64,
     /// A bound on the norm of Σ |w'| z z'.
     pub skew: f64,
+    /// The weighted mean of w' / w.
+    pub slope_mean: f64,
+    /// The square root of the trace of Σ w (w' / w - `slope_mean`)² z z'.
+    pub slope_spread: f64,
     /// Each of the design's shared columns, as a combination of the columns after the own ones.
     pub shared: Vec<Vec<f64>>,
 }
@@ -93,6 +97,13 @@ impl SiteBasis {
         for column in others {
             leverages.iter_mut().zip(column).for_each(|(leverage, z)| *leverage += z * z);
         }
+        let (weight, ratios) = (total(&weights), Vec::from_iter(both.clone().map(|(p, q)| q - p)));
+        let slope_mean = dot(&weights, &ratios) / weight;
+        let term = |(ratio, leverage): (&f64, &f64)| {
+            (ratio - slope_mean) * (ratio - slope_mean) * (leverage + 1.0 / weight)
+        };
+        let slope_spread =
+            dot(&weights, &Vec::from_iter(ratios.iter().zip(&leverages).map(term))).sqrt();
         let slopes = Vec::from_iter(both.zip(&weights).map(|((p, q), w)| (w * (q - p)).abs()));
         let summary = BasisSummary {
             own,
@@ -101,6 +112,8 @@ impl SiteBasis {
             longest: leverages.iter().copied().fold(0.0, f64::max).sqrt(),
             fourth: PackedTriangle::gram(others, &weighted(&weights, &leverages)).norm_bound(),
             skew: PackedTriangle::gram(&columns, &slopes).norm_bound(),
+            slope_mean,
+            slope_spread,
             shared,
         };
         Self { columns, probabilities, weights, residuals, leverages, design_columns, summary }

@@ -67,6 +67,7 @@ pub struct Expansion {
 }
 
 /// The vectors of one expansion. Each has one entry for each column of the site's basis.
+#[derive(Clone, Copy)]
 pub struct ExpansionVectors<T> {
     /// The coefficients of Γ, from the constant up.
     pub gamma: [T; GAMMA_TERMS],
@@ -106,7 +107,7 @@ impl Expansions {
     /// # Panics
     ///
     /// Panics if there is no such row.
-    #[inline]
+    #[inline(always)]
     pub fn row(&self, row: usize) -> (&Expansion, ExpansionVectors<&[f64]>) {
         let k = self.columns;
         let all = &self.vectors[row * VECTORS * k..][..VECTORS * k];

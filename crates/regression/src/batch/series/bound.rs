@@ -3,9 +3,7 @@
 //! The notation is that of [`Expansion`]. In the comments, x and y stand for the columns z·x and z·y,
 //! and W for a weight anywhere along the step. `docs/shared-pass.md` has the argument.
 
-use std::array::from_fn;
-
-use super::lanes::{LANES, Lanes, at, powers};
+use super::lanes::{Each, LANES, Lanes, at, from_fn, inlined, powers};
 use super::scan::Scan;
 use super::verdict::{Errors, SIGMAS};
 use crate::{Expansion, GAMMA_TERMS, PHI_TERMS};
@@ -13,6 +11,8 @@ use crate::{Expansion, GAMMA_TERMS, PHI_TERMS};
 /// A vector's length in the intercept, and in the other columns together.
 pub(super) type Lengths = [Lanes; 2];
 
+/// An allowance for what float32 does to the length of Σ w h z, as a share of the root of Σ w h². It is generous.
+const FLOAT32_ERROR_IN_GAMMA: f64 = 1e-3;
 const INVERSE_FACTORIALS: [f64; PHI_TERMS + 1] =
     [1.0, 1.0, 1.0 / 2.0, 1.0 / 6.0, 1.0 / 24.0, 1.0 / 120.0, 1.0 / 720.0];
 
@@ -24,6 +24,8 @@ pub(super) struct Position {
     pub u: [Lengths; 3],
     /// The same for the part of Γ that the site did not send.
     pub omitted: [Lengths; 3],
+    /// The length of Γ's coefficient of t.
+    pub gamma_slope: Lanes,
     /// A positive number that all sites share, with the size of a step in β. It weighs the two sides in
     /// Young's inequality.
     pub balance: Lanes,
@@ -50,65 +52,106 @@ struct Column {
 pub(super) fn errors(scan: &Scan, rows: &[&Expansion; LANES], position: &Position) -> [Errors; 3] {
     let Position { omitted, balance, .. } = *position;
     let (basis, t, curved) = (scan.basis, position.t.abs(), f64::from(!scan.is_linear));
-    let pair = |of: fn(&Expansion) -> [f64; 2]| [0, 1].map(|part| Lanes::of(rows, |e| of(e)[part]));
-    let (slope, weighted_h) = (pair(|e| e.weight_slope), pair(|e| e.weighted_h));
+    let pair =
+        |of: fn(&Expansion) -> [f64; 2]| [0, 1].each(|part| Lanes::of(rows, |e| of(e)[part]));
+    let (mut slope, weighted_h) = (pair(|e| e.weight_slope), pair(|e| e.weighted_h));
     let (change, largest) = (pair(|e| e.weight_change), Lanes::of(rows, |e| e.largest));
+
+    let gamma_sd: [[Lanes; GAMMA_TERMS]; 2] =
+        from_fn(|part| from_fn(|j| Lanes::of(rows, |e| e.gamma_sd[part][j])));
+    let sigmas = [SIGMAS, ((scan.columns - 1) as f64).sqrt() + 5.0];
+
+    // At the null fit, Σ w' h z is `slope_mean` times Σ w h z, which is Γ's slope, plus what the
+    // Cauchy-Schwarz inequality bounds. For a rare trait, that rest is a hundredth of the worker's bound.
+    let in_gamma = sigmas[0] * gamma_sd[0][1]
+        + sigmas[1] * gamma_sd[1][1]
+        + Lanes::of(rows, |e| e.gamma_slack[1]);
+    let by_gamma = (position.gamma_slope + in_gamma)
+        * (basis.slope_mean.abs() / basis.weight.sqrt())
+        + (basis.slope_spread + FLOAT32_ERROR_IN_GAMMA) * weighted_h[0];
+    let is_at_null = from_fn(|lane| rows[lane].drift == 0.0 && !scan.is_linear);
+    slope[0] = slope[0].min(by_gamma).where_else(is_at_null, slope[0]);
 
     // No weight changes by a larger factor than `growth` along the step.
     let [u0, u1] = position.u[0];
     let reach = t * largest + u0 / basis.weight.sqrt() + u1 * basis.longest;
     let (growth, drift) = ((curved * reach).exp_bound(), Lanes::of(rows, |e| e.drift).exp_bound());
     let plain = (1.0 + change[1]).sqrt();
-    let fourth = [1.0 / basis.weight, basis.fourth].map(|sum| curved * (drift * sum).sqrt().sqrt());
+    let fourth =
+        [1.0 / basis.weight, basis.fourth].each(|sum| curved * (drift * sum).sqrt().sqrt());
     let fourth_of = |[a, b]: Lengths| a * fourth[0] + b * fourth[1];
-    let column = |parts: Lengths| {
-        let length = (parts[0].squared() + parts[1].squared()).sqrt();
-        let (with_h, fourth) =
-            (weighted_h[0] * parts[0] + weighted_h[1] * parts[1], fourth_of(parts));
-        let stepped = t * with_h + fourth_of(position.u[0]) * fourth;
-        Column { parts, length, plain: length * plain, with_h, fourth, stepped }
-    };
-    let [u, v, c] = &position.u.map(column);
+    let column = inlined(
+        #[inline(always)]
+        |parts: Lengths| {
+            let length = (parts[0].squared() + parts[1].squared()).sqrt();
+            let (with_h, fourth) =
+                (weighted_h[0] * parts[0] + weighted_h[1] * parts[1], fourth_of(parts));
+            let stepped = t * with_h + fourth_of(position.u[0]) * fourth;
+            Column { parts, length, plain: length * plain, with_h, fourth, stepped }
+        },
+    );
+    let [u, v, c] = &[0, 1, 2].each(
+        #[inline(always)]
+        |derivative| column(position.u[derivative]),
+    );
 
     // These are Lagrange's remainders of φ, and of Γ's two parts, and their derivatives.
     let t_powers = powers::<{ PHI_TERMS + 1 }>(t, 0);
-    let remainder = |size: Lanes, degree: fn(&Expansion) -> u8| -> [Lanes; 3] {
-        from_fn(|derivative| {
-            let term = Lanes(from_fn(|lane| {
-                let power = (usize::from(degree(rows[lane])).min(PHI_TERMS - 1) + 1)
-                    .saturating_sub(derivative);
-                t_powers[power].0[lane] * INVERSE_FACTORIALS[power]
-            }));
-            growth * size * term
-        })
-    };
+    let remainder = inlined(
+        #[inline(always)]
+        |size: Lanes, degree: fn(&Expansion) -> u8| -> [Lanes; 3] {
+            from_fn(
+                #[inline(always)]
+                |derivative| {
+                    let term = Lanes(from_fn(|lane| {
+                        let power = (usize::from(degree(rows[lane])).min(PHI_TERMS - 1) + 1)
+                            .saturating_sub(derivative);
+                        t_powers[power].0[lane] * INVERSE_FACTORIALS[power]
+                    }));
+                    growth * size * term
+                },
+            )
+        },
+    );
     let phi_tail = remainder(Lanes::of(rows, |e| e.phi_tail), |e| e.phi_degree);
     let sizes = pair(|e| e.gamma_tail);
     let gamma_tail =
         [remainder(sizes[0], |e| e.gamma_degree[0]), remainder(sizes[1], |e| e.gamma_degree[1])];
     let gamma_slack: [Lanes; GAMMA_TERMS] = from_fn(|j| Lanes::of(rows, |e| e.gamma_slack[j]));
-    let gamma_slack = [0, 1, 2].map(|derivative| at(&gamma_slack, t, derivative));
+    let gamma_slack = [0, 1, 2].each(|derivative| at(&gamma_slack, t, derivative));
     let phi_slack: [Lanes; PHI_TERMS] = from_fn(|j| Lanes::of(rows, |e| e.phi_slack[j]));
 
     // This bounds y times a derivative of what is missing from Γ.
-    let tail = |y: &Column, d: usize| {
-        y.parts[0] * (gamma_tail[0][d] + omitted[d][0])
-            + y.parts[1] * (gamma_tail[1][d] + omitted[d][1])
-            + y.length * gamma_slack[d]
-    };
-    let form = |norms: &Lengths, y: &Column, x: &Column| {
-        norms[0] * (y.parts[0] * x.length + y.parts[1] * x.parts[0])
-            + norms[1] * y.parts[1] * x.parts[1]
-    };
+    let tail = inlined(
+        #[inline(always)]
+        |y: &Column, d: usize| {
+            y.parts[0] * (gamma_tail[0][d] + omitted[d][0])
+                + y.parts[1] * (gamma_tail[1][d] + omitted[d][1])
+                + y.length * gamma_slack[d]
+        },
+    );
+    let form = inlined(
+        #[inline(always)]
+        |norms: &Lengths, y: &Column, x: &Column| {
+            norms[0] * (y.parts[0] * x.length + y.parts[1] * x.parts[0])
+                + norms[1] * y.parts[1] * x.parts[1]
+        },
+    );
     // This bounds Σ W' h y x.
-    let sloped = |y: &Column, x: &Column| form(&slope, y, x) + growth * y.with_h * x.stepped;
+    let sloped = inlined(
+        #[inline(always)]
+        |y: &Column, x: &Column| form(&slope, y, x) + growth * y.with_h * x.stepped,
+    );
     // This bounds Σ W y x, less y·x.
-    let changed = |y: &Column, x: &Column| {
-        form(&change, y, x)
-            + t * form(&slope, y, x)
-            + u.plain * y.fourth * x.fourth
-            + 0.5 * growth * y.stepped * x.stepped
-    };
+    let changed = inlined(
+        #[inline(always)]
+        |y: &Column, x: &Column| {
+            form(&change, y, x)
+                + t * form(&slope, y, x)
+                + u.plain * y.fourth * x.fourth
+                + 0.5 * growth * y.stepped * x.stepped
+        },
+    );
 
     // The first-order terms are what the model leaves out along its own path.
     let mut bounds = [
@@ -125,16 +168,20 @@ pub(super) fn errors(scan: &Scan, rows: &[&Expansion; LANES], position: &Positio
     (0..3).for_each(|d| bounds[d] += phi_tail[d] + at(&phi_slack, t, d));
 
     // The second-order terms are there because the true path differs from the model's.
-    let factors = [0, 1, 2].map(|derivative| powers::<GAMMA_TERMS>(t, derivative));
-    let gamma_sd: [[Lanes; GAMMA_TERMS]; 2] =
-        from_fn(|part| from_fn(|j| Lanes::of(rows, |e| e.gamma_sd[part][j])));
-    let sigmas = [SIGMAS, ((scan.columns - 1) as f64).sqrt() + 5.0];
-    let noise: [Lengths; 3] = factors.map(|factors| {
-        from_fn(|part| {
-            let squares = (0..GAMMA_TERMS).map(|j| (gamma_sd[part][j] * factors[j]).squared());
-            squares.sum::<Lanes>().sqrt() * sigmas[part]
-        })
-    });
+    let factors = [0, 1, 2].each(|derivative| powers::<GAMMA_TERMS>(t, derivative));
+    let noise: [Lengths; 3] = factors.each(
+        #[inline(always)]
+        |factors| {
+            from_fn(
+                #[inline(always)]
+                |part| {
+                    let squares =
+                        (0..GAMMA_TERMS).map(|j| (gamma_sd[part][j] * factors[j]).squared());
+                    squares.sum::<Lanes>().sqrt() * sigmas[part]
+                },
+            )
+        },
+    );
     let ([mut value, mut first, mut second], mut total_change) = ([Lanes::ZERO; 3], Lanes::ZERO);
     for part in [0, 1].into_iter().take(scan.columns) {
         let y = &column(from_fn(|other| Lanes::splat(f64::from(other == part))));
@@ -155,21 +202,24 @@ pub(super) fn errors(scan: &Scan, rows: &[&Expansion; LANES], position: &Positio
     // The read's rounding is random. The sums of one power share a plane, so their deviations add.
     let lengths: [Lengths; 3] = from_fn(|d| from_fn(|part| position.u[d][part] + noise[d][part]));
     let phi_sd: [Lanes; PHI_TERMS] = from_fn(|j| Lanes::of(rows, |e| e.phi_sd[j]));
-    from_fn(|derivative| {
-        let mut sd = powers::<PHI_TERMS>(t, derivative);
-        (0..PHI_TERMS).for_each(|j| sd[j] = sd[j] * phi_sd[j]);
-        for (part, gamma_sd) in gamma_sd.iter().enumerate() {
-            let [u, v, c] = lengths.map(|lengths| lengths[part]);
-            for j in 0..GAMMA_TERMS {
-                let [p0, p1, p2] = [factors[0][j], factors[1][j], factors[2][j]];
-                sd[j] += gamma_sd[j]
-                    * match derivative {
-                        0 => u * p0,
-                        1 => u * p1 + v * p0,
-                        _ => u * p2 + 2.0 * v * p1 + c * p0,
-                    };
+    from_fn(
+        #[inline(always)]
+        |derivative| {
+            let mut sd = powers::<PHI_TERMS>(t, derivative);
+            (0..PHI_TERMS).for_each(|j| sd[j] = sd[j] * phi_sd[j]);
+            for (part, gamma_sd) in gamma_sd.iter().enumerate() {
+                let [u, v, c] = lengths.each(|lengths| lengths[part]);
+                for j in 0..GAMMA_TERMS {
+                    let [p0, p1, p2] = [factors[0][j], factors[1][j], factors[2][j]];
+                    sd[j] += gamma_sd[j]
+                        * match derivative {
+                            0 => u * p0,
+                            1 => u * p1 + v * p0,
+                            _ => u * p2 + 2.0 * v * p1 + c * p0,
+                        };
+                }
             }
-        }
-        Errors { bound: bounds[derivative], variance: sd.into_iter().map(Lanes::squared).sum() }
-    })
+            Errors { bound: bounds[derivative], variance: sd.into_iter().map(Lanes::squared).sum() }
+        },
+    )
 }

@@ -1,8 +1,6 @@
 //! The state of the rows that the shared pass has not finished.
 
-use std::array::from_fn;
-
-use super::lanes::{LANES, Lanes};
+use super::lanes::{Each, LANES, Lanes, from_fn};
 use super::scan::Scan;
 use crate::batch::calls::GenotypeColumn;
 use crate::batch::newton::ExponentialProfile;
@@ -15,7 +13,7 @@ pub(super) const GAIN_TERMS: usize = 2 * GAMMA_TERMS - 1;
 
 /// A quantitative trait's row starts in float64 if its guessed SE exceeds this, in the trait's unit.
 /// The planes' rounding would fail it, and the exact round would then differ by that rounding.
-const MAX_ROUNDED_SE: f64 = 0.65;
+const MAX_ROUNDED_SE: f64 = 0.18;
 
 /// One variant's fit. The numbers are the same at every site, unless their comments say otherwise.
 pub(super) struct SeriesFit {
@@ -38,11 +36,11 @@ pub(super) struct SeriesFit {
     pub path_spread: [f64; PATH_TERMS],
     /// Whether the next series is coarse, and only finds the point for another.
     pub is_aiming: bool,
-    /// Whether every site reads the variant again before the next series.
+    /// Whether this site reads the variant before the next series. Unless `is_at_point`, the sites may differ.
     pub needs_read: bool,
-    /// Whether the latest read, or the one that is needed, is at a point and not at the null fit.
+    /// Whether every site's next series comes from a read at the fit's point.
     pub is_at_point: bool,
-    /// Whether that read is in float64.
+    /// Whether any read for that series is in float64.
     pub is_exact: bool,
     /// The guess with which a penalised fit would start.
     pub profile: ExponentialProfile,
@@ -64,7 +62,8 @@ impl SeriesFit {
         let quality = (column.minor_mean() + 0.001) / (column.minor_mean() + 0.01);
         let information = null.weight() * called_share * variance * quality;
         let se = 1.0 / (information * if scan.is_linear { scan.freedom } else { 1.0 }).sqrt();
-        let path_error = if scan.has_own_covariates { 0.02 } else { 0.3 };
+        let has_own_covariates = f64::from(null.own_rank) > scan.sites && null.male_share.is_none();
+        let path_error = if has_own_covariates { 0.02 } else { 0.3 };
         let spreads = [0.0, se, 0.15, 0.1, 0.03, 0.01, 0.0];
         let path_spread = path_error * information.sqrt() / (scan.shared.max(1) as f64).sqrt();
         Self {
@@ -75,7 +74,7 @@ impl SeriesFit {
             step: if scan.is_linear { 12.0 * se } else { (3.0 * se).min(1.0) },
             path_error,
             gain: from_fn(|power| if power == 2 { -0.5 * information } else { 0.0 }),
-            gain_spread: spreads.map(|spread| spread * information),
+            gain_spread: spreads.each(|spread| spread * information),
             path_spread: [0.0, path_spread, 0.5 * path_spread],
             is_aiming: !scan.is_linear,
             needs_read: true,
@@ -132,10 +131,10 @@ impl FitBuffers {
         points: &[[Lanes; 2]],
     ) {
         let stored = self.paths[fit.slot * self.shared..].iter_mut();
-        stored.zip(paths).for_each(|(stored, path)| *stored = path.map(|term| term.0[lane]));
+        stored.zip(paths).for_each(|(stored, path)| *stored = path.each(|term| term.0[lane]));
         let (base, tangent) = self.points[fit.slot * 2 * self.columns..].split_at_mut(self.columns);
         for ((base, tangent), point) in base.iter_mut().zip(tangent).zip(points) {
-            [*base, *tangent] = point.map(|part| part.0[lane]);
+            [*base, *tangent] = point.each(|part| part.0[lane]);
         }
     }
 }

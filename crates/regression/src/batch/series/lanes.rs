@@ -3,12 +3,49 @@
 //! Every operation acts on each lane alone and is rounded as IEEE 754 says. So a row's result has the
 //! same bits in any lane, beside any other rows, and with any vector instructions.
 
-use std::array::from_fn;
 use std::iter::Sum;
 use std::ops::{Add, AddAssign, Div, Mul, Neg, Sub, SubAssign};
 
 /// The number of rows that are computed together. Tuned for speed.
 pub(super) const LANES: usize = 8;
+
+/// Runs `work` with the processor's widest vectors, as far as its code is inlined.
+#[inline(always)]
+pub(super) fn vectorised<T>(work: impl FnOnce() -> T) -> T {
+    pulp::Arch::new().dispatch(work)
+}
+
+/// Is [`std::array::from_fn`], but is always inlined. `N` must not be zero.
+#[inline(always)]
+pub(super) fn from_fn<T: Copy, const N: usize>(mut entry: impl FnMut(usize) -> T) -> [T; N] {
+    let (mut all, mut index) = ([entry(0); N], 1);
+    while index < N {
+        all[index] = entry(index);
+        index += 1;
+    }
+    all
+}
+
+/// Gives arrays a `map` that is always inlined.
+pub(super) trait Each<T, const N: usize> {
+    fn each<U: Copy>(self, operation: impl Fn(T) -> U) -> [U; N];
+}
+
+impl<T: Copy, const N: usize> Each<T, N> for [T; N] {
+    #[inline(always)]
+    fn each<U: Copy>(self, operation: impl Fn(T) -> U) -> [U; N] {
+        from_fn(
+            #[inline(always)]
+            |index| operation(self[index]),
+        )
+    }
+}
+
+/// Returns its argument. A closure can be marked for inlining only where it is one.
+#[inline(always)]
+pub(super) fn inlined<F>(closure: F) -> F {
+    closure
+}
 
 /// One number for each of several rows.
 #[derive(Clone, Copy, Default)]

@@ -1,10 +1,8 @@
 //! Finds the maximum of the pooled polynomial, and where it lies in this site's model.
 
-use std::array::from_fn;
-
 use super::bound::{Lengths, Position};
 use super::fit::{Block, FitBuffers, GAIN_TERMS};
-use super::lanes::{LANES, Lanes, add_square, at, shifted};
+use super::lanes::{Each, LANES, Lanes, add_square, at, from_fn, shifted};
 use super::message::Series;
 use super::scan::Scan;
 use crate::GAMMA_TERMS;
@@ -37,7 +35,7 @@ impl Maximum {
         totals.vectors.iter().for_each(|vector| add_square(&mut gain, 0.5, vector));
         let newton = gain[1] / (-2.0 * gain[2]);
         let change = newton * 3.0 * gain[3] / gain[2];
-        let looks_separated = change.0.map(|change| 1.0 + change < MIN_INFORMATION_SHARE);
+        let looks_separated = change.0.each(|change| 1.0 + change < MIN_INFORMATION_SHARE);
         let change = change.max(MIN_INFORMATION_SHARE - 1.0);
         let guess = newton
             * change.map(|x| {
@@ -82,14 +80,16 @@ impl Maximum {
         round: usize,
         points: &mut [[Lanes; 2]],
     ) -> Position {
-        let rows = fits.map(|fit| buffers.expansion(fit));
+        let rows = fits.each(|fit| buffers.expansion(fit));
         let t = self.beta - Lanes::of(&rows, |row| row.0.beta);
         let (mut u, mut last): ([Lengths; 3], Lengths) = Default::default();
+        let mut gamma_slope = Lanes::ZERO;
         for (column, point) in points.iter_mut().enumerate() {
             let gamma = |power: usize| Lanes::of(&rows, |row| row.1.gamma[power][column]);
             let tangent = Lanes::of(&rows, |row| row.1.tangent[column]);
             let base = Lanes::of(&rows, |row| row.1.base[column]) + t * tangent;
             let part = column.min(1);
+            gamma_slope += gamma(1).squared();
             let parts = match column.checked_sub(scan.basis.own) {
                 None => {
                     let gamma = shifted::<GAMMA_TERMS>(from_fn(gamma), t);
@@ -105,7 +105,7 @@ impl Maximum {
             };
             (0..3).for_each(|derivative| u[derivative][part] += parts[derivative].squared());
         }
-        let (step, last) = (self.t.abs(), last.map(Lanes::sqrt));
+        let (step, last) = (self.t.abs(), last.each(Lanes::sqrt));
         let factors = [step * step * step, 3.0 * step * step, 6.0 * step];
         // The best balance is about the root of u's share of its second derivative, which each read shrinks.
         let nearness = Lanes::of(fits, |fit| match (fit.is_at_point, round) {
@@ -115,8 +115,9 @@ impl Maximum {
         });
         Position {
             t,
-            u: u.map(|squares| squares.map(Lanes::sqrt)),
-            omitted: factors.map(|factor| last.map(|length| length * factor)),
+            u: u.each(|squares| squares.each(Lanes::sqrt)),
+            omitted: factors.each(|factor| last.each(|length| length * factor)),
+            gamma_slope: gamma_slope.sqrt(),
             balance: (self.beta.abs() + 1e-3 * self.se) * nearness,
         }
     }

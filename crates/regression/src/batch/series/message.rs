@@ -10,14 +10,12 @@
 //! writes the shared columns in the site's basis. The last terms add up to |c|² / 2 over the sites, so
 //! no matrix is sent.
 
-use std::array::from_fn;
-
 use cofit_core::sum::{Fields, Forecast};
 use cofit_core::{Digest, VariantIndex};
 
 use super::dither::Dither;
 use super::fit::{Block, FitBuffers, GAIN_TERMS, PATH_TERMS, SeriesFit};
-use super::lanes::{LANES, Lanes, add_square, shifted};
+use super::lanes::{Each, LANES, Lanes, add_square, from_fn, shifted};
 use super::scan::Scan;
 use super::units::Units;
 use crate::{GAMMA_TERMS, PHI_TERMS};
@@ -60,7 +58,7 @@ impl Series {
 
     #[inline(always)]
     pub(super) fn load_paths(&mut self, fits: &Block, buffers: &FitBuffers) {
-        let paths = fits.map(|fit| buffers.path(fit));
+        let paths = fits.each(|fit| buffers.path(fit));
         for (column, path) in self.paths.iter_mut().enumerate() {
             *path = from_fn(|power| Lanes::of(&paths, |path| path[column][power]));
         }
@@ -92,7 +90,7 @@ impl Series {
         if scan.columns == 0 {
             return;
         }
-        let rows = fits.map(|fit| buffers.expansion(fit));
+        let rows = fits.each(|fit| buffers.expansion(fit));
         let start = Lanes::of(fits, |fit| fit.beta) - Lanes::of(&rows, |row| row.0.beta);
         let phi: [Lanes; PHI_TERMS] = from_fn(|power| Lanes::of(&rows, |row| row.0.phi[power]));
         self.scalars[..PHI_TERMS].copy_from_slice(&shifted(phi, start));
@@ -135,7 +133,7 @@ impl Series {
         upload: &mut Upload,
     ) -> Sent {
         let per_unit = |unit: Lanes| unit.map(|unit| if unit == 0.0 { 0.0 } else { 1.0 / unit });
-        let (per_scalar, per_vector) = (units.scalars.map(per_unit), units.vectors.map(per_unit));
+        let (per_scalar, per_vector) = (units.scalars.each(per_unit), units.vectors.each(per_unit));
         let unsent = from_fn(|power| {
             self.scalars[power].zip(
                 units.scalars[power],
@@ -153,7 +151,7 @@ impl Series {
         };
         to_units(&mut self.scalars, &per_scalar);
         self.vectors.iter_mut().for_each(|vector| to_units(vector, &per_vector));
-        let is_in_range = largest.0.map(|largest| largest < MAX_UNITS);
+        let is_in_range = largest.0.each(|largest| largest < MAX_UNITS);
 
         let noise = 0.5 * scan.sites.sqrt();
         for (lane, fit) in fits.iter().enumerate() {

@@ -22,6 +22,7 @@ mod verdict;
 use cofit_core::{CHUNK_VARIANTS, Estimate, Outcome, Row, SecureSum};
 
 use self::fit::{FitBuffers, SeriesFit};
+use self::lanes::vectorised;
 use self::round::Finding;
 use self::scan::Scan;
 use super::IterationBudget;
@@ -34,8 +35,9 @@ use crate::{NullPoint, Partials, SeriesPoint, SeriesPoints, Task, Work, Workers}
 /// A binary trait's row falls back to Newton-Raphson after this many series, counting the aim. Tuned for
 /// speed; it does not affect accuracy.
 const MAX_ROUNDS: usize = 5;
-/// Beyond this aimed |β|, every site reads the variant again. Tuned for speed.
-const MAX_BETA_FROM_FIRST_READ: f64 = 0.06;
+/// Beyond this aimed |β|, every site reads the variant again. Below, each does so if its own error bound
+/// calls for it. Tuned for speed.
+const MAX_BETA_FROM_FIRST_READ: f64 = 0.12;
 /// Beyond this aimed |β|, a third read nearly always follows, so the second is in float32. Tuned for speed.
 const MAX_BETA_FROM_SECOND_READ: f64 = 0.8;
 /// Reads are in float64 once |β| + SE reaches this. Derived: float32's allowance then takes a quarter of the
@@ -82,11 +84,16 @@ pub(super) async fn run(
         if fits.is_empty() {
             break;
         }
-        read(context, scan, &mut fits, &mut buffers).await?;
-        let (fields, sent) =
-            round::message(scan, (&fits, &buffers), model.design().dither_key, round);
+        read(context, scan, &mut fits, &mut buffers, round).await?;
+        let (fields, sent) = vectorised(
+            #[inline(always)]
+            || round::message(scan, (&fits, &buffers), model.design().dither_key, round),
+        );
         let totals = context.add_fields(fields).await?;
-        let findings = round::advance(scan, (&mut fits, &mut buffers), (&sent, &totals), round);
+        let findings = vectorised(
+            #[inline(always)]
+            || round::advance(scan, (&mut fits, &mut buffers), (&sent, &totals), round),
+        );
         drop((sent, totals));
         let votes = findings.iter().filter(|one| one.candidate.is_some()).map(|one| one.objects);
         let mut objections = context.count_sites(votes.collect()).await?.into_iter();
@@ -130,6 +137,8 @@ enum NextStep {
 }
 
 /// Decides that from public numbers alone, and prepares the fit for another series if it needs one.
+///
+/// Whether this site reads again after the aim is its own choice, which no total counts.
 fn next_step(
     scan: &Scan,
     fit: &mut SeriesFit,
@@ -160,20 +169,11 @@ fn next_step(
     }
     // After a failed verdict every site reads again, so two fine totals never differ at one site alone.
     let is_large = fit.beta.abs() + fit.se >= MAX_FLOAT32_SIZE;
-    fit.needs_read = round > 0 || is_large || fit.beta.abs() > reach_of_first_read(scan, fit.se);
+    fit.is_at_point = round > 0 || is_large || fit.beta.abs() > MAX_BETA_FROM_FIRST_READ;
     let is_far = round == 0 && fit.beta.abs() > MAX_BETA_FROM_SECOND_READ;
     fit.is_exact = is_large && !is_far || is_stuck && round > 1;
-    (fit.is_at_point, fit.is_aiming) = (fit.needs_read, false);
+    (fit.needs_read, fit.is_aiming) = (fit.is_at_point || finding.objects, false);
     NextStep::Series
-}
-
-/// Returns the |β| up to which a series from the first read is worth its bytes. It is less where the sites
-/// have few cases, where a shared ancestry takes them off their own tangents, and where a large SE magnifies
-/// the planes' rounding. Tuned for speed.
-fn reach_of_first_read(scan: &Scan, se: f64) -> f64 {
-    let by_weight = 1.2e-3 * (scan.null.weight() / scan.sites).sqrt();
-    let by_tangent = 0.5 * se + if scan.has_own_covariates { 0.036 } else { 0.019 };
-    by_tangent.min(by_weight.min(MAX_BETA_FROM_FIRST_READ) / (1.0 + 100.0 * se * se))
 }
 
 /// Asks the workers for the expansions of the fits that need a read.
@@ -182,13 +182,14 @@ async fn read(
     scan: &Scan<'_>,
     fits: &mut [SeriesFit],
     buffers: &mut FitBuffers,
+    round: usize,
 ) -> Result<(), BatchError> {
     let mut wanted =
         Vec::from_iter(fits.iter_mut().filter(|fit| fit.needs_read && scan.columns > 0));
     let chunk = |fit: &SeriesFit| fit.column.variant / CHUNK_VARIANTS;
     let mut tasks = Vec::new();
     for fits in wanted.chunk_by_mut(|a, b| chunk(a) == chunk(b)) {
-        let work = if fits[0].is_at_point {
+        let work = if round > 0 {
             let mut points = SeriesPoints::new(scan.columns);
             for fit in fits.iter() {
                 let (base, tangent) = buffers.point(fit);
@@ -214,8 +215,10 @@ async fn read(
 fn series_point(scan: &Scan, fit: &SeriesFit, buffers: &FitBuffers) -> SeriesPoint {
     let earlier = buffers.expansion(fit).0;
     // A worker's shortcuts may take a quarter of the site's usual budget.
-    let in_score =
-        0.16 * scan.share * fit.information * scan.beta_tolerance(fit.se, !scan.uses_gain);
+    let in_score = 0.16
+        * scan.share(fit.is_at_point)
+        * fit.information
+        * scan.beta_tolerance(fit.se, !scan.uses_gain);
     SeriesPoint {
         mean: fit.column.genotype.mean,
         beta: fit.beta,

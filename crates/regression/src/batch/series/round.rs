@@ -1,12 +1,10 @@
 //! The arithmetic of one round: this site's message, and what follows from the totals.
 
-use std::array::from_fn;
-
 use cofit_core::sum::Fields;
 use cofit_core::{Digest, Estimate, Method};
 
 use super::fit::{FitBuffers, SeriesFit, block_of};
-use super::lanes::{LANES, Lanes, at, shifted};
+use super::lanes::{Each, LANES, Lanes, at, from_fn, shifted};
 use super::maximum::Maximum;
 use super::message::{Sent, Series, Upload};
 use super::scan::Scan;
@@ -26,7 +24,8 @@ const MIN_SHARE_OF_GUESS: f64 = 0.01;
 pub(super) struct Finding {
     /// The estimate without its p-value, if the public errors allow one.
     pub candidate: Option<Estimate>,
-    /// Whether this site's errors are too large for that estimate. Only the count of such sites is opened.
+    /// Whether this site's errors are too large for that estimate, and only the count of such sites is opened.
+    /// After an aim, it says whether they would be, and is never sent.
     pub objects: bool,
     /// Whether the variant may be collinear, or the totals say nothing about it.
     pub needs_projection: bool,
@@ -36,6 +35,7 @@ pub(super) struct Finding {
 }
 
 /// Returns this site's message about the `fits`, and what it must keep for each block of them.
+#[inline(always)]
 pub(super) fn message(
     scan: &Scan,
     (fits, buffers): (&[SeriesFit], &FitBuffers),
@@ -53,6 +53,7 @@ pub(super) fn message(
 }
 
 /// Moves each fit to the maximum of its pooled series, and returns what was found there.
+#[inline(always)]
 pub(super) fn advance(
     scan: &Scan,
     (fits, buffers): (&mut [SeriesFit], &mut FitBuffers),
@@ -74,11 +75,14 @@ pub(super) fn advance(
         let mut vouches = [true; LANES];
         if scan.columns > 0 {
             let position = maximum.locate(scan, (&block, buffers), &series, round, &mut points);
-            if budget.is_candidate.contains(&true) {
-                let rows = block.map(|fit| buffers.expansion(fit).0);
+            if round == 0 || budget.is_candidate.contains(&true) {
+                let rows = block.each(|fit| buffers.expansion(fit).0);
                 let mut errors = bound::errors(scan, &rows, &position);
-                add_unsent(&mut errors, sent, maximum.t, round);
-                let is_small = budget.allows(&errors, scan.share);
+                if round > 0 || scan.is_linear {
+                    add_unsent(&mut errors, sent, maximum.t, round);
+                }
+                let is_small =
+                    budget.allows(&errors, Lanes::of(&block, |fit| scan.share(fit.is_at_point)));
                 vouches =
                     from_fn(|i| is_small[i] && sent.is_in_range[i] && rows[i].drift < MAX_DRIFT);
             }
@@ -88,7 +92,7 @@ pub(super) fn advance(
         let noise = wire[1].variance.sqrt() / maximum.information;
         for (lane, fit) in fits.iter_mut().enumerate() {
             let [t, beta, se, chisq] =
-                [maximum.t, maximum.beta, maximum.se, budget.chisq].map(|lanes| lanes.0[lane]);
+                [maximum.t, maximum.beta, maximum.se, budget.chisq].each(|lanes| lanes.0[lane]);
             let (unit, method) = match scan.is_linear {
                 true => (scan.null.trait_unit(), Method::LeastSquares),
                 false => (1.0, Method::MaximumLikelihood),
@@ -109,12 +113,12 @@ pub(super) fn advance(
                 continue;
             }
             if round == 0 {
-                let at_null = maximum.gain.map(|term| term.0[lane]);
+                let at_null = maximum.gain.each(|term| term.0[lane]);
                 let shared_intercept = first_slopes.map_or(0.0, |slopes| slopes.0[lane]);
                 fit.profile = fallback::profile(scan, fit, buffers, &at_null, shared_intercept);
             }
             (fit.beta, fit.se, fit.information) = (beta, se, maximum.information.0[lane]);
-            fit.gain = gain.map(|term| term.0[lane]);
+            fit.gain = gain.each(|term| term.0[lane]);
             forecast(scan, fit, t, noise.0[lane], &sent.units, lane);
             buffers.store(fit, lane, &series.paths, &points);
         }

@@ -6,22 +6,24 @@ use crate::{BasisSummary, NullModel, SiteModel};
 
 /// The most error in β or SE that a row may have. Publishing rounds by a further 5e-8.
 const TOLERANCE: f64 = 9e-7;
+/// The same for a quantitative trait, where the margin costs only two bits a number.
+const LINEAR_TOLERANCE: f64 = 2.4e-7;
 /// An allowance for float64's relative rounding error in a site's sums. It is generous, because the
 /// exact projection has a finer rule.
 const FLOAT64_ALLOWANCE: f64 = 1e-11;
 /// This much of the tolerance is divided equally among the sites, and the rest by their null weights. Tuned
 /// for speed: a small site's people have larger leverages, so its errors are nearly a large site's.
 const EQUAL_SHARE: f64 = 0.65;
+/// The same where each site chooses whether to read again. Tuned for speed: a small site's read is cheap.
+const EQUAL_SHARE_BY_CHOICE: f64 = 0.2;
 
-/// One scan's constants. All but `basis` and `share` are the same at every site.
+/// One scan's constants. All but `basis` and `weight_share` are the same at every site.
 pub(super) struct Scan<'a> {
     pub null: &'a NullModel,
     pub basis: &'a BasisSummary,
     pub is_linear: bool,
     /// Whether the p-value comes from the gain in likelihood, and not from β / SE.
     pub uses_gain: bool,
-    /// Whether the sites have covariates of their own, which are then taken to be their ancestry.
-    pub has_own_covariates: bool,
     /// The number of sites.
     pub sites: f64,
     /// The number of columns of this site's basis.
@@ -37,8 +39,8 @@ pub(super) struct Scan<'a> {
     pub float64_error: f64,
     /// The length of the rounding error in a quantitative trait's residuals.
     pub residual_error: f64,
-    /// This site's share of the tolerance. All sites' shares add up to one.
-    pub share: f64,
+    /// This site's share of the null weights.
+    weight_share: f64,
 }
 
 impl<'a> Scan<'a> {
@@ -51,20 +53,25 @@ impl<'a> Scan<'a> {
             basis: &model.basis,
             is_linear,
             uses_gain: !is_linear && null.test == Test::LikelihoodRatio,
-            has_own_covariates: null.own_rank as usize > site_count && null.male_share.is_none(),
             sites: site_count as f64,
             columns: model.basis.null_score.len(),
             shared: null.coefficients.len(),
             freedom: null.residual_freedom().into(),
-            tolerance: TOLERANCE / null.trait_unit(),
+            tolerance: if is_linear { LINEAR_TOLERANCE } else { TOLERANCE } / null.trait_unit(),
             float64_error: FLOAT64_ALLOWANCE + 4.0 * f64::EPSILON * condition,
             residual_error: match is_linear {
                 true => 4.0 * f64::EPSILON * cancelled / null.loss.sqrt(),
                 false => 0.0,
             },
-            share: EQUAL_SHARE / site_count as f64
-                + (1.0 - EQUAL_SHARE) * model.basis.weight / null.weight(),
+            weight_share: model.basis.weight / null.weight(),
         }
+    }
+
+    /// Returns this site's share of a row's tolerance. All sites' shares add up to one.
+    #[inline(always)]
+    pub(super) fn share(&self, is_at_point: bool) -> f64 {
+        let equal = if is_at_point || self.is_linear { EQUAL_SHARE } else { EQUAL_SHARE_BY_CHOICE };
+        equal / self.sites + (1.0 - equal) * self.weight_share
     }
 
     /// Returns the most error in β that a row with this SE may have. If the p-value comes from β / SE,

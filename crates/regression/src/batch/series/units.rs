@@ -2,10 +2,8 @@
 //!
 //! Everything here follows from public numbers. A poor choice costs bytes or a round, and never accuracy.
 
-use std::array::from_fn;
-
 use super::fit::{Block, GAIN_TERMS, PATH_TERMS};
-use super::lanes::{Lanes, at, powers};
+use super::lanes::{Each, Lanes, at, from_fn, powers};
 use super::scan::Scan;
 use super::verdict::{Errors, SIGMAS, gain_tolerance, min_z_from_gain};
 
@@ -31,7 +29,7 @@ impl Units {
         let (se, information) =
             (Lanes::of(fits, |fit| fit.se), Lanes::of(fits, |fit| fit.information));
         let (beta, step) = (Lanes::of(fits, |fit| fit.beta.abs()), Lanes::of(fits, |fit| fit.step));
-        let (is_aiming, curved) = (fits.map(|fit| fit.is_aiming), f64::from(!scan.is_linear));
+        let (is_aiming, curved) = (fits.each(|fit| fit.is_aiming), f64::from(!scan.is_linear));
         let root_sites = scan.sites.sqrt();
         let sd = FIELD_SD_SHARE * se.map(|se| scan.beta_tolerance(se, !scan.uses_gain));
         // A dithered rounding has a deviation of at most half its unit.
@@ -62,17 +60,20 @@ impl Units {
         let by_square = [noise * length, noise, 0.5 * noise / length];
         let size = Lanes::of(fits, |fit| fit.path_error) * information.sqrt();
         let (values, slopes) = (powers::<PATH_TERMS>(step, 0), powers::<PATH_TERMS>(step, 1));
-        let vectors = from_fn(|power| {
-            let count = (power + 1) as f64;
-            let in_information = count * slopes[power] + curved * values[power] / length;
-            let by_product = in_score / (size * (count * values[power]).max(lean * in_information));
-            match is_first && power == 0 || scan.is_linear && power == 2 {
-                true => Lanes::ZERO,
-                false => {
-                    (4.0 * by_square[power]).where_else(is_aiming, by_product.min(by_square[power]))
+        let vectors = from_fn(
+            #[inline(always)]
+            |power| {
+                let count = (power + 1) as f64;
+                let in_information = count * slopes[power] + curved * values[power] / length;
+                let by_product =
+                    in_score / (size * (count * values[power]).max(lean * in_information));
+                match is_first && power == 0 || scan.is_linear && power == 2 {
+                    true => Lanes::ZERO,
+                    false => (4.0 * by_square[power])
+                        .where_else(is_aiming, by_product.min(by_square[power])),
                 }
-            }
-        });
+            },
+        );
         Self { scalars, vectors }
     }
 
@@ -86,37 +87,48 @@ impl Units {
         totals: &[[Lanes; PATH_TERMS]],
     ) -> [Errors; 3] {
         let half = 0.5 * scan.sites.sqrt();
-        let sd: [[Lanes; PATH_TERMS]; 3] = from_fn(|derivative| {
-            let factors = powers::<PATH_TERMS>(t.abs(), derivative);
-            from_fn(|power| self.vectors[power] * factors[power] * half)
-        });
+        let sd: [[Lanes; PATH_TERMS]; 3] = from_fn(
+            #[inline(always)]
+            |derivative| {
+                let factors = powers::<PATH_TERMS>(t.abs(), derivative);
+                from_fn(|power| self.vectors[power] * factors[power] * half)
+            },
+        );
         let entries = if scan.shared == 0 { 0.0 } else { noise_length(scan) };
-        let noise = sd.map(|sd| sd.into_iter().map(Lanes::squared).sum::<Lanes>().sqrt() * entries);
-        let length: [Lanes; 3] = from_fn(|derivative| {
-            let squares = totals.iter().map(|total| at(total, t, derivative).squared());
-            squares.sum::<Lanes>().sqrt() + noise[derivative]
-        });
+        let noise =
+            sd.each(|sd| sd.into_iter().map(Lanes::squared).sum::<Lanes>().sqrt() * entries);
+        let length: [Lanes; 3] = from_fn(
+            #[inline(always)]
+            |derivative| {
+                let squares = totals.iter().map(|total| at(total, t, derivative).squared());
+                squares.sum::<Lanes>().sqrt() + noise[derivative]
+            },
+        );
         // These are the derivatives of half a vector's square, by Leibniz's rule.
         let bounds = [
             0.5 * noise[0].squared(),
             noise[0] * noise[1],
             noise[1].squared() + noise[0] * noise[2],
         ];
-        from_fn(|derivative| {
-            let factors = powers::<GAIN_TERMS>(t, derivative);
-            let scalars = (0..GAIN_TERMS).map(|power| self.scalars[power] * factors[power] * half);
-            let vectors = (0..PATH_TERMS).map(|power| match derivative {
-                0 => length[0] * sd[0][power],
-                1 => length[0] * sd[1][power] + length[1] * sd[0][power],
-                _ => {
-                    length[0] * sd[2][power]
-                        + 2.0 * length[1] * sd[1][power]
-                        + length[2] * sd[0][power]
-                }
-            });
-            let variance = scalars.chain(vectors).map(Lanes::squared).sum();
-            Errors { bound: bounds[derivative], variance }
-        })
+        from_fn(
+            #[inline(always)]
+            |derivative| {
+                let factors = powers::<GAIN_TERMS>(t, derivative);
+                let scalars =
+                    (0..GAIN_TERMS).map(|power| self.scalars[power] * factors[power] * half);
+                let vectors = (0..PATH_TERMS).map(|power| match derivative {
+                    0 => length[0] * sd[0][power],
+                    1 => length[0] * sd[1][power] + length[1] * sd[0][power],
+                    _ => {
+                        length[0] * sd[2][power]
+                            + 2.0 * length[1] * sd[1][power]
+                            + length[2] * sd[0][power]
+                    }
+                });
+                let variance = scalars.chain(vectors).map(Lanes::squared).sum();
+                Errors { bound: bounds[derivative], variance }
+            },
+        )
     }
 }
 

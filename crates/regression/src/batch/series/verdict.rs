@@ -3,10 +3,8 @@
 //! The public errors, from the uploads' rounding and from floating point, leave a budget. Each site tests
 //! its own errors against its share of that, and only the number of sites that fail is opened.
 
-use std::array::from_fn;
-
 use super::fit::Block;
-use super::lanes::{LANES, Lanes, at};
+use super::lanes::{Each, LANES, Lanes, at, from_fn};
 use super::maximum::Maximum;
 use super::scan::Scan;
 
@@ -14,6 +12,9 @@ use super::scan::Scan;
 pub(super) const SIGMAS: f64 = 6.0;
 /// Covers the bounds' own use of the estimated information in place of the true one.
 const SAFETY_FACTOR: f64 = 1.02;
+/// The public errors that an aim expects of the series, as a bound and a deviation in tolerances. Tuned so
+/// that a site which keeps its first read seldom objects.
+const EXPECTED_WIRE_ERRORS: [f64; 2] = [0.1, 0.045];
 /// Allowances for the relative error of float32 in the first read and in a read at a point. They are
 /// measured, and not proved.
 const FLOAT32_ALLOWANCES: [f64; 2] = [1.5e-7, 3e-7];
@@ -55,7 +56,8 @@ pub(super) struct Budget {
     /// The factors that turn errors into shares of the tolerance: the score's through β, the
     /// information's through SE, the score's through SE, and the gain's.
     factors: [Lanes; 4],
-    /// The limits of the sites' tests of β and SE together, and of the gain.
+    /// The limits of the sites' tests of β and SE together, and of the gain. An aim has those that it
+    /// expects for the series.
     limits: [Lanes; 2],
 }
 
@@ -84,10 +86,11 @@ impl Budget {
         let inflation =
             (null.weight() / f64::from(null.sample_count()) * squares / information).max(1.0);
         let float64 = scan.float64_error * inflation;
+        // Any site may have read a binary trait's variant again.
         let float32 = Lanes::of(fits, |fit| match fit.is_exact {
             true => 0.0,
-            false => FLOAT32_ALLOWANCES[usize::from(fit.is_at_point)],
-        }) * (size + Lanes::of(fits, |fit| 0.05 * f64::from(fit.is_at_point)));
+            false => FLOAT32_ALLOWANCES[usize::from(!scan.is_linear)],
+        }) * (size + 0.05 * f64::from(!scan.is_linear));
         // The mean that fills missing dosages is rounded, and their residuals need not cancel.
         let missing = Lanes::of(fits, |fit| {
             null.sample_count().saturating_sub(fit.column.calls.samples).into()
@@ -108,7 +111,12 @@ impl Budget {
             factors,
             limits: [Lanes::ZERO; 2],
         };
-        let [estimate, gain] = budget.as_shares(wire);
+        let (is_aiming, [bound, sd]) =
+            (fits.each(|fit| fit.is_aiming), EXPECTED_WIRE_ERRORS.each(Lanes::splat));
+        let [estimate, gain] = budget.as_shares(wire).each(|errors| Errors {
+            bound: bound.where_else(is_aiming, errors.bound),
+            variance: sd.squared().where_else(is_aiming, errors.variance),
+        });
         budget.limits = [
             limit((1.0 - floats / in_beta) / SAFETY_FACTOR, estimate),
             limit(Lanes::splat(1.0 / SAFETY_FACTOR), gain),
@@ -131,10 +139,10 @@ impl Budget {
 
     /// Returns whether this site's errors are within its `share` of the budget.
     #[inline(always)]
-    pub(super) fn allows(&self, errors: &[Errors; 3], share: f64) -> [bool; LANES] {
+    pub(super) fn allows(&self, errors: &[Errors; 3], share: Lanes) -> [bool; LANES] {
         let used =
-            self.as_shares(errors).map(|one| one.bound + SIGMAS * (one.variance * share).sqrt());
-        from_fn(|lane| (0..2).all(|i| used[i].0[lane] < self.limits[i].0[lane] * share))
+            self.as_shares(errors).each(|one| one.bound + SIGMAS * (one.variance * share).sqrt());
+        from_fn(|lane| (0..2).all(|i| used[i].0[lane] < self.limits[i].0[lane] * share.0[lane]))
     }
 
     /// Returns the errors of β or SE, whichever are worse, and of the gain, as shares of their tolerances.
