@@ -168,7 +168,7 @@ impl UncalledRow<'_> {
             if let Some(later) = self.upcoming.get(number) {
                 self.rows.prefetch(&later.samples);
             }
-            let NullSamples { sign, residual, weight, q_less_p, leverage, .. } =
+            let NullSamples { sign, residual, weight, q_less_p, leverage } =
                 self.rows.samples::<D>(&batch.samples);
             let dosage = cast::<_, D>(batch.factors) * D::of(self.mean);
             let h = (dosage - cast(batch.fitted)) * sign.abs();

@@ -192,31 +192,36 @@ pub(crate) struct HalfLine(pub [f32; HALF_LINE_WORDS]);
 
 pub(crate) const HALF_LINE_WORDS: usize = 8;
 
-/// Returns the columns of the half lines that start at `rows[stride * i]`, for the first `COUNT` of `indices`.
-///
-/// # Panics
-///
-/// Panics if there is no such half line.
-#[inline(always)]
-#[allow(unsafe_code)]
-pub(crate) fn gather_columns<V: SimdVector>(
-    rows: &[f32],
-    stride: usize,
-    indices: &[u32],
-) -> [V; 8] {
-    let indices = &indices[..V::COUNT];
-    let last = indices.iter().fold(0, |last, &index| index.max(last)) as usize;
-    assert!(
-        last.checked_mul(stride)
-            .is_some_and(|last| rows.len().saturating_sub(last) >= HALF_LINE_WORDS)
-    );
-    // SAFETY: the greatest index has just been checked.
-    V::from_rows(
-        #[inline(always)]
-        |lane| unsafe {
-            rows.as_ptr().add(indices[lane] as usize * stride).cast::<HalfLine>().read_unaligned()
-        },
-    )
+/// The half lines that begin at some places in a slice.
+pub(crate) struct Gather<'a> {
+    words: &'a [f32],
+    starts: &'a [u32],
+}
+
+impl<'a> Gather<'a> {
+    /// Checks the places, once for all of them.
+    ///
+    /// # Panics
+    ///
+    /// Panics if a half line would end beyond the `words`.
+    #[inline(always)]
+    pub(crate) fn new(words: &'a [f32], starts: &'a [u32]) -> Self {
+        let last = starts.iter().fold(0, |last, &start| start.max(last)) as usize;
+        assert!(words.len().saturating_sub(last) >= HALF_LINE_WORDS);
+        Self { words, starts }
+    }
+
+    /// Returns the columns of vector number `step` of the half lines.
+    #[inline(always)]
+    #[allow(unsafe_code)]
+    pub(crate) fn columns<V: SimdVector>(&self, step: usize) -> [V; 8] {
+        let (words, starts) = (self.words.as_ptr(), &self.starts[step * V::COUNT..][..V::COUNT]);
+        // SAFETY: `new` has checked the greatest start.
+        V::from_rows(
+            #[inline(always)]
+            |lane| unsafe { words.add(starts[lane] as usize).cast::<HalfLine>().read_unaligned() },
+        )
+    }
 }
 
 /// A vector of float64 lanes.
@@ -248,7 +253,13 @@ pub(crate) fn reals_mut<V: SimdVector>(vectors: &mut [V]) -> &mut [V::Real] {
 /// Prefetches the cache line of `items[index]`. It may lie beyond their end.
 #[inline(always)]
 pub(crate) fn prefetch<T>(items: &[T], index: usize) {
-    let address = items.as_ptr().wrapping_add(index).cast::<u32>();
+    prefetch_address(items.as_ptr().wrapping_add(index).addr());
+}
+
+/// Prefetches the cache line at any address.
+#[inline(always)]
+pub(crate) fn prefetch_address(address: usize) {
+    let address = std::ptr::without_provenance::<u32>(address);
     #[cfg(target_arch = "x86_64")]
     x86::prefetch(address);
     let _ = address;

@@ -95,6 +95,7 @@ impl<V: Doubles> Sums<V> for ProductSums<V> {
             || {
                 let samples = tile.null_fits().iter().zip(&tile.derived().signs);
                 for (&genotype, (&null_fit, &sign)) in genotype[..tile.steps].iter().zip(samples) {
+                    work.prefetches.step();
                     // A case's column is unflipped, and a control's is left out.
                     let outcome = match self.family {
                         Family::Logistic => (null_fit.sign() + sign) * V::of(0.5),

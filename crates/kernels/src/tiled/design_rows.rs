@@ -33,14 +33,12 @@ const MIN_PROBABILITY: f64 = 1e-30;
 const MIN_SINGLE_WEIGHT: f64 = 1e-6;
 
 /// The number of lanes in a float64 vector.
-pub(super) const BATCH: usize = 8;
+const BATCH: usize = 8;
 
 /// Some samples' values at the null fit, one in each lane. The sign, the residual and the weight are zero
 /// for a sample that is not analysed.
 pub(crate) struct NullSamples<D> {
     pub sign: D,
-    /// What the dosage is multiplied by.
-    pub dosage_factor: D,
     pub residual: D,
     pub weight: D,
     /// The probability of being a control, less that of being a case.
@@ -187,7 +185,7 @@ impl DesignRows {
         samples: &[u32; BATCH],
     ) -> NullSamples<D> {
         let (end, halves) = (self.end_of_sources(), self.male_share.is_some());
-        let [rounded, signed, factor, rest, ..] = D::from_rows(
+        let [rounded, signed, _, rest, ..] = D::from_rows(
             #[inline(always)]
             |lane| {
                 let row = self.singles.row::<f32>((samples[lane] as usize).min(self.samples));
@@ -203,8 +201,7 @@ impl DesignRows {
             Family::Logistic => (sign * (null_fit.sign().max(D::zeroed()) - p), p * (one - p)),
         };
         let leverage = signed.abs() - D::of(self.constant * self.constant);
-        let (dosage_factor, q_less_p) = (if halves { factor } else { one }, sign * (one - p - p));
-        NullSamples { sign, dosage_factor, residual, weight, q_less_p, leverage }
+        NullSamples { sign, residual, weight, q_less_p: sign * (one - p - p), leverage }
     }
 
     /// Adds each sample's sources, apart from the constant, times its first `N` factors to the first `N`

@@ -13,6 +13,7 @@ mod design_rows;
 mod dosage_slice;
 mod expansion;
 mod newton;
+mod prefetches;
 mod products;
 mod row_matrix;
 mod sources;

@@ -19,6 +19,7 @@ impl RowMatrix {
         let stride = if T::IS_SINGLE { width.next_multiple_of(HALF_LINE_WORDS) } else { 2 * width };
         // The last half line of a row may reach beyond it.
         let bytes = ((samples + 1) * stride + HALF_LINE_WORDS) * size_of::<f32>();
+        assert!(u32::try_from(bytes / size_of::<f32>()).is_ok(), "a design takes under 16 GB");
         let pages = MmapMut::map_anon(bytes).expect("there is memory for the design");
         #[cfg(target_os = "linux")]
         let _ = pages.advise(memmap2::Advice::HugePage);

@@ -1,14 +1,14 @@
 //! Loads a tile: a few hundred samples' [`DesignRows`], as columns of vectors.
 
+use std::ops::Range;
+
 use cofit_core::Family;
 
 use super::design_rows::{DesignRows, LEVERAGE, NULL_FIT, OWN_SOURCES};
 use super::products::{MAX_TILE_SAMPLES, TILE_VECTORS, TileColumn, combine};
 use super::row_matrix::RowMatrix;
-use crate::simd::{HALF_LINE_WORDS, HalfLine, Real, SimdVector, gather_columns};
+use crate::simd::{Gather, HALF_LINE_WORDS, HalfLine, Real, SimdVector};
 
-/// How many samples ahead rows are prefetched, so as to hide the memory latency.
-const PREFETCH_DISTANCE_SAMPLES: usize = 64;
 /// The number of design columns that are mixed from the sources together.
 const MIXED_COLUMNS: usize = 4;
 
@@ -28,8 +28,8 @@ pub(super) struct Tile<V> {
     mixed: Vec<TileColumn<V>>,
     columns: usize,
     derived: Box<Derived<V>>,
-    /// The tile's samples and those after them. Beyond the last is the row of zeros.
-    samples: Box<[u32; MAX_TILE_SAMPLES + PREFETCH_DISTANCE_SAMPLES]>,
+    /// Where each sample's row starts in the matrix that is being read.
+    starts: Box<[u32; MAX_TILE_SAMPLES]>,
     /// The number of vectors in use in each column.
     pub steps: usize,
 }
@@ -43,7 +43,7 @@ pub(super) struct Derived<V> {
     pub signs: TileColumn<V>,
     /// What each dosage is multiplied by: the sign, which is halved if the dosage must be.
     pub dosage_factors: TileColumn<V>,
-    /// The null residuals. Only a tile of float64 has them.
+    /// The null residuals. A tile of float32 instead has what that type leaves of [`NULL_FIT`].
     pub residuals: TileColumn<V>,
 }
 
@@ -59,8 +59,8 @@ impl<V: SimdVector> Tile<V> {
             dosage_factors: zeros,
             residuals: zeros,
         });
-        let samples = Box::new([0; _]);
-        Self { store: Vec::new(), mixed: Vec::new(), columns: 0, derived, samples, steps: 0 }
+        let starts = Box::new([0; _]);
+        Self { store: Vec::new(), mixed: Vec::new(), columns: 0, derived, starts, steps: 0 }
     }
 
     #[inline(always)]
@@ -95,71 +95,96 @@ impl<V: SimdVector> Tile<V> {
     }
 
     pub(super) fn load(&mut self, rows: &DesignRows, samples: Samples) {
-        let width = OWN_SOURCES + rows.design_columns;
+        // A half line is always stored whole.
+        let width = OWN_SOURCES + rows.design_columns + HALF_LINE_WORDS;
         if self.store.len() < width {
             self.store.resize(width, [V::zeroed(); TILE_VECTORS]);
         }
         self.columns = rows.sources.count;
+        let count = match samples {
+            Samples::From(first) => rows.samples - first,
+            Samples::Listed(list) => list.len(),
+        };
+        self.steps = count.min(Self::SAMPLES).div_ceil(V::COUNT);
         let ((own, shared), end) = (rows.matrices::<V::Real>(), rows.end_of_sources());
+        let later = usize::from(rows.male_share.is_some()) + usize::from(V::Real::IS_SINGLE);
+        self.transpose::<false>(own, (samples, rows.samples), 0..end + later);
+        V::enabled(
+            #[inline(always)]
+            || self.derive(rows, self.steps.min(TILE_VECTORS)),
+        );
+        if let Some(shared) = shared {
+            self.transpose::<true>(shared, (samples, rows.samples), end..self.columns + 1);
+        }
+    }
+
+    /// Fills some columns with the first entries of the samples' rows, times their signs if `FLIPS` is
+    /// true. Unused lanes get row number `none`.
+    fn transpose<const FLIPS: bool>(
+        &mut self,
+        matrix: &RowMatrix,
+        (samples, none): (Samples, usize),
+        columns: Range<usize>,
+    ) {
+        let (together, stride) =
+            (size_of::<HalfLine>() / size_of::<V::Real>(), matrix.stride as u32);
+        let (store, signs, steps) = (&mut self.store[..], &self.derived.signs, self.steps);
+        let starts = &mut self.starts[..steps * V::COUNT];
         V::enabled(
             #[inline(always)]
             move || {
-                self.select(samples, rows.samples as u32);
-                let steps = self.steps.min(TILE_VECTORS);
-                let halves = usize::from(rows.male_share.is_some());
-                transpose(own, &self.samples[..], steps, &mut self.store[..end + halves]);
-                self.derive(rows, steps);
-                if let Some(shared) = shared {
-                    transpose(
-                        shared,
-                        &self.samples[..],
-                        steps,
-                        &mut self.store[end..=self.columns],
-                    );
+                match samples {
+                    Samples::From(first) => {
+                        for (i, start) in starts.iter_mut().enumerate() {
+                            *start = (first as u32 + i as u32).min(none as u32) * stride;
+                        }
+                    }
+                    Samples::Listed(list) => {
+                        starts
+                            .iter_mut()
+                            .zip(list)
+                            .for_each(|(start, sample)| *start = sample * stride);
+                        starts
+                            .iter_mut()
+                            .skip(list.len())
+                            .for_each(|start| *start = none as u32 * stride);
+                    }
                 }
-                for column in &mut self.store[OWN_SOURCES..=self.columns] {
-                    for (value, &sign) in column.iter_mut().zip(&self.derived.signs[..steps]) {
-                        *value = *value * sign;
+                for (offset, first) in columns.step_by(together).enumerate() {
+                    let gather = Gather::new(&matrix.words()[offset * HALF_LINE_WORDS..], starts);
+                    let columns = &mut store[first..first + together];
+                    for step in 0..steps.min(TILE_VECTORS) {
+                        let vectors = gather.columns::<V>(step);
+                        for place in 0..together {
+                            columns[place][step] =
+                                if FLIPS { vectors[place] * signs[step] } else { vectors[place] };
+                        }
                     }
                 }
             },
         );
     }
 
-    /// Lists the tile's samples and those to prefetch. `none` is the number of the row of zeros.
-    #[inline(always)]
-    fn select(&mut self, samples: Samples, none: u32) {
-        let count = match samples {
-            Samples::From(first) => none as usize - first,
-            Samples::Listed(list) => list.len(),
-        };
-        self.steps = count.min(Self::SAMPLES).div_ceil(V::COUNT);
-        let all = &mut self.samples[..self.steps * V::COUNT + PREFETCH_DISTANCE_SAMPLES];
-        let (used, unused) = all.split_at_mut(count.min(all.len()));
-        match samples {
-            Samples::From(first) => {
-                used.iter_mut().enumerate().for_each(|(i, to)| *to = first as u32 + i as u32)
-            }
-            Samples::Listed(list) => used.copy_from_slice(&list[..used.len()]),
-        }
-        unused.fill(none);
-    }
-
-    /// Computes the derived columns from the own rows' entries, and puts the sign in the leverage's place.
+    /// Computes the derived columns from the own rows' entries, puts the sign in the leverage's place,
+    /// and flips the own sources.
     #[inline(always)]
     fn derive(&mut self, rows: &DesignRows, steps: usize) {
         let (Derived { probabilities, leverages, signs, dosage_factors, residuals }, one) =
             (&mut *self.derived, V::of(1.0));
+        let (end, halves) = (rows.end_of_sources(), usize::from(rows.male_share.is_some()));
         for step in 0..steps {
             let (null_fit, signed) = (self.store[NULL_FIT][step], self.store[LEVERAGE][step]);
             let sign = (signed * V::of(1e30)).max(V::of(-1.0)).min(one);
             (self.store[LEVERAGE][step], signs[step], leverages[step]) = (sign, sign, signed.abs());
             dosage_factors[step] = match rows.male_share {
-                Some(_) => sign * self.store[rows.end_of_sources()][step],
+                Some(_) => sign * self.store[end][step],
                 None => sign,
             };
             match rows.family {
-                _ if V::Real::IS_SINGLE => probabilities[step] = null_fit.abs(),
+                _ if V::Real::IS_SINGLE => {
+                    (probabilities[step], residuals[step]) =
+                        (null_fit.abs(), self.store[end + halves][step])
+                }
                 Family::Linear => residuals[step] = null_fit,
                 Family::Logistic => {
                     let odds = null_fit.or(V::of(-0.0)).exp().0 * sign.abs();
@@ -167,6 +192,11 @@ impl<V: SimdVector> Tile<V> {
                     probabilities[step] = odds / (one + odds);
                     residuals[step] = outcome - probabilities[step];
                 }
+            }
+        }
+        for column in &mut self.store[OWN_SOURCES..end] {
+            for step in 0..steps {
+                column[step] = column[step] * signs[step];
             }
         }
     }
@@ -196,29 +226,5 @@ impl<V: SimdVector> Tile<V> {
         }
         std::mem::swap(&mut self.store, &mut self.mixed);
         self.columns = design.len();
-    }
-}
-
-/// Fills `columns` with the first entries of the rows of `steps` vectors of `samples`.
-#[inline(always)]
-fn transpose<V: SimdVector>(
-    matrix: &RowMatrix,
-    samples: &[u32],
-    steps: usize,
-    columns: &mut [TileColumn<V>],
-) {
-    let together = size_of::<HalfLine>() / size_of::<V::Real>();
-    for step in 0..steps {
-        let samples = &samples[step * V::COUNT..];
-        matrix.prefetch(&samples[PREFETCH_DISTANCE_SAMPLES..][..V::COUNT]);
-        for (offset, columns) in columns.chunks_mut(together).enumerate() {
-            let vectors: [V; _] =
-                gather_columns(&matrix.words()[offset * HALF_LINE_WORDS..], matrix.stride, samples);
-            for (place, vector) in vectors.into_iter().enumerate().take(together) {
-                if let Some(column) = columns.get_mut(place) {
-                    column[step] = vector;
-                }
-            }
-        }
     }
 }

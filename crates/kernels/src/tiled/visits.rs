@@ -15,6 +15,7 @@ use cofit_regression::linalg::add_scaled;
 use super::decoder::{BLOCK_SAMPLES, CarrierList, SampleBlock, SharedDecoder};
 use super::design_rows::DesignRows;
 use super::dosage_slice::{Centre, DosageSlice};
+use super::prefetches::Prefetches;
 use super::products::{TILE_VECTORS, TileColumn};
 use super::tile::{Samples, Tile};
 use crate::simd::SimdVector;
@@ -22,8 +23,6 @@ use crate::simd::SimdVector;
 /// The number of tiles after which the accumulators are added to float64 totals, so that rounding
 /// error does not grow with the site.
 const TILES_BETWEEN_TOTALS: usize = 32;
-/// A scan's visits to carriers advance by this many samples in turn, whose rows fit the L2 cache.
-const CARRIER_BLOCK_SAMPLES: usize = 4096;
 
 /// One variant's dosages in one scan, as a column that is zero for most samples if the variant is rare.
 ///
@@ -60,6 +59,11 @@ impl<'a> Genotype<'a> {
     /// Returns the constant that must be added to the column to centre it on the pooled mean.
     pub(super) fn centring(&self) -> f64 {
         self.level - self.mean * (1.0 - 0.5 * self.rows.male_share.unwrap_or(0.0))
+    }
+
+    /// Returns the dosages' variance under Hardy-Weinberg equilibrium.
+    pub(super) fn variance(&self) -> f64 {
+        self.mean * (1.0 - 0.5 * self.mean)
     }
 
     /// Returns the same dosages for a visit to everybody, centred as far as that needs no constant.
@@ -115,6 +119,7 @@ pub(super) struct Workspace<V> {
     pub genotype: TileColumn<V>,
     /// Temporary columns.
     pub spare: [TileColumn<V>; 5],
+    pub prefetches: Prefetches,
 }
 
 /// The arithmetic of one visit.
@@ -173,14 +178,16 @@ pub(super) struct Visit<'a, S> {
 
 /// Carries out visits, and keeps the buffers for them.
 pub(super) struct Visitor<V> {
-    tile: Tile<V>,
-    work: Box<Workspace<V>>,
+    pub tile: Tile<V>,
+    pub work: Box<Workspace<V>>,
 }
 
 impl<V: SimdVector> Visitor<V> {
     pub(super) fn new() -> Self {
         let zeros = [V::zeroed(); TILE_VECTORS];
-        Self { tile: Tile::new(), work: Box::new(Workspace { genotype: zeros, spare: [zeros; 5] }) }
+        let work =
+            Workspace { genotype: zeros, spare: [zeros; 5], prefetches: Prefetches::default() };
+        Self { tile: Tile::new(), work: Box::new(work) }
     }
 
     /// Completes the visits. Returns `None` if a record does not decode.
@@ -198,29 +205,34 @@ impl<V: SimdVector> Visitor<V> {
     }
 
     fn visit_carriers<S: Sums<V>>(&mut self, visits: Vec<&mut Visit<S>>) {
-        let start = |visit: &Visit<S>| (0, Centre::at(visit.genotype.level));
-        let mut visits = Vec::from_iter(visits.into_iter().map(|visit| (start(visit), visit)));
-        for scan in visits.chunk_by_mut(|a, b| std::ptr::eq(a.1.genotype.rows, b.1.genotype.rows)) {
-            let rows = scan[0].1.genotype.rows;
-            let block = if scan.len() == 1 { rows.samples } else { CARRIER_BLOCK_SAMPLES };
-            for block_end in (1..=rows.samples.div_ceil(block)).map(|count| count * block) {
-                for ((next, centre), visit) in &mut *scan {
-                    let Visit { genotype, carriers: Some(list), sums } = visit else { continue };
-                    while let rest @ [_, ..] = &list.indices[*next..]
-                        && let count = rest.len().min(Tile::<V>::SAMPLES)
-                        && (rest[count - 1] as usize) < block_end
-                    {
-                        self.load::<S>(rows, Samples::Listed(rest));
-                        let lanes = *next..*next + self.tile.steps * V::COUNT;
-                        V::enabled(
-                            #[inline(always)]
-                            || self.write(genotype, centre, list.slice(lanes)),
-                        );
-                        sums.add(&mut self.tile, &mut self.work);
-                        *next += count;
-                    }
-                }
-            }
+        let lists = Vec::from_iter(
+            visits.iter().filter_map(|visit| Some((visit.genotype, visit.carriers.clone()?))),
+        );
+        // A scan's tiles are taken in the order of their last samples, so that their rows are still cached.
+        let mut tiles = Vec::new();
+        for (number, (genotype, list)) in lists.iter().enumerate() {
+            let starts =
+                (0..).step_by(Tile::<V>::SAMPLES).zip(list.indices.chunks(Tile::<V>::SAMPLES));
+            tiles.extend(starts.map(|(start, tile)| {
+                ((std::ptr::from_ref(genotype.rows), tile[tile.len() - 1]), number, start)
+            }));
+        }
+        tiles.sort_unstable();
+        let rows_of = |&(_, number, start): &(_, usize, usize)| {
+            (lists[number].0.rows, Samples::Listed(&lists[number].1.indices[start..]))
+        };
+        let mut visits = Vec::from_iter(
+            visits.into_iter().map(|visit| (Centre::at(visit.genotype.level), visit)),
+        );
+        for (place, tile @ &(_, number, start)) in tiles.iter().enumerate() {
+            self.load::<S>(rows_of(tile), tiles.get(place + 1).map(rows_of));
+            let ((genotype, list), (centre, visit)) = (&lists[number], &mut visits[number]);
+            let lanes = start..start + self.tile.steps * V::COUNT;
+            V::enabled(
+                #[inline(always)]
+                || self.write(genotype, centre, list.slice(lanes)),
+            );
+            visit.sums.add(&mut self.tile, &mut self.work);
         }
     }
 
@@ -236,13 +248,24 @@ impl<V: SimdVector> Visitor<V> {
             let Genotype { chunk, variant, level, .. } = visit.genotype;
             started.push((decoder.slot(chunk, variant)?, Centre::at(level), visit));
         }
+        let mut scans = Vec::from_iter(started.iter().map(|one| one.2.genotype.rows));
+        scans.dedup_by(|a, b| std::ptr::eq(*a, *b));
         for block in (0..samples).step_by(BLOCK_SAMPLES) {
-            let tiles = (block..samples.min(block + BLOCK_SAMPLES)).step_by(Tile::<V>::SAMPLES);
-            for scan in
-                started.chunk_by_mut(|a, b| std::ptr::eq(a.2.genotype.rows, b.2.genotype.rows))
+            let end = samples.min(block + BLOCK_SAMPLES);
+            for (number, scan) in started
+                .chunk_by_mut(|a, b| std::ptr::eq(a.2.genotype.rows, b.2.genotype.rows))
+                .enumerate()
             {
-                for first in tiles.clone() {
-                    self.load::<S>(scan[0].2.genotype.rows, Samples::From(first));
+                for first in (block..end).step_by(Tile::<V>::SAMPLES) {
+                    let (rows, next) = (scan[0].2.genotype.rows, first + Tile::<V>::SAMPLES);
+                    let next = match next < end {
+                        true => Some((rows, Samples::From(next))),
+                        false => scans
+                            .get(number + 1)
+                            .map(|&rows| (rows, Samples::From(block)))
+                            .or((end < samples).then(|| (scans[0], Samples::From(end)))),
+                    };
+                    self.load::<S>((rows, Samples::From(first)), next);
                     for (slot, centre, visit) in &mut *scan {
                         let lanes = first..first + self.tile.steps * V::COUNT;
                         V::enabled(
@@ -260,7 +283,13 @@ impl<V: SimdVector> Visitor<V> {
         Some(())
     }
 
-    fn load<S: Sums<V>>(&mut self, rows: &DesignRows, samples: Samples) {
+    /// Loads a tile, and lists the rows of the `next` to be prefetched.
+    fn load<S: Sums<V>>(
+        &mut self,
+        (rows, samples): (&DesignRows, Samples),
+        next: Option<(&DesignRows, Samples)>,
+    ) {
+        self.work.prefetches.list::<V>(next);
         self.tile.load(rows, samples);
         if S::NEEDS_DESIGN {
             self.tile.mix_design(rows);

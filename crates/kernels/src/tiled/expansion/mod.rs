@@ -92,8 +92,11 @@ impl<'a> Vectorised for Expander<'a, '_> {
                 && suits_singles(&row, None)
                 && carrier_count.is_some()
             {
-                let sums =
-                    Projection::of_carriers::<V>(&row.genotype, &*self.lists.of(&row.genotype)?);
+                let sums = Projection::of_carriers(
+                    &mut singles,
+                    &row.genotype,
+                    &*self.lists.of(&row.genotype)?,
+                );
                 match self.accept(row, &sums) {
                     // The carriers' rows are in the cache now.
                     Some(planned @ (_, Some(_))) => {
@@ -105,16 +108,16 @@ impl<'a> Vectorised for Expander<'a, '_> {
                 to_project.push(row);
             }
         }
-        for rows in batches(to_project) {
+        for rows in batches(to_project, |row| (false, row.genotype)) {
             for (row, degree) in self.project(&mut doubles, rows)? {
                 if suits_singles(&row, degree) { &mut in_singles } else { &mut in_doubles }
                     .push((row, degree));
             }
         }
-        for rows in batches(in_singles) {
+        for rows in batches(in_singles, plan_of) {
             in_doubles.extend(self.read::<V, V>(&mut singles, rows)?);
         }
-        for rows in batches(in_doubles) {
+        for rows in batches(in_doubles, plan_of) {
             self.read::<V, V::Wide>(&mut doubles, rows)?;
         }
         Some(())
@@ -192,7 +195,7 @@ impl<'a> Expander<'a, '_> {
         let mut visits = Vec::with_capacity(rows.len());
         for &(ref row @ Row { genotype, beta, .. }, degree) in &rows {
             let carriers = if degree.is_some() { Some(self.lists.of(&genotype)?) } else { None };
-            let sums = PointSums::<R>::new(genotype.rows, beta, row.line(), degree);
+            let sums = PointSums::<R>::new(&genotype, beta, row.line(), degree);
             visits.push(Visit { genotype, carriers, sums });
         }
         visitor.run(&mut visits, self.blocks)?;
@@ -244,9 +247,21 @@ fn suits_singles(row: &Row, degree: Option<usize>) -> bool {
     !row.is_exact && row.genotype.rows.suits_singles() && row.permits(&slack, 1.0)
 }
 
-/// Divides rows into batches of up to [`MAX_VISITS`].
-fn batches<T>(rows: Vec<T>) -> impl Iterator<Item = Vec<T>> {
+/// Divides rows into batches of up to [`MAX_VISITS`]. Each batch streams its scans' rows from memory, so
+/// it has few scans, and those that visit everybody are together.
+fn batches<T>(
+    mut rows: Vec<T>,
+    plan: impl Fn(&T) -> (bool, Genotype),
+) -> impl Iterator<Item = Vec<T>> {
+    rows.sort_by_key(|row| {
+        let (only_carriers, genotype) = plan(row);
+        (only_carriers, std::ptr::from_ref(genotype.rows))
+    });
     let mut rows = rows.into_iter();
     std::iter::from_fn(move || Some(Vec::from_iter(rows.by_ref().take(MAX_VISITS))))
         .take_while(|batch| !batch.is_empty())
+}
+
+fn plan_of<'a>((row, degree): &'a Planned) -> (bool, Genotype<'a>) {
+    (degree.is_some(), row.genotype)
 }

@@ -14,7 +14,7 @@ use crate::tiled::visits::Genotype;
 
 /// What a visit to a carrier costs, in visits to samples that are read in order. Tuned: see
 /// `journal/second-reads.md`. A vector of moments costs about one.
-const CARRIER_COST: f64 = 2.5;
+const CARRIER_COST: f64 = 3.5;
 /// The most vectors of moments that a scan may have, which take 1 MB.
 const MAX_SERIES_VECTORS: usize = 1 << 14;
 

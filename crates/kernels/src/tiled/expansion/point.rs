@@ -10,15 +10,20 @@ use super::Taylor;
 use super::moments::null_derivatives;
 use crate::simd::{MAX_LANES, Real, SimdVector, reals};
 use crate::tiled::design_rows::DesignRows;
+use crate::tiled::prefetches::Prefetches;
 use crate::tiled::products::{TILE_VECTORS, TileColumn, add_products, combine};
 use crate::tiled::tile::Tile;
-use crate::tiled::visits::{Accumulators, Sums, Workspace};
+use crate::tiled::visits::{Accumulators, Genotype, Sums, Workspace};
 
 /// The number of vectors whose likelihood ratios are multiplied in the kernel's own precision.
 const VECTORS_PER_PRODUCT: usize = 8;
 
 /// After this many tiles with only small δ, the next is first tried without range reduction. Tuned.
 const MIN_SMALL_TILES: usize = 4;
+
+/// Σ w h² l is about the variance of h times the number of columns. From this size on, it is hardly a
+/// better bound than the greatest h². Derived: that is below 4.
+const MAX_TRACE_BOUND: f64 = 2.0;
 
 /// Returns the largest |δ| for which the sums are right. Derived: it keeps a product of
 /// [`VECTORS_PER_PRODUCT`] exponentials within range.
@@ -61,6 +66,8 @@ pub(super) struct PointSums<V: SimdVector> {
     coefficients: Vec<[V::Real; 2]>,
     /// The degree of the series that is subtracted, if one is.
     series_degree: Option<usize>,
+    /// Whether the sums with leverages are taken. If not, the greatest |h| and |δ| must do.
+    has_leverages: bool,
     sums: Accumulators<V>,
     /// The greatest δ² and h² in each lane.
     greatest: [V; 2],
@@ -74,17 +81,19 @@ pub(super) struct PointSums<V: SimdVector> {
 impl<V: SimdVector> PointSums<V> {
     /// Starts the sums where δ is β g + z·`shift`, and h is g + z·`slope`.
     pub(super) fn new(
-        rows: &DesignRows,
+        genotype: &Genotype,
         beta: f64,
         [shift, slope]: [&[f64]; 2],
         series_degree: Option<usize>,
     ) -> Self {
+        let rows = genotype.rows;
         let both =
             rows.sources.coefficients(shift).into_iter().zip(rows.sources.coefficients(slope));
         Self {
             beta,
             coefficients: both.map(|(shift, slope)| [shift, slope].map(Real::of)).collect(),
             series_degree,
+            has_leverages: genotype.variance() * (rows.columns() as f64) < MAX_TRACE_BOUND,
             sums: Accumulators::new(GRADIENT + 3 * rows.columns()),
             greatest: [V::zeroed(); 2],
             products: [1.0; MAX_LANES],
@@ -119,13 +128,14 @@ impl<V: SimdVector> PointSums<V> {
         let [drift, largest] = self.greatest.map(|squares| {
             reals(&[squares]).iter().map(|square| square.wide()).fold(0.0, f64::max).sqrt()
         });
+        let unknown = if self.has_leverages { 0.0 } else { f64::INFINITY };
         let sizes = Sizes {
             second,
             fourth,
-            second_by_leverage: by_second,
-            first_by_leverage: by_first,
+            second_by_leverage: by_second + unknown,
+            first_by_leverage: by_first + unknown,
             // The positive and the negative terms each have a norm of at most their trace.
-            weight_change: 0.5 * (changes + change.abs()),
+            weight_change: 0.5 * (changes + change.abs()) + unknown,
             largest,
             drift,
         };
@@ -149,7 +159,7 @@ impl<V: SimdVector> PointSums<V> {
 impl<V: SimdVector> Sums<V> for PointSums<V> {
     fn add(&mut self, tile: &mut Tile<V>, work: &mut Workspace<V>) {
         let tile = &*tile;
-        let Workspace { genotype, spare: [fitted @ .., first, second, third] } = work;
+        let Workspace { genotype, spare: [fitted @ .., first, second, third], prefetches } = work;
         combine::<V, 2, false>(fitted, &self.coefficients, tile.columns(), tile.steps);
         let mut ratios = [V::zeroed(); TILE_VECTORS / VECTORS_PER_PRODUCT];
         let sums = self.sums.for_next_tile();
@@ -158,7 +168,7 @@ impl<V: SimdVector> Sums<V> for PointSums<V> {
             || {
                 for part in 0..V::PARTS {
                     let steps = tile.steps.min(TILE_VECTORS);
-                    let mut terms = Terms { tile, steps, part, first, second, third };
+                    let mut terms = Terms { tile, steps, part, first, second, third, prefetches };
                     let (beta, ratios) = (self.beta, &mut ratios);
                     let small = (self.small_tiles >= MIN_SMALL_TILES).then(
                         #[inline(always)]
@@ -173,7 +183,12 @@ impl<V: SimdVector> Sums<V> for PointSums<V> {
                         *most.part_mut(part) = most.part(part).max(other);
                     }
                     add_parts(&mut sums[LINEAR..], part, linear);
-                    add_parts(&mut sums[TERMS..], part, terms.add_terms());
+                    let parts = if self.has_leverages {
+                        terms.add_terms::<true>()
+                    } else {
+                        terms.add_terms::<false>()
+                    };
+                    add_parts(&mut sums[TERMS..], part, parts);
                     if let Some(degree) = self.series_degree {
                         add_parts(&mut sums[SERIES..], part, terms.subtract_series(fitted, degree));
                     }
@@ -234,6 +249,7 @@ struct Terms<'a, V> {
     second: &'a mut TileColumn<V>,
     /// Holds w' h² at the end.
     third: &'a mut TileColumn<V>,
+    prefetches: &'a mut Prefetches,
 }
 
 impl<V: SimdVector> Terms<'_, V> {
@@ -252,6 +268,7 @@ impl<V: SimdVector> Terms<'_, V> {
         for (run, ratio) in ratios.iter_mut().enumerate() {
             let mut product = V::Part::zeroed();
             for step in run * VECTORS_PER_PRODUCT..self.steps.min((run + 1) * VECTORS_PER_PRODUCT) {
+                self.prefetches.step();
                 let (g, p) =
                     (genotype[step].part(part), self.tile.derived().probabilities[step].part(part));
                 let (delta, h) =
@@ -275,11 +292,12 @@ impl<V: SimdVector> Terms<'_, V> {
     }
 
     /// Writes the terms of the gradient. Returns the sums of Δp h, w h², w' h³, w h⁴, w² h⁴, w h² l,
-    /// w |h| l, |Δw| l and Δw l.
+    /// w |h| l, |Δw| l and Δw l. Those with l stay zero unless `HAS_LEVERAGES` is true.
     #[inline(always)]
-    fn add_terms(&mut self) -> [V::Part; 9] {
+    fn add_terms<const HAS_LEVERAGES: bool>(&mut self) -> [V::Part; 9] {
         let (part, one, mut sums) = (self.part, V::Part::of(1.0), [V::Part::zeroed(); 9]);
         for step in 0..self.steps {
+            self.prefetches.step();
             let (excess, h) = (self.first[step].part(part), self.second[step].part(part));
             let null_p = self.tile.derived().probabilities[step].part(part);
             let leverage = self.tile.derived().leverages[step].part(part);
@@ -293,7 +311,7 @@ impl<V: SimdVector> Terms<'_, V> {
             *self.first[step].part_mut(part) = moved;
             *self.second[step].part_mut(part) = weighted;
             *self.third[step].part_mut(part) = slope;
-            sums = [
+            let more = [
                 moved.mul_add(h, sums[0]),
                 square + sums[1],
                 slope.mul_add(h, sums[2]),
@@ -304,6 +322,8 @@ impl<V: SimdVector> Terms<'_, V> {
                 change.abs() + sums[7],
                 change + sums[8],
             ];
+            let count = if HAS_LEVERAGES { more.len() } else { 5 };
+            sums[..count].copy_from_slice(&more[..count]);
         }
         sums
     }

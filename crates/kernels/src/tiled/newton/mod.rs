@@ -11,6 +11,7 @@ use cofit_regression::{Evaluation, NewtonPoint};
 
 pub(super) use self::non_carriers::NonCarrierExpansion;
 use super::decoder::SampleBlock;
+use super::prefetches::Prefetches;
 use super::products::{TILE_VECTORS, TileColumn, WeightedGram, add_products, write_combination};
 use super::tile::Tile;
 use super::visits::{Accumulators, CarrierLists, Genotype, Sums, Visit, Visitor, Workspace};
@@ -115,7 +116,7 @@ impl<V: Doubles> Sums<V> for PointSums<'_, V> {
                 #[inline(always)]
                 || {
                     reals_mut(&mut sums[LOSS..])[0] +=
-                        set_weights(tile, &spare[0], residuals, weights);
+                        set_weights(tile, &spare[0], [residuals, weights], &mut work.prefetches);
                     if let Some(root) = &self.point.hat_root {
                         penalise(tile, root, is_subtracted, [residuals, weights], spare);
                     }
@@ -133,14 +134,15 @@ impl<V: Doubles> Sums<V> for PointSums<'_, V> {
 fn set_weights<V: Doubles>(
     tile: &Tile<V>,
     predictor_changes: &TileColumn<V>,
-    residuals: &mut TileColumn<V>,
-    weights: &mut TileColumn<V>,
+    [residuals, weights]: [&mut TileColumn<V>; 2],
+    prefetches: &mut Prefetches,
 ) -> f64 {
     let one = V::of(1.0);
     // The loss is taken as the logarithm of a product, so a tile needs only one logarithm. The
     // product's exponent is kept apart so that it cannot overflow.
     let (mut mantissa, mut exponent, mut beyond) = (one, V::zeroed(), V::zeroed());
     for step in 0..tile.steps.min(TILE_VECTORS) {
+        prefetches.step();
         let (null_fit, is_analysed) = (tile.null_fits()[step], tile.derived().signs[step].abs());
         let against = null_fit - null_fit.sign() * predictor_changes[step];
         let odds = against.exp().0 * is_analysed;
