@@ -21,6 +21,9 @@ program also has a faster pass, and the changes below were not timed one by one,
 
 Scans are admitted 64 at a time, when one of them gets a slot. Such a job takes about a second, and the rest of the time is the scans' own.
 
+The slowest `scan list` during the last wave took 4.6 s at e75d93ed, and 2.6 s with sixteen reads at once. It now reads the database only for running scans.
+In a wave of 1,000 by itself, under a lighter load, it then took 0.55 s, and the wave 90 s.
+
 | `bench/admission.py`, thirty scans | e75d93ed | now |
 |---|---|---|
 | rounds of admission at 9 sites | 30 | 21 |
