@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from e2e.cluster import COFIT, NO_ADMISSION, Cluster, cofit, synth, until
 from e2e.ports import free_port
+from e2e.same_fit import assert_same_fit
 from e2e.settings import amend, settings_of
 from oracle import Data, Scan, compare
 
@@ -96,7 +97,10 @@ def test_a_sites_new_key_does_not_wipe_the_history_of_scans(tmp_path, how):
             cluster.as_approver("freeze", "--variants", cluster.state / "variants.tsv")
             cluster.as_approver("history", "rebuild")
 
-        assert cluster.scan("--pheno", "first").read_text() == before.read_text()
+        again = cluster.scan("--pheno", "first").read_text()
+        assert_same_fit(again, before.read_text())
+        # Only a site that has lost its secret rounds afresh.
+        assert how == "new" or again == before.read_text()
         twin = cluster.submit("--pheno", "twin")
         cluster.wait(twin, check=False)
         status = cluster.scan_status(twin)

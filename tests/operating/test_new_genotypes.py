@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from e2e.cluster import NO_ADMISSION, Cluster, cofit, synth, until
+from e2e.same_fit import assert_same_fit
 from e2e.settings import amend, settings_of
 from faults.shards import WatchedSite
 from oracle import Data, Scan, compare
@@ -50,9 +51,9 @@ def rows(cluster):
     return cluster.scan(*HEIGHT.arguments()).read_text()
 
 
-def rows_of_a_new_cluster(cluster):
+def check_against_a_new_cluster(cluster):
     with Cluster(cluster.data, cluster.state.with_name("new"), NO_ADMISSION) as new:
-        return rows(new)
+        assert_same_fit(rows(cluster), rows(new))
 
 
 def freeze(cluster, check=True):
@@ -65,7 +66,7 @@ def test_a_file_of_the_same_size_and_date_is_told_by_its_contents(start):
     assert "freeze" not in cluster.up().stderr
     exchange_people(cluster.file)
     cluster.up()
-    assert rows(cluster) == rows_of_a_new_cluster(cluster)
+    check_against_a_new_cluster(cluster)
 
 
 def test_an_import_that_was_killed_before_it_noted_its_files_is_not_trusted(start):
@@ -99,7 +100,7 @@ def test_a_store_that_the_gateway_imported_by_itself_is_frozen(start):
     )
     assert (cluster.store / "index").read_bytes() != index
     assert "freeze" in cluster.up().stderr
-    assert rows(cluster) == rows_of_a_new_cluster(cluster)
+    check_against_a_new_cluster(cluster)
 
 
 def test_a_store_that_returns_after_another_was_frozen_by_hand_is_frozen_again(start):
@@ -118,7 +119,8 @@ def test_a_running_cluster_imports_a_store_that_was_deleted(start):
     cluster = start("--format", "vcf")
     shutil.rmtree(cluster.store)
     exchange_people(cluster.file)
-    assert "freeze" in cluster.up().stderr and rows(cluster) == rows_of_a_new_cluster(cluster)
+    assert "freeze" in cluster.up().stderr
+    check_against_a_new_cluster(cluster)
 
 
 def test_new_files_beside_the_old_ones_are_an_error(start, tmp_path):
@@ -168,7 +170,9 @@ class TestArrays:
         before = rows(cluster)
         exchange_people(cluster.file)
         cluster.up()
-        assert before != rows(cluster) == rows_of_a_new_cluster(cluster)
+        with pytest.raises(AssertionError):
+            assert_same_fit(before, rows(cluster))
+        check_against_a_new_cluster(cluster)
 
     def test_an_array_that_is_replaced_while_it_is_imputed_is_imputed_again(self, start):
         cluster = start("--arrays", variants=1500)
@@ -183,4 +187,4 @@ class TestArrays:
         until((cluster.store / "imported-from").exists, "the store")
         assert "the import starts again" in cluster.log(GATEWAY)
         cluster.up()
-        assert rows(cluster) == rows_of_a_new_cluster(cluster)
+        check_against_a_new_cluster(cluster)

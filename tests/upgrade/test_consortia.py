@@ -1,11 +1,11 @@
 """Everything that a stored consortium has on its disks opens whole, under each policy."""
 
-import csv
 import json
 import shutil
 
 import pytest
 from e2e.cluster import cofit
+from e2e.same_fit import assert_same_fit
 
 from .consortia import ARCHIVES, name_of, stored_consortium
 from .fixture import files_under
@@ -20,10 +20,6 @@ def only(*names):
 def cluster(request, tmp_path):
     with stored_consortium(request.param, tmp_path) as cluster:
         yield cluster
-
-
-def rows_of(path):
-    return list(csv.DictReader(path.read_text().splitlines(), delimiter="\t"))
 
 
 def check_exports(cluster):
@@ -46,11 +42,9 @@ def test_exports_are_unchanged_and_the_stores_give_the_same_rows_again(cluster):
     before = stored_chunks(cluster)
     with cluster:
         check_exports(cluster)
-        rows = rows_of(cluster.scan(*cluster.scans["linear"]["arguments"]))
+        rows = cluster.scan(*cluster.scans["linear"]["arguments"]).read_text()
     assert stored_chunks(cluster) == before
-    for row, old in zip(rows, rows_of(cluster.fixture / "expected/linear.tsv"), strict=True):
-        for column, cell in old.items():
-            assert row[column] == cell or float(row[column]) == pytest.approx(float(cell), abs=1e-6)
+    assert_same_fit(rows, (cluster.fixture / "expected/linear.tsv").read_text())
 
 
 def test_its_exports_verify_without_the_consortium(cluster):
