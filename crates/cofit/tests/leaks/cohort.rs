@@ -7,7 +7,7 @@ use std::path::Path;
 use cofit_core::Digest;
 
 pub(crate) const SITES: [&str; 6] = ["a", "b", "c", "d", "e", "f"];
-const VARIANTS: usize = 1100;
+const VARIANTS: usize = 3100;
 
 pub(crate) fn people(site: &str) -> std::ops::Range<usize> {
     0..200 + 30 * SITES.iter().position(|&other| other == site).unwrap()

@@ -93,7 +93,8 @@ fn nothing_private_leaves_a_site_and_every_planted_leak_is_found() {
     let real = cluster.tap.take();
     let links: BTreeSet<_> = real.iter().map(|sent| sent.link).collect();
     assert!(links.len() >= SITES.len() + 4, "the dropouts did not happen");
-    assert!(search::limbs(&real).len() > 200_000, "the recording lacks the uploads");
+    let words = search::limbs(&real).len();
+    assert!(words > 200_000, "the recording has only {words} words of uploads");
     assert!(
         real.iter().any(|sent| !search::decompressed(&sent.bytes).is_empty()),
         "the recording lacks the compressed variant eligibility"
