@@ -206,10 +206,10 @@ fn sites_sign_an_estimate_that_the_coordinator_has_moved() {
             _ => None,
         };
         let truth = beta(attacker.run(epoch, plan.batch(COMMON)).await?).unwrap();
-        for word in 0..attacker.uploads[FIRST_FIT_ROUND][0].words() {
+        let words = 0..attacker.uploads[FIRST_FIT_ROUND][0].words();
+        for (word, by) in words.flat_map(|word| [16, 20, 24, 28].map(|bit| (word, 1 << bit))) {
             let id = attacker.start(epoch, plan.batch(COMMON));
-            let batch =
-                attacker.relay(&SITES, id, shift_in(FIRST_FIT_ROUND, word, 1 << 20)).await?;
+            let batch = attacker.relay(&SITES, id, shift_in(FIRST_FIT_ROUND, word, by)).await?;
             if beta(batch).is_some_and(|moved| (moved - truth).abs() > 1e-3) {
                 return Ok(());
             }
