@@ -40,7 +40,7 @@ No bound counted it. The width now grows with the trait's unit.
 
 ## By experiment
 
-`bench/accuracy.py` runs 16 scans together on each of 13 kinds of cohort. [The guide](../docs/performance.md#accuracy) lists them and has the latest figures.
+`bench/accuracy.py` runs 16 scans together on each of 13 kinds of cohort. [Another entry](earlier-figures.md#accuracy) lists them and has the latest figures.
 
 Its first run was on `2e2a18c`, before the shared pass, and **it found a wrong answer that release 0.1.0 also gives.** Of 252,480 rows, one variant was off
 by 1.1e-6 in two scans. One control had a covariate 105 standard deviations out, so the null fit gave that person's outcome a probability of 1.6e-8.

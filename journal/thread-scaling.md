@@ -17,7 +17,7 @@ variants on 16 threads, on a busy Xeon on which the scan had priority:
 
 So a scan has about two seconds that no number of threads shortens, and our scans had taken four to eleven. The
 benchmark now uses a longer scan, and prints the pace in mid-scan, the whole scan, and how well the
-machine itself scales. [The figures](../docs/performance.md#threads) are from it.
+machine itself scales. [The figures](earlier-figures.md#threads) are from it.
 
 ## What was tried
 

@@ -12,7 +12,7 @@ closely](firth-other-maximum.md) wherever a site has very few cases.
 
 **Fix.** Since 0.3.0 the default is log-F, and [the week has been measured again](../week-benchmark.md#under-the-default-policy) at 620,000 people, on 6,000 variants. A whole genome has not.
 
-**Cost.** See [performance](../../docs/performance.md#what-the-fixes-since-020-cost).
+**Cost.** See [performance](../earlier-figures.md#what-the-fixes-since-020-cost).
 
 **Test.** None can exist. The promise is about hours on given machines at 620,000 people, and a test must pass on two cores and
 may not assert how long anything takes. `bench/week.py` measures it.

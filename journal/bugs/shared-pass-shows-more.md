@@ -21,7 +21,7 @@ Profile rounds send no sizes. The sites count how many of them exceed a fixed li
 cap would only have hidden most of the others' sum, and a count of the sites at each cap would have been a new disclosure.
 
 **Cost.** Many scans together now take about the CPU that they take one by one. With the other fixes, 30 scans take
-[2.1 times the CPU of 0.2.0](../../docs/performance.md#what-the-fixes-since-020-cost). A lone scan of a common binary trait uploads 357 bytes a variant instead of 252, planning included (60,000
+[2.1 times the CPU of 0.2.0](../earlier-figures.md#what-the-fixes-since-020-cost). A lone scan of a common binary trait uploads 357 bytes a variant instead of 252, planning included (60,000
 people at 14 sites, 1,500 variants). Scans together, which sent about half as much as lone ones, now send the same. The messages change, and no stored format does.
 
 **Test.** The first four tests in `testing/attacks/tests/protocol/scan_groups.rs`, which fail without the fix, and
