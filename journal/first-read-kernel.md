@@ -51,5 +51,6 @@ This is `7837256` over `8e60759` on AVX2, with quality control still in the rate
 ## What is left
 
 - A lone scan reads each chunk twice, for its counts and its first read. Reading and decoding are a third of its workers' time.
+- A lone linear scan took 12.0 ns in the second run, against 5.1 before. On the Zen 5, held to AVX2, it took 4.9 ns, of which the first read and the counts were 1.5. We did not find the cause of the difference.
 - A rare trait's first read is mostly an aim, and could use a cheaper recipe.
 - With shared PCs at a small site, a row costs the gateway more than it did.
