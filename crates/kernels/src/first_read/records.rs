@@ -58,6 +58,8 @@ pub(super) struct DecodedSpan {
     codes: Aligned,
     /// These are set only if some variant has any.
     fractions: Aligned,
+    /// What float32 leaves out of each fraction. The mean that fills missing dosages needs every digit.
+    remainders: Aligned,
     floats: Vec<f64>,
 }
 
@@ -74,18 +76,23 @@ impl DecodedSpan {
         let has_fractions = records.iter().any(DenseRecord::has_fractions);
         self.codes.grow::<u16>(size);
         self.fractions.grow::<f32>(if has_fractions { size } else { 0 });
+        self.remainders.grow::<f32>(if has_fractions { size } else { 0 });
         for (row, record) in records.iter_mut().enumerate() {
             let codes = &mut self.codes.view_mut()[row * ROW..][..count];
-            let fractions = self.fractions.view_mut::<f32>().get_mut(row * ROW..row * ROW + count);
+            let [fractions, remainders] = [&mut self.fractions, &mut self.remainders].map(|all| {
+                all.view_mut::<f32>()
+                    .get_mut(row * ROW..row * ROW + count)
+                    .filter(|_| has_fractions)
+            });
             match &mut record.decoder {
                 Decoder::Codes(decoder) => {
                     decoder.next_codes(codes)?;
-                    fractions.filter(|_| has_fractions).into_iter().for_each(|all| all.fill(0.0));
+                    fractions.into_iter().chain(remainders).for_each(|all| all.fill(0.0));
                 }
                 Decoder::Floats(decoder) => {
                     self.floats.resize(count, 0.0);
                     decoder.next_floats(&mut self.floats)?;
-                    split::<V>(&self.floats, codes, fractions?);
+                    split::<V>(&self.floats, codes, [fractions?, remainders?]);
                 }
             }
         }
@@ -108,6 +115,12 @@ impl DecodedSpan {
     pub(super) fn fractions<V: Register>(&self, register: usize, block: usize, to: &mut [V]) {
         transpose::<V, f32>(&self.fractions, register, block, to);
     }
+
+    /// Does the same for the remainders.
+    #[inline(always)]
+    pub(super) fn remainders<V: Register>(&self, register: usize, block: usize, to: &mut [V]) {
+        transpose::<V, f32>(&self.remainders, register, block, to);
+    }
 }
 
 #[inline(always)]
@@ -128,18 +141,25 @@ fn transpose<V: Register, T>(rows: &Aligned, register: usize, block: usize, to: 
 
 /// Splits dosages into codes and fractions. A code is rounded away from a dosage of 1, so that it makes
 /// a sample a carrier exactly when its dosage does.
-fn split<V: Register>(dosages: &[f64], codes: &mut [u16], fractions: &mut [f32]) {
+fn split<V: Register>(
+    dosages: &[f64],
+    codes: &mut [u16],
+    [fractions, remainders]: [&mut [f32]; 2],
+) {
     const ROUNDER: f64 = (1u64 << 52) as f64;
     V::enabled(
         #[inline(always)]
         || {
-            for ((&dosage, code), fraction) in dosages.iter().zip(codes).zip(fractions) {
+            let parts = fractions.iter_mut().zip(remainders);
+            for ((&dosage, code), (fraction, remainder)) in dosages.iter().zip(codes).zip(parts) {
                 let scaled = dosage * f64::from(FLOAT_DENOMINATOR);
                 let whole = if dosage > 1.0 { scaled.ceil() } else { scaled.floor() };
-                (*code, *fraction) = match dosage.is_nan() {
+                let (whole, rest) = match dosage.is_nan() {
                     true => (MISSING, 0.0),
-                    false => ((whole + ROUNDER).to_bits() as u16, (scaled - whole) as f32),
+                    false => ((whole + ROUNDER).to_bits() as u16, scaled - whole),
                 };
+                (*code, *fraction) = (whole, rest as f32);
+                *remainder = (rest - f64::from(*fraction)) as f32;
             }
         },
     );

@@ -24,10 +24,10 @@ const CENTRED: PlaneSlot = slot(0, Precision::Word);
 const UNCALLED: PlaneSlot = slot(1, Precision::Word);
 /// Are -1 for a dosage of at least 0.5, and for one of at most 1.5.
 const CARRIES: [PlaneSlot; 2] = [slot(2, Precision::Word), slot(3, Precision::Word)];
-/// What a float dosage has beyond its code.
-const FRACTIONS: PlaneSlot = slot(4, Precision::Double);
+/// What a float dosage has beyond its code, in two parts.
+const FRACTIONS: [PlaneSlot; 2] = [slot(4, Precision::Double), slot(6, Precision::Double)];
 /// The number of registers that hold all planes of one register of variants.
-const PLANE_REGISTERS: usize = FRACTIONS.offset + BLOCK + 1;
+const PLANE_REGISTERS: usize = FRACTIONS[1].offset + BLOCK + 1;
 
 /// The sums of some records with each set of samples, and then with the ancestry's columns.
 pub(super) struct Survey<'a> {
@@ -69,7 +69,7 @@ impl<'a> Survey<'a> {
             centred: product(&[CENTRED], &all),
             uncalled: product(&[UNCALLED], &all),
             carries: product(&CARRIES, &counted),
-            fractions: product(&[FRACTIONS], &counted),
+            fractions: product(&FRACTIONS, &counted),
         };
         let mut records = records.to_vec();
         let registers = records.chunks(V::LANES).map(Thresholds::<V>::new).collect::<Vec<_>>();
@@ -132,10 +132,11 @@ impl<'a> Survey<'a> {
         let sum = |product: &Product, column: usize| product.sums(column)[record];
         let called = f64::from(self.sets[set].count) + sum(&self.uncalled, set);
         let denominator = f64::from(self.denominators[record]);
+        let fractions = sum(&self.fractions, set) + sum(&self.fractions, self.sets.len() + set);
         let codes = sum(&self.centred, set) + denominator * called;
         DosageCounts {
             called: called as u32,
-            dosage: (codes + sum(&self.fractions, set)) / denominator,
+            dosage: (codes + fractions) / denominator,
             away_from_zero: -sum(&self.carries, set) as u32,
             away_from_two: -sum(&self.carries, self.sets.len() + set) as u32,
             counted_carriers: 0,
@@ -206,7 +207,8 @@ impl<V: Register> Thresholds<V> {
                     }
                 }
                 if wanted[2] {
-                    span.fractions(register, block, &mut buffer[FRACTIONS.offset..]);
+                    span.fractions(register, block, &mut buffer[FRACTIONS[0].offset..]);
+                    span.remainders(register, block, &mut buffer[FRACTIONS[1].offset..]);
                 }
             },
         );
