@@ -16,7 +16,7 @@ These are single runs of `bench/row_cost.py` at 4 sites and 20,000 people, on a 
 
 **mimalloc** was [dropped twice](shared-pass.md), when the allocator was 6% of a profile that workers led.
 
-**Packed expansions** have one rule: each number travels as its leading bytes. Float32 would have needed a case for each range. They are unpacked by the job, so
-the cache for restarts shares the packed bytes, and a worker cannot make the gateway allocate more than the task asked for.
+**Packed expansions** have one rule: each number travels as its leading bytes. Float32 would have needed a case for each range. A job unpacks them only while it computes, so
+the cache for restarts shares their bytes, and a worker cannot make the gateway allocate more than the task asked for.
 
 **The window** counts a row as at least 140 bytes. Narrow fields had made uploads so small that its limit on bytes no longer bounded memory.

@@ -82,6 +82,8 @@ pub enum Partials {
     Evaluations(Vec<Evaluation>),
     /// Answers [`Work::Expand`] and [`Work::ExpandAt`].
     Expansions(Expansions),
+    /// Answers the same, in the form that travels and is kept.
+    Packed(PackedExpansions),
 }
 
 impl Task {
@@ -135,10 +137,19 @@ impl Task {
 }
 
 impl Partials {
+    /// Packs the reply to `task`, if it has expansions that are not packed yet.
+    pub fn packed(self, task: &Task) -> Self {
+        match self {
+            Self::Expansions(all) => Self::Packed(PackedExpansions::new(all, task)),
+            other => other,
+        }
+    }
+
     /// Returns roughly how much memory the reply takes.
     pub fn size_bytes(&self) -> usize {
         match self {
             Self::Expansions(all) => all.size_bytes(),
+            Self::Packed(all) => all.size_bytes(),
             Self::Counts(counts) => size_of_val(&counts[..]),
             Self::CrossProducts(all) => {
                 all.iter().map(|one| size_of_val(one) + 8 * one.with_columns.len()).sum()
@@ -171,6 +182,7 @@ impl Partials {
             (Self::Expansions(all), Work::Expand(_) | Work::ExpandAt(_)) => {
                 all.has_shape(task.variants.len(), design.basis_columns)
             }
+            (Self::Packed(all), _) => all.answers(task, design),
             _ => false,
         }
     }

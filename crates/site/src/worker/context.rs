@@ -244,8 +244,12 @@ fn answer_all(
         if !is_kept || tasks.peek().is_none() {
             let jobs = run.iter().map(|(chunk, design, task)| ChunkTask { chunk, design, task });
             let fused = cofit_kernels::run_fused(&Vec::from_iter(jobs), scratch)?;
-            outputs
-                .extend(fused.into_iter().zip(&run).map(|(sums, job)| TaskOutput::of(sums, job.2)));
+            outputs.extend(
+                fused
+                    .into_iter()
+                    .zip(&run)
+                    .map(|(sums, job)| TaskOutput::Partials(sums.packed(job.2))),
+            );
             run.clear();
         }
     }

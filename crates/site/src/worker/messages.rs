@@ -10,7 +10,7 @@ use std::sync::Arc;
 use cofit_core::{ChromosomeLayout, Digest, VariantIndex};
 use cofit_genotypes::{EncodedChunk, Inventory, VariantSummary};
 use cofit_qc::Survey;
-use cofit_regression::{Ancestry, PackedExpansions, Partials, Task};
+use cofit_regression::{Ancestry, Partials, Task};
 use serde::{Deserialize, Serialize};
 
 use super::model_inputs::ModelInputs;
@@ -161,10 +161,8 @@ pub struct WorkerResponse {
 /// The result of one task or query.
 #[derive(Serialize, Deserialize)]
 pub enum TaskOutput {
-    /// The partial sums of a [`FitTask`], unless they are expansions.
+    /// The partial sums of a [`FitTask`].
     Partials(Partials),
-    /// The expansions that a [`FitTask`] asks for.
-    Expansions(PackedExpansions),
     /// The answer to [`ChunkQuery::Summary`], with one entry for each variant.
     Summary(Vec<VariantSummary>),
     /// The answer to [`ChunkQuery::Dosages`], with NaN for a missing call.
@@ -179,29 +177,6 @@ pub enum TaskOutput {
     /// that list. It is empty if the worker's file is unreadable or has another list, and `None` if its
     /// settings name no file.
     Palindromes(Option<Vec<u8>>),
-}
-
-impl TaskOutput {
-    /// Returns the output that carries the `partials` of `task`.
-    pub(crate) fn of(partials: Partials, task: &Task) -> Self {
-        match partials {
-            Partials::Expansions(all) => Self::Expansions(PackedExpansions::new(all, task)),
-            partials => Self::Partials(partials),
-        }
-    }
-
-    /// Returns a copy of a [`FitTask`]'s output with its size in bytes, and `None` for any other.
-    pub(crate) fn copy_of_sums(&self) -> Option<(Self, usize)> {
-        match self {
-            Self::Partials(partials) => {
-                Some((Self::Partials(partials.clone()), partials.size_bytes()))
-            }
-            Self::Expansions(packed) => {
-                Some((Self::Expansions(packed.clone()), packed.size_bytes()))
-            }
-            _ => None,
-        }
-    }
 }
 
 /// Returns how many full-sized requests a worker may have in flight: for each thread one to compute

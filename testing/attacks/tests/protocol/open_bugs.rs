@@ -5,7 +5,7 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 
 use cofit_core::Row;
-use cofit_regression::{PackedExpansions, Task, Work};
+use cofit_regression::{PackedExpansions, Partials, Task, Work};
 use cofit_site::worker::messages::{TaskOutput, ToWorker, WorkerHello, WorkerResponse};
 
 use crate::attacker::MaliciousCoordinator;
@@ -19,7 +19,7 @@ async fn rows_with_error(error: f64) -> Result<Vec<Row>, String> {
     let [gateway, dialer] = attacker.testbed.dialers("a");
     let edit = Arc::new(move |mut response: WorkerResponse| {
         for output in response.outputs.iter_mut().flatten() {
-            if let TaskOutput::Expansions(packed) = output {
+            if let TaskOutput::Partials(Partials::Packed(packed)) = output {
                 let first_read = Task::new(vec![0; packed.rows()], Work::Expand(Vec::new()));
                 let mut all = packed.unpack(&first_read);
                 (0..all.rows()).for_each(|row| all.row_mut(row).0.phi[1] += error);

@@ -1,10 +1,11 @@
 //! The state of the rows that the shared pass has not finished.
 
 use super::lanes::{Each, LANES, Lanes, from_fn};
+use super::replies::Replies;
 use super::scan::Scan;
 use crate::batch::calls::GenotypeColumn;
 use crate::batch::newton::ExponentialProfile;
-use crate::{Expansion, ExpansionVectors, Expansions, GAMMA_TERMS};
+use crate::{Expansion, ExpansionVectors, GAMMA_TERMS};
 
 /// The number of coefficients of the polynomial that gives the shared coefficients as β moves.
 pub(super) const PATH_TERMS: usize = 3;
@@ -89,8 +90,7 @@ impl SeriesFit {
 
 /// The vectors of all fits of a batch, in flat buffers.
 pub(super) struct FitBuffers {
-    /// The workers' replies so far. They are empty at a site that analyses nobody.
-    pub replies: Vec<Expansions>,
+    pub replies: Replies,
     /// For each fit and shared column, the polynomial that gives its coefficient around the fit's β.
     paths: Vec<[f64; PATH_TERMS]>,
     /// For each fit, this site's coefficients on its basis at the fit's β, and then their slopes in β.
@@ -104,12 +104,12 @@ impl FitBuffers {
         let Scan { shared, columns, .. } = *scan;
         let (paths, points) =
             (vec![[0.0; PATH_TERMS]; fits * shared], vec![0.0; fits * 2 * columns]);
-        Self { replies: Vec::new(), paths, points, shared, columns }
+        Self { replies: Replies::default(), paths, points, shared, columns }
     }
 
     #[inline(always)]
     pub(super) fn expansion(&self, fit: &SeriesFit) -> (&Expansion, ExpansionVectors<&[f64]>) {
-        self.replies[fit.expansion.0].row(fit.expansion.1)
+        self.replies.of(fit)
     }
 
     #[inline(always)]

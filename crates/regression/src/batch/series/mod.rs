@@ -14,6 +14,7 @@ mod fit;
 mod lanes;
 mod maximum;
 mod message;
+mod replies;
 mod round;
 mod scan;
 mod units;
@@ -85,11 +86,14 @@ pub(super) async fn run(
             break;
         }
         read(context, scan, &mut fits, &mut buffers, round).await?;
+        buffers.replies.unpack(&fits);
         let (fields, sent) = vectorised(
             #[inline(always)]
             || round::message(scan, (&fits, &buffers), model.design().dither_key, round),
         );
+        buffers.replies.drop_unpacked();
         let totals = context.add_fields(fields).await?;
+        buffers.replies.unpack(&fits);
         let findings = vectorised(
             #[inline(always)]
             || round::advance(scan, (&mut fits, &mut buffers), (&sent, &totals), round),
@@ -203,12 +207,20 @@ async fn read(
             };
             Work::Expand(fits.iter().map(point).collect())
         };
-        let reply = buffers.replies.len() + tasks.len();
+        let reply = buffers.replies.next_number() + tasks.len();
         fits.iter_mut().enumerate().for_each(|(row, fit)| fit.expansion = (reply, row));
         tasks.push(Task::new(fits.iter().map(|fit| fit.column.variant).collect(), work));
     }
-    let unpack = |reply| if let Partials::Expansions(all) = reply { Some(vec![all]) } else { None };
-    buffers.replies.extend(context.run(tasks, unpack).await?);
+    if !tasks.is_empty() {
+        buffers.replies.drop_unpacked();
+    }
+    let replies = context.run(tasks.clone(), |reply| Some(vec![reply])).await?;
+    let packed =
+        replies.into_iter().zip(&tasks).filter_map(|(reply, task)| match reply.packed(task) {
+            Partials::Packed(packed) => Some(packed),
+            _ => None,
+        });
+    buffers.replies.extend(packed.collect(), tasks);
     Ok(())
 }
 

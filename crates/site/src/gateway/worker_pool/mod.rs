@@ -418,20 +418,18 @@ impl BatchSession {
 impl GroupWorkers for GroupSession<'_> {
     async fn run(&mut self, tasks: Vec<(usize, Task)>) -> Vec<Partials> {
         let Self(session, models) = self;
-        let submitted = tasks.iter().cloned().map(|(member, task)| {
+        let tasks = tasks.into_iter().map(|(member, task)| {
             let design = models[member].clone();
             let key = Digest::of("cofit task", &(design.key, &task));
             session.cache_keys.push(key);
             let (chunk, task) = (design.manifest.chunk(task.chunk()), FitTask { design, task });
             (chunk, TaskKind::Fit { task, urgency: session.urgency, key })
         });
-        let submitted = submitted.collect();
-        let outputs = session.pool.submit(session.priority, submitted).await;
-        let partials = |(output, (_, task)): (_, &(_, Task))| match output {
+        let tasks = tasks.collect();
+        let partials = |output| match output {
             TaskOutput::Partials(partials) => partials,
-            TaskOutput::Expansions(packed) => Partials::Expansions(packed.unpack(task)),
             _ => unreachable!("the scheduler checks every output against its task"),
         };
-        outputs.into_iter().zip(&tasks).map(partials).collect()
+        session.pool.submit(session.priority, tasks).await.into_iter().map(partials).collect()
     }
 }

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use cofit_core::Digest;
+use cofit_regression::Partials;
 
 use crate::worker::messages::TaskOutput;
 
@@ -15,8 +16,8 @@ const MAX_BYTES: usize = 384 << 20;
 /// A first-in, first-out cache of partial sums, keyed by the digest of a plan and a task.
 #[derive(Default)]
 pub(super) struct PartialSumCache {
-    /// Each entry's insertion number, size in bytes and sums.
-    partials: BTreeMap<Digest, (u64, usize, TaskOutput)>,
+    /// Each entry's insertion number and sums.
+    partials: BTreeMap<Digest, (u64, Partials)>,
     by_age: BTreeMap<u64, Digest>,
     insertions: u64,
     bytes: usize,
@@ -25,17 +26,17 @@ pub(super) struct PartialSumCache {
 impl PartialSumCache {
     /// Returns the partial sums of `task`, if they are cached.
     pub(super) fn get(&self, task: &Digest) -> Option<TaskOutput> {
-        Some(self.partials.get(task)?.2.copy_of_sums()?.0)
+        self.partials.get(task).map(|(_, partials)| TaskOutput::Partials(partials.clone()))
     }
 
     /// Caches the partial sums of `task`.
     pub(super) fn insert(&mut self, task: Digest, partials: &TaskOutput) {
-        let Some((partials, bytes)) = partials.copy_of_sums() else { return };
+        let TaskOutput::Partials(partials) = partials else { return };
         self.remove(&task);
         self.insertions += 1;
-        self.bytes += bytes;
+        self.bytes += partials.size_bytes();
         self.by_age.insert(self.insertions, task);
-        self.partials.insert(task, (self.insertions, bytes, partials));
+        self.partials.insert(task, (self.insertions, partials.clone()));
         while self.bytes > MAX_BYTES
             && let Some((_, &oldest)) = self.by_age.first_key_value()
         {
@@ -45,9 +46,9 @@ impl PartialSumCache {
 
     /// Drops the partial sums of `task`, if they are cached.
     pub(super) fn remove(&mut self, task: &Digest) {
-        if let Some((age, bytes, _)) = self.partials.remove(task) {
+        if let Some((age, partials)) = self.partials.remove(task) {
             self.by_age.remove(&age);
-            self.bytes -= bytes;
+            self.bytes -= partials.size_bytes();
         }
     }
 }

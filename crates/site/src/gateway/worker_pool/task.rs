@@ -64,9 +64,6 @@ impl TaskKind {
             (Self::Fit { task: FitTask { design, task }, .. }, TaskOutput::Partials(sums)) => {
                 sums.answers(task, design.model.shape())
             }
-            (Self::Fit { task: FitTask { design, task }, .. }, TaskOutput::Expansions(packed)) => {
-                packed.answers(task, design.model.shape())
-            }
             _ => false,
         }
     }
