@@ -25,7 +25,7 @@ from row_checks import disagreements, refit
 from scan import machine
 from workloads import scan_of
 
-SCANS = [scan_of(trait) for trait in ["height", "quant01"]]
+SCANS = [scan_of(trait) for trait in ["height", "quant01", "quant02", "quant03", "quant04"]]
 REFITTED_ROWS = 20
 
 
@@ -69,9 +69,9 @@ def main() -> str | None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--cofit", type=Path, default=COFIT, help="the program to measure")
     parser.add_argument("--coordinators", type=int, nargs="+", default=[1, 4])
-    parser.add_argument("--mbit-s", type=float, default=10, help="for each coordinator, each way")
+    parser.add_argument("--mbit-s", type=float, default=60, help="for each coordinator, each way")
     parser.add_argument("--sites", type=int, default=14)
-    parser.add_argument("--variants", type=int, default=200_000)
+    parser.add_argument("--variants", type=int, default=250_000)
     parser.add_argument("--limit-s", type=float, default=600, help="when to stop the clock")
     options = parser.parse_args()
     if "UP" in run("ip -brief link").replace("LOOPBACK,UP,LOWER_UP", ""):

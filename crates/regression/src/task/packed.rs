@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::expansion::VECTORS;
-use super::{Expansion, ExpansionVectors, Expansions, GAMMA_TERMS, Task, Work};
+use super::{Expansion, ExpansionVectors, Expansions, GAMMA_TERMS, PHI_TERMS, Task, Work};
 use crate::DesignShape;
 
 /// The leading bytes that a bound keeps, which raises it by at most 2^-12 of itself.
@@ -75,23 +75,33 @@ fn bounds(expansion: &mut Expansion) -> [&mut [f64]; 11] {
 /// One row's scalars and vectors.
 type Row<'a> = (&'a mut Expansion, ExpansionVectors<&'a mut [f64]>);
 
-/// Visits a row's numbers, in the order in which they travel.
+/// Visits a row's numbers in the order in which they travel, each with its own of the `words`.
 #[inline(always)]
-fn for_each_number((scalars, vectors): &mut Row, mut visit: impl FnMut(&mut f64)) {
-    [&mut scalars.beta, &mut scalars.score].into_iter().for_each(&mut visit);
-    scalars.phi.iter_mut().for_each(&mut visit);
-    for numbers in bounds(scalars) {
-        numbers.iter_mut().for_each(&mut visit);
-    }
-    for numbers in vectors.gamma.iter_mut().chain([&mut vectors.base, &mut vectors.tangent]) {
-        numbers.iter_mut().for_each(&mut visit);
-    }
+fn for_each_number(
+    (scalars, vectors): &mut Row,
+    mut words: &mut [u64],
+    visit: impl Fn(&mut f64, &mut u64),
+) {
+    let mut run = |numbers: &mut [f64]| {
+        let words = words.split_off_mut(..numbers.len()).expect("every number has a word");
+        numbers.iter_mut().zip(words).for_each(|(number, word)| visit(number, word));
+    };
+    run(from_mut(&mut scalars.beta));
+    run(from_mut(&mut scalars.score));
+    run(&mut scalars.phi);
+    bounds(scalars).into_iter().for_each(&mut run);
+    vectors.gamma.iter_mut().for_each(|vector| run(vector));
+    run(vectors.base);
+    run(vectors.tangent);
 }
+
+/// The scalars that travel whole come first in a row: β, the score and φ.
+const EXACT_SCALARS: usize = 2 + PHI_TERMS;
 
 fn numbers_per_row(columns: usize) -> usize {
     let mut scalars = Expansion::default();
     let bounds: usize = bounds(&mut scalars).iter().map(|numbers| numbers.len()).sum();
-    2 + scalars.phi.len() + bounds + VECTORS * columns
+    EXACT_SCALARS + bounds + VECTORS * columns
 }
 
 /// Returns a word in which the leading `bytes` are set.
@@ -115,18 +125,35 @@ fn toggle_repeats((scalars, vectors): &mut Row, task: &Task, row: usize) {
     toggle(vectors.tangent, tangent);
 }
 
-/// Drops the digits that no estimate needs, in a way that keeps every bound true.
-fn shorten((scalars, vectors): &mut Row) {
+/// Cuts Γ short, and adds what it loses to its slack.
+fn shorten_gamma((scalars, vectors): &mut Row) {
     let terms = vectors.gamma.iter_mut().zip(GAMMA_BYTES);
     for ((vector, bytes), slack) in terms.zip(&mut scalars.gamma_slack) {
+        let mut lost = 0.0;
         for number in vector.iter_mut() {
             let short = f64::from_bits(number.to_bits() & leading(bytes));
-            *slack += (std::mem::replace(number, short) - short).abs();
+            lost += (std::mem::replace(number, short) - short).abs();
         }
+        *slack += lost;
     }
-    for bound in bounds(scalars).into_iter().flatten().filter(|bound| bound.is_finite()) {
-        *bound = f64::from_bits((bound.to_bits() + !leading(BOUND_BYTES)) & leading(BOUND_BYTES));
+}
+
+/// Rounds a bound up.
+#[inline(always)]
+fn shorten_bound(word: &mut u64) {
+    if f64::from_bits(*word).is_finite() {
+        *word = (*word + !leading(BOUND_BYTES)) & leading(BOUND_BYTES);
     }
+}
+
+/// Returns the index in a row, the offset in its bytes and the mask of each number that takes any.
+fn places(widths: &[u8]) -> Vec<(usize, usize, u64)> {
+    let mut end = DEGREE_BYTES;
+    let place = |(index, &width): (usize, &u8)| {
+        end += usize::from(width);
+        (width > 0).then(|| (index, end - usize::from(width), leading(width)))
+    };
+    widths.iter().enumerate().filter_map(place).collect()
 }
 
 impl PackedExpansions {
@@ -136,34 +163,33 @@ impl PackedExpansions {
     ///
     /// Panics if they have more rows than the task.
     pub fn new(mut expansions: Expansions, task: &Task) -> Self {
-        let mut used = vec![0; numbers_per_row(expansions.columns())];
-        for index in 0..expansions.rows() {
-            let (mut row, mut places) = (expansions.row_mut(index), used.iter_mut());
-            shorten(&mut row);
+        let (count, scalars) = (numbers_per_row(expansions.columns()), numbers_per_row(0));
+        let (mut words, mut used) = (vec![0; expansions.rows() * count], vec![0; count]);
+        for (index, words) in words.chunks_mut(count).enumerate() {
+            let mut row = expansions.row_mut(index);
+            shorten_gamma(&mut row);
             toggle_repeats(&mut row, task, index);
-            for_each_number(&mut row, |number| {
-                *places.next().expect("every number has a place") |= number.to_bits();
-            });
+            for_each_number(&mut row, words, |number, word| *word = number.to_bits());
+            words[EXACT_SCALARS..scalars].iter_mut().for_each(shorten_bound);
+            used.iter_mut().zip(words).for_each(|(used, word)| *used |= *word);
         }
         let widths = Vec::from_iter(used.iter().map(|bits| 8 - (bits.trailing_zeros() / 8) as u8));
-        let (mut bytes, mut at) = (vec![0; packed_size(&widths, expansions.rows())], 0);
-        for index in 0..expansions.rows() {
-            let (mut row, mut widths) = (expansions.row_mut(index), widths.iter());
-            let [first, others] = row.0.gamma_degree;
-            bytes[at..][..DEGREE_BYTES].copy_from_slice(&[row.0.phi_degree, first, others]);
-            at += DEGREE_BYTES;
-            for_each_number(&mut row, |number| {
-                bytes[at..][..8].copy_from_slice(&number.to_be_bytes());
-                at += widths.next().map_or(0, |&width| usize::from(width));
-            });
+        let (places, row_bytes) = (places(&widths), row_bytes(&widths));
+        let mut bytes = vec![0; expansions.rows() * row_bytes + PADDING_BYTES];
+        for (index, words) in words.chunks(count).enumerate() {
+            let (bytes, (scalars, _)) = (&mut bytes[index * row_bytes..], expansions.row(index));
+            let [first, others] = scalars.gamma_degree;
+            bytes[..DEGREE_BYTES].copy_from_slice(&[scalars.phi_degree, first, others]);
+            for &(number, at, _) in &places {
+                bytes[at..at + 8].copy_from_slice(&words[number].to_be_bytes());
+            }
         }
         Self { widths: widths.into(), rows: Arc::new(bytes.into()) }
     }
 
     /// Returns the number of expansions.
     pub fn rows(&self) -> usize {
-        self.rows.len().saturating_sub(PADDING_BYTES)
-            / (packed_size(&self.widths, 1) - PADDING_BYTES)
+        self.rows.len().saturating_sub(PADDING_BYTES) / row_bytes(&self.widths)
     }
 
     /// Returns whether these have the shape that `task` asks for.
@@ -171,7 +197,7 @@ impl PackedExpansions {
         matches!(task.work(), Work::Expand(_) | Work::ExpandAt(_))
             && self.widths.len() == numbers_per_row(design.basis_columns)
             && self.widths.iter().all(|&width| width <= 8)
-            && self.rows.len() == packed_size(&self.widths, task.variants.len())
+            && self.rows.len() == task.variants.len() * row_bytes(&self.widths) + PADDING_BYTES
     }
 
     /// Returns the expansions.
@@ -181,19 +207,17 @@ impl PackedExpansions {
     /// May panic unless they [answer](Self::answers) the task.
     pub fn unpack(&self, task: &Task) -> Expansions {
         let columns = (self.widths.len() - numbers_per_row(0)) / VECTORS;
-        let (mut expansions, mut at) = (Expansions::zeros(task.variants.len(), columns), 0);
-        let places = Vec::from_iter(self.widths.iter().map(|&it| (usize::from(it), leading(it))));
-        let bytes: &[u8] = &self.rows;
+        let mut expansions = Expansions::zeros(task.variants.len(), columns);
+        let (places, row_bytes) = (places(&self.widths), row_bytes(&self.widths));
+        let mut words = vec![0; self.widths.len()];
         for index in 0..expansions.rows() {
-            let (mut row, mut places) = (expansions.row_mut(index), places.iter());
-            (row.0.phi_degree, row.0.gamma_degree) = (bytes[at], [bytes[at + 1], bytes[at + 2]]);
-            at += DEGREE_BYTES;
-            for_each_number(&mut row, |number| {
-                let (width, kept) = places.next().expect("every number has a place");
-                let word = bytes[at..].first_chunk().expect("the rows are padded");
-                *number = f64::from_bits(u64::from_be_bytes(*word) & kept);
-                at += width;
-            });
+            let (bytes, mut row) = (&self.rows[index * row_bytes..], expansions.row_mut(index));
+            (row.0.phi_degree, row.0.gamma_degree) = (bytes[0], [bytes[1], bytes[2]]);
+            for &(number, at, kept) in &places {
+                let word = bytes[at..at + 8].try_into().expect("the length is right");
+                words[number] = u64::from_be_bytes(word) & kept;
+            }
+            for_each_number(&mut row, &mut words, |number, word| *number = f64::from_bits(*word));
             toggle_repeats(&mut row, task, index);
         }
         expansions
@@ -205,9 +229,8 @@ impl PackedExpansions {
     }
 }
 
-fn packed_size(widths: &[u8], rows: usize) -> usize {
-    let numbers: usize = widths.iter().map(|&width| usize::from(width)).sum();
-    rows * (DEGREE_BYTES + numbers) + PADDING_BYTES
+fn row_bytes(widths: &[u8]) -> usize {
+    DEGREE_BYTES + widths.iter().map(|&width| usize::from(width)).sum::<usize>()
 }
 
 #[cfg(test)]
@@ -223,7 +246,9 @@ mod tests {
         let mut numbers = (1..).map(|n| f64::from(n).sin() * 10f64.powi(n % 61 - 30));
         for index in 0..rows {
             let mut row = all.row_mut(index);
-            for_each_number(&mut row, |number| *number = numbers.next().unwrap());
+            let mut words =
+                Vec::from_iter(numbers.by_ref().take(numbers_per_row(COLUMNS)).map(f64::to_bits));
+            for_each_number(&mut row, &mut words, |number, word| *number = f64::from_bits(*word));
             bounds(row.0).into_iter().flatten().for_each(|bound| *bound = bound.abs());
             (row.0.phi_degree, row.0.gamma_degree) = (5, [3, index as u8]);
             let (beta, max_slack) = (row.0.beta, [0.0; 2]);
