@@ -27,12 +27,11 @@ from threadpoolctl import threadpool_limits  # noqa: E402
 # The cohorts take these numbers of people and variants in turn.
 SIZES = [(4_000, 1_800), (12_000, 700), (1_500, 2_400), (120_000, 120), (6_000, 1_200)]
 SIZES += [(40_000, 300), (2_500, 2_400), (300_000, 60)]
-SCANS_PER_COHORT = 24
 # The clusters start side by side, so each chooses from ports of its own.
 PORTS_PER_CLUSTER = 200
 RULES = {**NO_ADMISSION, "min_carriers": 3}
 # A small stratum of a rare trait can rightly end with one of these.
-FAIR_REFUSALS = ["nobody can be analysed", "has too few carriers"]
+FAIR_REFUSALS = ["nobody can be analysed", "has too few carriers", "so the model has no fit"]
 
 
 def scan(cluster: Cluster, cohort: Cohort, models: list[Model]) -> list[Path | str]:
@@ -58,13 +57,14 @@ def scan(cluster: Cluster, cohort: Cohort, models: list[Model]) -> list[Path | s
 def check(options: argparse.Namespace, number: int) -> Report:
     people, variants = SIZES[number % len(SIZES)]
     cohort, whole = Cohort(people, [options.seed, number]), Report()
-    models = [cohort.draw_scan() for _ in range(SCANS_PER_COHORT)]
+    models = [cohort.draw_scan() for _ in range(options.scans)]
     ports = FOR_LOCAL_UP[PORTS_PER_CLUSTER * number % len(FOR_LOCAL_UP) :][:PORTS_PER_CLUSTER]
     os.environ.update(COFIT_SIMD=cohort.simd, COFIT_PORTS=f"{ports[0]}-{ports[-1]}")
     with tempfile.TemporaryDirectory(prefix="cofit-rows-") as scratch, threadpool_limits(1):
         folder = options.keep / str(number) if options.keep else Path(scratch)
         data = cohort.write(folder / "data", max(6, round(variants * options.share)))
-        with Cluster(data, folder / "state", RULES, options.cofit, 1800, workers=1) as cluster:
+        nodes = {"workers": 1 + (number % 5 == 3), "threads": 1 + (number % 3 == 1)}
+        with Cluster(data, folder / "state", RULES, options.cofit, 1800, **nodes) as cluster:
             outcomes = scan(cluster, cohort, models)
         checker = Checker(data)
         for model, outcome in zip(models, outcomes):
@@ -92,6 +92,7 @@ def main() -> int:
     add("--seed", type=int, default=int.from_bytes(os.urandom(3), "big"), help="default: fresh")
     add("--share", type=float, default=1, help="of the variants; default: 1")
     add("--cohorts", type=int, default=4 * len(SIZES), help="default: %(default)s")
+    add("--scans", type=int, default=24, help="at once on each cohort; default: %(default)s")
     add("--only", type=int, nargs="+", metavar="N", help="these cohorts, counting from 0")
     add("--show", type=float, default=5e-7, help="name the scans with a larger error")
     add("--keep", type=Path, metavar="DIR", help="leave the data and the results here")

@@ -12,7 +12,6 @@ from oracle import Model
 from pooled import Floats
 from scipy.special import expit, logit
 
-PCS = ["PC1", "PC2", "PC3", "PC4"]
 PC_KINDS = ["plain", "plain", "by site", "outliers", "not PCs", "missing", "collinear"]
 DOSAGE_KINDS = ["pgen", "pgen", "hard calls", "off the grid"]
 CASE_RATES = {"half": 0.5, "tenth": 0.1, "few": 0.03, "rare": 0.003, "nearly_all": 0.97}
@@ -20,8 +19,8 @@ UNITS = {"unit": 1, "tens": 12, "hundreds": 200, "huge": 1e5, "hundredths": 0.02
 # The variant that scans condition on, and of which others are near copies.
 LEAD = "v0"
 MAX_SITES = 16
-# Writing the offsets of more people would take longer than their scans.
-MAX_PEOPLE_WITH_OFFSETS = 50_000
+# A larger cohort has no offsets and fewer sites and PCs, or its pooled fits would take too long.
+MAX_SMALL_COHORT = 20_000
 
 
 class Cohort:
@@ -33,7 +32,9 @@ class Cohort:
         self.pc_kind, self.dosage_kind = self._one_of(PC_KINDS), self._one_of(DOSAGE_KINDS)
         self.simd = self._one_of(["best", "best", "best", "avx2", "avx2", "portable"])
         self.has_tiny_site, self.has_withdrawals = rng.random(2) < [0.4, 0.3]
-        if rng.random() < 0.15:
+        is_small = count <= MAX_SMALL_COHORT
+        self.pcs = [f"PC{n + 1}" for n in range(self._one_of([4, 4, 10, 16 if is_small else 4]))]
+        if rng.random() < 0.15 * is_small:
             self.people.site = self.people.site * 3 + rng.choice(3, count, p=[0.7, 0.2, 0.1])
         if self.has_tiny_site:
             self.people.site[-rng.integers(8, 60) :] = MAX_SITES - 1
@@ -53,36 +54,40 @@ class Cohort:
             self.has_withdrawals
         )
         size = f"{self.count} people, {len(set(self.people.site))} sites"
-        return f"{size}, PCs {self.pc_kind}, {self.dosage_kind}, {self.simd}{extras}"
+        return (
+            f"{size}, {len(self.pcs)} PCs {self.pc_kind}, {self.dosage_kind}, {self.simd}{extras}"
+        )
 
     def _one_of(self, choices: list[Any]) -> Any:
         return choices[self.rng.integers(len(choices))]
 
     def _covariates(self) -> pd.DataFrame:
         rng, count, site = self.rng, self.count, self.people.site
-        centres = self._one_of([1, 4, 30]) * rng.normal(size=(3, len(PCS))) * [1, 1, 0.1, 0]
-        pcs = centres[self.people.ancestry] + rng.normal(size=(count, len(PCS)))
+        centres = self._one_of([1, 4, 30]) * rng.normal(size=(3, len(self.pcs)))
+        centres[:, 2:] *= 0.1 * (np.arange(len(self.pcs) - 2) % 2 == 0)
+        pcs = centres[self.people.ancestry] + rng.normal(size=(count, len(self.pcs)))
         if self.pc_kind == "by site":
-            pcs = (pcs + 30 * rng.normal(size=(MAX_SITES, 4))[site]) * 10 ** rng.uniform(
-                -2, 2, (MAX_SITES, 4)
-            )[site]
+            pcs = (
+                pcs + 30 * rng.normal(size=(MAX_SITES, len(self.pcs)))[site]
+            ) * 10 ** rng.uniform(-2, 2, (MAX_SITES, len(self.pcs)))[site]
         elif self.pc_kind == "outliers":
             pcs[rng.choice(count, 6)] *= 10 ** rng.uniform(1, 2.7, (6, 1))
         elif self.pc_kind == "not PCs":
-            pcs[:, 1:] = np.c_[
+            pcs[:, 1:4] = np.c_[
                 np.exp(2 * pcs[:, 3]), pcs[:, 3] > 2, 2e4 + rng.integers(9, size=count)
             ]
         elif self.pc_kind == "missing":
-            pcs[rng.random(pcs.shape) < 0.04] = np.nan
+            pcs[rng.random(pcs.shape) < 0.15 / len(self.pcs)] = np.nan
         elif self.pc_kind == "collinear":
             pcs[:, 2] = pcs[:, 0] + pcs[:, 0].std() * 10 ** rng.uniform(-3.5, -1) * pcs[:, 3]
             pcs[site == 1, 1] = 0
-        table = pd.DataFrame(pcs * 10 ** rng.uniform(-3, 1), columns=PCS)
+        table = pd.DataFrame(pcs * 10 ** rng.uniform(-3, 1), columns=self.pcs)
         x = self.people.x
         table["age"], table["sex"] = np.round(55 + 8 * x[0], 1), 1 + x[1].astype(int)
         table["year"], table["skewed"] = 2020 - np.round(table["age"]), x[3] ** 1.5
         table["seconds"] = 1.6e9 + 1e6 * x[2]
         table["batch"] = [f"b{n}" for n in rng.integers(self._one_of([2, 4, 12]), size=count)]
+        table["centre"] = [f"c{n}" for n in rng.choice(4, count, p=[0.6, 0.3, 0.08, 0.02])]
         # The stratum is a tenth of the people, and mostly of one ancestry.
         odds = np.where(self.people.ancestry == 1, 0.25, 0.03)
         table["smoker"] = (rng.random(count) < odds).astype(int)
@@ -105,20 +110,22 @@ class Cohort:
             tail = self._one_of([rng.normal(size=self.count), rng.standard_t(2, self.count)])
             traits[name] = unit * (self._one_of([0, 17, 1e3]) + risk + noise / 2 + tail / 2)
         traits["lognormal"] = np.exp(risk + noise)
+        traits["mistyped"] = 5 + risk + noise / 2
+        traits["mistyped"][rng.choice(self.count, 3)] *= 10 ** rng.uniform(1, 4, 3)
         traits["explained"] = self.lead + people.x[0] + 0.01 * noise
         return traits
 
     def draw_scan(self) -> Model:
         binary = [*CASE_RATES, "steep"]
-        trait = self._one_of([*binary, *binary, *UNITS, "lognormal", "explained"])
+        trait = self._one_of([*binary, *binary, *UNITS, "lognormal", "mistyped", "explained"])
         plain = [[], ["age", "sex"], ["age", "sex"], ["year", "sex"], ["age", "seconds", "skewed"]]
         covariates = self._one_of(plain)
-        pcs = self._one_of([PCS, PCS, PCS, PCS[:2], PCS[1:], []])
+        pcs = self._one_of([*[self.pcs] * 3, self.pcs[:2], self.pcs[1:], []])
         if (
             self.rng.random() < 0.12
         ):  # Many people are then alike, and so are their rounding errors.
             covariates, pcs = self._one_of([[], ["sex"]]), []
-        is_own, draws = self.rng.random() < 0.5, iter(self.rng.random(8))
+        is_own, draws = self.rng.random() < 0.5, iter(self.rng.random(9))
 
         def sometimes(chance: float, value: Any, otherwise: Any = None) -> Any:
             return value if next(draws) < chance else otherwise
@@ -128,11 +135,12 @@ class Cohort:
             covariates if is_own else [*covariates, *pcs],
             site_covar=pcs if is_own else [],
             site_cat_covar=sometimes(0.12, ["batch"], []),
+            cat_covar=sometimes(0.1, ["centre"], []),
             site_intercepts=sometimes(0.6, True, False),
             test=sometimes(0.15 * (trait in binary), "wald"),
             stratum=sometimes(0.25, self._one_of(["smoker=1", "sex=1", "group=1"])),
             condition=sometimes(0.2, [LEAD], []),
-            offsets=sometimes(0.15 * (self.count <= MAX_PEOPLE_WITH_OFFSETS), "step1"),
+            offsets=sometimes(0.15 * (self.count <= MAX_SMALL_COHORT), "step1"),
             males=sometimes(0.2 * self.has_x, "sex=1"),
         )
 
@@ -153,7 +161,9 @@ class Cohort:
         on_x = range(variants - variants // 6 * self.has_x, variants)
         dosages = (self._dosages(n in on_x) if n else self.lead for n in range(variants))
         write_sites(folder, self.people.site, self.table, variants, dosages)
-        declare_true_values(folder, [*PCS, *UNITS, "lognormal", "explained", "skewed"])
+        declare_true_values(
+            folder, [*self.pcs, *UNITS, "lognormal", "mistyped", "explained", "skewed"]
+        )
         listed = "CHROM\tPOS\tID\tREF\tALT\n" + "".join(
             f"{'X' if n in on_x else 1}\t{5_000_000 + n}\tv{n}\tA\tG\n" for n in range(variants)
         )
@@ -163,7 +173,7 @@ class Cohort:
             (site / "genotypes.pvar").write_text("#" + listed)
             if self.dosage_kind == "off the grid":
                 _convert(site, OFF_GRID_FORMATS[number % len(OFF_GRID_FORMATS)])
-            if self.count <= MAX_PEOPLE_WITH_OFFSETS:
+            if self.count <= MAX_SMALL_COHORT:
                 self._write_offsets(site, np.flatnonzero(self.people.site == number))
         return folder
 
