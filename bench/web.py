@@ -2,12 +2,15 @@
 
 cofit synth --out data --sites 3 --people 400 --variants 9000000
 cofit local up data --state state --policy none --rule min_carriers=0
-(submit three scans, and wait for them)
+(submit some scans, and wait for them)
 .venv/bin/python bench/web.py state
+
+It deletes the page's indexes and restarts the coordinator, to time both from cold.
 """
 
 import json
 import random
+import shutil
 import statistics
 import sys
 import tempfile
@@ -20,6 +23,8 @@ sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
 from e2e.browser import Browser, fetch, login_link, sign_in
 from e2e.cluster import Cluster, until
 from meter import cpu_seconds, status_bytes
+
+ANALYSTS = 20
 
 # One wheel event on every frame, all the way in and out again. Gives each frame's milliseconds.
 ZOOM = """
@@ -56,15 +61,16 @@ class Page:
         assert status == 200, body
         return body, 1000 * (time.monotonic() - start)
 
-    def load(self, scan):
-        def loaded():
-            time.sleep(0.2)
-            results = json.loads(self.get(f"api/scans/{scan}")[0])["results"]
-            return results if results and results["inflation"] else None
+    def json(self, path):
+        return json.loads(self.get(path)[0])
 
-        start, results = time.monotonic(), until(loaded, "the rows")
-        self.say(f"loaded {results['loaded']} rows in {time.monotonic() - start:.1f} s")
-        return results
+    def open(self, scan):
+        """Makes a browser's requests up to its first plot. Returns the results and the milliseconds."""
+        start = time.monotonic()
+        self.get("api/consortium")
+        results = until(lambda: self.json(f"api/scans/{scan}")["results"], "the rows")
+        self.get(f"api/scans/{scan}/points?from=0&to={results['genome'][-1]['to']}&columns=510")
+        return results, 1000 * (time.monotonic() - start)
 
     def download(self, scan, file):
         ticket = fetch(f"{self.address}/api/ticket", self.secret, "POST")[1].decode()
@@ -89,20 +95,60 @@ def time_views(page, scan, length):
     print(f"search through every ID: {spread(misses)}")
 
 
+def time_searches(page, scan, variants):
+    numbers = [random.randrange(variants) for _ in range(20)]
+    answers = [page.get(f"api/scans/{scan}/variant?number={number}") for number in numbers]
+    print(f"one dot's row: {spread(took for _, took in answers)}")
+    rows = [json.loads(body) for body, _ in answers]
+    for what, query in [
+        ("a position", lambda row: f"{row['chromosome']}:{row['position']}"),
+        ("an ID", lambda row: row["id"]),
+        ("1 Mb", lambda row: f"{row['chromosome']}:{row['position']}-{row['position'] + 10**6}"),
+    ]:
+        times = [page.get(f"api/search?query={query(row)}")[1] for row in rows]
+        print(f"{what} in all scans: {spread(times)}")
+    print(f"the table of traits: {spread(page.get('api/traits')[1] for _ in range(20))}")
+
+
+def restart(cluster, *deleted):
+    coordinator = cluster.node(role="coordinator")
+    cluster.kill(coordinator["name"])
+    for name in deleted:
+        shutil.rmtree(Path(coordinator["state_dir"], name), ignore_errors=True)
+    cluster.start(coordinator["name"])
+    until(lambda: cluster.run("scan", "list", check=False).returncode == 0, "the coordinator")
+    return Page(cluster)
+
+
 def main(state):
     cluster = Cluster(state, state)
-    scans = json.loads(cluster.run("scan", "list", "--json").stdout)["scans"]
-    first, *others = [scan["id"] for scan in scans if scan["state"] == "complete"]
-    page = Page(cluster)
-    page.say("before any look")
-    time_views(page, first, page.load(first)["genome"][-1]["to"])
+    listed = json.loads(cluster.run("scan", "list", "--json").stdout)["scans"]
+    scans = [scan["id"] for scan in listed if scan["state"] == "complete"]
+    first = scans[0]
+
+    page, start = restart(cluster, "web-index"), time.monotonic()
+    until(lambda: set(scans) <= set(page.json("api/traits")), "the indexes", interval_s=0.2)
+    page.say(f"indexed {len(scans)} scans in {time.monotonic() - start:.1f} s")
+
+    page = restart(cluster)
+    with ThreadPoolExecutor(ANALYSTS) as pool:
+        opened = list(pool.map(page.open, (scans * ANALYSTS)[:ANALYSTS]))
+    page.say(f"{ANALYSTS} analysts at once, after a restart: {spread(t for _, t in opened)}")
+
     with tempfile.TemporaryDirectory() as folder, Browser(Path(folder)) as browser:
-        browser.driver.get(login_link(cluster, first))
+        page, link = restart(cluster), login_link(cluster, first)
+        start = time.monotonic()
+        browser.driver.get(link)
         browser.wait_for_plot()
+        page.say(f"Chromium drew a scan {time.monotonic() - start:.2f} s after its link was opened")
+        page.say(
+            f"the first dot's row: {page.get(f'api/scans/{first}/variant?number=0')[1]:.0f} ms"
+        )
+        genome = opened[0][0]["genome"]
+        time_views(page, first, genome[-1]["to"])
+        time_searches(page, first, genome[-1]["variants"]["end"])
         for x in (0.2, 0.5, 0.8):
             print(f"frames while zooming: {spread(browser.driver.execute_async_script(ZOOM, x))}")
-        for other in others:
-            page.load(other)
         with ThreadPoolExecutor() as pool:
             list(pool.map(page.download, [first] * 2, ["results.tsv.gz", "report.html"]))
     time.sleep(130)

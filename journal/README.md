@@ -99,6 +99,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [formats](formats.md) | How do signed records outlive the release that wrote them? |
 | [standalone-exports](standalone-exports.md) | What must an export carry to verify alone, and which digits does it show? |
 | [web-page](web-page.md) | How does a browser follow nine million rows, and who gets in? |
+| [results-browser](results-browser.md) | How does a scan open at once, and how are all scans searched? |
 | **Imputation** | |
 | [imputation-split](imputation-split.md) | Who computes what, when neither side may see the other's haplotypes? |
 | [panel-clustering](panel-clustering.md) | How are the panel's haplotypes pooled? |

@@ -288,6 +288,8 @@ def test_nothing_is_served_without_a_session_token(cluster, finished):
     for path, method in [
         ("api/consortium", "GET"),
         ("api/ticket", "POST"),
+        ("api/traits", "GET"),
+        ("api/search?query=1", "GET"),
         (scan, "GET"),
         (f"{scan}/points?from=0&to=1e9&columns=9", "GET"),
         (f"{scan}/variant?number=1", "GET"),
@@ -296,6 +298,7 @@ def test_nothing_is_served_without_a_session_token(cluster, finished):
         assert fetch(f"{address}/{path}", secret, method)[0] == 200
         for wrong in (None, altered, unused_ticket):
             assert fetch(f"{address}/{path}", wrong, method)[0] == 401
+    assert fetch(f"{address}/api/genes?chromosome=1&first=1&last=9")[0] == 401
     assert fetch(f"{address}/download/{finished}/results.tsv.gz")[0] == 401
     assert fetch(f"{address}/api/pass", secret, "POST")[0] == 401, "a pass renews itself"
     assert fetch(f"{address}/{scan}/variant?number={VARIANTS}", secret)[0] == 404

@@ -42,6 +42,7 @@ use cofit_protocol::{
 };
 use cofit_transport::{Dial, Link};
 
+pub use copied_rows::copied_rows;
 pub use evidence::{Evidence, EvidenceError, ProvenExport, prove};
 pub use look_up::FoundVariants;
 pub use reader::{

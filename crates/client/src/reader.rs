@@ -105,6 +105,8 @@ pub struct ScanReader {
 /// A batch whose signatures and plan have been verified.
 pub struct CheckedBatch {
     cohort: SiteSetId,
+    /// The batch's sequence number in the ledger.
+    pub sequence: u64,
     /// The batch's results, one for each variant.
     pub rows: Vec<Row>,
     extra_cells: cofit_core::ExtraCells,
@@ -315,7 +317,7 @@ impl ScanReader {
         let last = page.last().map(|&(sequence, _)| sequence).filter(|&last| last > after);
         let last = last.ok_or(Error::MissingRows)?;
         let charter = source.charter();
-        let check = |(_, certified): (u64, ByteBuf)| {
+        let check = |(sequence, certified): (u64, ByteBuf)| {
             let batch = Certified::<Batch>::from_bytes(&certified)?.verify_outline(charter)?;
             if let Some(found) = self.contradicting.get(&batch.plan) {
                 return Err(untrusted(format!("its rows are of {found}")));
@@ -325,7 +327,13 @@ impl ScanReader {
             if !batch.rows.iter().all(|row| request.variants.contains(row.variant)) {
                 return Err(untrusted("a row is of a variant that was not asked for"));
             }
-            Ok(CheckedBatch { cohort, rows: batch.rows, extra_cells: batch.extra_cells, certified })
+            Ok(CheckedBatch {
+                cohort,
+                sequence,
+                rows: batch.rows,
+                extra_cells: batch.extra_cells,
+                certified,
+            })
         };
         let batches = page.into_par_iter().map(check).collect::<Result<_, _>>()?;
         self.after = last;

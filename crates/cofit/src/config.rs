@@ -76,6 +76,10 @@ pub struct CoordinatorConfig {
     pub web_certificate: Option<PathBuf>,
     /// The private key of `web_certificate`, as PEM.
     pub web_key: Option<PathBuf>,
+    /// A GTF file of the genes that the page draws and searches.
+    pub web_genes: Option<PathBuf>,
+    /// The folder for the page's indexes of scans. The default is `web-index`, beside the settings.
+    pub web_index: Option<PathBuf>,
 }
 
 /// The settings of a site's gateway.

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use cofit_client::FoundVariants;
+use cofit_client::{FoundVariants, copied_rows};
 use cofit_core::names_by_line;
 use cofit_genotypes::VariantNames;
 use cofit_protocol::analyst::{ScanState, ScanStatus};
@@ -82,7 +82,8 @@ pub(crate) async fn run(
         let (variants, indices): (Vec<_>, Vec<_>) = chosen.into_iter().unzip();
         if !indices.is_empty() {
             let list = Arc::new(variants.into_iter().collect());
-            found.extend(ids.iter().cloned().zip(analyst.copied_rows(&ids, list, &indices).await?));
+            found
+                .extend(ids.iter().cloned().zip(copied_rows(analyst, &ids, list, &indices).await?));
         }
     }
     let unmatched = unmatched.unwrap_or_default();

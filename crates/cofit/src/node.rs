@@ -96,6 +96,7 @@ pub(crate) fn coordinator(args: &NodeArgs) -> Result<()> {
         if let Some(listener) = crate::web::listener(&config)? {
             tokio::spawn(cofit_web::serve(
                 listener,
+                crate::web::files(&config),
                 coordinator.clone(),
                 charter,
                 identity.clone(),

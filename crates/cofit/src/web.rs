@@ -2,7 +2,7 @@
 //! page.
 
 use anyhow::{Context, Result, bail};
-use cofit_web::{Certificate, WebListener};
+use cofit_web::{Certificate, WebFiles, WebListener};
 use serde_json::json;
 
 use crate::config::{AnalystProfile, CoordinatorConfig, Loaded};
@@ -31,6 +31,15 @@ pub(crate) async fn run(args: WebArgs, profile: &AnalystProfile, output: &Printe
     )? + &scan;
     eprintln!("Open this in a browser. It works once, within ten minutes.");
     output.print(&link, &json!({ "url": link }))
+}
+
+/// Returns where a coordinator's settings put the page's files.
+pub(crate) fn files(config: &Loaded<CoordinatorConfig>) -> WebFiles {
+    let CoordinatorConfig { web_index, web_genes, .. } = &config.settings;
+    WebFiles {
+        index: config.path(web_index.as_deref().unwrap_or("web-index".as_ref())),
+        genes: web_genes.as_ref().map(|genes| config.path(genes)),
+    }
 }
 
 /// Creates the web page's listener from a coordinator's settings, or returns `None` if `web` is not

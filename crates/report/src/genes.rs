@@ -1,4 +1,4 @@
-//! Reads genes from a GTF file, and finds the nearest to a position.
+//! Reads genes from a GTF file, and finds them by position or name.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -14,6 +14,17 @@ const MAX_LINE_BYTES: u64 = 1 << 20;
 
 /// The genes of a genome: on each chromosome, the first and last base and the name of each.
 pub struct Genes(BTreeMap<ChromosomeKey, BTreeSet<(u32, u32, String)>>);
+
+/// A gene, or the overlapping transcripts of one.
+#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize)]
+pub struct Gene<'a> {
+    /// The gene's name.
+    pub name: &'a str,
+    /// The position of its first base.
+    pub start: u32,
+    /// The position of its last base.
+    pub end: u32,
+}
 
 impl Genes {
     /// Reads a GTF file, which is gzipped if its name ends in `.gz`.
@@ -74,6 +85,43 @@ impl Genes {
         let names = genes.iter().filter(|gene| distance(gene) == least).map(|gene| gene.2.as_str());
         Some(Vec::from_iter(BTreeSet::from_iter(names)).join(","))
     }
+
+    /// Returns the genes with a base from `first` to `last`, in the order of their starts.
+    pub fn overlapping(&self, chromosome: &str, first: u32, last: u32) -> Vec<Gene<'_>> {
+        let genes = self.0.get(&chromosome_key(chromosome)).into_iter().flatten();
+        joined(genes.take_while(|gene| gene.0 <= last).filter(|gene| gene.1 >= first))
+    }
+
+    /// Returns the first gene in the genome with this name, whatever its case, and its chromosome.
+    pub fn named(&self, name: &str) -> Option<(String, Gene<'_>)> {
+        self.0.iter().find_map(|(chromosome, genes)| {
+            let named = genes.iter().filter(|gene| gene.2.eq_ignore_ascii_case(name));
+            let gene = *joined(named).first()?;
+            let chromosome = match chromosome {
+                ChromosomeKey::Autosome(number) => number.to_string(),
+                ChromosomeKey::X => "X".into(),
+                ChromosomeKey::Y => "Y".into(),
+                ChromosomeKey::Mitochondrion => "MT".into(),
+                ChromosomeKey::Contig(name) => name.to_string(),
+            };
+            Some((chromosome, gene))
+        })
+    }
+}
+
+/// Joins the spans that overlap and have the same name. They must be in the order of their starts.
+fn joined<'a>(spans: impl Iterator<Item = &'a (u32, u32, String)>) -> Vec<Gene<'a>> {
+    let (mut genes, mut latest) = (Vec::<Gene>::new(), BTreeMap::<&str, usize>::new());
+    for &(start, end, ref name) in spans {
+        match latest.get(&**name).map(|&at| &mut genes[at]).filter(|gene| start <= gene.end) {
+            Some(gene) => gene.end = gene.end.max(end),
+            None => {
+                latest.insert(name, genes.len());
+                genes.push(Gene { name, start, end });
+            }
+        }
+    }
+    genes
 }
 
 /// Returns an attribute's value from a text such as `gene_id "ENSG1"; gene_name "APOE";`.

@@ -40,7 +40,7 @@ pub use export::{
     Checked, Format, Mismatch, Sidecar, TableRow, compare, fits_ssf, read_provenance, read_sidecar,
     safe_destination, sidecar_path, stream_bgzipped_tsv, write_export, write_table,
 };
-pub use genes::Genes;
+pub use genes::{Gene, Genes};
 pub use page::{Page, Report, rounded};
 pub use plot::{Axis, Figure};
 pub use provenance::Provenance;

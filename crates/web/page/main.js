@@ -1,15 +1,18 @@
 // Signs in, and refreshes the page every second while it is visible.
 
+import { showAcross } from "./across.js";
 import * as api from "./api.js";
-import { inQueueOrder, showScans, showSites } from "./consortium.js";
+import { inQueueOrder, isOpen, showScans, showSites } from "./consortium.js";
+import { setWhyNoGenes } from "./genes.js";
+import { fragmentOf } from "./links.js";
 import { hideScan, showScan } from "./scan.js";
 import { byId, fill } from "./text.js";
+import { showTraits } from "./traits.js";
 
 const REFRESH_MS = 1000;
 
 const fragment = () => new URLSearchParams(location.hash.slice(1));
 const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
-let scans = [];
 
 async function redeemToken() {
   const given = fragment();
@@ -23,19 +26,29 @@ async function redeemToken() {
 
 function showAccess(isGranted) {
   byId("denied").hidden = isGranted;
-  byId("app").hidden = byId("account").hidden = !isGranted;
+  byId("app").hidden = byId("account").hidden = byId("search-all").hidden = !isGranted;
 }
 
-function showChosenScan() {
-  const id = fragment().get("scan");
-  const chosen = id ? scans.find((scan) => scan.id === id) : scans[0];
-  if (chosen) history.replaceState(null, "", `#scan=${chosen.id}`);
-  else hideScan();
-  byId("empty").hidden = Boolean(chosen || id);
-  byId("unknown").hidden = Boolean(chosen || !id);
+/** Shows what the URL's fragment asks for: `traits`, `find=QUERY`, or `scan=ID` with an optional `at=QUERY`. */
+function showView(scans, whyNoGenes) {
+  const given = fragment();
+  const [id, query, isTraits] = [given.get("scan"), given.get("find"), given.has("traits")];
+  const isScan = !query && !isTraits;
+  // An ended dry run has nothing to show, and a study can have dozens.
+  const listed = scans.filter((scan) => scan.variants || isOpen(scan) || scan.state === "held" || scan.id === id);
+  const chosen = isScan && (id ? scans.find((scan) => scan.id === id) : listed[0]);
+  if (!chosen) hideScan();
+  else if (!id) history.replaceState(null, "", fragmentOf({ scan: chosen.id }));
+  byId("empty").hidden = Boolean(!isScan || chosen || id);
+  byId("unknown").hidden = Boolean(!isScan || chosen || !id);
+  byId("traits").hidden = !isTraits;
+  byId("across").hidden = isTraits || !query;
+  byId("site-card").hidden = !isScan;
   fill("unknown-id", id);
-  showScans(scans, chosen);
-  return chosen && showScan(chosen);
+  showScans(listed, chosen);
+  if (isTraits) return showTraits(scans);
+  if (query) return showAcross(query, scans, whyNoGenes);
+  return chosen && showScan(chosen, given.get("at"));
 }
 
 async function refresh() {
@@ -47,9 +60,9 @@ async function refresh() {
     fill("consortium", consortium.name);
     fill("analyst", consortium.analyst);
     showSites(consortium.sites);
-    scans = inQueueOrder(consortium.scans);
+    setWhyNoGenes(consortium.why_no_genes);
     // A new link may have been pasted meanwhile. Showing a scan would overwrite its token.
-    if (!fragment().has("ticket")) await showChosenScan();
+    if (!fragment().has("ticket")) await showView(inQueueOrder(consortium.scans), consortium.why_no_genes);
   } catch (error) {
     if (error instanceof api.Unauthorised) showAccess(false);
     else outage = `Not up to date: ${api.explain(error)}. Still trying.`;
@@ -61,6 +74,10 @@ async function refresh() {
 byId("sign-out").onclick = () => {
   api.signOut();
   location.reload();
+};
+byId("search-all").onsubmit = (event) => {
+  event.preventDefault();
+  location.hash = fragmentOf({ find: byId("query-all").value.trim() });
 };
 window.onhashchange = refresh;
 

@@ -2,6 +2,8 @@
 
 import * as api from "./api.js";
 import { bottleneck, isOpen } from "./consortium.js";
+import { showGenes } from "./genes.js";
+import { acrossLink, geneLinks } from "./links.js";
 import { Plot } from "./plot.js";
 import { badge, byId, count, duration, element, fill, pValue, real, table } from "./text.js";
 
@@ -15,7 +17,10 @@ let shown = {};
 
 const plot = new Plot(byId("plot"), {
   points: (view) => api.points(shown.id, view),
-  onMove: (place) => fill("place", place),
+  onMove: (place) => {
+    fill("place", place);
+    showGenes(plot);
+  },
   onHover: showTip,
   onPick: (number) => lookUp(number, choose),
 });
@@ -27,11 +32,12 @@ export function hideScan() {
   byId("scan").hidden = byId("leads").hidden = true;
 }
 
-export async function showScan(status) {
+/** Shows a scan, and zooms in on the query `at` when that is new. */
+export async function showScan(status, at) {
   if (status.id !== shown.id) {
-    shown = { id: status.id };
+    shown = { id: status.id, at: null };
     plot.clear();
-    ["chosen", "miss", "loci", "legend"].forEach((id) => fill(id));
+    ["chosen", "miss", "loci", "legend", "genes"].forEach((id) => fill(id));
   }
   const scan = shown;
   showStatus(status);
@@ -41,6 +47,11 @@ export async function showScan(status) {
   showStatus(status);
   if (scan.hasFailure) showMiss();
   if (scan.results) showResults(status, scan.results);
+  if (scan.results && at !== scan.at) {
+    scan.at = at;
+    byId("query").value = at ?? "";
+    if (at) await find(at);
+  }
   const { chosen } = scan;
   if (["PENDING", "REFUSED"].includes(chosen?.status)) {
     await lookUp(chosen.number, (row) => scan.chosen === chosen && choose(row));
@@ -111,7 +122,9 @@ const WHOLE_ROW = VARIANT.toSpliced(5, 0, ["SE", (row) => real(row.estimate?.se)
   ["Sites", (row) => element("span", { title: row.sites?.join(", ") }, row.sites?.length ?? "NA"), "number"],
   ["Method", (row) => METHODS[row.estimate?.method] ?? "NA"],
   ["Status", (row) => STATUSES[row.status] ?? row.status],
+  ["", (row) => acrossLink(row, "In all scans")],
 ]);
+const withGenes = (columns, rows) => (rows.some((row) => row.gene) ? [...columns, ["Nearest gene", geneLinks]] : columns);
 
 function showResults(status, results) {
   const leads = results.loci.map((locus) => locus.lead);
@@ -128,13 +141,13 @@ function showResults(status, results) {
     onclick: () => goTo(lead),
     onkeydown: (event) => event.key === "Enter" && goTo(lead),
   });
-  fill("loci", leads.length ? table(VARIANT, leads, opens) : element("p", { className: "muted" }, "None."));
+  fill("loci", leads.length ? table(withGenes(VARIANT, leads), leads, opens) : element("p", { className: "muted" }, "None."));
 }
 
 function choose(row) {
   shown.chosen = row;
   plot.mark(row);
-  fill("chosen", row && table(WHOLE_ROW, [row]));
+  fill("chosen", row && table(withGenes(WHOLE_ROW, [row]), [row]));
 }
 
 function goTo(row) {
@@ -174,16 +187,20 @@ function showMiss(message, hasFailure = false) {
   fill("miss", message);
 }
 
-byId("search").onsubmit = async (event) => {
-  event.preventDefault();
-  const [scan, query] = [shown, byId("query").value];
+async function find(query) {
+  const scan = shown;
   const { variant, region, error } = await api.search(scan.id, query).catch((error) => ({ error }));
   if (scan !== shown || !scan.results) return;
   if (error) return showMiss(`Cannot search: ${api.explain(error)}`, true);
-  showMiss(!variant && !region && "No such variant, or no variant there");
+  showMiss(!variant && !region && "No such variant or gene, or no variant there");
   if (variant) goTo(variant);
   else choose(null);
   if (region) plot.moveTo(...region);
+}
+
+byId("search").onsubmit = (event) => {
+  event.preventDefault();
+  find(byId("query").value);
 };
 byId("zoom-in").onclick = () => plot.zoom(1 / 3);
 byId("zoom-out").onclick = () => plot.zoom(3);

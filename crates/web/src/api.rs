@@ -1,6 +1,6 @@
 //! The HTTP API that the page calls.
 //!
-//! A handler that takes a [`LocalClient`] or [`ScanRows`] runs only if the request has a valid
+//! A handler that takes a [`LocalClient`] or [`ScanView`] runs only if the request has a valid
 //! session token.
 
 use std::sync::Arc;
@@ -13,20 +13,18 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use cofit_core::VariantIndex;
 use cofit_protocol::ScanId;
-use cofit_report::Results;
 use serde::Deserialize;
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 
 use crate::access::TokenPurpose;
+use crate::across_scans::{self, Matches};
 use crate::error::HttpError;
+use crate::genome::lay_out;
 use crate::local_client::LocalClient;
 use crate::plot_index::Viewport;
-use crate::replica::{ReplicaContents, ScanReplica};
+use crate::scan_view::ScanView;
 use crate::search::{SearchResult, search};
 use crate::{AppState, download};
-
-/// The number of loci that the page lists.
-const MAX_LOCI: usize = 100;
 
 type ApiResult<T = Json<Value>> = Result<T, HttpError>;
 
@@ -35,10 +33,13 @@ pub(crate) fn routes() -> Router<Arc<AppState>> {
         .route("/api/pass", post(sign_in))
         .route("/api/ticket", post(download_token))
         .route("/api/consortium", get(consortium))
+        .route("/api/traits", get(traits))
+        .route("/api/search", get(search_all))
+        .route("/api/genes", get(genes))
         .route("/api/scans/{id}", get(scan))
         .route("/api/scans/{id}/points", get(points))
         .route("/api/scans/{id}/variant", get(variant))
-        .route("/api/scans/{id}/search", get(find))
+        .route("/api/scans/{id}/search", get(search_one))
         .route("/download/{id}/{file}", get(download::send))
 }
 
@@ -56,32 +57,15 @@ impl FromRequestParts<Arc<AppState>> for LocalClient {
     }
 }
 
-/// An extractor for the replica of the scan that the request's path names.
-struct ScanRows(Arc<AppState>, Arc<ScanReplica>);
-
-impl FromRequestParts<Arc<AppState>> for ScanRows {
+/// Opens the scan that the request's path names.
+impl FromRequestParts<Arc<AppState>> for ScanView {
     type Rejection = HttpError;
 
     async fn from_request_parts(parts: &mut Parts, state: &Arc<AppState>) -> ApiResult<Self> {
         let client = LocalClient::from_request_parts(parts, state).await?;
         let Path(id) =
             Path::from_request_parts(parts, state).await.map_err(HttpError::not_found)?;
-        Ok(Self(state.clone(), state.cache.get_or_load(ScanId(id), client).await?))
-    }
-}
-
-impl ScanRows {
-    /// Runs `query` on a blocking thread, so that it cannot delay the tasks that run scans.
-    async fn read<T: Send + 'static>(
-        &self,
-        query: impl FnOnce(&ReplicaContents) -> T + Send + 'static,
-    ) -> ApiResult<T> {
-        let contents =
-            self.1.contents.get().ok_or_else(|| HttpError::unavailable("still loading"))?;
-        let permit = self.0.queries.clone().acquire_owned().await;
-        let contents = contents.clone().read_owned().await;
-        let answer = tokio::task::spawn_blocking(move || (query(&contents), drop(permit)).0);
-        answer.await.map_err(HttpError::unavailable)
+        Self::open(state.clone(), client, &ScanId(id)).await
     }
 }
 
@@ -89,6 +73,9 @@ async fn sign_in(State(state): State<Arc<AppState>>, headers: HeaderMap) -> ApiR
     let analyst = state.access.redeem(bearer(&headers), TokenPurpose::SignIn);
     let analyst = analyst.ok_or_else(HttpError::unauthorised)?;
     tracing::info!(%analyst, "signed in to the web page");
+    if let Err(error) = std::fs::create_dir_all(&state.cache.indexes.path) {
+        state.cache.indexes.warn_of(&error);
+    }
     Ok(state.access.issue_session(analyst, SystemTime::now()))
 }
 
@@ -96,50 +83,63 @@ async fn download_token(State(state): State<Arc<AppState>>, client: LocalClient)
     state.access.issue_token(client.analyst(), TokenPurpose::Download)
 }
 
-async fn consortium(mut client: LocalClient) -> ApiResult {
+async fn consortium(State(state): State<Arc<AppState>>, mut client: LocalClient) -> ApiResult {
     let (overview, scans) = (client.overview().await?, client.list().await?);
     Ok(Json(json!({
         "name": client.charter.name,
         "analyst": client.charter.analyst_with_key(&client.analyst()).map(|analyst| &analyst.name),
         "sites": overview.sites,
         "scans": scans,
+        "why_no_genes": state.genes.get().err(),
     })))
 }
 
-async fn scan(rows: ScanRows) -> ApiResult {
-    let describe = |ReplicaContents {
-                        results, genome, plot_index, summary, is_complete, ..
-                    }: &ReplicaContents| {
-        let loci = summary.loci.iter().take(MAX_LOCI).map(
-            |locus| json!({ "lead": row(results, locus.lead), "significant": locus.significant }),
-        );
-        json!({
-            "loaded": results.published(),
-            "is_whole": is_complete,
-            "provenance": results.provenance.fields,
-            "withheld_reason": results.counts().withheld_reasons(),
-            "scope": summary.scope,
-            "genome": genome,
-            "bands": plot_index.bands(),
-            "tally": summary.status_counts,
-            "inflation": summary.inflation,
-            "locus_count": summary.loci.len(),
-            "loci": loci.collect::<Vec<_>>(),
-        })
+/// Returns the strongest variant, the number of loci and the inflation of each indexed scan, by id.
+async fn traits(State(state): State<Arc<AppState>>, mut client: LocalClient) -> ApiResult {
+    let (scans, genes) = (state.with_indexes(client.list().await?).await?, state.genes.clone());
+    let headlines = move || {
+        let headlines = scans.into_iter().filter_map(|(status, index)| {
+            let mut headline = serde_json::from_str::<Value>(&index?.head.headline).ok()?;
+            genes.annotate(&mut headline["top"]);
+            Some((status.id.0, headline))
+        });
+        Json(Map::from_iter(headlines).into())
     };
-    let stale_reason = rows.1.stale_reason.lock().clone();
-    Ok(Json(json!({ "trouble": stale_reason, "results": rows.read(describe).await.ok() })))
+    state.compute(headlines).await
+}
+
+#[derive(Deserialize)]
+struct RegionQuery {
+    chromosome: String,
+    first: u32,
+    last: u32,
+}
+
+async fn genes(
+    State(state): State<Arc<AppState>>,
+    _: LocalClient,
+    Query(RegionQuery { chromosome, first, last }): Query<RegionQuery>,
+) -> ApiResult {
+    let genes = state.genes.get().map_err(HttpError::unavailable)?;
+    Ok(Json(json!(genes.overlapping(&chromosome, first, last))))
+}
+
+async fn scan(scan: ScanView) -> ApiResult {
+    let (mut description, genes) = (scan.description().await, scan.state.genes.clone());
+    let annotate = move || {
+        let loci = description.pointer_mut("/results/loci").and_then(Value::as_array_mut);
+        loci.into_iter().flatten().for_each(|locus| genes.annotate(&mut locus["lead"]));
+        Json(description)
+    };
+    scan.state.compute(annotate).await
 }
 
 /// Returns each point as its variant's index, its position and its -log10 p: a little-endian `u32`,
 /// `u32` and `f32`.
-async fn points(rows: ScanRows, Query(view): Query<Viewport>) -> ApiResult<Vec<u8>> {
-    rows.read(move |ReplicaContents { results, genome, plot_index, .. }| {
-        let points = plot_index.points(genome, results, view).into_iter();
-        let words = points.flat_map(|at| [at.variant, at.position, (at.log10p as f32).to_bits()]);
-        words.flat_map(u32::to_le_bytes).collect()
-    })
-    .await
+async fn points(scan: ScanView, Query(view): Query<Viewport>) -> ApiResult<Vec<u8>> {
+    let points = scan.points(view).await?.into_iter();
+    let words = points.flat_map(|at| [at.variant, at.position, (at.log10p as f32).to_bits()]);
+    Ok(words.flat_map(u32::to_le_bytes).collect())
 }
 
 #[derive(Deserialize)]
@@ -147,11 +147,14 @@ struct VariantQuery {
     number: VariantIndex,
 }
 
-async fn variant(rows: ScanRows, Query(VariantQuery { number }): Query<VariantQuery>) -> ApiResult {
-    let found = rows.read(move |ReplicaContents { results, .. }| {
-        (number < results.list.len()).then(|| Json(row(results, number)))
-    });
-    found.await?.ok_or_else(|| HttpError::not_found("there is no such variant"))
+async fn variant(scan: ScanView, Query(VariantQuery { number }): Query<VariantQuery>) -> ApiResult {
+    Ok(Json(annotated_row(&scan, number).await?))
+}
+
+async fn annotated_row(scan: &ScanView, number: VariantIndex) -> ApiResult<Value> {
+    let mut row = scan.row(number).await?;
+    scan.state.genes.annotate(&mut row);
+    Ok(row)
 }
 
 #[derive(Deserialize)]
@@ -159,29 +162,21 @@ struct SearchQuery {
     query: String,
 }
 
-async fn find(rows: ScanRows, Query(SearchQuery { query }): Query<SearchQuery>) -> ApiResult {
-    let found = rows.read(move |ReplicaContents { results, genome, .. }| {
-        Json(match search(&results.list, genome, &query) {
-            Some(SearchResult::Variant(variant)) => json!({ "variant": row(results, variant) }),
-            Some(SearchResult::Region { from, to }) => json!({ "region": [from, to] }),
-            None => json!({}),
-        })
-    });
-    found.await
+async fn search_one(scan: ScanView, Query(SearchQuery { query }): Query<SearchQuery>) -> ApiResult {
+    let (list, query) = (scan.list().await?, scan.state.genes.region_of(&query).unwrap_or(query));
+    Ok(Json(match scan.state.compute(move || search(&list, &lay_out(&list), &query)).await? {
+        Some(SearchResult::Variant(number)) => {
+            json!({ "variant": annotated_row(&scan, number).await? })
+        }
+        Some(SearchResult::Region { from, to }) => json!({ "region": [from, to] }),
+        None => json!({}),
+    }))
 }
 
-fn row(results: &Results, number: VariantIndex) -> Value {
-    let (variant, status) = (results.list.get(number), results.get(number));
-    json!({
-        "number": number,
-        "chromosome": variant.chromosome,
-        "position": variant.position,
-        "id": variant.id,
-        "reference": variant.reference,
-        "alternate": variant.alternate,
-        "status": status.label(),
-        "sites": status.site_set().map(|site_set| &site_set.sites),
-        "calls": status.calls(),
-        "estimate": status.estimate(),
-    })
+async fn search_all(
+    State(state): State<Arc<AppState>>,
+    client: LocalClient,
+    Query(SearchQuery { query }): Query<SearchQuery>,
+) -> ApiResult<Json<Matches>> {
+    Ok(Json(across_scans::find(&state, client, query).await?))
 }

@@ -12,17 +12,21 @@ macro_rules! file {
     };
 }
 
-const FILES: [(&str, &str, &str); 10] = [
+const FILES: [(&str, &str, &str); 14] = [
     ("/", "text/html", include_str!("../page/index.html")),
     file!("style.css", "text/css"),
     file!("icon.svg", "image/svg+xml"),
+    file!("across.js", "text/javascript"),
     file!("api.js", "text/javascript"),
     file!("consortium.js", "text/javascript"),
     file!("drawing.js", "text/javascript"),
+    file!("genes.js", "text/javascript"),
+    file!("links.js", "text/javascript"),
     file!("main.js", "text/javascript"),
     file!("plot.js", "text/javascript"),
     file!("scan.js", "text/javascript"),
     file!("text.js", "text/javascript"),
+    file!("traits.js", "text/javascript"),
 ];
 
 const SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \

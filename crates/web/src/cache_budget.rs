@@ -1,12 +1,16 @@
 //! Limits the memory that cached scans take, and shares each freeze's variant list among its scans.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use cofit_client::{Error, FrozenVariants, freeze, frozen};
+use cofit_core::Digest;
+use cofit_genotypes::VariantList;
 use cofit_protocol::analyst::Snapshot;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 
 use crate::local_client::LocalClient;
 
@@ -21,9 +25,10 @@ const MIN_CHARGED_VARIANTS: u32 = 1_500_000;
 
 /// The memory budget of the scan cache, counted in variants.
 pub(crate) struct CacheBudget {
-    /// The loaded variant lists. The lock is held throughout a reservation, so that two scans
-    /// cannot deadlock with half of what each needs.
-    lists: tokio::sync::Mutex<Vec<Weak<SharedList>>>,
+    /// Held throughout a reservation, so that two scans cannot deadlock with half of what each needs.
+    reserving: tokio::sync::Mutex<()>,
+    /// The loaded variant lists, each with the time of its last use.
+    lists: Mutex<Vec<(Arc<SharedList>, Instant)>>,
     capacity: Arc<Semaphore>,
     waiting: AtomicUsize,
 }
@@ -34,7 +39,6 @@ struct SharedList {
 }
 
 /// A reservation for the rows of one scan, with a share in its variant list.
-/// The list is freed with its last permit.
 pub(crate) struct CachePermit {
     list: Arc<SharedList>,
     _rows: OwnedSemaphorePermit,
@@ -49,7 +53,8 @@ impl CachePermit {
 impl Default for CacheBudget {
     fn default() -> Self {
         Self {
-            lists: tokio::sync::Mutex::default(),
+            reserving: tokio::sync::Mutex::default(),
+            lists: Mutex::default(),
             capacity: Arc::new(Semaphore::new(CAPACITY_VARIANTS as usize)),
             waiting: AtomicUsize::new(0),
         }
@@ -70,27 +75,61 @@ impl CacheBudget {
         scan: &Snapshot,
         stale_reason: &Mutex<Option<String>>,
     ) -> Result<CachePermit, Error> {
-        let (digest, mut lists) = (scan.request.body.freeze, self.lists.lock().await);
-        lists.retain(|list| list.strong_count() > 0);
-        let known = lists.iter().filter_map(Weak::upgrade).find(|l| l.frozen.digest == digest);
-        let list = match known {
-            Some(list) => list,
-            None => {
-                let variants = freeze(client, digest).await?.variants;
-                if variants > MAX_FREEZE_VARIANTS {
-                    return Err(Error::Rejected(format!(
-                        "a freeze of over {MAX_FREEZE_VARIANTS} variants would take too much of the \
-                         coordinator's memory; run `cofit scan report` instead"
-                    )));
-                }
-                let permit = self.acquire(variants, stale_reason).await;
-                let list =
-                    Arc::new(SharedList { frozen: frozen(client, digest).await?, _permit: permit });
-                lists.push(Arc::downgrade(&list));
-                list
-            }
-        };
+        let _turn = self.reserving.lock().await;
+        let list = self.load(client, scan.request.body.freeze, stale_reason).await?;
         Ok(CachePermit { _rows: self.acquire(list.frozen.list.len(), stale_reason).await, list })
+    }
+
+    /// Returns a freeze's variant list, if it is in memory.
+    pub(crate) fn loaded_list(&self, digest: Digest) -> Option<Arc<VariantList>> {
+        self.known(digest).map(|list| list.frozen.list.clone())
+    }
+
+    /// Returns a freeze's variant list, after loading it if need be.
+    pub(crate) async fn list(
+        &self,
+        client: &mut LocalClient,
+        digest: Digest,
+    ) -> Result<Arc<VariantList>, Error> {
+        let _turn = self.reserving.lock().await;
+        Ok(self.load(client, digest, &Mutex::default()).await?.frozen.list.clone())
+    }
+
+    /// Frees the lists that no replica has, and that were not used for `idle_time`. Returns whether
+    /// none is left.
+    pub(crate) fn unload_lists(&self, idle_time: Duration) -> bool {
+        let mut lists = self.lists.lock();
+        lists.retain(|(list, used)| Arc::strong_count(list) > 1 || used.elapsed() < idle_time);
+        lists.is_empty()
+    }
+
+    fn known(&self, digest: Digest) -> Option<Arc<SharedList>> {
+        let mut lists = self.lists.lock();
+        let (list, used) = lists.iter_mut().find(|(list, _)| list.frozen.digest == digest)?;
+        *used = Instant::now();
+        Some(list.clone())
+    }
+
+    async fn load(
+        &self,
+        client: &mut LocalClient,
+        digest: Digest,
+        stale_reason: &Mutex<Option<String>>,
+    ) -> Result<Arc<SharedList>, Error> {
+        if let Some(list) = self.known(digest) {
+            return Ok(list);
+        }
+        let variants = freeze(client, digest).await?.variants;
+        if variants > MAX_FREEZE_VARIANTS {
+            return Err(Error::Rejected(format!(
+                "a freeze of over {MAX_FREEZE_VARIANTS} variants would take too much of the \
+                 coordinator's memory; run `cofit scan report` instead"
+            )));
+        }
+        let permit = self.acquire(variants, stale_reason).await;
+        let list = Arc::new(SharedList { frozen: frozen(client, digest).await?, _permit: permit });
+        self.lists.lock().push((list.clone(), Instant::now()));
+        Ok(list)
     }
 
     /// Waits for part of the budget. At most half is charged, so that one list and one scan always

@@ -89,7 +89,7 @@ async fn wait_for_rows(
         return Err(HttpError::not_found(why));
     }
     loop {
-        let replica = state.cache.get_or_load(id.clone(), client.clone()).await?;
+        let replica = state.cache.get_or_load(&client.status(&id).await?, client.clone())?;
         if let Some(contents) = replica.contents.get() {
             let contents = contents.clone().read_owned().await;
             let results = &contents.results;

@@ -12,6 +12,10 @@ impl HttpError {
         Self(StatusCode::UNAUTHORIZED, "run `cofit web` for a new link".into())
     }
 
+    pub(crate) fn bad_request(why: impl ToString) -> Self {
+        Self(StatusCode::BAD_REQUEST, why.to_string())
+    }
+
     pub(crate) fn not_found(what: impl ToString) -> Self {
         Self(StatusCode::NOT_FOUND, what.to_string())
     }

@@ -41,6 +41,17 @@ pub(crate) fn lay_out(list: &VariantList) -> Vec<AxisChromosome> {
     chromosomes.into_iter().map(place).collect()
 }
 
+/// Returns the variants between two coordinates on the axis, inclusive.
+pub(crate) fn variants_between(
+    genome: &[AxisChromosome],
+    list: &VariantList,
+    from: f64,
+    to: f64,
+) -> Range<VariantIndex> {
+    let parts = genome.iter().map(|it| it.between(list, from - it.offset, to - it.offset));
+    parts.filter(|part| !part.is_empty()).reduce(|all, next| all.start..next.end).unwrap_or(0..0)
+}
+
 impl AxisChromosome {
     /// Returns the chromosome's variants between two base-pair positions, inclusive.
     pub(crate) fn between(&self, list: &VariantList, first: f64, last: f64) -> Range<VariantIndex> {

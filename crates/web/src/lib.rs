@@ -1,11 +1,12 @@
 //! The analysts' read-only web page, which runs inside the coordinator's process.
 //!
-//! It makes the same requests as an analyst's client, and verifies the same signatures. While no
-//! browser is viewing a scan, it holds no results and does no work.
+//! It makes the same requests as an analyst's client, and verifies the same signatures. Until
+//! somebody signs in, it holds no results and does no work.
 //!
-//! A request passes through `listener` and `access` to a handler in `api`. Rows come from the
-//! scan's `replica` in the `scan_cache`, and `plot_index` thins them for the screen. The browser's
-//! code is in `page/`.
+//! A request passes through `listener` and `access` to a handler in `api`. A `scan_view` draws a
+//! running scan from its `replica` in the `scan_cache`, which `plot_index` thins for the screen. An
+//! ended scan's replica is saved as a `scan_index`, and then dropped. The browser's code is in
+//! `page/`.
 //!
 //! # Example
 //!
@@ -21,43 +22,66 @@
 //! ```
 
 mod access;
+mod across_scans;
 mod api;
 mod assets;
 mod cache_budget;
+mod description;
 mod download;
 mod error;
+mod genes;
 mod genome;
+mod index_folder;
+mod indexer;
+mod ledger_rows;
 mod listener;
 mod local_client;
 mod plot_index;
 mod replica;
 mod scan_cache;
+mod scan_index;
+mod scan_view;
 mod search;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use cofit_coordinator::Coordinator;
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::CharterChain;
+use cofit_protocol::analyst::ScanStatus;
 use cofit_transport::Live;
 use tokio::sync::Semaphore;
 
 use access::{AccessControl, TokenPurpose};
+use error::HttpError;
+use genes::GeneFile;
+use index_folder::IndexFolder;
 pub use listener::{Certificate, SettingsError, WebListener};
 use local_client::LocalClient;
 use scan_cache::ScanCache;
+use scan_index::{IndexKey, ScanIndex};
 
 /// The maximum number of threads for verifying signatures, searching and compressing. It leaves the
 /// other cores to running scans.
 const MAX_THREADS: usize = 4;
 /// The number of requests that may read a scan's rows at once.
-const MAX_CONCURRENT_QUERIES: usize = 2;
+const MAX_CONCURRENT_QUERIES: usize = 4;
+
+/// The files that the page uses beside the ledger.
+pub struct WebFiles {
+    /// The folder for the scans' indexes, which can all be made again.
+    pub index: PathBuf,
+    /// A GTF file of genes.
+    pub genes: Option<PathBuf>,
+}
 
 /// The state that all request handlers share.
 struct AppState {
     coordinator: Arc<Coordinator>,
     access: AccessControl,
     cache: Arc<ScanCache>,
+    genes: GeneFile,
     queries: Arc<Semaphore>,
     /// Allows one download at a time, because each takes about 100 MB.
     downloads: Arc<Semaphore>,
@@ -72,6 +96,33 @@ impl AppState {
             analyst: Arc::new(analyst.into()),
         }
     }
+
+    /// Runs `query` on a blocking thread, so that it cannot delay the tasks that run scans.
+    async fn compute<T: Send + 'static>(
+        &self,
+        query: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, HttpError> {
+        let permit = self.queries.clone().acquire_owned().await;
+        let answer = tokio::task::spawn_blocking(move || (query(), drop(permit)).0);
+        answer.await.map_err(HttpError::unavailable)
+    }
+
+    /// Pairs each scan with its index, if it has one that matches its status.
+    async fn with_indexes(
+        &self,
+        scans: Vec<ScanStatus>,
+    ) -> Result<Vec<(ScanStatus, Option<Arc<ScanIndex>>)>, HttpError> {
+        let (indexes, losses) = (self.cache.indexes.clone(), self.coordinator.recorded_losses());
+        let pair = move |scan: ScanStatus| {
+            let index = IndexKey::of(&scan, &losses).and_then(|key| indexes.get(&scan.id, key));
+            (scan, index)
+        };
+        self.compute(move || scans.into_iter().map(pair).collect()).await
+    }
+
+    async fn index(&self, scan: ScanStatus) -> Result<Option<Arc<ScanIndex>>, HttpError> {
+        Ok(self.with_indexes(vec![scan]).await?.pop().and_then(|(_, index)| index))
+    }
 }
 
 /// Serves the page, and never returns. `identity` is the coordinator's.
@@ -83,6 +134,7 @@ impl AppState {
 /// Dropping the future closes the port. Connections that are already open continue.
 pub async fn serve(
     listener: WebListener,
+    files: WebFiles,
     coordinator: Arc<Coordinator>,
     charter: Live<CharterChain>,
     identity: Live<Identity>,
@@ -93,7 +145,8 @@ pub async fn serve(
 
     let state = Arc::new(AppState {
         access: AccessControl::new(charter, identity),
-        cache: Arc::default(),
+        cache: Arc::new(ScanCache::new(IndexFolder::new(files.index))),
+        genes: GeneFile::read(files.genes),
         queries: Arc::new(Semaphore::new(MAX_CONCURRENT_QUERIES)),
         downloads: Arc::new(Semaphore::new(1)),
         coordinator,
@@ -105,5 +158,7 @@ pub async fn serve(
         // The token is in the URL's fragment, which browsers do not send to servers or proxies.
         format!("{url}/#ticket={}", shared.access.issue_token(*analyst, TokenPurpose::SignIn))
     }));
-    listener.run(socket, assets::with_page(api::routes()).with_state(state)).await
+    let routes = assets::with_page(api::routes()).with_state(state.clone());
+    let upkeep = (indexer::keep_indexing(&state), state.cache.keep_unloading());
+    tokio::join!(listener.run(socket, routes), upkeep.0, upkeep.1);
 }

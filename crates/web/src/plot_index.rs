@@ -4,6 +4,7 @@
 //! A block that is narrower than a column of the viewport is drawn from those points. The few wider
 //! or partly visible blocks are drawn from their results.
 
+use std::convert::Infallible;
 use std::ops::Range;
 
 use cofit_core::VariantIndex;
@@ -26,16 +27,22 @@ const LINEAR_LIMIT_LOG10P: f64 = 10.0;
 const LINEAR_ROWS: f64 = 140.0;
 
 /// Precomputed points and caveats for each block of a scan's variants.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct PlotIndex {
     blocks: Vec<IndexBlock>,
 }
 
+#[derive(Serialize, Deserialize)]
 struct IndexBlock {
     /// The block's variants, which all lie on one chromosome.
     variants: Range<VariantIndex>,
     offset: f64,
-    is_stale: bool,
+    /// The positions of the first and the last variant.
+    ends: [u32; 2],
     points: Vec<PlotPoint>,
+    #[serde(skip)]
+    is_stale: bool,
+    #[serde(skip)]
     bands: Vec<CaveatBand>,
 }
 
@@ -85,12 +92,16 @@ fn row(log10p: f64) -> u16 {
 impl PlotIndex {
     pub(crate) fn new(genome: &[AxisChromosome], results: &Results) -> Self {
         let blocks = genome.iter().flat_map(|AxisChromosome { variants, offset, .. }| {
-            variants.clone().step_by(BLOCK_VARIANTS as usize).map(|start| IndexBlock {
-                variants: start..variants.end.min(start.saturating_add(BLOCK_VARIANTS)),
-                offset: *offset,
-                is_stale: true,
-                points: Vec::new(),
-                bands: Vec::new(),
+            variants.clone().step_by(BLOCK_VARIANTS as usize).map(|start| {
+                let end = variants.end.min(start.saturating_add(BLOCK_VARIANTS));
+                IndexBlock {
+                    variants: start..end,
+                    offset: *offset,
+                    ends: [start, end - 1].map(|variant| results.list.position(variant)),
+                    is_stale: true,
+                    points: Vec::new(),
+                    bands: Vec::new(),
+                }
             })
         });
         let mut plot_index = Self { blocks: blocks.collect() };
@@ -114,29 +125,50 @@ impl PlotIndex {
         stale.for_each(|block| block.refresh(results));
     }
 
-    /// Returns the points to draw, in genome order.
+    /// Returns the points to draw, in genome order. `read` gives all points of a range of variants.
     ///
     /// Every point is a real variant. Every fitted variant in view lies within two columns and one
     /// row of a point that is at least as significant.
-    pub(crate) fn points(
+    pub(crate) fn points<E>(
         &self,
-        genome: &[AxisChromosome],
-        results: &Results,
         view: Viewport,
-    ) -> Vec<PlotPoint> {
+        read: impl Fn(Range<VariantIndex>) -> Result<Vec<PlotPoint>, E>,
+    ) -> Result<Vec<PlotPoint>, E> {
         let width =
             ((view.to - view.from) / f64::from(view.columns.clamp(1, MAX_COLUMNS))).max(1.0);
-        let of_chromosome = |chromosome: &AxisChromosome| {
-            let [first, last] = [view.from, view.to].map(|place| place - chromosome.offset);
-            let shown = chromosome.between(&results.list, first, last);
-            let blocks = self.blocks[self.block_of(shown.start)..].iter();
-            let points = blocks
-                .take_while(|block| block.variants.start < shown.end)
-                .flat_map(|block| block.candidates(results, &shown, width));
+        let mut points = Vec::new();
+        for chromosome in self.blocks.chunk_by(|a, b| a.offset == b.offset) {
+            let place = |position: u32| chromosome[0].offset + f64::from(position);
+            let is_shown = |place: f64| (view.from..=view.to).contains(&place);
+            let mut candidates = Vec::new();
+            for block in chromosome {
+                let [from, to] = block.ends.map(place);
+                if is_shown(from) && is_shown(to) && to - from <= width {
+                    candidates.extend(&block.points);
+                } else if from <= view.to && to >= view.from && !block.points.is_empty() {
+                    let all = read(block.variants.clone())?.into_iter();
+                    candidates.extend(all.filter(|point| is_shown(place(point.position))));
+                }
+            }
             // Columns count from the chromosome's start, so that dots stay put as the view pans.
-            thin_points(points, |at| ((f64::from(at.position) / width) as u32, row(at.log10p)))
-        };
-        genome.iter().flat_map(of_chromosome).collect()
+            let cell = |at: &PlotPoint| ((f64::from(at.position) / width) as u32, row(at.log10p));
+            points.extend(thin_points(candidates.into_iter(), cell));
+        }
+        Ok(points)
+    }
+
+    /// Returns [`Self::points`] for results that are in memory.
+    pub(crate) fn points_of(&self, results: &Results, view: Viewport) -> Vec<PlotPoint> {
+        let Ok(points) = self.points(view, |variants| {
+            Ok::<_, Infallible>(variants.filter_map(|at| PlotPoint::of(results, at)).collect())
+        });
+        points
+    }
+
+    /// Returns the most significant variant, and the first of them if several tie.
+    pub(crate) fn strongest(&self) -> Option<VariantIndex> {
+        let points = self.blocks.iter().flat_map(|block| &block.points);
+        points.min_by(|a, b| b.log10p.total_cmp(&a.log10p)).map(|point| point.variant)
     }
 
     /// Returns the caveat bands, with those of adjacent blocks merged.
@@ -168,22 +200,6 @@ impl IndexBlock {
         };
         self.bands = Caveat::ALL.into_iter().flat_map(of_caveat).collect();
         self.is_stale = false;
-    }
-
-    fn candidates(
-        &self,
-        results: &Results,
-        shown: &Range<VariantIndex>,
-        column_width: f64,
-    ) -> impl Iterator<Item = PlotPoint> {
-        let visible = self.variants.start.max(shown.start)..self.variants.end.min(shown.end);
-        let bases = results.list.position(self.variants.end - 1)
-            - results.list.position(self.variants.start);
-        let (kept, rows) = match visible == self.variants && f64::from(bases) <= column_width {
-            true => (&self.points[..], 0..0),
-            false => (&[][..], visible),
-        };
-        kept.iter().copied().chain(rows.filter_map(|variant| PlotPoint::of(results, variant)))
     }
 }
 
@@ -239,7 +255,7 @@ mod tests {
             genome[usize::from(point.variant >= 41_000)].offset + f64::from(point.position)
         };
         for (from, to) in [(-1e5, 2e6), (1e4, 1.3e6), (3e4, 9e4), (500.0, 800.0)] {
-            let points = plot_index.points(&genome, &results, Viewport { from, to, columns: 50 });
+            let points = plot_index.points_of(&results, Viewport { from, to, columns: 50 });
             assert!(points.len() < 52 * 100 && points.is_sorted_by_key(|point| point.variant));
             assert!(points.iter().all(|point| (from..=to).contains(&place(point))));
             let all = (0..VARIANTS).filter_map(|variant| PlotPoint::of(&results, variant));
@@ -277,11 +293,11 @@ mod tests {
 
     #[test]
     fn no_viewport_causes_a_panic() {
-        let (genome, results, plot_index) = scan_in_two_halves();
+        let (_, results, plot_index) = scan_in_two_halves();
         let odd = [f64::NAN, f64::INFINITY, f64::NEG_INFINITY, 0.0, 5e5, 1e300];
         for (from, to) in odd.into_iter().flat_map(|from| odd.map(|to| (from, to))) {
             for columns in [0, u32::MAX] {
-                plot_index.points(&genome, &results, Viewport { from, to, columns });
+                plot_index.points_of(&results, Viewport { from, to, columns });
             }
         }
     }

@@ -1,4 +1,5 @@
-//! Keeps a verified copy of one scan's rows up to date while a browser is viewing it.
+//! Keeps a verified copy of one scan's rows up to date while it is in use, and saves its index once
+//! the scan has ended.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -6,7 +7,7 @@ use std::time::Duration;
 
 use cofit_client::{Error, ScanReader, snapshot};
 use cofit_masking::PublicKey;
-use cofit_protocol::ScanId;
+use cofit_protocol::{ScanId, Selection};
 use cofit_report::Results;
 use cofit_report::summary::{GENOME_WIDE_LOG10P, Locus, StatusCounts, inflation, loci};
 use parking_lot::Mutex;
@@ -15,8 +16,10 @@ use tokio::time::{Instant, sleep};
 
 use crate::cache_budget::{CacheBudget, CachePermit};
 use crate::genome::{AxisChromosome, lay_out};
+use crate::index_folder::IndexFolder;
 use crate::local_client::LocalClient;
 use crate::plot_index::PlotIndex;
+use crate::scan_index::{BatchSpan, IndexKey, ScanIndex};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause after summarising a running scan, as a multiple of the time that it took. A summary
@@ -34,10 +37,14 @@ pub(crate) struct ScanReplica {
     viewer: Arc<Mutex<PublicKey>>,
     /// Why the replica is not up to date, if it is not.
     pub stale_reason: Mutex<Option<String>>,
+    /// Whether that reason is a failure, and not a wait for memory.
+    pub has_failed: AtomicBool,
     /// Whether that reason is one that waiting does not remove, such as damage to the ledger.
     pub is_stuck: AtomicBool,
     /// Whether that reason is the coordinator's rejection of a request.
     is_refused: AtomicBool,
+    /// The key of the index that was last saved, or that could not be.
+    pub indexed: Mutex<Option<IndexKey>>,
     /// The rows, which are set once memory is reserved and the variant list is loaded.
     pub contents: OnceLock<Arc<RwLock<ReplicaContents>>>,
 }
@@ -48,6 +55,7 @@ pub(crate) struct ReplicaContents {
     pub genome: Vec<AxisChromosome>,
     pub plot_index: PlotIndex,
     pub summary: ScanSummary,
+    pub batches: Vec<BatchSpan>,
     /// Whether the rows are exactly those of one snapshot, as an export requires.
     pub is_complete: bool,
     _permit: CachePermit,
@@ -66,6 +74,7 @@ pub(crate) struct ScanSummary {
 struct ReplicaUpdater {
     client: LocalClient,
     reader: ScanReader,
+    asked: Selection,
     contents: Arc<RwLock<ReplicaContents>>,
     /// The earliest time at which to summarise a running scan again.
     summary_due: Instant,
@@ -81,6 +90,8 @@ impl ScanReplica {
             last_access,
             viewer: Arc::new(viewer.into()),
             stale_reason: Mutex::default(),
+            has_failed: AtomicBool::new(false),
+            indexed: Mutex::default(),
             is_stuck: AtomicBool::new(false),
             is_refused: AtomicBool::new(false),
             contents: OnceLock::new(),
@@ -101,6 +112,7 @@ impl ScanReplica {
 
     fn set_failure(&self, failure: Option<&Error>) {
         *self.stale_reason.lock() = failure.map(Error::to_string);
+        self.has_failed.store(failure.is_some(), Ordering::Relaxed);
         let is_stuck = failure.is_some_and(|error| !matches!(error, Error::Unavailable(_)));
         self.is_stuck.store(is_stuck, Ordering::Relaxed);
         self.is_refused.store(matches!(failure, Some(Error::Rejected(_))), Ordering::Relaxed);
@@ -108,7 +120,12 @@ impl ScanReplica {
 
     /// Loads the scan, and then polls for changes. It returns only if the replica must be made again
     /// after a repair of the ledger. Otherwise, drop the future to stop it.
-    pub(crate) async fn keep_updated(&self, budget: &CacheBudget, client: LocalClient) {
+    pub(crate) async fn keep_updated(
+        &self,
+        budget: &CacheBudget,
+        indexes: &IndexFolder,
+        client: LocalClient,
+    ) {
         let client = LocalClient { analyst: self.viewer.clone(), ..client };
         let mut updater = loop {
             match self.open(budget, client.clone()).await {
@@ -121,6 +138,9 @@ impl ScanReplica {
         loop {
             let outcome = updater.catch_up(&self.id).await;
             self.set_failure(outcome.as_ref().err());
+            if outcome.is_ok() {
+                self.save_index(&updater, indexes).await;
+            }
             if matches!(outcome, Err(Error::Untrusted(_))) {
                 // A record failed verification, and continuing would leave a gap in the rows.
                 return std::future::pending().await;
@@ -129,12 +149,22 @@ impl ScanReplica {
         }
     }
 
+    async fn save_index(&self, updater: &ReplicaUpdater, indexes: &IndexFolder) {
+        let Some(key) = IndexKey::of(updater.reader.status(), &self.basis.0) else { return };
+        if *self.indexed.lock() != Some(key) && indexes.get(&self.id, key).is_none() {
+            let contents = updater.contents.read().await;
+            indexes.save(&self.id, &ScanIndex::encode(key, &contents, updater.asked.clone()));
+        }
+        *self.indexed.lock() = Some(key);
+    }
+
     async fn open(
         &self,
         budget: &CacheBudget,
         mut client: LocalClient,
     ) -> Result<ReplicaUpdater, Error> {
         let snapshot = snapshot(&mut client, &self.id).await?;
+        let asked = snapshot.request.body.variants.clone();
         let permit = budget.reserve(&mut client, &snapshot, &self.stale_reason).await?;
         let (reader, results) = ScanReader::open(&mut client, snapshot, permit.frozen()).await?;
         let genome = lay_out(&results.list);
@@ -144,6 +174,7 @@ impl ScanReplica {
             genome,
             plot_index,
             summary,
+            batches: Vec::new(),
             is_complete: false,
             _permit: permit,
         };
@@ -151,6 +182,7 @@ impl ScanReplica {
         Ok(ReplicaUpdater {
             client,
             reader,
+            asked,
             contents,
             summary_due: Instant::now(),
             is_summary_stale: true,
@@ -214,9 +246,11 @@ impl ReplicaUpdater {
         }
         while self.reader.is_behind(&self.contents.read().await.results) {
             let batches = self.reader.next_batches(&mut self.client).await?;
-            let ReplicaContents { results, plot_index, .. } = &mut *write(&self.contents).await;
+            let ReplicaContents { results, plot_index, batches: spans, .. } =
+                &mut *write(&self.contents).await;
             for batch in batches {
                 batch.add_to(results)?;
+                spans.extend(BatchSpan::of(&batch));
                 batch.rows.iter().for_each(|row| plot_index.mark_stale(row.variant));
             }
             plot_index.refresh(results);

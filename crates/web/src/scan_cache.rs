@@ -5,12 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cofit_client::Error;
+use cofit_core::Digest;
+use cofit_genotypes::VariantList;
 use cofit_protocol::ScanId;
+use cofit_protocol::analyst::ScanStatus;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
+use tokio::task::JoinError;
 use tokio::time::sleep;
 
 use crate::cache_budget::CacheBudget;
+use crate::index_folder::IndexFolder;
 use crate::local_client::LocalClient;
 use crate::replica::ScanReplica;
 
@@ -21,25 +26,74 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The idle timeout while another scan is waiting for memory.
 const IDLE_TIMEOUT_WHEN_FULL: Duration = Duration::from_secs(3);
 
-/// The replicas of the scans that were requested recently.
-#[derive(Default)]
+/// The replicas and the variant lists that were requested recently, and the indexes.
 pub(crate) struct ScanCache {
+    pub indexes: Arc<IndexFolder>,
     replicas: Mutex<BTreeMap<ScanId, Arc<ScanReplica>>>,
     budget: CacheBudget,
+    /// Lets one request at a time load a variant list, which takes a thread.
+    list_loader: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl ScanCache {
-    /// Returns the scan's replica. A new one starts empty, and loads in the background.
-    pub(crate) async fn get_or_load(
+    pub(crate) fn new(indexes: IndexFolder) -> Self {
+        let (replicas, budget, list_loader) = Default::default();
+        Self { indexes: Arc::new(indexes), replicas, budget, list_loader }
+    }
+
+    /// Returns a freeze's verified variant list.
+    pub(crate) async fn list(
         self: &Arc<Self>,
-        id: ScanId,
+        freeze: Digest,
         mut client: LocalClient,
+    ) -> Result<Arc<VariantList>, Error> {
+        if let Some(list) = self.budget.loaded_list(freeze) {
+            return Ok(list);
+        }
+        let (cache, turn) = (self.clone(), self.list_loader.clone().lock_owned().await);
+        let load = move || {
+            let _turn = turn;
+            Handle::current().block_on(cache.budget.list(&mut client, freeze))
+        };
+        let stopped = |error: JoinError| Error::Unavailable(error.to_string());
+        tokio::task::spawn_blocking(load).await.map_err(stopped)?
+    }
+
+    /// Keeps a list in memory, or starts to load it unless another is being loaded.
+    pub(crate) fn preload_list(self: &Arc<Self>, freeze: Digest, client: LocalClient) {
+        if self.budget.loaded_list(freeze).is_none() && self.list_loader.try_lock().is_ok() {
+            let cache = self.clone();
+            tokio::spawn(async move { cache.list(freeze, client).await });
+        }
+    }
+
+    /// Frees the lists and the plots that are no longer in use. It never returns.
+    pub(crate) async fn keep_unloading(&self) {
+        loop {
+            sleep(IDLE_TIMEOUT_WHEN_FULL / 6).await;
+            let is_full = self.budget.has_waiters();
+            // Every open scan uses its freeze's list.
+            if self.budget.unload_lists(if is_full { Duration::ZERO } else { IDLE_TIMEOUT }) {
+                self.indexes.unload_plots();
+            }
+        }
+    }
+
+    /// Drops a scan's replica without waiting for it to become idle.
+    pub(crate) fn unload(&self, id: &ScanId) {
+        self.replicas.lock().remove(id);
+    }
+
+    /// Returns the replica of a scan whose status the coordinator has just given to `client`. A new
+    /// one starts empty, and loads in the background.
+    pub(crate) fn get_or_load(
+        self: &Arc<Self>,
+        status: &ScanStatus,
+        client: LocalClient,
     ) -> Result<Arc<ScanReplica>, Error> {
-        // Ask on every request, so that nothing is shown from a ledger that was found to be rolled
-        // back.
-        let status = client.status(&id).await?;
+        let id = status.id.clone();
         let mut replicas = self.replicas.lock();
-        let basis = (client.coordinator.recorded_losses(), status.approvals);
+        let basis = (client.coordinator.recorded_losses(), status.approvals.clone());
         replicas.retain(|held, replica| *held != id || replica.basis == basis);
         if let Some(replica) = replicas.get(&id) {
             replica.note_access(&client);
@@ -67,7 +121,7 @@ impl ScanCache {
         };
         tokio::select! {
             () = expired => {}
-            () = replica.keep_updated(&self.budget, client) => {}
+            () = replica.keep_updated(&self.budget, &self.indexes, client) => {}
         }
         self.replicas.lock().retain(|_, held| !Arc::ptr_eq(held, &replica));
     }

@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::{LazyLock, mpsc};
 use std::time::Duration;
 
-use cofit_web::WebListener;
+use cofit_web::{WebFiles, WebListener};
 
 use crate::consortium::{BASELINE, Consortium, folder_of};
 use crate::fixture::{charter, identity};
@@ -33,8 +33,10 @@ async fn serve(address: SocketAddr, login_sender: mpsc::Sender<String>) {
     let mut consortium = Consortium::start(folder, entries, RecordingNetwork::default()).await;
     let listener = WebListener::new(&address.to_string(), None, None).expect("it is on loopback");
     let coordinator = consortium.coordinator.clone();
+    let index = tempfile::tempdir().expect("there is room for a folder");
     let page = tokio::spawn(cofit_web::serve(
         listener,
+        WebFiles { index: index.path().into(), genes: None },
         coordinator,
         cofit_protocol::CharterChain::from(charter()).into(),
         identity("hub").into(),

@@ -7,7 +7,7 @@ use cofit_core::VariantIndex;
 use crate::Results;
 
 /// A fitted variant, as a point of a Manhattan plot.
-#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct PlotPoint {
     /// The variant's index in the list.
     pub variant: VariantIndex,

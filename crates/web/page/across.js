@@ -1,0 +1,95 @@
+// Shows one variant in all scans (a PheWAS), or each scan's strongest variant in a gene or region.
+
+import * as api from "./api.js";
+import { GENOME_WIDE_LOG10P } from "./drawing.js";
+import { acrossLink, briefModel, geneLinks, placeOf, scanLink, variantName } from "./links.js";
+import { count, element, fill, pValue, real, table } from "./text.js";
+
+/** How long an answer is kept while only running scans can have changed it. */
+const RUNNING_REFRESH_MS = 15_000;
+
+let shown = {};
+
+/** Searches again if the query is new, a scan has changed its state, or rows may have come in. */
+export async function showAcross(query, scans, whyNoGenes) {
+  const basis = JSON.stringify([whyNoGenes, scans.map((scan) => [scan.id, scan.state])]);
+  const isRunning = scans.some((scan) => scan.state === "running");
+  const isDue = isRunning ? performance.now() - shown.at > RUNNING_REFRESH_MS : shown.unindexed > 0;
+  if (query === shown.query && basis === shown.basis && !isDue) return;
+  if (query !== shown.query) show(query, "Searching…");
+  const asked = (shown = { query, basis, at: performance.now() });
+  const matches = await api.searchAll(query).catch((error) => ({ error }));
+  if (asked !== shown) return;
+  if (matches.error) {
+    shown.basis = null;
+    return show(query, `Cannot search: ${api.explain(matches.error)}`);
+  }
+  shown.unindexed = matches.unindexed;
+  if (!matches.is_found) {
+    if (matches.gene_region) return show(query, `The scans have no variant in ${matches.gene_region}.`);
+    const genes = whyNoGenes ? ` Genes cannot be searched: ${whyNoGenes}.` : "";
+    return show(query, `No such variant or gene, or no variant there.${genes}`);
+  }
+  const byId = new Map(scans.map((scan) => [scan.id, scan]));
+  const rows = matches.rows.map((row) => ({ ...row, scan: byId.get(row.scan) })).filter((row) => row.scan);
+  rows.sort((a, b) => (b.estimate?.log10p ?? -1) - (a.estimate?.log10p ?? -1));
+  if (matches.variant) showVariant(matches.variant, rows);
+  else showRegion(query, matches, rows);
+}
+
+function show(title, note, rows) {
+  fill("across-title", title);
+  fill("across-note", note);
+  fill("across-rows", rows);
+}
+
+const scanColumns = (at) => [
+  ["Scan", (row) => scanLink(row.scan, at(row))],
+  ["Model", (row) => briefModel(row.scan), "wide"],
+];
+
+/** Returns the columns of p and of a bar for -log10 p, in which a tick marks genome-wide significance. */
+function significanceColumns(rows) {
+  const top = Math.max(10, rows[0]?.estimate?.log10p ?? 0);
+  const share = (log10p) => `${100 * Math.sqrt(log10p / top)}%`;
+  const bar = ({ estimate }) => {
+    if (!estimate) return null;
+    const length = element("i", { className: estimate.log10p >= GENOME_WIDE_LOG10P ? "significant" : "" });
+    const tick = element("b", { title: "p = 5e-8" });
+    length.style.width = share(estimate.log10p);
+    tick.style.left = share(GENOME_WIDE_LOG10P);
+    return element("div", { className: "bar" }, length, tick);
+  };
+  return [["p", (row) => pValue(row.estimate?.log10p), "number"], ["−log₁₀ p, square-root scale", bar]];
+}
+
+function showVariant(variant, rows) {
+  const { chromosome, position, reference, alternate, gene } = variant;
+  const note = [
+    `${chromosome}:${count(position)} ${reference}/${alternate} · effects are of ${alternate}`,
+    ...(gene ? [" · nearest gene ", ...geneLinks(variant)] : []),
+    ` · published in ${count(rows.length)} ${rows.length === 1 ? "scan" : "scans"}`,
+  ];
+  const columns = [
+    ...scanColumns(placeOf),
+    ["Called", (row) => (row.calls ? count(row.calls.people) : "NA"), "number"],
+    ["Alt freq.", (row) => real(row.calls?.alt_frequency), "number"],
+    ["Beta", (row) => real(row.estimate?.beta), "number"],
+    ["SE", (row) => real(row.estimate?.se), "number"],
+    ...significanceColumns(rows),
+    ["Status", (row) => row.status],
+  ];
+  show(variantName(variant), note, table(columns, rows));
+}
+
+function showRegion(query, { gene_region: geneRegion, unindexed }, rows) {
+  const where = geneRegion ? `this gene and its flanks, ${geneRegion}` : "this region";
+  const lacking = unindexed ? ` Scans that are still running or being summarised are left out: ${count(unindexed)}.` : "";
+  const columns = [
+    ...scanColumns(() => query),
+    ["Top variant", (row) => acrossLink(row)],
+    ["Position", (row) => `${row.chromosome}:${count(row.position)}`],
+    ...significanceColumns(rows),
+  ];
+  show(query, `Each scan's strongest variant in ${where}.${lacking}`, table(columns, rows));
+}

@@ -1,0 +1,23 @@
+// Builds the links between the page's views. A view's whole state is in the URL's fragment.
+
+import { element } from "./text.js";
+
+export const fragmentOf = (parts) => `#${new URLSearchParams(parts)}`;
+
+/** Returns the query that finds exactly this variant, since an ID may be shared. */
+export const placeOf = (row) => `${row.chromosome}:${row.position}:${row.reference}:${row.alternate}`;
+export const variantName = (row) => (row.id === "." ? placeOf(row) : row.id);
+
+/** Links to a scan, zoomed in on the query `at` if there is one. */
+export const scanLink = (scan, at) =>
+  element("a", { href: fragmentOf({ scan: scan.id, ...(at && { at }) }), title: scan.model }, scan.name ?? scan.phenotype);
+
+/** Shows a model without its covariates, which would crowd out the stratum. Hovering gives it whole. */
+export const briefModel = ({ model }) =>
+  element("span", { title: model }, model.split("; ").filter((part) => !part.startsWith("covariates ")).join(" · "));
+
+/** Links to a variant's results in all scans. */
+export const acrossLink = (row, text = variantName(row)) => element("a", { href: fragmentOf({ find: placeOf(row) }) }, text);
+
+export const geneLink = (name) => element("a", { href: fragmentOf({ find: name }) }, name);
+export const geneLinks = (row) => (row.gene?.split(",") ?? []).flatMap((name, index) => [index > 0 && ", ", geneLink(name)]);

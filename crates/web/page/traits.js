@@ -1,0 +1,58 @@
+// Shows the table of traits: every scan with results, and its strongest variant.
+
+import * as api from "./api.js";
+import { acrossLink, briefModel, geneLinks, scanLink, variantName } from "./links.js";
+import { badge, byId, count, element, fill, pValue, table } from "./text.js";
+
+/** Each column is a heading, a cell, a class and the value by which it sorts. */
+const COLUMNS = [
+  ["Scan", (scan) => scanLink(scan), "", (scan) => scan.name ?? scan.phenotype],
+  ["Model", briefModel, "wide", (scan) => scan.model],
+  ["Study", (scan) => scan.study?.name, "", (scan) => scan.study?.name],
+  ["State", (scan) => badge(scan.state), "", (scan) => scan.state],
+  ...[
+    ["People", (scan) => scan.people],
+    ["Cases", (scan) => scan.cases],
+    ["Variants", (scan) => scan.published],
+    ["Loci", (scan) => scan.locus_count],
+  ].map(([heading, value]) => [heading, (scan) => value(scan) != null && count(value(scan)), "number", value]),
+  ["λ", (scan) => scan.inflation?.toFixed(3), "number", (scan) => scan.inflation],
+  ["Top p", (scan) => scan.top && pValue(scan.top.estimate.log10p), "number", (scan) => scan.top?.estimate.log10p],
+  ["Top variant", (scan) => scan.top && acrossLink(scan.top), "", (scan) => scan.top && variantName(scan.top)],
+  ["Nearest gene", (scan) => scan.top && geneLinks(scan.top), "", (scan) => scan.top?.gene],
+];
+
+let [traits, order] = [[], { heading: "Top p", sign: -1 }];
+
+export async function showTraits(scans) {
+  const headlines = await api.traits();
+  traits = scans.filter((scan) => scan.published).map((scan) => ({ ...scan, ...headlines[scan.id] }));
+  draw();
+}
+
+function draw() {
+  const words = byId("filter").value.toLowerCase().split(/\s+/);
+  const text = (scan) => [scan.name, scan.model, scan.study?.name, scan.top?.gene, scan.id].join(" ").toLowerCase();
+  const kept = traits.filter((scan) => words.every((word) => text(scan).includes(word)));
+  const value = COLUMNS.find(([heading]) => heading === order.heading)[3];
+  const compare = (a, b) => (typeof a === "string" ? a.localeCompare(b, "en", { numeric: true }) : a - b);
+  kept.sort((first, second) => {
+    const [a, b] = [value(first), value(second)];
+    return a == null || b == null ? (a == null) - (b == null) : order.sign * compare(a, b);
+  });
+  const sorter = (heading, kind) => {
+    const isCurrent = heading === order.heading;
+    const onclick = () => {
+      order = { heading, sign: isCurrent ? -order.sign : kind === "number" ? -1 : 1 };
+      draw();
+    };
+    return element("button", { onclick }, heading, isCurrent && (order.sign > 0 ? " ↑" : " ↓"));
+  };
+  const filled = COLUMNS.filter(([, , , value]) => traits.some((scan) => value(scan) != null));
+  const waiting = traits.filter((scan) => scan.locus_count == null).length;
+  const note = `${count(kept.length)} of ${count(traits.length)} scans with results`;
+  fill("trait-note", note, waiting > 0 && `; ${count(waiting)} still running or being summarised`);
+  fill("trait-table", table(filled.map(([heading, cell, kind]) => [sorter(heading, kind), cell, kind]), kept));
+}
+
+byId("filter").oninput = draw;

@@ -1,0 +1,64 @@
+//! Describes a scan and its rows in the JSON that the page expects.
+
+use cofit_core::VariantIndex;
+use cofit_genotypes::VariantList;
+use cofit_report::VariantStatus;
+use cofit_report::summary::Locus;
+use serde_json::{Value, json};
+
+use crate::replica::ReplicaContents;
+
+/// The number of loci that the page lists.
+const MAX_LOCI: usize = 100;
+
+impl ReplicaContents {
+    /// Returns all that the scan's own page needs, except the dots.
+    pub(crate) fn description(&self) -> Value {
+        let Self { results, genome, plot_index, summary, is_complete, .. } = self;
+        let locus = |locus: &Locus| json!({ "lead": self.row(locus.lead), "significant": locus.significant });
+        json!({
+            "loaded": results.published(),
+            "is_whole": is_complete,
+            "provenance": results.provenance.fields,
+            "withheld_reason": results.counts().withheld_reasons(),
+            "scope": summary.scope,
+            "genome": genome,
+            "bands": plot_index.bands(),
+            "tally": summary.status_counts,
+            "inflation": summary.inflation,
+            "locus_count": summary.loci.len(),
+            "loci": Vec::from_iter(summary.loci.iter().take(MAX_LOCI).map(locus)),
+        })
+    }
+
+    /// Returns the scan's cells in the table of traits.
+    pub(crate) fn headline(&self) -> Value {
+        let Self { plot_index, summary, .. } = self;
+        json!({
+            "inflation": summary.inflation,
+            "locus_count": summary.loci.len(),
+            "top": plot_index.strongest().map(|variant| self.row(variant)),
+        })
+    }
+
+    pub(crate) fn row(&self, number: VariantIndex) -> Value {
+        row(&self.results.list, number, self.results.get(number))
+    }
+}
+
+/// Returns a variant with its result in one scan.
+pub(crate) fn row(list: &VariantList, number: VariantIndex, status: VariantStatus) -> Value {
+    let variant = list.get(number);
+    json!({
+        "number": number,
+        "chromosome": variant.chromosome,
+        "position": variant.position,
+        "id": variant.id,
+        "reference": variant.reference,
+        "alternate": variant.alternate,
+        "status": status.label(),
+        "sites": status.site_set().map(|site_set| &site_set.sites),
+        "calls": status.calls(),
+        "estimate": status.estimate(),
+    })
+}
