@@ -1,15 +1,17 @@
 """A synthetic consortium on any Linux machines, at any size. Needs only Python and `cofit`.
 
     here            python3 bench/consortium lay-out BUNDLE ADDRESS... --variants 9000000 ...
-    copy the program, this folder and BUNDLE to every machine; then
+    copy the program, this folder and BUNDLE to every machine, the analyst's too; then
     on each         python3 bench/consortium prepare BUNDLE ADDRESS;  BUNDLE/start ADDRESS
-    on the first    python3 bench/consortium freeze BUNDLE
-                    python3 bench/consortium run BUNDLE --load one|week|repeats
-                    python3 bench/consortium sample BUNDLE SCAN --out rows.tsv
-    anywhere        .venv/bin/python bench/consortium check BUNDLE rows.tsv -- --pheno disease ...
+    the analyst     python3 bench/consortium freeze BUNDLE
+                    python3 bench/consortium run BUNDLE --load one|week --pcs own|shared
+                    python3 bench/consortium look-ups BUNDLE
+    before a fault  python3 bench/consortium snapshot BUNDLE week-own TRAIT LABEL
+    at the end      python3 bench/consortium sample BUNDLE week-own TRAIT --out rows
+    anywhere        .venv/bin/python bench/consortium check BUNDLE rows/*.tsv --pcs own
 
-Meanwhile, on any machine: `usage`, and the troubles `slow` and `churn`. Delays and bandwidth caps
-are the network's business. COFIT names the program.
+Meanwhile, on each machine: `watch`, whose logs `rates` sums up, and the troubles `slow` and
+`churn`. Delays, bandwidth caps and outages are the network's business. COFIT names the program.
 """
 
 import argparse
@@ -18,6 +20,7 @@ import subprocess
 import checks
 import load
 import machines
+import meters
 
 parser = argparse.ArgumentParser(
     prog="bench/consortium", description=__doc__, formatter_class=argparse.RawTextHelpFormatter
@@ -44,20 +47,22 @@ command(
     preset="borealis",
     coordinators=1,
     workers=112,
-    policy="strict",
-    min_carriers=1000,
+    policy="standard",
     ledger="",
     state="/srv/cofit",
     port=7400,
 )
 command(machines.prepare, "address")
-command(machines.usage, "address")
+command(meters.watch, "address", every=10.0)
+command(meters.rates, "logs+", since=0.0, seconds=float("inf"))
 command(machines.slow, "address", site="site01", factor=3.0, seconds=600.0)
 command(machines.churn, "address", every=10.0, seconds=600.0)
 command(load.freeze)
-command(load.run, load="one", region="", scans=4, interloper=0.0, rate_every=30.0)
-command(checks.sample, "scan", out="rows.tsv", rows=2000)
-command(checks.check, "rows", "oracle_options+")
+command(load.run, load="one", pcs="own", region="", rate_every=30.0)
+command(load.look_ups, pcs="own", count=20)
+command(checks.snapshot, "name", "trait", "label")
+command(checks.sample, "name", "trait", out="rows", rows=80)
+command(checks.check, "samples+", pcs="own")
 
 options = vars(parser.parse_args())
 try:

@@ -1,33 +1,25 @@
 """What the analysts ask for."""
 
+import csv
 import json
 import statistics
 import subprocess
+import tempfile
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from itertools import islice
+from pathlib import Path
 
 from bundle import Bundle
+from models import Model, model, week
 
-COVARIATES = ["age", "sex", *(f"PC{i}" for i in range(1, 10))]
-
-
-def options(trait, covariates=COVARIATES):
-    return ["--pheno", trait, "--covar", ",".join(covariates), "--site-intercepts"]
+LOOK_UP_VARIANTS = 2000
 
 
-def week():
-    """30 traits: 18 common diseases, 6 rare ones and 6 quantities. Twenty scans have the usual
-    covariates, five add PC10, and five add BMI, which some people lack."""
-    usual = ["disease", "rare_disease", "height", *(f"common{i:02}" for i in range(1, 12))]
-    usual += [f"{kind}{i:02}" for kind in ("rare", "quant") for i in (1, 2, 3)]
-    added = {
-        "PC10": ["common12", "common13", "common14", "rare04", "quant04"],
-        "bmi": ["common15", "common16", "common17", "rare05", "quant05"],
-    }
-    others = [options(t, [*COVARIATES, name]) for name, traits in added.items() for t in traits]
-    return [*map(options, usual), *others]
+def say(**facts: object) -> None:
+    print(json.dumps(facts), flush=True)
 
 
 def freeze(bundle):
@@ -37,78 +29,123 @@ def freeze(bundle):
     print(f"froze in {time.monotonic() - began:.1f} s")
 
 
-def run(bundle, load, region, scans, interloper, rate_every):
-    """Submits a load at once, and prints each scan's wait, and the rate every `rate_every`
-    seconds. Held scans are approved, and that time counts. A second analyst may submit one scan
-    `interloper` seconds later."""
-    bundle = Bundle(bundle)
-    wanted = {"one": [options("disease")], "week": week(), "repeats": [options("disease")] * scans}
-    only = ["--region", region] if region else []
-    began, waiting, waits = time.monotonic(), {}, []
-    print(json.dumps({"began": time.time(), "load": load, "region": region}), flush=True)
-    # Several at a time, since each fetches the variant list to find its region.
-    with ThreadPoolExecutor(8) as pool:
-        ids = pool.map(lambda scan: bundle.ask("scan", "submit", *scan, *only)["id"], wanted[load])
-        waiting |= {scan_id: (began, scan) for scan_id, scan in zip(ids, wanted[load])}
-    rate, is_planned = Rate(began, rate_every), False
+def run(bundle: str, load: str, pcs: str, region: str, rate_every: float) -> None:
+    """Submits `one` scan or the `week`, named LOAD-PCS, and prints each scan's wait, and the rate
+    every `rate_every` seconds. Held scans are approved, and that time counts."""
+    consortium, began, waits = Bundle(bundle), time.monotonic(), []
+    models = {"one": {"disease": model(pcs)}, "week": week(pcs)}[load]
+    options = ["--name", f"{load}-{pcs}", *(["--region", region] if region else [])]
+    say(began=time.time(), load=load, pcs=pcs, region=region)
+
+    def submit(wanted: Model) -> list[str]:
+        with tempfile.NamedTemporaryFile("w") as traits:
+            traits.writelines(f"{trait}\n" for trait in models if models[trait] == wanted)
+            traits.flush()
+            words = ["scan", "submit", "--traits", traits.name, *wanted.options(), *options]
+            return consortium.ask(*words)["ids"]
+
+    with ThreadPoolExecutor() as pool:
+        waiting = {scan for scans in pool.map(submit, set(models.values())) for scan in scans}
+    progress = Progress(began, rate_every)
     while waiting:
-        if interloper and time.monotonic() - began > interloper:
-            scan, interloper, now = options("common09"), 0, time.monotonic()
-            submitted = bundle.ask("scan", "submit", *scan, *only, analyst="second-analyst")
-            waiting[submitted["id"]] = (now, scan)
-        current = [status for status in statuses(bundle) if status["id"] in waiting]
-        rate.observe(current)
-        if current and not is_planned and all(status["people"] for status in current):
-            is_planned = True
-            print(json.dumps({"all_planned_s": round(time.monotonic() - began, 1)}), flush=True)
+        current = [status for status in statuses(consortium) if status["id"] in waiting]
+        progress.observe(current)
         for status in current:
             if status["state"] == "held":
-                approve(bundle, status, time.monotonic() - began)
+                approve(consortium, status)
             elif status["state"] not in ("queued", "running"):
-                since, scan = waiting.pop(status["id"])
-                wait = round(time.monotonic() - since, 1)
-                waits += [wait] * (since == began)
-                report(status, wait, scan)
-        time.sleep(0.5)
-    print(json.dumps({"median_wait_s": statistics.median(waits), "last_wait_s": max(waits)}))
+                waiting.remove(status["id"])
+                waits.append(round(time.monotonic() - began, 1))
+                shown = ("id", "phenotype", "state", "reason", "published", "estimates")
+                say(**{name: status[name] for name in shown}, wait_s=waits[-1])
+        time.sleep(1)
+    say(median_wait_s=statistics.median(waits), last_wait_s=max(waits))
 
 
-class Rate:
-    """Prints the rows published each second, over all scans."""
+class Progress:
+    """Prints the rows published each second over all scans, and any count of rows that falls."""
 
-    def __init__(self, began, every):
-        self.began, self.every = began, every
-        self.published, self.last = {}, (began, 0)
+    def __init__(self, began: float, every: float) -> None:
+        self.began, self.every, self.events = began, every, set()
+        self.published: Counter[str] = Counter()
+        self.last = (began, 0)
 
-    def observe(self, current):
-        self.published |= {status["id"]: status["published"] for status in current}
-        now, rows = time.monotonic(), sum(self.published.values())
+    def observe(self, current: list[dict]) -> None:
+        now = time.monotonic()
+        at = round(now - self.began)
+        for status in current:
+            if status["published"] < self.published[status["id"]]:
+                say(at_s=at, lost_rows=status["id"], had=self.published[status["id"]])
+            self.published[status["id"]] = status["published"]
+        rows = self.published.total()
+        is_planned = current and all(status["people"] for status in current)
+        for event, has_happened in {"all planned": is_planned, "first rows": rows}.items():
+            if has_happened and event not in self.events:
+                self.events.add(event)
+                say(at_s=at, event=event)
         if now - self.last[0] >= self.every:
-            rate = round((rows - self.last[1]) / (now - self.last[0]))
+            sent = sum(max(status["bytes_up"].values(), default=0) for status in current)
             slowest = Counter(status["waiting_for"] for status in current).most_common(1)
-            line = {"at_s": round(now - self.began), "rows": rows, "rows_per_s": rate}
-            print(json.dumps(line | {"waiting_for": slowest and slowest[0][0]}), flush=True)
+            say(
+                at_s=at,
+                rows=rows,
+                rows_per_s=round((rows - self.last[1]) / (now - self.last[0])),
+                bytes_a_row=round(sent / max(1, sum(s["published"] for s in current)), 1),
+                waiting_for=slowest[0][0] if slowest else "a coordinator",
+            )
             self.last = now, rows
 
 
-def approve(bundle, status, at):
-    print(
-        json.dumps({"at_s": round(at), "held": status["id"], "why": status["reason"]}), flush=True
-    )
+def approve(consortium: Bundle, status: dict) -> None:
+    say(held=status["id"], why=status["reason"])
     with suppress(subprocess.CalledProcessError):  # The next poll tries again.
         words = ["scan", "approve", status["id"], "--reason", "benchmark"]
-        bundle.ask(*words, analyst="second-analyst")
+        consortium.ask(*words, analyst="second-analyst")
 
 
-def statuses(bundle):
+def statuses(consortium: Bundle) -> list[dict]:
     try:
-        return bundle.ask("scan", "list")["scans"]
+        return consortium.ask("scan", "list")["scans"]
     except subprocess.CalledProcessError:
         return []  # No coordinator is up just now.
 
 
-def report(status, wait, scan):
-    shown = {name: status[name] for name in ("id", "analyst", "state", "reason", "published")}
-    most = max(status["bytes_up"].values()) / max(status["published"], 1)
-    shown |= {"wait_s": wait, "bytes_per_variant": round(most), "options": " ".join(scan)}
-    print(json.dumps(shown), flush=True)
+def look_ups(bundle: str, pcs: str, count: int) -> None:
+    """Times scans of 2,000 variants, one after another, from submitting to the exported file. Each
+    has its own trait. Every second one repeats a region, and conditions on one of its variants."""
+    consortium, seconds = Bundle(bundle), []
+    places = regions(consortium.data / "variants.tsv")
+    with tempfile.TemporaryDirectory() as scratch:
+        export = Path(scratch, "rows.tsv")
+        for number, (trait, its_model) in enumerate(islice(week(pcs).items(), count)):
+            options = ["--pheno", trait, "--region", places[number // 2 % len(places)]]
+            options += ["--condition", common_variant(export)] if number % 2 else []
+            began = time.monotonic()
+            scan = consortium.ask("scan", "submit", *its_model.options(), *options)["id"]
+            with suppress(subprocess.CalledProcessError):  # It was held.
+                consortium.ask("scan", "wait", scan)
+            while (status := consortium.ask("scan", "status", scan))["state"] != "complete":
+                assert status["state"] in ("held", "queued", "running"), status
+                if status["state"] == "held":
+                    approve(consortium, status)
+            consortium.ask("scan", "results", scan, "--out", export)
+            seconds.append(round(time.monotonic() - began, 1))
+            say(options=" ".join(options), rows=status["published"], seconds=seconds[-1])
+    say(median_s=statistics.median(seconds), slowest_s=max(seconds))
+
+
+def regions(variants: Path) -> list[str]:
+    """Returns a region at the start of each chromosome."""
+    spans: dict[str, list[str]] = {}
+    with variants.open() as lines:
+        for chromosome, position, _ in (line.split("\t", 2) for line in islice(lines, 1, None)):
+            if len(positions := spans.setdefault(chromosome, [])) < LOOK_UP_VARIANTS:
+                positions.append(position)
+    return [f"{chromosome}:{span[0]}-{span[-1]}" for chromosome, span in spans.items()]
+
+
+def common_variant(export: Path) -> str:
+    with export.open() as lines:
+        rows = (row for row in csv.DictReader(lines, delimiter="\t") if row["STATUS"] == "OK")
+        common = [row for row in rows if 0.2 < float(row["ALT_FREQ"]) < 0.8]
+    return max(common, key=lambda row: int(row["N_CALLED"]))["ID"]

@@ -12,12 +12,10 @@ from contextlib import suppress
 from pathlib import Path
 
 from bundle import COFIT, REPOSITORY, Bundle, cofit
-from load import COVARIATES
+from models import REGISTERED
 
 
-def lay_out(
-    bundle, addresses, coordinators, workers, policy, min_carriers, ledger, state, port, **cohorts
-):
+def lay_out(bundle, addresses, coordinators, workers, policy, ledger, state, port, **cohorts):
     """Addresses go to the coordinators, the gateways, then the workers, and round again."""
     options = [f"--{name}={value}" for name, value in cohorts.items() if value != ""]
     people = site_sizes([option for option in options if not option.startswith("--variants")])
@@ -34,13 +32,8 @@ def lay_out(
         listing.write("".join(f"{place} {node}\n" for place, node in zip(places, nodes)))
         listing.flush()
         words = ["--out", bundle, "--data", f"{state}/data", "--state", state, "--cofit", COFIT]
-        words += [
-            "--stores-given",
-            f"--first-port={port}",
-            "--rule",
-            f"min_carriers={min_carriers}",
-        ]
-        words += ["--policy", policy, "--register", ",".join([*COVARIATES, "PC10"])]
+        words += ["--stores-given", f"--first-port={port}"]
+        words += ["--policy", policy, "--register", ",".join(REGISTERED)]
         words += ["--ledger", ledger] if ledger else []
         script = REPOSITORY / "deploy/lay_out.py"
         subprocess.run([sys.executable, script, listing.name, *words], check=True)
@@ -68,32 +61,14 @@ def prepare(bundle, address):
     bundle, began = Bundle(bundle), time.monotonic()
     nodes = bundle.nodes_on(address)
     others = [node for node in nodes if node["role"] != "worker"]
-    if others and not (bundle.data / "variants.tsv").exists():
+    # A machine without nodes is the analyst's.
+    if (others or not nodes) and not (bundle.data / "variants.tsv").exists():
         only = ["--site", others[0]["site"]] if len(others) == 1 and others[0]["site"] else []
         bundle.synth("--no-genotypes", "--out", bundle.data, *only)
     for node in (node for node in nodes if node["role"] == "worker"):
         store, shard = bundle.state / node["name"] / "store", "%d/%d" % tuple(node["shard"])
         bundle.synth("--site", node["site"], "--shard", shard, "--store", store)
     print(f"prepared {address} in {time.monotonic() - began:.0f} s")
-
-
-def usage(bundle, address):
-    """Prints what each node here has used since it started."""
-    bundle = Bundle(bundle)
-    for node in bundle.nodes_on(address):
-        process = Path("/proc", str(bundle.pid(node)))
-        ticks = (process / "stat").read_text().rpartition(")")[2].split()[11:13]
-        facts = (process / "status").read_text() + (process / "io").read_text()
-        facts = dict(line.split()[:2] for line in facts.splitlines() if len(line.split()) > 1)
-        stored = (bundle.state / node["name"]).glob("store/**/*")
-        used = {
-            "node": node["name"],
-            "cpu_s": sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK"),
-            "peak_mb": int(facts["VmHWM:"]) // 1024,
-            "disk_read_mb": int(facts["read_bytes:"]) // 10**6,
-            "store_mb": sum(file.stat().st_size for file in stored) // 10**6,
-        }
-        print(json.dumps(used))
 
 
 def signal_all(bundle, nodes, number):
