@@ -23,7 +23,8 @@ const RESTART_RECOVERY_TIME: Duration = Duration::from_secs(60);
 const FAULT_DURATION: Duration = Duration::from_millis(500);
 
 /// No job starts while each site is expected to upload this much for those in flight. That is 64
-/// batches of thirty scans with twelve covariates.
+/// batches of thirty scans with twelve covariates. With the shortest rows it is two million rows, for
+/// which a gateway needs about 3 GB.
 const MAX_BYTES_IN_FLIGHT: usize = 96 << 20;
 /// The factor by which uploads are taken to exceed their estimate, until some have been seen. A small
 /// cohort's rows need more rounds: thirty scans of 20,000 people sent 4.5 times the estimate.
@@ -147,9 +148,10 @@ impl BatchWindow {
     }
 
     /// Returns the jobs that keep the largest site's threads busy. A batch is at the workers for only
-    /// a part of its time, and waits for the slowest shard of any site for the rest.
+    /// a part of its time, and waits for the slowest shard of any site for the rest. Tuned at
+    /// full size, in `journal/the-whole-week.md`.
     fn thread_allowance(&self) -> usize {
-        self.worker_threads * 8 / 5
+        self.worker_threads * 3
     }
 
     fn recently_finished(&mut self, now: Instant) -> usize {

@@ -30,16 +30,14 @@ const MAX_JOB_BYTES: usize = 8 << 20;
 /// is half of the largest message that a link accepts.
 const MAX_ROUND_BYTES: usize = 128 << 20;
 
-/// A row counts for at least this many bytes, since a gateway holds about 2.5 KB for it however little it
-/// uploads. The window then has at most 720,000 rows, or 6.5 s of a week's.
-const MIN_ROW_BYTES: usize = 140;
-
 /// A job takes further batches up to this many parts. Its twenty rounds cost the nodes as much as three
 /// parts' rows do, and take seconds whatever they carry.
 const MAX_BUNDLED_PARTS: usize = 8;
 /// It does so only for scans that have this many batches left, so that a scan's end, or a short scan,
 /// is still spread over many workers. That is a minimal window of full jobs.
 const MIN_BATCHES_TO_BUNDLE: usize = 128;
+/// Nor does it if a row is expected to take more than this, as with dozens of shared columns.
+const MAX_BUNDLED_ROW_BYTES: usize = 140;
 
 /// What a scan has left to fit.
 pub(in crate::scan) struct ScanWork {
@@ -188,7 +186,7 @@ impl Pass {
         let is_long = |(_, scan): (_, &ScanInPass)| {
             scan.work.batches.len() >= MIN_BATCHES_TO_BUNDLE && !scan.work.is_on_trial
         };
-        let has_short_rows = work.bytes <= MIN_ROW_BYTES * work.rows() as usize;
+        let has_short_rows = work.bytes <= MAX_BUNDLED_ROW_BYTES * work.rows() as usize;
         let may_bundle = has_short_rows && work.members().all(|id| is_long((id, &self.scans[&id])));
         while may_bundle
             && work.parts.len() + self.runnable().count() <= MAX_BUNDLED_PARTS
@@ -254,7 +252,7 @@ impl Pass {
             let variants = take(scan);
             let variants = scan.defer_excess(stage, variants);
             let rows = variants.count() as usize;
-            bytes += rows * (scan.work.row_bytes)(stage.budget()).max(MIN_ROW_BYTES);
+            bytes += rows * (scan.work.row_bytes)(stage.budget());
             worst_bytes += rows * (scan.work.row_bytes)(IterationBudget::UntilConverged);
             parts.push((*id, variants));
         }
