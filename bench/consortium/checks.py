@@ -21,6 +21,7 @@ DIGEST_BYTES = 8
 
 def find_scan(consortium: Bundle, name: str, trait: str) -> dict:
     scans = consortium.ask("scan", "list")["scans"]
+    scans = (scan for scan in scans if scan["state"] != "cancelled")
     [scan] = (scan for scan in scans if (scan["name"], scan["phenotype"]) == (name, trait))
     return scan
 
