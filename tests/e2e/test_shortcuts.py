@@ -53,5 +53,6 @@ def test_rounding_is_unbiased_at_large_sites_without_covariates(tmp_path):
     with Cluster(tmp_path / "data", tmp_path / "state", NO_ADMISSION) as cluster:
         results = cluster.scan("--pheno", "y")
     report = compare(Data(tmp_path / "data"), Scan("y"), results, jobs=2).require()
-    print(report)
-    assert report.worst < 1e-7 and report.kinds["ML"] == variants, report
+    # The sites' secret dithers scatter each row by about 2e-8, and its last digit by 5e-8 more.
+    assert report.worst < 2e-7 and report.kinds["ML"] == variants, report
+    assert max(abs(report.beta_error), abs(report.se_error)) < 3e-8 * variants, report

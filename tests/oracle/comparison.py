@@ -27,6 +27,9 @@ class Report:
     worst: float = 0.0
     # The largest error in any LOG10P, as a share of 1 + LOG10P.
     worst_log10p: float = 0.0
+    # The sums of the signed errors in BETA and in SE.
+    beta_error: float = 0.0
+    se_error: float = 0.0
 
     def add(self, other):
         """Takes in the report on some more rows."""
@@ -34,6 +37,8 @@ class Report:
         self.kinds += other.kinds
         self.worst = max(self.worst, other.worst)
         self.worst_log10p = max(self.worst_log10p, other.worst_log10p)
+        self.beta_error += other.beta_error
+        self.se_error += other.se_error
 
     def require(self):
         assert not self.problems, str(self)
@@ -158,6 +163,8 @@ def _check_row(row, expected, design, report):
         del wanted["CHISQ"]  # LOG10P must follow from it.
         wanted.update(P=_wanted_p(row))
         report.worst = max(report.worst, abs(beta - fit.beta), abs(se - fit.se))
+        report.beta_error += beta - fit.beta
+        report.se_error += se - fit.se
 
     report.kinds[fit.method if fit else expected.status] += 1
     wrong = [name for name, value in wanted.items() if not _agrees(row[name], value)]
