@@ -50,8 +50,23 @@ pub struct BasisSummary {
     pub slope_mean: f64,
     /// The square root of the trace of Σ w (w' / w - `slope_mean`)² z z'.
     pub slope_spread: f64,
+    /// The square root of the trace of Σ w³ z z'.
+    pub weight_spread: f64,
     /// Each of the design's shared columns, as a combination of the columns after the own ones.
     pub shared: Vec<Vec<f64>>,
+}
+
+impl BasisSummary {
+    /// Bounds the length of Σ a (w' / w) z₀ z, for any numbers a, where w' / w may be taken at any point
+    /// at which no weight has changed by more than the share `growth`.
+    ///
+    /// `plain` bounds the length of Σ a z, and `size` the root of Σ a² z₀² / w. The ratio is nearly
+    /// constant if the trait is rare, so the Cauchy-Schwarz inequality is needed only for a small rest.
+    pub fn intercept_row(&self, plain: f64, size: f64, growth: f64) -> f64 {
+        // The constant allows generously for what float32 does to `plain`.
+        let rest = self.slope_spread + 2.0 * growth * self.weight_spread + 1e-4;
+        self.slope_mean.abs() * plain / self.weight.sqrt() + rest * size
+    }
 }
 
 impl SiteBasis {
@@ -99,11 +114,12 @@ impl SiteBasis {
         }
         let (weight, ratios) = (total(&weights), Vec::from_iter(both.clone().map(|(p, q)| q - p)));
         let slope_mean = dot(&weights, &ratios) / weight;
-        let term = |(ratio, leverage): (&f64, &f64)| {
-            (ratio - slope_mean) * (ratio - slope_mean) * (leverage + 1.0 / weight)
+        let spread = |values: &[f64], centre: f64| {
+            let term = |(value, leverage): (&f64, &f64)| {
+                (value - centre) * (value - centre) * (leverage + 1.0 / weight)
+            };
+            dot(&weights, &Vec::from_iter(values.iter().zip(&leverages).map(term))).sqrt()
         };
-        let slope_spread =
-            dot(&weights, &Vec::from_iter(ratios.iter().zip(&leverages).map(term))).sqrt();
         let slopes = Vec::from_iter(both.zip(&weights).map(|((p, q), w)| (w * (q - p)).abs()));
         let summary = BasisSummary {
             own,
@@ -113,7 +129,8 @@ impl SiteBasis {
             fourth: PackedTriangle::gram(others, &weighted(&weights, &leverages)).norm_bound(),
             skew: PackedTriangle::gram(&columns, &slopes).norm_bound(),
             slope_mean,
-            slope_spread,
+            slope_spread: spread(&ratios, slope_mean),
+            weight_spread: spread(&weights, 0.0),
             shared,
         };
         Self { columns, probabilities, weights, residuals, leverages, design_columns, summary }

@@ -165,12 +165,12 @@ impl RowSums {
         expansion.largest = self.values.largest;
         (expansion.phi_degree, expansion.gamma_degree) = (2, [1; 2]);
         if scan.family == Family::Logistic {
-            self.bound_the_rest(scan, expansion);
+            self.bound_the_rest(scan, gamma[1], expansion);
         }
     }
 
     /// Bounds what a logistic expansion leaves out. No derivative of w, up to the fourth, exceeds w.
-    fn bound_the_rest(&self, scan: &ScanColumns, expansion: &mut Expansion) {
+    fn bound_the_rest(&self, scan: &ScanColumns, gamma_slope: &[f64], expansion: &mut Expansion) {
         let SumValues { phi, bounds, largest, .. } = self.values;
         let [sixth, slope_size, signed_slope, weighted_squares] =
             std::array::from_fn(|i| bounds[i].abs() + SIGMAS * self.bound_sd[i]);
@@ -183,12 +183,16 @@ impl RowSums {
         // The positive and the negative terms of Σ w' h z z' each have a norm of at most their trace.
         let trace = slope_size.min(0.5 * (slope_size + signed_slope));
         let slope = weighted_h.map(|root| (skew * largest).min(skew.sqrt() * root));
+        let noise = SIGMAS * self.gamma_sd[0][1]
+            + (SIGMAS + (gamma_slope.len() as f64).sqrt()) * self.gamma_sd[1][1];
+        let plain = dot(gamma_slope, gamma_slope).sqrt() + noise;
+        let first_row = scan.summary.intercept_row(plain, weighted_h[0], 0.0);
         *expansion = Expansion {
             phi_degree: 5,
             gamma_degree: [3; 2],
             phi_tail: sixth,
             gamma_tail: [fourth / weight.sqrt(), sixth.sqrt() * weighted_h[1]],
-            weight_slope: [slope[0], slope[1].min(trace)],
+            weight_slope: [slope[0].min(first_row), slope[1].min(trace)],
             weighted_h,
             ..*expansion
         };

@@ -163,11 +163,18 @@ impl<'a> Row<'a> {
             (second / weight).sqrt(),
             sizes.second_by_leverage.sqrt().min(largest * (1.0 + change).sqrt()),
         ];
+        let first_row = |power: usize, size: f64| {
+            let gradient = &taylor.gradient[power];
+            let plain = dot(gradient, gradient).sqrt() + expansion.gamma_slack[power];
+            self.genotype.rows.summary.intercept_row(plain, size, growth)
+        };
+        let slope = first_row(1, weighted_h[0] * (1.0 + growth).sqrt());
+        let intercept_change = intercept_change.min(first_row(0, intercept_change));
         *expansion = Expansion {
             phi_tail: largest * fourth,
             gamma_tail: weighted_h.map(|root| root * fourth.sqrt()),
             weight_slope: [
-                weighted_h[0] * (1.0 + change).sqrt(),
+                (weighted_h[0] * (1.0 + change).sqrt()).min(slope),
                 sizes.first_by_leverage.min(largest * (1.0 + change)),
             ],
             weighted_h,

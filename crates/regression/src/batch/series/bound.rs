@@ -11,8 +11,6 @@ use crate::{Expansion, GAMMA_TERMS, PHI_TERMS};
 /// A vector's length in the intercept, and in the other columns together.
 pub(super) type Lengths = [Lanes; 2];
 
-/// An allowance for what float32 does to the length of Σ w h z, as a share of the root of Σ w h². It is generous.
-const FLOAT32_ERROR_IN_GAMMA: f64 = 1e-3;
 const INVERSE_FACTORIALS: [f64; PHI_TERMS + 1] =
     [1.0, 1.0, 1.0 / 2.0, 1.0 / 6.0, 1.0 / 24.0, 1.0 / 120.0, 1.0 / 720.0];
 
@@ -24,8 +22,6 @@ pub(super) struct Position {
     pub u: [Lengths; 3],
     /// The same for the part of Γ that the site did not send.
     pub omitted: [Lengths; 3],
-    /// The length of Γ's coefficient of t.
-    pub gamma_slope: Lanes,
     /// A positive number that all sites share, with the size of a step in β. It weighs the two sides in
     /// Young's inequality.
     pub balance: Lanes,
@@ -54,23 +50,8 @@ pub(super) fn errors(scan: &Scan, rows: &[&Expansion; LANES], position: &Positio
     let (basis, t, curved) = (scan.basis, position.t.abs(), f64::from(!scan.is_linear));
     let pair =
         |of: fn(&Expansion) -> [f64; 2]| [0, 1].each(|part| Lanes::of(rows, |e| of(e)[part]));
-    let (mut slope, weighted_h) = (pair(|e| e.weight_slope), pair(|e| e.weighted_h));
+    let (slope, weighted_h) = (pair(|e| e.weight_slope), pair(|e| e.weighted_h));
     let (change, largest) = (pair(|e| e.weight_change), Lanes::of(rows, |e| e.largest));
-
-    let gamma_sd: [[Lanes; GAMMA_TERMS]; 2] =
-        from_fn(|part| from_fn(|j| Lanes::of(rows, |e| e.gamma_sd[part][j])));
-    let sigmas = [SIGMAS, ((scan.columns - 1) as f64).sqrt() + 5.0];
-
-    // At the null fit, Σ w' h z is `slope_mean` times Σ w h z, which is Γ's slope, plus what the
-    // Cauchy-Schwarz inequality bounds. For a rare trait, that rest is a hundredth of the worker's bound.
-    let in_gamma = sigmas[0] * gamma_sd[0][1]
-        + sigmas[1] * gamma_sd[1][1]
-        + Lanes::of(rows, |e| e.gamma_slack[1]);
-    let by_gamma = (position.gamma_slope + in_gamma)
-        * (basis.slope_mean.abs() / basis.weight.sqrt())
-        + (basis.slope_spread + FLOAT32_ERROR_IN_GAMMA) * weighted_h[0];
-    let is_at_null = from_fn(|lane| rows[lane].drift == 0.0 && !scan.is_linear);
-    slope[0] = slope[0].min(by_gamma).where_else(is_at_null, slope[0]);
 
     // No weight changes by a larger factor than `growth` along the step.
     let [u0, u1] = position.u[0];
@@ -169,6 +150,9 @@ pub(super) fn errors(scan: &Scan, rows: &[&Expansion; LANES], position: &Positio
 
     // The second-order terms are there because the true path differs from the model's.
     let factors = [0, 1, 2].each(|derivative| powers::<GAMMA_TERMS>(t, derivative));
+    let gamma_sd: [[Lanes; GAMMA_TERMS]; 2] =
+        from_fn(|part| from_fn(|j| Lanes::of(rows, |e| e.gamma_sd[part][j])));
+    let sigmas = [SIGMAS, ((scan.columns - 1) as f64).sqrt() + 5.0];
     let noise: [Lengths; 3] = factors.each(
         #[inline(always)]
         |factors| {

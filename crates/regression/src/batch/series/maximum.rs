@@ -83,13 +83,11 @@ impl Maximum {
         let rows = fits.each(|fit| buffers.expansion(fit));
         let t = self.beta - Lanes::of(&rows, |row| row.0.beta);
         let (mut u, mut last): ([Lengths; 3], Lengths) = Default::default();
-        let mut gamma_slope = Lanes::ZERO;
         for (column, point) in points.iter_mut().enumerate() {
             let gamma = |power: usize| Lanes::of(&rows, |row| row.1.gamma[power][column]);
             let tangent = Lanes::of(&rows, |row| row.1.tangent[column]);
             let base = Lanes::of(&rows, |row| row.1.base[column]) + t * tangent;
             let part = column.min(1);
-            gamma_slope += gamma(1).squared();
             let parts = match column.checked_sub(scan.basis.own) {
                 None => {
                     let gamma = shifted::<GAMMA_TERMS>(from_fn(gamma), t);
@@ -117,7 +115,6 @@ impl Maximum {
             t,
             u: u.each(|squares| squares.each(Lanes::sqrt)),
             omitted: factors.each(|factor| last.each(|length| length * factor)),
-            gamma_slope: gamma_slope.sqrt(),
             balance: (self.beta.abs() + 1e-3 * self.se) * nearness,
         }
     }

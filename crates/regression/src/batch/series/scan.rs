@@ -15,7 +15,7 @@ const FLOAT64_ALLOWANCE: f64 = 1e-11;
 /// for speed: a small site's people have larger leverages, so its errors are nearly a large site's.
 const EQUAL_SHARE: f64 = 0.65;
 /// The same where each site chooses whether to read again. Tuned for speed: a small site's read is cheap.
-const EQUAL_SHARE_BY_CHOICE: f64 = 0.2;
+const EQUAL_SHARE_BY_CHOICE: f64 = 0.35;
 
 /// One scan's constants. All but `basis` and `weight_share` are the same at every site.
 pub(super) struct Scan<'a> {
