@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use cofit_core::VariantIndex;
 use cofit_genotypes::{Chunk, Dosages, FloatDecoder, MISSING, QuantisedDecoder};
+use cofit_regression::NewtonPoint;
 
 use super::dosage_slice::{DosageSlice, DosageValues};
 use super::products::MAX_TILE_SAMPLES;
@@ -165,6 +166,22 @@ fn scatter(base: u16, indices: &[u32], dosages: &[u16], samples: Range<usize>, t
     }
 }
 
+/// Returns the indices of the few `values` that are wanted, and those values followed by a vector of zeros.
+fn select<T: Copy + Default>(values: &[T], is_wanted: impl Fn(T) -> bool) -> (Vec<u32>, Vec<T>) {
+    const RUN: usize = 32;
+    let mut indices = Vec::new();
+    for (first, run) in (0..).step_by(RUN).zip(values.chunks(RUN)) {
+        if run.iter().fold(false, |any, &value| any | is_wanted(value)) {
+            indices.extend(
+                (first..).zip(run).filter(|(_, value)| is_wanted(**value)).map(|(index, _)| index),
+            );
+        }
+    }
+    let wanted = indices.iter().map(|&index| values[index as usize]);
+    let wanted = wanted.chain([T::default(); MAX_LANES]).collect();
+    (indices, wanted)
+}
+
 impl<'a> StoredDosages<'a> {
     fn of(chunk: &'a Chunk, variant: VariantIndex) -> Option<Self> {
         let dense = chunk.quantised_decoder(variant).map(Self::Codes);
@@ -213,6 +230,29 @@ impl CarrierList {
             Dosages::Sparse { .. } => return None,
         };
         let base = chunk.major_homozygote(variant).into();
+        Some(Self { base, indices, dosages, has_missing: chunk.has_missing(variant) })
+    }
+
+    /// Lists at least the samples whose dosage is missing or is more than a residue from the major
+    /// homozygote.
+    pub(crate) fn beyond_residues(chunk: &Chunk, variant: VariantIndex) -> Option<Self> {
+        let (base, mut decoded) = (f64::from(chunk.major_homozygote(variant)), Dosages::default());
+        chunk.decode(variant, &mut decoded).ok()?;
+        let (indices, dosages) = match decoded {
+            Dosages::Dense { codes, denominator } => {
+                let level = base as u16 * denominator;
+                let most = (NewtonPoint::MAX_RESIDUE * f64::from(denominator)) as u16;
+                let (indices, codes) =
+                    select(&codes, |code| code.abs_diff(level) > most || code == MISSING);
+                (indices, CarrierDosages::Codes { codes, denominator })
+            }
+            Dosages::Float(all) => {
+                let (indices, values) =
+                    select(&all, |it| (it - base).abs() > NewtonPoint::MAX_RESIDUE || it.is_nan());
+                (indices, CarrierDosages::Reals(values))
+            }
+            Dosages::Sparse { .. } => return Self::of(chunk, variant),
+        };
         Some(Self { base, indices, dosages, has_missing: chunk.has_missing(variant) })
     }
 

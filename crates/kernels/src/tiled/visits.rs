@@ -66,6 +66,11 @@ impl<'a> Genotype<'a> {
         self.mean * (1.0 - 0.5 * self.mean)
     }
 
+    /// Returns whether the column is zero for a major homozygote.
+    pub(super) fn is_level(&self) -> bool {
+        self.level == f64::from(self.chunk.major_homozygote(self.variant))
+    }
+
     /// Returns the same dosages for a visit to everybody, centred as far as that needs no constant.
     pub(super) fn centred(self) -> Self {
         let level = if self.rows.male_share.is_none() { self.mean } else { 0.0 };

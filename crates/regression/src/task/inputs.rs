@@ -10,7 +10,7 @@ use crate::linalg::PackedTriangle;
 /// The column is `dosage - mean`, or zero where the dosage is missing (mean imputation), minus a
 /// linear combination of the design's columns. By the Frisch-Waugh-Lovell theorem, that combination
 /// changes neither β nor its standard error.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct GenotypeCoding {
     /// The value that is subtracted from every dosage, normally the pooled mean.
     pub mean: f64,
@@ -33,4 +33,12 @@ pub struct NewtonPoint {
     /// The worker may take the non-carriers' sums from a Taylor series at the null fit, if no
     /// non-carrier's linear predictor has changed by more than this. Zero forbids the series.
     pub series_radius: f64,
+    /// Whether the worker may treat the dosages within [`Self::MAX_RESIDUE`] of the major homozygote as
+    /// that homozygote. It does so at all points of a variant, or at none.
+    pub may_drop_residues: bool,
+}
+
+impl NewtonPoint {
+    /// The largest *residue*, which is what imputation leaves in the dosage of a clear non-carrier. Tuned.
+    pub const MAX_RESIDUE: f64 = 1.0 / 256.0;
 }

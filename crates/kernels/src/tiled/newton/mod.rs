@@ -5,12 +5,13 @@ mod moments;
 mod non_carriers;
 
 use std::f64::consts::LN_2;
+use std::rc::Rc;
 
 use cofit_regression::linalg::{PackedTriangle, add_scaled};
 use cofit_regression::{Evaluation, NewtonPoint};
 
 pub(super) use self::non_carriers::NonCarrierExpansion;
-use super::decoder::SampleBlock;
+use super::decoder::{CarrierList, SampleBlock};
 use super::prefetches::Prefetches;
 use super::products::{TILE_VECTORS, TileColumn, WeightedGram, add_products, write_combination};
 use super::tile::Tile;
@@ -39,30 +40,71 @@ pub(super) fn evaluate<V: Doubles>(
     let (mut all, mut lists) = (Vec::with_capacity(requests.len()), CarrierLists::default());
     let most = requests.iter().map(|(_, point)| sum_count(point)).max().unwrap_or(1);
     for requests in requests.chunks(MAX_ACCUMULATOR_BYTES.div_ceil(2 * most * size_of::<V>())) {
-        let mut visits = Vec::with_capacity(requests.len());
+        let (mut visits, mut places) =
+            (Vec::<Visit<PointSums<V>>>::new(), Vec::with_capacity(requests.len()));
         for &(genotype, point) in requests {
-            let series = non_carriers::<V>(&genotype, point);
-            let (genotype, carriers) = match series {
-                Some(_) => (genotype, Some(lists.of(&genotype)?)),
-                None => (genotype.centred(), None),
-            };
-            let sums = Accumulators::new(sum_count(point) * (1 + usize::from(series.is_some())));
-            let sums =
-                PointSums { point, coding: genotype.to_coding(&point.genotype), series, sums };
-            visits.push(Visit { genotype, carriers, sums });
+            let visit = plan(genotype, point, &mut lists)?;
+            // A measured remainder asks for one point twice, and often gets the same method.
+            if !visits.last().is_some_and(|last| is_same(last, &visit)) {
+                visits.push(visit);
+            }
+            places.push(visits.len() - 1);
         }
         visitor.run(&mut visits, blocks)?;
-        all.extend(visits.into_iter().map(|visit| visit.sums.finish()));
+        let sums = Vec::from_iter(visits.into_iter().map(|visit| visit.sums.finish()));
+        all.extend(places.into_iter().map(|place| sums[place].clone()));
     }
     Some(all)
 }
 
-/// Returns the sums as if nobody were a carrier, if the series gives them and that saves time.
-fn non_carriers<V: Doubles>(genotype: &Genotype, point: &NewtonPoint) -> Option<Evaluation> {
-    let is_few = |count: &usize| count * MIN_SAMPLES_PER_CARRIER <= genotype.rows.samples;
-    genotype.carrier_count.filter(is_few).filter(|_| point.series_radius > 0.0)?;
-    NonCarrierExpansion::of::<V>(genotype.rows)?
-        .evaluate::<V>(genotype.to_coding(&point.genotype), point)
+/// Chooses the samples to visit. They are only the carriers if the series gives the others' sums and
+/// that saves time.
+fn plan<'a, V: Doubles>(
+    genotype: Genotype<'a>,
+    point: &'a NewtonPoint,
+    lists: &mut CarrierLists,
+) -> Option<Visit<'a, PointSums<'a, V>>> {
+    let is_few = |count: usize| count * MIN_SAMPLES_PER_CARRIER <= genotype.rows.samples;
+    let is_sparse = genotype.carrier_count.is_some_and(is_few);
+    let may_list =
+        point.series_radius > 0.0 && (is_sparse || point.may_drop_residues && genotype.is_level());
+    let expansion = may_list.then(|| NonCarrierExpansion::of::<V>(genotype.rows)).flatten();
+    let list = match expansion {
+        Some(_) if is_sparse => Some(lists.of(&genotype)?),
+        Some(_) => Some(Rc::new(CarrierList::beyond_residues(genotype.chunk, genotype.variant)?)),
+        None => None,
+    };
+    let list = list.filter(|list| is_few(list.indices.len()));
+    let drops_residues = list.is_some() && !is_sparse;
+    let series = expansion
+        .filter(|_| list.is_some())
+        .and_then(|it| it.evaluate::<V>(genotype.to_coding(&point.genotype), point));
+    let genotype = if series.is_some() || drops_residues { genotype } else { genotype.centred() };
+    let sums = Accumulators::new(sum_count(point) * (1 + usize::from(series.is_some())));
+    let (carriers, coding) =
+        (list.filter(|_| series.is_some()), genotype.to_coding(&point.genotype));
+    Some(Visit {
+        genotype,
+        carriers,
+        sums: PointSums { point, coding, drops_residues, series, sums },
+    })
+}
+
+/// Returns whether two visits give the same sums.
+fn is_same<V>(a: &Visit<PointSums<V>>, b: &Visit<PointSums<V>>) -> bool {
+    let key = |Visit { genotype, carriers, sums }: &Visit<PointSums<V>>| {
+        (
+            std::ptr::from_ref(genotype.rows),
+            genotype.variant,
+            carriers.is_some(),
+            sums.drops_residues,
+        )
+    };
+    let [first, second] = [a, b].map(|visit| visit.sums.point);
+    key(a) == key(b)
+        && first.genotype == second.genotype
+        && first.coefficients == second.coefficients
+        && first.hat_root == second.hat_root
 }
 
 fn sum_count(point: &NewtonPoint) -> usize {
@@ -75,6 +117,7 @@ struct PointSums<'a, V> {
     point: &'a NewtonPoint,
     /// The combination of the design's columns that is added to the dosages.
     coding: Vec<f64>,
+    drops_residues: bool,
     /// The sums as if nobody were a carrier, if only the carriers are visited.
     series: Option<Evaluation>,
     /// The visited samples' sums. With a series, they are followed by their sums as non-carriers.
@@ -99,6 +142,16 @@ impl<V: Doubles> Sums<V> for PointSums<'_, V> {
     const NEEDS_DESIGN: bool = true;
 
     fn add(&mut self, tile: &mut Tile<V>, work: &mut Workspace<V>) {
+        if self.drops_residues {
+            V::enabled(
+                #[inline(always)]
+                || {
+                    for g in reals_mut(&mut work.genotype[..tile.steps]) {
+                        *g = if g.abs() > NewtonPoint::MAX_RESIDUE { *g } else { 0.0 };
+                    }
+                },
+            );
+        }
         let both = self.sums.for_next_tile().chunks_mut(sum_count(self.point));
         for (sums, is_subtracted) in both.zip([false, true]) {
             if is_subtracted {

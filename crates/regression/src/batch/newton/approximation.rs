@@ -81,30 +81,35 @@ impl ApproximationPolicy {
         Self { stage: ApproximationStage::Bounded { se: se.max(1.0) }, ..self }
     }
 
-    pub(super) fn is_bounded(self) -> bool {
-        matches!(self.stage, ApproximationStage::Bounded { .. })
-    }
-
     /// Returns whether a measured remainder is still accurate enough, after linear predictors that
-    /// are within `predictor_change` of the null fit have moved by up to `change`.
-    pub(super) fn allows_moving(self, predictor_change: f64, change: f64) -> bool {
-        let ApproximationStage::Bounded { se } = self.stage else { return false };
-        let in_scores = se * (predictor_change * predictor_change / 6.0 + self.kurtosis / 2.0);
-        change * predictor_change * (in_scores + predictor_change / 2.0) < MAX_SERIES_ERROR
+    /// are within `predictor_change` of the null fit have moved by up to `change`. Dropped residues have
+    /// changed the relative error of any weight by up to `by_residues`.
+    pub(super) fn allows_moving(
+        self,
+        is_firth: bool,
+        [predictor_change, change, by_residues]: [f64; 3],
+    ) -> bool {
+        let ApproximationStage::Bounded { se } = self.stage else { return self.is_approximate() };
+        let in_penalty = if is_firth { self.kurtosis / 2.0 } else { 0.0 };
+        let in_scores = se * (predictor_change * predictor_change / 6.0 + in_penalty);
+        change * predictor_change * (in_scores + predictor_change / 2.0) + se * by_residues
+            < MAX_SERIES_ERROR
     }
 
     /// Returns the largest change δ of a non-carrier's linear predictor for which the series may be
     /// used.
     ///
     /// The series has an error of δ⁴/24 in a fitted predictor, and a relative error of δ³/6 in the
-    /// information. Its relative error in the penalty's score is δ²/2, and that score moves a
+    /// information. Its relative error in the score of Firth's penalty is δ²/2, and that score moves a
     /// predictor by at most kurtosis/2.
-    pub(super) fn series_radius(self) -> f64 {
+    pub(super) fn series_radius(self, is_firth: bool) -> f64 {
         match self.stage {
             ApproximationStage::Approximate => APPROXIMATE_SERIES_RADIUS,
             ApproximationStage::Bounded { se } => {
                 let relative = MAX_SERIES_ERROR / se;
-                libm::cbrt(6.0 * relative).min((4.0 * relative / self.kurtosis).sqrt())
+                let for_penalty =
+                    if is_firth { (4.0 * relative / self.kurtosis).sqrt() } else { f64::INFINITY };
+                libm::cbrt(6.0 * relative).min(for_penalty)
             }
             ApproximationStage::Exact => 0.0,
         }

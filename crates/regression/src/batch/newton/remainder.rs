@@ -1,27 +1,35 @@
-//! Corrects the non-carriers' Taylor series by its measured remainder, in a rare variant's last
-//! rounds.
+//! Corrects a rare variant's quick sums by their measured remainder.
 //!
-//! The remainder changes very slowly with the coefficients. So a site measures it once, which reads
-//! every sample, and adds it to the series for as long as the fit stays near that point. Each site
-//! decides this alone.
+//! The quick sums take the non-carriers from a Taylor series, and drop the residues in their dosages. What
+//! they leave out changes very slowly with the coefficients. So a site measures it, which may read every
+//! sample, and adds it for as long as the fit stays near that point. Each site decides this alone.
+//!
+//! Firth's fit drops no residues, and measures only in its last rounds.
 
 use cofit_core::{SecureSum, VariantIndex};
 
-use super::approximation::{APPROXIMATE_SERIES_RADIUS, ApproximationPolicy};
+use super::approximation::{APPROXIMATE_SERIES_RADIUS, ApproximationPolicy, ApproximationStage};
 use crate::batch::context::{BatchContext, BatchError};
-use crate::linalg::{add_scaled, dot};
+use crate::linalg::dot;
 use crate::{Evaluation, NewtonPoint, Partials, SiteModel, Work, Workers};
 
-/// The measured remainders without and with Firth's terms, each with the point where it was
-/// measured.
+/// The measured remainders without and with Firth's terms.
 #[derive(Default)]
-pub(super) struct RemainderCorrections([Option<(Vec<f64>, Evaluation)>; 2]);
+pub(super) struct RemainderCorrections([Option<Measurement>; 2]);
+
+/// A remainder, with the point and the stage where it was measured.
+struct Measurement {
+    at: Vec<f64>,
+    stage: ApproximationStage,
+    remainder: Evaluation,
+}
 
 /// One fit's request for an evaluation in the next round.
 pub(super) struct EvaluationRequest<'a> {
     pub variant: VariantIndex,
     pub point: NewtonPoint,
     pub policy: ApproximationPolicy,
+    pub is_firth: bool,
     pub corrections: &'a mut RemainderCorrections,
 }
 
@@ -29,9 +37,9 @@ pub(super) struct EvaluationRequest<'a> {
 enum EvaluationMode {
     /// The workers evaluate the point as requested.
     Direct,
-    /// The workers compute both the exact sums and the series, and the difference is stored.
+    /// The workers compute both the requested sums and the quick ones, and the difference is stored.
     Measure,
-    /// The workers compute the series, and the stored difference is added.
+    /// The workers compute the quick sums, and the stored difference is added.
     Correct,
 }
 
@@ -43,22 +51,22 @@ pub(super) async fn evaluate(
     let modes: Vec<EvaluationMode> =
         requests.iter().map(|request| request.mode(context.model)).collect();
     let mut points = Vec::with_capacity(requests.len());
-    for (EvaluationRequest { variant, point, .. }, mode) in requests.iter().zip(&modes) {
-        let radii: &[f64] = match mode {
-            EvaluationMode::Direct => &[point.series_radius],
-            EvaluationMode::Measure => &[point.series_radius, APPROXIMATE_SERIES_RADIUS],
-            EvaluationMode::Correct => &[APPROXIMATE_SERIES_RADIUS],
-        };
-        points.extend(
-            radii
-                .iter()
-                .map(|&series_radius| (*variant, NewtonPoint { series_radius, ..point.clone() })),
-        );
+    for (&EvaluationRequest { variant, ref point, is_firth, .. }, mode) in
+        requests.iter().zip(&modes)
+    {
+        if !matches!(mode, EvaluationMode::Correct) {
+            points.push((variant, point.clone()));
+        }
+        if !matches!(mode, EvaluationMode::Direct) {
+            let (series_radius, may_drop_residues) = (APPROXIMATE_SERIES_RADIUS, !is_firth);
+            points
+                .push((variant, NewtonPoint { series_radius, may_drop_residues, ..point.clone() }));
+        }
     }
     let unpack = |reply| if let Partials::Evaluations(all) = reply { Some(all) } else { None };
     let mut answers = context.ask(points, Work::Evaluate, unpack).await?.into_iter();
     let mut answer = || answers.next().expect("the replies were checked");
-    let combine = |(EvaluationRequest { point, corrections, .. }, mode): (
+    let combine = |(EvaluationRequest { point, corrections, is_firth, policy, .. }, mode): (
         EvaluationRequest,
         EvaluationMode,
     )| {
@@ -68,14 +76,37 @@ pub(super) async fn evaluate(
             (EvaluationMode::Measure, _) => {
                 let mut remainder = sums.clone();
                 remainder.add_scaled(-1.0, &answer());
-                *correction = Some((point.coefficients, remainder));
+                *correction =
+                    Some(Measurement { at: point.coefficients, stage: policy.stage, remainder });
             }
-            (EvaluationMode::Correct, Some((_, remainder))) => sums.add_scaled(1.0, remainder),
+            (EvaluationMode::Correct, Some(Measurement { at, remainder, .. })) => {
+                sums.add_scaled(1.0, remainder);
+                if !is_firth {
+                    extrapolate(remainder, &difference(&point.coefficients, at), &mut sums);
+                }
+            }
             _ => {}
         }
         sums
     };
     Ok(requests.into_iter().zip(modes).map(combine).collect())
+}
+
+fn difference(point: &[f64], other: &[f64]) -> Vec<f64> {
+    point.iter().zip(other).map(|(a, b)| a - b).collect()
+}
+
+/// Adds to `sums` what a `step` changes in the quadratic function that `remainder` defines.
+fn extrapolate(remainder: &Evaluation, step: &[f64], sums: &mut Evaluation) {
+    for (i, score) in sums.score.iter_mut().enumerate() {
+        let terms = step
+            .iter()
+            .enumerate()
+            .map(|(j, part)| remainder.information[(i.max(j), i.min(j))] * part);
+        let drop: f64 = terms.sum();
+        sums.loss += step[i] * (0.5 * drop - remainder.score[i]);
+        *score -= drop;
+    }
 }
 
 impl EvaluationRequest<'_> {
@@ -89,16 +120,24 @@ impl EvaluationRequest<'_> {
         let predictor_change = largest(&self.point.coefficients);
         // The margin to the radius ensures that a worker which used the series when the remainder
         // was measured still uses it.
-        if !self.policy.is_bounded()
-            || !(self.point.series_radius..0.9 * APPROXIMATE_SERIES_RADIUS)
-                .contains(&predictor_change)
-        {
+        let is_within_margin = predictor_change < 0.9 * APPROXIMATE_SERIES_RADIUS;
+        let uses_remainder = match self.policy.stage {
+            ApproximationStage::Approximate => !self.is_firth,
+            ApproximationStage::Bounded { .. } => {
+                is_within_margin && (!self.is_firth || predictor_change >= self.point.series_radius)
+            }
+            ApproximationStage::Exact => false,
+        };
+        if !uses_remainder {
             return EvaluationMode::Direct;
         }
-        let is_near = |(at, _): &(Vec<f64>, Evaluation)| {
-            let mut moved = self.point.coefficients.clone();
-            add_scaled(&mut moved, -1.0, at);
-            self.policy.allows_moving(predictor_change, largest(&moved))
+        let is_near = |Measurement { at, stage, .. }: &Measurement| {
+            let (moved, last) = (difference(&self.point.coefficients, at), at.len() - 1);
+            let (change, residue) =
+                (largest(&moved), if self.is_firth { 0.0 } else { NewtonPoint::MAX_RESIDUE });
+            let by_residues = residue * (moved[last].abs() + at[last].abs() * change);
+            *stage == self.policy.stage
+                && self.policy.allows_moving(self.is_firth, [predictor_change, change, by_residues])
         };
         let correction = &self.corrections.0[usize::from(self.point.hat_root.is_some())];
         if correction.as_ref().is_some_and(is_near) {

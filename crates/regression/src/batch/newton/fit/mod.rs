@@ -178,13 +178,20 @@ impl NewtonFit {
             NewtonPhase::PenalisedScore(fisher) => Some(fisher.hat_root()),
             _ => None,
         };
-        let (genotype, policy) = (self.column.genotype.clone(), self.policy);
-        let point =
-            NewtonPoint { genotype, coefficients, hat_root, series_radius: policy.series_radius() };
+        let (genotype, policy, is_firth) =
+            (self.column.genotype.clone(), self.policy, self.is_firth());
+        let point = NewtonPoint {
+            genotype,
+            coefficients,
+            hat_root,
+            series_radius: policy.series_radius(is_firth),
+            may_drop_residues: false,
+        };
         EvaluationRequest {
             variant: self.column.variant,
             point,
             policy,
+            is_firth,
             corrections: &mut self.corrections,
         }
     }
