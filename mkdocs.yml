@@ -32,6 +32,7 @@ validation:
 
 nav:
   - Introduction: index.md
+  - Installing: installing.md
   - Frequently asked questions: faq.md
   - Known issues: known-issues.md
   - Limits: limits.md

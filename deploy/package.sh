@@ -1,44 +1,68 @@
 #!/usr/bin/env bash
-# Builds cofit's packages into target/dist. It uploads nothing.
-#
-#   deploy/package.sh          a wheel for glibc 2.17, and a tarball that holds the same program
-#   deploy/package.sh image    those, and a container image (needs Podman or Docker)
+# Builds a wheel and a tarball that hold the same program. It uploads nothing.
 set -euo pipefail
-cd "$(dirname "$0")/.."
-[[ $* == "" || $* == image ]] || { echo "usage: deploy/package.sh [image]" >&2; exit 2; }
 
-tools=$PWD/target/package-tools
-dist=$PWD/target/dist
+die() { echo "package: $*" >&2; exit 1; }
+usage() {
+  cat >&2 <<'TEXT'
+usage: deploy/package.sh [--program FILE] [--out DIR] [image]
+
+  --program FILE   package this build, instead of building one for glibc 2.17
+  --out DIR        where the packages go [default: target/dist]
+  image            also build a container image, with Podman or Docker
+TEXT
+  exit 2
+}
+
+root=$(realpath "$(dirname "$0")/..")
+given='' dist=$root/target/dist has_image=false
+while (($#)); do
+  case $1 in
+    --program) (($# > 1)) || usage; given=$(realpath --canonicalize-existing "$2"); shift ;;
+    --out) (($# > 1)) || usage; dist=$(realpath --canonicalize-missing "$2"); shift ;;
+    image) has_image=true ;;
+    *) usage ;;
+  esac
+  shift
+done
+
+cd "$root"
+umask 022
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
+tools=$root/target/package-tools
+[[ -x $tools/bin/pip ]] || python3 -m venv "$tools"
+pip() { "$tools/bin/pip" --quiet --disable-pip-version-check "$@"; }
 
-# Zig links against glibc 2.17, whatever this system has. Maturin fails if a newer symbol is used.
-python3 -m venv "$tools"
-"$tools/bin/pip" install -q --disable-pip-version-check maturin==1.17.3 ziglang==0.17.1
-(cd python && PATH=$tools/bin:$PATH maturin build --release --locked --zig \
-  --compatibility manylinux2014 --out "$scratch/dist")
+built=$given
+if [[ ! $given ]]; then
+  # Zig links against the old glibc, whatever this system has.
+  target=$(uname -m)-unknown-linux-gnu
+  pip install cargo-zigbuild==0.25.1 ziglang==0.17.1
+  PATH=$tools/bin:$PATH cargo zigbuild --release --locked --target "$target.2.17" --target-dir target
+  built=target/$target/release/cofit
+fi
 
-# The wheel is kept only if it works in a clean environment.
-python3 -m venv "$scratch/clean"
-"$scratch/clean/bin/pip" install -q --disable-pip-version-check --no-index "$scratch"/dist/*.whl
-program=$scratch/clean/bin/cofit
-(cd "$scratch" && clean/bin/python -I -c 'import cofit; cofit.connect' && "$program" demo)
-
-version=$("$program" --version | cut -d' ' -f2)
+version=$("$built" --version | cut -d' ' -f2)
 name=cofit-$version-$(uname -m)-linux
-install -D "$program" "$scratch/$name/bin/cofit"
-cp -r --parents README.md CHANGELOG.md LICENSE-* docs python/examples deploy/{systemd,slurm} \
-  "$scratch/$name"
+program=$scratch/$name/bin/cofit
+install -D --strip "$built" "$program"
+glibc=$(objdump -p "$program" | grep -oP 'GLIBC_\K[\d.]+' | sort -V | tail -1)
+[[ $given ]] || printf '%s\n' "$glibc" 2.17 | sort -VC || die "the program needs glibc $glibc, and must run on 2.17"
+
+COFIT_PROGRAM=$program COFIT_WHEEL_SYSTEM=manylinux_${glibc//./_} pip wheel --no-deps --wheel-dir "$scratch/dist" .
+compgen -G "$scratch/dist/cofit-$version-*.whl" >/dev/null || die "the program is $version, but this source is not"
+cp -r --parents README.md CHANGELOG.md LICENSE-* docs python/examples deploy/{systemd,slurm} "$scratch/$name"
 tar -C "$scratch" --owner=0 --group=0 --sort=name -czf "$scratch/dist/$name.tar.gz" "$name"
 
 (cd "$scratch/dist" && sha256sum -- *.whl *.tar.gz >SHA256SUMS)
 mkdir -p "$dist"
+rm -f "$dist"/cofit-*.whl "$dist"/cofit-*-linux.tar.gz
 cp "$scratch"/dist/* "$dist"
 cat "$dist/SHA256SUMS"
 
-if [[ $* == image ]]; then
-  engine=$(command -v podman || command -v docker) ||
-    { echo "cannot build the image: install Podman or Docker" >&2; exit 1; }
+if $has_image; then
+  engine=$(command -v podman || command -v docker) || die "cannot build the image: install Podman or Docker"
   "$engine" build --file deploy/Containerfile --tag "cofit:$version" "$scratch/$name"
   "$engine" run --rm "cofit:$version" --version
 fi

@@ -9,8 +9,11 @@ tables have the export's column types.
 `Scan.wait` leaves the outcome to `cofit scan wait`, which already continues through restarts. It polls
 `cofit scan status` only to move the progress bar, so a failed poll cannot end the wait.
 
-Maturin builds the wheel and Zig links it, which needs no container with an old glibc. `objdump -T` shows no symbol
-newer than glibc 2.17. The tarball takes its program from the wheel, so there is one build to check.
+**The wheel's builder.** Maturin came first. It always runs Cargo itself, so a test of the wheel cost a second build of 3 to 5 minutes, and the suite had none.
+Hatchling with a short hook takes any finished program: the suite's own, one that the hook compiles for an install from git, or a release's.
+The price is that pip no longer fetches a missing Rust, but says how to. `pyproject.toml` is at the root, so that a git URL needs no `#subdirectory`.
+
+Zig links a release's program, which needs no container with an old glibc. The wheel's `manylinux` tag is read from the program's symbol versions.
 
 **Not checked.** The program has not run on a system with glibc 2.17. The container image has not been built,
-because no container engine was available. The tests do not build the wheel, which took 3 min 25 s on a busy machine.
+because no container engine was available, and the release workflow has not run.

@@ -1,7 +1,7 @@
 """The Python package, its notebook and its Snakemake workflow, against a real cluster.
 
 The package runs from its source, in an environment of its own, and is never imported here.
-`deploy/package.sh` checks the wheel.
+`operating/test_packages.py` checks the wheel.
 """
 
 import json

@@ -6,6 +6,7 @@ import json
 import os
 import subprocess
 import tempfile
+from contextlib import AbstractContextManager, nullcontext
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal, NoReturn
 
@@ -53,11 +54,9 @@ class Scan:
 
         Raises `ScanNotComplete` if the scan is held or stops early.
         """
-        from tqdm.auto import tqdm
-
         # `cofit scan wait` decides the outcome. The polling only moves the bar.
         with (
-            tqdm(desc=self.id[:8], unit=" variants", disable=not progress) as bar,
+            _progress_bar(self.id[:8], progress) as bar,
             self._program.start("scan", "wait", self.id) as process,
         ):
             try:
@@ -66,7 +65,7 @@ class Scan:
                         stdout, stderr = process.communicate(timeout=PROGRESS_INTERVAL_S)
                         break
                     except subprocess.TimeoutExpired:
-                        if progress:
+                        if progress and bar is not None:
                             self._poll(bar)
             finally:
                 process.kill()
@@ -74,7 +73,8 @@ class Scan:
             if "state" not in reply:
                 raise failure(process.returncode, stderr)
             status = parse(ScanStatus, reply)
-            _show(status, bar)
+            if bar is not None:
+                _show(status, bar)
         for notice in status.notices:
             warn(f"scan {self.id}: {notice}", stacklevel=2)
         if status.state != "complete":
@@ -129,6 +129,15 @@ class Scan:
         """Returns the rows of `to_arrow` as a data frame."""
         frame: pandas.DataFrame = self.to_arrow(partial=partial).to_pandas()
         return frame
+
+
+def _progress_bar(name: str, is_wanted: bool) -> AbstractContextManager[tqdm[NoReturn] | None]:
+    """Returns no bar if the package was installed without its `analyst` extra."""
+    try:
+        from tqdm.auto import tqdm
+    except ModuleNotFoundError:
+        return nullcontext()
+    return tqdm(desc=name, unit=" variants", disable=not is_wanted)
 
 
 def _show(status: ScanStatus, bar: tqdm[NoReturn]) -> None:
