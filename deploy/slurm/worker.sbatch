@@ -1,5 +1,5 @@
 #!/bin/sh
-# One cofit worker: sbatch worker.sbatch /path/to/worker.toml
+# One cofit worker: sbatch worker.sbatch /path/to/worker.toml [OPTIONS OF cofit worker]
 # Options given to sbatch override these. The job may be cancelled or preempted at any time.
 #SBATCH --job-name=cofit-worker
 #SBATCH --nodes=1
@@ -11,5 +11,6 @@
 #SBATCH --output=cofit-worker-%j.log
 #SBATCH --open-mode=append
 
-exec "${COFIT:-cofit}" worker --config "${1:?give the settings of the worker}" \
-  --threads "${SLURM_CPUS_PER_TASK:-1}" --log-json
+settings=${1:?give the settings of the worker}
+shift
+exec "${COFIT:-cofit}" worker --config "$settings" --threads "${SLURM_CPUS_PER_TASK:-1}" --log-json "$@"

@@ -7,7 +7,9 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from e2e.cluster import COFIT, NO_ADMISSION, Cluster, cofit, synth, until
+from e2e.cluster import COFIT, NO_ADMISSION, Cluster, cofit, paused, synth, until
+from e2e.ports import free_port
+from e2e.settings import amend
 from oracle import Data, Scan, compare
 
 from .slurm import Slurm
@@ -59,6 +61,39 @@ def test_a_scan_outlives_its_slurm_jobs(tmp_path, slurm):
         assert "joined the gateway" in slurm.log(third)
         results = cluster.results(scan_id)
         compare(Data(cluster.data), Scan("disease", ["age", "sex"]), results, sample=500).require()
+
+
+def test_idle_jobs_end_and_return_when_there_is_work(tmp_path, slurm):
+    synth(tmp_path / "data", sites=3, people=900, variants=2000)
+    with Cluster(tmp_path / "data", tmp_path / "state", NO_ADMISSION, workers=1) as cluster:
+        gateway, address = "site01-gateway", f"127.0.0.1:{free_port()}"
+        cluster.kill(gateway)
+        amend(cluster.config(gateway), metrics=address)
+        cluster.start(gateway)
+        until(
+            lambda: "ready" in doctor(cluster.config(gateway)).get("site", ""), "the small worker"
+        )
+        script, settings = ROOT / "deploy/slurm/keep-workers", cluster.config("site01-worker-1")
+        keep = lambda: slurm.run(
+            script, "--on-demand", address, "--idle", "3s", 1, settings, "--cpus-per-task=2"
+        )
+        is_at_rest = lambda: not slurm.run("squeue", "-h") and not keep()
+        slurm.wait_for(is_at_rest, "no job to be submitted")
+
+        def keep_until_complete(scan_id):
+            jobs = []
+            is_complete = lambda: cluster.scan_status(scan_id)["state"] == "complete"
+            slurm.wait_for(lambda: jobs.extend(keep()) or is_complete(), "the scan")
+            return jobs
+
+        for trait in ("disease", "height"):
+            # The worker beside the gateway is paused, so only a job can finish the scan.
+            with paused(cluster.node(name="site01-worker-1")["pid"]):
+                scan_id = cluster.submit("--pheno", trait)
+                jobs = keep_until_complete(scan_id)
+            slurm.wait_for(is_at_rest, "the allocation's end")
+            assert "exiting after 3s without work" in slurm.log(jobs[-1])
+            assert "ExitCode=0:0" in slurm.run("scontrol", "show", "job", jobs[-1])
 
 
 def complaints(folder, name, text):

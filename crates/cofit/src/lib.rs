@@ -146,7 +146,7 @@ enum Command {
     /// Run a site's gateway
     Gateway(node::NodeArgs),
     /// Run one of a site's workers
-    Worker(node::NodeArgs),
+    Worker(node::WorkerArgs),
     /// Run the reference panel's custodian
     Custodian(node::NodeArgs),
     /// Print completions for a shell

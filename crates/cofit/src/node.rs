@@ -56,6 +56,16 @@ pub(crate) struct NodeArgs {
     threads: Option<NonZeroUsize>,
 }
 
+/// The options of `cofit worker`.
+#[derive(clap::Args)]
+pub(crate) struct WorkerArgs {
+    #[command(flatten)]
+    node: NodeArgs,
+    /// Exit after this long without work, such as 10m, which gives a batch job's allocation back
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    exit_when_idle: Option<std::time::Duration>,
+}
+
 impl NodeArgs {
     /// Returns the number of threads: from the flag, else from the setting, else the default.
     fn threads(&self, setting: Option<NonZeroUsize>, default: usize) -> usize {
@@ -213,8 +223,8 @@ async fn start_imputing(
     Ok(Arc::new(importer.excluding(exclude, false).declaring(&declared)))
 }
 
-/// Runs one of a site's workers until the process is killed.
-pub(crate) fn worker(args: &NodeArgs) -> Result<()> {
+/// Runs one of a site's workers until the process is killed, or has been idle for as long as it may.
+pub(crate) fn worker(WorkerArgs { node: args, exit_when_idle }: &WorkerArgs) -> Result<()> {
     let mut config = Loaded::<WorkerConfig>::read(&args.config)?;
     announce(args, &config, &config.settings.key, [config.settings.metrics.as_ref()]);
     config.settings.threads = args.threads.or(config.settings.threads);
@@ -250,12 +260,20 @@ pub(crate) fn worker(args: &NodeArgs) -> Result<()> {
             .map_or_else(std::env::temp_dir, |path| config.path(path)),
         threads: worker.threads,
     });
+    ensure!(
+        exit_when_idle.is_none() || worker.importer.is_none() && imputing.is_none(),
+        "a worker that imports or imputes its own shard cannot have --exit-when-idle, because no \
+         other could do its work; use it only on the gateway's shared store"
+    );
     serve(args, 1, async {
         MetricsExporter::bind(settings.metrics.as_deref(), "worker").await?.serve(|| ());
         if let Some(imputing) = imputing {
             tokio::spawn(imputing.run(dialer.clone()));
         }
-        match tokio::spawn(worker.run(dialer)).await? {}
+        let Some(limit) = *exit_when_idle else { match tokio::spawn(worker.run(dialer)).await? {} };
+        tokio::spawn(worker.run_until_idle(dialer, limit)).await?;
+        tracing::info!("exiting after {} without work", humantime::format_duration(limit));
+        Ok(())
     })
 }
 

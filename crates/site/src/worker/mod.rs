@@ -3,6 +3,7 @@
 //! It has no state that cannot be rebuilt, so it may join, leave or crash at any time. This file
 //! handles the link to the gateway, and `context.rs` executes the requests that arrive on it.
 
+mod activity;
 mod chunk_cache;
 mod chunk_source;
 mod context;
@@ -16,12 +17,14 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cofit_genotypes::Store;
 use cofit_masking::PublicKey;
 use cofit_transport::{Dial, Link, handshake};
 use tokio::task::JoinSet;
 
+use self::activity::Activity;
 use self::context::{RequestKind, WorkerContext};
 use self::designs::Designs;
 use self::messages::{FOREIGN_STORE, ToWorker, WorkerHello, WorkerResponse};
@@ -62,15 +65,30 @@ impl Worker {
     /// The future may be dropped at any time. The gateway gives unanswered requests to other
     /// workers.
     pub async fn run(self, dialer: Arc<dyn Dial>) -> Infallible {
+        self.keep_serving(&*dialer, &Activity::default()).await
+    }
+
+    /// Serves as [`Worker::run`] does, but returns once it has executed no request for `limit`. Time
+    /// without a gateway counts too.
+    pub async fn run_until_idle(self, dialer: Arc<dyn Dial>, limit: Duration) {
+        let activity = Activity::default();
+        tokio::select! {
+            biased;
+            never = self.keep_serving(&*dialer, &activity) => match never {},
+            () = activity.idle_for(limit) => {}
+        }
+    }
+
+    async fn keep_serving(&self, dialer: &dyn Dial, activity: &Activity) -> Infallible {
         let mut backoff = Backoff::new("gateway");
         loop {
-            let Err(error) = self.serve(&*dialer).await;
+            let Err(error) = self.serve(dialer, activity).await;
             backoff.wait(error.to_string()).await;
         }
     }
 
     /// Connects to the gateway, and answers its requests until the link fails.
-    async fn serve(&self, dialer: &dyn Dial) -> Result<Infallible, BoxError> {
+    async fn serve(&self, dialer: &dyn Dial, activity: &Activity) -> Result<Infallible, BoxError> {
         let mut link = dialer.dial(&self.gateway_address, self.gateway_key).await?;
         handshake(&mut link, None).await?;
         let context = Arc::new(self.open_context().await?);
@@ -143,8 +161,9 @@ impl Worker {
                 }
             };
             while running.try_join_next().is_some() {}
-            let (context, sender) = (context.clone(), sender.clone());
+            let (context, sender, busy) = (context.clone(), sender.clone(), activity.begin());
             running.spawn(async move {
+                let _busy = busy;
                 let outputs = context.execute(chunk, kind).await;
                 sender.send(&WorkerResponse { request, outputs });
             });
