@@ -1,6 +1,5 @@
 """Compares all of a scan's rows with the pooled fits."""
 
-from functools import cache
 from pathlib import Path
 
 import numpy as np
@@ -27,7 +26,7 @@ class Checker:
 
     def __init__(self, folder: Path):
         self.data = Data(folder)
-        self.data.dosages = cache(self.data.dosages)
+        self.data.dosages = {it: self.data.dosages(it) for it in self.data.listed}.__getitem__
         self.variants = {id_: variant for variant, id_ in self.data.listed.items()}
         for site in self.data.sites.values():
             names = (site.folder / "phenotypes.tsv").open().readline().split()

@@ -5,7 +5,7 @@ from typing import Any
 
 import numpy as np
 import pandas as pd
-from e2e.cohorts import declare_true_values
+from e2e.cohorts import declare_true_values, tool, write_vcf
 from e2e.hostile import People, Setting, write_sites
 from e2e.hostile_groups import OFF_GRID_FORMATS, _convert, _draw_variant
 from oracle import Model
@@ -13,12 +13,14 @@ from pooled import Floats
 from scipy.special import expit, logit
 
 PC_KINDS = ["plain", "plain", "by site", "outliers", "not PCs", "missing", "collinear"]
-DOSAGE_KINDS = ["pgen", "pgen", "hard calls", "off the grid"]
+DOSAGE_KINDS = ["pgen", "pgen", "pgen", "hard calls", "off the grid", "floats"]
 CASE_RATES = {"half": 0.5, "tenth": 0.1, "few": 0.03, "rare": 0.003, "nearly_all": 0.97}
 UNITS = {"unit": 1, "tens": 12, "hundreds": 200, "huge": 1e5, "hundredths": 0.02, "tiny": 1e-7}
 # The variant that scans condition on, and of which others are near copies.
 LEAD = "v0"
 MAX_SITES = 16
+# On X, this is between the pseudoautosomal regions.
+FIRST_POSITION = 5_000_000
 # A larger cohort has no offsets and fewer sites and PCs, or its pooled fits would take too long.
 MAX_SMALL_COHORT = 20_000
 
@@ -38,7 +40,7 @@ class Cohort:
             self.people.site = self.people.site * 3 + rng.choice(3, count, p=[0.7, 0.2, 0.1])
         if self.has_tiny_site:
             self.people.site[-rng.integers(8, 60) :] = MAX_SITES - 1
-        self.has_x = self.dosage_kind != "off the grid"
+        self.has_x = self.dosage_kind in ("pgen", "hard calls")
         self.lead = rng.binomial(2, np.array([0.1, 0.3, 0.6])[self.people.ancestry]).astype(float)
         self.table = self._covariates()
         self.traits = self._traits()
@@ -160,21 +162,27 @@ class Cohort:
     def write(self, folder: Path, variants: int) -> Path:
         on_x = range(variants - variants // 6 * self.has_x, variants)
         dosages = (self._dosages(n in on_x) if n else self.lead for n in range(variants))
+        if self.dosage_kind == "floats":
+            dosages = np.array(list(dosages))
         write_sites(folder, self.people.site, self.table, variants, dosages)
         declare_true_values(
             folder, [*self.pcs, *UNITS, "lognormal", "mistyped", "explained", "skewed"]
         )
         listed = "CHROM\tPOS\tID\tREF\tALT\n" + "".join(
-            f"{'X' if n in on_x else 1}\t{5_000_000 + n}\tv{n}\tA\tG\n" for n in range(variants)
+            f"{'X' if n in on_x else 1}\t{FIRST_POSITION + n}\tv{n}\tA\tG\n"
+            for n in range(variants)
         )
         (folder / "variants.tsv").write_text(listed)
         for number in np.unique(self.people.site):
             site = folder / "sites" / f"site{number}"
+            people = np.flatnonzero(self.people.site == number)
             (site / "genotypes.pvar").write_text("#" + listed)
             if self.dosage_kind == "off the grid":
                 _convert(site, OFF_GRID_FORMATS[number % len(OFF_GRID_FORMATS)])
+            elif self.dosage_kind == "floats":
+                _write_floats(site, people, dosages[:, people], is_bcf=number % 2 == 0)
             if self.count <= MAX_SMALL_COHORT:
-                self._write_offsets(site, np.flatnonzero(self.people.site == number))
+                self._write_offsets(site, people)
         return folder
 
     def _write_offsets(self, site: Path, people: Floats) -> None:
@@ -195,3 +203,15 @@ class Cohort:
             draft = folder / "sites" / f"site{number}" / "draft"
             draft.write_text("".join(f"p{person}\n" for person in leavers))
             draft.rename(draft.with_name("withdrawn.txt"))
+
+
+def _write_floats(site: Path, people: Floats, dosages: Floats, is_bcf: bool) -> None:
+    """Replaces a site's PGEN files by dosages that no 16-bit code holds."""
+    for path in site.glob("genotypes.p*"):
+        path.unlink()
+    dosages = np.where(dosages < 0, np.nan, dosages.round(6))
+    records = [(FIRST_POSITION + n, "A", "G", row) for n, row in enumerate(dosages)]
+    write_vcf(site, [f"p{person}" for person in people], records)
+    if is_bcf:
+        tool("bcftools", "view", "-Ob", "-o", site / "genotypes.bcf", site / "genotypes.vcf.gz")
+        (site / "genotypes.vcf.gz").unlink()
