@@ -8,10 +8,12 @@ from scipy.special import expit
 
 Floats = NDArray[np.float64]
 
-# Newton-Raphson stops before a step that moves nobody's log odds by more than this.
+# Newton-Raphson stops before a step that moves neither BETA nor anybody's probability by this much.
 MIN_MOVE = 1e-10
 MAX_MOVE = 2.0
 MAX_STEPS = 200
+# This is added to the information, since only people who are far out may bear on some coefficient.
+RIDGE = 1e-14
 # A climb that gets this far is on its way to a maximum beyond ML's bounds, or to none.
 MAX_BETA = 4 * ML_BOUND
 
@@ -27,7 +29,7 @@ def quickly_separated(x: Floats, y: Floats) -> NDArray[np.bool_]:
     """Like the oracle's `separated`, whose linear programme is too slow for a large cohort.
 
     Only people whom Newton-Raphson takes far out are tried, with the combinations of columns that
-    move nobody else. If that missed anybody, `PooledFits` would find no null fit.
+    move nobody else. If that missed anybody, every row's N would disagree.
     """
     x, sign, odds = np.linalg.qr(x.T)[0].T, 2 * y - 1, np.zeros(len(y))
     found = np.zeros(len(y), bool)
@@ -72,7 +74,7 @@ class PooledFits:
             step = np.linalg.solve(self._information(weight)[0], self.basis @ residual[0])
             move = step @ self.basis
             self.null = self.null + move * self._share(move[None], self.null[None])
-            if np.abs(move / np.maximum(1, np.abs(self.null))).max() < MIN_MOVE:
+            if np.abs(move * weight).max() < MIN_MOVE:
                 return
         raise ArithmeticError("the fit without a variant did not converge")
 
@@ -107,13 +109,12 @@ class PooledFits:
         """Returns BETA, SE and the likelihood ratio, or NaN where no maximum was reached."""
         fits, places = np.full((len(h), 3), np.nan), np.arange(len(h))
         odds, beta = np.tile(self.null, (len(h), 1)), np.zeros(len(h))
-        ridge = 1e-18 * np.eye(len(self.basis))
         for _ in range(MAX_STEPS):
             if not len(places):
                 break
             residual, weight = self._residuals(odds)
             cross, score = (weight * h) @ self.basis.T, residual @ self.basis.T
-            solved = np.linalg.solve(self._information(weight) + ridge, np.dstack([cross, score]))
+            solved = np.linalg.solve(self._information(weight), np.dstack([cross, score]))
             profiled = h - solved[..., 0] @ self.basis
             pull = np.tanh(beta / 2) / 2
             slope = np.einsum("ij,ij->i", residual, profiled) - is_penalised * pull
@@ -122,8 +123,6 @@ class PooledFits:
             step = slope / curvature
             move = step[:, None] * profiled + solved[..., 1] @ self.basis
             is_done = np.maximum(np.abs(step), np.abs(move * weight).max(1)) < MIN_MOVE
-            # The weights hide people who are far out. They must have stopped too.
-            is_done &= np.abs(move).max(1) < 1e-7 * np.maximum(1, np.abs(odds).max(1))
             if is_done.any():
                 losses = np.logaddexp(0, -self.sign * odds[is_done])
                 gain = (np.logaddexp(0, -self.sign * self.null) - losses).sum(1)
@@ -144,7 +143,7 @@ class PooledFits:
         return self.sign * miss, ratio * miss * miss
 
     def _information(self, weight: Floats) -> Floats:
-        total = np.zeros((len(weight), len(self.basis), len(self.basis)))
+        total = np.tile(RIDGE * np.eye(len(self.basis)), (len(weight), 1, 1))
         for people, turn, one, other, pairs in self.sites:
             part = np.empty((len(weight), turn.shape[1], turn.shape[1]))
             part[:, one, other] = part[:, other, one] = weight[:, people] @ pairs
