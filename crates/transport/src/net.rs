@@ -12,7 +12,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use crate::tls::{self, KeyFilter};
+use crate::tls::{self, KeyFilter, RefusedKey};
 use crate::{AbortOnDrop, Link, Live, ProxyRules, spawn};
 
 /// How long connecting and the TLS handshake may take together. A proxy has as long again to open
@@ -253,11 +253,13 @@ async fn with_timeout(handshake: impl Future<Output = io::Result<Link>>) -> io::
 
 fn in_context(error: io::Error, what: &str, address: &str) -> io::Error {
     let message = format!("{what} {address}: {error}");
-    match error.get_ref().and_then(|inner| inner.downcast_ref()) {
-        Some(&UnexpectedKey { found, .. }) => {
-            io::Error::new(error.kind(), UnexpectedKey { found, message })
-        }
-        None => io::Error::new(error.kind(), message),
+    let cause = error.get_ref();
+    if let Some(&UnexpectedKey { found, .. }) = cause.and_then(|cause| cause.downcast_ref()) {
+        io::Error::new(error.kind(), UnexpectedKey { found, message })
+    } else if let Some(&RefusedKey { key, .. }) = cause.and_then(|cause| cause.downcast_ref()) {
+        io::Error::new(error.kind(), RefusedKey { key, message })
+    } else {
+        io::Error::new(error.kind(), message)
     }
 }
 

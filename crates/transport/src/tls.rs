@@ -123,12 +123,12 @@ fn explain(error: io::Error, identity: &Identity) -> io::Error {
 /// The error of a handshake in which the peer turned this node's key away.
 #[derive(Debug, thiserror::Error)]
 #[error("{message}")]
-struct RefusedKey {
-    key: PublicKey,
-    message: String,
+pub(crate) struct RefusedKey {
+    pub key: PublicKey,
+    pub message: String,
 }
 
-/// Returns whether an incoming handshake failed because the peer turned `key` away.
+/// Returns whether a handshake failed because the peer turned `key` away.
 pub fn is_refusal_of(error: &io::Error, key: PublicKey) -> bool {
     let refused = error.get_ref().and_then(|inner| inner.downcast_ref::<RefusedKey>());
     refused.is_some_and(|refused| refused.key == key)

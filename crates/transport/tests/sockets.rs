@@ -51,6 +51,7 @@ async fn the_dialler_is_told_whose_key_is_wrong() {
         let error = dial(&address, me, expected).await.err().unwrap();
         assert_eq!(error.kind(), ErrorKind::PermissionDenied, "{error}");
         assert!(error.to_string().contains(words), "{error}");
+        assert_eq!(cofit_transport::is_refusal_of(&error, identity(me).public()), me == STRANGER);
     }
     assert!(links.try_recv().is_err());
 }
