@@ -98,9 +98,8 @@ def restore(fixture, root, program=None, trusted=True):
     for key in root.glob("state/keys/*"):
         key.chmod(0o600)
     set_input_times(root)
-    if trusted and program is None:
-        for settings in root.glob("state/**/*-gateway.toml"):
-            renamed = re.sub(r"(?m)^archive =", "history_dir =", settings.read_text())
-            settings.write_text(renamed)
+    for settings in root.glob("state/**/*-gateway.toml") if program is None else ():
+        settings.write_text(re.sub(r"(?m)^archive =", "history_dir =", settings.read_text()))
+        if trusted:
             cofit("import", "--gateway", settings, "--trust-earlier")
     return Cluster(root / "data", root / "state", program=program)

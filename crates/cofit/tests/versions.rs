@@ -42,7 +42,7 @@ fn consortium(address: &str) -> TempDir {
         custodian: None,
     };
     let settings = |key: &str, rest: &str| format!("charter = 'charter'\nkey = '{key}'\n{rest}");
-    let gateway = "state_dir = 'state'\narchive = 'archive'\nlisten = '127.0.0.1:0'\n\
+    let gateway = "state_dir = 'state'\nhistory_dir = 'history'\nlisten = '127.0.0.1:0'\n\
                    worker_keys = []\nphenotypes = 'none'";
     let files = [
         ("charter", charter.to_toml()),
