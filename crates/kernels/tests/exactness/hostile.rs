@@ -55,6 +55,8 @@ enum Kind {
     Float,
     /// Nearly constant, but for a few people.
     Faint,
+    /// Rare, with a residue of imputation in everybody's dosage.
+    Residues,
     /// Each variant has one of the usual kinds.
     Mixed,
 }
@@ -138,6 +140,7 @@ pub(crate) const RECIPES: &[(&str, Recipe)] = &[
     ("eight bits", Recipe { dosages: Kind::Grid(255), ..USUAL }),
     ("no grid", Recipe { dosages: Kind::Float, ..USUAL }),
     ("faint", Recipe { dosages: Kind::Faint, ..USUAL }),
+    ("residues", Recipe { dosages: Kind::Residues, traits: &[Trait::LogOdds(-3.0), Trait::LogOdds(-5.0)], ..USUAL }),
     ("offsets", Recipe { offset: 2.0, ..USUAL }),
     ("20 batches", Recipe { batches: 20, traits: NO_RARE_TRAIT, ..USUAL }),
     ("100 batches", Recipe { batches: 100, variants: 6, traits: NO_RARE_TRAIT, ..USUAL }),
@@ -299,6 +302,7 @@ impl Recipe {
             [Kind::Hard, Kind::Grid(PGEN_STEPS), Kind::Grid(1000), Kind::Grid(255), Kind::Float];
         let (lowest, kind) = match self.dosages {
             Kind::Mixed => (-3.5, rng.one_of(&usual)),
+            Kind::Residues => (-3.8, Kind::Residues),
             kind => (-2.3, kind),
         };
         let whole = self.independent(lowest, kind, people, rng);
@@ -312,7 +316,7 @@ impl Recipe {
 
     /// Draws a variant without missing calls, whose frequency is at least about 10 to the `lowest`.
     fn independent(&self, lowest: f64, kind: Kind, people: &People, rng: &mut Rng) -> Variant {
-        let level = rng.power_of_ten(lowest, -0.3);
+        let level = rng.power_of_ten(lowest, if kind == Kind::Residues { -2.0 } else { -0.3 });
         let [first, second] = [(); 2].map(|()| (level * rng.normal(self.drift).exp()).min(0.9));
         let at_site = Vec::from_iter(self.shares.iter().map(|_| rng.normal(self.drift).exp()));
         let blurred = if kind == Kind::Hard { 0.0 } else { rng.one_of(&[0.002, 0.02, 0.3, 1.0]) };
@@ -320,7 +324,9 @@ impl Recipe {
         let dosage = |(&site, origin): (&usize, &f64)| {
             let mut g =
                 rng.genotype(((first + (second - first) * origin) * at_site[site]).min(0.95));
-            if rng.chance(blurred) {
+            if kind == Kind::Residues {
+                g = (g + 0.06 * faintness.sqrt() * origin * rng.f64()).min(2.0);
+            } else if rng.chance(blurred) {
                 g = (g + rng.normal(0.1)).clamp(0.0, 2.0);
             }
             if kind == Kind::Faint && !rng.chance(0.002) { floor + faintness * g } else { g }
@@ -334,7 +340,7 @@ impl Kind {
         match self {
             Self::Hard => Some(1),
             Self::Grid(steps) => Some(steps),
-            Self::Faint | Self::Mixed => Some(PGEN_STEPS),
+            Self::Faint | Self::Residues | Self::Mixed => Some(PGEN_STEPS),
             Self::Float => None,
         }
     }
