@@ -39,6 +39,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [shared-pass-review](shared-pass-review.md) | What can a coordinator or a site learn from scan groups and packed words? |
 | [bounds-review](bounds-review.md) | Do the bounds and the word widths hold, for a reader who wrote none of them? |
 | [first-read-kernel](first-read-kernel.md) | Where does the week's CPU go, after the shared pass? |
+| [second-reads](second-reads.md) | What does a second read cost, and a separated row? |
 | [earlier-figures](earlier-figures.md) | What did earlier releases measure? |
 | [week-benchmark](week-benchmark.md) | How is the week measured, and what did each run give? |
 | **Disclosure** | |
