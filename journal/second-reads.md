@@ -54,6 +54,7 @@ request has 128 variants, so a scan's rows are streamed for few visits.
 | tiles of 256 samples, to fit the L1 cache | no gain, and up to 14% slower |
 | a second sweep to refine the PCs' coordinates | useless: the 1e-29 that they missed by was outside the basis, from the pooled whitening |
 | prefetching as the cure for the carriers | a wrong guess: the loads were mostly bound by instructions, not by latency |
+| prefetching the next scan's carriers during a sparse record's second pass (`experiments/prefetch-next-row`) | the wait moves to that pass: 438 to 390 ms in one run, 475 to 516 in another |
 | fusing the requests of several chunks | a worker holds only three requests, so there is little to fuse |
 | products in int16 | by count, 20 of 110 operations, for a second layout and a rounding bound |
 | summing Σ w' h z z' in the first read, so that a rare trait's bound holds | by estimate, small sites still fail, and its 66 columns cost half of what it saves |
