@@ -31,6 +31,7 @@
 //! ```
 
 mod carriers;
+mod early_read;
 mod first_read;
 mod reference;
 mod simd;
@@ -43,6 +44,7 @@ use cofit_regression::{Design, DesignShape, Partials, SampleGroup, Task, Work};
 
 use self::carriers::CarrierLimits;
 pub use self::carriers::limit_carriers;
+pub use self::early_read::EarlyRead;
 pub use self::vectorised::Scratch;
 use self::vectorised::VectorLayouts;
 

@@ -25,7 +25,7 @@ pub(crate) struct VectorLayouts {
     /// The analysed samples, and then the males and the females if the males' dosages are halved.
     counted: Vec<CountedSamples>,
     /// This is `None` if the scan does not use the shared pass at this site.
-    columns: Option<ScanColumns>,
+    pub columns: Option<ScanColumns>,
 }
 
 impl VectorLayouts {

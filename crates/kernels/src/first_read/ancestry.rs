@@ -38,6 +38,7 @@ pub(super) struct PreparedAncestry {
 }
 
 /// What the planes need of a few consecutive samples, besides their ancestry columns.
+#[repr(C, align(64))]
 pub(super) struct SampleRun {
     /// Is 1 for the members, and 0 for the others.
     pub members: [f32; RUN],

@@ -134,17 +134,16 @@ impl RowSums {
         phi[1] += sizes.units[1] * read.fractions[lane];
     }
 
-    /// Fills in an expansion of zeros, for a variant with this regression and pooled mean dosage.
+    /// Fills in an expansion of zeros, for a variant with this regression and a pooled mean of zero.
     pub(super) fn expand(
         &self,
         scan: &ScanColumns,
-        (fit, sizes, mean): (&DosageFit, &VariantSizes, f64),
+        (fit, sizes): (&DosageFit, &VariantSizes),
         (expansion, vectors): (&mut Expansion, ExpansionVectors<&mut [f64]>),
     ) {
         let (ExpansionVectors { gamma, tangent, .. }, summary) = (vectors, &scan.summary);
         let (root_weight, unit) = (summary.weight.sqrt(), sizes.units[1]);
-        // The planes are centred on the site's intercept, but the expansion is on the pooled mean.
-        tangent[0] = (scan.centring * mean - f64::from(fit.intercept) * unit) * root_weight;
+        tangent[0] = -f64::from(fit.intercept) * unit * root_weight;
         expansion.score = self.values.phi[1] - tangent[0] * summary.null_score[0];
         for (&slope, coordinates) in fit.slopes.iter().zip(&scan.ancestry_coordinates) {
             add_scaled(tangent, -f64::from(slope) * unit, coordinates);

@@ -30,7 +30,8 @@ use std::ops::Range;
 pub(crate) use self::counts::{CountTask, CountedSamples, Counting};
 pub(crate) use self::read::{FirstReadTask, FirstReads};
 use self::records::DecodedSpan;
-pub(crate) use self::scan::{Preparation, ScanColumns};
+pub(crate) use self::records::is_dense;
+pub(crate) use self::scan::{Centring, Preparation, ScanColumns};
 use crate::simd::register::{Aligned, Register};
 
 /// One thread's working memory.

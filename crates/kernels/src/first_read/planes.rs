@@ -192,7 +192,7 @@ impl<V: Register> PlaneCutter<V> {
                 let (mut largest_square, mut energies) = (V::zeroed(), [V::zeroed(); ENERGIES]);
                 for (number, run) in runs[..RUNS].iter().enumerate() {
                     // Only the first register of variants finds these in memory, but it would wait long.
-                    for line in (0..size_of::<SampleRun>()).step_by(64) {
+                    for line in (0..(2 + PLANES) * size_of::<[f32; RUN]>()).step_by(64) {
                         prefetch_line(run, RUNS * size_of::<SampleRun>() + line);
                     }
                     let mut h = [V::zeroed(); RUN];

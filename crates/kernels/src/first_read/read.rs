@@ -163,12 +163,9 @@ fn read<V: Register>(
         {
             row_sums.set(scans[reader], &sizes[lane], &scan_sums, lane);
             missing.complete(reader, place, &mut row_sums);
-            let mean = tasks[request].points[row].mean;
-            row_sums.expand(
-                scans[reader],
-                (&fits[lane], &sizes[lane], mean),
-                replies[request].expansions.row_mut(row),
-            );
+            let (scan, reply) = (scans[reader], &mut replies[request].expansions);
+            row_sums.expand(scan, (&fits[lane], &sizes[lane]), reply.row_mut(row));
+            scan.centring.apply(tasks[request].points[row].mean, reply.row_mut(row));
         }
     }
     sums.finish(spare);

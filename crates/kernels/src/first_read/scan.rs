@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cofit_core::Family;
 use cofit_regression::linalg::PackedTriangle;
-use cofit_regression::{BasisSummary, Design, SiteBasis};
+use cofit_regression::{BasisSummary, Design, Expansion, ExpansionVectors, SiteBasis};
 
 use super::ancestry::PreparedAncestry;
 use super::columns::{BLOCK, Columns, Dither, Format, Precision};
@@ -25,10 +25,30 @@ pub(crate) struct ScanColumns {
     pub(super) summary: BasisSummary,
     /// Each ancestry column's coefficients on the scan's basis.
     pub(super) ancestry_coordinates: Vec<Vec<f64>>,
-    /// The share of the pooled mean dosage that centres the genotype column.
-    pub(super) centring: f64,
+    pub centring: Centring,
     /// Each sample's values without rounding to integers.
     pub(super) rows: Arc<DesignRows>,
+}
+
+/// What the pooled mean dosage, which centres the genotype column, changes in an expansion.
+#[derive(Clone, Copy)]
+pub(crate) struct Centring {
+    /// What a mean of 1 adds to the tangent's first entry.
+    tangent: f64,
+    /// The null score of the basis's first column.
+    null_score: f64,
+}
+
+impl Centring {
+    /// Turns an expansion for a mean of zero into that for `mean`.
+    pub(crate) fn apply(
+        self,
+        mean: f64,
+        (expansion, vectors): (&mut Expansion, ExpansionVectors<&mut [f64]>),
+    ) {
+        vectors.tangent[0] += mean * self.tangent;
+        expansion.score -= mean * self.tangent * self.null_score;
+    }
 }
 
 /// The work of rounding a design's columns. The design must be whole, and the basis must be its own and
@@ -86,6 +106,8 @@ impl ScanColumns {
                 },
             );
         }
+        let share = 1.0 - 0.5 * design.males.as_ref().map_or(0.0, |males| males.share);
+        let BasisSummary { weight, null_score, .. } = &basis.summary;
         Self {
             rows,
             family: design.family,
@@ -94,7 +116,7 @@ impl ScanColumns {
             summary: basis.summary.clone(),
             ancestry_coordinates,
             columns,
-            centring: 1.0 - 0.5 * design.males.as_ref().map_or(0.0, |males| males.share),
+            centring: Centring { tangent: share * weight.sqrt(), null_score: null_score[0] },
         }
     }
 

@@ -5,7 +5,7 @@ mod site;
 
 use cofit_core::{CHUNK_VARIANTS, Family};
 use cofit_genotypes::{Chunk, Dosages, SimdLevel};
-use cofit_kernels::{ChunkTask, Engine, PreparedDesign, Scratch, run_fused};
+use cofit_kernels::{ChunkTask, EarlyRead, Engine, PreparedDesign, Scratch, run_fused};
 use cofit_regression::linalg::{PackedTriangle, add_scaled, dot};
 use cofit_regression::{
     Design, Expansions, NullPoint, Partials, SampleGroup, SiteBasis, Task, Work,
@@ -187,6 +187,28 @@ fn every_sum_is_within_its_stated_deviation_and_every_bound_holds() {
         errors.len()
     );
     assert!((10..1000).contains(&without_slopes), "{without_slopes}");
+}
+
+#[test]
+fn an_early_read_changes_no_bit() {
+    let (site, designs) = hard_site(0.002, &mut Rng::with_seed(5));
+    let (chunk, mut early_rows) = (&site.chunks()[0], 0);
+    let count = Task::new(variants_of(chunk), Work::Count { group: SampleGroup::All, enough: 10 });
+    for design in &designs.into_iter().map(PreparedDesign::new).collect::<Vec<_>>() {
+        let beside = EarlyRead::task_beside(&ChunkTask { chunk, design, task: &count }).unwrap();
+        let early = EarlyRead::new(design, &beside, answer(chunk, design, &beside)).unwrap();
+        assert!(early.rest_of(&count).is_none());
+        let some = Vec::from_iter(count.variants().iter().copied().filter(|it| it % 7 != 0));
+        let points = some.iter().map(|&it| NullPoint { mean: mean_of(it), exact: it % 5 == 0 });
+        let mixed = Task::new(some.clone(), Work::Expand(points.collect()));
+        for task in [mixed, first_read(beside.variants().into())] {
+            let rest = early.rest_of(&task).unwrap();
+            early_rows += task.variants().len() - rest.variants().len();
+            let whole = early.complete(&task, answer(chunk, design, &rest));
+            assert_eq!(format!("{whole:?}"), format!("{:?}", answer(chunk, design, &task)));
+        }
+    }
+    assert!(early_rows > 500, "{early_rows}");
 }
 
 #[test]

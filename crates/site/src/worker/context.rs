@@ -5,12 +5,13 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use cofit_core::VariantIndex;
 use cofit_genotypes::{Chunk, Store};
-use cofit_kernels::{ChunkTask, KernelError, Scratch};
+use cofit_kernels::Scratch;
 use tokio::sync::{Semaphore, oneshot};
 
 use super::chunk_cache::ChunkCache;
 use super::chunk_source::ChunkSource;
 use super::designs::{Designs, ResolvedTask};
+use super::fused_run::{QueuedFit, run_fused};
 use super::messages::{ChunkQuery, PinnedChunk, TaskOutput, Urgency};
 use super::run_queue::RunQueue;
 use crate::blocking::run_blocking;
@@ -142,10 +143,10 @@ impl WorkerContext {
         urgency: Urgency,
         tasks: Vec<ResolvedTask>,
     ) -> Result<Vec<TaskOutput>, BoxError> {
-        let mut wanted: Vec<_> = tasks.iter().flat_map(ResolvedTask::variants).copied().collect();
-        wanted.sort_unstable();
-        wanted.dedup();
-        let (variants, (reply, answer)) = (wanted.len(), oneshot::channel());
+        let (reply, answer) = oneshot::channel();
+        let request = QueuedFit::new(chunk, tasks, reply);
+        let wanted = request.wanted();
+        let variants = wanted.len();
         let records = if let Some(borrowed) = borrowed {
             ChunkRecords::Read(borrowed)
         } else if variants > MAX_INLINE_READ_VARIANTS || !self.source.stores(chunk) {
@@ -155,7 +156,7 @@ impl WorkerContext {
             cached.map_or(ChunkRecords::Unread(chunk, wanted), ChunkRecords::Read)
         };
         let lane = if urgency == Urgency::LookUp { &self.look_ups } else { &self.bulk };
-        lane.run_queue().push(variants, (records, QueuedFit { tasks, reply }));
+        lane.run_queue().push(variants, (records, request));
         self.run_next(lane).await?;
         Ok(answer.await??)
     }
@@ -207,51 +208,4 @@ enum ChunkRecords {
     Read(Arc<Chunk>),
     /// A stored chunk and a few of its variants, which the computing thread will read.
     Unread(PinnedChunk, Vec<VariantIndex>),
-}
-
-/// A request that waits in the run queue.
-struct QueuedFit {
-    tasks: Vec<ResolvedTask>,
-    reply: oneshot::Sender<Result<Vec<TaskOutput>, KernelError>>,
-}
-
-/// Runs a group of requests through the kernels together, and sends each its result.
-fn run_fused(mut group: Vec<(Arc<Chunk>, QueuedFit)>, scratch: &mut Scratch) {
-    match answer_all(&group, scratch) {
-        Ok(answers) => {
-            let mut answers = answers.into_iter();
-            for (_, QueuedFit { tasks, reply }) in group {
-                drop(reply.send(Ok(answers.by_ref().take(tasks.len()).collect())));
-            }
-        }
-        Err(error) if group.len() == 1 => drop(group.remove(0).1.reply.send(Err(error))),
-        // Run them one by one, so that only the request at fault fails and has its chunk repaired.
-        Err(_) => group.into_iter().for_each(|request| run_fused(vec![request], scratch)),
-    }
-}
-
-/// Returns the outputs of all the requests' tasks, in order. They go to the kernels in one call, unless
-/// their designs do not all fit in memory.
-fn answer_all(
-    group: &[(Arc<Chunk>, QueuedFit)],
-    scratch: &mut Scratch,
-) -> Result<Vec<TaskOutput>, KernelError> {
-    let tasks = group.iter().flat_map(|(chunk, fit)| fit.tasks.iter().map(move |t| (chunk, t)));
-    let (mut tasks, mut run, mut outputs) = (tasks.peekable(), Vec::new(), Vec::new());
-    while let Some((chunk, one)) = tasks.next() {
-        let (design, is_kept) = one.design.prepared();
-        run.push((chunk, design, &one.task));
-        if !is_kept || tasks.peek().is_none() {
-            let jobs = run.iter().map(|(chunk, design, task)| ChunkTask { chunk, design, task });
-            let fused = cofit_kernels::run_fused(&Vec::from_iter(jobs), scratch)?;
-            outputs.extend(
-                fused
-                    .into_iter()
-                    .zip(&run)
-                    .map(|(sums, job)| TaskOutput::Partials(sums.packed(job.2))),
-            );
-            run.clear();
-        }
-    }
-    Ok(outputs)
 }

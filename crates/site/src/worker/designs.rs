@@ -11,6 +11,7 @@ use std::sync::{Arc, Mutex};
 use cofit_kernels::PreparedDesign;
 use cofit_regression::{Ancestry, Design};
 
+use super::early_reads::EarlyReads;
 use super::messages::{FitTask, ModelPart, PartId};
 use super::model_inputs::{ModelInputs, covariates_mut};
 
@@ -63,6 +64,7 @@ impl Designs {
                     ancestry: self.ancestries.get(&inputs.ancestry)?.clone(),
                     inputs,
                     prepared: Mutex::default(),
+                    early_reads: EarlyReads::default(),
                     budget: self.budget.clone(),
                 };
                 self.by_id.insert(id, design.into());
@@ -111,6 +113,7 @@ pub(super) struct HeldDesign {
     ancestry: Arc<Ancestry>,
     /// The prepared design if it is kept, with the bytes that the budget counts for it.
     prepared: Mutex<Option<(Arc<PreparedDesign>, usize)>>,
+    pub early_reads: EarlyReads,
     budget: Arc<DesignBudget>,
 }
 

@@ -8,6 +8,8 @@ mod chunk_cache;
 mod chunk_source;
 mod context;
 mod designs;
+mod early_reads;
+mod fused_run;
 pub mod messages;
 pub mod model_inputs;
 mod queries;
