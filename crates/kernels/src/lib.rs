@@ -35,6 +35,7 @@ mod early_read;
 mod first_read;
 mod reference;
 mod simd;
+mod small_matrix;
 mod tiled;
 mod vectorised;
 

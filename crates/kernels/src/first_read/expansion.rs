@@ -145,9 +145,8 @@ impl RowSums {
         let (root_weight, unit) = (summary.weight.sqrt(), sizes.units[1]);
         tangent[0] = -f64::from(fit.intercept) * unit * root_weight;
         expansion.score = self.values.phi[1] - tangent[0] * summary.null_score[0];
-        for (&slope, coordinates) in fit.slopes.iter().zip(&scan.ancestry_coordinates) {
-            add_scaled(tangent, -f64::from(slope) * unit, coordinates);
-        }
+        let slopes = fit.slopes.iter().map(|&slope| -f64::from(slope) * unit);
+        scan.ancestry_coordinates.add_product(slopes, tangent);
         expansion.phi[1] = expansion.score + dot(tangent, &summary.null_score);
         for (j, factorial) in FACTORIALS.into_iter().enumerate().skip(2) {
             expansion.phi[j] = -self.values.phi[j] / factorial;

@@ -12,6 +12,7 @@ use super::columns::{BLOCK, Columns, Dither, Format, Precision};
 use super::planes::{Plane, ROUNDED_PLANES};
 use super::recipe::{LINEAR, LOGISTIC, Sum, Term, mean_derivatives};
 use crate::simd::register::{OnRegisters, Register};
+use crate::small_matrix::SmallMatrix;
 use crate::tiled::DesignRows;
 
 /// Everything that the first read needs of one scan.
@@ -23,8 +24,8 @@ pub(crate) struct ScanColumns {
     /// The terms of the scan's recipe, in its order.
     pub(super) terms: Vec<TermColumns>,
     pub(super) summary: BasisSummary,
-    /// Each ancestry column's coefficients on the scan's basis.
-    pub(super) ancestry_coordinates: Vec<Vec<f64>>,
+    /// Has each ancestry column's coefficients on the scan's basis.
+    pub(super) ancestry_coordinates: SmallMatrix,
     pub centring: Centring,
     /// Each sample's values without rounding to integers.
     pub(super) rows: Arc<DesignRows>,
@@ -114,7 +115,10 @@ impl ScanColumns {
             ancestry,
             terms: terms.into_iter().map(TermBuilder::finish).collect(),
             summary: basis.summary.clone(),
-            ancestry_coordinates,
+            ancestry_coordinates: SmallMatrix::from_fn(
+                [basis.columns.len(), ancestry_coordinates.len()],
+                |column, source| ancestry_coordinates[source][column],
+            ),
             columns,
             centring: Centring { tangent: share * weight.sqrt(), null_score: null_score[0] },
         }

@@ -12,6 +12,7 @@ use cofit_regression::{Ancestry, Design, SiteBasis};
 
 use super::row_matrix::RowMatrix;
 use crate::simd::Real;
+use crate::small_matrix::SmallMatrix;
 
 /// The ancestry's columns are sources only if the basis leaves at most this share of each one's sum of
 /// squares. Derived: that is the design's own rounding, which is up to 4e-29 after a whitening over sites
@@ -67,8 +68,9 @@ pub(super) struct Sources {
     pub own: usize,
     /// The remaining sources, if there are any.
     pub shared: Option<Arc<AncestryRows>>,
-    /// Each column of the basis, as a combination of the sources.
-    basis: Vec<Vec<f64>>,
+    /// Has a column for each of the basis's, which gives it as a combination of the sources.
+    basis: SmallMatrix,
+    transposed_basis: SmallMatrix,
     /// Each column of the design, likewise. This is empty if the sources are those columns.
     pub design: Vec<Vec<f64>>,
     /// Each source's sum of squares under the null weights.
@@ -81,13 +83,14 @@ impl Sources {
     /// Returns the sources of a scan that has no basis, and the values of its own. They are the design's
     /// columns.
     pub(super) fn of_design(design: &Design) -> (Self, Vec<Vec<f64>>) {
-        let (count, none) = (design.columns.len(), Vec::new);
+        let count = design.columns.len();
         let sources = Self {
             count,
             own: count - 1,
             shared: None,
-            basis: none(),
-            design: none(),
+            basis: SmallMatrix::default(),
+            transposed_basis: SmallMatrix::default(),
+            design: Vec::new(),
             squares: Vec::new(),
             amplification: 1.0,
         };
@@ -145,8 +148,19 @@ impl Sources {
         let all = std::iter::once(&constant).chain(&own).chain(shared);
         let squares = Vec::from_iter(all.map(|coordinates| dot(coordinates, coordinates)));
         let amplification = PackedTriangle::gram(&basis, &squares).norm_bound().sqrt();
-        let (shared, design) = (None, Vec::new());
-        Some((Self { count, own: own_count, shared, basis, design, squares, amplification }, own))
+        let sources = Self {
+            count,
+            own: own_count,
+            shared: None,
+            basis: SmallMatrix::from_fn([count; 2], |source, column| basis[column][source]),
+            transposed_basis: SmallMatrix::from_fn([count; 2], |column, source| {
+                basis[column][source]
+            }),
+            design: Vec::new(),
+            squares,
+            amplification,
+        };
+        Some((sources, own))
     }
 
     /// Returns how many own sources span the design's first `count` covariates, together with the
@@ -164,20 +178,18 @@ impl Sources {
 
     /// Turns coefficients of the basis into those of the sources.
     pub(super) fn coefficients(&self, of_basis: &[f64]) -> Vec<f64> {
-        let mut sum = vec![0.0; self.count];
-        of_basis.iter().zip(&self.basis).for_each(|(&part, z)| add_scaled(&mut sum, part, z));
-        sum
+        self.basis.times(of_basis)
     }
 
     /// Turns products with the sources into products with the basis.
     pub(super) fn products(&self, with_sources: &[f64]) -> Vec<f64> {
-        self.basis.iter().map(|z| dot(z, with_sources)).collect()
+        self.transposed_basis.times(with_sources)
     }
 
     /// Returns the weighted sum of squares of a combination of the basis, or that of its terms in the
     /// sources if it is greater. Its rounding error is in proportion to the root of this.
-    pub(super) fn squared_terms(&self, of_basis: &[f64]) -> f64 {
-        let terms = self.coefficients(of_basis).into_iter().zip(&self.squares);
+    pub(super) fn squared_terms(&self, of_basis: &[f64], of_sources: &[f64]) -> f64 {
+        let terms = of_sources.iter().zip(&self.squares);
         terms.map(|(part, squares)| part * part * squares).sum::<f64>().max(dot(of_basis, of_basis))
     }
 }

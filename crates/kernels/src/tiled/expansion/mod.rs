@@ -16,7 +16,7 @@ use cofit_genotypes::{Chunk, SimdLevel};
 use cofit_regression::linalg::dot;
 use cofit_regression::{Expansions, NullPoint, Task, Work};
 
-use self::moments::{MAX_DEGREE, MIN_DEGREE, add_series};
+use self::moments::{HigherTerms, MAX_DEGREE, MIN_DEGREE, add_quadratic};
 pub(super) use self::moments::{Moments, null_derivatives};
 use self::non_carriers::{NonCarriers, Slack, affordable_degrees};
 use self::point::{PointSums, max_drift};
@@ -41,6 +41,10 @@ const LOW_DEGREE_SHARE_OF_SLACK: f64 = 0.125;
 const MAX_QUARTIC_SHARE: f64 = 5e-7;
 /// The most rows that are visited together, which limits their accumulators to a few megabytes.
 const MAX_VISITS: usize = 1024;
+/// A small site's batch has one row for this many samples, but at least [`MIN_VISITS`]. Its accumulators
+/// then stay in the L2 cache, which matters more there than sharing the decoding.
+const SAMPLES_PER_VISIT: usize = 32;
+const MIN_VISITS: usize = 128;
 
 /// The loss and its gradient in the coefficients of z, as polynomials in the step along h.
 struct Taylor {
@@ -81,6 +85,7 @@ impl<'a> Vectorised for Expander<'a, '_> {
 
     fn run<V: SimdVector<Real = f32>>(mut self) -> Option<()> {
         let (mut singles, mut doubles) = (Visitor::<V>::new(), Visitor::<V::Wide>::new());
+        let higher = &mut HigherTerms::<V>::new();
         let (mut to_project, mut in_singles, mut in_doubles) = (Vec::new(), Vec::new(), Vec::new());
         for row in self.rows() {
             let Genotype { rows, carrier_count, .. } = row.genotype;
@@ -100,7 +105,7 @@ impl<'a> Vectorised for Expander<'a, '_> {
                 match self.accept(row, &sums) {
                     // The carriers' rows are in the cache now.
                     Some(planned @ (_, Some(_))) => {
-                        in_doubles.extend(self.read::<V, V>(&mut singles, vec![planned])?)
+                        in_doubles.extend(self.read(&mut singles, higher, vec![planned])?)
                     }
                     others => in_singles.extend(others),
                 }
@@ -115,10 +120,10 @@ impl<'a> Vectorised for Expander<'a, '_> {
             }
         }
         for rows in batches(in_singles, plan_of) {
-            in_doubles.extend(self.read::<V, V>(&mut singles, rows)?);
+            in_doubles.extend(self.read(&mut singles, higher, rows)?);
         }
         for rows in batches(in_doubles, plan_of) {
-            self.read::<V, V::Wide>(&mut doubles, rows)?;
+            self.read(&mut doubles, higher, rows)?;
         }
         Some(())
     }
@@ -190,23 +195,28 @@ impl<'a> Expander<'a, '_> {
     fn read<V: SimdVector<Real = f32>, R: SimdVector>(
         &mut self,
         visitor: &mut Visitor<R>,
+        higher: &mut HigherTerms<V>,
         rows: Vec<Planned<'a>>,
     ) -> Option<Vec<Planned<'a>>> {
         let mut visits = Vec::with_capacity(rows.len());
         for &(ref row @ Row { genotype, beta, .. }, degree) in &rows {
             let carriers = if degree.is_some() { Some(self.lists.of(&genotype)?) } else { None };
-            let sums = PointSums::<R>::new(&genotype, beta, row.line(), degree);
+            let sums = PointSums::<R>::new(&genotype, beta, &row.source_line, degree);
             visits.push(Visit { genotype, carriers, sums });
         }
         visitor.run(&mut visits, self.blocks)?;
 
         let mut too_coarse = Vec::new();
-        for ((mut row, degree), mut visit) in rows.into_iter().zip(visits) {
+        for ((mut row, degree), visit) in rows.into_iter().zip(&mut visits) {
             let basis = row.genotype.rows;
-            let (mut taylor, sizes, score) = visit.sums.finish(basis);
+            let (mut taylor, sizes, score) = visit.sums.finish();
+            if let Some(degree) = degree {
+                higher.add(basis, degree, &row.source_line, &mut taylor);
+            }
+            taylor.gradient.iter_mut().for_each(|term| *term = basis.basis_products(term));
             let (mut slack, mut others) = (Slack::default(), None);
             if let Some(degree) = degree {
-                add_series::<V>(basis, degree, row.line(), &mut taylor);
+                add_quadratic(row.line(), &mut taylor);
                 slack = others.insert(NonCarriers::new(basis, row.line())).slack(degree);
             }
             let is_in_range = sizes.drift <= max_drift::<R>();
@@ -257,8 +267,10 @@ fn batches<T>(
         let (only_carriers, genotype) = plan(row);
         (only_carriers, std::ptr::from_ref(genotype.rows))
     });
-    let mut rows = rows.into_iter();
-    std::iter::from_fn(move || Some(Vec::from_iter(rows.by_ref().take(MAX_VISITS))))
+    let samples = rows.first().map_or(0, |row| plan(row).1.rows.samples);
+    let (mut rows, size) =
+        (rows.into_iter(), (samples / SAMPLES_PER_VISIT).clamp(MIN_VISITS, MAX_VISITS));
+    std::iter::from_fn(move || Some(Vec::from_iter(rows.by_ref().take(size))))
         .take_while(|batch| !batch.is_empty())
 }
 

@@ -49,32 +49,67 @@ pub(super) fn series_vectors(columns: usize, degree: usize) -> usize {
     (MIN_DEGREE..=degree).map(|n| count(n - 1)).sum::<usize>() * columns.div_ceil(MAX_LANES)
 }
 
-/// Adds the series of everybody's loss up to `degree`, where the linear predictors have changed by
+/// Adds the quadratic part of everybody's loss, where the linear predictors have changed by
 /// z·(`shift` + t `slope`).
-pub(super) fn add_series<V: SimdVector<Real = f32>>(
-    rows: &DesignRows,
-    degree: usize,
-    [shift, slope]: [&[f64]; 2],
-    to: &mut Taylor,
-) {
+pub(super) fn add_quadratic([shift, slope]: [&[f64]; 2], to: &mut Taylor) {
     add_scaled(&mut to.loss, 0.5, &[dot(shift, shift), 2.0 * dot(shift, slope), dot(slope, slope)]);
     add_scaled(&mut to.gradient[0], 1.0, shift);
     add_scaled(&mut to.gradient[1], 1.0, slope);
-    let line = rows.sources.coefficients(shift).into_iter().zip(rows.sources.coefficients(slope));
-    let line = Vec::from_iter(line.map(|(shift, slope)| [shift as f32, slope as f32]));
-    for (n, moments) in (MIN_DEGREE..=degree).zip(&rows.moments.0) {
-        let terms = moments.get_or_init(|| Gradient::new::<V>(rows, n)).along::<V>(&line);
-        for (power, term) in terms.iter().enumerate() {
-            let term = rows.basis_products(&term[..rows.columns()]);
-            if power == 0 {
-                // This is Euler's theorem on homogeneous polynomials.
-                to.loss[0] += dot(shift, &term) / n as f64;
-            }
-            to.loss[power + 1] += dot(slope, &term) / (power + 1) as f64;
-            if let Some(gradient) = to.gradient.get_mut(power) {
-                add_scaled(gradient, 1.0, &term);
+}
+
+/// Evaluates the higher parts of everybody's loss, and keeps the buffers for that.
+pub(super) struct HigherTerms<V> {
+    /// Each source's coefficient at t = 0, and its slope.
+    line: Vec<[f32; 2]>,
+    /// The results of successive steps of Horner's rule.
+    levels: [Vec<V>; 2],
+}
+
+impl<V: SimdVector<Real = f32>> HigherTerms<V> {
+    pub(super) fn new() -> Self {
+        Self { line: Vec::new(), levels: Default::default() }
+    }
+
+    /// Adds the parts up to `degree`. The line and the gradient are in terms of the sources.
+    pub(super) fn add(
+        &mut self,
+        rows: &DesignRows,
+        degree: usize,
+        [shift, slope]: &[Vec<f64>; 2],
+        to: &mut Taylor,
+    ) {
+        self.line.clear();
+        self.line
+            .extend(shift.iter().zip(slope).map(|(&shift, &slope)| [shift as f32, slope as f32]));
+        for (n, moments) in (MIN_DEGREE..=degree).zip(&rows.moments.0) {
+            let moments = moments.get_or_init(|| Gradient::new::<V>(rows, n));
+            for (block, first) in moments.coefficients.iter().zip((0..).step_by(MAX_LANES)) {
+                let terms = self.along(block, &moments.last_columns);
+                for (power, term) in reals(terms).as_chunks::<MAX_LANES>().0.iter().enumerate() {
+                    let term = &term.map(f64::from);
+                    if power == 0 {
+                        // This is Euler's theorem on homogeneous polynomials.
+                        to.loss[0] += dot(&shift[first..], term) / n as f64;
+                    }
+                    to.loss[power + 1] += dot(&slope[first..], term) / (power + 1) as f64;
+                    if let Some(gradient) = to.gradient.get_mut(power) {
+                        add_scaled(&mut gradient[first..], 1.0, term);
+                    }
+                }
             }
         }
+    }
+
+    /// Returns the coefficients of up to t³ in one block of a gradient along the line, by Horner's rule.
+    fn along(&mut self, block: &[Line], last_columns: &[Vec<u16>]) -> &[V] {
+        let (Self { line, levels: [odd, even] }, mut levels) = (self, last_columns.iter().rev());
+        let mut next = || levels.next().map(Vec::as_slice);
+        let sums = contract::<V, 1, 2>(cast_slice(block), next().unwrap_or_default(), line, odd);
+        let sums = contract::<V, 2, 3>(sums, next().unwrap_or_default(), line, even);
+        let Some(level) = next() else { return &even[..3] };
+        let sums = contract::<V, 3, 4>(sums, level, line, odd);
+        let Some(level) = next() else { return &odd[..4] };
+        contract::<V, 4, 4>(sums, level, line, even)
     }
 }
 
@@ -100,46 +135,23 @@ impl Gradient {
             last_columns: (0..degree - 1).map(lasts).collect(),
         }
     }
-
-    /// Returns the coefficients of 1, t, t² and t³ in the gradient along a line, by Horner's rule.
-    /// `line` has each column's coefficient at t = 0, and its slope.
-    fn along<V: SimdVector<Real = f32>>(&self, line: &[[f32; 2]]) -> [Vec<f64>; 4] {
-        let mut terms: [Vec<f64>; 4] = Default::default();
-        for block in &self.coefficients {
-            let mut levels = self.last_columns.iter().rev();
-            let mut next = || levels.next().map(Vec::as_slice);
-            let first = next().unwrap_or_default();
-            let linear = contract::<V, 1, 2>(cast_slice(block), first, line);
-            let quadratic = contract::<V, 2, 3>(&linear, next().unwrap_or_default(), line);
-            let mut sums = match next() {
-                Some(level) => contract::<V, 3, 4>(&quadratic, level, line),
-                None => quadratic,
-            };
-            if let Some(level) = next() {
-                sums = contract::<V, 4, 4>(&sums, level, line);
-            }
-            sums.resize(terms.len(), V::zeroed());
-            for (term, lanes) in terms.iter_mut().zip(reals(&sums).chunks(MAX_LANES)) {
-                term.extend(lanes.iter().copied().map(f64::from));
-            }
-        }
-        terms
-    }
 }
 
 /// Takes one step of Horner's rule. Each monomial gets the sum of its extensions' polynomials in t,
 /// each times its further column's coefficient. The polynomials have `IN` and then `OUT` terms.
-fn contract<V: SimdVector<Real = f32>, const IN: usize, const OUT: usize>(
+fn contract<'a, V: SimdVector<Real = f32>, const IN: usize, const OUT: usize>(
     extensions: &[V],
     last_columns: &[u16],
     line: &[[f32; 2]],
-) -> Vec<V> {
-    let mut sums = Vec::with_capacity(last_columns.len());
+    buffer: &'a mut Vec<V>,
+) -> &'a [V] {
+    buffer.resize(buffer.len().max(OUT * last_columns.len()), V::zeroed());
+    let sums = &mut buffer[..OUT * last_columns.len()];
     V::enabled(
         #[inline(always)]
         || {
             let mut extensions = extensions.as_chunks::<IN>().0;
-            for &last in last_columns {
+            for (&last, total) in last_columns.iter().zip(sums.as_chunks_mut().0) {
                 let (factors, mut sum) = (&line[usize::from(last)..], [V::zeroed(); OUT]);
                 let own;
                 (own, extensions) = extensions.split_at(factors.len());
@@ -151,11 +163,11 @@ fn contract<V: SimdVector<Real = f32>, const IN: usize, const OUT: usize>(
                         }
                     }
                 }
-                sums.push(sum);
+                *total = sum;
             }
         },
     );
-    sums.into_flattened()
+    sums
 }
 
 fn last_column(monomial: &[u16]) -> u16 {

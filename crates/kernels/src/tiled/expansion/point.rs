@@ -9,7 +9,6 @@ use bytemuck::Zeroable;
 use super::Taylor;
 use super::moments::null_derivatives;
 use crate::simd::{MAX_LANES, Real, SimdVector, reals};
-use crate::tiled::design_rows::DesignRows;
 use crate::tiled::prefetches::Prefetches;
 use crate::tiled::products::{TILE_VECTORS, TileColumn, add_products, combine};
 use crate::tiled::tile::Tile;
@@ -79,19 +78,17 @@ pub(super) struct PointSums<V: SimdVector> {
 }
 
 impl<V: SimdVector> PointSums<V> {
-    /// Starts the sums where δ is β g + z·`shift`, and h is g + z·`slope`.
+    /// Starts the sums where δ is β g + z·`shift`, and h is g + z·`slope`, for the sources z.
     pub(super) fn new(
         genotype: &Genotype,
         beta: f64,
-        [shift, slope]: [&[f64]; 2],
+        [shift, slope]: &[Vec<f64>; 2],
         series_degree: Option<usize>,
     ) -> Self {
-        let rows = genotype.rows;
-        let both =
-            rows.sources.coefficients(shift).into_iter().zip(rows.sources.coefficients(slope));
+        let (rows, both) = (genotype.rows, shift.iter().zip(slope));
         Self {
             beta,
-            coefficients: both.map(|(shift, slope)| [shift, slope].map(Real::of)).collect(),
+            coefficients: both.map(|(&shift, &slope)| [shift, slope].map(Real::of)).collect(),
             series_degree,
             has_leverages: genotype.variance() * (rows.columns() as f64) < MAX_TRACE_BOUND,
             sums: Accumulators::new(GRADIENT + 3 * rows.columns()),
@@ -102,8 +99,8 @@ impl<V: SimdVector> PointSums<V> {
         }
     }
 
-    /// Returns the loss's polynomial, the sizes, and Σ r g if the sums are in float64.
-    pub(super) fn finish(&mut self, rows: &DesignRows) -> (Taylor, Sizes, f64) {
+    /// Returns the loss's polynomial in the sources, the sizes, and Σ r g if the sums are in float64.
+    pub(super) fn finish(&mut self) -> (Taylor, Sizes, f64) {
         self.take_logarithms();
         let sums = self.sums.totals();
         let [
@@ -122,8 +119,8 @@ impl<V: SimdVector> PointSums<V> {
         let exact = [self.logarithm - linear, first, second, third, fourth - 6.0 * squares];
         let loss = std::array::from_fn(|j| (exact[j] - sums[SERIES + j]) / super::FACTORIALS[j]);
         let gradient = std::array::from_fn(|j| {
-            let products = sums[GRADIENT + j..].iter().step_by(3);
-            rows.basis_products(&Vec::from_iter(products.map(|sum| sum / super::FACTORIALS[j])))
+            let (terms, factor) = (sums[GRADIENT..].as_chunks::<3>().0, 1.0 / super::FACTORIALS[j]);
+            terms.iter().map(|terms| factor * terms[j]).collect()
         });
         let [drift, largest] = self.greatest.map(|squares| {
             reals(&[squares]).iter().map(|square| square.wide()).fold(0.0, f64::max).sqrt()

@@ -4,6 +4,7 @@
 //! constant. So their coefficients of z, `shift` and `slope`, differ from `base` and `tangent` in the
 //! first entry.
 
+use cofit_core::Family;
 use cofit_regression::linalg::{add_scaled, dot};
 use cofit_regression::{Expansion, ExpansionVectors, SeriesPoint};
 
@@ -21,6 +22,8 @@ pub(super) struct Row<'a> {
     pub beta: f64,
     pub shift: Vec<f64>,
     pub slope: Vec<f64>,
+    /// The same two as coefficients of the sources. Only a logistic row needs them.
+    pub source_line: [Vec<f64>; 2],
     /// The kernels' Σ r g, and the standard deviation of its error.
     pub score: (f64, f64),
     /// Whether the sums must be in float64.
@@ -34,7 +37,18 @@ impl<'a> Row<'a> {
     pub(super) fn at_null(genotype: Genotype<'a>, place: (usize, usize), is_exact: bool) -> Self {
         let shift = vec![0.0; genotype.rows.columns()];
         let (slope, score) = (Vec::new(), (0.0, 0.0));
-        Self { genotype, place, beta: 0.0, shift, slope, score, is_exact, max_slack: None }
+        let source_line = Default::default();
+        Self {
+            genotype,
+            place,
+            beta: 0.0,
+            shift,
+            slope,
+            source_line,
+            score,
+            is_exact,
+            max_slack: None,
+        }
     }
 
     pub(super) fn at_point(
@@ -48,7 +62,8 @@ impl<'a> Row<'a> {
         slope[0] += centring;
         let score = (point.score - centring * genotype.rows.summary.null_score[0], point.score_sd);
         let (beta, is_exact, max_slack) = (point.beta, point.exact, Some(point.max_slack));
-        Self { genotype, place, beta, shift, slope, score, is_exact, max_slack }
+        let source_line = [&shift, &slope].map(|it| genotype.rows.sources.coefficients(it));
+        Self { genotype, place, beta, shift, slope, source_line, score, is_exact, max_slack }
     }
 
     /// Takes the exact score from `sums`. At the null fit, h becomes the residual on the basis.
@@ -56,6 +71,10 @@ impl<'a> Row<'a> {
         self.score = (sums.score, 0.0);
         if self.max_slack.is_none() {
             self.slope = sums.coordinates.iter().map(|part| -part).collect();
+            if self.genotype.rows.family == Family::Logistic {
+                let slope = self.genotype.rows.sources.coefficients(&self.slope);
+                self.source_line = [self.shift.clone(), slope];
+            }
         }
     }
 
@@ -92,7 +111,7 @@ impl<'a> Row<'a> {
         [second, gradient]: [f64; 2],
         slack: &mut Slack,
     ) {
-        let explained = self.genotype.rows.sources.squared_terms(&self.slope);
+        let explained = self.genotype.rows.sources.squared_terms(&self.slope, &self.source_line[1]);
         let cancelled =
             0.5 * (explained * second).sqrt() + f64::from(only_carriers) * explained + gradient;
         slack.phi[1] += FLOAT32_ALLOWANCE * cancelled * self.beta.abs();

@@ -1,0 +1,47 @@
+//! Multiplies vectors of about a dozen numbers by a fixed matrix, which each row needs several times.
+
+/// The number of outputs whose sums stay in registers together.
+const WIDTH: usize = 16;
+
+/// A matrix whose columns are padded and cut into runs of [`WIDTH`].
+#[derive(Default)]
+pub(crate) struct SmallMatrix {
+    /// For each run of outputs, what each input adds to them.
+    runs: Vec<Vec<[f64; WIDTH]>>,
+    outputs: usize,
+}
+
+impl SmallMatrix {
+    /// Builds a matrix from `entry(output, input)`.
+    pub(crate) fn from_fn(
+        [outputs, inputs]: [usize; 2],
+        entry: impl Fn(usize, usize) -> f64,
+    ) -> Self {
+        let padded = |output, input| if output < outputs { entry(output, input) } else { 0.0 };
+        let run = |first: usize| {
+            (0..inputs).map(|input| std::array::from_fn(|i| padded(first + i, input))).collect()
+        };
+        Self { runs: (0..outputs).step_by(WIDTH).map(run).collect(), outputs }
+    }
+
+    /// Adds the product with `inputs` to `sums`. Missing inputs count as zeros.
+    #[inline]
+    pub(crate) fn add_product(&self, inputs: impl Iterator<Item = f64> + Clone, sums: &mut [f64]) {
+        for (run, sums) in self.runs.iter().zip(sums.chunks_mut(WIDTH)) {
+            let mut parts = [0.0; WIDTH];
+            for (column, input) in run.iter().zip(inputs.clone()) {
+                for i in 0..WIDTH {
+                    parts[i] += input * column[i];
+                }
+            }
+            sums.iter_mut().zip(&parts).for_each(|(sum, part)| *sum += part);
+        }
+    }
+
+    /// Returns the product with `inputs`.
+    pub(crate) fn times(&self, inputs: &[f64]) -> Vec<f64> {
+        let mut sums = vec![0.0; self.outputs];
+        self.add_product(inputs.iter().copied(), &mut sums);
+        sums
+    }
+}
