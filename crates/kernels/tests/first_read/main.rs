@@ -205,7 +205,12 @@ fn an_early_read_changes_no_bit() {
             let rest = early.rest_of(&task).unwrap();
             early_rows += task.variants().len() - rest.variants().len();
             let whole = early.complete(&task, answer(chunk, design, &rest));
-            assert_eq!(format!("{whole:?}"), format!("{:?}", answer(chunk, design, &task)));
+            let (Partials::Expansions(whole), Partials::Expansions(alone)) =
+                (whole, answer(chunk, design, &task))
+            else {
+                panic!()
+            };
+            assert_eq!(format!("{whole:?}"), format!("{alone:?}"));
         }
     }
     assert!(early_rows > 500, "{early_rows}");
