@@ -5,8 +5,8 @@
 
 It shapes the loopback interface with tc, so it must have a network namespace of its own. Each
 coordinator gets one link, with the same rate in each direction. Its share of the traffic between
-coordinators counts too. The rate is taken from the first published row to the last. Exits 1 if a row
-is wrong.
+coordinators counts too. The rate is taken while the window is full and shared: from 15% of the rows to
+75%. Exits 1 if a row is wrong.
 """
 
 import argparse
@@ -56,9 +56,10 @@ def measure(options: argparse.Namespace, data: Path, coordinators: int) -> tuple
     with Cluster(data, state, program=options.cofit, coordinators=coordinators) as cluster:
         with cluster.only_one("batch"):
             ids = submit(cluster, SCANS)
-            _, early = wait_for_rows(cluster, ids, 1, options.limit_s)
+            wait_for_rows(cluster, ids, 1, options.limit_s)
             limit_links(cluster, options.mbit_s)
-        seconds, published = wait_for_rows(cluster, ids, rows, options.limit_s)
+        _, early = wait_for_rows(cluster, ids, rows * 15 // 100, options.limit_s)
+        seconds, published = wait_for_rows(cluster, ids, rows * 75 // 100, options.limit_s)
         run("tc qdisc del dev lo root")
         for scan_id in ids:
             cluster.wait(scan_id)
@@ -69,9 +70,9 @@ def main() -> str | None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--cofit", type=Path, default=COFIT, help="the program to measure")
     parser.add_argument("--coordinators", type=int, nargs="+", default=[1, 4])
-    parser.add_argument("--mbit-s", type=float, default=60, help="for each coordinator, each way")
+    parser.add_argument("--mbit-s", type=float, default=30, help="for each coordinator, each way")
     parser.add_argument("--sites", type=int, default=14)
-    parser.add_argument("--variants", type=int, default=250_000)
+    parser.add_argument("--variants", type=int, default=150_000)
     parser.add_argument("--limit-s", type=float, default=600, help="when to stop the clock")
     options = parser.parse_args()
     if "UP" in run("ip -brief link").replace("LOOPBACK,UP,LOWER_UP", ""):

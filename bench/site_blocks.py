@@ -71,7 +71,10 @@ class BlockModel:
                 score[-1] += 0.5 - expit(at[-1])
                 information[-1, -1] += expit(at[-1]) * expit(-at[-1])
                 objective -= np.log(np.cosh(at[-1] / 2))
-            covariance = np.linalg.inv(information)
+            try:
+                covariance = np.linalg.inv(information)
+            except np.linalg.LinAlgError:  # A separated variant's weights have reached zero.
+                return None
             step, variance = covariance @ score, covariance[-1, -1]
             move = max(np.abs(step[block.places] @ block.x).max() for block in blocks)
             if not self.logistic and steps == 2:
