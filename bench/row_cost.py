@@ -2,7 +2,6 @@
 """Prints what a row costs a gateway and the coordinator, whatever the number of people.
 
     bench/row_cost.py [--old OTHER_PROGRAM]
-    bench/row_cost.py --sites 250 --people 25000 --variants 6000 --scans 8
 
 It runs the week's common and quantitative scans on many variants of few people. The first batch is
 left out, as in `marginal.py`. Programs take turns. Exits 1 if a refitted row is wrong.

@@ -19,3 +19,8 @@ These differ from that attempt:
 - The messages use the link that already carried amendments.
 
 The simulation's scans are shorter than one window, so it relays nothing. `testing/attacks/tests/protocol/relays.rs` has the faults.
+
+## Measurements
+
+`bench/relays.py`, one run on a busy machine: five scans of 150,000 variants at 14 sites, with 30 Mbit/s for each coordinator and no delay. One published
+2,366 rows a second and four 8,771, which is 3.7 times as many. A first trial of about 130 jobs was void, because the first window is not relayed and was a fifth of it.

@@ -11,6 +11,11 @@ These are single runs of `bench/row_cost.py` at 4 sites and 20,000 people, on a 
 | one batch computes for each core; a job wakes once for a read; sums are cached without serialising them; glibc maps less | 14.0 | no gain here, where every process waits for a core anyway |
 | and glibc's free pages are kept while the gateway is busy | 12.4 | replaced by the next |
 | mimalloc, packed expansions and buffered reads under TLS, together | 10.3 | kept; peak memory rose from 420 to 557 MB, and the coordinator's from 55 to 124 |
+| huge pages off at the gateway | 9.4, against 8.7 beside it | kept; 566 MB against 818, and an idle node 12 against 60 |
+| expansions stay packed while a batch waits | 9.7, against 10.8 beside it | kept; the peak did not move in a window of 18 jobs |
+
+On an idle AVX2 machine at 14 sites, 28,000 people and 12,000 variants, three runs took 10.3, 10.5 and 14.3 µs, against 16.8, 17.1 and 18.2 at `8e607596`.
+That is 0.61 of it, and the target was a third. What is left is the series (a quarter), packing and masks (a fifth), and system calls for each round.
 
 **A wrong guess.** The first profile had only eleven jobs, all in flight at once. It showed first touches of memory, and not the steady state.
 

@@ -73,6 +73,17 @@ impl NodeArgs {
     }
 }
 
+/// Has this process take its memory in small pages. A worker's kernels gain from the allocator's huge ones,
+/// but they made a gateway 45% larger: see `journal/row-cost.md`.
+fn use_small_pages() {
+    #[cfg(target_os = "linux")]
+    #[expect(unsafe_code, reason = "the standard library has no such call")]
+    // SAFETY: this option takes no pointers.
+    unsafe {
+        libc::prctl(libc::PR_SET_THP_DISABLE, 1_usize, 0_usize, 0_usize, 0_usize);
+    }
+}
+
 /// Builds a Tokio runtime with this many worker threads.
 pub(crate) fn runtime(threads: usize) -> Result<Runtime> {
     Ok(tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?)
@@ -80,6 +91,7 @@ pub(crate) fn runtime(threads: usize) -> Result<Runtime> {
 
 /// Runs a coordinator, and its web page if one is configured, until the process is killed.
 pub(crate) fn coordinator(args: &NodeArgs) -> Result<()> {
+    use_small_pages();
     let config = Loaded::<CoordinatorConfig>::read(&args.config)?;
     let CoordinatorConfig { key, listen: address, metrics, .. } = &config.settings;
     announce(args, &config, key, [Some(address), metrics.as_ref()]);
@@ -120,6 +132,7 @@ pub(crate) fn coordinator(args: &NodeArgs) -> Result<()> {
 
 /// Runs a site's gateway until it fails or the process is killed.
 pub(crate) fn gateway(args: &NodeArgs) -> Result<()> {
+    use_small_pages();
     let mut config = Loaded::<GatewayConfig>::read(&args.config)?;
     let GatewayConfig { key, listen: address, metrics, imputation, .. } = &config.settings;
     let for_imputing = imputation.as_ref().map(|imputation| &imputation.address);

@@ -1,0 +1,52 @@
+#!/usr/bin/env python3
+"""Prints the peak memory of each role, and of an export, with a long list of variants and few people.
+
+    bench/many_variants.py --variants 50000000 [--cofit OTHER_PROGRAM]
+
+The peaks cover the freeze and one whole scan. Exits 1 if the export lacks a row.
+"""
+
+import argparse
+import os
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
+
+from e2e.cluster import COFIT, NO_ADMISSION, Cluster, synth
+from meter import status_bytes
+from scan import machine
+
+
+def main() -> str | None:
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("--cofit", type=Path, default=COFIT, help="the program to measure")
+    parser.add_argument("--variants", type=int, default=5_000_000)
+    options = parser.parse_args()
+    program = options.cofit.resolve()
+    print(*machine().values(), sep="; ", flush=True)
+    with tempfile.TemporaryDirectory() as scratch:
+        size = {"sites": 3, "people": 150, "variants": options.variants}
+        data, out = (
+            synth(Path(scratch, "data"), program, format="bed", **size),
+            Path(scratch, "a.tsv"),
+        )
+        with Cluster(data, Path(scratch, "state"), NO_ADMISSION, program, None) as cluster:
+            scan = cluster.submit("--pheno", "height")
+            cluster.wait(scan)
+            for node in cluster.nodes():
+                print(
+                    f"{node['name']}: {status_bytes(node['pid'], 'VmHWM') / 1e6:.0f} MB", flush=True
+                )
+            words = [program, "scan", "results", scan, "--out", out, "--profile", cluster.profile]
+            _, _, usage = os.wait4(subprocess.Popen(words, stdout=subprocess.DEVNULL).pid, 0)
+        print(f"export: {usage.ru_maxrss / 1e3:.0f} MB")
+        with out.open("rb") as lines:
+            rows = sum(not line.startswith(b"#") for line in lines)
+    return None if rows >= options.variants else f"the export has only {rows} rows"
+
+
+if __name__ == "__main__":
+    sys.exit(main())
