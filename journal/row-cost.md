@@ -25,3 +25,11 @@ That is 0.61 of it, and the target was a third. What is left is the series (a qu
 the cache for restarts shares their bytes, and a worker cannot make the gateway allocate more than the task asked for.
 
 **The window** counts a row as at least 140 bytes. Narrow fields had made uploads so small that its limit on bytes no longer bounded memory.
+
+## Many sites and many variants
+
+At 250 sites `bench/many_sites.py` gave the coordinator 385, 402 and 431 µs a row, against 1,167, 1,289 and 1,289 at `e75d93ed`, start included. That is 0.31, and the
+target was a fifth. At 100 sites half of what is left is sending and receiving each round's messages, so only fewer rounds would help much.
+
+With 3 million variants `bench/many_variants.py` gave gateways 249 to 313 MB, against about 300 at `e75d93ed`, and an export 639 MB against 560. A sorted list is no
+longer copied, which hardly showed. Both would be far above 2 GB at 50 million. An export needs a table on disk, since it holds the list and 48 bytes for each row.
