@@ -69,7 +69,9 @@ def test_a_look_up_and_a_timeout_do_not_wait_for_a_slot(cluster):
     long = [cluster.submit(*HEIGHT) for _ in range(32)]
     queued = cluster.submit(*HEIGHT, "--site-timeout", "16s")
     look_up = cluster.submit(*HEIGHT, "--chr", "22", "--site-timeout", "20s")
-    until(lambda: logged_at("running", look_up), "the look-up to start")
+    # A timeout gives any scan a driver, so only a patient look-up shows that it needs no slot.
+    patient = cluster.submit(*HEIGHT, "--chr", "22")
+    until(lambda: logged_at("running", patient), "the look-up to start")
     assert cluster.outcome(look_up)["state"] == "incomplete"
     # The queued scan ends by its own timeout, while the others keep every slot.
     assert "site site02 did not respond" in cluster.outcome(queued)["reason"]
@@ -78,7 +80,7 @@ def test_a_look_up_and_a_timeout_do_not_wait_for_a_slot(cluster):
     until(lambda: logged_at("ended", queued), "the log to have its end")
     assert (logged_at("ended", queued) - logged_at("running", queued)).total_seconds() < 13
     cluster.start("site02-gateway")
-    cluster.run("scan", "wait", *long)
+    cluster.run("scan", "wait", *long, patient)
     cluster.run("scan", "resume", queued)
     cluster.run("scan", "wait", queued)
 

@@ -16,14 +16,14 @@ SECOND = "coordinator-2"
 
 def revoke_at_a_stopped_coordinator(cluster):
     """Stops every gateway, and removes an analyst only in the first coordinator's file."""
-    cluster.wait(cluster.submit("--pheno", "height"))
+    cluster.wait(scan := cluster.submit("--pheno", "height"))
     ben = new_analyst(cluster, "ben", cluster.state / "charter.toml")
     hub = separate_charters(cluster)
     until(lambda: is_accepted(ben), "ben to be accepted")
     for node in (COORDINATOR, *names(cluster, "gateway")):
         cluster.kill(node)
     charter("remove", hub, "--analyst", "ben")
-    return ben
+    return ben, scan
 
 
 def test_a_revocation_that_another_coordinator_lacks(tmp_path):
@@ -40,14 +40,15 @@ def test_a_revocation_that_another_coordinator_lacks(tmp_path):
 @pytest.mark.parametrize("has_diverged", [False, True])
 def test_a_revocation_at_a_waiting_coordinator_reaches_the_other(tmp_path, options, has_diverged):
     with consortium(tmp_path, **options) as cluster:
-        ben = revoke_at_a_stopped_coordinator(cluster)
+        ben, scan = revoke_at_a_stopped_coordinator(cluster)
         if has_diverged:
             new_analyst(cluster, "cleo", file_of(cluster, SECOND))
         cluster.start(COORDINATOR)
         analysts = lambda: [it["name"] for it in settings_of(file_of(cluster, SECOND))["analysts"]]
         until(lambda: "ben" not in analysts(), "the revocation")
-        refused = cofit("scan", "list", "--profile", ben, check=False)
-        assert refused.returncode and "could answer" not in refused.stderr, refused.stderr
+        for words in [("list",), ("results", scan, "--out", tmp_path / "rows.tsv")]:
+            refused = cofit("scan", *words, "--profile", ben, check=False)
+            assert refused.returncode and "does not accept our key" in refused.stderr, refused.stderr
 
 
 def test_a_coordinator_keeps_its_key_until_a_removal_of_sites_is_published(tmp_path):

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use cofit_core::Firth;
 use cofit_protocol::analyst::{ScanControl, ScanState};
-use cofit_regression::Partials;
+use cofit_regression::{PackedExpansions, Partials, Task, Work};
 use cofit_site::worker::messages::{TaskOutput, ToWorker, WorkerHello, WorkerResponse};
 use tokio::time::{Instant, sleep};
 
@@ -43,6 +43,15 @@ fn edit_responses(testbed: &mut Testbed, edit: fn(WorkerResponse) -> Option<Work
 
 #[test]
 fn a_variant_that_cannot_be_computed_is_refused_alone_and_can_be_resumed() {
+    refuses_one_variant(false);
+}
+
+#[test]
+fn a_variant_that_full_newton_cannot_compute_is_refused_alone_and_can_be_resumed() {
+    refuses_one_variant(true);
+}
+
+fn refuses_one_variant(full_newton: bool) {
     run(None, async {
         let mut testbed = Testbed::without_admission_with(40);
         testbed.start_sites();
@@ -53,6 +62,17 @@ fn a_variant_that_cannot_be_computed_is_refused_alone_and_can_be_resumed() {
                     let faulty = all.iter_mut().filter(|sums| sums.with_itself < 50.0);
                     faulty.for_each(|sums| sums.with_outcome = f64::NAN);
                 }
+                if let TaskOutput::Expansions(packed) = output {
+                    let first_read = Task::new(vec![0; packed.rows()], Work::Expand(Vec::new()));
+                    let mut all = packed.unpack(&first_read);
+                    for row in 0..all.rows() {
+                        let phi = &mut all.row_mut(row).0.phi;
+                        if phi[2].abs() < 25.0 {
+                            phi[1] = f64::NAN;
+                        }
+                    }
+                    *packed = PackedExpansions::new(all, &first_read);
+                }
             }
             Some(response)
         });
@@ -60,7 +80,7 @@ fn a_variant_that_cannot_be_computed_is_refused_alone_and_can_be_resumed() {
             (testbed.honest_coordinator(), testbed.analyst("analyst"));
         let freeze = analyst.freeze(&testbed.list).await.unwrap().digest;
         let mut request = testbed.request(freeze, "height");
-        request.analysis.full_newton = true;
+        request.analysis.full_newton = full_newton;
         let id = analyst.submit(request).await.unwrap();
         let status = analyst.wait(&id, |_| {}).await.unwrap();
         assert_eq!((status.state, status.published), (ScanState::Incomplete, 39));
