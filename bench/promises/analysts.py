@@ -1,0 +1,181 @@
+"""The load: analysts and an approver, who use only the command line and record every answer."""
+
+import itertools
+import random
+import re
+import tempfile
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from faults.client import UNDER_WAY
+from faults.rig import Rig
+
+MODELS = [["--covar", "age,sex,PC1,PC2", "--site-intercepts"], ["--covar", "age,sex"]]
+TRAITS = ["disease", "height", "rare_disease"]
+# The trait with an outlier, whose every scan is held until an approver releases it.
+HELD_TRAIT = "bmi"
+REGIONS = ["21,22", "22", "20,21"]
+ON_LOSS = [[], *(["--site-timeout", "3s", "--on-site-loss", what] for what in ("reduce", "refuse"))]
+PATIENCE_S = 60
+
+
+def can_go_on(status: dict) -> bool:
+    """A scan from before a change of members stays incomplete, and says to submit it again."""
+    if status["state"] == "incomplete":
+        return not re.search("submit (it|the scan) again", status["reason"])
+    return status["state"] in (*UNDER_WAY, "held")
+
+
+class Analysts:
+    """Each of them works in a thread until `stop`."""
+
+    def __init__(self, rig: Rig, seed: int) -> None:
+        self.rig, self.client, self._serial = rig, rig.client, itertools.count()
+        self._stopped = threading.Event()
+        self.as_approver = ["--profile", rig.cluster.state / "approver.toml"]
+        listed = (rig.data / "variants.tsv").read_text().splitlines()[-4000:]
+        self._names = [line.split("\t")[2] for line in listed]
+        roles = [self._scan, self._race, self._study, self._long_scan, self._look_up, self._approve]
+        roles += [self._scan, self._scan]
+        self._pool = ThreadPoolExecutor(len(roles))
+        self._work = [
+            self._pool.submit(self._repeat, role, random.Random(f"{seed}/{number}"))
+            for number, role in enumerate(roles)
+        ]
+
+    def stop(self) -> None:
+        self._stopped.set()
+        for work in self._work:
+            work.result()
+
+    def finish(self) -> None:
+        """Once the faults have ended: lets every scan end, and exports it."""
+        deadline = time.monotonic() + 2 * PATIENCE_S
+        while time.monotonic() < deadline:
+            if (scans := self._list()) is not None:
+                unfinished = [scan for scan in scans if can_go_on(scan)]
+                if not unfinished:
+                    break
+                self._release(unfinished)
+            time.sleep(1)
+
+    def export_all(self) -> None:
+        def export(scan: dict) -> None:
+            self.client.status(scan["id"])
+            if scan["published"]:
+                self.client.export(scan["id"])
+
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(export, self._list() or []))
+
+    def request(self, draw: random.Random, traits: int = 1) -> list:
+        what = ["--pheno", *draw.sample(TRAITS, traits), *draw.choice(MODELS + MODELS[:1])]
+        return [*what, "--region", draw.choice(REGIONS), *draw.choice(ON_LOSS), *self._key()]
+
+    def submit(self, *words: object) -> list[str]:
+        """Repeats the command until it is confirmed, as its request key allows."""
+        for _ in range(20):
+            call = self.client.run("scan", "submit", *words, timeout_s=PATIENCE_S)
+            if call.ok:
+                return call.accepted
+            time.sleep(1)
+        return []
+
+    def follow(self, scan: str, draw: random.Random, pace_s: float = 0.5) -> None:
+        """Watches a scan until it ends or patience does, and exports it on the way."""
+        exported, deadline = 0, time.monotonic() + PATIENCE_S
+        while (
+            not self._stopped.wait(pace_s * draw.uniform(0.5, 1.5)) and time.monotonic() < deadline
+        ):
+            if status := self.client.status(scan, PATIENCE_S):
+                ended = not can_go_on(status)
+                if status["published"] > exported and (ended or draw.random() < 0.5):
+                    exported = status["published"]
+                    self.client.export(scan, PATIENCE_S)
+                if ended:
+                    return
+
+    def _key(self) -> list[str]:
+        return ["--request-key", f"k{next(self._serial)}"]
+
+    def _repeat(self, role: Callable[[random.Random], None], draw: random.Random) -> None:
+        while not self._stopped.wait(draw.uniform(0.2, 1.5)):
+            role(draw)
+
+    def _scan(self, draw: random.Random) -> None:
+        """One scan, of which some are cancelled and then resumed."""
+        for scan in self.submit(*self.request(draw)):
+            if draw.random() < 0.25:
+                self.client.run("scan", "cancel", scan, timeout_s=PATIENCE_S)
+                time.sleep(1)
+                self.client.status(scan, PATIENCE_S)
+                self.client.resume(scan)
+            self.follow(scan, draw)
+
+    def _race(self, draw: random.Random) -> None:
+        """Three traits, sent twice. The first command's link stalls, and the second goes round."""
+        words = self.request(draw, traits=3)
+        with ThreadPoolExecutor(2) as pool:
+            first = pool.submit(self.submit, *words)
+            time.sleep(draw.uniform(0, 0.1))
+            with self.rig.cut([None], [draw.choice(self.rig.named("coordinator"))]):
+                second = pool.submit(self.submit, *words)
+                time.sleep(draw.uniform(0, 1))
+        for scan in dict.fromkeys(first.result() + second.result()):
+            self.follow(scan, draw)
+
+    def _study(self, draw: random.Random) -> None:
+        """The table's file is named after its traits, so that the record says what was asked."""
+        traits, name = [draw.choice(TRAITS), HELD_TRAIT], f"study{next(self._serial)}"
+        table = self.rig.folder / f"{'+'.join(traits)}.tsv"
+        table.write_text("name\tpheno\n" + "".join(f"{trait}\t{trait}\n" for trait in traits))
+        words = ["study", "submit", table, "--name", name, *MODELS[0], "--region", "22"]
+        while not (call := self.client.run(*words, timeout_s=PATIENCE_S)).ok:
+            if self._stopped.wait(1):
+                return
+        self.client.run("study", "wait", name, timeout_s=10)
+        for scan in call.answer["scans"].values():
+            self.follow(scan, draw)
+        self._stopped.wait(5)
+
+    def _long_scan(self, draw: random.Random) -> None:
+        """Every variant, so that jobs have several batches. The approver's pass has no other."""
+        words = ["--pheno", draw.choice(TRAITS[:2]), *MODELS[0], *self._key(), *self.as_approver]
+        for scan in self.submit(*words):
+            self.follow(scan, draw, pace_s=4)
+        self._stopped.wait(15)
+
+    def _look_up(self, draw: random.Random) -> None:
+        with tempfile.TemporaryDirectory() as folder:
+            names, out = Path(folder, "names.txt"), Path(folder, "rows.tsv")
+            wanted = draw.sample(self._names, 20)
+            names.write_text("\n".join(wanted))
+            call = self.client._call(["lookup", names, "--out", out], PATIENCE_S)
+            call.export = self.rig.record.add_export(out.read_bytes()) if call.ok else None
+        call.words += ["--variants", ",".join(wanted)]
+        self.rig.record.add(call)
+        self._stopped.wait(3)
+
+    def _approve(self, _: random.Random) -> None:
+        self._release(self._list() or [])
+
+    def _list(self) -> list[dict] | None:
+        call = self.client.run("scan", "list", timeout_s=PATIENCE_S)
+        return call.answer["scans"] if call.ok else None
+
+    def _release(self, scans: list[dict]) -> None:
+        def as_approver(*words: object) -> None:
+            self.client.run(*words, *self.as_approver, timeout_s=PATIENCE_S)
+
+        for scan in filter(can_go_on, scans):
+            if scan["state"] == "incomplete":
+                profile = self.rig.cluster.state / f"{scan['analyst']}.toml"
+                self.client.run("scan", "resume", scan["id"], "--profile", profile)
+            elif scan["state"] == "held" and scan.get("study"):
+                as_approver("study", "status", scan["study"]["name"])
+                as_approver("study", "approve", scan["study"]["name"], "--reason", "agreed")
+            elif scan["state"] == "held":
+                as_approver("scan", "approve", scan["id"], "--reason", "agreed")

@@ -1,0 +1,218 @@
+"""Checks a season's record. Each check yields what is wrong."""
+
+import copy
+import math
+from collections import Counter
+from collections.abc import Callable, Iterator
+from dataclasses import replace
+from functools import partial
+from pathlib import Path
+
+from analysts import HELD_TRAIT, can_go_on
+from faults import audit, checker
+from faults.history import Export, History, ScanHistory
+from faults.record import Call
+from oracle import Derived, compare
+from scans import Inputs, SeasonRecord, read_inputs
+
+# The usual checks that hold whatever changes, for the whole record and for each scan's own inputs.
+OF_THE_RECORD = [
+    checker.published_rows_never_change,
+    checker.published_rows_are_never_lost,
+    checker.accepted_scans_are_kept_once,
+    checker.exports_are_signed,
+    checker.nobody_is_named_outside_their_site,
+    checker.progress_never_goes_back,
+    checker.nothing_panics,
+    audit.no_round_is_uploaded_twice,
+]
+OF_EACH_SCAN = [
+    checker.only_whole_groups_are_revealed,
+    checker.each_variant_has_one_row,
+    checker.complete_means_complete,
+    checker.only_scans_that_asked_are_reduced,
+    checker.only_lost_sites_are_given_up,
+]
+# How long a coordinator may take to read its amended charter.
+AMENDMENT_DELAY_S = 3
+# A scan of every variant has its rows refitted this much more sparsely.
+LONG_SCAN_THINNING = 8
+
+
+class Judge:
+    def __init__(self, folder: Path, stride: int) -> None:
+        self.record, self.stride = SeasonRecord(folder / "record"), stride
+        self.history, self.inputs = History(self.record), read_inputs(folder)
+        self.attempts = self.record.attempts()
+        self._matched: dict[tuple, set[str]] = {}
+        # For each scan, the inputs that its rows fit best, and how they differ from that fit.
+        self.fits = {scan.id: self.best_fit(scan) for scan in self.history.scans}
+
+    def problems(self) -> dict[str, list[str]]:
+        data = self.inputs[0].data()
+        checks: dict[str, Callable[[], Iterator[str]]] = {
+            **{check.__name__: partial(check, self.history, data) for check in OF_THE_RECORD},
+            **{check.__name__: partial(self._of_each_scan, check) for check in OF_EACH_SCAN},
+        }
+        for check in (
+            self.rows_match_the_pooled_fit_of_their_time,
+            self.scans_of_the_same_inputs_agree,
+            self.a_request_gives_one_set_of_scans,
+            self.look_ups_give_the_published_rows,
+            self.held_scans_wait_for_an_approver,
+            self.confirmed_decisions_stay,
+            self.a_revoked_key_is_refused,
+            self.only_changes_end_scans,
+        ):
+            checks[check.__name__] = check
+        return {name: list(check()) for name, check in checks.items()}
+
+    def summary(self) -> str:
+        history = self.history
+        states = Counter(scan.statuses[-1][1]["state"] for scan in history.scans if scan.statuses)
+        return (
+            f"{len(history.faults)} faults, {len(self.inputs) - 1} changes of inputs, "
+            f"{len(history.calls)} commands, {len(history.scans)} scans {dict(states)}, "
+            f"{sum(len(scan.exports) for scan in history.scans)} exports; "
+            f"{history.refitted} rows refitted, worst error {history.worst_error:.1e}"
+        )
+
+    def _of_each_scan(self, check: Callable) -> Iterator[str]:
+        for scan in self.history.scans:
+            inputs, alone = self.fits[scan.id][0], copy.copy(self.history)
+            alone.scans, alone.groups = [scan], inputs.groups
+            if check is checker.only_lost_sites_are_given_up:
+                # Other members end a scan at once, and its remaining rows are then refused.
+                regrouped = (i for i in self.inputs if i.groups != inputs.groups)
+                until = min(
+                    (i.start for i in regrouped if scan.submit.start < i.end), default=math.inf
+                )
+                alone.scans = [replace(scan, exports=[x for x in scan.exports if x[0].end < until])]
+            alone.sites = {site for group in inputs.groups for site in group}
+            yield from check(alone, inputs.data(scan.submit.option("--region")))
+
+    def best_fit(self, scan: ScanHistory) -> tuple[Inputs, list[str]]:
+        fits = []
+        for inputs in reversed([inputs for inputs in self.inputs if inputs.may_be_those_of(scan)]):
+            fits.append((inputs, self._refit(scan, inputs)))
+            if not fits[-1][1]:
+                break
+        return min(fits, key=lambda fit: len(fit[1]))
+
+    def _refit(self, scan: ScanHistory, inputs: Inputs) -> list[str]:
+        """Refits every so many variants, and more of those that maximum likelihood did not fit."""
+        if not scan.exports:
+            return []
+        export = scan.exports[-1][1]
+        stride = self.stride * (1 if scan.submit.option("--region") else LONG_SCAN_THINNING)
+        analysis = replace(scan.analysis, groups=tuple(map(tuple, inputs.groups)))
+        matched = self._matched.setdefault((inputs, analysis), set())
+
+        def is_chosen(line: str) -> bool:
+            number = int(line.split("\t", 3)[2].removeprefix("syn"))
+            return number % (max(stride // 4, 1) if "\tLOGF\t" in line else stride) == 0
+
+        lines = [line for line in export.lines if line in export.published and is_chosen(line)]
+        if not (rows := [export.row(line) for line in lines if line not in matched]):
+            return []
+        data = Derived(inputs.data(), analysis, withdrawn=inputs.withdrawn)
+        report = compare(data, analysis, rows, site_sets="any", partial=True, jobs=1)
+        if not report.problems:
+            matched.update(lines)
+            self.history.refitted += len(rows)
+            self.history.worst_error = max(self.history.worst_error, report.worst)
+        return report.problems
+
+    def rows_match_the_pooled_fit_of_their_time(self) -> Iterator[str]:
+        """So a withdrawal is obeyed, no stale null fit is reused, and no scan mixes two inputs."""
+        for scan, (inputs, problems) in self.fits.items():
+            if problems:
+                yield f"{scan}, after {inputs.what}: {len(problems)} rows, such as {problems[0]}"
+
+    def scans_of_the_same_inputs_agree(self) -> Iterator[str]:
+        """This covers the rows that are not refitted: each estimate is within 1e-6 of one truth."""
+        first: dict[tuple, tuple[str, float, float]] = {}
+        for scan in (scan for scan in self.history.scans if scan.exports):
+            export, inputs = scan.exports[-1][1], self.fits[scan.id][0]
+            for row in (export.row(line) for line in export.published if "\tOK\t" in line):
+                key = (inputs, scan.analysis, row["ID"], row["SITES"])
+                beta, se = float(row["BETA"]), float(row["SE"])
+                other, other_beta, other_se = first.setdefault(key, (scan.id, beta, se))
+                if max(abs(beta - other_beta), abs(se - other_se)) > 2e-6:
+                    yield f"{scan.id} and {other} differ at {row['ID']}"
+
+    def a_request_gives_one_set_of_scans(self) -> Iterator[str]:
+        for key, calls in self.attempts.items():
+            if len(answers := {tuple(call.accepted) for call in calls if call.ok}) > 1:
+                yield f"{key} gave {answers}"
+
+    def look_ups(self) -> Iterator[tuple[Call, Export]]:
+        for call in (call for call in self.history.calls if call.verb == "lookup" and call.ok):
+            yield call, Export(self.record.export(call.export))
+
+    def look_ups_give_the_published_rows(self) -> Iterator[str]:
+        """Each row is one that the last export has, and none of an earlier export is missing."""
+        scans = {scan.id: scan for scan in self.history.scans if scan.exports}
+        names: dict[Export, set[str]] = {}
+        for call, table in self.look_ups():
+            found, wanted = set(), set(call.option("--variants").split(","))
+            for scan, _, _, line in (line.split("\t", 3) for line in table.published):
+                found.add((scan, line.split("\t", 3)[2]))
+                if scan in scans and line not in scans[scan].exports[-1][1].published:
+                    yield f"the look-up at {call.start:.1f} has a row that {scan} lacks: {line}"
+            for scan in scans.values():
+                for export in [e for c, e in scan.exports if c.end < call.start][-1:]:
+                    if export not in names:
+                        names[export] = {line.split("\t", 3)[2] for line in export.published}
+                    if lost := [n for n in wanted & names[export] if (scan.id, n) not in found]:
+                        yield f"the look-up at {call.start:.1f} lacks {lost} of {scan.id}"
+
+    def _calls(self, *words: str) -> list[Call]:
+        return [call for call in self.history.calls if call.words[: len(words)] == [*words]]
+
+    def held_scans_wait_for_an_approver(self) -> Iterator[str]:
+        for scan in (scan for scan in self.history.scans if scan.analysis.pheno == HELD_TRAIT):
+            approvals = self._calls("study", "approve", scan.submit.option("--name"))
+            asked = min((call.start for call in approvals), default=math.inf)
+            if any(s["published"] and call.end < asked for call, s in scan.statuses):
+                yield f"{scan.id} has rows that nobody had approved"
+
+    def confirmed_decisions_stay(self) -> Iterator[str]:
+        """An approval that was shown stays, and a cancel does until somebody resumes the scan."""
+        for scan in self.history.scans:
+            resumes = self._calls("scan", "resume", scan.id)
+            cancels = [call for call in self._calls("scan", "cancel", scan.id) if call.ok]
+            for call, status in scan.statuses:
+                earlier = (s for c, s in scan.statuses if c.end < call.start)
+                if any(len(s["approvals"]) > len(status["approvals"]) for s in earlier):
+                    yield f"{scan.id} has lost an approval at {call.start:.1f}"
+                if any(resume.start < call.end for resume in resumes):
+                    continue
+                for cancel in (cancel for cancel in cancels if cancel.end < call.start):
+                    if cancel.answer["state"] == "cancelled" != status["state"]:
+                        yield f"{scan.id} was cancelled, but is {status['state']}"
+
+    def a_revoked_key_is_refused(self) -> Iterator[str]:
+        (revocation,) = self._calls("charter", "revoke")
+        calls = [call for calls in self.attempts.values() for call in calls if _is_bens(call)]
+        late = [call for call in calls if call.start > revocation.end + AMENDMENT_DELAY_S]
+        if not (revocation.ok and late):
+            yield f"the revocation was not tried: {revocation.stderr}"
+        yield from (f"{call.accepted} were accepted afterwards" for call in late if call.ok)
+
+    def only_changes_end_scans(self) -> Iterator[str]:
+        """Faults cost only time. A change ends the scans that are under way, or a revocation."""
+        for scan in self.history.scans:
+            last = scan.statuses[-1][1] if scan.statuses else {"state": "unknown"}
+            ended = min((c.end for c, s in scan.statuses if s["state"] == last["state"]), default=0)
+            changed = any(scan.submit.start < i.end and i.start < ended for i in self.inputs[1:])
+            stopped = _is_bens(scan.submit) or self._calls("scan", "cancel", scan.id)
+            if last["state"] == "complete":
+                if not scan.exports or len(scan.exports[-1][1].published) != last["variants"]:
+                    yield f"{scan.id} was never exported whole"
+            elif can_go_on(last) or not (stopped if last["state"] == "cancelled" else changed):
+                yield f"{scan.id} ended as {last['state']}: {last.get('reason')}"
+
+
+def _is_bens(call: Call) -> bool:
+    return call.option("--profile", "").endswith("ben.toml")

@@ -1,0 +1,57 @@
+"""Errors planted in a true record. A check that misses its error shows nothing."""
+
+import copy
+from collections.abc import Callable
+from dataclasses import replace
+
+from faults import checker
+from faults.history import Export, ScanHistory
+from judge import Judge
+
+
+def caught(judge: Judge) -> dict[str, bool]:
+    """Each error is planted in the first scan that was exported twice and has right rows."""
+    scan = next(
+        scan
+        for scan in judge.history.scans
+        if len(scan.exports) > 1 and scan.submit.option("--region") and not judge.fits[scan.id][1]
+    )
+    earlier = scan.exports[0][1]
+    estimate = next(
+        line
+        for line in earlier.lines
+        if "\tOK\t" in line and int(earlier.row(line)["ID"].removeprefix("syn")) % judge.stride == 0
+    )
+    row = earlier.row(estimate)
+    beta = float(row["BETA"]) + 3e-6
+    wrong = "\t".join({**row, "BETA": repr(beta), "Z": repr(beta / float(row["SE"]))}.values())
+    lost, changed = (
+        _with_last_export(scan, estimate, None),
+        _with_last_export(scan, estimate, wrong),
+    )
+
+    def is_seen(check: Callable, planted: ScanHistory) -> bool:
+        history = copy.copy(judge.history)
+        history.scans = [planted]
+        return any(check(history, None))
+
+    def moved(after: str) -> bool:
+        """The scan's rows, as if it had been submitted after a later change."""
+        start = next(inputs.end for inputs in judge.inputs if inputs.what == after) + 0.001
+        late = replace(scan, submit=replace(scan.submit, start=start), statuses=[])
+        return bool(judge.best_fit(late)[1])
+
+    return {
+        "a lost row": is_seen(checker.published_rows_are_never_lost, lost),
+        "a changed row": is_seen(checker.published_rows_never_change, changed),
+        "a lost scan": is_seen(checker.accepted_scans_are_kept_once, replace(scan, id="lost")),
+        "a BETA that is 3e-6 off": bool(judge.best_fit(changed)[1]),
+        "rows of the inputs before new genotypes": moved("new genotypes"),
+    }
+
+
+def _with_last_export(scan: ScanHistory, line: str, instead: str | None) -> ScanHistory:
+    call, export = scan.exports[-1]
+    lines = filter(None, (instead if other == line else other for other in export.lines))
+    edited = Export("\n".join(["\t".join(export.columns), *lines]).encode())
+    return replace(scan, exports=[*scan.exports[:-1], (call, edited)])

@@ -1,0 +1,40 @@
+"""How often a season reached each mechanism, by the nodes' logs. A zero means it went untested."""
+
+from collections import defaultdict
+
+from faults.audit import read_jobs
+from judge import Judge
+
+PHRASES = {
+    "null fits reused, summed over the sites": "reuses the null fit",
+    "times that workers stood in": "to stand in for an absent worker",
+    "jobs that a site could not resume": "cannot go on from its saved rounds",
+}
+
+
+def counts(judge: Judge) -> dict[str, int]:
+    history = judge.history
+    logs = (path.read_text() for path in (history.folder / "logs").glob("*.log"))
+    lines = {line for log in logs for line in log.splitlines()}
+    jobs, coordinators = defaultdict(list), defaultdict(set)
+    for job in (job for job in read_jobs(history) if job.scan):
+        jobs[job.log, job.epoch.start, job.numbers].append(job)
+        coordinators[job.scan].add(job.numbers[0])
+    # A disk's audit log is kept each time that the disk is lost, so a job can be in several.
+    distinct = {key[1:]: parts for key, parts in jobs.items()}.values()
+    scans = [[part.scan for part in parts] for parts in distinct]
+    exports = [[export for _, export in scan.exports] for scan in history.scans]
+    return {
+        **{what: sum(phrase in line for line in lines) for what, phrase in PHRASES.items()},
+        "jobs resumed from saved rounds": sum(min(j[0].rounds, default=0) > 0 for j in distinct),
+        "jobs of several scans": sum(len(set(members)) > 1 for members in scans),
+        "jobs of several batches": sum(len(set(members)) < len(members) for members in scans),
+        "scans with jobs at two coordinators": sum(len(c) > 1 for c in coordinators.values()),
+        "requests confirmed twice": sum(sum(c.ok for c in a) > 1 for a in judge.attempts.values()),
+        "scans with rows on fewer sites": sum(
+            any(len(e.site_sets) > 1 for e in x) for x in exports
+        ),
+        "scans with refused rows": sum(any(export.refused for export in x) for x in exports),
+        "approved scans": sum(any(s["approvals"] for _, s in x.statuses) for x in history.scans),
+        "look-ups": sum(call.verb == "lookup" and call.ok for call in history.calls),
+    }

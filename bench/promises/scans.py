@@ -1,0 +1,98 @@
+"""A season's record, read as scans, each with the inputs that it may have analysed."""
+
+import copy
+import json
+import math
+import zlib
+from dataclasses import dataclass, replace
+from functools import cache
+from pathlib import Path
+
+from faults.history import ScanHistory
+from faults.record import Call, Record
+from oracle import Data
+
+
+class SeasonRecord(Record):
+    """Shows all attempts at one request, and a study too, as one `scan submit`."""
+
+    def calls(self) -> list[Call]:
+        others, attempts = [], self.attempts()
+        for call in super().calls():
+            others += [] if call.words[1] == "submit" else [call]
+        for calls in attempts.values():
+            first = min(calls, key=lambda call: (not call.ok, call.end))
+            others.append(replace(first, start=min(call.start for call in calls)))
+        return others
+
+    def attempts(self) -> dict[str, list[Call]]:
+        found: dict[str, list[Call]] = {}
+        for call in super().calls():
+            if call.words[1] == "submit":
+                key = call.option("--request-key") or call.option("--name")
+                found.setdefault(key, []).append(_as_scans(call))
+        return found
+
+
+def _as_scans(call: Call) -> Call:
+    if call.words[0] != "study":
+        return call
+    traits = Path(call.words[2]).stem.split("+")
+    ids = [call.answer["scans"][trait] for trait in traits] if call.ok else []
+    words = ["scan", "submit", "--pheno", *traits, *call.words[3:]]
+    return replace(call, words=words, stdout=json.dumps({"ids": ids}))
+
+
+@dataclass(eq=False)
+class Inputs:
+    """The sites' files after one change. They are in force from `start`, and surely from `end`."""
+
+    folder: Path
+    what: str
+    start: float
+    end: float
+    withdrawn: list[str]
+    groups: list[list[str]]
+    # When the next change was confirmed.
+    replaced: float = math.inf
+
+    def data(self, region: str | None = None) -> Data:
+        return _data(self.folder, region)
+
+    def may_be_those_of(self, scan: ScanHistory) -> bool:
+        """They must have been in force at some time between its submission and its first row."""
+        seen = [call.end for call, status in scan.statuses if status["published"]]
+        return scan.submit.start < self.replaced and self.start < min(seen, default=math.inf)
+
+
+# Inputs with the same genotypes share what was read of them, since that takes seconds.
+_read: dict[tuple, Data] = {}
+
+
+def _genotypes(folder: Path) -> tuple:
+    return tuple(zlib.crc32(path.read_bytes()) for path in sorted(folder.glob("sites/*/*.pgen")))
+
+
+@cache
+def _data(folder: Path, region: str | None) -> Data:
+    if region is None:
+        key = _genotypes(folder)
+        data = copy.copy(_read.get(key) or Data(folder))
+        assert data.listed, "the list is read here, so that all copies share it"
+        _read[key], data.folder = data, folder
+        data.sites = {name: copy.copy(site) for name, site in data.sites.items()}
+        for name, site in data.sites.items():
+            site.folder = folder / "sites" / name
+        return data
+    part, chromosomes = copy.copy(_data(folder, None)), region.split(",")
+    listed = _data(folder, None).listed.items()
+    part.listed = {variant: name for variant, name in listed if variant.chromosome in chromosomes}
+    return part
+
+
+def read_inputs(folder: Path) -> list[Inputs]:
+    copies = sorted((folder / "inputs").iterdir())
+    inputs = [Inputs(path, **json.loads((path / "change.json").read_text())) for path in copies]
+    for earlier, later in zip(inputs, inputs[1:], strict=False):
+        earlier.replaced = later.end
+    return inputs

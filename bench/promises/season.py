@@ -1,0 +1,286 @@
+"""A consortium that changes while its nodes fail.
+
+Each change of the inputs leaves a copy of them in `inputs/N`, whose `change.json` says when the
+change began and when it was confirmed. A scan must equal the pooled fit of one such copy.
+"""
+
+import itertools
+import json
+import random
+import shutil
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from functools import partial
+from pathlib import Path
+
+from analysts import HELD_TRAIT, MODELS, PATIENCE_S, Analysts
+from e2e.cluster import cofit, until
+from e2e.cohorts import plink2, read_phenotypes, write_phenotypes
+from faults.cohorts import draw_cohorts
+from faults.nemesis import DISKS, Nemesis, Step
+from faults.rig import Rig
+from faults.shards import WatchedSite
+
+# A job takes several batches only while a scan has 65,536 variants left.
+SITES, PEOPLE, VARIANTS = 10, 3000, 80_000
+SHARDED, WITHDRAWING, EDITING, LEAVING, JOINING = "site01", "site02", "site03", "site09", "site10"
+
+
+class AuditedRig(Rig):
+    """Also keeps the gateways' audit logs before their disks are lost."""
+
+    def _keep_log(self, name: str, suffix: object) -> None:
+        super()._keep_log(name, suffix)
+        if name == f"{EDITING}-gateway":
+            days = sorted((self.disk(name) / "audit").glob("*"))
+            text = "".join(day.read_text(errors="replace") for day in days)
+            (self.record.folder / f"logs/{name}.{suffix}.audit").write_text(text)
+
+
+class Faults(Nemesis):
+    """The usual faults, but short, and also lost databases and lost histories."""
+
+    def __init__(self, rig: Rig, seed: int, standby: bool) -> None:
+        super().__init__(rig, seed)
+        self.databases = ["ledger"]
+        if standby:
+            self.databases = [f"ledger/{path.name}" for path in rig.disk("ledger").iterdir()]
+            self.databases = [name for name in self.databases if rig.disk(name).is_dir()]
+        self._steps: list[Step] = []
+
+    def schedule(self, count: int) -> list[Step]:
+        """Goes on through one deck, so that a season has every kind of fault."""
+        if len(self._steps) < count:
+            own = [self.lose_history, self.lose_database, self.lose_shard, self.restart_sites] * 3
+            deck = [step._replace(seconds=min(step.seconds, 7)) for step in super().schedule(22)]
+            deck += [kind() for kind in own]
+            self._steps += self.draw.sample(deck, len(deck))
+        steps, self._steps = self._steps[:count], self._steps[count:]
+        return steps
+
+    @contextmanager
+    def holding(self, *names: str) -> Iterator[None]:
+        """No fault strikes these nodes meanwhile."""
+        with ExitStack() as held:
+            for name in sorted(names):
+                held.enter_context(self._locks[name])
+            yield
+
+    @contextmanager
+    def wiped(self, nodes: list[str], disks: list[str], disk: str) -> Iterator[None]:
+        with self.rig.dead(*nodes, disk=disk):
+            for name in disks:
+                self.rig.swap_disk(name, disk)
+            yield
+
+    def lose_history(self) -> Step:
+        """Holds the ledger, so that no more disks are lost at once than the documents allow."""
+        site, disk = self._site(), self.draw.choice(DISKS[1:])
+        nodes = [f"{site}-gateway"]
+        return Step([*nodes, "ledger"], partial(self.wiped, nodes, [f"archive/{site}"], disk), 1)
+
+    def lose_database(self) -> Step:
+        nodes, disk = self.rig.named("coordinator"), self.draw.choice(DISKS[1:])
+        return Step([*nodes, "ledger"], partial(self.wiped, nodes, self.databases, disk))
+
+    def lose_shard(self) -> Step:
+        """Lasts long enough for the other worker to stand in."""
+        name = self.draw.choice(self.rig.named("worker", SHARDED))
+        fault = partial(self.draw.choice([self.rig.dead, self.rig.paused]), name)
+        return Step(self.rig.named(site=SHARDED), fault, 18)
+
+    def restart_sites(self) -> Step:
+        names = self.draw.sample(self.rig.named("gateway"), 3)
+        return Step(names, lambda: any(self.rig.restart(name) or time.sleep(1) for name in names))
+
+    def back_up(self) -> Step:
+        names = self.rig.named("gateway")
+        disks = [*names, *self.databases, *(f"archive/{site}" for site in self.rig.sites)]
+        return Step([*names, "ledger"], lambda: any(map(self.rig.keep_disk, disks)))
+
+
+class Season:
+    def __init__(self, rig: Rig, seed: int, standby: bool) -> None:
+        self.rig, self.draw, self.standby = rig, random.Random(seed), standby
+        self.faults, self.withdrawn = Faults(rig, seed, standby), []
+        self._people = (f"s2p{number}" for number in itertools.count(2))
+        self.faults.back_up().fault()
+        with self.changing("the start"):
+            pass
+        self.analysts = Analysts(rig, seed)
+
+    @contextmanager
+    def changing(self, what: str) -> Iterator[None]:
+        start = time.time()
+        yield
+        change = {"what": what, "start": start, "end": time.time(), "withdrawn": self.withdrawn}
+        inputs = self.rig.folder / "inputs"
+        copy = inputs / f"{len(list(inputs.glob('*'))):02}"
+        shutil.copytree(self.rig.data, copy)
+        (copy / "change.json").write_text(json.dumps({**change, "groups": self.rig.groups}))
+
+    def play(self, change: Callable[[], None], faults: int) -> None:
+        print(time.strftime("%X"), change.__name__, flush=True)
+        with ThreadPoolExecutor(1) as pool:
+            striking = pool.submit(self.faults.run, faults)
+            time.sleep(self.draw.uniform(2, 5))
+            change()
+            striking.result()
+
+    def play_calmly(self, *changes: Callable[[], None]) -> None:
+        """With no restart in between, the sites still have a null fit from before each change."""
+        self._scan_to_its_end()
+        for change in changes:
+            print(time.strftime("%X"), change.__name__, "without faults", flush=True)
+            change()
+            self._scan_to_its_end()
+
+    def _folder(self, site: str) -> Path:
+        return self.rig.data / "sites" / site
+
+    def _scan_to_its_end(self) -> None:
+        def completes() -> bool:
+            words = ["--pheno", "disease", *MODELS[0], "--region", "22"]
+            (scan,) = self.analysts.submit(*words, "--request-key", f"at{time.time()}")
+            self.analysts.follow(scan, self.draw)
+            return (self.rig.client.status(scan) or {}).get("state") == "complete"
+
+        until(completes, "a scan to complete", 2 * PATIENCE_S)
+
+    def _list_withdrawals(self, people: list[str]) -> None:
+        draft = self._folder(WITHDRAWING) / "draft"
+        draft.write_text("".join(f"{person}\n" for person in people))
+        draft.replace(draft.with_name("withdrawn.txt"))
+
+    def withdraw(self) -> None:
+        with self.changing("a withdrawal"):
+            self.withdrawn = [*self.withdrawn, next(self._people), next(self._people)]
+            self._list_withdrawals(self.withdrawn)
+
+    def withdraw_and_lose_the_list(self) -> None:
+        """A scan that completes after a withdrawal shows that the ledger has the withdrawal."""
+        self.withdraw()
+        self._scan_to_its_end()
+        gateway = f"{WITHDRAWING}-gateway"
+        with self.faults.holding(gateway, "ledger"):
+            with self.faults.wiped([gateway], [f"archive/{WITHDRAWING}"], "empty"):
+                self._list_withdrawals([])
+
+    def forget(self) -> None:
+        gateway = f"{WITHDRAWING}-gateway"
+        person, *others = self.withdrawn
+        words = ["withdrawals", "forget", "--gateway", self.rig.cluster.config(gateway), person]
+        with self.faults.holding(gateway), self.changing("a forgotten withdrawal"):
+            self._list_withdrawals(others)
+            until(lambda: cofit(*words, check=False).returncode == 0, "forget", interval_s=1)
+            self.withdrawn = others
+            # A disk from before the decision may obey the entry again.
+            for disk in (gateway, f"archive/{WITHDRAWING}"):
+                self.rig.keep_disk(disk)
+
+    def correct_phenotypes(self) -> None:
+        """The file keeps its size, as it would if two people's values had been mixed up."""
+        path = self._folder(EDITING) / "phenotypes.tsv"
+        header, *rows = (line.split("\t") for line in path.read_text().splitlines())
+        for column in map(header.index, ("disease", "rare_disease", "height", HELD_TRAIT)):
+            known = [row for row in rows if row[column] != "NA"]
+            self.draw.shuffle(known)
+            low = min(known, key=lambda row: float(row[column]))
+            high = max(known, key=lambda row: float(row[column]))
+            low[column], high[column] = high[column], low[column]
+        draft = path.with_name("draft")
+        draft.write_text("".join("\t".join(row) + "\n" for row in [header, *rows]))
+        with self.changing("corrected phenotypes"):
+            draft.replace(path)
+
+    def replace_genotypes(self) -> None:
+        """Forty people of the site with shards get each other's genotypes. Old disks stay old."""
+        stem, new = self._folder(SHARDED) / "genotypes", self.rig.folder / "reordered"
+        header, *people = stem.with_suffix(".psam").read_text().splitlines(keepends=True)
+        new.write_text("".join([header, *people[:40][::-1], *people[40:]]))
+        plink2("--pfile", stem, "--indiv-sort", "file", new, "--make-pgen", "--out", new)
+        nodes = self.rig.named(site=SHARDED)
+        with self.changing("new genotypes"):
+            with self.faults.holding(*nodes), self.rig.dead(*nodes):
+                new.with_suffix(".pgen").replace(stem.with_suffix(".pgen"))
+                for name in nodes:
+                    role = "--gateway" if name.endswith("gateway") else "--worker"
+                    cofit("import", role, self.rig.cluster.config(name))
+            self.freeze()
+
+    def freeze(self) -> None:
+        words = ["freeze", "--variants", self.rig.cluster.state / "variants.tsv"]
+        words += self.analysts.as_approver
+        until(lambda: self.rig.client.run(*words).ok, "a freeze", 2 * PATIENCE_S, interval_s=1)
+
+    def revoke(self) -> None:
+        """An analyst is added, submits until he is refused, and goes on trying for a while."""
+        state, client = self.rig.cluster.state, self.rig.client
+        key = cofit("key", "new", state / "keys/ben.key").stdout.strip()
+        profile = state / "ben.toml"
+        profile.write_text(self.rig.cluster.profile.read_text().replace("analyst.key", "ben.key"))
+        sign = ["--sign", state / "keys/approver.key"]
+
+        def submit() -> bool:
+            words = [*self.analysts.request(self.draw, traits=2), "--profile", profile]
+            return client.run("scan", "submit", *words, timeout_s=5).ok
+
+        client.run("charter", "add", state / "charter.toml", "--analyst", f"ben,{key}", *sign)
+        until(submit, "the new analyst's scan", PATIENCE_S, interval_s=0.5)
+        time.sleep(1)
+        submit()
+        client.run("charter", "revoke", state / "charter.toml", key, *sign)
+        for _ in range(4):
+            time.sleep(1)
+            submit()
+
+    def exchange_members(self) -> None:
+        """One site joins and another leaves. Only the analysts disturb that."""
+        rig = self.rig
+        with self.changing("other members"), rig.fault("members change", rig.sites):
+            (rig.folder / JOINING).rename(self._folder(JOINING))
+            self._folder(LEAVING).rename(rig.folder / LEAVING)
+            rig.keep_evidence()
+            rig.cluster.up()
+            status = rig.cluster.status()
+            rig.groups, rig.nodes = status["groups"], {n["name"]: n for n in status["nodes"]}
+            rig.sites = [site for group in rig.groups for site in group]
+        self.faults = Faults(rig, self.draw.randrange(1 << 32), self.standby)
+        for name in [*rig.named(site=JOINING), f"archive/{JOINING}"]:
+            rig.keep_disk(name)
+
+
+def draw_data(folder: Path, seed: int) -> Path:
+    data = draw_cohorts(folder / "data", seed, SITES, PEOPLE, VARIANTS)
+    (data / "sites" / JOINING).rename(folder / JOINING)
+    table = read_phenotypes(data / "sites/site04")
+    table.loc[3, HELD_TRAIT] = 300
+    write_phenotypes(data / "sites/site04", table)
+    return data
+
+
+def run(folder: Path, seed: int, faults: int, standby: bool) -> None:
+    options = {"standby": True} if standby else {"coordinators": 2}
+    with AuditedRig(draw_data(folder, seed), folder, workers=2, **options) as rig:
+        WatchedSite(rig.cluster, SHARDED, [[0, 2], [1, 2]])
+        season = Season(rig, seed, standby)
+        try:
+            season.play_calmly(season.withdraw, season.correct_phenotypes, season.forget)
+            changes = [season.withdraw_and_lose_the_list, season.correct_phenotypes, season.revoke]
+            for change in [*changes, season.forget, season.replace_genotypes]:
+                season.play(change, faults)
+            season.exchange_members()
+            season.play(season.freeze, faults)
+        finally:
+            season.analysts.stop()
+        print(time.strftime("%X"), "the faults have ended", flush=True)
+        season.analysts.finish()
+        dead = [node["name"] for node in rig.cluster.nodes(pid=None)]
+        assert not dead, f"{dead} died unprovoked"
+        # The last exports come from what the sites kept.
+        with season.faults.wiped(rig.named("coordinator"), season.faults.databases, "empty"):
+            pass
+        until(lambda: rig.client.run("scan", "list").ok, "the ledger to be refilled")
+        season.analysts.export_all()
