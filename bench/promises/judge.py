@@ -2,6 +2,7 @@
 
 import copy
 import math
+import re
 from collections import Counter
 from collections.abc import Callable, Iterator
 from dataclasses import replace
@@ -171,11 +172,21 @@ class Judge:
         return [call for call in self.history.calls if call.words[: len(words)] == [*words]]
 
     def held_scans_wait_for_an_approver(self) -> Iterator[str]:
-        for scan in (scan for scan in self.history.scans if scan.analysis.pheno == HELD_TRAIT):
-            approvals = self._calls("study", "approve", scan.submit.option("--name"))
-            asked = min((call.start for call in approvals), default=math.inf)
-            if any(s["published"] and call.end < asked for call, s in scan.statuses):
-                yield f"{scan.id} has rows that nobody had approved"
+        """An earlier scan's approval also counts, if the status names it and no value has changed."""
+        held = {scan.id: scan for scan in self.history.scans if scan.analysis.pheno == HELD_TRAIT}
+        edits = [inputs.start for inputs in self.inputs if inputs.what == "corrected phenotypes"]
+
+        def version(scan: str) -> int:
+            return sum(start <= self.fits[scan][0].start for start in edits)
+
+        for scan in held.values():
+            for call, status in scan.statuses:
+                named = re.findall(r"for scan (\w+)", " ".join(status["approvals"]))
+                covers = [scan.id, *(it for it in named if version(it) == version(scan.id))]
+                studies = [held[it].submit.option("--name") for it in covers]
+                approvals = [c for name in studies for c in self._calls("study", "approve", name)]
+                if status["published"] and not any(c.start < call.end for c in approvals):
+                    yield f"{scan.id} has rows that nobody had approved"
 
     def confirmed_decisions_stay(self) -> Iterator[str]:
         """An approval that was shown stays, and a cancel does until somebody resumes the scan."""
@@ -204,7 +215,9 @@ class Judge:
         """Faults cost only time. A change ends the scans that are under way, or a revocation."""
         for scan in self.history.scans:
             last = scan.statuses[-1][1] if scan.statuses else {"state": "unknown"}
-            ended = min((c.end for c, s in scan.statuses if s["state"] == last["state"]), default=0)
+            ending = (last["state"], last.get("reason"))
+            seen = (c.end for c, s in scan.statuses if (s["state"], s["reason"]) == ending)
+            ended = min(seen, default=0)
             changed = any(scan.submit.start < i.end and i.start < ended for i in self.inputs[1:])
             stopped = _is_bens(scan.submit) or self._calls("scan", "cancel", scan.id)
             if last["state"] == "complete":

@@ -3,6 +3,7 @@
 from collections import defaultdict
 
 from faults.audit import read_jobs
+from faults.history import Export
 from judge import Judge
 
 PHRASES = {
@@ -24,6 +25,10 @@ def counts(judge: Judge) -> dict[str, int]:
     distinct = {key[1:]: parts for key, parts in jobs.items()}.values()
     scans = [[part.scan for part in parts] for parts in distinct]
     exports = [[export for _, export in scan.exports] for scan in history.scans]
+
+    def is_reduced(export: Export) -> bool:
+        return any(len(sites.split(",")) < len(history.sites) for sites in export.site_sets)
+
     return {
         **{what: sum(phrase in line for line in lines) for what, phrase in PHRASES.items()},
         "jobs resumed from saved rounds": sum(min(j[0].rounds, default=0) > 0 for j in distinct),
@@ -31,9 +36,7 @@ def counts(judge: Judge) -> dict[str, int]:
         "jobs of several batches": sum(len(set(members)) < len(members) for members in scans),
         "scans with jobs at two coordinators": sum(len(c) > 1 for c in coordinators.values()),
         "requests confirmed twice": sum(sum(c.ok for c in a) > 1 for a in judge.attempts.values()),
-        "scans with rows on fewer sites": sum(
-            any(len(e.site_sets) > 1 for e in x) for x in exports
-        ),
+        "scans with rows on fewer sites": sum(any(map(is_reduced, x)) for x in exports),
         "scans with refused rows": sum(any(export.refused for export in x) for x in exports),
         "approved scans": sum(any(s["approvals"] for _, s in x.statuses) for x in history.scans),
         "look-ups": sum(call.verb == "lookup" and call.ok for call in history.calls),

@@ -210,6 +210,16 @@ class Season:
                     cofit("import", role, self.rig.cluster.config(name))
             self.freeze()
 
+    def lose_a_site(self) -> None:
+        """A site stays away until a scan has rows without its group."""
+        client, words = self.rig.client, ["--pheno", "height", *MODELS[0], "--region", "22"]
+        words += ["--site-timeout", "3s", "--on-site-loss", "reduce", "--request-key", "reduced"]
+        with self.rig.dead("site05-gateway"):
+            (scan,) = self.analysts.submit(*words)
+            has_rows = lambda: (client.status(scan) or {}).get("published")
+            until(has_rows, "rows on fewer sites", 2 * PATIENCE_S, interval_s=0.5)
+            client.export(scan)
+
     def freeze(self) -> None:
         words = ["freeze", "--variants", self.rig.cluster.state / "variants.tsv"]
         words += self.analysts.as_approver
@@ -268,6 +278,7 @@ def run(folder: Path, seed: int, faults: int, standby: bool) -> None:
         season = Season(rig, seed, standby)
         try:
             season.play_calmly(season.withdraw, season.correct_phenotypes, season.forget)
+            season.lose_a_site()
             changes = [season.withdraw_and_lose_the_list, season.correct_phenotypes, season.revoke]
             for change in [*changes, season.forget, season.replace_genotypes]:
                 season.play(change, faults)

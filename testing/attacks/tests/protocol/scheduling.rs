@@ -62,7 +62,7 @@ fn refuses_one_variant(full_newton: bool) {
                     let faulty = all.iter_mut().filter(|sums| sums.with_itself < 50.0);
                     faulty.for_each(|sums| sums.with_outcome = f64::NAN);
                 }
-                if let TaskOutput::Expansions(packed) = output {
+                if let TaskOutput::Partials(Partials::Packed(packed)) = output {
                     let first_read = Task::new(vec![0; packed.rows()], Work::Expand(Vec::new()));
                     let mut all = packed.unpack(&first_read);
                     for row in 0..all.rows() {
