@@ -9,11 +9,7 @@ use cofit_regression::{Partials, Task};
 use tokio::sync::oneshot;
 
 use super::designs::ResolvedTask;
-use super::messages::{PinnedChunk, TaskOutput};
-
-/// Counts for up to this many scans are taken with an [`EarlyRead`]. With more, reading the chunk again
-/// costs each scan little, and the early reads would take much memory.
-const MAX_SCANS_READ_EARLY: usize = 4;
+use super::messages::{MAX_SCANS_READ_EARLY, PinnedChunk, TaskOutput};
 
 /// Leads to whoever waits for a request's outputs.
 type ReplySender = oneshot::Sender<Result<Vec<TaskOutput>, KernelError>>;

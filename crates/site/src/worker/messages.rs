@@ -15,6 +15,10 @@ use serde::{Deserialize, Serialize};
 
 use super::model_inputs::ModelInputs;
 
+/// A worker that counts a chunk for up to this many scans takes their first reads too. With more, reading
+/// the chunk again costs each scan little, and the results would take much memory.
+pub(crate) const MAX_SCANS_READ_EARLY: usize = 4;
+
 /// Identifies a [`ModelPart`] that the gateway has sent to its workers.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PartId(pub(crate) u64);

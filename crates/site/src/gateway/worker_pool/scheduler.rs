@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use super::WORKERS_DISAGREE;
-use super::loans::{Loans, MIN_LOAN_VARIANTS};
+use super::loans::{Loans, is_worth_a_loan};
 use super::manifest::{ManifestTest, SiteManifest};
 use super::model_registry::ModelRegistry;
 use super::partial_sum_cache::PartialSumCache;
@@ -289,7 +289,7 @@ impl Scheduler {
     fn lend_to_idle_workers(&mut self, now: Instant) {
         let is_worth_copying = |group: &TaskGroup| {
             let fits = group.tasks.iter().filter_map(|id| self.pending.get(id)?.kind.fit());
-            fits.map(|task| task.variants().len()).sum::<usize>() >= MIN_LOAN_VARIANTS
+            is_worth_a_loan(&Vec::from_iter(fits.map(|fit| &fit.task)))
         };
         let copies = self.loans.arrange(&self.workers, &self.queue, is_worth_copying, now);
         if !copies.is_empty() {
