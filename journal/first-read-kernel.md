@@ -46,11 +46,43 @@ This is `7837256` over `8e60759` on AVX2, with quality control still in the rate
 | lone scans of 10% cases, 0.2% cases and a quantitative trait | 0.93, 1.66, 0.76 |
 | options at 40,000 people | 1.04 to 1.45, but 0.73 without site intercepts |
 
-[The guide](../docs/performance.md) has the second run. In both, up to twelve clusters ran at once, so the lone scans competed for memory.
+The second run, of `1393d53`, left quality control out. It gave 1.6 to 1.7 for the week with own PCs and 1.03 to 1.08 with shared ones, 1.17 and 0.8 at 40,000 people, and 1.05, 1.8 and 0.42 for the lone scans.
+In both, up to twelve clusters ran at once, so the lone scans competed for memory.
 
-## What is left
+## A lone scan
 
-- A lone scan reads each chunk twice, for its counts and its first read. Reading and decoding are a third of its workers' time.
-- A lone linear scan took 12.0 ns in the second run, against 5.1 before. On the Zen 5, held to AVX2, it took 4.9 ns, of which the first read and the counts were 1.5. We did not find the cause of the difference.
-- A rare trait's first read is mostly an aim, and could use a cheaper recipe.
-- With shared PCs at a small site, a row costs the gateway more than it did.
+A lone quantitative scan's workers spent a third of their time in reading and checking chunks, and a seventh in the decoder's first touch of them. Each chunk was read for its counts, and again for its first read, which waits for the pooled mean.
+That mean enters only two numbers of an expansion, unless dosages are missing. So a worker now takes the first read with the counts, and keeps it ([`early_read.rs`](../crates/kernels/src/early_read.rs)).
+
+| change | workers' seconds, Zen 5 | kept |
+|---|---|---|
+| the early read, with a linear scan prefetching only its own dither | 6.0 to 5.5; the system's part of reading, 1.4 to 0.8 | yes |
+| prefetching 2 kB of each record, and not 1 | 6.41 and 6.39 to 6.28 and 6.18, which is noise | no |
+| no loan of a chunk for a first read that is already done | not timed | yes |
+
+The decoder's copy runs at 5 GB/s, as the system's does, so we take that for the busy machine's limit. What remains is one read, two decodings, the planes and the product, where the earlier program had one read, one decoding and one product.
+We see no way to halve that program's time for a linear scan.
+
+Workers that share a store may get a chunk's counts and not its first read. We chose to stop once 512 early reads are unclaimed, over a rule at the gateway that would leave workers idle.
+Keeping the chunks in the cache would not do, since a lone scan has thousands in progress.
+
+## A row's fixed cost
+
+At 40,000 people a row that visits its carriers converted about twenty vectors between the sources and the basis, each by a dozen short inner products and an allocation.
+The non-carriers' series is now added in the sources, and a row converts six vectors by a padded matrix. A small site also visits fewer rows at once, so that their sums stay in the L2 cache.
+On `borealis` with shared PCs those functions and the allocator fell from 24.6 to 13.6 s, of the workers' 113. The whole fell to 84 s, with two changes to the second reads that came between. No function is now above a tenth.
+
+We also cut sparse records' planes at sites of up to 5,000 people, expecting the product to be far cheaper than a visit's set-up ([the patch](../experiments/sparse-through-planes/spread.patch)).
+The workers took 79 s for 84, while the gateways, which it does not touch, took 3% less too. That is not worth a second kind of decoder.
+
+## Fewer products
+
+None of these was built. A logistic scan's product is 76 byte products a dosage, counting a word as 2 and a float64 as 8, and a linear scan's is 61.
+
+| idea | why not |
+|---|---|
+| A recipe that only aims, for rare traits | It assumed that 93% of their dense rows are read again. With [the tighter bound](series-bytes.md#fewer-second-reads), the largest site reads about a third again. A second read costs over three products. |
+| Skip groups of zeros | The planes hold the residual h, which is not zero for a non-carrier. |
+| Move the limit of sparse records | At one carrier in 16, two visits of 3 to 5 ns each cost 0.4 to 0.6 ns a dosage, which is the product's cost already. |
+| One digit for a linear scan's covariates | It would save 6% of the week's product. We estimate that shared PCs need the second, and a failed verdict sends a linear row to the exact projection. |
+| Leave out Σ w''h³z | It would save 14% of a logistic product. A few more second reads in a hundred would undo that. |
