@@ -166,7 +166,7 @@ class Cohort:
             dosages = np.array(list(dosages))
         write_sites(folder, self.people.site, self.table, variants, dosages)
         declare_true_values(
-            folder, [*self.pcs, *UNITS, "lognormal", "mistyped", "explained", "skewed"]
+            folder, [*self.pcs, *UNITS, "lognormal", "mistyped", "explained", "skewed", "age"]
         )
         listed = "CHROM\tPOS\tID\tREF\tALT\n" + "".join(
             f"{'X' if n in on_x else 1}\t{FIRST_POSITION + n}\tv{n}\tA\tG\n"

@@ -122,13 +122,14 @@ class PooledFits:
             curvature += is_penalised * (0.25 - pull**2)
             step = slope / curvature
             move = step[:, None] * profiled + solved[..., 1] @ self.basis
-            is_done = np.maximum(np.abs(step), np.abs(move * weight).max(1)) < MIN_MOVE
+            is_done = np.abs(move * weight).max(1) < MIN_MOVE
+            is_done &= np.abs(step) < MIN_MOVE * np.maximum(1, np.abs(beta) / 100)
             if is_done.any():
                 losses = np.logaddexp(0, -self.sign * odds[is_done])
                 gain = (np.logaddexp(0, -self.sign * self.null) - losses).sum(1)
-                gain -= is_penalised * np.log(np.cosh(beta[is_done] / 2))
+                gain -= is_penalised * (np.logaddexp(beta / 2, -beta / 2) - np.log(2))[is_done]
                 fits[places[is_done]] = np.c_[beta[is_done], curvature[is_done] ** -0.5, 2 * gain]
-            share = np.minimum(self._share(move, odds), MAX_MOVE / (np.abs(step) + 1e-300))
+            share = np.minimum(self._share(move, odds), self._share(step[:, None], beta[:, None]))
             odds += share[:, None] * move
             beta += share * step
             goes_on = ~is_done & (is_penalised | (np.abs(beta) < MAX_BETA))
