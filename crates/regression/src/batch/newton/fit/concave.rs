@@ -92,6 +92,17 @@ impl NewtonFit {
             .then(|| self.maximum(last(&self.best_point) + last(&step), system.se()))
     }
 
+    /// Ends a maximum-likelihood climb that has used up its rounds. Only one from the null fit counts as
+    /// not converging: a guessed start can lie where a small site's weights have vanished.
+    pub(super) fn end_slow_climb(&mut self, null: &NullModel) {
+        if !self.has_guessed_start {
+            return self.fall_back(null);
+        }
+        let start = vec![0.0; self.best_point.len()];
+        let restarted = Self::with(self.policy.restarted(), self.column.clone(), start);
+        *self = Self { profile: self.profile, baseline: self.baseline, ..restarted };
+    }
+
     /// Gives maximum likelihood up, and restarts with the penalty that the analysis asks for.
     pub(super) fn fall_back(&mut self, null: &NullModel) {
         if null.firth != Firth::Off {

@@ -49,6 +49,8 @@ pub(crate) struct NewtonFit {
     policy: ApproximationPolicy,
     corrections: RemainderCorrections,
     round_count: u32,
+    /// Whether the maximum-likelihood fit started at a guess, and not at the null fit.
+    has_guessed_start: bool,
     /// The best point so far, as the change of each coefficient from the null fit.
     best_point: Vec<f64>,
     /// The log-likelihood at `best_point`, with the fit's penalty.
@@ -101,7 +103,8 @@ impl NewtonFit {
         let baseline = profile.baseline / model.constant - shift.unwrap_or(&0.0);
         let information = profile.information_at(last(&start), &model.null, &column);
         let outlook = Some(Outlook::at_start(&model.null, information));
-        Self { profile, baseline, outlook, ..Self::with(policy, column, start) }
+        let has_guessed_start = start.iter().any(|&part| part != 0.0);
+        Self { profile, baseline, outlook, has_guessed_start, ..Self::with(policy, column, start) }
     }
 
     /// Starts a maximum-likelihood fit at the null fit.
@@ -125,6 +128,7 @@ impl NewtonFit {
             outlook: None,
             phase: NewtonPhase::Likelihood,
             round_count: 0,
+            has_guessed_start: false,
             best_point: vec![0.0; start.len()],
             objective: f64::NEG_INFINITY,
             step: start,
@@ -240,7 +244,7 @@ impl NewtonFit {
                     .accept(system, 0.0)
                     .and_then(|system| self.maximum_likelihood(null, &system));
                 if maximum.is_none() && self.round_count >= MAX_ML_ROUNDS {
-                    self.fall_back(null);
+                    self.end_slow_climb(null);
                 }
                 maximum
             }
