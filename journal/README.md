@@ -38,6 +38,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [cryptography-review](cryptography-review.md) | What did an internal reading of the keys, masks and rules find? |
 | [shared-pass-review](shared-pass-review.md) | What can a coordinator or a site learn from scan groups and packed words? |
 | [bounds-review](bounds-review.md) | Do the bounds and the word widths hold, for a reader who wrote none of them? |
+| [fresh-rows](fresh-rows.md) | Does the shared pass publish wrong rows for awkward cohorts and scans? |
 | [first-read-kernel](first-read-kernel.md) | Where does the week's CPU go, after the shared pass? |
 | [second-reads](second-reads.md) | What does a second read cost, and a separated row? |
 | [earlier-figures](earlier-figures.md) | What did earlier releases measure? |

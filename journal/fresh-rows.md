@@ -1,0 +1,46 @@
+# Half a million fresh rows
+
+An earlier shared pass published wrong rows although its bound held. So a reader who wrote none of the new one attacked it through the real program, with `bench/fresh_rows`.
+
+## The method
+
+Each cohort has 1,500 to 300,000 people at 5 to 16 sites, and runs 24 scans together under the policy `none`. Its features are combined at random:
+
+- 4 to 16 PCs, which may differ by site, have outliers or gaps, be nearly collinear, or be no PCs at all; unscaled covariates, batches and tiny sites;
+- 0.3% to 97% cases, steep risks, units from 1e-7 to 1e5, heavy tails, and traits that a site lacks;
+- strata, offsets, conditioning beside near copies, X, Wald's test, and withdrawals during the scans;
+- PGEN, hard calls, BGEN, VCF and BCF, with missing calls, ALT frequencies near 1 and log odds ratios of up to 3, on all three instruction sets.
+
+The pooled fits take blocks of variants through Newton-Raphson in numpy, on the outside oracle's designs. A whole run takes under half a core-hour.
+It does not check the carrier filter, Firth's fit, or rows whose `BETA` or `SE` exceeds 1e5.
+
+## The runs
+
+The script grew between the runs, so only the last seed draws the same cohorts again.
+
+| program | seed | rows | wrong | worst other error in `BETA` or `SE` | in `LOG10P`, over 1 + `LOG10P` |
+|---|---|---|---|---|---|
+| `540edb5` | 4 | 632,253 | 0 | 2.3e-7 | 1.5e-5 |
+| `166dfb6` with three kernel changes that were about to land | 9383846, 26 cohorts | 604,537 | 0 | 3.4e-7 | 2.1e-5 |
+| `beec379` | 3876087, 24 cohorts | 543,013 | 1 | 5.9e-7 | not kept for the wrong row's scan; 1.2e-5 in other cohorts |
+
+Only 1% to 2% of the rows were of 120,000 people or more. The error of 5.9e-7 was in a row whose `SE` was 52,000.
+Another 48 rows were `NO_CONVERGENCE`, all with an `SE` above 40,000, as [the known issue](bugs/cautious-no-convergence.md) allows.
+
+## The wrong row
+
+It was `LOGF` with a `BETA` of -2.542, where maximum likelihood gives -2.563. Its scan had 16 PCs and batches as site covariates at 16 small sites, and log odds of up to 444.
+To draw it again, pass `--seed 3876087 --only 0`, and see `v531`.
+
+The series had left the row to Newton-Raphson, from a start that depends on the sites' secret dithers. The fit used up its 100 rounds, which counted as not converging.
+We infer that the start lay where a small site's weights had vanished, and did not trace it. Such a fit now climbs again from the null fit before it takes a penalty.
+The row was wrong on 3 of 8 fresh consortia before, and on none of 16 after. No test of the suite has such a start.
+
+Rejecting every start that is less likely than the null fit was not tried. It could cost rounds for the separated rows, which start at the limit of `BETA`.
+
+## Where the check itself was wrong
+
+- The oracle's linear programme for separation ran for minutes at 120,000 people. It now sees only people whom Newton-Raphson takes far out.
+- One null fit had a coefficient with an information of 1e-17, and never stopped. With a ridge of 1e-14, all its 1,231 rows agreed.
+- A cap on the steps kept it from a `BETA` of 37,456 in four scans. In the one that was refitted, cofit agreed with the slow oracle to 1e-7.
+- A site took a drawn age for a missing value's code, which failed 15 scans of the last run. The cohorts now declare the ages.
