@@ -126,19 +126,39 @@ def test_an_approval_and_a_consent_cover_only_the_data_that_were_shown(cluster):
 
     assert outcome(cluster) == {"first": "held"}
     hold_on_edited_data()
-    approve(cluster)
-    assert "no longer applies" in cluster.outcome(scan_id)["reason"]
+    for _ in range(2):
+        approve(cluster)
+        assert "no longer applies" in cluster.outcome(scan_id)["reason"]
 
+    assert outcome(cluster) == {"first": "held"}
     approve(cluster)
     assert [request["study"] for request in consent(cluster, "e")["requests"]] == ["plan"]
     hold_on_edited_data()
+    assert outcome(cluster) == {"first": "held"}
     approve(cluster)
-    with pytest.raises(Failed, match="new or changed since you listed"):
-        consent(cluster, "e", "--study", "plan")
+    for _ in range(2):
+        with pytest.raises(Failed, match="new or changed since you listed"):
+            consent(cluster, "e", "--study", "plan")
     assert outcome(cluster) == {"first": "held"}
     consent(cluster, "e")
     consent(cluster, "e", "--study", "plan")
     assert outcome(cluster) == {"first": "complete"}
+
+
+def test_a_repeated_approval_does_not_sign_a_further_check_unseen(cluster):
+    def add_outlier(table):
+        table.loc[3, "y1"] = 1e6
+
+    edit(cluster, "a", add_outlier)
+    scan_id = submit(cluster, "name pheno\nfirst y1\n")["scans"]["first"]
+    assert outcome(cluster) == {"first": "held"}
+    approve(cluster)
+    consent(cluster, "e", "--study", "plan")
+    for _ in range(2):
+        status = cluster.outcome(scan_id)
+        assert status["state"] == "held" and "outlier check" in status["reason"]
+        approve(cluster)
+    assert outcome(cluster) == {"first": "held"}
 
 
 def test_a_bad_row_is_named_and_nothing_is_submitted(cluster):

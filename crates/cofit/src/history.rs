@@ -124,9 +124,8 @@ async fn consent_to_study(
     output: &Printer,
 ) -> Result<()> {
     let consents = Consents::new(&gateway.history_dir);
-    let shown = ShownHolds::new(&gateway.history_dir, study);
     let is_of_study = |request: &ConsentRequest| request.context.0.study.as_deref() == Some(study);
-    let seen = shown.read()?;
+    let seen = ShownHolds::new(&gateway.history_dir, study).read()?;
     let is_seen = |request: &ConsentRequest| {
         seen.as_ref().is_none_or(|seen| seen.get(&request.name) == Some(&request.subject))
     };
@@ -139,7 +138,6 @@ async fn consent_to_study(
         let announced = announce(gateway, dialer).await;
         announced.context("the consent is saved, but no coordinator knows; run this again")?;
     }
-    shown.forget();
     let text = match String::from_iter(given.iter().map(describe_request)) {
         none if none.is_empty() && unseen.is_empty() => {
             format!("No scan of a study called {study} waits for this site's consent.")

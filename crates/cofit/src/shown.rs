@@ -1,7 +1,8 @@
 //! Remembers which holds a person was last shown, so that one signature covers no others.
 //!
 //! A hold can appear, or move to edited data, between the command that lists a study's holds and the
-//! one that releases them.
+//! one that releases them. Only another listing replaces a listing, so repeating that command signs
+//! nothing more.
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
@@ -31,17 +32,12 @@ impl ShownHolds {
         })
     }
 
-    /// Returns the holds that were last listed, or `None` if none were since the last release.
+    /// Returns the holds that were last listed, or `None` if none ever were.
     pub(crate) fn read(&self) -> Result<Option<Holds>> {
         let read = match std::fs::read(&self.0) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             read => read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
         };
         read.with_context(|| format!("cannot read {}; list the holds again", self.0.display()))
-    }
-
-    /// Forgets the holds, once they have been released.
-    pub(crate) fn forget(&self) {
-        std::fs::remove_file(&self.0).ok();
     }
 }

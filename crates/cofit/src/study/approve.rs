@@ -59,7 +59,6 @@ pub(super) async fn run(
         .partition(|scan| seen.contains_key(&scan.id.0));
     let named = signed.iter().map(|scan| (scan.id.clone(), seen[&scan.id.0]));
     let causes = analyst.approve_study(study, &Vec::from_iter(named), reason).await?;
-    shown.forget();
 
     let line = |(scan, cause): (&&ScanStatus, &String)| {
         format!("Approved {} ({}; {}), which was {cause}\n\n", name(scan), scan.id, scan.model)
