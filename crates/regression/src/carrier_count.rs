@@ -289,4 +289,38 @@ mod tests {
         let carriers = [(500, 1.0), (700, 1.0), (2900, 1.0)];
         assert_eq!(with_batches().apply(3, dosages, carriers.into_iter()), 3);
     }
+
+    #[test]
+    fn later_carriers_give_the_count_of_all_samples() {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let (mut limited, mut full) = (0, 0);
+        for _ in 0..3000 {
+            // Batches are consecutive, so the first prefix lacks most, and some have a few samples.
+            let (samples, batches) = (rng.usize(40..400), rng.usize(1..6));
+            let ends =
+                Vec::from_iter((1..batches).map(|_| samples - rng.usize(1..8).pow(2).min(39)));
+            let batch = |i: usize| ends.iter().filter(|&&end| i >= end).count();
+            let analysed = Vec::from_iter((0..samples).map(|_| rng.f64() < 0.9));
+            let people = Vec::from_iter((0..samples).filter(|&i| analysed[i]));
+            let dummy = |level| people.iter().map(|&i| f64::from(batch(i) == level)).collect();
+            let mut covariates = Vec::from_iter((1..batches).map(dummy));
+            covariates
+                .extend((0..rng.usize(..9)).map(|_| people.iter().map(|_| rng.f64()).collect()));
+            let imputed =
+                Vec::from_iter((0..batches).map(|at| (at * rng.usize(..3)) as f64 * 0.25));
+            let (carried, missing) = (0.02 * rng.f64(), 0.3 * rng.f64() * f64::from(rng.bool()));
+            let dosages = Vec::from_iter((0..samples).map(|i| match rng.f64() {
+                draw if draw < carried => (i, 0.5 + 0.5 * rng.f64()),
+                draw if draw < carried + missing => (i, f64::NAN),
+                _ => (i, imputed[batch(i)]),
+            }));
+
+            let limit = CarrierLimit::new(&analysed, &covariates);
+            let all = || dosages.iter().copied();
+            let exact = limit.apply(u32::MAX, all(), std::iter::empty()).min(7);
+            assert_eq!(limit.apply(7, all(), all().filter(|it| it.1 >= 0.5)), exact);
+            *if exact < 7 { &mut limited } else { &mut full } += 1;
+        }
+        assert!(limited > 500 && full > 500, "{limited} and {full}");
+    }
 }
