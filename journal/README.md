@@ -71,6 +71,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [series-bytes](series-bytes.md) | Which rows need a second read or the fallback, and where do a row's bytes go? |
 | [worker-pool](worker-pool.md) | How does a site outlast a slow worker, or a coordinator's restart, at little cost? |
 | [saved-rounds](saved-rounds.md) | How does a job outlast its epoch, without a mask or a key on any disk? |
+| [what-is-opened](what-is-opened.md) | Can two rounds of a row differ by one site's error, and does a study's signature cover only what was shown? |
 | [narrow-fields](narrow-fields.md) | How are exact totals found from fields too narrow to hold a site's own number? |
 | [many-traits](many-traits.md) | What do a thousand traits, a long history and a repeated model cost? |
 | [look-ups](look-ups.md) | What does a scan of 2,000 variants wait for? |

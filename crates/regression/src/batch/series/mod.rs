@@ -171,7 +171,8 @@ fn next_step(
     if round + 1 == MAX_ROUNDS || is_stuck && fit.is_exact && round > 1 {
         return NextStep::NearNewton;
     }
-    // After a failed verdict every site reads again, so two fine totals never differ at one site alone.
+    // After a failed verdict every site reads again, so that every site's error is in the difference
+    // of two fine totals. `journal/what-is-opened.md` says how often one still dominates.
     let is_large = fit.beta.abs() + fit.se >= MAX_FLOAT32_SIZE;
     fit.is_at_point = round > 0 || is_large || fit.beta.abs() > MAX_BETA_FROM_FIRST_READ;
     let is_far = round == 0 && fit.beta.abs() > MAX_BETA_FROM_SECOND_READ;
