@@ -53,6 +53,7 @@ That error's median was about 5e-7 in `BETA`, and its rank correlation with the 
 ## What held
 
 - **The carriers' shortcut** gave the count over all samples in 3,000 random sites with batches, missing calls and up to twelve covariates. That is now a test.
+- **The same bits.** Five scans of 200,000 people ran together, and then alone on a third of the variants, on 35 and on one. All 153,692 polynomials that a site computed again had the same bits.
 - **Narrow fields,** by reading: each is added modulo its own width, a resend is a new round with new masks, and widths follow from forecasts and checked totals alone.
 - **A reused null fit,** by reading: its key has the whole analysis, the columns, the genotypes, the site set and the charter. **The screening round** opens a sum of the pair check's totals.
 - **`--info` still opens the sum of squared dosages.** With hard calls that gives the pooled number of homozygotes, which the threat model now says.
