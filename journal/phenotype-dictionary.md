@@ -25,3 +25,21 @@ Sites no longer vote on a trait's kind. An unusual code, such as -12345, passes 
 
 **A column named like a range.** The signed request holds expanded names, and the checks of registered and allowed columns rely on that. So the analyst's program asks the sites for their columns first.
 That reads whole tables, so it is skipped for principal components and given up after 15 seconds. A site fails any scan that has the expansion of one of its columns' names.
+
+## Formulas
+
+**Problem.** Derived traits went round by email, and nothing showed that every site had computed the same one.
+
+**Decision.** The table hands out a derived column like any other, so withdrawals, pins and the history see only values. Formulas and units travel in the report
+that sites already exchange before admission. The agreed formula becomes a notice of the signed plan. A batch reads the inputs from there to check `allowed_columns` again.
+
+| option | why not |
+|---|---|
+| let the request carry the formula | an analyst could build sums of columns that single people out |
+| use the analyst's parser | it reads `21001-0.0` as a name and has no sums, and LDL needs both constants and a difference. The two share the tree and its evaluation |
+| write `a / b` as `a * b^-1` | 80/100 and 72/90 need not tie then, which changes ranks |
+| let a site's own column of that name stand in | nothing would show that it is the same trait |
+| allow a derived column without its inputs | `x * 1` in a dictionary from the organiser would undo the site's list |
+| a field for formulas in the resolved model | it is stored by position in plans and histories, so each would need a new format |
+
+**What stays.** There are no conditions, `min` or `max`, so CKD-EPI's eGFR still needs a column. A formula cannot read another. Units are compared as text.

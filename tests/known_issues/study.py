@@ -93,7 +93,7 @@ class Study:
         (data / "variants.tsv").write_text("CHROM\tPOS\tID\tREF\tALT\n" + "".join(rows))
 
     def accept(self):
-        """Makes the pooled fit of the present values one of the right answers."""
+        """Makes the pooled fit of the present values one of the right answers, and returns them."""
         data = self.folder / f"truth{next(self._serial)}"
         for site in self.sites:
             folder, here = data / "sites" / site, self.at(site)
@@ -105,6 +105,7 @@ class Study:
             write_records(folder / "genotypes.vcf.gz", self.ids(site), cells, {"DS": FIELDS["DS"]})
         self._write_list(data)
         self._accepted.append(Data(data))
+        return self._accepted[-1]
 
     def accept_without(self, variants, site="a"):
         """Accepts the truth, and also a fit that leaves out a site's doubtful records."""

@@ -51,7 +51,7 @@ pub use analysis::{Analysis, ColumnValue, Family, Firth, NamedVariant, Segment, 
 pub use column_range::expand_column_range;
 pub use columns::{Columns, Covariate, SiteCovariate, SiteValues};
 pub use digest::Digest;
-pub use expression::Expression;
+pub use expression::{Expression, Operator};
 pub use extra_column::{ExtraCells, ExtraColumn, Precision};
 pub use filter::{Condition, Filter, unquoted};
 pub use ids::{AnyId, ContextId, EpochId, JobId};

@@ -11,6 +11,7 @@ use cofit_core::{Analysis, Condition, Expression, Filter, expand_column_range};
 use serde::{Deserialize, Serialize};
 
 use crate::coding::TraitCoding;
+use crate::definitions::{self, Definition};
 use crate::evaluate::{evaluate, meets};
 use crate::limits::{MAX_LEVELS, MAX_SITE_LEVEL_VALUES, MAX_SITE_LEVELS, MIN_SAMPLES};
 use crate::model::{has_values, indicator, values};
@@ -33,6 +34,8 @@ const MIN_SHORTFALL_OF_REPEATS: f64 = 10.0;
 pub(crate) struct ColumnReport {
     /// The requested columns that the site lacks, each with similar names that it has.
     pub lacking: Vec<(String, Vec<String>)>,
+    /// The formula and the unit of each column that has either.
+    pub definitions: Vec<Definition>,
     pub coding: TraitCoding,
     /// The levels of each shared categorical covariate that several of the site's people have. A
     /// column of ids, dates or notes therefore never leaves the site.
@@ -136,7 +139,11 @@ impl ColumnReport {
             let is_missing = table.labels(name, samples)?.into_iter().map(|label| label.is_none());
             notices.extend(notice_of_gaps(name, is_missing.collect(), &outcome));
         }
-        for (text, expression) in analysis.expressions() {
+        let derived =
+            BTreeSet::from_iter(analysis.columns()).into_iter().filter(|it| table.has(it));
+        let formulas = derived.filter_map(|name| Some((name, table.formula(name)?.expression())));
+        let expressions = analysis.expressions().map(|(text, parsed)| (text.as_str(), parsed));
+        for (text, expression) in expressions.chain(formulas) {
             if is_undefined_for_somebody(&expression.with_coarse_exponents(), table, samples)? {
                 notices.push(format!(
                     "has values for which {text} is undefined, such as a logarithm at or below \
@@ -146,7 +153,8 @@ impl ColumnReport {
         }
         let coding = TraitCoding::of(&outcome, table.entry(&analysis.phenotype));
         let lacking = lacking(table, analysis);
-        Ok((Self { lacking, coding, levels, notices }, private))
+        let definitions = definitions::of(table, analysis);
+        Ok((Self { lacking, definitions, coding, levels, notices }, private))
     }
 }
 

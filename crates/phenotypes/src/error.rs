@@ -29,6 +29,20 @@ pub enum ModelError {
         /// Similar names that some site's file does have.
         near: BTreeSet<String>,
     },
+    /// Two sites' dictionaries give a column different formulas or units.
+    #[error(
+        "column {name} has {} at site {}, but {} at site {}. Every site needs the same line in \
+         dictionary.tsv, and its values in that unit",
+        .odd.1, .odd.0, .usual.1, .usual.0
+    )]
+    DefinitionsDiffer {
+        /// The column.
+        name: String,
+        /// A site that differs from the commonest definition, and what it has.
+        odd: (SiteName, String),
+        /// A site that has the commonest definition, and that definition.
+        usual: (SiteName, String),
+    },
     /// The trait looks like PLINK's coding, with 1 for a control and 2 for a case.
     #[error(
         "the trait {name} has values among 0, 1 and 2 at {}, which looks like PLINK's 1/2 coding. \

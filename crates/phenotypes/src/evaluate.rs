@@ -1,6 +1,6 @@
 //! Computes expressions and filters from one site's phenotype table.
 
-use cofit_core::{Condition, Expression, Filter};
+use cofit_core::{Condition, Expression, Filter, Operator};
 
 use crate::table::{MAX_ABS_VALUE, label_of};
 use crate::{PhenotypeTable, TableError};
@@ -30,9 +30,26 @@ pub(crate) fn evaluate(
             }
             product
         }
+        Expression::Number(number) => vec![*number; samples.len()],
+        Expression::Arithmetic(operator, operands) => {
+            let pairs = inner(&operands[0])?.into_iter().zip(inner(&operands[1])?);
+            pairs.map(|(left, right)| apply(*operator, left, right)).collect()
+        }
     };
     values.iter_mut().filter(|x| x.abs() > MAX_ABS_VALUE).for_each(|x| *x = f64::NAN);
     Ok(values)
+}
+
+fn apply(operator: Operator, left: f64, right: f64) -> f64 {
+    match operator {
+        Operator::Add => left + right,
+        Operator::Subtract => left - right,
+        Operator::Multiply => left * right,
+        Operator::Divide => left / right,
+        // Otherwise 1 to a missing power would be 1.
+        Operator::Raise if left.is_nan() || right.is_nan() => f64::NAN,
+        Operator::Raise => libm::pow(left, right),
+    }
 }
 
 /// Returns whether each sample meets `filter`.

@@ -34,6 +34,7 @@
 
 mod coding;
 mod column_report;
+mod definitions;
 mod error;
 mod evaluate;
 mod files;

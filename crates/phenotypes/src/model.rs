@@ -8,6 +8,7 @@ use cofit_core::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::definitions::recorded_formula;
 use crate::evaluate::{evaluate, meets};
 use crate::resolve::ANALYSES_NOBODY;
 use crate::table::{TableErrorKind, label_of};
@@ -48,6 +49,24 @@ impl ResolvedModel {
     /// Returns warnings for the analyst, such as which sites lack a column.
     pub fn notices(&self) -> &[String] {
         &self.notices
+    }
+
+    /// Returns whether `table` still has the formulas on which the sites agreed.
+    pub fn has_formulas_of(&self, table: &PhenotypeTable) -> bool {
+        let is_same = |name| {
+            let present = table.formula(name).map(|formula| formula.text());
+            recorded_formula(&self.notices, name) == present.as_deref()
+        };
+        self.analysis.columns().all(is_same)
+    }
+
+    /// Returns every column that the model reads, with the inputs of the formulas on which the sites
+    /// agreed.
+    pub fn columns_with_inputs(&self) -> impl Iterator<Item = &str> {
+        self.analysis.columns().flat_map(|name| {
+            let formula = recorded_formula(&self.notices, name).map(Expression::parse_formula);
+            formula.into_iter().flatten().flat_map(|formula| formula.columns()).chain([name])
+        })
     }
 
     /// Appends notices, which must be the same at every site.

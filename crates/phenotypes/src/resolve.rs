@@ -10,12 +10,12 @@ use cofit_core::{Analysis, Family, Firth, SecureSum, SiteName};
 use crate::column_report::{ColumnReport, PrivateCounts, excluded_labels};
 use crate::limits::{MAX_COLUMNS, MAX_LEVELS, MAX_MESSAGE_BYTES, MAX_SEGMENTS, MIN_SAMPLES};
 use crate::offsets::is_plain_name;
-use crate::{ModelError, PhenotypeTable, ResolvedModel, coding, own_components};
+use crate::{ModelError, PhenotypeTable, ResolvedModel, coding, definitions, own_components};
 
 const TOO_LARGE: &str = "the model has too many columns. Use fewer covariates or categories";
 
-/// The length of a site's name and its report, unless that has notices or levels.
-const USUAL_REPORT_BYTES: usize = 48;
+/// The length of a site's name and its report, unless that has notices, levels, formulas or many units.
+const USUAL_REPORT_BYTES: usize = 96;
 
 /// The end of the notice that a site lacks a column which the scan needs.
 pub(crate) const ANALYSES_NOBODY: &str = "it analyses nobody";
@@ -106,7 +106,9 @@ async fn resolve(
         reports.push((site, report));
     }
 
-    let mut notices = notices_of_lacking_columns(analysis, &reports)?;
+    let defined = Vec::from_iter(reports.iter().map(|(site, own)| (site, &own.definitions[..])));
+    let mut notices = definitions::agree(&defined)?;
+    notices.extend(notices_of_lacking_columns(analysis, &reports)?);
     for (site, report) in &reports {
         notices.extend(report.notices.iter().map(|notice| format!("site {site} {notice}")));
     }

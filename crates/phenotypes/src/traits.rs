@@ -47,7 +47,7 @@ pub enum TraitKind {
 pub struct OwnTraits(BTreeMap<String, (TraitKind, [i64; 2])>);
 
 impl OwnTraits {
-    /// Counts all of `samples` in the columns that `is_allowed`. A wide file takes minutes.
+    /// Counts all of `samples` in the columns that `is_allowed`, as their inputs must be. A wide file takes minutes.
     pub fn of(
         table: &PhenotypeTable,
         samples: &[String],
@@ -55,8 +55,8 @@ impl OwnTraits {
     ) -> Self {
         let mut own = BTreeMap::new();
         table.for_each_column(samples, |name, values| {
-            let summary =
-                is_allowed(name).then(|| summarise(table, samples, name, values)).flatten();
+            let is_allowed = table.with_inputs(name).all(&is_allowed);
+            let summary = is_allowed.then(|| summarise(table, samples, name, values)).flatten();
             own.extend(
                 summary.filter(|(_, [people, _])| *people > 0).map(|one| (name.to_owned(), one)),
             );

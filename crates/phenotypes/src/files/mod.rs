@@ -24,7 +24,7 @@ use self::whole::Seen;
 pub use self::withdrawal_copy::WithdrawalCopy;
 pub use self::withdrawal_record::WithdrawalDoubt;
 pub use self::withdrawals::{WithdrawalList, Withdrawn};
-use crate::table::{FileContents, TableErrorKind, TableFile};
+use crate::table::{DICTIONARY_NAME, Dictionary, FileContents, TableErrorKind, TableFile};
 use crate::{PhenotypeTable, TableError, text};
 
 /// The largest files whose table is kept while no scan needs it.
@@ -207,7 +207,7 @@ impl PhenotypeFiles {
         let dictionary = read_dictionary(&self.path)?;
         let entries = Digest::of(FILE_DOMAIN, &dictionary.as_ref().map(|(_, bytes)| bytes));
         if let Some(parsed) = cached
-            && parsed.key == [self.digest()?, entries, cohort.digest, flags]
+            && parsed.key == [self.tables_digest()?, entries, cohort.digest, flags]
         {
             return Ok(parsed);
         }
@@ -235,12 +235,21 @@ impl PhenotypeFiles {
         });
     }
 
-    /// Returns a digest of the files' present contents.
+    /// Returns a digest of all that the columns' values now depend on: the files' contents, and any
+    /// formulas in the dictionary.
     ///
     /// # Errors
     ///
     /// Fails if a file cannot be read.
     pub fn digest(&self) -> Result<Digest, TableError> {
+        let tables = self.tables_digest()?;
+        let Some((path, bytes)) = read_dictionary(&self.path)? else { return Ok(tables) };
+        let formulas = Dictionary::read(&path, bytes)?.formulas;
+        let texts = Vec::from_iter(formulas.iter().map(|(name, formula)| (name, formula.text())));
+        Ok(if texts.is_empty() { tables } else { Digest::of("cofit formulas", &(tables, texts)) })
+    }
+
+    fn tables_digest(&self) -> Result<Digest, TableError> {
         let digest =
             |path: &PathBuf| self.digests.of(path).map_err(|error| TableError::io(path, &error));
         let (tables, recode) = paths(&self.path);
@@ -292,15 +301,13 @@ fn paths(path: &Path) -> (Vec<PathBuf>, Option<PathBuf>) {
 
 /// Reads the dictionary beside the phenotype file at `path`. In a consortium's data folder, where that
 /// file is `DATA/sites/SITE/phenotypes.tsv`, the sites may share `DATA/dictionary.tsv` instead.
-///
-/// The dictionary changes no value, so it is not part of the files' digest.
 fn read_dictionary(path: &Path) -> Result<Option<FileContents>, TableError> {
     dictionary_path(path).map(read).transpose()
 }
 
 fn dictionary_path(path: &Path) -> Option<PathBuf> {
     let sites = path.ancestors().nth(2).filter(|folder| folder.ends_with("sites"));
-    let mut paths = [path].into_iter().chain(sites).map(|it| it.with_file_name("dictionary.tsv"));
+    let mut paths = [path].into_iter().chain(sites).map(|it| it.with_file_name(DICTIONARY_NAME));
     paths.find(|path| is_there(path))
 }
 

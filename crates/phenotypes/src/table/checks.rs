@@ -29,6 +29,8 @@ pub struct ValueProblem {
 /// The rule that a value breaks.
 enum BrokenRule {
     OutsideEntry(Entry),
+    /// The value is the result of the column's formula.
+    DerivedOutsideEntry(Entry),
     LikelyCode,
     FilesDiffer,
     /// In the column of `--males`, a second label would count as female.
@@ -45,7 +47,9 @@ impl ValueProblem {
     pub fn for_operator(&self) -> String {
         let Self { file, line, value, rule, .. } = self;
         let allowed = match rule {
-            BrokenRule::OutsideEntry(entry) => format!(", which is not {entry}"),
+            BrokenRule::OutsideEntry(entry) | BrokenRule::DerivedOutsideEntry(entry) => {
+                format!(", which is not {entry}")
+            }
             _ => String::new(),
         };
         format!("{}: line {line} has `{value:.40}`{allowed}: {self}", file.display())
@@ -67,6 +71,11 @@ impl std::fmt::Display for ValueProblem {
                 "column {name} has a value that its entry in dictionary.tsv does not allow. The site \
                  corrects the value or its unit, or declares a code with a line like \
                  `{name} CODE=NA` in recode.txt, beside its phenotype file"
+            ),
+            BrokenRule::DerivedOutsideEntry(_) => write!(
+                f,
+                "the formula of column {name} gives a value that its entry in dictionary.tsv does not \
+                 allow. The site checks the values, codes and units of the columns that it reads"
             ),
             BrokenRule::LikelyCode => write!(
                 f,
@@ -102,7 +111,8 @@ impl PhenotypeTable {
         let sound = || matches.sound_columns.lock().unwrap_or_else(PoisonError::into_inner);
         // This only saves passes over the file. The columns that hold text are read again below.
         self.parse_numbers(&analysis.numeric_columns()).ok();
-        for name in analysis.columns().filter(|&name| !sound().contains(name)) {
+        let names = analysis.columns().flat_map(|name| self.with_inputs(name));
+        for name in names.filter(|&name| !sound().contains(name)) {
             let numbers =
                 self.numbers(&[name], &matches.samples).ok().and_then(|mut all| all.pop());
             match self.problem_in(name, &matches, numbers.as_deref()) {
@@ -137,6 +147,14 @@ impl PhenotypeTable {
         matches: &SampleMatches,
         numbers: Option<&[f64]>,
     ) -> Option<ValueProblem> {
+        // Codes are sought in a formula's inputs, where they can be declared.
+        if self.formula(name).is_some() {
+            let (entry, numbers) = (self.entry(name)?, numbers?);
+            let sample = numbers.iter().position(|&it| !it.is_nan() && !entry.allows_number(it))?;
+            let rule = BrokenRule::DerivedOutsideEntry(entry.clone());
+            let problem = self.locate(name, matches, sample, rule)?;
+            return Some(ValueProblem { value: numbers[sample].to_string(), ..problem });
+        }
         if let Some(sample) = self.find_difference(name, matches) {
             return self.locate(name, matches, sample, BrokenRule::FilesDiffer);
         }
@@ -210,7 +228,8 @@ impl PhenotypeTable {
         replacements.is_some_and(|all| all.values().flatten().any(|to| to == label))
     }
 
-    /// Finds the cell in which `sample` breaks a `rule` of the named column.
+    /// Finds the cell in which `sample` breaks a `rule` of the named column. For a derived column, it is
+    /// that of the first input.
     fn locate(
         &self,
         name: &str,
@@ -218,8 +237,9 @@ impl PhenotypeTable {
         sample: usize,
         rule: BrokenRule,
     ) -> Option<ValueProblem> {
+        let written = self.with_inputs(name).next()?;
         let (file, line, column) =
-            self.locations(name).ok()?.into_iter().rev().find_map(|(index, column)| {
+            self.locations(written).ok()?.into_iter().rev().find_map(|(index, column)| {
                 let file = &self.files[index];
                 Some((file, &file.lines[matches.by_file[index].lines[sample]?], column))
             })?;

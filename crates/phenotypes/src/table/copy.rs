@@ -5,13 +5,13 @@ use std::path::Path;
 use cofit_core::format::Stored;
 use serde::{Deserialize, Serialize};
 
-use super::{PhenotypeTable, TableError};
+use super::{DICTIONARY_NAME, FileContents, PhenotypeTable, TableError};
 
 /// All that a [`PhenotypeTable`] is made from. It holds participant records, so it must not leave
 /// the site.
 #[derive(Serialize, Deserialize)]
 pub struct TableCopy {
-    /// The path and the text of each of the table's files.
+    /// The path and the text of each of the table's files, and then of a dictionary that has formulas.
     files: Vec<(String, String)>,
     recode: Option<(String, Vec<u8>)>,
     families: Vec<String>,
@@ -26,8 +26,10 @@ impl TableCopy {
     /// Copies `table`.
     pub fn of(table: &PhenotypeTable) -> Self {
         let name = |path: &Path| path.to_string_lossy().into_owned();
+        let files = table.files.iter().map(|file| (name(&file.path), file.text.clone()));
+        let dictionary = Some(&table.dictionary).filter(|it| !it.formulas.is_empty());
         Self {
-            files: table.files.iter().map(|file| (name(&file.path), file.text.clone())).collect(),
+            files: files.chain(dictionary.map(|it| (name(&it.path), it.text.clone()))).collect(),
             recode: table.recode.as_ref().map(|(path, bytes)| (name(path), bytes.clone())),
             families: table.families.clone(),
         }
@@ -41,7 +43,10 @@ impl TableCopy {
     pub fn into_table(self) -> Result<PhenotypeTable, TableError> {
         let files = self.files.into_iter().map(|(path, text)| (path.into(), text.into_bytes()));
         let recode = self.recode.map(|(path, bytes)| (path.into(), bytes));
-        let table = PhenotypeTable::new(files.collect(), recode, self.families)?;
+        let mut files: Vec<FileContents> = files.collect();
+        let dictionary = files.extract_if(1.., |(path, _)| path.ends_with(DICTIONARY_NAME)).next();
+        let table =
+            PhenotypeTable::new(files, recode, self.families)?.with_dictionary(dictionary)?;
         Ok(PhenotypeTable { is_copy: true, ..table })
     }
 }

@@ -1,11 +1,13 @@
 //! Reads `dictionary.tsv`, in which the consortium says which values each column may have.
 //!
-//! Its columns are NAME, TYPE, MIN, MAX, LEVELS and UNIT. The dictionary never changes a value.
+//! Its columns are NAME, TYPE, MIN, MAX, LEVELS, UNIT and FORMULA. A formula adds a column, and the
+//! dictionary never changes a value of the site's files.
 
-use std::collections::BTreeSet;
-use std::path::Path;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
 
 use super::cell::{label_of, number};
+use super::formulas::Formula;
 use super::separators::with_tabs;
 use super::{TableError, TableErrorKind};
 
@@ -91,13 +93,25 @@ impl std::fmt::Display for Entry {
     }
 }
 
-/// Each line's name, which may end in `*`, and its entry.
+/// The parsed file, which is empty if the site has none.
 #[derive(Default)]
-pub(crate) struct Dictionary(Vec<(String, Entry)>);
+pub(crate) struct Dictionary {
+    /// Each line's name, which may end in `*`, and its entry.
+    entries: Vec<(String, Entry)>,
+    /// The formula of each derived column.
+    pub formulas: BTreeMap<String, Formula>,
+    pub path: PathBuf,
+    pub text: String,
+}
 
 impl Dictionary {
-    /// Parses the `text` of the file at `path`.
-    pub(super) fn parse(path: &Path, text: &str) -> Result<Self, TableError> {
+    /// Decodes and parses the `bytes` of the file at `path`.
+    pub(crate) fn read(path: &Path, bytes: Vec<u8>) -> Result<Self, TableError> {
+        let text = crate::text::decode(bytes).map_err(|error| TableError::io(path, &error))?;
+        Self::parse(path, &text)
+    }
+
+    fn parse(path: &Path, text: &str) -> Result<Self, TableError> {
         let text = with_tabs(text, if text.contains('\t') { '\t' } else { ' ' });
         let rows =
             text.lines().map(|line| Vec::from_iter(line.split('\t').map(super::file::unquoted)));
@@ -113,7 +127,8 @@ impl Dictionary {
         if column("NAME").and(column("TYPE")).is_none() {
             return Err(error(line, "the header lacks NAME or TYPE"));
         }
-        let (mut entries, mut names) = (Vec::new(), BTreeSet::new());
+        let (mut entries, mut names) = (Vec::<(String, Entry)>::new(), BTreeSet::new());
+        let mut formulas = BTreeMap::new();
         for (line, row) in rows.filter(|(_, row)| !row[0].starts_with('#')) {
             // R writes a row's number before its cells, and gives that column no header.
             let is_numbered =
@@ -126,10 +141,24 @@ impl Dictionary {
             if !names.insert(name) {
                 return Err(error(line, "an earlier line has the same NAME"));
             }
-            entries
-                .push((name.into(), Entry::parse(cell).map_err(|problem| error(line, problem))?));
+            let at_line = |problem| error(line, problem);
+            entries.push((name.into(), Entry::parse(cell).map_err(at_line)?));
+            // Spaces would otherwise cut `a + b` down to `a`.
+            let is_too_long = row.iter().skip(header.len()).any(|cell| !cell.is_empty());
+            if is_too_long && column("FORMULA").is_some() {
+                return Err(at_line("it has more cells than the header"));
+            }
+            if let Some(text) = cell("FORMULA") {
+                formulas.insert(name.into(), Formula::new(name, text, line).map_err(at_line)?);
+            }
         }
-        Ok(Self(entries))
+        let is_nested = |it: &&Formula| it.inputs().iter().any(|&name| formulas.contains_key(name));
+        if let Some(formula) = formulas.values().find(is_nested) {
+            let problem =
+                "FORMULA reads a column that has a formula. Write that one out in brackets";
+            return Err(error(formula.line, problem));
+        }
+        Ok(Self { entries, formulas, path: path.into(), text })
     }
 
     /// Returns a column's entry: that with its exact name, or else the longest pattern that fits.
@@ -138,7 +167,7 @@ impl Dictionary {
             _ if name == column => Some(usize::MAX),
             prefix => prefix.filter(|prefix| column.starts_with(prefix)).map(str::len),
         };
-        let fitting = self.0.iter().filter_map(|(name, entry)| Some((rank(name)?, entry)));
+        let fitting = self.entries.iter().filter_map(|(name, entry)| Some((rank(name)?, entry)));
         fitting.max_by_key(|&(rank, _)| rank).map(|(_, entry)| entry)
     }
 }

@@ -58,13 +58,25 @@ pub(crate) enum TableErrorKind {
     /// The text of a [`ValueProblem`](crate::ValueProblem).
     #[error("{0}. The site's log has the line and the value. Then submit the scan again")]
     Value(String),
-    #[error("line {line}: {problem}. The columns are NAME TYPE MIN MAX LEVELS UNIT, between tabs")]
+    #[error(
+        "line {line}: {problem}. The columns are NAME TYPE MIN MAX LEVELS UNIT FORMULA, between tabs"
+    )]
     NotAnEntry { line: usize, problem: &'static str },
     #[error(
         "has a column named {0}, and the scan has the range of columns that this name could stand \
          for. Give the column another name, or list the range's columns in another order"
     )]
     NamedLikeRange(String),
+    #[error(
+        "column {0} has a formula in dictionary.tsv, and is also in the site's files or in recode.txt. \
+         Remove it from those, or give it another name there"
+    )]
+    AlsoDerived(String),
+    #[error(
+        "has a column named {column}, which the formula of {name} takes for arithmetic. Write \
+         `{column}` with these backticks in dictionary.tsv, or put spaces round the minus sign"
+    )]
+    NamedLikeArithmetic { name: String, column: String },
     #[error("has a column named {0}, which is also an expression. Give the column a plain name")]
     NamedLikeExpression(String),
     #[error(

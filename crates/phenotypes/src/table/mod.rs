@@ -7,6 +7,7 @@ mod copy;
 mod dictionary;
 mod error;
 mod file;
+mod formulas;
 pub(crate) mod ids;
 mod likely_codes;
 pub(crate) mod matching;
@@ -22,8 +23,7 @@ use self::cell::code_of;
 pub(crate) use self::cell::{MAX_ABS_VALUE, label_of, number};
 pub use self::checks::ValueProblem;
 pub use self::copy::TableCopy;
-use self::dictionary::Dictionary;
-pub(crate) use self::dictionary::Entry;
+pub(crate) use self::dictionary::{Dictionary, Entry};
 pub use self::error::TableError;
 pub(crate) use self::error::TableErrorKind;
 pub(crate) use self::file::TableFile;
@@ -34,6 +34,9 @@ use crate::text;
 /// The most numeric columns that are cached in the samples' order. Tuned: it holds the covariates and
 /// traits of a usual week's scans.
 const MAX_ORDERED_COLUMNS: usize = 48;
+
+/// The name of the dictionary's file.
+pub(crate) const DICTIONARY_NAME: &str = "dictionary.tsv";
 
 /// A file's path and its bytes.
 pub(crate) type FileContents = (PathBuf, Vec<u8>);
@@ -113,10 +116,18 @@ impl PhenotypeTable {
     }
 
     /// Gives the table the consortium's dictionary, if the site has that `file`.
-    pub(crate) fn with_dictionary(self, file: Option<FileContents>) -> Result<Self, TableError> {
+    pub(crate) fn with_dictionary(
+        mut self,
+        file: Option<FileContents>,
+    ) -> Result<Self, TableError> {
         let Some((path, bytes)) = file else { return Ok(self) };
-        let text = text::decode(bytes).map_err(|error| TableError::io(&path, &error))?;
-        Ok(Self { dictionary: Dictionary::parse(&path, &text)?, ..self })
+        let dictionary = Dictionary::read(&path, bytes)?;
+        let derived = dictionary.formulas.iter().filter(|(name, formula)| {
+            !self.has(name) && formula.inputs().iter().all(|input| self.has(input))
+        });
+        let derived = Vec::from_iter(derived.map(|(name, _)| name.clone()));
+        self.names.extend(derived);
+        Ok(Self { dictionary, ..self })
     }
 
     /// Returns what the dictionary says about the named column.
@@ -156,7 +167,8 @@ impl PhenotypeTable {
         self.ids_are_sound.clone()
     }
 
-    /// Returns the names of the columns, without FID and IID.
+    /// Returns the names of the columns, without FID and IID. The last are the derived columns whose
+    /// inputs the files have.
     pub fn names(&self) -> &[String] {
         &self.names
     }
@@ -236,7 +248,10 @@ impl PhenotypeTable {
             if let Some(values) = cached {
                 return Ok(values.to_vec());
             }
-            let values = self.join_numbers(name, &matches.samples, &parsed)?;
+            let values = match self.derive(name, &matches.samples)? {
+                Some(values) => values,
+                None => self.join_numbers(name, &matches.samples, &parsed)?,
+            };
             let mut cache = cache();
             if cache.len() >= MAX_ORDERED_COLUMNS {
                 cache.clear();
@@ -253,6 +268,9 @@ impl PhenotypeTable {
         name: &str,
         samples: &[String],
     ) -> Result<Vec<Option<String>>, TableError> {
+        if let Some(values) = self.derive(name, samples)? {
+            return Ok(values.iter().map(|value| label_of(value.to_string().as_bytes())).collect());
+        }
         self.gather(name, samples, |file, column, line| {
             let file = &self.files[file];
             self.label(name, file.cell(&file.lines[line], column))

@@ -127,6 +127,9 @@ impl PhenotypeTable {
                 }
             }
         }
+        for name in unvisited {
+            visit(name, self.derive(name, samples).ok().flatten().as_deref());
+        }
     }
 
     /// Parses `columns` of the file at `index`, which are in ascending order.

@@ -248,7 +248,7 @@ impl Member {
         }
         // Check again here: a coordinator can replay an old plan after the site has disallowed a
         // column.
-        let refusal = disallowed_column(site, &request.analysis);
+        let refusal = disallowed_column(site, &plan.admitted.recipe.model);
         if !refusal.is_empty() && Defence::AllowedColumns.is_enabled() {
             return Err(refusal.into());
         }

@@ -285,7 +285,8 @@ fn is_unchanged(
     let now =
         now.map(|columns| fingerprint(&site.history_secret(), &id.0, data.people(), &columns));
     now.is_ok_and(|now| checked.fingerprints.get(&site.name) == Some(&now))
-        && recipe::disallowed_column(site, analysis).is_empty()
+        && checked.recipe.model.has_formulas_of(&data.inputs.table)
+        && recipe::disallowed_column(site, &checked.recipe.model).is_empty()
 }
 
 /// Returns the pooled mean dosage of each conditioning variant, for mean imputation of its missing

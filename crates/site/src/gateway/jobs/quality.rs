@@ -54,7 +54,7 @@ pub(super) async fn check(
 ) -> Result<QualityVerdicts, DeclineReason> {
     let (scan, null) = (&*plan.scan, &plan.admitted.null_model);
     let name = &scan.request.analysis.phenotype;
-    if sites != plan.sites || !disallowed_column(site, &scan.request.analysis).is_empty() {
+    if sites != plan.sites || !disallowed_column(site, &plan.admitted.recipe.model).is_empty() {
         return Err("it may not check its data under this plan".into());
     }
     let manifest = frozen_genotypes(site, &scan.freeze).await?;
@@ -156,7 +156,9 @@ async fn check_sex(
     if let Some(inputs) = (!survey.x_calls.is_empty()).then(|| site.inputs(manifest).ok()).flatten()
     {
         let (table, allowed) = (&inputs.table, site.settings.allowed_columns.as_deref());
-        let names = allowed.unwrap_or(table.names()).iter();
+        let allowed = allowed.unwrap_or(table.names());
+        let is_allowed = |name: &str| allowed.iter().any(|one| one == name);
+        let names = allowed.iter().filter(|name| table.with_inputs(name).all(is_allowed));
         columns.extend(names.filter(|name| cofit_qc::is_sex_column(name)).map(|name| {
             SexColumn::count(
                 name,

@@ -4,7 +4,7 @@
 
 use cofit_core::{Analysis, Family, NamedVariant, Policy, SecureSum, SiteSet, VariantIndex};
 use cofit_disclosure::MIN_SITES;
-use cofit_phenotypes::ModelError;
+use cofit_phenotypes::{ModelError, ResolvedModel};
 use cofit_protocol::history::Recipe;
 
 use super::columns::{SiteData, is_registered};
@@ -34,7 +34,8 @@ pub(super) async fn for_scan(
     if let Some(withheld) = conditioning.find(|c| !is_eligible(site, scan, sites, c.variant)) {
         return Err(Rejection::Refused(unusable_for_conditioning(withheld)));
     }
-    let refusals = sum.all_gather(disallowed_column(site, analysis).into_bytes()).await;
+    let columns = analysis.columns().flat_map(|name| data.inputs.table.with_inputs(name));
+    let refusals = sum.all_gather(first_disallowed(site, analysis, columns).into_bytes()).await;
     if let Some(refusal) = refusals.iter().find(|refusal| !refusal.is_empty()) {
         return Err(Rejection::Refused(String::from_utf8_lossy(refusal).into()));
     }
@@ -151,11 +152,19 @@ pub(super) fn unusable_for_conditioning(NamedVariant { name, .. }: &NamedVariant
     )
 }
 
-/// Returns a refusal that names the first column of `analysis` that this site does not allow, or an
-/// empty string if it allows them all.
-pub(super) fn disallowed_column(site: &GatewayState, analysis: &Analysis) -> String {
+/// Returns a refusal that names the first column of `model` that this site does not allow, or an
+/// empty string if it allows them all. A derived column needs its inputs to be allowed too.
+pub(super) fn disallowed_column(site: &GatewayState, model: &ResolvedModel) -> String {
+    first_disallowed(site, model.analysis(), model.columns_with_inputs())
+}
+
+fn first_disallowed<'a>(
+    site: &GatewayState,
+    analysis: &'a Analysis,
+    columns: impl Iterator<Item = &'a str>,
+) -> String {
     let Some(allowed) = &site.settings.allowed_columns else { return String::new() };
-    let mut used = analysis.columns().chain(analysis.offsets.as_deref());
+    let mut used = columns.chain(analysis.offsets.as_deref());
     used.find(|column| !allowed.iter().any(|name| name == column)).map_or_else(String::new, |column| {
         format!(
             "site {} does not allow column {column}; ask it to, or leave its group out with --sites",

@@ -1,7 +1,12 @@
 //! Parses the expressions that may stand for a column in a model, such as `rint(log(ldl))`.
 //!
-//! No expression can add columns together, because sums of columns can be built to single people
-//! out. That is also why the logarithm of a product is rejected.
+//! No analyst's expression can add columns together, because sums of columns can be built to single
+//! people out. That is also why the logarithm of a product is rejected. A formula in the sites' own
+//! dictionary may do both.
+
+mod formula;
+
+pub use self::formula::Operator;
 
 /// The deepest nesting of an expression. It bounds the recursion that a request can cause.
 const MAX_DEPTH: usize = 8;
@@ -23,6 +28,10 @@ pub enum Expression<'a> {
     Power(Box<Self>, f64),
     /// The product of two or more factors.
     Product(Vec<Self>),
+    /// A constant. Only a formula has one.
+    Number(f64),
+    /// An operation on a left and a right operand. Only a formula has one.
+    Arithmetic(Operator, Box<[Self; 2]>),
 }
 
 impl<'a> Expression<'a> {
@@ -83,6 +92,8 @@ impl<'a> Expression<'a> {
             Self::Column(name) => vec![name],
             Self::Rint(inner) | Self::Log(inner) | Self::Power(inner, _) => inner.columns(),
             Self::Product(factors) => factors.iter().flat_map(Self::columns).collect(),
+            Self::Number(_) => Vec::new(),
+            Self::Arithmetic(_, operands) => operands.iter().flat_map(Self::columns).collect(),
         }
     }
 
@@ -103,7 +114,7 @@ impl<'a> Expression<'a> {
             _ if self.degree() > MAX_DEGREE => {
                 Err("its exponents add up to more than 8. Write a simpler expression")
             }
-            Self::Column(_) => Ok(()),
+            Self::Column(_) | Self::Number(_) | Self::Arithmetic(..) => Ok(()),
             Self::Rint(inner) | Self::Log(inner) | Self::Power(inner, _) => inner.check_powers(),
             Self::Product(factors) => factors.iter().try_for_each(Self::check_powers),
         }
@@ -111,8 +122,8 @@ impl<'a> Expression<'a> {
 
     fn has_unranked_power(&self) -> bool {
         match self {
-            Self::Column(_) | Self::Rint(_) => false,
-            Self::Power(..) => true,
+            Self::Column(_) | Self::Rint(_) | Self::Number(_) => false,
+            Self::Power(..) | Self::Arithmetic(..) => true,
             Self::Log(inner) => inner.has_unranked_power(),
             Self::Product(factors) => factors.iter().any(Self::has_unranked_power),
         }
@@ -120,7 +131,8 @@ impl<'a> Expression<'a> {
 
     fn degree(&self) -> f64 {
         match self {
-            Self::Column(_) | Self::Rint(_) | Self::Log(_) => 1.0,
+            Self::Number(_) => 0.0,
+            Self::Column(_) | Self::Rint(_) | Self::Log(_) | Self::Arithmetic(..) => 1.0,
             Self::Power(base, exponent) => base.degree() * exponent.abs(),
             Self::Product(factors) => factors.iter().map(Self::degree).sum(),
         }
@@ -132,7 +144,7 @@ impl<'a> Expression<'a> {
     pub fn with_coarse_exponents(&self) -> Self {
         let coarse = |inner: &Self| Box::new(inner.with_coarse_exponents());
         match self {
-            Self::Column(name) => Self::Column(name),
+            Self::Column(_) | Self::Number(_) | Self::Arithmetic(..) => self.clone(),
             Self::Rint(inner) => Self::Rint(coarse(inner)),
             Self::Log(inner) => Self::Log(coarse(inner)),
             Self::Power(base, e) => Self::Power(coarse(base), e.floor().midpoint(e.ceil())),
@@ -145,7 +157,7 @@ impl<'a> Expression<'a> {
     /// Returns whether the expression uses `rint`, and so depends on who is analysed.
     pub fn has_rint(&self) -> bool {
         match self {
-            Self::Column(_) => false,
+            Self::Column(_) | Self::Number(_) | Self::Arithmetic(..) => false,
             Self::Rint(_) => true,
             Self::Log(inner) | Self::Power(inner, _) => inner.has_rint(),
             Self::Product(factors) => factors.iter().any(Self::has_rint),
