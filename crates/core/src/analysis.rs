@@ -128,7 +128,7 @@ impl Analysis {
     /// Returns the columns without which a site analyses nobody: all but the site covariates.
     pub fn required_columns(&self) -> impl Iterator<Item = &str> {
         // An option that names a column must be listed, since sites check these against what they allow.
-        let ModelOptions { info: _ } = self.options;
+        let ModelOptions { info: _, rint_residuals: _ } = self.options;
         let labels = self.categorical.iter().chain(self.selecting_columns());
         self.shared_terms().flat_map(|text| inputs(text)).chain(labels.map(String::as_str))
     }
@@ -176,6 +176,7 @@ impl Analysis {
     pub fn needs_site_intercepts(&self) -> bool {
         !(self.site_covariates.is_empty() && self.site_categorical.is_empty())
             || self.expressions().any(|(_, expression)| expression.has_rint())
+            || self.options.rint_residuals
     }
 
     fn shared_terms(&self) -> impl Iterator<Item = &String> {
@@ -195,7 +196,7 @@ impl Analysis {
     /// Returns a message for the analyst if there are too many names, or if one is too long.
     pub fn check_size(&self) -> Result<(), String> {
         // An option that holds a name must be counted.
-        let ModelOptions { info: _ } = self.options;
+        let ModelOptions { info: _, rint_residuals: _ } = self.options;
         let selectors =
             [&self.stratum, &self.males].into_iter().flatten().map(|selector| &selector.label);
         let variants = self.conditioning.iter().map(|variant| &variant.name);
@@ -254,6 +255,7 @@ impl Analysis {
             Firth::All => "all".to_owned(),
         };
         let options = [
+            ("rint_residuals", if self.options.rint_residuals { "yes" } else { "" }.to_owned()),
             ("categorical_covariates", self.categorical.join(",")),
             ("site_covariates", self.site_covariates.join(",")),
             ("site_categorical_covariates", self.site_categorical.join(",")),
@@ -287,7 +289,7 @@ impl fmt::Display for Analysis {
             write!(f, "; {name} {value}")?;
         }
         // A new option must be named, here or in `described_options`.
-        let ModelOptions { info } = self.options;
+        let ModelOptions { info, rint_residuals: _ } = self.options;
         let flags = [
             ("site_intercepts", self.site_intercepts),
             ("full_newton", self.full_newton),

@@ -30,6 +30,7 @@ mod expression;
 mod extra_column;
 mod filter;
 pub mod format;
+pub mod gram_schmidt;
 mod ids;
 mod layout;
 mod ledger_position;

@@ -16,6 +16,10 @@ pub struct ModelOptions {
     /// Whether rows report an imputation quality (INFO) score.
     #[cbor(n(0), with = "optional_field", has_nil)]
     pub info: bool,
+    /// Whether the outcome is the inverse-normal ranks of the trait's residuals on the covariates, within
+    /// each site.
+    #[cbor(n(1), with = "optional_field", has_nil)]
+    pub rint_residuals: bool,
 }
 
 /// The encoding of [`ModelOptions`]. The first two variants have the bytes of the flag that releases
@@ -30,7 +34,7 @@ enum StoredOptions {
 impl ModelOptions {
     /// Returns the options of which at most `info` is set.
     pub fn with_info(info: bool) -> Self {
-        Self { info }
+        Self { info, ..Self::default() }
     }
 }
 

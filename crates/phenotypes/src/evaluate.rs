@@ -77,7 +77,7 @@ pub(crate) fn meets(
 
 /// Replaces each of the n ranked values by the normal quantile of (r - 0.5) / n, where r is its rank
 /// and ties share their average rank.
-fn inverse_normal_ranks(values: Vec<f64>, ranked: &[bool]) -> Vec<f64> {
+pub(crate) fn inverse_normal_ranks(values: Vec<f64>, ranked: &[bool]) -> Vec<f64> {
     let flagged = values.iter().copied().zip(0..).zip(ranked);
     let mut order: Vec<(f64, usize)> =
         flagged.filter(|((value, _), is)| **is && !value.is_nan()).map(|(pair, _)| pair).collect();

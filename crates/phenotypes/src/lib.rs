@@ -43,6 +43,7 @@ mod limits;
 mod model;
 mod offsets;
 mod own_components;
+mod residuals;
 mod resolve;
 mod table;
 mod text;

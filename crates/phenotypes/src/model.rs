@@ -12,7 +12,7 @@ use crate::definitions::recorded_formula;
 use crate::evaluate::{evaluate, meets};
 use crate::resolve::ANALYSES_NOBODY;
 use crate::table::{TableErrorKind, label_of};
-use crate::{PhenotypeTable, TableError, offsets};
+use crate::{PhenotypeTable, TableError, offsets, residuals};
 
 /// An analysis together with its family and categorical levels, as
 /// [`resolve_model`](crate::resolve_model) decided them. It is the same at every site.
@@ -251,7 +251,7 @@ fn build(
     for (name, values) in analysis.covariates.iter().zip(shared) {
         covariates.push(Covariate { name: name.clone(), values: finish(name, values)? });
     }
-    for ((name, labels), levels) in analysis.categorical.iter().zip(shared_labels).zip(levels) {
+    for ((name, labels), levels) in analysis.categorical.iter().zip(&shared_labels).zip(levels) {
         // Earlier releases stored levels such as TRUE, which are now spelt otherwise.
         let levels = levels.iter().skip(1).map(|level| (level, label_of(level.as_bytes())));
         covariates.extend(levels.map(|(level, wanted)| Covariate {
@@ -288,6 +288,10 @@ fn build(
     };
     columns.restore_invariants();
     count(OF_ONE_CLASS, &columns.analysed);
+    if analysis.options.rint_residuals {
+        let levels = Vec::from_iter(shared_labels.iter().map(|labels| level_numbers(labels)));
+        columns.outcome = residuals::ranks(&columns, analysis.covariates.len(), &levels);
+    }
     Ok((columns, left_out))
 }
 

@@ -114,6 +114,10 @@ async fn resolve(
     }
     let codings: Vec<_> = reports.iter().map(|(site, own)| (site.clone(), own.coding)).collect();
     let family = coding::family(analysis, &codings)?;
+    if family == Family::Logistic && analysis.options.rint_residuals {
+        let problem = "--rint-residuals is for quantitative traits: leave it out";
+        return Err(ModelError::Unsupported(problem.into()));
+    }
     // Requests that were signed before 0.3.0 have `Fallback` for any trait.
     if family == Family::Linear && !matches!(analysis.firth, Firth::Off | Firth::Fallback) {
         return Err(ModelError::Unsupported("--firth is for binary traits: leave it out".into()));
@@ -147,6 +151,9 @@ fn check(analysis: &Analysis) -> Result<(), ModelError> {
         "IID and FID name people, so they cannot be in a model: choose another column"
     } else if !analysis.offsets.as_deref().is_none_or(is_plain_name) {
         "--offsets takes a name of letters, digits, '_', '-' and '.', and no path"
+    } else if analysis.options.rint_residuals && analysis.offsets.is_some() {
+        "offsets do not have the scale of the ranks of residuals: with --offsets, scan rint(TRAIT) \
+         instead of passing --rint-residuals"
     } else if analysis.needs_site_intercepts() && !analysis.site_intercepts {
         "rint and site covariates need site intercepts: add --site-intercepts"
     } else {

@@ -4,6 +4,7 @@
 //! polygenic score, and regresses the trait on that score. The slope should be about one. The
 //! published effects include the site's own people, so chance hits push the slope up, never down.
 
+use cofit_core::gram_schmidt::{dot, orthogonal_part, project_out};
 use cofit_core::{Columns, Family, SecureSum, SiteWarning};
 use cofit_regression::{NullModel, SiteModel};
 use serde::{Deserialize, Serialize};
@@ -92,23 +93,6 @@ impl OwnEffect {
         let slope = dot(&score, &residual) / information;
         Some(Self { slope, se: (variance / information).sqrt() })
     }
-}
-
-/// Returns what the orthogonal `basis` leaves of `column`, or `None` if that is next to nothing. This
-/// is a step of modified Gram-Schmidt.
-fn orthogonal_part(mut column: Vec<f64>, basis: &[Vec<f64>]) -> Option<Vec<f64>> {
-    let before = dot(&column, &column);
-    basis.iter().for_each(|earlier| project_out(&mut column, earlier));
-    (dot(&column, &column) > 1e-10 * before).then_some(column)
-}
-
-fn project_out(column: &mut [f64], direction: &[f64]) {
-    let coefficient = dot(column, direction) / dot(direction, direction);
-    column.iter_mut().zip(direction).for_each(|(x, d)| *x -= coefficient * d);
-}
-
-fn dot(a: &[f64], b: &[f64]) -> f64 {
-    a.iter().zip(b).map(|(a, b)| a * b).sum()
 }
 
 /// Returns a warning if this site's effects on the trait `name` are reversed or absent.

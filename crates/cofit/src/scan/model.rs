@@ -45,6 +45,10 @@ pub(crate) struct ModelArgs {
     /// Fit an intercept for each site. Most consortia need this
     #[arg(long)]
     site_intercepts: bool,
+    /// Scan the inverse-normal ranks of the trait's residuals on the covariates, within each site.
+    /// Implies --site-intercepts
+    #[arg(long)]
+    rint_residuals: bool,
     /// Analyse only the samples that have this value, such as sex=2
     #[arg(long, value_parser = parse_column_value, value_name = "COLUMN=VALUE")]
     stratum: Option<ColumnValue>,
@@ -180,7 +184,10 @@ impl ModelArgs {
             offsets: self.offsets.clone(),
             males: self.males.clone(),
             segments: Vec::new(),
-            options: cofit_core::ModelOptions { info: self.info },
+            options: cofit_core::ModelOptions {
+                info: self.info,
+                rint_residuals: self.rint_residuals,
+            },
         };
         if halves || self.offsets.is_some() || !self.condition.is_empty() {
             let needs_segments = halves || self.offsets.is_some();

@@ -1,0 +1,83 @@
+//! Ranks a trait's residuals, for the fully adjusted two-stage procedure (Sofer et al. 2019).
+//!
+//! Each site fits the first stage on its own people, so no sum leaves it before admission, and its
+//! column does not depend on which other sites take part.
+
+use cofit_core::gram_schmidt::orthogonal_part;
+use cofit_core::{Columns, SiteValues};
+
+use crate::evaluate::inverse_normal_ranks;
+
+/// Returns the inverse-normal ranks of the outcome's least-squares residuals on an intercept and the
+/// covariates of `columns`. All are zero if the covariates explain the outcome.
+///
+/// Only the first `numeric` shared covariates are used. The dummies after them depend on the other
+/// sites' levels, so `shared_levels` stands for those.
+pub(crate) fn ranks(columns: &Columns, numeric: usize, shared_levels: &[SiteValues]) -> Vec<f64> {
+    let mut numbers = Vec::from_iter(columns.covariates[..numeric].iter().map(|it| &it.values));
+    let mut factors: Vec<Vec<usize>> = Vec::new();
+    for values in columns.site_covariates.iter().map(|it| &it.values).chain(shared_levels) {
+        match values {
+            SiteValues::Absent => {}
+            SiteValues::Numbers(values) => numbers.push(values),
+            SiteValues::Levels(levels) => {
+                let analysed = levels.iter().zip(&columns.analysed).filter(|(_, is)| **is);
+                factors.push(analysed.map(|(&level, _)| level as usize).collect());
+            }
+        }
+    }
+    // Centring within the levels of the largest factor saves its dummies (Frisch-Waugh-Lovell).
+    factors.sort_by_key(|levels| level_count(levels));
+    let groups = factors.pop().unwrap_or_else(|| vec![0; columns.analysed_count()]);
+    let dummies = factors.iter().flat_map(|levels| {
+        let dummy = |level| Vec::from_iter(levels.iter().map(|&own| f64::from(own == level)));
+        (0..level_count(levels)).map(dummy)
+    });
+    let mut basis = Vec::new();
+    for column in numbers.into_iter().map(|values| columns.of_analysed(values)).chain(dummies) {
+        basis.extend(orthogonal_part(centred(column, &groups), &basis));
+    }
+    let outcome = centred(columns.of_analysed(&columns.outcome), &groups);
+    let mut residuals = orthogonal_part(outcome, &basis).into_iter().flatten();
+    let of_sample = |&is: &bool| is.then(|| residuals.next()).flatten().unwrap_or(0.0);
+    inverse_normal_ranks(columns.analysed.iter().map(of_sample).collect(), &columns.analysed)
+}
+
+fn level_count(levels: &[usize]) -> usize {
+    levels.iter().max().map_or(0, |last| last + 1)
+}
+
+/// Subtracts from each value the mean of its group. A constant group gets exact zeros.
+fn centred(mut values: Vec<f64>, groups: &[usize]) -> Vec<f64> {
+    let mut moments = vec![(None, 0.0, 0.0); level_count(groups)];
+    for (value, &group) in values.iter_mut().zip(groups) {
+        let (first, sum, count) = &mut moments[group];
+        *value -= *first.get_or_insert(*value);
+        *sum += *value;
+        *count += 1.0;
+    }
+    for (value, &group) in values.iter_mut().zip(groups) {
+        *value -= moments[group].1 / moments[group].2;
+    }
+    values
+}
+
+#[cfg(test)]
+mod tests {
+    use cofit_core::Covariate;
+
+    use super::*;
+
+    #[test]
+    fn rounding_errors_are_not_ranked() {
+        let values = vec![0.1, 0.7, 0.2, 1.3, 0.0];
+        let columns = Columns {
+            analysed: vec![true, true, true, true, false],
+            outcome: values.iter().map(|x| 0.3 * x + 0.1).collect(),
+            covariates: vec![Covariate { name: "x".into(), values }],
+            ..Columns::default()
+        };
+        assert_eq!(ranks(&columns, 1, &[]), [0.0; 5]);
+        assert!(ranks(&columns, 0, &[])[3] > 1.0);
+    }
+}
