@@ -33,13 +33,9 @@ validation:
 nav:
   - Introduction: index.md
   - Installing: installing.md
-  - Frequently asked questions: faq.md
-  - Known issues: known-issues.md
-  - Limits: limits.md
-  - Glossary: glossary.md
   - For analysts:
       - A first scan: analysing.md
-      - Studies: studies.md
+      - From a study's file to a paper's tables: studies.md
       - Models: models.md
       - Exports and reports: results.md
       - Disclosure rules and held scans: disclosure.md
@@ -55,19 +51,32 @@ nav:
       - Imputation: imputation.md
   - For the organiser:
       - Operating a consortium: operating.md
-      - Settings: settings.md
       - The ledger: ledger.md
-      - Metrics and logs: monitoring.md
       - Upgrading: upgrading.md
-  - Privacy and security:
-      - Threat model: threat-model.md
-      - Protocol: protocol.md
-      - Hostile input: hostile-input.md
-  - Evidence:
-      - The five promises: promises.md
-      - Fault tests: faults.md
-      - Simulation: simulation.md
       - Performance: performance.md
       - Scale: scale.md
-  - Numerical methods:
+  - What can go wrong:
+      - Threat model: threat-model.md
+      - Limits: limits.md
+      - Known issues: known-issues.md
+  - Reference:
+      - Commands: commands.md
+      - Settings: settings.md
+      - Metrics and logs: monitoring.md
+      - Glossary: glossary.md
+  - For developers:
+      - The protocol: protocol.md
       - The shared pass: shared-pass.md
+      - Hostile input: hostile-input.md
+      - The disclosure rules in full: developers/disclosure-rules.md
+      - How the sites are compared: developers/site-checks.md
+      - The imputation model: developers/imputation-model.md
+      - Lost sites and repeated submissions: developers/scheduling.md
+      - Amendments, keys and the audit log: developers/membership.md
+      - Inside the ledger: developers/ledger.md
+      - Exports and verification: developers/exports.md
+      - The web page: developers/web-page.md
+      - Stored formats: developers/stored-formats.md
+      - How each promise is checked: developers/promises.md
+      - Fault tests: developers/faults.md
+      - Simulation: developers/simulation.md

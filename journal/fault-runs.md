@@ -1,6 +1,6 @@
 # What did the first long runs under faults find?
 
-These runs of [the fault tests](../docs/faults.md) were made on release 0.1.0, whose PostgreSQL ran under Patroni.
+These runs of [the fault tests](../docs/developers/faults.md) were made on release 0.1.0, whose PostgreSQL ran under Patroni.
 
 Nine longer schedules (seeds 11-13, 21-23 and 31-33; six or nine sites; two to four faults at a time; both ledgers) passed every
 check: 603 faults, 116 scans and 863 exports, with a worst error of 1.1e-7.

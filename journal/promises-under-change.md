@@ -26,7 +26,7 @@ the inputs. All refitted rows of a scan must match **one** copy that was in forc
 | A hold waits for an approver; approvals and cancels stay | [disclosure](../docs/disclosure.md) | Every status |
 | A look-up gives the published rows | [results](../docs/results.md#loci-and-look-ups) | Against earlier and final exports |
 | A revoked key submits nothing | [operating](../docs/operating.md#revoking-keys) | Submissions from three seconds after the revocation |
-| Faults cost only time | [promises](../docs/promises.md) | Only a change, a cancel or a revocation ends a scan early |
+| Faults cost only time | [promises](../docs/developers/promises.md) | Only a change, a cancel or a revocation ends a scan early |
 
 Every run plants a lost row, a changed row, a lost scan, a `BETA` that is 3e-6 off and rows of stale inputs in its record, and fails unless it catches all five.
 It also counts how often each mechanism was reached.
