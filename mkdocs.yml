@@ -68,6 +68,7 @@ nav:
       - The protocol: protocol.md
       - The shared pass: shared-pass.md
       - Hostile input: hostile-input.md
+      - The fits in detail: developers/numerics.md
       - The disclosure rules in full: developers/disclosure-rules.md
       - How the sites are compared: developers/site-checks.md
       - The imputation model: developers/imputation-model.md

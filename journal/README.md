@@ -43,6 +43,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [first-read-kernel](first-read-kernel.md) | Where does the week's CPU go, after the shared pass? |
 | [second-reads](second-reads.md) | What does a second read cost, and a separated row? |
 | [earlier-figures](earlier-figures.md) | What did earlier releases measure? |
+| [release-history](release-history.md) | What did each release up to e75d93ed change, and which earlier rows may be wrong? |
 | [week-benchmark](week-benchmark.md) | How is the week measured, and what did each run give? |
 | **Disclosure** | |
 | [disclosure](disclosure.md) | How are scans that would single somebody out recognised, and how many are held? |

@@ -5,6 +5,7 @@ import json
 import os
 import re
 import subprocess
+import sys
 from pathlib import Path
 
 import pandas as pd
@@ -12,11 +13,11 @@ import pytest
 
 from .cluster import COFIT, HANG_TIMEOUT_S, NO_ADMISSION, Cluster, synth
 
-GUIDE = Path(__file__).parents[2] / "docs/analysing.md"
+ROOT = Path(__file__).parents[2]
 
 
-def test_the_guide_ends_in_a_manhattan_plot(tmp_path):
-    script = "".join(re.findall(r"(?ms)^```sh\n(.*?)^```", GUIDE.read_text()))
+def follow(page, tmp_path):
+    script = "".join(re.findall(r"(?ms)^```sh\n(.*?)^```", (ROOT / "docs" / page).read_text()))
     try:
         done = subprocess.run(
             ["bash", "-euxo", "pipefail", "-c", script],
@@ -30,9 +31,33 @@ def test_the_guide_ends_in_a_manhattan_plot(tmp_path):
     finally:
         Cluster(tmp_path / "data", tmp_path / "trial").close()
     assert done.returncode == 0, done.stderr
+    return done
+
+
+def test_the_guide_ends_in_a_manhattan_plot(tmp_path):
+    done = follow("analysing.md", tmp_path)
     assert (tmp_path / "manhattan.png").read_bytes().startswith(b"\x89PNG")
     assert gzip.decompress((tmp_path / "disease.tsv.gz").read_bytes()).count(b"\n") == 5001
     assert done.stdout.count("is complete: 5000 of 5000") == 3 and "/#ticket=" in done.stdout
+
+
+def test_the_worked_example_ends_in_a_papers_tables(tmp_path):
+    follow("studies.md", tmp_path)
+    names = {"disease", "disease-women", "height"}
+    assert {file.name for file in tmp_path.glob("catalog/*.gz")} == {f"{n}.tsv.gz" for n in names}
+    rows, loci, known = (
+        pd.read_csv(tmp_path / file, sep="\t")
+        for file in ("results/disease.tsv", "loci.tsv", "known.tsv")
+    )
+    assert rows.ID[rows.LOG10P.idxmax()] in set(loci.ID)
+    assert len(known) == 9 and set(known.NAME) == names
+    assert (tmp_path / "figure1-qq.png").read_bytes().startswith(b"\x89PNG")
+
+
+def test_the_reference_of_commands_is_current():
+    command = [sys.executable, ROOT / "docs/build/commands.py", COFIT]
+    page = (ROOT / "docs/commands.md").read_text()
+    assert subprocess.check_output(command, text=True) == page, "see docs/build/commands.py"
 
 
 @pytest.fixture(scope="module")
