@@ -75,3 +75,8 @@ was [off by 1.6e-6](bugs/flat-firth-magnifies-rounding.md), and now has no estim
 |---|---|---|---|---|---|
 | 0.2.0 | 8675101 | 202,094 | **2,761** | 2.5e-3 | 4,804 |
 | this one | 84240 | 202,094 | 0 | 5.3e-7 | 7,842 |
+
+## Memory before 0.3.0
+
+At a site of 212,000 people, admitting and planning 30 scans at once took the gateway to 1.7 GB. Running them takes more.
+In one run of 30 scans over a million variants (commit `0f6c6fb`, `strict` policy), the largest site's gateway peaked at 2.4 GB, and a worker at 2.1 GB.
