@@ -15,3 +15,6 @@ since ranking brings a dependence on them back (Sofer et al. 2019).
 | allow `--offsets` | REGENIE's predictions have the scale of the trait or of its ranks, and neither is that of the scanned column |
 
 A site whose covariates explain its trait gives everybody zero, as a constant trait does under `rint`. Otherwise it would rank rounding errors.
+
+**Cost.** One run each on a busy machine, for a whole scan of 64 variants with 400,000 people at five sites and 12 covariates. The gateways together took 2.6 CPU seconds
+for a plain trait, 2.6 for a formula, 2.7 for `rint` and 3.1 for the ranks of residuals.

@@ -11,7 +11,9 @@ published.
 **Cause.** That check is part of the null fit, and a dry run stops before it.
 
 **Fix.** Only a trait that fewer than three sites have is now refused at admission, since that needs no sum. A dry run leaves nothing in the history, so the null fit's exact sums from two of them could be
-subtracted unchecked. The check would need a form that reveals only its verdict.
+subtracted unchecked. The check would need a form that reveals only its verdict. Counting
+the voters alone would not do. In the test's case every site votes, and only the pooled information shows the fault. An unrecorded count would also let an
+analyst move a filter until one person's value changes a vote.
 
 **Cost.** None so far.
 

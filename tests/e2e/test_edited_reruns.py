@@ -9,7 +9,7 @@ import pytest
 from oracle import Data, Scan, compare
 
 from .cluster import SMALL_GROUPS, Cluster, synth, until
-from .cohorts import read_phenotypes, write_phenotypes
+from .cohorts import edit_phenotypes, read_phenotypes, write_phenotypes
 
 REDUCE = ["--on-site-loss", "reduce", "--site-timeout", "10s"]
 
@@ -54,6 +54,19 @@ def test_an_edit_does_not_reach_a_rerun(cluster, tmp_path):
         report = compare(original, scan, results, site_sets=[cluster.kept], partial=True, jobs=1)
         assert report.require().kinds["OLS"] + report.kinds["ML"] > 100
     assert links == [2, 2]
+
+
+def test_an_edited_formula_does_not_reach_a_rerun(cluster, tmp_path):
+    original = shutil.copytree(cluster.data, tmp_path / "original")
+    edit_phenotypes(original, lambda _, table: table.assign(derived=table.height + table.bmi))
+    dictionary = cluster.data / "dictionary.tsv"
+    dictionary.write_text("NAME\tTYPE\tFORMULA\nderived\tquantitative\theight + bmi\n")
+    scan = Scan("derived", ["age"], groups=[cluster.kept, cluster.lost])
+    with planned_and_then_reduced(cluster, scan) as (id_,):
+        dictionary.write_text(dictionary.read_text().replace("+", "-"))
+    results = cluster.results(id_)
+    report = compare(Data(original), scan, results, site_sets=[cluster.kept], partial=True, jobs=1)
+    assert report.require().kinds["OLS"] > 100
 
 
 def test_a_withdrawal_stops_a_rerun(cluster):
