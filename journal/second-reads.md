@@ -30,7 +30,7 @@ The last two came from printing why rows read everybody, which we should have do
   error in Firth's score. A log-F fit has no such term, and its radius is 0.004. Most separated rows now never read everybody.
 - **Residues.** On `diverse` a rare variant's non-carriers have dosages near 0.001, so it has no short list of carriers. A worker now
   treats those as zero. The gateway measures the difference once at the start, and carries it along as a quadratic function. It
-  measures again before a row is published. That is 2.5 reads of everybody for a row instead of 5, for half a round more.
+  measures again before a row is published, and whenever the cubic terms could change the choice between maximum likelihood and log-F (added last; the figures are without it). That is 2.5 reads of everybody for a row instead of 5, for half a round more.
 
 `bench/rare_trait.py` then gave these costs for a 0.2% trait, as multiples of those under `min_carriers=1000`. Each is one run of 4,096 variants on that machine.
 
@@ -38,6 +38,13 @@ The last two came from printing why rows read everybody, which we should have do
 |---|---|---|---|
 | `borealis` | 1.03 | 0.90 | 187; 74 |
 | `diverse` | 1.27 | 1.57 | 261; 104 |
+
+On a quiet AMD EPYC with AVX2 only, the commits before and after those two changes took turns on `diverse`, with 3,072 fresh variants:
+
+| | before | after |
+|---|---|---|
+| shared PCs | 1.83, 1.79, 1.75 | 1.21, 1.34, 1.46 |
+| own PCs | 1.92, 1.66, 1.38 | 1.46, 1.32, 1.60 |
 
 ## The roofline
 

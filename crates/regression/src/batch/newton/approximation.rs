@@ -89,7 +89,7 @@ impl ApproximationPolicy {
         is_firth: bool,
         [predictor_change, change, by_residues]: [f64; 3],
     ) -> bool {
-        let ApproximationStage::Bounded { se } = self.stage else { return self.is_approximate() };
+        let ApproximationStage::Bounded { se } = self.stage else { return false };
         let in_penalty = if is_firth { self.kurtosis / 2.0 } else { 0.0 };
         let in_scores = se * (predictor_change * predictor_change / 6.0 + in_penalty);
         change * predictor_change * (in_scores + predictor_change / 2.0) + se * by_residues

@@ -13,6 +13,10 @@ use crate::batch::context::{BatchContext, BatchError};
 use crate::linalg::dot;
 use crate::{Evaluation, NewtonPoint, Partials, SiteModel, Work, Workers};
 
+/// The most that an extrapolated remainder may be off in the genotype's score, in the approximate stage.
+/// Derived: at SE 5 that moves a step by a quarter of the margin with which maximum likelihood is given up.
+const MAX_EXTRAPOLATION_ERROR: f64 = 2e-4;
+
 /// The measured remainders without and with Firth's terms.
 #[derive(Default)]
 pub(super) struct RemainderCorrections([Option<Measurement>; 2]);
@@ -135,6 +139,13 @@ impl EvaluationRequest<'_> {
             let (moved, last) = (difference(&self.point.coefficients, at), at.len() - 1);
             let (change, residue) =
                 (largest(&moved), if self.is_firth { 0.0 } else { NewtonPoint::MAX_RESIDUE });
+            if self.policy.is_approximate() {
+                // These are the cubic terms: a residue times the square of each change in a predictor.
+                let of_everybody = [moved[0] * model.constant, residue * moved[last]];
+                let squares = model.null.weight() * dot(&of_everybody, &of_everybody)
+                    + dot(&moved[1..last], &moved[1..last]);
+                return residue * squares < 2.0 * MAX_EXTRAPOLATION_ERROR;
+            }
             let by_residues = residue * (moved[last].abs() + at[last].abs() * change);
             *stage == self.policy.stage
                 && self.policy.allows_moving(self.is_firth, [predictor_change, change, by_residues])
