@@ -204,3 +204,18 @@ def test_one_hold_names_an_outlier_and_an_uneven_share(cluster):
     approve(cluster)
     assert outcome(cluster) == {"both": "complete"}
     assert any("outlier" in it and "share" in it for it in cluster.scan_status(scan_id)["notices"])
+
+
+def test_a_study_states_each_cause_once_and_its_scans_answer_to_their_names(cluster, tmp_path):
+    table = "name pheno\nthe-whole-cohort y0\nfirst y1\nsecond y1\n"
+    submit(cluster, table, "--dry-run", check=False)
+    scans = submit(cluster, table)["scans"]
+    shown = cluster.run("study", "wait", "plan", check=False).stdout
+    assert "first, second (held): " in shown
+    assert "`cofit study approve plan --reason TEXT`" in shown
+
+    assert cluster.scan_status("first")["id"] == scans["first"]
+    cluster.run("scan", "loci", "the-whole-cohort", "--out", tmp_path / "loci.tsv")
+    submit(cluster, "name pheno\nfirst y2\n", name="other")
+    with pytest.raises(Failed, match="2 scans are named first"):
+        cluster.scan_status("first")

@@ -368,6 +368,9 @@ def test_idle_sockets_do_not_block_the_page(cluster, finished):
 def test_a_held_scan_shows_its_reason_and_then_its_approval(browser, tmp_path):
     synth(tmp_path / "data", sites=3, people=900, variants=10)
     with Cluster(tmp_path / "data", tmp_path / "state") as cluster:
+        # A dry run's verdict is final, so it does not count as held.
+        dry_run = ("--pheno", "disease", "--keep-if", "age<0", "--dry-run")
+        assert "held" in cluster.run("scan", "submit", *dry_run, check=False).stderr
         scan_id = cluster.submit("--pheno", "height", "--keep-if", "age<0")
         visit(browser, login_link(cluster, scan_id))
         browser.wait_for("#notices", "held by the size check")

@@ -14,6 +14,9 @@ use crate::config::GenotypesConfig;
 use crate::output::Printer;
 use crate::variants::RefOption;
 
+/// Opens a new `gateway.toml`. A setting that is appended to the file would fall into its last table.
+const GATEWAY_HEADER: &str = "# Add any setting, such as a proxy, here at the top. Lines at the end belong to the last table.\n";
+
 /// The subcommands of `cofit site`.
 #[derive(Subcommand)]
 pub(crate) enum SiteCommand {
@@ -95,7 +98,7 @@ fn init(
     for (name, text) in [
         ("site.pub", format!("{site_key}\n")),
         ("worker.toml", worker.to_string()),
-        ("gateway.toml", gateway.to_string()),
+        ("gateway.toml", format!("{GATEWAY_HEADER}{gateway}")),
     ] {
         durable::write(Path::new(name), text.as_bytes())
             .with_context(|| format!("cannot write {name}"))?;

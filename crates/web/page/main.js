@@ -35,7 +35,7 @@ function showView(scans, whyNoGenes) {
   const [id, query, isTraits] = [given.get("scan"), given.get("find"), given.has("traits")];
   const isScan = !query && !isTraits;
   // An ended dry run has nothing to show, and a study can have dozens.
-  const listed = scans.filter((scan) => scan.variants || isOpen(scan) || scan.state === "held" || scan.id === id);
+  const listed = scans.filter((scan) => scan.variants || isOpen(scan) || scan.id === id);
   const chosen = isScan && (id ? scans.find((scan) => scan.id === id) : listed[0]);
   if (!chosen) hideScan();
   else if (!id) history.replaceState(null, "", fragmentOf({ scan: chosen.id }));

@@ -33,7 +33,7 @@ pub(crate) enum ScanCommand {
     Submit(Box<SubmitArgs>),
     /// Follow scans to their end. Exits 0 only if all are complete
     Wait {
-        /// The scans' ids, or a unique prefix of each
+        /// The scans' ids or names, or a unique prefix of each id
         #[arg(required = true, value_name = "ID")]
         scans: Vec<String>,
     },
@@ -73,7 +73,7 @@ pub(crate) enum ScanCommand {
 /// The argument that names a scan.
 #[derive(clap::Args)]
 pub(crate) struct ScanIdArg {
-    /// The scan's id, from `scan submit` or `scan list`, or a unique prefix of it
+    /// The scan's id or name, from `scan submit` or `scan list`, or a unique prefix of the id
     id: String,
 }
 
@@ -136,20 +136,26 @@ async fn wait(analyst: &mut Analyst, scans: &[String], output: &Printer) -> Resu
     status::print_outcomes(&statuses, output)
 }
 
-/// Expands a unique prefix to a scan's id. A whole id is returned without asking a coordinator, so
-/// that `scan wait` can start while none is reachable.
+/// Expands a unique prefix or name to a scan's id. A whole id is returned without asking a
+/// coordinator, so that `scan wait` can start while none is reachable.
 pub(crate) async fn full_id(analyst: &mut Analyst, start: &str) -> Result<ScanId> {
     if start.is_empty() {
         bail!("the scan's id is empty; see `cofit scan list`");
     }
-    if start.len() >= ScanId::DIGITS {
+    if start.len() >= ScanId::DIGITS && start.bytes().all(|byte| byte.is_ascii_hexdigit()) {
         return Ok(ScanId(start.into()));
     }
     let mut scans = analyst.list().await?;
-    scans.retain(|scan| scan.id.0.starts_with(start));
+    scans.retain(|scan| {
+        // A dry run has no variants, and has the name of the scan that it tried out.
+        scan.id.0.starts_with(start) || (scan.name.as_deref() == Some(start) && scan.variants > 0)
+    });
     match &scans[..] {
         [scan] => Ok(scan.id.clone()),
         [] => bail!("there is no scan {start}; see `cofit scan list`"),
-        _ => bail!("{} scans have an id that starts with {start}; give more of it", scans.len()),
+        _ => bail!(
+            "{} scans are named {start} or have an id that starts so; give more of the id from `cofit scan list`",
+            scans.len()
+        ),
     }
 }

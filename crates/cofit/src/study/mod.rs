@@ -65,7 +65,7 @@ pub(crate) async fn run(
     let analyst = &mut profile.analyst()?;
     let show = |analyst: &Analyst, name: &str, scans: &[ScanStatus]| {
         approve::note_shown(analyst, name, scans);
-        output.print(&status::describe(scans), &json!({ "scans": scans }))
+        output.print(&status::describe(name, scans), &json!({ "scans": scans }))
     };
     match command {
         StudyCommand::Submit(args) => submit::run(analyst, *args, output).await,

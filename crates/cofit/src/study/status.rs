@@ -33,8 +33,13 @@ pub(super) fn tally(scans: &[ScanStatus]) -> String {
     Vec::from_iter(counts.iter().map(|(state, count)| format!("{count} {state}"))).join(", ")
 }
 
+/// Returns a scan's reason without its id, so that scans with one cause share one sentence.
+fn reason(scan: &ScanStatus) -> Option<String> {
+    Some(scan.reason.as_ref()?.replace(&scan.id.0, "ID"))
+}
+
 /// Formats a table of the scans, followed by each reason and notice with the scans that it concerns.
-pub(super) fn describe(scans: &[ScanStatus]) -> String {
+pub(super) fn describe(study: &str, scans: &[ScanStatus]) -> String {
     let header = ["NAME", "ID", "STATE", "PEOPLE", "PUBLISHED", "MODEL"].map(String::from);
     let row = |scan: &ScanStatus| {
         let people = scan.people.map_or("-".into(), |people| people.to_string());
@@ -44,14 +49,21 @@ pub(super) fn describe(scans: &[ScanStatus]) -> String {
     let mut text = table([header].into_iter().chain(scans.iter().map(row)));
     let mut remarks = BTreeMap::<_, Vec<_>>::new();
     for scan in scans {
-        let reason = scan.reason.iter().map(|reason| (false, state(scan), reason));
-        let notices = scan.notices.iter().map(|notice| (true, "notice".into(), notice));
+        let reason = reason(scan).into_iter().map(|reason| (false, state(scan), reason));
+        let notices = scan.notices.iter().map(|notice| (true, "notice".into(), notice.clone()));
         reason.chain(notices).for_each(|it| remarks.entry(it).or_default().push(name(scan)));
     }
     for ((_, kind, remark), names) in remarks {
         let is_of_all = names.len() == scans.len() && names.len() > 1;
         let names = if is_of_all { "all scans".into() } else { names.join(", ") };
         text += &format!("\n{names} ({kind}): {remark}\n");
+    }
+    if scans.iter().any(|scan| scan.state == ScanState::Held && scan.variants > 0) {
+        text += &format!(
+            "\nFor all held scans at once, an approver runs `cofit study approve {study} --reason \
+             TEXT`, and each site that is then named runs `cofit history consent --config FILE \
+             --study {study}`.\n"
+        );
     }
     text + &format!("\n{}\n", tally(scans))
 }
@@ -83,7 +95,7 @@ pub(super) async fn follow(
             }
             Ok(scans) => {
                 let open = scans.iter().filter(|scan| !scan.state.has_ended());
-                open.filter_map(|scan| scan.reason.clone()).for_each(&mut print_once);
+                open.filter_map(reason).for_each(&mut print_once);
                 bar.set_length(scans.iter().map(|scan| scan.variants).sum());
                 bar.set_position(scans.iter().map(|scan| scan.published).sum());
                 bar.set_message(tally(&scans));

@@ -75,7 +75,10 @@ pub(super) async fn run(
     for (_, id) in &scans {
         verdicts.push(analyst.wait(id, |_| {}).await?);
     }
-    output.print(&status::describe(&verdicts), &json!({ "scans": ids, "verdicts": verdicts }))?;
+    output.print(
+        &status::describe(study, &verdicts),
+        &json!({ "scans": ids, "verdicts": verdicts }),
+    )?;
     let is_admitted = |scan: &ScanStatus| scan.state == ScanState::Complete;
     ensure!(verdicts.iter().all(is_admitted), "dry run of {study}: {}", status::tally(&verdicts));
     Ok(())
