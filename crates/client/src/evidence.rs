@@ -6,6 +6,7 @@
 //! so for those the analyst also vouches for the scan, the variants' names, the people and `SITES`.
 
 use std::collections::BTreeMap;
+use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,13 +18,13 @@ use cofit_protocol::{
     Batch, BatchOutline, Certified, Charter, CharterChain, Cohort, Disagreement, PlanPins,
     ScanPins, ScanRequest, Selection, Signable, Signed, VerificationError,
 };
-use cofit_report::{Provenance, Results, Sidecar, VariantStatus};
+use cofit_report::{EncodedEvidence, Provenance, Results, Sidecar, VariantStatus};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::reader::note_mixture;
-use crate::{Analyst, CoordinatorApi, Error, ScanReader};
+use crate::{Analyst, BatchSpool, CoordinatorApi, Error, ScanReader};
 
 /// The number of batches that are decoded at a time, which bounds the memory for their rows.
 const BATCHES_PER_STEP: usize = 256;
@@ -48,7 +49,7 @@ pub struct Evidence {
     /// Shows that they are the frozen list's variants at those indices.
     pub proof: IdentityProof,
     /// The certified batches, as the ledger stores them.
-    pub batches: Vec<ByteBuf>,
+    pub batches: BatchSpool,
     /// The people of each plan of release 0.1.0, by the plan's digest.
     pub earlier_cohorts: BTreeMap<Digest, Cohort>,
 }
@@ -60,6 +61,50 @@ impl Stored for Evidence {
 
 impl Signable for Evidence {
     const DOMAIN: &'static str = "cofit export";
+
+    /// Hashes the encoding as it is made, since it may not fit in memory.
+    fn digest(&self) -> Digest {
+        const { assert!(Self::FORMAT == 1, "each later format has its own domain") };
+        let hasher = postcard::to_io(self, blake3::Hasher::new_derive_key(Self::DOMAIN));
+        Digest(hasher.expect("the disk gives back a temporary file").finalize().into())
+    }
+}
+
+/// Evidence with the signature of the analyst who exports it.
+pub struct SignedEvidence(Signed<Evidence>);
+
+impl SignedEvidence {
+    /// Returns the bytes that a sidecar holds.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        format::encode(Evidence::FORMAT, &self.0)
+    }
+}
+
+impl EncodedEvidence for SignedEvidence {
+    fn write_to(&self, out: &mut dyn Write) -> io::Result<()> {
+        out.write_all(&format::header(Evidence::FORMAT))?;
+        // postcard replaces the cause of a failure, such as a full disk, with an error of its own.
+        let mut out = KeepsError { out, error: None };
+        let written = postcard::to_io(&self.0, &mut out).map(drop);
+        written.map_err(|error| out.error.unwrap_or_else(|| io::Error::other(error)))
+    }
+}
+
+/// A writer that keeps the error with which it failed. Flushing is left to the owner of `out`.
+struct KeepsError<'a> {
+    out: &'a mut dyn Write,
+    error: Option<io::Error>,
+}
+
+impl Write for KeepsError<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let written = self.out.write_all(bytes).map(|()| bytes.len());
+        written.map_err(|error| self.error.insert(error).kind().into())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// The reason why an export's evidence was not accepted.
@@ -80,6 +125,9 @@ pub enum EvidenceError {
     /// Its batches are of plans that disagree in this way.
     #[error("its rows are of {0}")]
     Mixed(Disagreement),
+    /// The temporary copy of its batches cannot be read.
+    #[error("cannot read a temporary file: {0}")]
+    Unreadable(#[from] io::Error),
     /// Its parts contradict each other in this way.
     #[error("{0}")]
     Inconsistent(&'static str),
@@ -105,23 +153,23 @@ impl Evidence {
         charter: &CharterChain,
         reader: &ScanReader,
         results: &Results,
-        batches: Vec<ByteBuf>,
+        batches: BatchSpool,
     ) -> Self {
         let has_row = |&variant: &VariantIndex| {
             !matches!(results.get(variant), VariantStatus::Unasked | VariantStatus::Pending)
         };
-        let indices: Vec<_> = (0..results.list.len()).filter(has_row).collect();
-        let (variants, proof) = results.list.excerpt(&indices);
-        Self::of(charter, reader, indices, (&variants, proof), batches)
+        let indices: Selection = (0..results.list.len()).filter(has_row).collect();
+        let excerpt = results.list.encoded_excerpt(indices.iter());
+        Self::of(charter, reader, indices, excerpt, batches)
     }
 
-    /// Assembles the evidence for the rows at `indices`, given the excerpt of their variants.
+    /// Assembles the evidence for the rows at `indices`, given the encoded excerpt of their variants.
     pub(crate) fn of(
         charter: &CharterChain,
         reader: &ScanReader,
-        indices: Vec<VariantIndex>,
-        (variants, proof): (&VariantList, IdentityProof),
-        batches: Vec<ByteBuf>,
+        indices: Selection,
+        (variants, proof): (Vec<u8>, IdentityProof),
+        batches: BatchSpool,
     ) -> Self {
         let request = reader.request().clone();
         Self {
@@ -132,8 +180,8 @@ impl Evidence {
                 .filter(|_| request.is_from_earlier_release())
                 .collect(),
             request,
-            indices: indices.into_iter().collect(),
-            variants: variants.to_bytes().into(),
+            indices,
+            variants: variants.into(),
             proof,
             batches,
         }
@@ -152,14 +200,16 @@ impl Evidence {
         require(is_asked, "a row is of a variant that was not asked for")?;
         let identities = list.proven_identities(&indices, &self.proof);
 
-        let mut results = Results::new(Arc::new(list), Provenance::default());
+        let mut results = Results::paged(Arc::new(list), Provenance::default());
         if request.analysis.options.info {
             results.keep_info();
         }
         let mut pins = ScanPins::default();
         let verify =
             |bytes: &ByteBuf| Certified::<Batch>::from_bytes(bytes)?.verify_outline(charter);
-        for step in self.batches.chunks(BATCHES_PER_STEP) {
+        let mut unread = self.batches.iter().peekable();
+        while unread.peek().is_some() {
+            let step: Vec<_> = unread.by_ref().take(BATCHES_PER_STEP).collect::<io::Result<_>>()?;
             let batches: Result<Vec<_>, _> = step.par_iter().map(verify).collect();
             for BatchOutline { plan, sites, header, inputs, mut rows, extra_cells } in batches? {
                 let cohort = match header {
@@ -225,10 +275,13 @@ impl Analyst {
         })
     }
 
-    /// Signs `evidence` together with the sidecar's `description`, and encodes it.
-    pub fn sign_evidence(&self, evidence: Evidence, description: Digest) -> Vec<u8> {
-        let signed = Signed::new(Evidence { description, ..evidence }, &self.identity);
-        format::encode(Evidence::FORMAT, &signed)
+    /// Signs `evidence` together with the sidecar's `description`.
+    ///
+    /// # Panics
+    ///
+    /// Panics if the disk does not give back the temporary file of its batches.
+    pub fn sign_evidence(&self, evidence: Evidence, description: Digest) -> SignedEvidence {
+        SignedEvidence(Signed::new(Evidence { description, ..evidence }, &self.identity))
     }
 }
 

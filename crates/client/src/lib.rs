@@ -27,6 +27,7 @@ mod position;
 mod provenance;
 mod reader;
 mod results;
+mod spool;
 mod study;
 
 use std::path::PathBuf;
@@ -43,12 +44,13 @@ use cofit_protocol::{
 use cofit_transport::{Dial, Link};
 
 pub use copied_rows::copied_rows;
-pub use evidence::{Evidence, EvidenceError, ProvenExport, prove};
+pub use evidence::{Evidence, EvidenceError, ProvenExport, SignedEvidence, prove};
 pub use look_up::FoundVariants;
 pub use reader::{
     CheckedBatch, CoordinatorApi, FrozenVariants, ScanReader, freeze, frozen, snapshot,
 };
 pub use results::read_results;
+pub use spool::BatchSpool;
 
 /// The largest part in which a variant list is uploaded. It is well under the limit on a request,
 /// and takes a few seconds on a slow link.

@@ -8,7 +8,7 @@ use cofit_protocol::analyst::{Request, ScanState, Snapshot};
 use cofit_protocol::{FreezeOutline, ScanRequest, Selection, Signed};
 use cofit_report::Results;
 
-use crate::{Analyst, Error, Evidence, ScanReader, ask, freeze, untrusted};
+use crate::{Analyst, BatchSpool, Error, Evidence, ScanReader, ask, freeze, untrusted};
 
 /// Variants of a freeze that include all that a query asked for.
 pub struct FoundVariants {
@@ -93,9 +93,10 @@ impl Analyst {
             return Ok(None);
         };
         let (mut reader, mut results) =
-            ScanReader::over(self, snapshot.clone(), Arc::new(list), outline.model).await?;
+            ScanReader::over(self, snapshot.clone(), Arc::new(list), outline.model, Results::new)
+                .await?;
         results.whole_list = Some((outline.list, outline.variants));
-        let mut batches = Vec::new();
+        let mut batches = BatchSpool::default();
         while reader.is_behind(&results) {
             let page = match reader.next_batches(self).await {
                 Err(Error::MissingRows) => return Ok(None),
@@ -106,11 +107,12 @@ impl Analyst {
                     *variant = asked.partition_point(|other| other < variant) as u32;
                 }
                 batch.add_to(&mut results)?;
-                batches.push(batch.certified);
+                batches.push(&batch.certified);
             }
         }
         reader.conclude(&mut results)?;
-        let evidence = Evidence::of(&self.charter, &reader, asked, (&results.list, proof), batches);
+        let (indices, variants) = (request.variants.clone(), results.list.to_bytes());
+        let evidence = Evidence::of(&self.charter, &reader, indices, (variants, proof), batches);
         Ok(Some((results, evidence)))
     }
 }

@@ -14,7 +14,7 @@ use cofit_protocol::{
     Batch, Certified, CharterChain, Cohort, Disagreement, Freeze, FreezeOutline, Plan, ScanId,
     ScanPins, ScanRequest, Signed, keys,
 };
-use cofit_report::{Results, SiteSetId};
+use cofit_report::{Provenance, Results, SiteSetId};
 use rayon::prelude::*;
 use serde_bytes::ByteBuf;
 
@@ -101,6 +101,9 @@ pub struct ScanReader {
     /// The ledger sequence number of the last batch that was read.
     after: u64,
 }
+
+/// [`Results::new`] or [`Results::paged`].
+pub(crate) type NewResults = fn(Arc<VariantList>, Provenance) -> Results;
 
 /// A batch whose signatures and plan have been verified.
 pub struct CheckedBatch {
@@ -224,14 +227,26 @@ impl ScanReader {
         snapshot: Snapshot,
         frozen: &FrozenVariants,
     ) -> Result<(Self, Results), Error> {
+        Self::open_with(source, snapshot, frozen, Results::new).await
+    }
+
+    pub(crate) async fn open_with(
+        source: &mut impl CoordinatorApi,
+        snapshot: Snapshot,
+        frozen: &FrozenVariants,
+        new_results: NewResults,
+    ) -> Result<(Self, Results), Error> {
         let request = &snapshot.request.body;
         if request.freeze != frozen.digest || !request.variants.is_within(frozen.list.len()) {
             return Err(untrusted("it describes another scan"));
         }
         let asked = request.variants.clone();
         let (reader, mut results) =
-            Self::over(source, snapshot, frozen.list.clone(), frozen.model.clone()).await?;
-        results.limit_to(asked.iter());
+            Self::over(source, snapshot, frozen.list.clone(), frozen.model.clone(), new_results)
+                .await?;
+        if asked.count() < u64::from(frozen.list.len()) {
+            results.limit_to(asked.iter());
+        }
         Ok((reader, results))
     }
 
@@ -241,8 +256,9 @@ impl ScanReader {
         snapshot: Snapshot,
         list: Arc<VariantList>,
         model: Option<String>,
+        new_results: NewResults,
     ) -> Result<(Self, Results), Error> {
-        let mut results = Results::new(list, provenance(source.charter(), &snapshot));
+        let mut results = new_results(list, provenance(source.charter(), &snapshot));
         results.name.clone_from(&snapshot.request.body.labels.name);
         let model = model.map(|model| ("panel_model".into(), model));
         results.provenance.fields.extend(model);

@@ -8,7 +8,11 @@ use cofit_protocol::ScanId;
 use cofit_protocol::analyst::Snapshot;
 use cofit_report::Results;
 
-use crate::{Analyst, CheckedBatch, CoordinatorApi, Error, Evidence, ScanReader, frozen, snapshot};
+use crate::reader::NewResults;
+use crate::{
+    Analyst, BatchSpool, CheckedBatch, CoordinatorApi, Error, Evidence, ScanReader, frozen,
+    snapshot,
+};
 
 impl Analyst {
     /// Fetches and verifies the variant list of a freeze.
@@ -34,7 +38,8 @@ impl Analyst {
     /// Fetches results as [`Analyst::results`] does, together with the evidence that lets an export
     /// of them be verified without the consortium.
     ///
-    /// The results of a small scan may be over a list of only its own variants.
+    /// The results of a small scan may be over a list of only its own variants. Those of a
+    /// large one are [paged](Results::paged).
     ///
     /// If the ledger has a damaged batch, this returns all other rows. The last value is then the
     /// number of published rows that are missing.
@@ -51,12 +56,12 @@ impl Analyst {
         if let Some((results, evidence)) = self.look_up_results(&snapshot).await? {
             return Ok((results, evidence, None));
         }
-        let mut batches = Vec::new();
+        let mut batches = BatchSpool::default();
         let keep = |batch: CheckedBatch| {
-            batches.push(batch.certified);
+            batches.push(&batch.certified);
             false
         };
-        let (results, reader) = read_available(self, snapshot, keep).await?;
+        let (results, reader) = read_available(self, snapshot, Results::paged, keep).await?;
         let missing = reader.status().published.saturating_sub(results.published());
         let missing = (missing > 0).then_some(missing);
         let evidence = Evidence::gather(self.charter(), &reader, &results, batches);
@@ -81,7 +86,7 @@ pub async fn read_results(
         had_enough
     };
     let snapshot = snapshot(source, id).await?;
-    let (results, reader) = read_available(source, snapshot, note_enough).await?;
+    let (results, reader) = read_available(source, snapshot, Results::new, note_enough).await?;
     if reader.is_behind(&results) && !had_enough {
         return Err(Error::MissingRows);
     }
@@ -92,10 +97,12 @@ pub async fn read_results(
 async fn read_available(
     source: &mut impl CoordinatorApi,
     snapshot: Snapshot,
+    new_results: NewResults,
     mut is_enough: impl FnMut(CheckedBatch) -> bool,
 ) -> Result<(Results, ScanReader), Error> {
     let frozen = frozen(source, snapshot.request.body.freeze).await?;
-    let (mut reader, mut results) = ScanReader::open(source, snapshot, &frozen).await?;
+    let (mut reader, mut results) =
+        ScanReader::open_with(source, snapshot, &frozen, new_results).await?;
     while reader.is_behind(&results) {
         let batches = match reader.next_batches(source).await {
             Err(Error::MissingRows) => {

@@ -31,14 +31,16 @@
 mod export;
 mod genes;
 mod page;
+mod paged;
 mod plot;
 mod provenance;
 mod results;
 pub mod summary;
 
 pub use export::{
-    Checked, Format, Mismatch, Sidecar, TableRow, compare, fits_ssf, read_provenance, read_sidecar,
-    safe_destination, sidecar_path, stream_bgzipped_tsv, write_export, write_table,
+    Checked, EncodedEvidence, Format, Mismatch, Sidecar, TableRow, compare, fits_ssf,
+    read_provenance, read_sidecar, safe_destination, sidecar_path, stream_bgzipped_tsv,
+    write_export, write_table,
 };
 pub use genes::{Gene, Genes};
 pub use page::{Page, Report, rounded};

@@ -1,4 +1,4 @@
-//! A compact in-memory table of a scan's results, indexed by variant.
+//! A compact table of a scan's results, indexed by variant.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use cofit_core::{
 };
 use cofit_genotypes::VariantList;
 
+use crate::paged::Table;
 use crate::provenance::{PROGRAM, Provenance};
 
 /// The status and result of every variant of a scan, at 48 bytes for each variant.
@@ -35,12 +36,14 @@ pub struct Results {
     /// site before it began has only reduced site sets.
     pub unplanned_sites: Option<SiteSet>,
     site_sets: Vec<SiteSetInfo>,
-    rows: Vec<StoredRow>,
+    /// Whether large tables may lie in temporary files.
+    may_page: bool,
+    rows: Table<StoredRow>,
     /// Each variant's imputation quality, or NaN if it has none. `None` unless the scan asked for
     /// it.
-    infos: Option<Vec<f64>>,
+    infos: Option<Table<f64>>,
     /// Each extra column's cell for each variant, or NaN if it is empty.
-    extra_columns: BTreeMap<ExtraColumn, Vec<f64>>,
+    extra_columns: BTreeMap<ExtraColumn, Table<f64>>,
     counts: RowCounts,
     refused: u64,
 }
@@ -110,7 +113,17 @@ enum RowState {
 impl Results {
     /// Creates a table in which every variant of `list` is pending.
     pub fn new(list: Arc<VariantList>, provenance: Provenance) -> Self {
-        let rows = vec![StoredRow::default(); list.len() as usize];
+        Self::pending(list, provenance, false)
+    }
+
+    /// Creates a table as [`Results::new`] does, for a caller that reads it in the list's order. A
+    /// large one lies in the temporary folder and takes little memory, but is slow to read at random.
+    pub fn paged(list: Arc<VariantList>, provenance: Provenance) -> Self {
+        Self::pending(list, provenance, true)
+    }
+
+    fn pending(list: Arc<VariantList>, provenance: Provenance, may_page: bool) -> Self {
+        let rows = Table::filled(StoredRow::default(), list.len() as usize, may_page);
         Self {
             list,
             whole_list: None,
@@ -121,6 +134,7 @@ impl Results {
             has_earlier_exports: false,
             unplanned_sites: None,
             site_sets: Vec::new(),
+            may_page,
             rows,
             infos: None,
             extra_columns: BTreeMap::new(),
@@ -132,9 +146,7 @@ impl Results {
     /// Restricts the scan to the `asked` variants. All other pending variants become
     /// [`VariantStatus::Unasked`].
     pub fn limit_to(&mut self, asked: impl IntoIterator<Item = VariantIndex>) {
-        for stored in self.rows.iter_mut().filter(|stored| stored.state == RowState::Pending) {
-            stored.state = RowState::Unasked;
-        }
+        self.replace_state(RowState::Pending, RowState::Unasked);
         for variant in asked {
             let stored = self.rows.get_mut(variant as usize);
             if let Some(stored) = stored.filter(|stored| stored.state == RowState::Unasked) {
@@ -143,9 +155,21 @@ impl Results {
         }
     }
 
+    fn replace_state(&mut self, old: RowState, new: RowState) {
+        self.rows.edit_each(|stored| {
+            if stored.state == old {
+                stored.state = new;
+            }
+        });
+    }
+
+    fn stored(&self, variant: VariantIndex) -> StoredRow {
+        self.rows.get(variant as usize).expect("the variant is in the list")
+    }
+
     /// Gives the exports an `INFO` column. Call it before inserting any row.
     pub fn keep_info(&mut self) {
-        self.infos = Some(vec![f64::NAN; self.rows.len()]);
+        self.infos = Some(Table::filled(f64::NAN, self.rows.len(), self.may_page));
     }
 
     pub(crate) fn has_info(&self) -> bool {
@@ -203,7 +227,7 @@ impl Results {
         if let Some(calls) = calls {
             (stored.called, stored.alt_frequency) = (calls.samples, calls.alt_frequency);
             if let Some((infos, info)) = self.infos.as_mut().zip(calls.info) {
-                infos[row.variant as usize] = info;
+                *infos.get_mut(row.variant as usize).expect("it has a row") = info;
             }
         }
         (stored.state, stored.site_set) = (state, site_set);
@@ -230,10 +254,11 @@ impl Results {
     ) -> Result<(), DuplicateRow> {
         rows.iter().try_for_each(|&row| self.insert(site_set, row))?;
         for (column, cells) in extra_cells {
-            let empty = || vec![f64::NAN; self.rows.len()];
+            let empty = || Table::filled(f64::NAN, self.rows.len(), self.may_page);
             let stored = self.extra_columns.entry(*column).or_insert_with(empty);
             for (row, cell) in rows.iter().zip(cells) {
-                stored[row.variant as usize] = cell.unwrap_or(f64::NAN);
+                *stored.get_mut(row.variant as usize).expect("it has a row") =
+                    cell.unwrap_or(f64::NAN);
             }
         }
         Ok(())
@@ -246,7 +271,7 @@ impl Results {
 
     /// Returns a variant's cell in each of [`Results::extra_columns`].
     pub fn extra_cells(&self, variant: VariantIndex) -> impl Iterator<Item = Option<f64>> {
-        let cell = move |cells: &Vec<f64>| cells.get(variant as usize).copied();
+        let cell = move |cells: &Table<f64>| cells.get(variant as usize);
         self.extra_columns.values().map(move |cells| cell(cells).filter(|value| !value.is_nan()))
     }
 
@@ -263,8 +288,7 @@ impl Results {
     /// Makes every refused variant pending again, as when the scan is resumed.
     pub fn forget_refusals(&mut self) {
         if std::mem::take(&mut self.refused) > 0 {
-            let refused = self.rows.iter_mut().filter(|stored| stored.state == RowState::Refused);
-            refused.for_each(|stored| stored.state = RowState::Pending);
+            self.replace_state(RowState::Refused, RowState::Pending);
         }
     }
 
@@ -275,8 +299,12 @@ impl Results {
     /// Panics if `variant` is beyond the end of the list.
     pub fn get(&self, variant: VariantIndex) -> VariantStatus<'_> {
         let StoredRow { beta, se, chisq, log10p, alt_frequency, called, site_set, state } =
-            self.rows[variant as usize];
-        let info = self.infos.as_ref().map(|infos| infos[variant as usize]).filter(|i| !i.is_nan());
+            self.stored(variant);
+        let info = self
+            .infos
+            .as_ref()
+            .and_then(|infos| infos.get(variant as usize))
+            .filter(|i| !i.is_nan());
         let calls = CallStats { samples: called, alt_frequency, info };
         let outcome = match state {
             RowState::Unasked => return VariantStatus::Unasked,
@@ -298,7 +326,7 @@ impl Results {
     ///
     /// Panics if `variant` is beyond the end of the list.
     pub fn estimate(&self, variant: VariantIndex) -> Option<Estimate> {
-        let StoredRow { beta, se, chisq, log10p, state, .. } = self.rows[variant as usize];
+        let StoredRow { beta, se, chisq, log10p, state, .. } = self.stored(variant);
         let RowState::Fitted(method) = state else { return None };
         Some(Estimate { beta, se, chisq, log10p, method })
     }

@@ -257,7 +257,7 @@ async fn export(
     let estimates: Vec<_> = estimates.map(|fit| (fit.beta, fit.se)).collect();
     if results.published() > 0 {
         let description = Digest::default();
-        let evidence = analyst.sign_evidence(evidence, description);
+        let evidence = analyst.sign_evidence(evidence, description).to_bytes();
         let sidecar = Sidecar { provenance: results.provenance, description, evidence };
         prove(&sidecar, &lock(&cluster.analysts_charter)).map_err(|error| error.to_string())?;
     }

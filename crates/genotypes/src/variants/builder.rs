@@ -60,6 +60,14 @@ impl VariantListBuilder {
         }
     }
 
+    /// Reserves addresses for the variants of a text file of this size, if the system grants them.
+    /// They take no memory until they are used, whereas a vector that grows is briefly there twice.
+    pub(super) fn reserve_for_file(&mut self, bytes: usize) {
+        const MIN_LINE_BYTES: usize = "1 1 . A C\n".len();
+        self.unsorted.names.text.try_reserve_exact(bytes).ok();
+        self.unsorted.positions.try_reserve_exact(bytes / MIN_LINE_BYTES).ok();
+    }
+
     pub(super) fn len(&self) -> usize {
         self.unsorted.positions.len()
     }
@@ -78,7 +86,6 @@ impl VariantListBuilder {
         }
         let mut list = VariantList::default();
         list.positions.reserve_exact(unsorted.positions.len());
-        list.names.ends.reserve_exact(unsorted.positions.len());
         list.names.text.reserve_exact(unsorted.names.text.len());
         for mut places in chromosomes.into_values() {
             places.sort_unstable();

@@ -124,10 +124,12 @@ impl VariantList {
     }
 
     fn with_id(&self, id: &str) -> impl Iterator<Item = VariantIndex> {
-        let (text, field) = (self.names.text.as_bytes(), format!("{id}\t"));
-        let starts = std::iter::once(&0).chain(&self.names.ends);
-        let matches = (0..self.len()).zip(starts);
-        matches.filter(move |&(_, &at)| text[at..].starts_with(field.as_bytes())).map(|(at, _)| at)
+        let field = format!("{id}\t");
+        let lines = (0..self.len()).zip(self.names.line_starts());
+        let text = self.names.text.as_bytes();
+        lines
+            .filter(move |&(_, at)| text[at..].starts_with(field.as_bytes()))
+            .map(|(index, _)| index)
     }
 }
 

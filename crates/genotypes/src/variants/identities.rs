@@ -45,6 +45,26 @@ impl VariantList {
         self.excerpt_with(&SubtreeHashes::default(), indices)
     }
 
+    /// Returns what [`excerpt`](Self::excerpt) does, but with the list as [bytes](Self::to_bytes). It
+    /// makes no copy of the variants.
+    ///
+    /// # Panics
+    ///
+    /// Panics if an index is beyond the end of the list.
+    pub fn encoded_excerpt(
+        &self,
+        indices: impl Iterator<Item = VariantIndex>,
+    ) -> (Vec<u8>, IdentityProof) {
+        let runs = runs_of(indices);
+        (self.encode_runs(&runs), self.proof(&SubtreeHashes::default(), &runs))
+    }
+
+    fn proof(&self, known: &SubtreeHashes, runs: &[Range<u32>]) -> IdentityProof {
+        let mut others = Vec::new();
+        self.prove(known, 0..self.len(), runs, &mut others);
+        IdentityProof { variants: self.len(), others }
+    }
+
     /// Hashes `range`, and notes the hashes of its larger subtrees in `kept`.
     pub(super) fn hash_into(&self, range: Range<u32>, kept: &mut SubtreeHashes) -> Digest {
         if range.len() < MIN_KEPT_SUBTREE_VARIANTS {
@@ -62,9 +82,7 @@ impl VariantList {
         let mut excerpt =
             Self { is_reference_aligned: self.is_reference_aligned, ..Self::default() };
         indices.iter().for_each(|&index| excerpt.push(&self.get(index)));
-        let mut others = Vec::new();
-        self.prove(known, 0..self.len(), indices, &mut others);
-        (excerpt, IdentityProof { variants: self.len(), others })
+        (excerpt, self.proof(known, &runs_of(indices.iter().copied())))
     }
 
     /// Returns the [`identities`](Self::identities) of the list from which this excerpt claims to
@@ -101,17 +119,18 @@ impl VariantList {
         &self,
         known: &SubtreeHashes,
         range: Range<u32>,
-        indices: &[VariantIndex],
+        runs: &[Range<u32>],
         others: &mut Vec<Digest>,
     ) {
-        if indices.is_empty() {
-            let kept = known.0.get(&(range.start, range.end)).copied();
-            others.push(kept.unwrap_or_else(|| self.subtree(range)));
-        } else if indices.len() < range.len() {
-            let [left, right] = halves(&range);
-            let (before, after) = indices.split_at(indices.partition_point(|&at| at < left.end));
-            self.prove(known, left, before, others);
-            self.prove(known, right, after, others);
+        match overlapping(runs, &range) {
+            [] => {
+                let kept = known.0.get(&(range.start, range.end)).copied();
+                others.push(kept.unwrap_or_else(|| self.subtree(range)));
+            }
+            [run] if run.start <= range.start && range.end <= run.end => {}
+            runs => {
+                halves(&range).into_iter().for_each(|half| self.prove(known, half, runs, others))
+            }
         }
     }
 
@@ -134,6 +153,24 @@ impl VariantList {
         let left = self.rebuild(left, before, first, others)?;
         Some(node(left, self.rebuild(right, after, first + before.len() as u32, others)?))
     }
+}
+
+/// Joins ascending indices into runs.
+fn runs_of(indices: impl Iterator<Item = VariantIndex>) -> Vec<Range<u32>> {
+    let mut runs: Vec<Range<u32>> = Vec::new();
+    for index in indices {
+        match runs.last_mut() {
+            Some(run) if run.end == index => run.end += 1,
+            _ => runs.push(index..index + 1),
+        }
+    }
+    runs
+}
+
+/// Returns those of the ascending `runs` that overlap `range`.
+pub(super) fn overlapping<'a>(runs: &'a [Range<u32>], range: &Range<u32>) -> &'a [Range<u32>] {
+    let later = &runs[runs.partition_point(|run| run.end <= range.start)..];
+    &later[..later.partition_point(|run| run.start < range.end)]
 }
 
 fn halves(range: &Range<u32>) -> [Range<u32>; 2] {
@@ -163,6 +200,26 @@ mod tests {
         let variant =
             |position| Variant { chromosome: "1", position, id: ".", reference: "A", alternate };
         (1..=11).map(variant).collect()
+    }
+
+    #[test]
+    fn an_encoded_excerpt_is_the_encoding_of_the_excerpt() {
+        let chromosomes = ["1", "1", "1", "2", "X", "X", "PAR1", "X", "X", "Y"];
+        let variant = |(position, chromosome)| Variant {
+            chromosome,
+            position,
+            id: chromosome,
+            reference: "A",
+            alternate: "G",
+        };
+        let whole: VariantList = (200..).zip(chromosomes).map(variant).collect();
+        for subset in 0..1 << whole.len() {
+            let indices: Vec<u32> = (0..whole.len()).filter(|at| subset >> at & 1 == 1).collect();
+            let (bytes, proof) = whole.encoded_excerpt(indices.iter().copied());
+            assert_eq!(bytes, whole.excerpt(&indices).0.to_bytes());
+            let decoded = VariantList::from_bytes(&bytes).unwrap();
+            assert_eq!(decoded.proven_identities(&indices, &proof), Some(whole.identities()));
+        }
     }
 
     #[test]

@@ -212,11 +212,51 @@ impl<'a> FromIterator<Variant<'a>> for VariantList {
 #[derive(Clone, Default)]
 struct NameTable {
     text: String,
-    ends: Vec<usize>,
+    /// Where every [`LINES_PER_OFFSET`]th line starts.
+    offsets: Vec<usize>,
+    lines: usize,
 }
 
+/// An offset for every line would be a quarter of a list's memory. Skipping a few lines is quick.
+const LINES_PER_OFFSET: usize = 8;
+
 impl NameTable {
+    /// Takes the text of whole lines, unless one does not have three fields.
+    fn from_text(text: String) -> Option<Self> {
+        let (mut offsets, mut lines, mut start) = (Vec::new(), 0_usize, 0);
+        for line in text.split_inclusive('\n') {
+            if !line.ends_with('\n') || line.bytes().filter(|&byte| byte == b'\t').count() != 2 {
+                return None;
+            }
+            offsets.extend(lines.is_multiple_of(LINES_PER_OFFSET).then_some(start));
+            (lines, start) = (lines + 1, start + line.len());
+        }
+        Some(Self { text, offsets, lines })
+    }
+
+    /// Returns where each line starts, and then where the last ends.
+    fn line_starts(&self) -> impl Iterator<Item = usize> {
+        self.line_starts_from(0)
+    }
+
+    fn line_starts_from(&self, first: usize) -> impl Iterator<Item = usize> {
+        let known = self.offsets.get(first / LINES_PER_OFFSET).copied().unwrap_or(self.text.len());
+        let ends = memchr::memchr_iter(b'\n', &self.text.as_bytes()[known..]);
+        std::iter::once(known)
+            .chain(ends.map(move |at| known + at + 1))
+            .skip(first % LINES_PER_OFFSET)
+    }
+
+    /// Returns the lines of these variants.
+    fn text_of(&self, variants: &Range<VariantIndex>) -> &str {
+        let start =
+            |index: u32| self.line_starts_from(index as usize).next().expect("it is in the list");
+        &self.text[start(variants.start)..start(variants.end)]
+    }
+
     fn push(&mut self, variant: &Variant) {
+        self.offsets.extend(self.lines.is_multiple_of(LINES_PER_OFFSET).then_some(self.text.len()));
+        self.lines += 1;
         let fields = [(variant.id, '\t'), (variant.reference, '\t'), (variant.alternate, '\n')];
         for (field, separator) in fields {
             if field.is_empty() {
@@ -228,12 +268,12 @@ impl NameTable {
             }
             self.text.push(separator);
         }
-        self.ends.push(self.text.len());
     }
 
     fn variant<'a>(&'a self, index: usize, chromosome: &'a str, position: u32) -> Variant<'a> {
-        let start = index.checked_sub(1).map_or(0, |before| self.ends[before]);
-        let line = &self.text[start..self.ends[index] - 1];
+        let mut starts = self.line_starts_from(index);
+        let mut start = || starts.next().expect("the variant is in the list");
+        let line = &self.text[start()..start() - 1];
         let mut tabs = line.bytes().enumerate().filter(|&(_, byte)| byte == b'\t');
         let mut tab = || tabs.next().expect("every entry has three fields").0;
         let (first, second) = (tab(), tab());

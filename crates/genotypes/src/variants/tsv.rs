@@ -11,6 +11,7 @@ use encoding_rs_io::DecodeReaderBytes;
 
 use super::annotation::{Anchor, Annotation};
 use super::symbolic::sized_by_info;
+use super::wire::MAX_DECODE_LIMIT_BYTES;
 use super::{Variant, VariantList, VariantListBuilder};
 use crate::InputError;
 
@@ -39,8 +40,11 @@ impl VariantList {
             }
             _ => InputError::unreadable(path, error),
         };
-        let text = BufReader::new(DecodeReaderBytes::new(File::open(path).map_err(unreadable)?));
+        let file = File::open(path).map_err(unreadable)?;
+        let bytes = file.metadata().map_err(unreadable)?.len() as usize;
+        let text = BufReader::new(DecodeReaderBytes::new(file));
         let (mut parser, mut number) = (ListParser::default(), 0u64);
+        parser.builder.reserve_for_file(bytes.min(MAX_DECODE_LIMIT_BYTES));
         for lines in text.lines() {
             for line in lines.map_err(unreadable)?.split('\r') {
                 number += 1;

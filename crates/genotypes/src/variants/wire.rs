@@ -1,13 +1,15 @@
 //! The serialised form of a variant list, which is hashed and is sent between machines.
 
-use std::io::{BufWriter, Read, Write};
+use std::io::{self, BufWriter, Read, Write};
+use std::ops::Range;
 use std::path::Path;
 
 use cofit_core::Digest;
 use cofit_core::decode::decode_first;
 use cofit_core::format::{self, FormatError};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
+use super::identities::overlapping;
 use super::{NameTable, VariantList, chromosome_key};
 use crate::InputError;
 
@@ -20,13 +22,13 @@ const MAX_COMPRESSION_RATIO: usize = 256;
 const MIN_DECODE_LIMIT_BYTES: usize = 16 << 20;
 /// The largest decompressed size. It allows about 80 bytes for each of 50 million variants, where
 /// real lists need 20 to 30.
-const MAX_DECODE_LIMIT_BYTES: usize = 4 << 30;
+pub(super) const MAX_DECODE_LIMIT_BYTES: usize = 4 << 30;
 
 /// The byte that follows a reference-aligned list. Other lists have none, and so keep the digests
 /// that release 0.1.0 gave them.
 const REFERENCE_ALIGNED: u8 = 1;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 struct WireList<'a> {
     /// Each chromosome's name, and the gaps between its positions.
     chromosomes: Vec<(&'a str, Vec<u32>)>,
@@ -38,26 +40,43 @@ impl VariantList {
     /// bytes.
     pub fn digest(&self) -> Digest {
         *self.digest.get_or_init(|| {
-            let hasher = blake3::Hasher::new_derive_key("cofit variant list");
-            let mut hasher = self.write_uncompressed(BufWriter::with_capacity(1 << 16, hasher));
-            hasher.flush().expect("hashing cannot fail");
-            Digest(hasher.get_ref().finalize().into())
+            let mut hasher = blake3::Hasher::new_derive_key("cofit variant list");
+            self.write_uncompressed(&[self.all()], &mut hasher).expect("hashing cannot fail");
+            Digest(hasher.finalize().into())
         })
     }
 
     /// Serialises the list and compresses it with zstd.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let uncompressed = self.write_uncompressed(Vec::new());
-        let mut bytes =
-            zstd::bulk::compress(&uncompressed, 3).expect("compressing in memory cannot fail");
-        if uncompressed.len() > decode_limit(&bytes) {
+        self.encode_runs(&[self.all()])
+    }
+
+    fn all(&self) -> Range<u32> {
+        0..self.len()
+    }
+
+    /// Returns the [bytes](Self::to_bytes) of the list that has only these ascending runs of variants.
+    pub(super) fn encode_runs(&self, runs: &[Range<u32>]) -> Vec<u8> {
+        let header = format::header(FORMAT);
+        let compress = || {
+            let length = self.write_uncompressed(runs, io::sink())?;
+            // The room is reserved so that the bytes never move. What is not used takes no memory.
+            let mut bytes = Vec::with_capacity(header.len() + length / 2);
+            bytes.extend(header);
+            let mut encoder = zstd::Encoder::new(bytes, 3)?;
+            encoder.set_pledged_src_size(Some(length as u64))?;
+            self.write_uncompressed(runs, &mut encoder)?;
+            io::Result::Ok((length, encoder.finish()?))
+        };
+        let (length, mut bytes) = compress().expect("compressing in memory cannot fail");
+        if length > decode_limit(&bytes[header.len()..]) {
             // A list that compresses unusually well is padded with a skippable zstd frame, so that
             // the reader does not take it for a decompression bomb.
-            let padding = uncompressed.len() / MAX_COMPRESSION_RATIO + 1;
+            let padding = length / MAX_COMPRESSION_RATIO + 1;
             bytes.extend([0x184D_2A50, padding as u32].into_iter().flat_map(u32::to_le_bytes));
             bytes.resize(bytes.len() + padding, 0);
         }
-        [&format::header(FORMAT)[..], &bytes].concat()
+        bytes
     }
 
     /// Parses the output of [`to_bytes`](Self::to_bytes). The bytes need not be trusted.
@@ -76,29 +95,51 @@ impl VariantList {
         })
     }
 
-    /// Writes the list to `out`, which must not fail.
-    fn write_uncompressed<W: Write>(&self, out: W) -> W {
-        let chromosomes = self.chromosomes.iter().map(|(name, range)| {
-            let positions = &self.positions[range.start as usize..range.end as usize];
-            let before = std::iter::once(&0).chain(positions);
-            (name.as_str(), positions.iter().zip(before).map(|(at, before)| at - before).collect())
-        });
-        let wire = WireList { chromosomes: chromosomes.collect(), names: &self.names.text };
-        let mut out = postcard::to_io(&wire, out).expect("our own types serialise");
-        if self.is_reference_aligned {
-            out.write_all(&[REFERENCE_ALIGNED]).expect("writing to memory cannot fail");
+    /// Writes the [`WireList`] of these runs of variants piece by piece, and returns its length.
+    fn write_uncompressed(&self, runs: &[Range<u32>], out: impl Write) -> io::Result<usize> {
+        let mut chromosomes: Vec<(&str, Vec<Range<u32>>)> = Vec::new();
+        for (name, all) in &self.chromosomes {
+            for run in overlapping(runs, all) {
+                let shared = run.start.max(all.start)..run.end.min(all.end);
+                match chromosomes.last_mut() {
+                    Some((last, parts)) if last == name => parts.push(shared),
+                    _ => chromosomes.push((name, vec![shared])),
+                }
+            }
         }
-        out
+        let mut out = WireWriter { out: BufWriter::with_capacity(1 << 16, out), length: 0 };
+        out.number(chromosomes.len())?;
+        for (name, parts) in chromosomes {
+            out.number(name.len())?;
+            out.bytes(name.as_bytes())?;
+            out.number(parts.iter().map(Range::len).sum())?;
+            let mut before = 0;
+            for position in parts.into_iter().flatten().map(|index| self.position(index)) {
+                out.number((position - std::mem::replace(&mut before, position)) as usize)?;
+            }
+        }
+        let names = runs.iter().map(|run| self.names.text_of(run));
+        out.number(names.clone().map(str::len).sum())?;
+        names.into_iter().try_for_each(|text| out.bytes(text.as_bytes()))?;
+        if self.is_reference_aligned {
+            out.bytes(&[REFERENCE_ALIGNED])?;
+        }
+        // A flush would make a compressor end its block early.
+        out.out.into_inner().map_err(io::IntoInnerError::into_error)?;
+        Ok(out.length)
     }
 
     fn parse(bytes: &[u8]) -> Option<Self> {
+        let stated = zstd::zstd_safe::get_frame_content_size(bytes).ok().flatten().unwrap_or(0);
         let mut uncompressed = Vec::new();
+        uncompressed.try_reserve_exact(decode_limit(bytes).min(stated as usize)).ok();
         let decoder = zstd::Decoder::with_buffer(bytes).ok()?;
         decoder.take(decode_limit(bytes) as u64).read_to_end(&mut uncompressed).ok()?;
         let limit_bytes = 2 * uncompressed.len() + MIN_DECODE_LIMIT_BYTES;
         let decoded = decode_first::<WireList>(&uncompressed, limit_bytes).ok()?;
         let (wire, is_reference_aligned) = (decoded.value, decoded.rest == [REFERENCE_ALIGNED]);
         let mut list = Self { is_reference_aligned, ..Self::default() };
+        list.positions.reserve_exact(wire.chromosomes.iter().map(|(_, gaps)| gaps.len()).sum());
         for (name, gaps) in wire.chromosomes {
             let last = list.chromosomes.last().map(|(name, _)| chromosome_key(name));
             // A second run of one chromosome must go on from the position at which the first ended.
@@ -116,20 +157,31 @@ impl VariantList {
             }
             list.chromosomes.push((name.into(), start..u32::try_from(list.positions.len()).ok()?));
         }
-        let mut ends = Vec::with_capacity(list.positions.len());
-        for line in wire.names.split_inclusive('\n') {
-            if !line.ends_with('\n') || line.bytes().filter(|&byte| byte == b'\t').count() != 2 {
-                return None;
-            }
-            ends.push(ends.last().unwrap_or(&0) + line.len());
-        }
         // The names are nearly all of the bytes, so they stay where they are.
         let end = uncompressed.len() - decoded.rest.len();
         let start = end - wire.names.len();
         uncompressed.truncate(end);
         uncompressed.drain(..start);
-        list.names = NameTable { text: String::from_utf8(uncompressed).ok()?, ends };
-        (list.names.ends.len() == list.positions.len()).then_some(list)
+        list.names = NameTable::from_text(String::from_utf8(uncompressed).ok()?)?;
+        (list.names.lines == list.positions.len()).then_some(list)
+    }
+}
+
+/// Writes the parts of a postcard value, and counts their bytes.
+struct WireWriter<W: Write> {
+    out: BufWriter<W>,
+    length: usize,
+}
+
+impl<W: Write> WireWriter<W> {
+    fn bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.length += bytes.len();
+        self.out.write_all(bytes)
+    }
+
+    /// Writes an unsigned integer or a length.
+    fn number(&mut self, number: usize) -> io::Result<()> {
+        self.bytes(postcard::to_slice(&number, &mut [0; 10]).map_err(io::Error::other)?)
     }
 }
 

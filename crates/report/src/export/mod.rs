@@ -30,7 +30,7 @@ pub(crate) use layout::method_name;
 use layout::{InfoLayout, Layout, NativeLayout};
 pub(crate) use output::write_atomically;
 use output::{OutputFiles, with_prefix};
-pub use sidecar::{Sidecar, read_provenance, read_sidecar, sidecar_path};
+pub use sidecar::{EncodedEvidence, Sidecar, read_provenance, read_sidecar, sidecar_path};
 pub use ssf::fits_ssf;
 pub(crate) use ssf::p_value;
 pub use table::{TableRow, write_table};
@@ -57,11 +57,11 @@ pub enum Format {
 /// # Errors
 ///
 /// Fails if any of the files cannot be written. An earlier export at `path` is then as it was.
-pub fn write_export(
+pub fn write_export<E: EncodedEvidence>(
     results: &Results,
     format: Format,
     path: &Path,
-    evidence: impl FnOnce(Digest) -> Vec<u8>,
+    evidence: impl FnOnce(Digest) -> E,
 ) -> io::Result<u64> {
     let (mut files, all) = (OutputFiles::new(path), results.published() + results.refused());
     let rows = match format {

@@ -100,11 +100,20 @@ impl<'a> OutputFiles<'a> {
 
     /// Writes a draft of a companion, unless the main file is a pipe or a device.
     pub(super) fn write_companion(&mut self, suffix: &str, bytes: &[u8]) -> io::Result<()> {
+        self.stream_companion(suffix, |file| file.write_all(bytes))
+    }
+
+    /// Does what [`Self::write_companion`] does, with the bytes that `write` gives each time.
+    pub(super) fn stream_companion(
+        &mut self,
+        suffix: &str,
+        write: impl Fn(&mut BufWriter<&File>) -> io::Result<()>,
+    ) -> io::Result<()> {
         if is_stream(self.path) {
             return Ok(());
         }
         let places = self.places(suffix)?;
-        places.iter().try_for_each(|path| self.draft(path, |file| file.write_all(bytes)))
+        places.iter().try_for_each(|path| self.draft(path, &write))
     }
 
     /// Returns where the file with this suffix belongs. If the main file is a symbolic link, readers

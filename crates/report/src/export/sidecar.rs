@@ -1,13 +1,16 @@
 //! Writes and reads the JSON file beside an export, which describes the scan and holds the evidence
 //! for its rows.
 
-use std::io;
+use std::fs::File;
+use std::io::{self, BufReader, Write};
 use std::path::{Path, PathBuf};
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use base64::write::EncoderWriter;
 use cofit_core::Digest;
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use super::output::{OutputFiles, SIDECAR_SUFFIX, with_suffix};
@@ -26,6 +29,22 @@ pub struct Sidecar {
     pub evidence: Vec<u8>,
 }
 
+/// The signatures for a sidecar, which may be too many to hold in memory.
+pub trait EncodedEvidence {
+    /// Writes the bytes of [`Sidecar::evidence`].
+    ///
+    /// # Errors
+    ///
+    /// Fails if they cannot be read or written.
+    fn write_to(&self, out: &mut dyn Write) -> io::Result<()>;
+}
+
+impl EncodedEvidence for Vec<u8> {
+    fn write_to(&self, out: &mut dyn Write) -> io::Result<()> {
+        out.write_all(self)
+    }
+}
+
 /// Returns the path of an export's sidecar.
 pub fn sidecar_path(export: &Path) -> PathBuf {
     with_suffix(export, SIDECAR_SUFFIX)
@@ -38,18 +57,32 @@ fn digest(mut description: Value) -> Digest {
 }
 
 /// Writes an export's sidecar. `evidence` is given the digest of the description, to sign.
-pub(super) fn write(
+pub(super) fn write<E: EncodedEvidence>(
     results: &Results,
     files: &mut OutputFiles,
-    evidence: impl FnOnce(Digest) -> Vec<u8>,
+    evidence: impl FnOnce(Digest) -> E,
 ) -> io::Result<()> {
     let description = results.description();
     let readable = format!("{description:#}");
-    let evidence = STANDARD.encode(evidence(digest(description)));
+    let evidence = evidence(digest(description));
     // The evidence is by far the longest value, so it goes last, where it is in no reader's way.
     let readable = readable.trim_end_matches('}').trim_end();
-    let text = format!("{readable},\n  \"{EVIDENCE_KEY}\": \"{evidence}\"\n}}\n");
-    files.write_companion(SIDECAR_SUFFIX, text.as_bytes())
+    files.stream_companion(SIDECAR_SUFFIX, |file| {
+        write!(file, "{readable},\n  \"{EVIDENCE_KEY}\": \"")?;
+        let mut encoder = EncoderWriter::new(file, &STANDARD);
+        evidence.write_to(&mut encoder)?;
+        encoder.finish()?.write_all(b"\"\n}\n")
+    })
+}
+
+/// Reads some fields of an export's description, from its Parquet footer or else its sidecar.
+fn read_description<T: DeserializeOwned>(export: &Path) -> Option<T> {
+    match parquet::provenance(export) {
+        Some(footer) => serde_json::from_str(&footer).ok(),
+        None => {
+            serde_json::from_reader(BufReader::new(File::open(sidecar_path(export)).ok()?)).ok()
+        }
+    }
 }
 
 /// Returns the scan that the export at `export` says that it is of, and its published rows.
@@ -59,9 +92,7 @@ pub(super) fn published_rows(export: &Path) -> Option<(String, u64)> {
         scan: String,
         published: u64,
     }
-    let sidecar = || std::fs::read_to_string(sidecar_path(export)).ok();
-    let found: Counted =
-        serde_json::from_str(&parquet::provenance(export).or_else(sidecar)?).ok()?;
+    let found: Counted = read_description(export)?;
     Some((found.scan, found.published))
 }
 
@@ -88,6 +119,5 @@ pub fn read_sidecar(export: &Path) -> io::Result<Option<Sidecar>> {
 /// Reads an export's provenance from its Parquet footer or its sidecar, or returns `None` if there
 /// is none. The provenance is not checked, so it only says which scan to check the file against.
 pub fn read_provenance(export: &Path) -> Option<Provenance> {
-    let sidecar = || std::fs::read_to_string(sidecar_path(export)).ok();
-    serde_json::from_str(&parquet::provenance(export).or_else(sidecar)?).ok()
+    read_description(export)
 }

@@ -116,6 +116,7 @@ impl<'a> Rerun<'a> {
         };
         let (charter, mut documents, mut batches) = (analyst.charter(), BTreeMap::new(), vec![]);
         for (index, batch) in evidence.batches.iter().enumerate() {
+            let batch = &batch.unwrap();
             let sites = site_set(if index == 0 { &SITES } else { FIRST_GROUP });
             let plan = Certified::<Plan>::from_bytes(&original).unwrap().verify(charter).unwrap();
             let Verdict::Admitted(mut admitted) = plan.verdict else { panic!("not admitted") };
@@ -166,7 +167,10 @@ fn readers_reject_the_rows_of_plans_that_disagree() {
             let mut rerun = Rerun::of(analyst, &id, edit).await;
             let read = read_results(&mut rerun, &id, |_| false).await;
             let (read, batches) = (read.map(drop).map_err(|e| e.to_string()), rerun.batches);
-            let verified = verify_forged(analyst, &id, |evidence| evidence.batches = batches).await;
+            let verified = verify_forged(analyst, &id, |evidence| {
+                evidence.batches = batches.into_iter().collect()
+            })
+            .await;
             for outcome in [read, verified] {
                 let expected = |reason: &String| reason.contains("versions of the data of site b");
                 assert_eq!(outcome.is_err(), is_edited, "{outcome:?}");

@@ -105,7 +105,7 @@ pub(crate) async fn verify_forged(
     let (results, mut evidence, _) = analyst.results_with_evidence(id).await.unwrap();
     forge(&mut evidence);
     let description = Default::default();
-    let evidence = analyst.sign_evidence(evidence, description);
+    let evidence = analyst.sign_evidence(evidence, description).to_bytes();
     let sidecar = Sidecar { provenance: results.provenance, description, evidence };
     prove(&sidecar, analyst.charter()).map(drop).map_err(|error| error.to_string())
 }
@@ -127,7 +127,11 @@ fn an_exporter_cannot_relabel_rows() {
         let reason = verify_forged(analyst, &ours, rename).await;
         assert!(reason.unwrap_err().contains("not those that the sites signed"));
 
-        let flip = |evidence: &mut Evidence| evidence.batches[0][120] ^= 1;
+        let flip = |evidence: &mut Evidence| {
+            let mut batches = Vec::from_iter(evidence.batches.iter().map(Result::unwrap));
+            batches[0][120] ^= 1;
+            evidence.batches = batches.into_iter().collect();
+        };
         assert!(verify_forged(analyst, &ours, flip).await.unwrap_err().contains("was altered"));
     });
 }
@@ -208,7 +212,7 @@ fn a_sidecar_cannot_describe_another_scan() {
         for forge in forgeries {
             let (results, evidence, _) = analyst.results_with_evidence(&ours).await.unwrap();
             let description = Digest::default();
-            let evidence = analyst.sign_evidence(evidence, description);
+            let evidence = analyst.sign_evidence(evidence, description).to_bytes();
             let mut sidecar = Sidecar { provenance: results.provenance, description, evidence };
             forge(&mut sidecar);
             let reason = prove(&sidecar, analyst.charter()).err().expect("it was believed");
