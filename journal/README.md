@@ -101,6 +101,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [promises-under-change](promises-under-change.md) | Do the promises hold while nodes fail and the data and members change? |
 | [outside-check-of-the-ledger](outside-check-of-the-ledger.md) | Does the ledger that the sites keep survive lost disks, as seen from outside? |
 | [the charter's history](charter-history.md) | Who may amend the charter, and how do results outlive its members? |
+| [export-memory](export-memory.md) | How do an export and a gateway fit 50 million variants in 2 GB? |
 | [exports](exports.md) | How are nine million rows exported, verified and plotted? |
 | [formats](formats.md) | How do signed records outlive the release that wrote them? |
 | [standalone-exports](standalone-exports.md) | What must an export carry to verify alone, and which digits does it show? |
