@@ -5,7 +5,8 @@
 **Found by.** Attacking [the fix for strata](strata-leave-one-person.md) on paper.
 
 **How it showed.** Two versions of a trait or covariate that differ in one person at each of three sites both pass, and
-give those people's summed genotypes.
+give those people's summed genotypes. An analyst can make such versions with ranks, although [only in coarse
+steps](../review-of-formulas-and-ranks.md#a-leak-through-ranks).
 
 **Cause.** The distance check of `standard` covers who is analysed, and no other column. It also misses a combination of
 several sets that has fractional coefficients, has a term with people outside the new scan's sites, or that no site can

@@ -85,6 +85,22 @@ def test_a_notice_does_not_give_the_largest_value_at_a_site(cluster, study):
         assert not json.loads(done.stdout)["notices"]
 
 
+@pytest.mark.parametrize(
+    "words",
+    [
+        "--pheno rint(height*age^{})",
+        "--pheno height --covar rint(crp*log(age)^{})",
+        "--pheno height --covar age^{} --rint-residuals",
+        "--pheno height --site-covar age^{} --rint-residuals",
+        "--pheno height^{} --covar age --rint-residuals",
+    ],
+)
+def test_an_exponent_cannot_be_tuned_to_swap_a_few_ranks(cluster, words):
+    fine, coarse = (dry_run(cluster, *words.format(power).split()) for power in (1.001, 2.7))
+    assert fine.returncode != 0 and "Round it to one decimal" in fine.stderr
+    assert "cannot use" not in coarse.stderr
+
+
 def test_a_logarithm_of_zero_still_gives_its_notice(cluster):
     done = dry_run(cluster, "--pheno", "log(crp)", "--keep-if", "height<175")
     assert any("undefined" in notice for notice in json.loads(done.stdout)["notices"])

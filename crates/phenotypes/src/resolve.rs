@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cofit_core::decode::decode_within;
 use cofit_core::defence::Defence;
-use cofit_core::{Analysis, Family, Firth, SecureSum, SiteName};
+use cofit_core::{Analysis, Expression, Family, Firth, SecureSum, SiteName};
 
 use crate::column_report::{ColumnReport, PrivateCounts, excluded_labels};
 use crate::limits::{MAX_COLUMNS, MAX_LEVELS, MAX_MESSAGE_BYTES, MAX_SEGMENTS, MIN_SAMPLES};
@@ -143,6 +143,12 @@ fn check(analysis: &Analysis) -> Result<(), ModelError> {
     for (text, expression) in analysis.expressions() {
         let rejection = |problem| ModelError::Unsupported(format!("cannot use {text}: {problem}"));
         expression.check_powers().map_err(rejection)?;
+        if has_finely_tuned_ranks(&expression, analysis.options.rint_residuals) {
+            return Err(rejection(
+                "ranks that depend on so fine an exponent could single people out. Round it to one \
+                 decimal, or ask the sites to define the column by a formula",
+            ));
+        }
     }
     let columns = analysis.columns().count() + analysis.conditioning.len();
     let problem = if columns > MAX_COLUMNS || analysis.segments.len() > MAX_SEGMENTS {
@@ -160,6 +166,21 @@ fn check(analysis: &Analysis) -> Result<(), ModelError> {
         return Ok(());
     };
     Err(ModelError::Unsupported(problem.into()))
+}
+
+/// Returns whether an exponent with over one decimal decides the order of ranks. A tiny change in it
+/// would swap just a few people. `is_ranked` says that the whole expression feeds into ranks.
+fn has_finely_tuned_ranks(expression: &Expression, is_ranked: bool) -> bool {
+    match expression {
+        Expression::Column(_) | Expression::Number(_) | Expression::Arithmetic(..) => false,
+        Expression::Rint(inner) => has_finely_tuned_ranks(inner, inner.columns().len() > 1),
+        Expression::Log(inner) => has_finely_tuned_ranks(inner, is_ranked),
+        Expression::Power(base, exponent) => {
+            is_ranked && (exponent * 10.0).round() / 10.0 != *exponent
+                || has_finely_tuned_ranks(base, is_ranked)
+        }
+        Expression::Product(all) => all.iter().any(|it| has_finely_tuned_ranks(it, is_ranked)),
+    }
 }
 
 /// Returns a notice for each site that lacks a column without which it analyses nobody. Fails if no
