@@ -17,8 +17,15 @@ The analyst picks the exponent, and the pair check's holds show when it is too s
 | Two decimals | Built first. A step of 0.01 is only six times the one above, which is too little at small sites. |
 | **One decimal, where the order of ranks depends on it** | Chosen. A formula can still have any exponent, since the sites write it. |
 
-**What remains.** A column that hardly varies, such as a year of birth, is nearly linear in its powers and its logarithm. Ranks adjusted for each may differ
-in few people at small sites. That was not tried.
+**What remains.** The rule narrows the leak, and does not close it. A column that hardly varies, such as a year of birth, is nearly linear in its powers
+and its logarithm. In numpy, with four sites, residual ranks on `x` and on `x^1.1` differed in these numbers of people:
+
+| people at each site | 300 | 1,000 | 10,000 |
+|---|---|---|---|
+| age, from 40 to 69 | 38 | 260 | 8,590 |
+| year of birth | 0 | 4 | 338 |
+
+Whole exponents would not help, since `log(x)` and `log(x)^2` are about as close there. Only the distance check closes it.
 
 ## What held
 
