@@ -41,3 +41,43 @@ start and waited 10 s for the list to load, although the coordinator begins that
 
 So the aim is missed, and by far when a row needs Firth's fit. Half of that fit's rounds only count the sites
 whose sums are out of range ([why](counting-every-site.md)). Proving a range for the loss would remove them.
+
+## A timeline, and three cuts
+
+One look-up of an admitted model in `bench/look_up.py --variants 20000`, from a gateway's audit log. A round takes about 90 ms.
+
+| step | seconds | what it waits for |
+|---|---|---|
+| submitting | 1.0 | about ten requests, one after another; the scan starts before the last two |
+| admission | 1.8 | 18 rounds and a signature |
+| plan | 0.4 | 3 rounds and a signature |
+| batches | 3 to 4 | 5 rounds of filters, 7 of the shared pass, and up to 17 or more for the rows that it leaves |
+| quality control | 0.3 | 3 or 4 rounds and a signature |
+| seeing the end | 0.3 | the sites' copy of the ledger, and a poll every 330 ms |
+| exporting | 1.0 | about ten requests |
+
+No fixed sleep is on the path but that poll. The rest is round trips.
+
+Both programs ran at once, twenty look-ups each, with a load average above 200. The gains are differences of the means or medians of each step.
+
+| change | its own gain |
+|---|---|
+| The client sends its kept position, a small read and the request for the charter together. | 0.19 s in submitting, and 0.20 s in exporting |
+| A look-up's quality control runs beside its batches, since it uses no row. | 0.25 s from the last batch to the end |
+| The pause between polls is a hundredth of the wait so far. | about 0.1 s, by arithmetic |
+
+| median and slowest of twenty | before | after, with the rejected merge below |
+|---|---|---|
+| an admitted model | 6.4 and 8.7 s | 5.7 and 7.9 s |
+| a new model | 8.4 and 11.6 s | 7.6 and 10.4 s |
+
+**Rejected: the plan's notices in the round of its objections** ([the patch](../experiments/plan-notices-round/plan.patch)). It saves one round. But with it,
+`a_scan_gets_the_same_rows_while_sites_keep_restarting` took 20.5 s of virtual time against a limit of 17, each time. We did not find out why, so
+that test's time may depend on where in a job its restarts fall.
+
+**Not tried.** The admission's rounds that we read guard the next one's totals, or take the history's lock. The round that counts the sites out
+of range guards a Newton-Raphson total, so it cannot share that message.
+
+The aim of 3 s is out of reach this way: it allows about 35 round trips, and a look-up takes about 65. It needs fewer rounds of checks for a
+model that the history holds, a proved range for Newton-Raphson, and one connection for all three commands. Look-ups during the week took
+19 to 35 s, and we have no timeline of those.

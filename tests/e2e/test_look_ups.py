@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from faults.rig import Rig
 
-from .cluster import synth
+from .cluster import Cluster, synth, until
 
 MODEL = ("--pheno", "height", "--covar", "age,sex")
 UNUSED_VARIANTS = 200_000
@@ -44,3 +44,20 @@ def test_a_look_up_receives_a_small_part_of_a_long_list(tmp_path):
         described = json.loads(Path(f"{export}.provenance.json").read_text())
         assert described["variants"] == 1000 + UNUSED_VARIANTS
         cluster.run("verify", export)
+
+
+def test_the_sites_check_their_data_once_while_a_look_up_runs(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=1500, variants=3000)
+    with Cluster(data, tmp_path / "state", policy="none") as cluster:
+
+        def checks():
+            logs = cluster.state.glob("state/site01-gateway/audit/*.log")
+            return sum(log.read_text().count("is the quality control of scan") for log in logs)
+
+        with cluster.only_one("batch"):
+            scan_id = cluster.submit(*MODEL, "--region", "1-5")
+            until(checks, "the quality control to begin")
+            status = cluster.scan_status(scan_id)
+            assert status["published"] < status["variants"]
+        assert cluster.outcome(scan_id)["state"] == "complete"
+        assert checks() == 1

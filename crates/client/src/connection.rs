@@ -28,7 +28,11 @@ impl CoordinatorApi for Analyst {
     }
 
     async fn update_charter(&mut self) -> Result<(), Error> {
-        let Reply::Charter(shown) = self.ask(Request::Charter).await? else {
+        let reply = match self.charter_reply.take() {
+            Some(reply) => reply,
+            None => self.ask(Request::Charter).await?,
+        };
+        let Reply::Charter(shown) = reply else {
             return Err(crate::untrusted("the reply does not match the request"));
         };
         let trusted = self.charter.following_sites(&shown);
@@ -116,43 +120,66 @@ impl Analyst {
             && (is_never_long || (is_small(request) && self.is_first_round()))
     }
 
-    /// Sends a request, after the kept ledger position if the link is new.
+    /// Sends a request, after the kept ledger position if the link is new. The charter is asked for
+    /// in the same round trip if the reply will need it.
     async fn ask_once(&mut self, request: &Request) -> Result<Reply, Error> {
+        self.charter_reply = None;
         self.is_position_checked &= self.link.is_some();
-        if !self.is_position_checked && !matches!(request, Request::Charter) {
-            if let Some(position) = self.remembered_position() {
-                self.exchange(&Request::Remembered(position)).await?;
-            }
+        let checks_position = !self.is_position_checked && !matches!(request, Request::Charter);
+        let mut checks = Vec::new();
+        if checks_position {
+            checks.extend(self.remembered_position().map(Request::Remembered));
             // A request that may take long is sent only to a coordinator that can read the ledger.
             // A loss is accepted while none can.
             let is_long = !is_small(request) && !matches!(request, Request::AcceptLoss(_));
             if is_long && self.may_fail_over(&Request::Freezes) {
-                self.exchange(&Request::Freezes).await?;
+                checks.push(Request::Freezes);
             }
+        }
+        let mut requests = Vec::from_iter(&checks);
+        // Only a small read may leave before the checks have passed.
+        if !requests.is_empty() && (request.has_effect() || !is_small(request)) {
+            self.exchange_all(&std::mem::take(&mut requests)).await?;
             self.is_position_checked = true;
         }
-        let reply = self.exchange(request).await?;
+        let needs_charter = matches!(request, Request::Overview | Request::Snapshot(_));
+        requests.push(request);
+        requests.extend(needs_charter.then_some(&Request::Charter));
+        let mut replies = self.exchange_all(&requests).await?;
+        self.is_position_checked |= checks_position;
+        self.charter_reply = replies.pop_if(|_| needs_charter);
+        let reply = replies.pop().expect("each request has a reply");
         if let Reply::Snapshot(snapshot) = &reply {
             self.remember_position(&snapshot.head);
         } else if self.position_file.is_some() && confirms_entry(request, &reply) {
             // Without its position, the request is not confirmed yet, and is sent again.
             self.is_in_doubt |= request.has_effect();
-            match self.exchange(&Request::Position).await? {
-                Reply::Position(position) => self.remember_position(&position),
+            match self.exchange_all(&[&Request::Position]).await?.pop() {
+                Some(Reply::Position(position)) => self.remember_position(&position),
                 _ => return Err(crate::untrusted("the reply does not match the request")),
             }
         }
         Ok(reply)
     }
 
-    async fn exchange(&mut self, request: &Request) -> Result<Reply, Error> {
-        // The link is put back only after a reply, so that the reply to a cancelled request is
-        // never read as the next one's.
+    /// Sends the `requests` at once, and returns their replies. A coordinator serves them in order.
+    async fn exchange_all(&mut self, requests: &[&Request]) -> Result<Vec<Reply>, Error> {
+        // The link is put back only after the last reply, so that the reply to a cancelled request
+        // is never read as the next one's.
         let mut link = match self.link.take() {
             Some(link) => link,
             None => self.connect().await?,
         };
-        link.sender.send(request);
+        requests.iter().for_each(|request| link.sender.send(request));
+        let mut replies = Vec::new();
+        for request in requests {
+            replies.push(self.receive(&mut link, request).await?);
+        }
+        self.link = Some(link);
+        Ok(replies)
+    }
+
+    async fn receive(&mut self, link: &mut Link, request: &Request) -> Result<Reply, Error> {
         let answer = tokio::select! {
             biased;
             answer = link.receiver.recv::<Response>() => answer,
@@ -161,10 +188,7 @@ impl Analyst {
             }
         };
         let reason = match answer {
-            Ok(Ok(reply)) => {
-                self.link = Some(link);
-                return Ok(reply);
-            }
+            Ok(Ok(reply)) => return Ok(reply),
             Ok(Err(RequestError::LedgerFault(reason))) if self.is_in_doubt => {
                 let doubt = "an earlier try of this request may have reached the ledger";
                 return Err(Error::InDoubt(format!("{doubt}, but now {reason}")));

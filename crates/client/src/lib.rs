@@ -59,6 +59,9 @@ const MAX_LIST_PART_BYTES: usize = 16 << 20;
 const MAX_SUBMISSION_BYTES: usize = 4 << 20;
 /// How often a change to a scan is signed again because another came first. This only ends the loop.
 const MAX_CONTROL_ATTEMPTS: usize = 100;
+/// The shortest and the longest pause between two polls of a scan's status.
+const MIN_POLL_PAUSE: Duration = Duration::from_millis(20);
+const MAX_POLL_PAUSE: Duration = Duration::from_millis(250);
 
 /// Stores a charter for the commands that come later.
 pub type SaveCharterFn = Box<dyn Fn(&CharterChain) + Send + Sync>;
@@ -94,6 +97,8 @@ pub struct Analyst {
     link: Option<Link>,
     /// Whether the coordinator on `link` has compared the kept position with its ledger.
     is_position_checked: bool,
+    /// The charter that came with the last reply, until it has been taken up.
+    charter_reply: Option<Reply>,
     /// The coordinator to try first.
     preferred: usize,
     /// How often a coordinator has failed to answer the present request.
@@ -186,6 +191,7 @@ impl Analyst {
             report_unpublished: None,
             link: None,
             is_position_checked: false,
+            charter_reply: None,
             preferred: 0,
             failovers: 0,
             is_in_doubt: false,
@@ -366,8 +372,10 @@ impl Analyst {
         id: &ScanId,
         mut on_status: impl FnMut(Result<&ScanStatus, &Error>),
     ) -> Result<ScanStatus, Error> {
-        let mut pause = Duration::from_millis(20);
+        let began = tokio::time::Instant::now();
         loop {
+            // Polling adds about a hundredth to the wait.
+            let pause = (began.elapsed() / 100).clamp(MIN_POLL_PAUSE, MAX_POLL_PAUSE);
             let status = self.status(id).await;
             on_status(status.as_ref());
             match status {
@@ -375,7 +383,6 @@ impl Analyst {
                 Ok(_) | Err(Error::Unavailable(_)) => tokio::time::sleep(pause).await,
                 Err(error) => return Err(error),
             }
-            pause = (pause + Duration::from_millis(10)).min(Duration::from_millis(250));
         }
     }
 

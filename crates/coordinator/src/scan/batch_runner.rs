@@ -14,8 +14,8 @@ use super::throughput::ProgressStats;
 use crate::sites::SharedJobContext;
 
 impl ScanDriver {
-    /// Runs and publishes every unpublished variant that `plan` allows on `sites`. The sites then
-    /// check their data against the rows.
+    /// Runs and publishes every unpublished variant that `plan` allows on `sites`. The sites also
+    /// check their data.
     pub(super) async fn run_batches(
         self: &Arc<Self>,
         sites: &SiteSet,
@@ -46,14 +46,8 @@ impl ScanDriver {
             submitted: self.scan.submitted,
             is_on_trial: was_declined,
         };
-        registration
-            .run(
-                member,
-                work,
-                ProgressStats::from_note(&progress.note, &self.request().sites)?.counts,
-            )
-            .await?;
-        Ok(self.check_quality(sites, &plan).await?)
+        let counts = ProgressStats::from_note(&progress.note, &self.request().sites)?.counts;
+        self.with_quality_checks(sites, &plan, registration.run(member, work, counts)).await
     }
 
     /// Waits for a commit that still carries rows from a scan group that the scan has left.

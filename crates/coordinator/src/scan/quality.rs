@@ -1,17 +1,18 @@
 //! Has the sites check their own data against a scan's rows, before the scan is called complete.
 //!
-//! The rows are already published, so the checks hardly wait for a site. If they cannot be made, the
+//! The rows do not depend on them, so the checks hardly wait for a site. If they cannot be made, the
 //! scan gets a notice that says so.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use cofit_core::SiteSet;
-use cofit_ledger::LedgerError;
 use cofit_protocol::QualityVerdicts;
 use cofit_protocol::site::Job;
+use futures::FutureExt;
 use tokio::sync::Semaphore;
 
-use super::driver::ScanDriver;
+use super::driver::{RunError, ScanDriver};
 use crate::ledger_view::LedgerEvent;
 use crate::sites::TICK;
 use crate::sites::{JobAttempts, SharedJobContext};
@@ -35,23 +36,30 @@ impl Default for QualityPermits {
 }
 
 impl ScanDriver {
-    /// Adds the verdicts of the `sites` of `plan` to the scan's notices, if it has all its rows.
-    pub(super) async fn check_quality(
+    /// Awaits the `batches`, and adds the verdicts of the `sites` of `plan` to the scan's notices if
+    /// it then has all its rows.
+    pub(super) async fn with_quality_checks(
         &self,
         sites: &SiteSet,
         plan: &SharedJobContext,
-    ) -> Result<(), LedgerError> {
+        batches: impl Future<Output = Result<(), RunError>>,
+    ) -> Result<(), RunError> {
+        let (mut batches, mut verdicts) = (pin!(batches), self.verdicts(sites, plan).boxed());
+        tokio::select! {
+            biased;
+            outcome = &mut batches => outcome?,
+            early = &mut verdicts, if self.is_checked_early() => {
+                verdicts = match early {
+                    Ok(_) => std::future::ready(early).boxed(),
+                    Err(_) => self.verdicts(sites, plan).boxed(),
+                };
+                batches.await?;
+            }
+        }
         if self.count_published().await? < self.request().variants.count() {
             return Ok(());
         }
-        let limit = MAX_CHECK_TIME.min(self.request().site_timeout / 2);
-        let verdicts = tokio::select! {
-            biased;
-            verdicts = self.ask_for_verdicts(sites, plan) => verdicts,
-            () = self.until_one_is_away(sites) => Err("a site was away".into()),
-            () = tokio::time::sleep(limit) => Err("they took too long".into()),
-        };
-        let notices = verdicts.unwrap_or_else(|cause| {
+        let notices = verdicts.await.unwrap_or_else(|cause| {
             tracing::warn!(scan = %self.scan.id, "the sites' data were not compared: {cause}");
             vec![format!("{}; submit the scan again to have that done", QualityVerdicts::NOT_MADE)]
         });
@@ -61,6 +69,29 @@ impl ScanDriver {
         let event = LedgerEvent::Noticed(self.scan.id.clone(), notices);
         self.coordinator.view.append(Some(&self.lease), vec![event.entry(None)]).await?;
         Ok(())
+    }
+
+    /// Returns whether this is a look-up whose checks can run beside its batches. They use the rows
+    /// only if a scan has all autosomes.
+    fn is_checked_early(&self) -> bool {
+        let (request, freeze) = (self.request(), &self.freeze.record);
+        request.is_look_up(freeze.eligibility.variants())
+            && !request.variants.covers(&freeze.request.layout.autosomes)
+    }
+
+    /// Returns the sites' verdicts, or why they could not be had in time.
+    async fn verdicts(
+        &self,
+        sites: &SiteSet,
+        plan: &SharedJobContext,
+    ) -> Result<Vec<String>, String> {
+        let limit = MAX_CHECK_TIME.min(self.request().site_timeout / 2);
+        tokio::select! {
+            biased;
+            verdicts = self.ask_for_verdicts(sites, plan) => verdicts,
+            () = self.until_one_is_away(sites) => Err("a site was away".into()),
+            () = tokio::time::sleep(limit) => Err("they took too long".into()),
+        }
     }
 
     async fn ask_for_verdicts(
