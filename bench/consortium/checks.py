@@ -93,13 +93,15 @@ def sample(bundle: str, name: str, trait: str, out: str, rows: int) -> None:
             for column, size in EXTREMES.items() if outcome[0] == "OK" else ():
                 push = heapq.heappush if len(tops[column]) < rows // 10 else heapq.heappushpop
                 push(tops[column], (size(float(fields[place[column]])), number, line))
-    assert outcomes.total() == expected, f"{outcomes.total()} rows, but {expected} were published"
+    # A running scan publishes more before its export begins.
+    found = outcomes.total()
+    assert found >= expected, f"{found} rows, but {expected} were published"
     for earlier in snapshots:
         earlier.require_all_seen()
     kept |= {number: line for top in tops.values() for _, number, line in top}
     Path(out).mkdir(parents=True, exist_ok=True)
     Path(out, f"{trait}.tsv").write_text(header + "".join(kept[n] for n in sorted(kept)))
-    print(f"{trait}: {expected} of {scan['variants']} variants, each once: {dict(outcomes)}")
+    print(f"{trait}: {found} of {scan['variants']} variants, each once: {dict(outcomes)}")
 
 
 def check(bundle: str, samples: list[str], pcs: str) -> None:
