@@ -226,6 +226,19 @@ def test_readers_follow_when_most_sites_leave(tmp_path):
         cofit("verify", cluster.results(scan_id), "--charter", first)
 
 
+def test_a_scan_that_a_departure_ends_blames_no_altered_record(tmp_path):
+    with consortium(tmp_path, sites=4) as cluster:
+        cluster.kill("site01-worker-1")
+        scan_id = cluster.submit("--pheno", "height")
+        # The next coordinator reads the freeze only after one of its signers has left.
+        cluster.kill(COORDINATOR)
+        charter("remove", cluster.state / "charter.toml", "--site", "site04")
+        cluster.start(COORDINATOR)
+        outcome = cluster.outcome(scan_id)
+        assert outcome["state"] == "incomplete"
+        assert "groups or rules changed since the freeze; run `cofit freeze`" in outcome["reason"]
+
+
 def test_a_coordinator_is_replaced_without_a_restart_or_a_new_file(tmp_path):
     with consortium(tmp_path, coordinators=2) as cluster:
         file, second = cluster.state / "charter.toml", "coordinator-2"

@@ -25,15 +25,16 @@ pub(crate) struct FreezeCache(Mutex<VecDeque<Arc<CachedFreeze>>>);
 pub(crate) struct CachedFreeze {
     digest: Digest,
     certified: Certified<Freeze>,
-    /// The edition against which the signatures were last found valid.
-    valid_under: std::sync::Mutex<Digest>,
+    /// The edition against which [`Self::check`] last found the signatures valid.
+    valid_under: std::sync::Mutex<Option<Digest>>,
     pub record: Freeze,
     pub context: Arc<SharedJobContext>,
 }
 
 impl FreezeCache {
     /// Returns a freeze from the cache or the ledger. The outer error is the ledger's, and the
-    /// inner one means that the freeze does not verify under the current charter.
+    /// inner one means that the freeze verifies under no edition of the charter. Whether scans can
+    /// still run on it is for [`CachedFreeze::check`] to say.
     pub(crate) async fn get(
         &self,
         coordinator: &Coordinator,
@@ -45,8 +46,7 @@ impl FreezeCache {
         }
         let bytes = coordinator.document(&keys::freeze(&digest)).await?;
         Ok(Certified::<Freeze>::from_bytes(&bytes).and_then(|certified| {
-            let charter = coordinator.charter();
-            let (record, valid_under) = (certified.verify(&charter)?, charter.fingerprint().into());
+            let record = certified.verify_published(&coordinator.charter())?;
             let context = SharedJobContext::new(
                 &coordinator.site_connections,
                 JobContext::Freeze(certified.clone()),
@@ -55,7 +55,7 @@ impl FreezeCache {
             cache.push_front(Arc::new(CachedFreeze {
                 digest,
                 certified,
-                valid_under,
+                valid_under: Default::default(),
                 record,
                 context,
             }));
@@ -70,10 +70,10 @@ impl CachedFreeze {
     pub(crate) fn check(&self, charter: &CharterChain) -> Result<(), &'static str> {
         charter.check_freeze(&self.record)?;
         let mut valid_under = lock(&self.valid_under);
-        if *valid_under != charter.fingerprint() && !self.certified.is_signed_under(charter) {
+        if *valid_under != Some(charter.fingerprint()) && !self.certified.is_signed_under(charter) {
             return Err("a key that signed the freeze was revoked; run `cofit freeze`");
         }
-        *valid_under = charter.fingerprint();
+        *valid_under = Some(charter.fingerprint());
         Ok(())
     }
 }
