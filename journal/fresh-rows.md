@@ -32,11 +32,23 @@ Another 48 rows were `NO_CONVERGENCE`, all with an `SE` above 40,000, as [the kn
 It was `LOGF` with a `BETA` of -2.542, where maximum likelihood gives -2.563. Its scan had 16 PCs and batches as site covariates at 16 small sites, and log odds of up to 444.
 To draw it again, pass `--seed 3876087 --only 0`, and see `v531`.
 
-The series had left the row to Newton-Raphson, from a start that depends on the sites' secret dithers. The fit used up its 100 rounds, which counted as not converging.
-We infer that the start lay where a small site's weights had vanished, and did not trace it. Such a fit now climbs again from the null fit before it takes a penalty.
-The row was wrong on 3 of 8 fresh consortia before, and on none of 16 after. No test of the suite has such a start.
+The row was wrong on 3 of 8 fresh consortia. The series had left it to Newton-Raphson, from a start that depends on the sites' secret dithers.
+A trace on three more consortia showed the same stall on two:
 
-Rejecting every start that is less likely than the null fit was not tried. It could cost rounds for the separated rows, which start at the limit of `BETA`.
+- The start was more likely than the null fit, with a loss of 527 against 535. So rejecting less likely starts would not have helped.
+- One site's own coefficients were out by about 20. Its weights had vanished, and the Newton decrement was 64,853.
+- That site's step was 1e10 long, and each step needed 25 to 29 halvings. So 100 rounds made four steps, and that counted as not converging.
+
+The first fix climbed again from the null fit, and the row was right on 16 of 16 consortia. But 100 rounds from the null fit still led to `LOGF`. Now:
+
+- Maximum likelihood is given up only at a point where `BETA` or `SE` is beyond its limit, or if the information was never invertible.
+  A climb goes on while it gains. One that stalls within the limits is `NO_CONVERGENCE`.
+- Any climb from a guess starts again from the null fit after 30 rounds. The log-F climb also starts at a guess, and had no such remedy.
+- A step is shortened until the gain that it promises is at most the whole loss.
+- A fit that left its approximate stage for lack of rounds accepted the pending step unseen, even one that was being halved. It now drops that step.
+
+`crates/regression/src/batch/newton/tests.rs` plants such starts. Before the first fix, 38 of its 120 gave `LOGF` where maximum likelihood exists.
+Random coefficients did not reproduce the bug. It takes several directions without weight at one site, each of which needs its own halvings.
 
 ## Where the check itself was wrong
 

@@ -57,10 +57,16 @@ pub(super) const MIN_SCORING_STEP_SE: f64 = 0.5;
 /// Fisher scoring ends after this many rounds, because it can oscillate around a maximum for ever.
 /// Tuned.
 pub(super) const MAX_SCORING_ROUNDS: u32 = 400;
-/// A maximum-likelihood fit that has not converged after this many rounds restarts with a penalty.
-pub(super) const MAX_ML_ROUNDS: u32 = 100;
-/// A penalised fit is reported as not converged after this many rounds.
-pub(super) const MAX_PENALISED_ROUNDS: u32 = 6000;
+/// A maximum-likelihood or log-F climb from a guess starts again from the null fit after this many
+/// rounds. Tuned for speed.
+pub(super) const MAX_ROUNDS_FROM_GUESS: u32 = 30;
+/// One from the null fit has stalled after this many rounds in a row that gained nothing. Derived: its
+/// step is then too short for float64, or has long been lost in the rounding of the sums.
+pub(super) const MAX_ROUNDS_WITHOUT_GAIN: u32 = 100;
+/// A smaller rise of the objective counts as nothing. Tuned to exceed the rounding of the sums.
+pub(super) const MIN_GAIN: f64 = 1e-6;
+/// A climb is reported as not converged after this many rounds.
+pub(super) const MAX_CLIMB_ROUNDS: u32 = 6000;
 /// The tolerances of successive attempts to follow Firth's climb, relative to its speed. Tuned.
 pub(super) const FLOW_TOLERANCES: [f64; 4] = [4e-3, 2.5e-4, 1.5e-5, 1e-6];
 /// A climb that has not come near a maximum after this many rounds is reported as not converged.
@@ -76,7 +82,7 @@ pub(super) const MIN_FLOW_SPEED: f64 = 1e-8;
 /// of its rounding error needs. Tuned.
 pub(super) const MAX_UNTRACED_SE: f64 = 100.0;
 /// A measured curvature counts as at least this share of the information. Derived: a flatter
-/// objective does not converge within [`MAX_PENALISED_ROUNDS`].
+/// objective does not converge within [`MAX_CLIMB_ROUNDS`].
 pub(super) const MIN_CURVATURE_SHARE: f64 = 1e-3;
 /// The shares of a step of Fisher scoring with which the damped climb begins, as in the reference fit.
 pub(super) const FIRST_DAMPED_SHARES: [f64; 3] = [0.01, 0.05, 0.25];

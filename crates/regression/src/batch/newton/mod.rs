@@ -14,6 +14,8 @@ mod log_f;
 mod precision;
 mod remainder;
 mod system;
+#[cfg(test)]
+mod tests;
 
 use cofit_core::{Estimate, Firth, Outcome, Row, SecureSum};
 

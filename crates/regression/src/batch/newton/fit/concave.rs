@@ -1,10 +1,16 @@
 //! The steps for the two concave objectives: the likelihood, and the likelihood with the log-F
 //! penalty.
+//!
+//! Maximum likelihood is given up only at a point where |β| or SE is beyond its limit, and never for the
+//! number of rounds. So a poor start costs rounds, but does not change the method.
 
 use cofit_core::Firth;
 
 use super::super::likelihood_ratio::Maximum;
-use super::super::limits::{MAX_ML_BETA_OR_SE, MAX_SE_CHANGE_RATE, MAX_STEP_BEYOND_LIMIT};
+use super::super::limits::{
+    MAX_ML_BETA_OR_SE, MAX_ROUNDS_FROM_GUESS, MAX_ROUNDS_WITHOUT_GAIN, MAX_SE_CHANGE_RATE,
+    MAX_STEP_BEYOND_LIMIT,
+};
 use super::super::log_f::{ExponentialProfile, LogFPenalty};
 use super::super::precision::Outlook;
 use super::super::system::NewtonSystem;
@@ -92,19 +98,37 @@ impl NewtonFit {
             .then(|| self.maximum(last(&self.best_point) + last(&step), system.se()))
     }
 
-    /// Ends a maximum-likelihood climb that has used up its rounds. Only one from the null fit counts as
-    /// not converging: a guessed start can lie where a small site's weights have vanished.
-    pub(super) fn end_slow_climb(&mut self, null: &NullModel) {
-        if !self.has_guessed_start {
-            return self.fall_back(null);
+    /// Returns the largest share of a step that can be worth trying.
+    ///
+    /// Where a small site's weights have vanished at a person whom the fit gets wrong, the step can be 1e10
+    /// times too long. The gain that it promises is then far more than the whole loss.
+    pub(super) fn max_step_share(&self, system: &NewtonSystem, shared: &[f64]) -> f64 {
+        let slope = dot(&system.score, shared) + system.local_decrement * system.local_decrement;
+        if self.is_firth() || slope <= 2.0 * system.loss { 1.0 } else { 2.0 * system.loss / slope }
+    }
+
+    /// Restarts a climb that is getting nowhere. Returns false if nothing is left to try.
+    ///
+    /// A slow climb from a guess says nothing about the variant, so it is repeated from the null fit. If
+    /// that stalls within the limits of maximum likelihood, a penalty could give the wrong method.
+    pub(super) fn keep_climbing(&mut self, null: &NullModel) -> bool {
+        if self.has_guessed_start && self.round_count >= MAX_ROUNDS_FROM_GUESS {
+            let start = vec![0.0; self.best_point.len()];
+            let restarted = Self::with(self.policy.restarted(), self.column.clone(), start);
+            let phase = std::mem::replace(&mut self.phase, NewtonPhase::Likelihood);
+            *self = Self { phase, profile: self.profile, baseline: self.baseline, ..restarted };
+        } else if self.round_count >= self.last_gain + MAX_ROUNDS_WITHOUT_GAIN {
+            let is_within = last(&self.best_point).abs().max(self.best_se) < MAX_ML_BETA_OR_SE;
+            if is_within || matches!(self.phase, NewtonPhase::LogF) {
+                return false;
+            }
+            self.fall_back(null);
         }
-        let start = vec![0.0; self.best_point.len()];
-        let restarted = Self::with(self.policy.restarted(), self.column.clone(), start);
-        *self = Self { profile: self.profile, baseline: self.baseline, ..restarted };
+        true
     }
 
     /// Gives maximum likelihood up, and restarts with the penalty that the analysis asks for.
-    pub(super) fn fall_back(&mut self, null: &NullModel) {
+    fn fall_back(&mut self, null: &NullModel) {
         if null.firth != Firth::Off {
             return self.restart_firth();
         }
@@ -122,6 +146,6 @@ impl NewtonFit {
         let restarted = Self::with(self.policy.restarted(), self.column.clone(), start);
         let outlook =
             Some(Outlook::at_start(null, profile.information_at(beta, null, &self.column)));
-        *self = Self { phase: NewtonPhase::LogF, outlook, ..restarted };
+        *self = Self { phase: NewtonPhase::LogF, outlook, has_guessed_start: true, ..restarted };
     }
 }

@@ -22,9 +22,9 @@ use super::concavity::Concavity;
 use super::lbfgs::Lbfgs;
 use super::likelihood_ratio::Maximum;
 use super::limits::{
-    APPROXIMATE_STAGE_DECREMENT, BOUNDED_STAGE_TOLERANCE, FIRTH_TOLERANCE, MAX_COARSE_ROUNDING,
-    MAX_FINAL_DECREMENT, MAX_ML_ROUNDS, MAX_PENALISED_ROUNDS, MAX_SE_GROWTH, MAX_UNTRACED_SE,
-    MIN_CURVATURE_SHARE, MIN_DECREMENT, ML_TOLERANCE, PENALISED_NULL_DECREMENT, SMALL_SE_TOLERANCE,
+    APPROXIMATE_STAGE_DECREMENT, BOUNDED_STAGE_TOLERANCE, FIRTH_TOLERANCE, MAX_CLIMB_ROUNDS,
+    MAX_COARSE_ROUNDING, MAX_FINAL_DECREMENT, MAX_SE_GROWTH, MAX_UNTRACED_SE, MIN_CURVATURE_SHARE,
+    MIN_DECREMENT, MIN_GAIN, ML_TOLERANCE, PENALISED_NULL_DECREMENT, SMALL_SE_TOLERANCE,
 };
 use super::log_f::ExponentialProfile;
 use super::precision::{Outlook, Precision};
@@ -49,12 +49,16 @@ pub(crate) struct NewtonFit {
     policy: ApproximationPolicy,
     corrections: RemainderCorrections,
     round_count: u32,
-    /// Whether the maximum-likelihood fit started at a guess, and not at the null fit.
+    /// Whether the present climb started at a guess, and not at the null fit.
     has_guessed_start: bool,
     /// The best point so far, as the change of each coefficient from the null fit.
     best_point: Vec<f64>,
     /// The log-likelihood at `best_point`, with the fit's penalty.
     objective: f64,
+    /// The genotype's SE at `best_point`, or infinity if no round has given a system yet.
+    best_se: f64,
+    /// The last round that raised the objective by [`MIN_GAIN`].
+    last_gain: u32,
     /// The step from `best_point` to the point being tried.
     step: Vec<f64>,
     lbfgs: Lbfgs,
@@ -103,7 +107,7 @@ impl NewtonFit {
         let baseline = profile.baseline / model.constant - shift.unwrap_or(&0.0);
         let information = profile.information_at(last(&start), &model.null, &column);
         let outlook = Some(Outlook::at_start(&model.null, information));
-        let has_guessed_start = start.iter().any(|&part| part != 0.0);
+        let has_guessed_start = last(&start) != 0.0;
         Self { profile, baseline, outlook, has_guessed_start, ..Self::with(policy, column, start) }
     }
 
@@ -131,6 +135,8 @@ impl NewtonFit {
             has_guessed_start: false,
             best_point: vec![0.0; start.len()],
             objective: f64::NEG_INFINITY,
+            best_se: f64::INFINITY,
+            last_gain: 0,
             step: start,
             lbfgs: Lbfgs::default(),
             scoring: Some(PackedTriangle::default()),
@@ -240,13 +246,7 @@ impl NewtonFit {
         let maximum = match std::mem::replace(&mut self.phase, NewtonPhase::Penalty) {
             NewtonPhase::Likelihood => {
                 self.phase = NewtonPhase::Likelihood;
-                let maximum = self
-                    .accept(system, 0.0)
-                    .and_then(|system| self.maximum_likelihood(null, &system));
-                if maximum.is_none() && self.round_count >= MAX_ML_ROUNDS {
-                    self.end_slow_climb(null);
-                }
-                maximum
+                self.accept(system, 0.0).and_then(|system| self.maximum_likelihood(null, &system))
             }
             NewtonPhase::LogF => {
                 self.phase = NewtonPhase::LogF;
@@ -265,7 +265,10 @@ impl NewtonFit {
                 system.and_then(|system| self.firth(null, &fisher, &self.restricted(system)))
             }
         };
-        let is_exhausted = self.round_count >= MAX_PENALISED_ROUNDS && !self.follows_flow();
+        if maximum.is_none() && !self.is_firth() && !self.keep_climbing(null) {
+            return Some(Outcome::NoConvergence(calls));
+        }
+        let is_exhausted = self.round_count >= MAX_CLIMB_ROUNDS && !self.follows_flow();
         let is_in_doubt = !(is_concave && self.concavity.holds())
             || is_exhausted
             || maximum.is_some_and(|maximum| maximum.se > MAX_UNTRACED_SE);
@@ -276,6 +279,10 @@ impl NewtonFit {
         let is_over =
             maximum.is_some() || self.round_count >= ApproximationPolicy::MAX_APPROXIMATE_ROUNDS;
         if is_over && self.policy.is_approximate() {
+            // The next point is accepted unseen, so it must not be a step that is being halved.
+            if maximum.is_none() && !self.is_firth() {
+                self.step.fill(0.0);
+            }
             self.leave_approximate_stage(se);
             return None;
         }
@@ -371,7 +378,10 @@ impl NewtonFit {
         };
         add_scaled(&mut self.best_point, 1.0, &self.step);
         self.step.fill(0.0);
-        self.objective = objective(&system);
+        if objective(&system) > self.objective + MIN_GAIN {
+            self.last_gain = self.round_count;
+        }
+        (self.objective, self.best_se) = (objective(&system), system.se());
         Some(system)
     }
 
@@ -402,10 +412,11 @@ impl NewtonFit {
         (tolerance / se).clamp(MIN_DECREMENT, 1e-5)
     }
 
-    /// Sets the next step, shortened so that β moves a bounded distance. Returns the share that is
-    /// kept.
+    /// Sets the next step, shortened so that β moves a bounded distance and the promised gain is
+    /// possible. Returns the share that is kept.
     fn set_step(&mut self, system: &NewtonSystem, shared: &[f64]) -> f64 {
-        let shrink = (self.max_beta_step() / last(shared).abs()).min(1.0);
+        let shrink =
+            (self.max_beta_step() / last(shared).abs()).min(self.max_step_share(system, shared));
         self.step = system.with_local_step(shared);
         self.step.iter_mut().for_each(|part| *part *= shrink);
         shrink
