@@ -66,10 +66,10 @@ Both programs ran at once, twenty look-ups each, with a load average above 200. 
 | A look-up's quality control runs beside its batches, since it uses no row. | 0.25 s from the last batch to the end |
 | The pause between polls is a hundredth of the wait so far. | about 0.1 s, by arithmetic |
 
-| median and slowest of twenty | before | after, with the rejected merge below |
-|---|---|---|
-| an admitted model | 6.4 and 8.7 s | 5.7 and 7.9 s |
-| a new model | 8.4 and 11.6 s | 7.6 and 10.4 s |
+| median and slowest of twenty | before | after, with the rejected merge below | as built, in a later run under a falling load |
+|---|---|---|---|
+| an admitted model | 6.4 and 8.7 s | 5.7 and 7.9 s | 5.7 and 7.9 s |
+| a new model | 8.4 and 11.6 s | 7.6 and 10.4 s | 7.5 and 10.8 s |
 
 **Rejected: the plan's notices in the round of its objections** ([the patch](../experiments/plan-notices-round/plan.patch)). It saves one round. But with it,
 `a_scan_gets_the_same_rows_while_sites_keep_restarting` took 20.5 s of virtual time against a limit of 17, each time. We did not find out why, so
