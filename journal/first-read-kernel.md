@@ -86,3 +86,19 @@ None of these was built. A logistic scan's product is 76 byte products a dosage,
 | Move the limit of sparse records | At one carrier in 16, two visits of 3 to 5 ns each cost 0.4 to 0.6 ns a dosage, which is the product's cost already. |
 | One digit for a linear scan's covariates | It would save 6% of the week's product. We estimate that shared PCs need the second, and a failed verdict sends a linear row to the exact projection. |
 | Leave out Σ w''h³z | It would save 14% of a logistic product. A few more second reads in a hundred would undo that. |
+
+## The third run
+
+This is `9d61d89` over `8e60759` on AVX2, in three turns with the same data. No row differed between the programs, and 48 refitted rows were within 8.2e-8.
+
+| ns, now and before | turn 1 | turn 2 | turn 3 |
+|---|---|---|---|
+| lone, 0.2% cases | 18.1, 43.0 | 17.6, 43.5 | 16.8, 41.6 |
+| lone, 10% cases | 10.2, 10.9 | 9.79, 11.0 | 9.36, 10.1 |
+| lone, quantitative | 7.08, 4.35 | 5.83, 4.33 | 5.52, 4.25 |
+| no site intercepts, 40,000 people | 48.1, 35.6 | 40.5, 35.1 | 39.8, 33.8 |
+
+In turn 3, the quantitative scan's workers took 4.33 ns against 3.02. Without intercepts the workers took 18.2 against 19.0, so that loss is the gateways': 50 µs a row against 33.
+
+**The week, its small cohorts and plink2 gave no figure.** We ran six clusters at once with one thread a worker, and allowed 300 s for both programs. Each turn reached that limit, having used about the CPU that we expected the whole to need.
+The lone scans ran straight afterwards, and we did not check that nothing of those clusters was left.
