@@ -16,16 +16,17 @@ It does not check the carrier filter, Firth's fit, or rows whose `BETA` or `SE` 
 
 ## The runs
 
-The script grew between the runs, so only the last seed draws the same cohorts again.
+The script grew between the runs, so only the last two seeds draw the same cohorts again.
 
 | program | seed | rows | wrong | worst other error in `BETA` or `SE` | in `LOG10P`, over 1 + `LOG10P` |
 |---|---|---|---|---|---|
 | `540edb5` | 4 | 632,253 | 0 | 2.3e-7 | 1.5e-5 |
 | `166dfb6` with three kernel changes that were about to land | 9383846, 26 cohorts | 604,537 | 0 | 3.4e-7 | 2.1e-5 |
 | `beec379` | 3876087, 24 cohorts | 543,013 | 1 | 5.9e-7 | not kept for the wrong row's scan; 1.2e-5 in other cohorts |
+| `590c301`, with the fixes below | 7572139 | 584,790 | 0 | 7.0e-7 | 1.3e-5 |
 
 Only 1% to 2% of the rows were of 120,000 people or more. The error of 5.9e-7 was in a row whose `SE` was 52,000.
-Another 48 rows were `NO_CONVERGENCE`, all with an `SE` above 40,000, as [the known issue](bugs/cautious-no-convergence.md) allows.
+In the first three runs 48 rows, and in the last 12, were `NO_CONVERGENCE`, all with an `SE` above 40,000, as [the known issue](bugs/cautious-no-convergence.md) allows.
 
 ## The wrong row
 
@@ -49,6 +50,8 @@ The first fix climbed again from the null fit, and the row was right on 16 of 16
 
 `crates/regression/src/batch/newton/tests.rs` plants such starts. Before the first fix, 38 of its 120 gave `LOGF` where maximum likelihood exists.
 Random coefficients did not reproduce the bug. It takes several directions without weight at one site, each of which needs its own halvings.
+
+A climb from the null fit that stalls beyond the limits still takes `LOGF`, with no proof that the maximum lies beyond them too. We know of no such row.
 
 ## Where the check itself was wrong
 

@@ -33,7 +33,7 @@ It also counts how often each mechanism was reached.
 
 ## Runs
 
-All ran on a machine that was three to eight times overloaded, and took 4.5 to 10.5 minutes. None lost data or gave a wrong row.
+The first four ran on a machine that was three to eight times overloaded, and took 4.5 to 10.5 minutes. None lost data or gave a wrong row.
 
 | commit | seed | coordinators | faults | scans | exports | rows refitted | worst error |
 |---|---|---|---|---|---|---|---|
@@ -41,9 +41,11 @@ All ran on a machine that was three to eight times overloaded, and took 4.5 to 1
 | `aee1a60f` | 2 | standby | 63 | 94 | 214 | 10,428 | 1.0e-7 |
 | `d3738f3d` | 3 | one database | 57 | 62 | 111 | 7,405 | 1.0e-7 |
 | `d3738f3d` | 4 | standby | 63 | 93 | 195 | 10,481 | 1.3e-7 |
+| `590c301e` | 1 | one database | 57 | 74 | 141 | 7,991 | 1.0e-7 |
+| `590c301e` | 1 | standby | 58 | 79 | 176 | 9,423 | 1.0e-7 |
 
-At one site, 78 jobs were resumed from saved rounds, 419 had several scans and 124 several batches. Ten scans had jobs at two coordinators, and workers stood in eight times.
-Few scans lost a group by chance, so the last run added a site that stays away until one has.
+The last two used the corrected checker unchanged. In the first four, at one site, 78 jobs were resumed from saved rounds, 419 had several scans and 124 several batches. Ten scans had jobs at two coordinators, and workers stood in eight times.
+Few scans lost a group by chance, so the fourth run added a site that stays away until one has.
 
 One minor finding: a scan that a change of members ends can say that "a record was altered", when a signer of its freeze has only left.
 
