@@ -102,3 +102,18 @@ In turn 3, the quantitative scan's workers took 4.33 ns against 3.02. Without in
 
 **The week, its small cohorts and plink2 gave no figure.** We ran six clusters at once with one thread a worker, and allowed 300 s for both programs. Each turn reached that limit, having used about the CPU that we expected the whole to need.
 The lone scans ran straight afterwards, and we did not check that nothing of those clusters was left.
+
+## The fourth run
+
+This is the week at 620,000 people, `34de905` over `8e60759` on AVX2, in three turns with four clusters at once and four threads a worker. Each run refitted 108 rows, all within 9.5e-8. The two programs' rows were not compared with each other.
+
+| ns, now and before | turn 1 | turn 2 | turn 3 | the second run, of `1393d53` | its bytes up |
+|---|---|---|---|---|---|
+| `borealis`, own PCs | 3.03, 5.60 | 2.93, 5.57 | 3.27, 5.70 | 3.49, 5.57 | 40, 119 |
+| `borealis`, shared | 3.60, 4.67 | 3.48, 4.04 | 3.34, 4.13 | 3.88, 3.99 | 89, 222 |
+| `diverse`, own PCs | 5.33, 9.88 | 5.12, 9.91 | 5.61, 10.3 | 5.81, 9.90 | 41, 138 |
+| `diverse`, shared | 6.48, 7.80 | 5.53, 7.59 | 5.68, 7.47 | 7.08, 7.64 | 106, 260 |
+| plink2, in the same runs | 210, 222 | 208, 249 | 207, 245 | | |
+
+In the second run a worker held up to 2.3 GB and a gateway 2.1 GB, and planning and the first job took 180 to 290 CPU seconds.
+With VNNI, on a busy machine, the second row had taken 1.9 ns and the third 3.4.
