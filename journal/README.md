@@ -118,6 +118,8 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | **Measuring** | |
 | [baseline](baseline.md) | What did the first complete version cost? |
 | [week-rehearsals](week-rehearsals.md) | What limits a week of 30 scans on separate machines? |
+| [the-whole-week](the-whole-week.md) | What limits the week at full size, and how wide should the window be? |
+| [earlier-scale](earlier-scale.md) | What did releases 0.1.0 and 0.2.0 do on separate machines? |
 | [oracle](oracle.md) | How is a fit checked to 1e-6 by code that shares nothing with it? |
 | [synthetic-cohorts](synthetic-cohorts.md) | How are realistic cohorts drawn at full size? |
 | [simulation-runs](simulation-runs.md) | What did the long runs of the simulation find? |

@@ -3,7 +3,7 @@
 **The problem.** The week of 30 scans should take 75 minutes at full size, with a slow site and an outage of ten minutes. That
 needs about 70,000 rows a second. Release 0.1.0 reached about 20,000 (a prototype figure).
 
-All runs had 620,000 people, 1,000,000 variants, the `strict` policy and [the same 127 machines](../docs/scale.md#the-machines). The largest
+All runs had 620,000 people, 1,000,000 variants, the `strict` policy and [the same 127 machines](earlier-scale.md#the-machines). The largest
 site's workers ran for a third of the time. Each line is one run. The runs were not alternated, and such machines change their speed by the hour.
 
 | commit | planned | first rows | rows a second | last scan | largest gateway | remarks |

@@ -4,7 +4,7 @@
 
 **Found by.** Reading the code, and a run at full size.
 
-**How it showed.** Thirty ordinary scans exceed the [memory targets](../../docs/scale.md). The rest has not been seen in use. Two lying
+**How it showed.** Thirty ordinary scans exceed the [memory targets](../earlier-scale.md). The rest has not been seen in use. Two lying
 coordinators can together fill a gateway that has the default limit. The history of scans grows by up to 1,000 columns with each admitted
 scan, and one scan's checks take memory in proportion to it. Each cancel, resume or approval leaves a small trace in every coordinator.
 The sums that workers return for a round count only once they are uploaded.

@@ -10,7 +10,7 @@ promise of a night at 620,000 people has not been measured since.
 **Cause.** Scans [share no arithmetic](shared-pass-shows-more.md), and [Firth's fit follows its climb
 closely](firth-other-maximum.md) wherever a site has very few cases.
 
-**Fix.** Since 0.3.0 the default is log-F, and [the week has been measured again](../week-benchmark.md#under-the-default-policy) at 620,000 people, on 6,000 variants. A whole genome has not.
+**Fix.** Since 0.3.0 the default is log-F, and [the week has been measured again](../week-benchmark.md#under-the-default-policy) at 620,000 people, on 6,000 variants. [A whole genome](../the-whole-week.md) now returns within two hours, but misses the target of 55 minutes.
 
 **Cost.** See [performance](../earlier-figures.md#what-the-fixes-since-020-cost).
 
