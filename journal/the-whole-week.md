@@ -18,10 +18,12 @@ Builds before `4a0357ba` were incremental, which inlines less, so that line's ga
 | `7837256d`, gateways of 2 cores | about 66 | 31,000 | 1.46 | 78% | 133 s |
 | `f57ab40e`, of 4 cores from here on | 32 | 27,000 | | 63% | |
 | the same | 64 | 32,000 | | 73% | |
-| `4a0357ba` | 128 | about 43,000 | 1.14 | 87% | |
+| `4a0357ba` | 128 | about 42,000 | 1.14 | 87% | |
 | the same | 96 | about 44,000 | | | |
 | `afeab8f4` with the wider window | about 110 | 47,000 | 1.0 | 84% | 103 s |
 | `590c301e` | about 110 | 51,000 | 0.92 | 81% | 105 s |
+
+From the last stretch, 238 rows of two scans were refitted, with 0 problems and a worst error of 9.1e-08. From that with shared columns it was 66 rows, with none and 1.0e-07.
 
 **The window.** A job reads four chunks and spends most of its time waiting for rounds, so 37 workers need many jobs. We fixed the number through a file that a trial build read, and then raised the
 allowance from 1.6 to 3 jobs a thread and dropped the floor of 140 bytes a row, which would have left 47 jobs. Going from 32 to 64 jobs gained about a sixth by itself. The step beyond 64 was timed only with newer code,
