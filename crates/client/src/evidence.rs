@@ -23,7 +23,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::reader::note_mixture;
+use crate::reader::{UNSIGNED_HETEROGENEITY, note_mixture, verify_heterogeneity};
 use crate::{Analyst, BatchSpool, CoordinatorApi, Error, ScanReader};
 
 /// The number of batches that are decoded at a time, which bounds the memory for their rows.
@@ -48,7 +48,8 @@ pub struct Evidence {
     pub variants: ByteBuf,
     /// Shows that they are the frozen list's variants at those indices.
     pub proof: IdentityProof,
-    /// The certified batches, as the ledger stores them.
+    /// The certified batches, as the ledger stores them. If the request asks for tests of heterogeneity,
+    /// one more entry follows: their certified record, or nothing if the scan was not complete.
     pub batches: BatchSpool,
     /// The people of each plan of release 0.1.0, by the plan's digest.
     pub earlier_cohorts: BTreeMap<Digest, Cohort>,
@@ -169,9 +170,12 @@ impl Evidence {
         reader: &ScanReader,
         indices: Selection,
         (variants, proof): (Vec<u8>, IdentityProof),
-        batches: BatchSpool,
+        mut batches: BatchSpool,
     ) -> Self {
         let request = reader.request().clone();
+        if request.body.tests_heterogeneity() {
+            batches.push(reader.heterogeneity.as_deref().unwrap_or_default());
+        }
         Self {
             description: Digest::default(),
             charter: (charter.editions().len() > 1).then(|| charter.to_toml()),
@@ -207,9 +211,21 @@ impl Evidence {
         let mut pins = ScanPins::default();
         let verify =
             |bytes: &ByteBuf| Certified::<Batch>::from_bytes(bytes)?.verify_outline(charter);
+        let place_of =
+            |variant: &u32| indices.binary_search(variant).map_or(u32::MAX, |at| at as u32);
         let mut unread = self.batches.iter().peekable();
         while unread.peek().is_some() {
-            let step: Vec<_> = unread.by_ref().take(BATCHES_PER_STEP).collect::<io::Result<_>>()?;
+            let mut step: Vec<_> =
+                unread.by_ref().take(BATCHES_PER_STEP).collect::<io::Result<_>>()?;
+            if unread.peek().is_none()
+                && request.tests_heterogeneity()
+                && let Some(bytes) = step.pop().filter(|bytes| !bytes.is_empty())
+            {
+                let record = verify_heterogeneity(&bytes, &self.request, charter);
+                let record = record.ok_or(EvidenceError::Inconsistent(UNSIGNED_HETEROGENEITY))?;
+                let leads = Vec::from_iter(record.leads.iter().map(place_of));
+                results.set_lead_columns(&leads, record.cells());
+            }
             let batches: Result<Vec<_>, _> = step.par_iter().map(verify).collect();
             for BatchOutline { plan, sites, header, inputs, mut rows, extra_cells } in batches? {
                 let cohort = match header {
@@ -231,8 +247,7 @@ impl Evidence {
                 let Cohort { contributing, people, cases } = cohort;
                 let site_set = results.add_site_set(contributing, people, cases);
                 for Row { variant, .. } in &mut rows {
-                    *variant =
-                        indices.binary_search(variant).map_or(u32::MAX, |place| place as u32);
+                    *variant = place_of(variant);
                 }
                 let are_new = results.insert_all(site_set, &rows, &extra_cells).is_ok();
                 require(are_new, "a row is repeated, or is of a variant that it does not list")?;

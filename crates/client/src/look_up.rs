@@ -77,7 +77,8 @@ impl Analyst {
         snapshot: &Snapshot,
     ) -> Result<Option<(Results, Evidence)>, Error> {
         let request = &snapshot.request.body;
-        let is_small = request.variants.count() <= MAX_EXCERPT_VARIANTS as u64;
+        let is_small = request.variants.count() <= MAX_EXCERPT_VARIANTS as u64
+            && !request.tests_heterogeneity();
         if !is_small || request.dry_run || snapshot.status.state != ScanState::Complete {
             return Ok(None);
         }

@@ -11,8 +11,8 @@ use cofit_core::{Digest, Row, SiteSet};
 use cofit_genotypes::VariantList;
 use cofit_protocol::analyst::{Reply, Request, ScanState, ScanStatus, Snapshot};
 use cofit_protocol::{
-    Batch, Certified, CharterChain, Cohort, Disagreement, Freeze, FreezeOutline, Plan, ScanId,
-    ScanPins, ScanRequest, Signed, keys,
+    Batch, Certified, CharterChain, Cohort, Disagreement, Freeze, FreezeOutline, Heterogeneity,
+    Plan, ScanId, ScanPins, ScanRequest, Signed, keys,
 };
 use cofit_report::{Provenance, Results, SiteSetId};
 use rayon::prelude::*;
@@ -100,6 +100,8 @@ pub struct ScanReader {
     planned: usize,
     /// The ledger sequence number of the last batch that was read.
     after: u64,
+    /// The certified tests of heterogeneity, once they have been read.
+    pub(crate) heterogeneity: Option<Vec<u8>>,
 }
 
 /// [`Results::new`] or [`Results::paged`].
@@ -269,7 +271,15 @@ impl ScanReader {
             results.keep_info();
         }
         let (plans, pins, contradicting) = Default::default();
-        let mut reader = Self { snapshot, plans, pins, contradicting, planned: 0, after: 0 };
+        let mut reader = Self {
+            snapshot,
+            plans,
+            pins,
+            contradicting,
+            planned: 0,
+            after: 0,
+            heterogeneity: None,
+        };
         reader.read_plans(source, &mut results).await?;
         Ok((reader, results))
     }
@@ -285,9 +295,15 @@ impl ScanReader {
         results.forget_refusals();
     }
 
-    /// Returns whether the snapshot has plans that have not been read.
+    /// Returns whether the snapshot has plans, or tests of heterogeneity, that have not been read.
     pub fn lacks_plans(&self) -> bool {
-        self.planned < self.snapshot.site_sets.len()
+        self.planned < self.snapshot.site_sets.len() || self.lacks_heterogeneity()
+    }
+
+    fn lacks_heterogeneity(&self) -> bool {
+        self.request().body.tests_heterogeneity()
+            && self.status().state == ScanState::Complete
+            && self.heterogeneity.is_none()
     }
 
     /// Returns the scan's status as of the snapshot.
@@ -386,7 +402,7 @@ impl ScanReader {
         Ok(())
     }
 
-    /// Fetches and verifies the snapshot's unread plans, and adds their details to `results`.
+    /// Fetches and verifies what [`Self::lacks_plans`] refers to, and adds it to `results`.
     ///
     /// # Errors
     ///
@@ -437,8 +453,29 @@ impl ScanReader {
             }
             self.planned += 1;
         }
+        if self.lacks_heterogeneity() {
+            let bytes = document(source, keys::heterogeneity(&self.request().id())).await?;
+            let record = verify_heterogeneity(&bytes, self.request(), source.charter());
+            let record = record.ok_or_else(|| untrusted(UNSIGNED_HETEROGENEITY))?;
+            results.set_lead_columns(&record.leads, record.cells());
+            self.heterogeneity = Some(bytes);
+        }
         Ok(())
     }
+}
+
+pub(crate) const UNSIGNED_HETEROGENEITY: &str =
+    "its tests of heterogeneity are not those that the sites signed for this scan";
+
+/// Returns the tests of heterogeneity in `bytes`, if all the sites of `request` signed them for it.
+pub(crate) fn verify_heterogeneity(
+    bytes: &[u8],
+    request: &Signed<ScanRequest>,
+    charter: &CharterChain,
+) -> Option<Heterogeneity> {
+    let record: Heterogeneity =
+        Certified::from_bytes(bytes).ok()?.verify_published(charter).ok()?;
+    (record.scan == request.digest() && record.sites == request.body.sites).then_some(record)
 }
 
 /// Adds the notice of a scan that an earlier release mixed, once. It is also a field of the

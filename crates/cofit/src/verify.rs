@@ -9,12 +9,12 @@ use cofit_client::{
     Analyst, CheckedBatch, CoordinatorApi, EvidenceError, ProvenExport, prove, read_results,
     snapshot,
 };
-use cofit_core::{Outcome, Row};
+use cofit_core::{ExtraColumn, Outcome, Row};
 use cofit_genotypes::VariantList;
 use cofit_protocol::{CharterChain, ScanId};
 use cofit_report::{
-    Checked, Mismatch, Results, Sidecar, VariantStatus, compare, fits_ssf, read_provenance,
-    read_sidecar, sidecar_path,
+    Checked, Mismatch, Results, Sidecar, VariantStatus, compare, fits_ssf, has_column,
+    read_provenance, read_sidecar, sidecar_path,
 };
 use serde_json::json;
 
@@ -170,7 +170,7 @@ async fn against_ledger(
     // Several scans of one model can have the file's rows, and more besides.
     let (mut wider, mut cut) = (Vec::new(), None);
     for id in candidates {
-        let results = match analyst.results(&id).await {
+        let mut results = match analyst.results(&id).await {
             Err(error @ cofit_client::Error::Unavailable(_)) => return Err(error.into()),
             Err(error) => {
                 let context = format!("scan {id} cannot be read, and no other matches the file");
@@ -179,7 +179,7 @@ async fn against_ledger(
             }
             Ok(results) => results,
         };
-        match compare(&results, &args.file) {
+        match compare_with_ledger(&mut results, &args.file) {
             Ok(checked) => {
                 ensure!(
                     is_named || checked.rows + checked.refused > 0,
@@ -216,6 +216,15 @@ async fn against_ledger(
     }
     unreadable.map_or(Ok(()), Err)?;
     Err(nearest.context("the consortium has no scans to check this file against")?.into())
+}
+
+/// Compares a file with the ledger's `results`. One that was exported before its scan was complete
+/// lacks the columns of the leads.
+fn compare_with_ledger(results: &mut Results, file: &Path) -> Result<Checked, Mismatch> {
+    if !has_column(file, ExtraColumn::HeterogeneityQ.name()) {
+        results.set_lead_columns(&[], Vec::new());
+    }
+    compare(results, file)
 }
 
 /// Returns how many of the scan's variants have no row in a file that has `REFUSED` rows.
@@ -269,5 +278,7 @@ async fn is_earlier_export(
         seen += batch.rows.iter().filter(is_held).count() as u64;
         seen >= rows
     });
-    Ok(rows == 0 || compare(&earlier.await?.0, file).is_ok_and(|checked| checked.lacking == 0))
+    Ok(rows == 0
+        || compare_with_ledger(&mut earlier.await?.0, file)
+            .is_ok_and(|checked| checked.lacking == 0))
 }

@@ -73,7 +73,8 @@ impl ExcerptCache {
         }
     }
 
-    async fn source(
+    /// Returns a freeze's whole list, or `None` if it is too large or unreadable.
+    pub(crate) async fn source(
         &self,
         coordinator: &Coordinator,
         freeze: Digest,

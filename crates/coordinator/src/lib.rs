@@ -117,6 +117,7 @@ pub struct Coordinator {
     schedulers: BatchSchedulers,
     admissions: AdmissionQueues,
     quality_permits: scan::QualityPermits,
+    heterogeneity_permits: tokio::sync::Semaphore,
     request_permits: request_limits::RequestPermits,
     /// Why each member's last handshake failed. A gateway retries every second, so a reason is
     /// logged only when it changes.
@@ -173,6 +174,7 @@ impl Coordinator {
             excerpts: Default::default(),
             publications: Default::default(),
             quality_permits: Default::default(),
+            heterogeneity_permits: tokio::sync::Semaphore::new(scan::MAX_HETEROGENEITY_JOBS),
             request_permits: Default::default(),
             schedulers: BatchSchedulers::default(),
             admissions: AdmissionQueues::default(),

@@ -128,7 +128,7 @@ impl Analysis {
     /// Returns the columns without which a site analyses nobody: all but the site covariates.
     pub fn required_columns(&self) -> impl Iterator<Item = &str> {
         // An option that names a column must be listed, since sites check these against what they allow.
-        let ModelOptions { info: _, rint_residuals: _ } = self.options;
+        let ModelOptions { info: _, rint_residuals: _, heterogeneity: _ } = self.options;
         let labels = self.categorical.iter().chain(self.selecting_columns());
         self.shared_terms().flat_map(|text| inputs(text)).chain(labels.map(String::as_str))
     }
@@ -196,7 +196,7 @@ impl Analysis {
     /// Returns a message for the analyst if there are too many names, or if one is too long.
     pub fn check_size(&self) -> Result<(), String> {
         // An option that holds a name must be counted.
-        let ModelOptions { info: _, rint_residuals: _ } = self.options;
+        let ModelOptions { info: _, rint_residuals: _, heterogeneity: _ } = self.options;
         let selectors =
             [&self.stratum, &self.males].into_iter().flatten().map(|selector| &selector.label);
         let variants = self.conditioning.iter().map(|variant| &variant.name);
@@ -266,6 +266,7 @@ impl Analysis {
             ("test", if self.test == Test::Wald { "wald" } else { "" }.to_owned()),
             ("offsets", self.offsets.clone().unwrap_or_default()),
             ("males_coded_0_1_on_x", selector(&self.males)),
+            ("heterogeneity", if self.options.heterogeneity { "yes" } else { "" }.to_owned()),
         ];
         options.into_iter().filter(|(_, value)| !value.is_empty()).collect()
     }
@@ -289,7 +290,7 @@ impl fmt::Display for Analysis {
             write!(f, "; {name} {value}")?;
         }
         // A new option must be named, here or in `described_options`.
-        let ModelOptions { info, rint_residuals: _ } = self.options;
+        let ModelOptions { info, rint_residuals: _, heterogeneity: _ } = self.options;
         let flags = [
             ("site_intercepts", self.site_intercepts),
             ("full_newton", self.full_newton),

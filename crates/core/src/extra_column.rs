@@ -15,6 +15,15 @@ pub enum ExtraColumn {
     /// The frequency of the ALT allele among the controls.
     #[n(1)]
     AltFrequencyInControls,
+    /// The sum of the sites' capped score statistics, at a locus's lead.
+    #[n(2)]
+    HeterogeneityQ,
+    /// Its degrees of freedom.
+    #[n(3)]
+    HeterogeneityFreedom,
+    /// Its p-value.
+    #[n(4)]
+    HeterogeneityP,
 }
 
 /// How much of a number is published.
@@ -35,6 +44,9 @@ impl ExtraColumn {
         match self {
             Self::AltFrequencyInCases => "ALT_FREQ_CASES",
             Self::AltFrequencyInControls => "ALT_FREQ_CONTROLS",
+            Self::HeterogeneityQ => "HET_Q",
+            Self::HeterogeneityFreedom => "HET_DF",
+            Self::HeterogeneityP => "HET_P",
         }
     }
 
@@ -42,6 +54,8 @@ impl ExtraColumn {
     pub fn precision(self) -> Precision {
         match self {
             Self::AltFrequencyInCases | Self::AltFrequencyInControls => Precision::DecimalPlaces(6),
+            Self::HeterogeneityQ | Self::HeterogeneityFreedom => Precision::DecimalPlaces(0),
+            Self::HeterogeneityP => Precision::SignificantDigits(7),
         }
     }
 }

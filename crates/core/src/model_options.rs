@@ -20,6 +20,9 @@ pub struct ModelOptions {
     /// each site.
     #[cbor(n(1), with = "optional_field", has_nil)]
     pub rint_residuals: bool,
+    /// Whether the sites test each locus's lead for an effect that differs between them.
+    #[cbor(n(4), with = "optional_field", has_nil)]
+    pub heterogeneity: bool,
 }
 
 /// The encoding of [`ModelOptions`]. The first two variants have the bytes of the flag that releases

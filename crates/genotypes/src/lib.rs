@@ -64,7 +64,8 @@ pub use store::{
     StoreWriter, TRUSTED_IMPORT, UNCONFIRMED_IMPORT, VariantSummary, trust_earlier_import,
 };
 pub use variants::{
-    Anchor, AnchorReport, ChromosomeKey, Excerpt, ExcerptSource, GenomePosition, HAPLOID_X,
-    IdentityProof, MAX_EXCERPT_VARIANTS, OfferedExcerpt, Variant, VariantList, VariantListBuilder,
-    VariantNames, VariantQuery, chromosome_covers, chromosome_key, is_pseudoautosomal, symbolic,
+    Anchor, AnchorReport, ChromosomeKey, Excerpt, ExcerptSource, GENOME_WIDE_LOG10P,
+    GenomePosition, HAPLOID_X, IdentityProof, Locus, MAX_EXCERPT_VARIANTS, MAX_LOCUS_GAP_BASES,
+    OfferedExcerpt, Variant, VariantList, VariantListBuilder, VariantNames, VariantQuery,
+    chromosome_covers, chromosome_key, is_pseudoautosomal, symbolic,
 };

@@ -178,6 +178,24 @@ impl Certified<Batch> {
         self.read_unchecked(|format, body| read_some(format, body, is_wanted)).ok()
     }
 
+    /// Returns a batch's number of rows, and each genome-wide significant variant with its -log10 p,
+    /// without checking its signatures.
+    pub fn stated_hits(&self) -> Option<(usize, Vec<(VariantIndex, f64)>)> {
+        /// No smaller statistic is significant under any test, so its p-value is not computed.
+        const MIN_HIT_CHISQ: f64 = 29.0;
+        let batch = self.read_unchecked(Batch::from_format).ok()?;
+        let hit = |(variant, outcome): (_, &RoundedOutcome)| {
+            outcome.chisq().filter(|&chisq| chisq >= MIN_HIT_CHISQ)?;
+            let outcome = outcome.expand(batch.header.cohort.people, batch.header.freedom);
+            let cofit_core::Outcome::Fitted(_, fit) = outcome else { return None };
+            (fit.log10p >= cofit_genotypes::GENOME_WIDE_LOG10P).then_some((variant, fit.log10p))
+        };
+        Some((
+            batch.outcomes.len(),
+            batch.variants().zip(&batch.outcomes).filter_map(hit).collect(),
+        ))
+    }
+
     /// Checks the signatures, and returns the rows of a batch that any release made.
     ///
     /// # Errors

@@ -187,6 +187,11 @@ pub mod keys {
         format!("plan/{scan}/{:.16}", Digest::of("cofit site set", sites))
     }
 
+    /// Returns the key of a scan's certified tests of heterogeneity.
+    pub fn heterogeneity(scan: &ScanId) -> String {
+        format!("heterogeneity/{scan}")
+    }
+
     /// Returns the key of the certified update of the history with this digest.
     pub fn history_update(digest: &Digest) -> String {
         format!("history/{digest}")

@@ -81,6 +81,11 @@ impl RoundedColumn {
 }
 
 impl RoundedOutcome {
+    /// Returns the test statistic of a fitted row.
+    pub(crate) fn chisq(&self) -> Option<f64> {
+        if let Self::Fitted(_, estimate) = self { Some(estimate.chisq()) } else { None }
+    }
+
     pub(crate) fn is_withheld(&self) -> bool {
         matches!(self, Self::Withheld | Self::WithheldBy(_))
     }

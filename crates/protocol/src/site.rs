@@ -144,6 +144,13 @@ pub enum Job {
         /// The context that holds the scan's plan.
         plan: ContextId,
     },
+    /// Tests a scan's leads, and produces its [`Heterogeneity`](crate::Heterogeneity).
+    Heterogeneity {
+        /// The context that holds the scan's plan.
+        plan: ContextId,
+        /// The leads, which the site checks.
+        leads: Box<crate::OfferedLeads>,
+    },
 }
 
 impl Job {

@@ -41,6 +41,7 @@ mod design;
 mod elimination;
 mod fixed_point;
 mod group;
+mod heterogeneity;
 pub mod linalg;
 pub mod logistic;
 mod null;
@@ -54,6 +55,9 @@ pub use carrier_count::{CarrierLimit, CovariateRows};
 pub use conditioning::{dosage_if_no_carriers, mean_if_enough_carriers};
 pub use design::{Design, DesignShape, MaleSamples, raw};
 pub use group::{GroupError, GroupMember, GroupWorkers, fit_group};
+pub use heterogeneity::{
+    HeterogeneityTest, MIN_HETEROGENEITY_SITES, PublishedEffect, SiteScoreTest, test_heterogeneity,
+};
 pub use null::{
     DesignChoices, NullFitError, NullModel, Separation, SiteModel, fit_null, fit_null_if_shared,
     leave_out_separated,

@@ -45,6 +45,18 @@ pub fn student_log10p(t: f64, freedom: f64) -> f64 {
     log_p.abs() / LN_10
 }
 
+/// Returns the upper tail of a chi-square statistic, by Abramowitz and Stegun 26.4.8. It is meant for
+/// statistics of at most a few hundred, and underflows far beyond.
+pub(crate) fn chi_square_tail(statistic: f64, freedom: u32) -> f64 {
+    let x = 0.5 * statistic;
+    if x == 0.0 {
+        return 1.0;
+    }
+    let term = |k: u32| exp(0.5 * f64::from(k) * log(x) - x - lgamma(0.5 * f64::from(k) + 1.0));
+    let first = if freedom % 2 == 1 { erfc(x.sqrt()) } else { 0.0 };
+    (first + (freedom % 2..freedom).step_by(2).map(term).sum::<f64>()).min(1.0)
+}
+
 /// Returns ln B(a, 1/2). For large `a` the two log gammas would cancel, so it uses Stirling's
 /// series.
 fn log_beta_half(a: f64) -> f64 {

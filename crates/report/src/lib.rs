@@ -38,7 +38,7 @@ mod results;
 pub mod summary;
 
 pub use export::{
-    Checked, EncodedEvidence, Format, Mismatch, Sidecar, TableRow, compare, fits_ssf,
+    Checked, EncodedEvidence, Format, Mismatch, Sidecar, TableRow, compare, fits_ssf, has_column,
     read_provenance, read_sidecar, safe_destination, sidecar_path, stream_bgzipped_tsv,
     write_export, write_table,
 };

@@ -44,6 +44,8 @@ pub struct Results {
     infos: Option<Table<f64>>,
     /// Each extra column's cell for each variant, or NaN if it is empty.
     extra_columns: BTreeMap<ExtraColumn, Table<f64>>,
+    /// The cells of the columns that only the loci's leads have. They come after the last row.
+    lead_columns: BTreeMap<ExtraColumn, BTreeMap<VariantIndex, f64>>,
     counts: RowCounts,
     refused: u64,
 }
@@ -138,6 +140,7 @@ impl Results {
             rows,
             infos: None,
             extra_columns: BTreeMap::new(),
+            lead_columns: BTreeMap::new(),
             counts: RowCounts::default(),
             refused: 0,
         }
@@ -264,15 +267,30 @@ impl Results {
         Ok(())
     }
 
+    /// Replaces the extra columns that only `leads` have. `cells` has one for each lead.
+    pub fn set_lead_columns(&mut self, leads: &[VariantIndex], cells: ExtraCells) {
+        let by_lead = |(column, cells): (_, Vec<Option<f64>>)| {
+            (column, leads.iter().zip(cells).filter_map(|(&at, cell)| Some((at, cell?))).collect())
+        };
+        self.lead_columns = cells.into_iter().map(by_lead).collect();
+    }
+
+    /// Returns a lead's p-value for heterogeneity between the sites, if it has one.
+    pub fn heterogeneity_p(&self, lead: VariantIndex) -> Option<f64> {
+        self.lead_columns.get(&ExtraColumn::HeterogeneityP)?.get(&lead).copied()
+    }
+
     /// Returns the scan's extra columns, in the order of its exports.
     pub fn extra_columns(&self) -> impl Iterator<Item = ExtraColumn> {
-        self.extra_columns.keys().copied()
+        self.extra_columns.keys().chain(self.lead_columns.keys()).copied()
     }
 
     /// Returns a variant's cell in each of [`Results::extra_columns`].
     pub fn extra_cells(&self, variant: VariantIndex) -> impl Iterator<Item = Option<f64>> {
         let cell = move |cells: &Table<f64>| cells.get(variant as usize);
-        self.extra_columns.values().map(move |cells| cell(cells).filter(|value| !value.is_nan()))
+        let of_lead = self.lead_columns.values().map(move |cells| cells.get(&variant).copied());
+        let of_row = self.extra_columns.values().map(cell);
+        of_row.map(|cell| cell.filter(|value| !value.is_nan())).chain(of_lead)
     }
 
     /// Marks a pending variant as refused. Any other variant is left as it is.

@@ -116,6 +116,7 @@ const VARIANT = [
   ["Beta", (row) => real(row.estimate?.beta), "number"],
   ["p", (row) => pValue(row.estimate?.log10p), "number"],
 ];
+const HETEROGENEITY = ["Heterogeneity p", (row) => pValue(row.heterogeneity_log10p), "number"];
 const METHODS = { MaximumLikelihood: "ML", LogF: "LOGF", Firth: "FIRTH", LeastSquares: "OLS" };
 const WHOLE_ROW = VARIANT.toSpliced(5, 0, ["SE", (row) => real(row.estimate?.se), "number"]).concat([
   ["Called", (row) => (row.calls ? count(row.calls.people) : "NA"), "number"],
@@ -141,7 +142,8 @@ function showResults(status, results) {
     onclick: () => goTo(lead),
     onkeydown: (event) => event.key === "Enter" && goTo(lead),
   });
-  fill("loci", leads.length ? table(withGenes(VARIANT, leads), leads, opens) : element("p", { className: "muted" }, "None."));
+  const columns = leads.some((lead) => "heterogeneity_log10p" in lead) ? [...VARIANT, HETEROGENEITY] : VARIANT;
+  fill("loci", leads.length ? table(withGenes(columns, leads), leads, opens) : element("p", { className: "muted" }, "None."));
 }
 
 function choose(row) {

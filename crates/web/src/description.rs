@@ -15,7 +15,13 @@ impl ReplicaContents {
     /// Returns all that the scan's own page needs, except the dots.
     pub(crate) fn description(&self) -> Value {
         let Self { results, genome, plot_index, summary, is_complete, .. } = self;
-        let locus = |locus: &Locus| json!({ "lead": self.row(locus.lead), "significant": locus.significant });
+        let locus = |locus: &Locus| {
+            let mut lead = self.row(locus.lead);
+            if let Some(p) = results.heterogeneity_p(locus.lead) {
+                lead["heterogeneity_log10p"] = p.log10().abs().into();
+            }
+            json!({ "lead": lead, "significant": locus.significant })
+        };
         json!({
             "loaded": results.published(),
             "is_whole": is_complete,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use cofit_client::{Analyst, Error, prove};
 use cofit_core::{Analysis, Digest, Family, SiteSet};
 use cofit_protocol::analyst::{ScanControl, ScanState};
-use cofit_protocol::{OnSiteLoss, ScanId, ScanRequest};
+use cofit_protocol::{OnSiteLoss, ScanId, ScanRequest, Selection};
 use cofit_report::{Results, Sidecar, VariantStatus};
 use fastrand::Rng;
 use tokio::time::{Instant, sleep, timeout};
@@ -135,7 +135,7 @@ pub(crate) fn draw_request(
         Scenario::LostDisks => ("height", Family::Linear, 48),
         _ => (phenotype, family, usize::MAX),
     };
-    ScanRequest {
+    let mut request = ScanRequest {
         nonce: rng.u128(..).to_le_bytes(),
         freeze,
         analysis: Analysis {
@@ -150,7 +150,15 @@ pub(crate) fn draw_request(
         site_timeout,
         dry_run: false,
         labels: Default::default(),
+    };
+    if cluster.dataset.has_loci {
+        request.analysis.phenotype = "height".into();
+        request.analysis.family = Some(Family::Linear);
+        request.analysis.options.heterogeneity = true;
+        request.variants = Selection::all(cluster.dataset.list.len());
+        request.on_site_loss = OnSiteLoss::Refuse;
     }
+    request
 }
 
 fn is_outdated(cluster: &Cluster, id: &ScanId) -> bool {
@@ -288,10 +296,22 @@ async fn observe(cluster: &Cluster, id: &ScanId) -> Option<ScanState> {
             return None;
         }
     };
-    assert!(matches!(results.get(UNSCANNED_VARIANT), VariantStatus::Unasked));
+    assert_ne!(results.get(UNSCANNED_VARIANT) == VariantStatus::Unasked, cluster.dataset.has_loci);
     let state = status.state;
     let (rows, refused) = (rows(&results).collect(), refused(&results).collect());
-    let observation = ClientObservation { at: Instant::now(), status, rows, refused };
+    let test = |variant| {
+        let mut cells = results.extra_cells(variant);
+        Some((variant, (cells.next()??, cells.next()??)))
+    };
+    let heterogeneity = scanned_variants().filter_map(test).collect();
+    let observation = ClientObservation {
+        at: Instant::now(),
+        status,
+        rows,
+        served: results.published() as usize,
+        refused,
+        heterogeneity,
+    };
     let is_reduced = observation.rows.values().any(|row| row.sites != scan.request.sites);
     let is_first_export = state == ScanState::Complete && !scan.finished;
     scan.observations.push(observation);
@@ -310,5 +330,6 @@ fn rows(results: &Results) -> impl Iterator<Item = (u32, ObservedRow)> {
 }
 
 fn refused(results: &Results) -> impl Iterator<Item = u32> {
-    scanned_variants().filter(|&variant| matches!(results.get(variant), VariantStatus::Refused))
+    (0..results.list.len())
+        .filter(|&variant| matches!(results.get(variant), VariantStatus::Refused))
 }

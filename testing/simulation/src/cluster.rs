@@ -72,10 +72,12 @@ impl Cluster {
         mut rng: Rng,
         bug: Option<InjectedBug>,
     ) -> Self {
-        let mut charter = dataset.charter(FIRST_SITES, rng.usize(1..=2));
+        let mut charter = dataset
+            .charter(if dataset.has_loci { &SITES[..9] } else { FIRST_SITES }, rng.usize(1..=2));
         let mut has_standby = false;
         if scenario == Scenario::LostDisks {
             let sites = match rng.u8(..16) {
+                _ if dataset.has_loci => 9,
                 0 => 14,
                 1..8 => 6,
                 _ => 3,

@@ -42,6 +42,8 @@ pub(crate) fn scanned_variants() -> impl Iterator<Item = VariantIndex> {
 pub struct Dataset {
     files: TempDir,
     pub(crate) list: VariantList,
+    /// Whether some variants affect height. Every scan is then genome-wide, and tests heterogeneity.
+    pub(crate) has_loci: bool,
     pub(crate) earlier_release: EarlierRelease,
     pub(crate) samples: BTreeMap<SiteName, Vec<Sample>>,
     /// Beta and its standard error, for each fit that a checker has asked for.
@@ -81,19 +83,39 @@ impl Dataset {
     ///
     /// Panics if the temporary folder cannot be written.
     pub fn new() -> Arc<Self> {
+        Self::generate(false)
+    }
+
+    /// Does what [`Dataset::new`] does, with three loci for height. One has no effect at the third site.
+    ///
+    /// # Panics
+    ///
+    /// Panics if the temporary folder cannot be written.
+    pub fn with_loci() -> Arc<Self> {
+        Self::generate(true)
+    }
+
+    fn generate(has_loci: bool) -> Arc<Self> {
         let mut rng = Rng::with_seed(0);
-        let variant = |position| Variant {
+        let variant = |number: u32| Variant {
             chromosome: "1",
-            position,
+            position: if has_loci { 1000 * number } else { number },
             id: ".",
             reference: "A",
             alternate: "C",
         };
         let cohort = |(index, &site): (usize, &&str)| {
-            (SiteName::from(site), (0..50 + 6 * index).map(|_| draw_sample(&mut rng)).collect())
+            let mut samples = Vec::from_iter((0..50 + 6 * index).map(|_| draw_sample(&mut rng)));
+            for batch in [2, 10, 18].into_iter().filter(|&batch| has_loci && batch != index as u32)
+            {
+                let variant = batch * BATCH_VARIANTS;
+                samples.iter_mut().for_each(|it| it.height += 0.4 * it.dosages[&variant]);
+            }
+            (SiteName::from(site), samples)
         };
         let dataset = Self {
             files: scratch(),
+            has_loci,
             list: (1..=BATCHES * BATCH_VARIANTS).map(variant).collect(),
             earlier_release: EarlierRelease::load(),
             samples: SITES.iter().enumerate().map(cohort).collect(),

@@ -158,6 +158,15 @@ pub fn simulate_lost_disks(
     simulate_scenario(dataset, Scenario::LostDisks, (seed, Rng::with_seed(seed)), bug)
 }
 
+/// Does what [`simulate`] does, for a schedule that has only random faults.
+pub fn simulate_faults(
+    dataset: &Arc<Dataset>,
+    seed: u64,
+    bug: Option<InjectedBug>,
+) -> SimulationReport {
+    simulate_scenario(dataset, Scenario::Faults, (seed, Rng::with_seed(seed)), bug)
+}
+
 fn simulate_scenario(
     dataset: &Arc<Dataset>,
     scenario: Scenario,

@@ -41,6 +41,14 @@ pub(crate) fn fit(
     fisher_scoring(&rows).filter(is_moderate).or_else(log_f)
 }
 
+/// Returns the score statistic for the hypothesis that the variant's effect on height is `beta`. It is
+/// the share of the residual sum of squares that freeing the effect removes, times the degrees of freedom.
+pub(crate) fn score_statistic(samples: &[&Sample], variant: VariantIndex, beta: f64) -> f64 {
+    let (own, se) = fit(samples, variant, false).expect("least squares always has a fit");
+    let (wald, people) = (((own - beta) / se).powi(2), samples.len() as f64);
+    (people - 2.0) * wald / (people - 3.0 + wald)
+}
+
 /// Fits a logistic model by Fisher scoring with half steps.
 fn fisher_scoring(rows: &[(Vector, f64)]) -> Option<(f64, f64)> {
     let mut beta = [0.0; 3];

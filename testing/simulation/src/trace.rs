@@ -136,8 +136,13 @@ impl ObservedScan {
 pub(crate) struct ClientObservation {
     pub at: Instant,
     pub status: ScanStatus,
+    /// The rows of the variants that have genotypes.
     pub rows: BTreeMap<VariantIndex, ObservedRow>,
+    /// The number of all rows.
+    pub served: usize,
     pub refused: BTreeSet<VariantIndex>,
+    /// Q and its degrees of freedom, at each lead that has them.
+    pub heterogeneity: BTreeMap<VariantIndex, (f64, f64)>,
 }
 
 #[derive(Debug, PartialEq)]

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use cofit_simulation::{Dataset, InjectedBug, Promise, simulate, simulate_lost_disks};
+use cofit_simulation::{
+    Dataset, InjectedBug, Promise, simulate, simulate_faults, simulate_lost_disks,
+};
 
 fn keeps_every_promise(dataset: &Arc<Dataset>, seeds: std::ops::Range<u64>) {
     for seed in seeds {
@@ -34,6 +36,22 @@ fn the_first_schedules_of_lost_disks_keep_every_promise() {
     std::thread::scope(|scope| {
         for first in (0..64).step_by(16) {
             scope.spawn(move || keeps_what_disks_lose(dataset, first..first + 16));
+        }
+    });
+}
+
+#[test]
+fn tests_of_heterogeneity_keep_every_promise() {
+    let dataset = &Dataset::with_loci();
+    std::thread::scope(|scope| {
+        scope.spawn(|| keeps_what_disks_lose(dataset, 0..4));
+        for first in (0..24).step_by(8) {
+            scope.spawn(move || {
+                for seed in first..first + 8 {
+                    let violations = simulate_faults(dataset, seed, None).violations;
+                    assert!(violations.is_empty(), "seed {seed}: {violations:?}");
+                }
+            });
         }
     });
 }

@@ -76,6 +76,9 @@ pub(crate) struct ModelArgs {
     /// Add a column INFO, the imputation quality over all analysed samples
     #[arg(long)]
     info: bool,
+    /// Test whether each locus's lead has the same effect at all sites: HET_Q, HET_DF and HET_P
+    #[arg(long)]
+    heterogeneity: bool,
     /// Fit every variant by Newton-Raphson without approximations. This is the slow reference for
     /// the default method
     #[arg(long)]
@@ -187,6 +190,7 @@ impl ModelArgs {
             options: cofit_core::ModelOptions {
                 info: self.info,
                 rint_residuals: self.rint_residuals,
+                heterogeneity: self.heterogeneity,
             },
         };
         if halves || self.offsets.is_some() || !self.condition.is_empty() {

@@ -47,7 +47,11 @@ impl ScanDriver {
             is_on_trial: was_declined,
         };
         let counts = ProgressStats::from_note(&progress.note, &self.request().sites)?.counts;
-        self.with_quality_checks(sites, &plan, registration.run(member, work, counts)).await
+        let results = async {
+            registration.run(member, work, counts).await?;
+            Box::pin(self.test_heterogeneity(&plan)).await
+        };
+        self.with_quality_checks(sites, &plan, results).await
     }
 
     /// Waits for a commit that still carries rows from a scan group that the scan has left.
@@ -77,6 +81,9 @@ impl ScanDriver {
         for variant in self.unpublished().await? {
             count += 1;
             batches.insert(variant / BATCH_VARIANTS);
+        }
+        if count == 0 {
+            return Ok("the tests of heterogeneity, though every row is published".into());
         }
         Ok(format!(
             "{count} variants, in batches {} (of {BATCH_VARIANTS} variants each)",

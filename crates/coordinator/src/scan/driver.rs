@@ -209,7 +209,7 @@ impl ScanDriver {
             biased;
             status = self.coordinator.charter.wait_for_some(obstacle) => {
                 self.wait_for_commit().await;
-                let is_whole = self.count_published().await? == self.request().variants.count();
+                let is_whole = self.has_all_results().await?;
                 Ok(if is_whole { TerminalStatus { state: ScanState::Complete, reason: None } } else { status })
             }
             status = self.wait_for_withdrawal() => {
@@ -225,7 +225,7 @@ impl ScanDriver {
     /// for another site has no job in which to find that out.
     async fn wait_for_withdrawal(&self) -> Result<TerminalStatus, LedgerError> {
         let site = self.coordinator.stopping_site(&self.scan.id, &self.freeze.record).await;
-        if self.count_published().await? == self.request().variants.count() {
+        if self.has_all_results().await? {
             return std::future::pending().await;
         }
         let failure = JobFailure::Stopped(site, StoppedScans::REASON.into());
@@ -391,6 +391,11 @@ impl ScanDriver {
         }
     }
 
+    async fn has_all_results(&self) -> Result<bool, LedgerError> {
+        Ok(self.count_published().await? == self.request().variants.count()
+            && !self.lacks_heterogeneity().await?)
+    }
+
     pub(super) async fn count_published(&self) -> Result<u64, LedgerError> {
         Ok(self.coordinator.view.ledger.progress(&self.scan.id.0, u64::MAX).await?.published)
     }
@@ -412,11 +417,11 @@ impl ScanDriver {
         view.catch_up().await
     }
 
-    /// Returns `Complete` if the ledger has every row, and otherwise `Incomplete` because of
+    /// Returns `Complete` if the ledger has every result, and otherwise `Incomplete` because of
     /// `cause`.
     async fn conclude(&self, cause: String) -> Result<TerminalStatus, LedgerError> {
         self.wait_for_commit().await;
-        if self.count_published().await? == self.request().variants.count() {
+        if self.has_all_results().await? {
             return Ok(TerminalStatus { state: ScanState::Complete, reason: None });
         }
         let (id, refused) = (&self.scan.id, self.describe_unpublished().await?);

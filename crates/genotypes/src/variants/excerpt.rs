@@ -29,7 +29,7 @@ pub struct VariantQuery {
 }
 
 /// The answer to a [`VariantQuery`] as it travels, before it is verified.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct OfferedExcerpt {
     indices: Vec<VariantIndex>,
     #[serde(with = "serde_bytes")]
@@ -59,6 +59,11 @@ impl ExcerptSource {
         let mut hashes = SubtreeHashes::default();
         list.hash_into(0..list.len(), &mut hashes);
         Self { list, hashes }
+    }
+
+    /// Returns the whole list.
+    pub fn list(&self) -> &VariantList {
+        &self.list
     }
 
     /// Answers `query`, unless it asks for too much or for an index beyond the list.

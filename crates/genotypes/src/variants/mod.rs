@@ -7,6 +7,7 @@ mod builds;
 mod chromosome;
 mod excerpt;
 mod identities;
+mod loci;
 mod names;
 pub mod symbolic;
 mod tsv;
@@ -30,6 +31,7 @@ pub use excerpt::{
     Excerpt, ExcerptSource, GenomePosition, MAX_EXCERPT_VARIANTS, OfferedExcerpt, VariantQuery,
 };
 pub use identities::IdentityProof;
+pub use loci::{GENOME_WIDE_LOG10P, Locus, MAX_LOCUS_GAP_BASES};
 pub use names::VariantNames;
 
 /// A biallelic variant, with the fields of a VCF record.

@@ -77,6 +77,11 @@ pub fn compare(results: &Results, file: &Path) -> Result<Checked, Mismatch> {
     })
 }
 
+/// Returns whether `file` can be read as an export, and has a column with this name.
+pub fn has_column(file: &Path, name: &str) -> bool {
+    open(file).is_ok_and(|(names, _)| names.iter().any(|found| found == name))
+}
+
 /// An export that has been opened, and whose header has been read.
 enum OpenExport {
     Table(File),

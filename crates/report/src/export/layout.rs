@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use cofit_core::{ExtraColumn, Method, VariantIndex};
+use cofit_core::{ExtraColumn, Method, Precision, VariantIndex};
 use cofit_genotypes::{ChromosomeKey, Variant, chromosome_key};
 
 use crate::{Results, VariantStatus};
@@ -22,6 +22,14 @@ impl Cell<'_> {
     /// Returns the cell of the p-value whose negative logarithm is `log10p`.
     pub(super) fn p_value(log10p: f64) -> Self {
         if log10p < 300.0 { libm::exp10(-log10p).min(1.0).into() } else { Self::TinyP(log10p) }
+    }
+
+    /// Returns the cell of an extra column.
+    pub(super) fn extra((column, value): (ExtraColumn, Option<f64>)) -> Self {
+        match column.precision() {
+            Precision::DecimalPlaces(0) => value.map(|count| count as u32).into(),
+            _ => value.into(),
+        }
     }
 }
 
@@ -101,8 +109,8 @@ pub(super) trait Layout {
         if Self::includes(&variant, &status) {
             Self::cells(ListedVariant { variant, is_reference_aligned }, status, row);
             if Self::HAS_EXTRA_COLUMNS {
-                let published = |cell: Option<f64>| status.site_set().and(cell).into();
-                row.extend(results.extra_cells(index).map(published));
+                let published = results.extra_cells(index).map(|cell| status.site_set().and(cell));
+                row.extend(results.extra_columns().zip(published).map(Cell::extra));
             }
         }
     }

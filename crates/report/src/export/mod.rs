@@ -25,7 +25,7 @@ use std::path::{Path, PathBuf};
 
 use cofit_core::Digest;
 use cofit_core::durable::is_stream;
-pub use compare::{Checked, Mismatch, compare};
+pub use compare::{Checked, Mismatch, compare, has_column};
 pub(crate) use layout::method_name;
 use layout::{InfoLayout, Layout, NativeLayout};
 pub(crate) use output::write_atomically;

@@ -48,7 +48,9 @@ impl ColumnBuffer {
             "CHROM" | "ID" | "REF" | "ALT" | "METHOD" | "STATUS" | "SITES" => {
                 ColumnValues::Texts(vec![])
             }
-            "POS" | "N" | "N_CASES" | "N_CALLED" => ColumnValues::Counts(vec![]),
+            "POS" | "N" | "N_CASES" | "N_CALLED" | "HET_Q" | "HET_DF" => {
+                ColumnValues::Counts(vec![])
+            }
             _ => ColumnValues::Reals(vec![]),
         };
         Self { present: Vec::new(), values }

@@ -48,7 +48,7 @@ pub fn write_table<'a>(
             InfoLayout::fill(results, variant, results.get(variant), &mut usual);
             let of_scan = |name: &&str| {
                 let mut cells = results.extra_columns().zip(results.extra_cells(variant));
-                Cell::from(cells.find(|(column, _)| column.name() == *name).and_then(|it| it.1))
+                cells.find(|(column, _)| column.name() == *name).map_or(Cell::Missing, Cell::extra)
             };
             let own = |text: &Option<&'a str>| text.map_or(Cell::Missing, as_text);
             let cells = (row.before.iter().map(own))

@@ -143,6 +143,8 @@ struct GatewayState {
     recent_records: keeper::RecentRecords,
     /// Lets one model be built at a time, because building takes several times the model's memory.
     model_build_lock: Mutex<()>,
+    /// Held while the site computes one scan's statistics of heterogeneity.
+    heterogeneity_lock: tokio::sync::Mutex<()>,
     /// Lets one list of traits read the phenotypes at a time. A read that hangs keeps its thread even
     /// after its job has ended.
     traits_lock: Mutex<()>,
@@ -213,6 +215,7 @@ impl Gateway {
             quality: QualityState::default(),
             recent_records: Default::default(),
             model_build_lock: Mutex::default(),
+            heterogeneity_lock: Default::default(),
             traits_lock: Mutex::default(),
             trait_counting_lock: Arc::default(),
             batch_permits: Semaphore::new(Handle::current().metrics().num_workers()),

@@ -40,7 +40,7 @@ const MAX_LARGE_JOBS: usize = 16;
 /// The most lists of traits that are made at once. They have a limit of their own, so that those which
 /// wait for a hung site take nothing from scans.
 const MAX_TRAITS_JOBS: usize = 8;
-/// The most plans that are made at once, which allows one for each running scan.
+/// The most plans and tests of heterogeneity at once, which allows one for each running scan.
 const MAX_PLAN_JOBS: usize = 128;
 /// The memory that is reserved for a job's own future, apart from its sums.
 const JOB_OVERHEAD_BYTES: usize = 32 << 10;
@@ -306,7 +306,7 @@ impl CoordinatorSession {
         };
         let limit = match job {
             Job::Batch { .. } => None,
-            Job::Plan { .. } => Some(MAX_PLAN_JOBS),
+            Job::Plan { .. } | Job::Heterogeneity { .. } => Some(MAX_PLAN_JOBS),
             Job::Traits(_) => Some(MAX_TRAITS_JOBS),
             Job::Freeze(_) | Job::History(_) | Job::Quality { .. } => Some(MAX_LARGE_JOBS),
         };

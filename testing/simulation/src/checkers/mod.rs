@@ -1,5 +1,6 @@
 //! One checker for each promise. Each returns the first violation that it finds in a trace.
 
+mod heterogeneity;
 mod results;
 mod timeouts;
 mod wire;
@@ -67,7 +68,10 @@ pub(crate) fn check(dataset: &Dataset, trace: &Trace) -> Vec<Violation> {
     let others = [
         (Promise::Witnessed, results::witnessed(trace)),
         (Promise::FailsClosed, wire::fails_closed(trace)),
-        (Promise::Exact, results::exact(dataset, trace)),
+        (
+            Promise::Exact,
+            results::exact(dataset, trace).and_then(|()| heterogeneity::exact(dataset, trace)),
+        ),
         (Promise::Private, wire::private(trace)),
         (Promise::Declared, results::declared(trace)),
         (Promise::Patient, timeouts::only_lost_sites_time_out(trace)),

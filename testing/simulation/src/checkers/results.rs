@@ -21,7 +21,7 @@ pub(super) fn durable(trace: &Trace) -> CheckResult {
             }
         }
         for observation in &scan.observations {
-            let (counted, served) = (observation.status.published, observation.rows.len() as u64);
+            let (counted, served) = (observation.status.published, observation.served as u64);
             require!(
                 counted <= served,
                 "scan {id} counted {counted} rows, and then served {served}"
@@ -163,7 +163,7 @@ pub(super) fn declared(trace: &Trace) -> CheckResult {
                     !trace.first_fault.is_empty(),
                     "scan {id} refused batches although there was no fault: {reason:?}"
                 );
-                let accounted_for = observation.rows.len() + observation.refused.len();
+                let accounted_for = observation.served + observation.refused.len();
                 require!(
                     accounted_for == request.variants.iter().count(),
                     "scan {id} stopped with variants unaccounted for"
@@ -184,7 +184,7 @@ pub(super) fn live(trace: &Trace) -> CheckResult {
             .filter(|observation| observation.status.state == ScanState::Complete)
         {
             require!(
-                observation.rows.len() == scan.request.variants.iter().count(),
+                observation.served == scan.request.variants.iter().count(),
                 "scan {id} is complete without all its rows"
             );
         }

@@ -78,6 +78,10 @@ pub(crate) async fn inject(cluster: &Cluster, mut rng: Rng) {
     for _ in 0..rng.usize(..=3) {
         faults.push(one_fault(cluster, rng.fork(), Some(rng.usize(1..scanned_variants().count()))));
     }
+    // The tests of heterogeneity begin with a scan's last commit.
+    for _ in (0..2).filter(|_| cluster.dataset.has_loci) {
+        faults.push(one_fault(cluster, rng.fork(), Some(cluster.dataset.list.len() as usize)));
+    }
     if cluster.bug == Some(InjectedBug::ResumeFromScratch) {
         restart_coordinators_after_a_commit(cluster).await;
     }

@@ -12,6 +12,7 @@ mod carry_over;
 mod columns;
 mod earlier_plans;
 mod freeze;
+mod heterogeneity;
 mod history;
 mod model;
 mod notices;
@@ -52,6 +53,9 @@ pub(super) fn resolve(
 ) -> Result<ResolvedJob, Rejection> {
     Ok(match job {
         Job::Quality { plan } => ResolvedJob::of(quality::QualityJob(contexts.plan(plan)?)),
+        Job::Heterogeneity { plan, leads } => {
+            ResolvedJob::of(heterogeneity::HeterogeneityJob { plan: contexts.plan(plan)?, leads })
+        }
         Job::Traits(request) => ResolvedJob::of(traits::TraitsJob(*request)),
         Job::Freeze(request) => ResolvedJob::of(freeze::FreezeJob(*request)),
         Job::History(job) => {

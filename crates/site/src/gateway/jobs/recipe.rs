@@ -30,6 +30,7 @@ pub(super) async fn for_scan(
 ) -> Result<Recipe, Rejection> {
     let analysis = &scan.request.analysis;
     check_charter(site, analysis).map_err(Rejection::Refused)?;
+    scan.request.check_heterogeneity(&scan.freeze.record).map_err(Rejection::Refused)?;
     let mut conditioning = analysis.conditioning.iter();
     if let Some(withheld) = conditioning.find(|c| !is_eligible(site, scan, sites, c.variant)) {
         return Err(Rejection::Refused(unusable_for_conditioning(withheld)));
