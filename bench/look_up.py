@@ -4,7 +4,8 @@
     COFIT_BIN=target/release/cofit bench/look_up.py DIR
 
 Each model is looked up twice, in two regions: as a new model, and as one that was admitted before.
-Some rows of each are compared with the pooled fit.
+With --condition, a third look-up conditions on a variant. Some rows of each are compared with the
+pooled fit.
 
 The freeze is padded with variants that no site has, which makes a long list cheaply. Its record of
 eligible variants is therefore smaller than a real one.
@@ -31,8 +32,8 @@ STORED_VARIANTS = 4400
 CHECKED_ROWS = 10
 
 
-def make_data(data: Path, variants: int) -> None:
-    synth(data, preset="borealis", sites=3, people=9000, variants=STORED_VARIANTS)
+def make_data(data: Path, variants: int, sites: int, people: int) -> None:
+    synth(data, preset="borealis", sites=sites, people=people, variants=STORED_VARIANTS)
     draw, position = random.Random(1), 100_000_000
     with (data / "variants.tsv").open("a") as listed:
         for _ in range(variants - STORED_VARIANTS):
@@ -40,10 +41,10 @@ def make_data(data: Path, variants: int) -> None:
             listed.write(f"22\t{position}\trs{draw.getrandbits(30)}\tA\tG\n")
 
 
-def look_up(rig: Rig, scan: Scan, region: str, export: Path) -> list[float]:
+def look_up(rig: Rig, scan: Scan, region: str, export: Path, *options: str) -> list[float]:
     """Returns the seconds that submitting, waiting and exporting took."""
     times = [time.monotonic()]
-    scan_id = rig.cluster.submit(*scan.arguments(), "--region", region)
+    scan_id = rig.cluster.submit(*scan.arguments(), "--region", region, *options)
     times.append(time.monotonic())
     rig.cluster.wait(scan_id)
     times.append(time.monotonic())
@@ -57,10 +58,13 @@ def main() -> None:
     parser.add_argument("folder", type=Path)
     parser.add_argument("--variants", type=int, default=9_000_000)
     parser.add_argument("--repeats", type=int, default=len(TRAITS), choices=range(1, 21))
+    parser.add_argument("--sites", type=int, default=3)
+    parser.add_argument("--people", type=int, default=9000)
+    parser.add_argument("--condition", action="store_true")
     args = parser.parse_args()
     data, seconds, exports = args.folder / "data", {kind: [] for kind in REGIONS}, []
     if not data.exists():
-        make_data(data, args.variants)
+        make_data(data, args.variants, args.sites, args.people)
     with Rig(data, args.folder / "rig", old_disks=False, workers=1, policy="standard") as rig:
         rig.network.round_trip_s = rig.network.analyst_round_trip_s = 0.08
         for trait in TRAITS[: args.repeats]:
