@@ -71,7 +71,7 @@ Both programs ran at once, twenty look-ups each, with a load average above 200. 
 | an admitted model | 6.4 and 8.7 s | 5.7 and 7.9 s | 5.7 and 7.9 s |
 | a new model | 8.4 and 11.6 s | 7.6 and 10.4 s | 7.5 and 10.8 s |
 
-**Rejected: the plan's notices in the round of its objections** ([the patch](../experiments/plan-notices-round/plan.patch)). It saves one round. But with it,
+**Rejected: the plan's notices in the round of its objections**. It saves one round. But with it,
 `a_scan_gets_the_same_rows_while_sites_keep_restarting` took 20.5 s of virtual time against a limit of 17, each time. We did not find out why, so
 that test's time may depend on where in a job its restarts fall.
 

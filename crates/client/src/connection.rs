@@ -44,6 +44,9 @@ impl CoordinatorApi for Analyst {
     }
 
     async fn ask(&mut self, request: Request) -> Result<Reply, Error> {
+        if let Some(index) = self.early_replies.iter().position(|it| it.0 == encode(&request)) {
+            return Ok(self.early_replies.remove(index).1);
+        }
         let began = Instant::now();
         (self.failovers, self.is_in_doubt) = (0, false);
         loop {
@@ -61,6 +64,10 @@ impl CoordinatorApi for Analyst {
             }
         }
     }
+}
+
+fn encode(request: &Request) -> Vec<u8> {
+    postcard::to_stdvec(request).expect("our own types serialise")
 }
 
 /// Returns whether a sound coordinator usually answers a request at once, and whether two may get it.
@@ -104,6 +111,15 @@ fn confirms_entry(request: &Request, reply: &Reply) -> bool {
 }
 
 impl Analyst {
+    /// Fetches in one round trip the replies to `requests` that are about to be made. Each must name
+    /// something that never changes. If any fails, they are all made again in the usual way.
+    pub(crate) async fn read_ahead(&mut self, requests: &[Request]) {
+        if self.link.is_some() && self.is_position_checked {
+            let replies = self.exchange_all(&Vec::from_iter(requests)).await.unwrap_or_default();
+            self.early_replies = requests.iter().map(encode).zip(replies).collect();
+        }
+    }
+
     /// Returns whether some coordinator has yet to fail the present request.
     fn is_first_round(&self) -> bool {
         self.failovers < self.charter.coordinators.len()

@@ -99,6 +99,8 @@ pub struct Analyst {
     is_position_checked: bool,
     /// The charter that came with the last reply, until it has been taken up.
     charter_reply: Option<Reply>,
+    /// The replies that [`Self::read_ahead`] has fetched, each with its encoded request.
+    early_replies: Vec<(Vec<u8>, Reply)>,
     /// The coordinator to try first.
     preferred: usize,
     /// How often a coordinator has failed to answer the present request.
@@ -192,6 +194,7 @@ impl Analyst {
             link: None,
             is_position_checked: false,
             charter_reply: None,
+            early_replies: Vec::new(),
             preferred: 0,
             failovers: 0,
             is_in_doubt: false,

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use cofit_core::{Digest, Row};
 use cofit_genotypes::{Excerpt, MAX_EXCERPT_VARIANTS, VariantList, VariantQuery};
-use cofit_protocol::analyst::{Request, ScanState, Snapshot};
-use cofit_protocol::{FreezeOutline, ScanRequest, Selection, Signed};
+use cofit_protocol::analyst::{Reply, Request, ScanState, Snapshot};
+use cofit_protocol::{FreezeOutline, ScanRequest, Selection, Signed, keys};
 use cofit_report::Results;
 
 use crate::{Analyst, BatchSpool, Error, Evidence, ScanReader, ask, freeze, untrusted};
@@ -16,6 +16,11 @@ pub struct FoundVariants {
     pub list: VariantList,
     /// The index of each in the freeze.
     pub indices: Vec<u32>,
+}
+
+/// Returns the requests for a freeze, and for those of its variants that `query` asks for.
+fn requests_for_excerpt(freeze: Digest, query: &VariantQuery) -> Vec<Request> {
+    vec![Request::Document(keys::freeze(&freeze)), Request::Variants(freeze, query.clone())]
 }
 
 impl Analyst {
@@ -47,6 +52,7 @@ impl Analyst {
         query: Option<VariantQuery>,
     ) -> Result<FoundVariants, Error> {
         if let Some(query) = query {
+            self.read_ahead(&requests_for_excerpt(digest, &query)).await;
             let outline = freeze(self, digest).await?;
             if let Some(Excerpt { list, indices, .. }) =
                 self.excerpt(digest, &outline, query).await?
@@ -82,12 +88,18 @@ impl Analyst {
         if !is_small || request.dry_run || snapshot.status.state != ScanState::Complete {
             return Ok(None);
         }
-        let outline = freeze(self, request.freeze).await?;
-        if request.variants == Selection::all(outline.variants) {
-            return Ok(None);
-        }
         let asked = Vec::from_iter(request.variants.iter());
         let query = VariantQuery { indices: asked.clone(), ..VariantQuery::default() };
+        let (scan, mut reads) =
+            (snapshot.request.id(), requests_for_excerpt(request.freeze, &query));
+        reads.extend(snapshot.site_sets.iter().map(|it| Request::Document(keys::plan(&scan, it))));
+        reads.push(Request::Batches { scan, after: 0, upto: snapshot.upto });
+        self.read_ahead(&reads).await;
+        let outline = freeze(self, request.freeze).await?;
+        if request.variants == Selection::all(outline.variants) {
+            self.early_replies.retain(|(_, reply)| !matches!(reply, Reply::Variants(_)));
+            return Ok(None);
+        }
         let excerpt = self.excerpt(request.freeze, &outline, query).await?;
         let Some(Excerpt { list, proof, .. }) = excerpt.filter(|found| found.indices == asked)
         else {

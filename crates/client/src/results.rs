@@ -52,6 +52,18 @@ impl Analyst {
         id: &ScanId,
     ) -> Result<(Results, Evidence, Option<u64>), Error> {
         let snapshot = snapshot(self, id).await?;
+        self.results_as_of(snapshot).await
+    }
+
+    /// Does what [`Analyst::results_with_evidence`] does, for a snapshot that the caller has taken.
+    ///
+    /// # Errors
+    ///
+    /// Fails in the same ways.
+    pub async fn results_as_of(
+        &mut self,
+        snapshot: Snapshot,
+    ) -> Result<(Results, Evidence, Option<u64>), Error> {
         self.wait_until_key_is_accepted().await?;
         if let Some((results, evidence)) = self.look_up_results(&snapshot).await? {
             return Ok((results, evidence, None));

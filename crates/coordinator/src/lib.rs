@@ -35,6 +35,7 @@
 mod admission;
 mod api;
 mod charter;
+mod completions;
 mod control;
 mod excerpts;
 mod health;
@@ -116,6 +117,7 @@ pub struct Coordinator {
     publications: scan::PublicationTimes,
     schedulers: BatchSchedulers,
     admissions: AdmissionQueues,
+    completions: completions::Completions,
     quality_permits: scan::QualityPermits,
     heterogeneity_permits: tokio::sync::Semaphore,
     request_permits: request_limits::RequestPermits,
@@ -178,6 +180,7 @@ impl Coordinator {
             request_permits: Default::default(),
             schedulers: BatchSchedulers::default(),
             admissions: AdmissionQueues::default(),
+            completions: Default::default(),
             last_rejections: std::sync::Mutex::default(),
             web_login: OnceLock::new(),
             peer_memory_bytes: OnceLock::new(),

@@ -98,8 +98,14 @@ async fn resolve(
         Err(error) => (Err(error.to_string()), PrivateCounts::default()),
     };
     let mine = postcard::to_stdvec(&(site, mine)).expect("our own types serialise");
+    let (all, on_components) = cofit_core::side_by_side(
+        sum,
+        |mut sum| async move { sum.all_gather_within(mine, USUAL_REPORT_BYTES).await },
+        |mut sum| async move { own_components::notice(table, samples, analysis, &mut sum).await },
+    )
+    .await;
     let mut reports = Vec::new();
-    for bytes in sum.all_gather_within(mine, USUAL_REPORT_BYTES).await {
+    for bytes in all {
         let (site, report): (SiteName, Result<ColumnReport, String>) =
             decode_within(&bytes, MAX_MESSAGE_BYTES).ok_or(ModelError::UndecodableMessage)?;
         let report = report.map_err(|error| ModelError::Table { site: site.clone(), error })?;
@@ -131,7 +137,7 @@ async fn resolve(
     if levels.iter().map(BTreeSet::len).sum::<usize>() > MAX_COLUMNS {
         return Err(ModelError::Unsupported(TOO_LARGE.into()));
     }
-    notices.extend(own_components::notice(table, samples, analysis, sum).await);
+    notices.extend(on_components);
     let levels = levels.into_iter().map(Vec::from_iter).collect();
     let with_trait = codings.iter().filter(|(_, own)| *own != coding::TraitCoding::Empty).count();
     Ok((ResolvedModel { analysis: analysis.clone(), family, levels, notices }, with_trait))

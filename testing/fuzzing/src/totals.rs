@@ -220,6 +220,7 @@ async fn admit_twice(
         dry_run: false,
         approval: None,
     });
+    cofit_disclosure::checks::agree(history, sum).await.ok()?;
     admit(consortium, history, source, &submissions, sum).await.ok().map(drop)
 }
 

@@ -5,10 +5,10 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
-use cofit_client::Analyst;
+use cofit_client::{Analyst, snapshot};
 use cofit_core::RowCounts;
 use cofit_protocol::ScanId;
-use cofit_protocol::analyst::ScanState;
+use cofit_protocol::analyst::{ScanState, Snapshot};
 use cofit_report::{Format, Report, Results, safe_destination, write_export};
 use serde_json::json;
 
@@ -97,8 +97,12 @@ pub(crate) async fn results(
 ) -> Result<()> {
     output.keep_out_of(&args.out);
     let id = full_id(analyst, &args.scan.id).await?;
-    require_rows(analyst, &id).await?;
-    let Exported { text, object, problem } = export(analyst, &id, &args.out, &args.format).await?;
+    let snapshot = snapshot(analyst, &id).await?;
+    if let Some(why) = snapshot.status.why_not_exportable() {
+        bail!(why);
+    }
+    let Exported { text, object, problem } =
+        export(analyst, snapshot, &args.out, &args.format).await?;
     output.print(&text, &object)?;
     problem.map_or(Ok(()), |problem| bail!(problem))
 }
@@ -114,11 +118,12 @@ pub(crate) struct Exported {
 /// Writes a scan's published rows to `asked`, or beside it if that file may have more.
 pub(crate) async fn export(
     analyst: &mut Analyst,
-    id: &ScanId,
+    snapshot: Snapshot,
     asked: &Path,
     FormatArgs { format, assembly }: &FormatArgs,
 ) -> Result<Exported> {
-    let (mut results, evidence, missing) = analyst.results_with_evidence(id).await?;
+    let id = &snapshot.request.id();
+    let (mut results, evidence, missing) = analyst.results_as_of(snapshot).await?;
     print_notices(&results, id);
     results.provenance.fields.extend(assembly.clone().map(|build| ("assembly".into(), build)));
     let (published, refused) = (results.published(), results.refused());

@@ -115,8 +115,9 @@ async fn export_all(
             StudyRow::check_name(name).map_err(anyhow::Error::msg)?;
             ensure!(!files.contains_key(name), "another scan of the study has this name");
             ensure!(scan.variants > 0, "it is a dry run");
+            let snapshot = cofit_client::snapshot(analyst, &scan.id).await?;
             ensure!(is_complete(scan), "it is {}, so it was not exported", scan.state);
-            export(analyst, &scan.id, &folder.join(format!("{name}.{extension}")), format).await
+            export(analyst, snapshot, &folder.join(format!("{name}.{extension}")), format).await
         };
         match exported.await {
             Ok(exported) => {

@@ -195,6 +195,7 @@ impl Replicator<'_> {
         let hung = |_| LedgerError::Unavailable("the database does not answer".into());
         timeout(limit, routine).await.map_err(hung)??;
         self.summarise();
+        self.coordinator.completions.announce(self.coordinator);
         // This precedes giving up the lead, so the sites tell the next leader before they report.
         self.share_loss();
         self.adopt().await

@@ -140,14 +140,19 @@ async fn drive_from_ledger(
             }
         }
     };
-    // The rows are witnessed first, so that a client that sees the scan end can fetch them all.
-    view.wait_until_witnessed(view.ledger.head().await?.sequence).await?;
+    // A client that sees the scan end must be able to fetch all its rows. A scan is shown as complete
+    // only once that entry is witnessed itself, so its rows need no wait of their own.
+    if terminal_status.state != ScanState::Complete {
+        view.wait_until_witnessed(view.ledger.head().await?.sequence).await?;
+    }
     tracing::info!(scan = %id, state = %terminal_status.state, reason = terminal_status.reason, "ended");
-    let is_final = matches!(terminal_status.state, ScanState::Complete | ScanState::Failed);
-    view.append(Some(lease), vec![LedgerEvent::Ended(id.clone(), terminal_status).entry(None)])
-        .await?;
-    if is_final {
-        coordinator.site_connections.broadcast(&ToSite::ScanEnded(digest));
+    let state = terminal_status.state;
+    let entry = LedgerEvent::Ended(id.clone(), terminal_status).entry(None);
+    let end = view.append(Some(lease), vec![entry]).await?;
+    match state {
+        ScanState::Complete => coordinator.completions.add(id.clone(), end.sequence),
+        ScanState::Failed => coordinator.site_connections.broadcast(&ToSite::ScanEnded(digest)),
+        _ => {}
     }
     view.catch_up().await
 }

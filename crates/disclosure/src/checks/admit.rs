@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cofit_core::{Digest, SecureSum};
+use cofit_core::{Digest, SecureSum, side_by_side};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -15,13 +15,12 @@ use super::evaluate::Evaluator;
 use super::former_sites;
 use super::history::{
     Body, EntryRef, Event, History, HistoryEntry, HistoryError, HistoryRecord, PrivatePart, View,
-    agree,
 };
 use super::job::{CheckJob, Submission, Target};
 use super::messages::gather_within;
 use super::outlier::find_outliers;
 use super::pair::{Comparer, Pairs};
-use super::share::{Shares, find_exposures};
+use super::share::{Shares, SiteSizes, find_exposures};
 use super::verdict::{Cause, CheckResult, CheckVerdict, Hold};
 use crate::Consortium;
 
@@ -48,6 +47,7 @@ struct ClosingStatement {
 
 /// Checks `submissions` against the history and each other, and adds the admitted columns to it.
 ///
+/// The sites must have the same records, as after [`agree`](super::agree).
 /// The future computes for seconds between its rounds, so it needs a thread that may block.
 ///
 /// # Errors
@@ -60,7 +60,6 @@ pub async fn admit(
     submissions: &[Submission],
     sum: &mut impl SecureSum,
 ) -> Result<Admissions, HistoryError> {
-    agree(history, sum).await?;
     let view = View::of(history);
     if view.needs_rebuild {
         return Err(HistoryError::WrongKey);
@@ -94,9 +93,19 @@ pub async fn admit(
     };
     evidence.distances = distances.as_ref();
     let columns = passing_columns(&job, evidence);
-    let outliers = find_outliers(&job, &pairs, columns, evaluator.values.as_ref(), sum).await;
+    let (outliers, sizes) = {
+        let (job, pairs, tested, values) = (&job, &pairs, &columns, evaluator.values.as_ref());
+        let people = source.people().len();
+        side_by_side(
+            sum,
+            |mut sum| async move { find_outliers(job, pairs, tested.clone(), values, &mut sum).await },
+            |mut sum| async move { SiteSizes::sum(job, tested, people, &mut sum).await },
+        )
+        .await
+    };
     evidence.outliers = Some(&outliers);
-    let shares = find_exposures(&job, &pairs, columns_to_weigh(&job, evidence), source, sum).await;
+    let shares =
+        find_exposures(&job, &pairs, columns_to_weigh(&job, evidence), &sizes, source, sum).await;
     let mut outcome = decide(&job, CheckTotals { shares: Some(&shares), ..evidence });
     add_voters(&job, &pairs, &mut outcome, sum).await?;
 

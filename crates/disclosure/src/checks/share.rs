@@ -13,7 +13,7 @@ use cofit_core::defence::Defence;
 use cofit_core::{MIN_SITE_SHARE, SecureSum};
 
 use super::approval::Check;
-use super::column::{ColumnSource, Role};
+use super::column::{ColumnSource, Role, ScanDefinition};
 use super::job::{CheckJob, MIN_ANALYSED_PEOPLE, NewColumn, Target};
 use super::pair::{Comparer, Pairs};
 use super::verdict::Concentration;
@@ -73,26 +73,77 @@ impl Part {
     }
 }
 
-/// Tests who is analysed and the trait among the job's `columns`, in at most four rounds.
+/// For each weighed column, this site's share of the genotyped people at its scan's sites, and whether
+/// those sites are balanced. Neither depends on the column's values, so no check need come first.
+#[derive(Default)]
+pub(crate) struct SiteSizes(BTreeMap<usize, (f64, bool)>);
+
+impl SiteSizes {
+    /// Compares this site's number of genotyped `people` with the others', in two rounds.
+    pub(crate) async fn sum(
+        job: &CheckJob<'_>,
+        columns: &[usize],
+        people: usize,
+        sum: &mut impl SecureSum,
+    ) -> Self {
+        let tested = tested_columns(job, columns);
+        if tested.is_empty() {
+            return Self::default();
+        }
+        let genotyped =
+            |&column: &usize| on_grid(own_scan(job, column).map_or(0, |_| people) as f64);
+        let mine = Vec::from_iter(tested.iter().map(genotyped));
+        let shares =
+            Vec::from_iter(pool(mine, sum).await.into_iter().map(|share| share.unwrap_or(0.0)));
+        let votes = shares.iter().map(|&share| vote(share, BALANCE_MARGIN * MIN_SITE_SHARE));
+        let are_balanced = sum.sum_i64(votes.collect()).await.into_iter().map(are_enough);
+        Self(tested.into_iter().zip(shares.into_iter().zip(are_balanced)).collect())
+    }
+}
+
+fn tested_columns(job: &CheckJob, columns: &[usize]) -> Vec<usize> {
+    let is_tested =
+        |&column: &usize| is_weighed(&job.columns[column]) && Defence::MinSampleCount.is_enabled();
+    columns.iter().copied().filter(is_tested).collect()
+}
+
+/// Returns a column's scan, if this site is in it.
+fn own_scan<'a>(job: &'a CheckJob, column: usize) -> Option<&'a ScanDefinition> {
+    let scan = job.scan_of(column).map(|scan| &scan.submission.scan);
+    scan.filter(|scan| scan.sites.contains(job.consortium.me))
+}
+
+/// Adds the sites' weights, and returns this site's share of each total that is not zero.
+async fn pool(mine: Vec<f64>, sum: &mut impl SecureSum) -> Vec<Option<f64>> {
+    let totals = sum.sum_f64(mine.clone()).await;
+    let share = |(mine, total): (f64, f64)| (total > 0.0).then(|| (mine / total).min(1.0));
+    Vec::from_iter(mine.into_iter().zip(totals).map(share))
+}
+
+fn vote(share: f64, full: f64) -> i64 {
+    (FULL_VOTE as f64 * (share / full).min(1.0)) as i64
+}
+
+fn are_enough(votes: i64) -> bool {
+    votes >= MIN_SITES as i64 * FULL_VOTE
+}
+
+/// Tests who is analysed and the trait among the job's `columns`, in at most three rounds.
 pub(crate) async fn find_exposures(
     job: &CheckJob<'_>,
     pairs: &Pairs,
     columns: Vec<usize>,
+    sizes: &SiteSizes,
     source: &impl ColumnSource,
     sum: &mut impl SecureSum,
 ) -> Shares {
     let mut shares = Shares(columns.iter().map(|&column| (column, None)).collect());
-    let tested =
-        Vec::from_iter(columns.into_iter().filter(|&column| is_weighed(&job.columns[column])));
-    if tested.is_empty() || !Defence::MinSampleCount.is_enabled() {
+    let tested = tested_columns(job, &columns);
+    if tested.is_empty() {
         return shares;
     }
-    let parts = pool_weights(job, &tested, source, sum).await;
-    let vote = |share: f64, full: f64| (FULL_VOTE as f64 * (share / full).min(1.0)) as i64;
-    let are_enough = |votes: i64| votes >= MIN_SITES as i64 * FULL_VOTE;
-    let balance = parts.iter().map(|part| vote(part.genotyped, BALANCE_MARGIN * MIN_SITE_SHARE));
-    let balance = sum.sum_i64(balance.collect()).await;
-    let full_share = |index: usize| parts[index].full_share(are_enough(balance[index]));
+    let parts = pool_weights(job, &tested, sizes, source, sum).await;
+    let full_share = |index: usize| parts[index].full_share(sizes.0[&tested[index]].1);
     let votes = parts.iter().enumerate().flat_map(|(index, part)| {
         let capped = vote(part.share.unwrap_or(0.0), full_share(index));
         [part.dominates().into(), capped, part.has_people.into()]
@@ -194,31 +245,23 @@ fn on_grid(weight: f64) -> f64 {
 async fn pool_weights(
     job: &CheckJob<'_>,
     columns: &[usize],
+    sizes: &SiteSizes,
     source: &impl ColumnSource,
     sum: &mut impl SecureSum,
 ) -> Vec<Part> {
-    let in_scan = |column: usize| {
-        let scan = job.scan_of(column).map(|scan| &scan.submission.scan);
-        scan.filter(|scan| scan.sites.contains(job.consortium.me))
-    };
-    let weights = columns.iter().flat_map(|&column| {
-        let genotyped = in_scan(column).map_or(0, |_| source.people().len());
-        [weight(&job.columns[column]), on_grid(genotyped as f64)]
-    });
-    let mine: Vec<f64> = weights.collect();
-    let totals = sum.sum_f64(mine.clone()).await;
-    let share = |at: usize| (totals[at] > 0.0).then(|| (mine[at] / totals[at]).min(1.0));
+    let weights = columns.iter().map(|&column| weight(&job.columns[column]));
+    let shares = pool(weights.collect(), sum).await;
     let part = |(index, &column): (usize, &usize)| {
         // A rare trait often has no case at a site, and an ordinary scan must not be held for that.
-        let people = match (job.columns[column].summary.spread.people, in_scan(column)) {
+        let people = match (job.columns[column].summary.spread.people, own_scan(job, column)) {
             (0, Some(scan)) if !job.is_strict() && needed_sites(job, column) > 0 => {
                 source.people_of_one_class(&scan.recipe)
             }
             (people, _) => people,
         };
         Part {
-            share: share(2 * index),
-            genotyped: share(2 * index + 1).unwrap_or(0.0),
+            share: shares[index],
+            genotyped: sizes.0[&column].0,
             has_people: people >= MIN_ANALYSED_PEOPLE,
         }
     };

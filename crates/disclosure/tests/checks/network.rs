@@ -208,6 +208,7 @@ impl Network {
                 .iter_mut()
                 .flat_map(|s| &mut s.approval)
                 .for_each(|a| a.consent = site.consents);
+            cofit_disclosure::checks::agree(&mut site.history, sum).await?;
             admit(consortium, &mut site.history, &site.files, &submissions, sum).await
         })?;
         admissions.record.iter().for_each(|record| self.append(record));

@@ -48,12 +48,27 @@ impl HistoryLock {
         Self { history: Mutex::new(history), holder: watch::Sender::default(), turns: Turns::new() }
     }
 
-    /// Takes the lock, together with the other sites of the job.
+    /// Takes this site's lock if it is free. The job must release it unless its next round shows that
+    /// all sites have theirs.
+    pub(super) async fn try_lock(
+        &self,
+        sites: &SiteSet,
+        job: &JobHandle,
+    ) -> Option<MutexGuard<'_, History>> {
+        // The attempt whose rounds are replayed may not have let go yet.
+        if job.is_replaying.load(Relaxed) {
+            return Some(self.lock_here(sites, job).await);
+        }
+        let guard = self.history.try_lock().ok()?;
+        self.holder.send_replace(job.pending_total.clone());
+        Some(guard)
+    }
+
+    /// Waits for the lock, together with the other sites of the job.
     ///
     /// Two jobs may reach two sites in opposite orders. So the first site of each privacy group takes
-    /// its lock, and the other sites follow. That takes one round if all those locks are free. Otherwise
-    /// they are released, and taken in the charter's order of groups, with one round for each. A site set
-    /// is a union of groups, so this is lock ordering across the consortium.
+    /// its lock, in the charter's order of groups and with one round for each, and the other sites
+    /// follow. A site set is a union of groups, so this is lock ordering across the consortium.
     pub(super) async fn lock(
         &self,
         consortium: &Consortium<'_>,
@@ -62,23 +77,12 @@ impl HistoryLock {
     ) -> MutexGuard<'_, History> {
         let groups = consortium.groups.iter().filter(|group| group.is_subset(consortium.sites));
         let leads = Vec::from_iter(groups.map(|group| group.iter().next() == Some(consortium.me)));
-        let (mut guard, mut goes_in_order) = (None, leads.len() < 2);
-        if !goes_in_order {
-            let is_leader = leads.contains(&true);
-            guard = is_leader.then(|| self.history.try_lock().ok()).flatten();
-            if guard.is_some() {
-                self.holder.send_replace(job.pending_total.clone());
+        let mut guard = None;
+        for is_leader in leads {
+            if is_leader {
+                guard = Some(self.lock_here(consortium.sites, job).await);
             }
-            goes_in_order = sum.sum_i64(vec![(is_leader && guard.is_none()).into()]).await != [0];
-        }
-        if goes_in_order {
-            guard = None;
-            for is_leader in leads {
-                if is_leader {
-                    guard = Some(self.lock_here(consortium.sites, job).await);
-                }
-                sum.sum_i64(vec![0]).await;
-            }
+            sum.sum_i64(vec![0]).await;
         }
         match guard {
             Some(guard) => guard,

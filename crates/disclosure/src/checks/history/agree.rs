@@ -10,6 +10,16 @@ use crate::checks::messages::gather;
 /// The most records that are sent at once, which bounds the memory of a site that lost them all.
 const MAX_RECORDS_PER_GATHER: usize = 32;
 
+impl History {
+    /// Returns a digest of which records are stored, unless one is damaged. Sites that all have the same
+    /// digest need not [`agree`].
+    pub fn summary(&self) -> Option<Digest> {
+        let ids = Vec::from_iter(self.stored_ids());
+        let is_whole = self.damaged.is_empty() && ids.len() == self.records.len();
+        is_whole.then(|| Digest::of("cofit history ids", &ids))
+    }
+}
+
 /// Gives every site each record that any of them holds. This takes one round if none is missing.
 ///
 /// # Errors

@@ -14,7 +14,7 @@ use cofit_protocol::history::{Basis, Candidate, CheckedScan, Decision, HistoryOu
 use super::columns::SiteData;
 use super::earlier_plans::EarlierPlans;
 use super::history::{HistoryJobResult, HistoryRun, Interruption, unusable};
-use super::recipe::{self, Rejection};
+use super::recipe::{self, ColumnPermission, Rejection};
 use super::{DeclineReason, VerifiedScan, frozen_genotypes, registered};
 use crate::ConsentRequest;
 
@@ -62,17 +62,25 @@ pub(super) async fn decide(
     let is_used = |name: &String| {
         scans.iter().any(|scan| registered::is_covariate_of(&scan.request.analysis, name))
     };
-    registered::check_agreement(site, is_used, sum).await?;
-
     let shared = &data;
-    let prepared = in_lockstep(&applicants, sum, |applicant, mut sum| async move {
+    let asked = Vec::from_iter(applicants.iter().map(|it| it.earlier.is_none().then_some(it.scan)));
+    let ask = |mut sum| async move {
+        in_lockstep(asked, &mut sum, |scan, mut sum| async move {
+            Some(ColumnPermission::ask(site, shared, scan?, &mut sum).await)
+        })
+        .await
+    };
+    let permissions = registered::check_agreement_beside(site, is_used, ask, sum).await?;
+
+    let asked = Vec::from_iter(applicants.iter().zip(permissions));
+    let prepared = in_lockstep(asked, sum, |(applicant, permission), mut sum| async move {
         let family = applicant.earlier_plans.family();
-        match &applicant.earlier {
-            Some(earlier) => Ok(earlier.clone()),
-            None => recipe::for_scan(site, shared, applicant.scan, family, run.sites, &mut sum)
-                .await
-                .map(CheckedScan::new),
-        }
+        let Some(permission) = permission else {
+            return Ok(applicant.earlier.clone().expect("every other scan has asked"));
+        };
+        recipe::for_scan(site, shared, applicant.scan, permission, family, run.sites, &mut sum)
+            .await
+            .map(CheckedScan::new)
     })
     .await;
     let _reservation = data.reserve_columns(&run.sender.link, columns_held(&prepared))?;
@@ -82,8 +90,14 @@ pub(super) async fn decide(
         data.fetch_dosages(site, &checked.recipe).await;
         submissions.push(submission(run, applicant, checked));
     }
-    // The lock is taken only once every site has read its files.
-    sum.sum_i64(vec![0]).await;
+    // The lock is taken only once every site has read its files. The rounds so far show that for all
+    // but dosages and consents.
+    let has_read_more = |it: &VerifiedCandidate| {
+        it.earlier.is_some() || !it.scan.request.analysis.conditioning.is_empty()
+    };
+    if applicants.iter().any(has_read_more) {
+        sum.sum_i64(vec![0]).await;
+    }
 
     let has_earlier_scans = run.job.has_earlier_scans || site.has_earlier_history();
     let lacks_earlier_scans = |history: &History| has_earlier_scans && !history.carried_over();

@@ -4,8 +4,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use cofit_core::sum::SharedSum;
 use cofit_core::{Digest, SecureSum, SiteSet, side_by_side};
-use cofit_disclosure::checks::{History, HistoryError, HistoryRecord};
+use cofit_disclosure::checks::{History, HistoryError, HistoryRecord, agree};
 use cofit_protocol::history::{HistoryJob, HistoryOutcome, HistoryTask, HistoryUpdate};
 use cofit_protocol::site::Reply;
 use tokio::sync::MutexGuard;
@@ -125,8 +126,7 @@ impl<'a> HistoryRun<'a> {
         Ok(HistoryUpdate { sites: self.sites.clone(), record, outcome })
     }
 
-    /// Locks the history, and completes it from the ledger. The checks themselves then add the
-    /// records that only other sites have.
+    /// Locks the history, and completes it from the ledger and from the other sites.
     ///
     /// A job should read its files first, so that a read that hangs blocks no other job.
     pub(super) async fn history(
@@ -139,11 +139,44 @@ impl<'a> HistoryRun<'a> {
     /// Does the same, and finds in the same round whether `holds` is true of any site's history.
     pub(super) async fn history_and_vote(
         &self,
-        holds: impl FnOnce(&History) -> bool,
+        holds: impl Fn(&History) -> bool,
         sum: &mut impl SecureSum,
     ) -> Result<(MutexGuard<'a, History>, bool), Interruption> {
-        let consortium = self.site.consortium(self.sites);
-        let mut history = self.site.history.lock(&consortium, self.handle, sum).await;
+        let mut guard = self.site.history.try_lock(self.sites, self.handle).await;
+        loop {
+            let lacking = guard.as_mut().map(|history| self.restore(history)).transpose()?;
+            let votes = [guard.is_none(), guard.as_deref().is_some_and(&holds)].map(i64::from);
+            let summary = guard.as_ref().and_then(|history| history.summary());
+            let report = (summary.is_some(), summary.unwrap_or_default());
+            let compare = |mut sum| async move {
+                side_by_side(
+                    &mut sum,
+                    |mut sum| async move { sum.all_gather(lacking.unwrap_or_default()).await },
+                    |mut sum| async move { super::gather(report, &mut sum).await },
+                )
+                .await
+            };
+            let vote = |mut sum: SharedSum| async move { sum.sum_i64(votes.into()).await };
+            let ((lacking, reports), votes) = side_by_side(sum, compare, vote).await;
+            let Some(mut history) = guard.take().filter(|_| votes[0] == 0) else {
+                let consortium = self.site.consortium(self.sites);
+                guard = Some(self.site.history.lock(&consortium, self.handle, sum).await);
+                continue;
+            };
+            let lacking = lacking.concat();
+            let lacking: BTreeSet<_> = lacking.as_chunks().0.iter().copied().map(Digest).collect();
+            if !lacking.is_empty() {
+                return Err(Interruption::Lacking(Vec::from_iter(lacking)));
+            }
+            if reports.iter().any(|theirs| *theirs != (true, report.1)) {
+                agree(&mut history, sum).await.map_err(unusable)?;
+            }
+            return Ok((history, votes[1] != 0));
+        }
+    }
+
+    /// Adds the records that came with the job, and returns the ids of those that only the ledger has.
+    fn restore(&self, history: &mut History) -> Result<Vec<u8>, DeclineReason> {
         for update in &self.job.restored {
             let update = update.verify_published(self.site.charter()).map_err(|e| e.to_string())?;
             update.record.map(|record| history.insert(record)).transpose().map_err(unusable)?;
@@ -154,19 +187,7 @@ impl<'a> HistoryRun<'a> {
                 lacking.push(id);
             }
         }
-        let lacking = lacking.iter().take(MAX_LACKING).flat_map(|id| id.0).collect();
-        let vote = vec![holds(&history).into()];
-        let (all, votes) = side_by_side(
-            sum,
-            |mut sum| async move { sum.all_gather(lacking).await.concat() },
-            |mut sum| async move { sum.sum_i64(vote).await },
-        )
-        .await;
-        let lacking: BTreeSet<_> = all.as_chunks().0.iter().copied().map(Digest).collect();
-        match lacking.is_empty() {
-            true => Ok((history, votes != [0])),
-            false => Err(Interruption::Lacking(Vec::from_iter(lacking))),
-        }
+        Ok(lacking.iter().take(MAX_LACKING).flat_map(|id| id.0).collect())
     }
 
     /// Writes a line to the audit log and syncs it, or declines.

@@ -5,6 +5,7 @@
 
 use cofit_core::defence::Defence;
 use cofit_core::format::Stored;
+use cofit_core::sum::SharedSum;
 use cofit_core::{Analysis, Columns, Digest, SecureSum, SiteSet, side_by_side};
 use cofit_disclosure::checks::{ColumnSource, fingerprint};
 use cofit_protocol::history::{CheckedScan, Decision, HistoryUpdate, Ruling};
@@ -16,7 +17,7 @@ use cofit_regression::{
 
 use super::columns::SiteData;
 use super::earlier_plans::{EarlierPlans, INPUTS_CHANGED, input_pin};
-use super::recipe::{self, Rejection};
+use super::recipe::{self, ColumnPermission, Rejection};
 use super::site_job::{SiteJob, conditions_on};
 use super::{DeclineReason, GatewayState, VerifiedScan, frozen_genotypes, gather, notices, planes};
 use crate::blocking::{block_in_place_future, poll_with_permit};
@@ -97,13 +98,19 @@ pub(super) async fn make(
         // The scan was admitted on these sites before it began on others.
         Some(checked) if !earlier.allows(&checked.recipe) => Verdict::Outdated,
         Some(checked) => fit(site, scan, &mut data, pinned, checked, &sites, sum).await?,
-        None => match recipe::for_scan(site, &data, scan, earlier.family(), &sites, sum).await {
-            Ok(recipe) => {
-                fit(site, scan, &mut data, pinned, CheckedScan::new(recipe), &sites, sum).await?
+        None => {
+            let permission = ColumnPermission::ask(site, &data, scan, sum).await;
+            match recipe::for_scan(site, &data, scan, permission, earlier.family(), &sites, sum)
+                .await
+            {
+                Ok(recipe) => {
+                    fit(site, scan, &mut data, pinned, CheckedScan::new(recipe), &sites, sum)
+                        .await?
+                }
+                Err(Rejection::Refused(reason)) => Verdict::Refused(reason),
+                Err(Rejection::Failed(reason)) => Verdict::Failed(reason),
             }
-            Err(Rejection::Refused(reason)) => Verdict::Refused(reason),
-            Err(Rejection::Failed(reason)) => Verdict::Failed(reason),
-        },
+        }
     };
     Ok(Plan { scan: scan.digest, sites, verdict })
 }
@@ -138,9 +145,9 @@ async fn fit(
 ) -> Result<Verdict, DeclineReason> {
     let (analysis, was_checked) = (&scan.request.analysis, !checked.fingerprints.is_empty());
     let warnings = data.inputs.warnings(&data.manifest);
-    let mut notices = notices::gather(site, scan, &data.manifest, warnings, sum).await;
     data.inputs.log_left_out(&scan.request.id(), &data.manifest, &checked.recipe.model);
     if scan.request.dry_run {
+        let notices = notices::gather(site, scan, &data.manifest, warnings, sum).await;
         return Ok(Verdict::Admissible([checked.recipe.model.notices(), &notices].concat()));
     }
     let _reservation = data.reserve_columns(&scan.link, checked.recipe.model.column_count())?;
@@ -167,12 +174,16 @@ async fn fit(
     let fit_inputs = poll_with_permit(&site.planning_permits, identify).await;
     let noise = Digest::of("cofit no null fit", &(site.history_secret(), scan.digest, fit_inputs));
     let objects = vec![(is_outdated || problem.is_some()).into()];
-    let (objections, mut earlier_fit) = side_by_side(
-        sum,
-        |mut sum| async move { sum.sum_i64(objects).await },
-        |mut sum| async move { site.null_fits.agreed(fit_inputs, noise, &mut sum).await },
-    )
-    .await;
+    let vote = |mut sum| async move {
+        let object = |mut sum: SharedSum| async move { sum.sum_i64(objects).await };
+        let find_fit =
+            |mut sum| async move { site.null_fits.agreed(fit_inputs, noise, &mut sum).await };
+        side_by_side(&mut sum, object, find_fit).await
+    };
+    let manifest = &data.manifest;
+    let warn =
+        |mut sum| async move { notices::gather(site, scan, manifest, warnings, &mut sum).await };
+    let (mut notices, (objections, mut earlier_fit)) = side_by_side(sum, warn, vote).await;
     if objections != [0] {
         let problems = sum.all_gather(problem.unwrap_or_default().into_bytes()).await;
         let problem = problems.iter().find(|text| !text.is_empty());

@@ -18,12 +18,32 @@ pub(super) enum Rejection {
     Failed(String),
 }
 
+/// The sites' answer to whether they allow a scan's columns: the first refusal, if there is one.
+pub(super) struct ColumnPermission(Option<String>);
+
+impl ColumnPermission {
+    /// Asks every site. It takes one round if all allow the columns.
+    pub(super) async fn ask(
+        site: &GatewayState,
+        data: &SiteData,
+        scan: &VerifiedScan,
+        sum: &mut impl SecureSum,
+    ) -> Self {
+        let analysis = &scan.request.analysis;
+        let columns = analysis.columns().flat_map(|name| data.inputs.table.with_inputs(name));
+        let refusals = sum.all_gather(first_disallowed(site, analysis, columns).into_bytes()).await;
+        let refusal = refusals.iter().find(|refusal| !refusal.is_empty());
+        Self(refusal.map(|refusal| String::from_utf8_lossy(refusal).into()))
+    }
+}
+
 /// Agrees with the other `sites` on the recipe of `scan`. A scan that has begun keeps its `family`,
 /// whatever the trait's values at these sites would suggest.
 pub(super) async fn for_scan(
     site: &GatewayState,
     data: &SiteData,
     scan: &VerifiedScan,
+    permission: ColumnPermission,
     family: Option<Family>,
     sites: &SiteSet,
     sum: &mut impl SecureSum,
@@ -35,10 +55,8 @@ pub(super) async fn for_scan(
     if let Some(withheld) = conditioning.find(|c| !is_eligible(site, scan, sites, c.variant)) {
         return Err(Rejection::Refused(unusable_for_conditioning(withheld)));
     }
-    let columns = analysis.columns().flat_map(|name| data.inputs.table.with_inputs(name));
-    let refusals = sum.all_gather(first_disallowed(site, analysis, columns).into_bytes()).await;
-    if let Some(refusal) = refusals.iter().find(|refusal| !refusal.is_empty()) {
-        return Err(Rejection::Refused(String::from_utf8_lossy(refusal).into()));
+    if let Some(refusal) = permission.0 {
+        return Err(Rejection::Refused(refusal));
     }
     let is_new = family.is_none() && *sites == scan.request.sites;
     let Some(family) = family.filter(|_| analysis.family.is_none()) else {

@@ -5,7 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use cofit_core::{Analysis, Digest, SecureSum};
+use cofit_core::sum::SharedSum;
+use cofit_core::{Analysis, Digest, SecureSum, side_by_side};
 
 use super::{DeclineReason, GatewayState, gather};
 
@@ -25,12 +26,24 @@ pub(super) async fn check_agreement(
     is_used: impl Fn(&String) -> bool,
     sum: &mut impl SecureSum,
 ) -> Result<(), DeclineReason> {
+    check_agreement_beside(site, is_used, |_| async {}, sum).await
+}
+
+/// Does the same in the first round of `other`, which must not depend on what is registered.
+pub(super) async fn check_agreement_beside<F: Future>(
+    site: &GatewayState,
+    is_used: impl Fn(&String) -> bool,
+    other: impl FnOnce(SharedSum) -> F,
+    sum: &mut impl SecureSum,
+) -> Result<F::Output, DeclineReason> {
     let charter = site.charter();
     let used = BTreeSet::from_iter(charter.registered.iter().filter(|name| is_used(name)));
     let mine = Digest::of("cofit registered covariates", &used);
-    let all = gather(((charter.editions().len() as u64).to_be_bytes(), mine), sum).await;
+    let editions = (charter.editions().len() as u64).to_be_bytes();
+    let compare = |mut sum| async move { gather((editions, mine), &mut sum).await };
+    let (all, output) = side_by_side(sum, compare, other).await;
     if all.iter().all(|(_, theirs)| *theirs == mine) {
-        return Ok(());
+        return Ok(output);
     }
     if all.iter().max_by_key(|(editions, _)| editions).is_some_and(|(_, newest)| *newest != mine) {
         return Err("it has not accepted the charter that changes which of the covariates are \
