@@ -211,7 +211,7 @@ impl Gateway {
             history: HistoryLock::new(history),
             input_files: InputFiles::new(&self),
             saved_rounds: RoundStore::new(&self.state_dir, self.peer_memory_bytes).into(),
-            null_fits: null_fits::NullFits::default(),
+            null_fits: null_fits::NullFits::new(&self.state_dir),
             quality: QualityState::default(),
             recent_records: Default::default(),
             model_build_lock: Mutex::default(),

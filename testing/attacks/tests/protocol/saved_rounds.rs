@@ -228,11 +228,11 @@ fn a_job_on_the_history_is_not_resumed_while_another_runs() {
         let job = HistoryJob { ledger_records, restored, has_earlier_scans: false, task };
         let job = Job::History(job.into());
         let first = attacker.start(epoch, job.clone());
-        attacker.advance(first, 0..4).await.unwrap();
-        let id = attacker.resume(epoch, &job, first, 4);
+        attacker.advance(first, 0..3).await.unwrap();
+        let id = attacker.resume(epoch, &job, first, 3);
         assert!(attacker.collect(&["a"], id).await.unwrap_err().contains(REFUSED));
         [first, id].iter().for_each(|&id| attacker.send_to(&SITES, &ToSite::Suspend(id)));
-        let id = attacker.resume(epoch, &job, first, 4);
+        let id = attacker.resume(epoch, &job, first, 3);
         assert!(attacker.collect(&SITES, id).await.unwrap().masks_cancel());
     });
 }

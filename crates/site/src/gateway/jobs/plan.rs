@@ -249,7 +249,7 @@ async fn fit(
             let models = (null_model.clone(), segment_models.clone());
             let id = Digest::of("cofit null fit", &(&digests, &models));
             let conditioning_means = conditioning_means.clone();
-            site.null_fits.remember(fit_inputs, NullFit { id, conditioning_means, models });
+            site.null_fits.remember(fit_inputs, &NullFit { id, conditioning_means, models });
         }
         let CheckedScan { mut recipe, voters, approvals, .. } = checked;
         notices.extend(approvals);
@@ -280,7 +280,10 @@ fn null_fit_inputs(
     columns: Option<&Columns>,
 ) -> Digest {
     let public = (site.charter().fingerprint(), sites, checked.recipe.to_stored());
-    Digest::of("cofit inputs of a null fit", &(public, data.manifest.digest, columns))
+    Digest::of(
+        "cofit inputs of a null fit",
+        &(site.history_secret(), public, data.manifest.digest, columns),
+    )
 }
 
 /// Returns whether this site's `columns` are those that passed the checks, and are still allowed.
