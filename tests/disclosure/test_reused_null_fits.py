@@ -1,6 +1,7 @@
 """A model that is scanned again reuses its null fit, and passes every check again."""
 
 import json
+import shutil
 
 import pandas as pd
 import pytest
@@ -49,6 +50,8 @@ def first(cluster):
 
 def test_a_site_that_has_lost_the_fit_makes_all_fit_again(cluster, first):
     restart(cluster, ["a"])
+    assert is_reused(cluster, passes(cluster, "y"))
+    shutil.rmtree(cluster.state / "state/a-gateway/null-fits")
     again = passes(cluster, "y")
     assert not is_reused(cluster, again)
     pd.testing.assert_frame_equal(rows(cluster, first), rows(cluster, again))
