@@ -3,6 +3,9 @@
 import json
 import re
 import tomllib
+from pathlib import Path
+
+from .cluster import until
 
 
 def settings_of(config):
@@ -17,3 +20,19 @@ def amend(config, **settings):
         text, count = re.subn(f"(?m)^{name} = .*", lambda _: line, text)
         text = text if count else f"{line}\n{text}"
     config.write_text(text)
+
+
+def give_room_for_32_scans(cluster, site="site01"):
+    """Restarts one of a site's workers with so little memory that just 32 scans have slots."""
+
+    def last_report():
+        logs = Path(cluster.node(name=f"{site}-gateway")["state_dir"], "audit").glob("*.log")
+        text = "".join(log.read_text() for log in sorted(logs))
+        return re.findall(r"sent its room for scans: (\d+)", text)[-1]
+
+    people = len((cluster.data / "sites" / site / "phenotypes.tsv").read_text().splitlines())
+    worker = f"{site}-worker-1"
+    amend(cluster.config(worker), memory_mb=round(0.012 * people))
+    cluster.kill(worker)
+    cluster.start(worker)
+    until(lambda: last_report() == "32", "the site to report its room")

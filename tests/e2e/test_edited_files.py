@@ -10,10 +10,10 @@ from oracle import read_results
 
 from .cluster import NO_ADMISSION, Cluster, synth, until
 from .cohorts import read_phenotypes, write_phenotypes
+from .settings import give_room_for_32_scans
 
 GATEWAY, WORKER = "site01-gateway", "site01-worker-1"
-# How many of one analyst's similar scans run at once.
-# An analyst has 32 slots, and scans as small as these have 8 more.
+# The consortium has 32 slots, and scans as small as these have 8 more.
 SLOTS = 40
 QUICK = ["--pheno", "height", "--region", "1:1-3000000"]
 LONG = ["--pheno", "disease", "--covar", "age,sex,PC1-PC9", "--full-newton"]
@@ -24,6 +24,7 @@ def cluster(tmp_path_factory):
     folder = tmp_path_factory.mktemp("edited")
     synth(folder / "data", sites=3, people=6000, variants=12000)
     with Cluster(folder / "data", folder / "state", NO_ADMISSION, workers=1) as cluster:
+        give_room_for_32_scans(cluster, "site02")
         cluster.folder = cluster.data / "sites/site01"
         cluster.state_dir = Path(cluster.node(name=GATEWAY)["state_dir"])
         # An id that was listed without a line break is in doubt once another entry begins with it.

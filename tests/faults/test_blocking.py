@@ -24,6 +24,7 @@ from e2e.cluster import (
     synth,
     until,
 )
+from e2e.settings import give_room_for_32_scans
 
 from .rig import signal_all
 from .stages import LOGISTIC, export, submit
@@ -64,6 +65,7 @@ def test_a_look_up_and_a_timeout_do_not_wait_for_a_slot(cluster):
         found = re.search(rf"^(\S+) .*{event} scan={scan}", cluster.log(COORDINATOR), re.M)
         return found and datetime.fromisoformat(found[1])
 
+    give_room_for_32_scans(cluster)
     cluster.kill("site02-gateway")
     # These keep their slots for hours, so the next scan never gets one.
     long = [cluster.submit(*HEIGHT) for _ in range(32)]
@@ -97,6 +99,7 @@ def test_a_scan_that_has_lost_its_slot_blames_only_the_sites_that_are_still_away
 
     data = synth(tmp_path / "data", sites=3, people=1500, variants=200)
     with Cluster(data, tmp_path / "state", NO_ADMISSION, workers=1) as cluster:
+        give_room_for_32_scans(cluster)
         cluster.kill("site02-worker-1")
         cluster.kill("site03-worker-1")
         scan = cluster.submit(*HEIGHT)

@@ -259,7 +259,10 @@ pub(crate) fn worker(WorkerArgs { node: args, exit_when_idle }: &WorkerArgs) -> 
         store: config.path(&settings.store),
         importer: config.store_importer()?,
         threads: args.threads(settings.threads, cores()) as u32,
-        memory_bytes: memory_bytes(settings.memory_mb, 1),
+        memory_bytes: worker_memory_bytes(
+            settings.memory_mb,
+            args.threads(settings.threads, cores()),
+        ),
     };
     let imputing = settings.imputation.as_ref().map(|imputation| ImputingWorker {
         gateway_address: imputation.address.clone(),
@@ -340,6 +343,16 @@ fn peer_memory_bytes(setting_mb: Option<NonZeroU32>) -> usize {
     memory_bytes(setting_mb, 2)
 }
 
+/// Returns a worker's limit on memory. Scans fill it, and a machine may have several workers, so the
+/// default is the share of the machine that its `threads` have.
+fn worker_memory_bytes(setting_mb: Option<NonZeroU32>, threads: usize) -> usize {
+    /// The default is not lower while the process may use this much. It holds a large site's week.
+    const MIN_SHARE_BYTES: usize = 4_000_000_000;
+    let machine = machine_memory_bytes(|path| std::fs::read_to_string(path).ok());
+    let share = machine.filter(|_| setting_mb.is_none()).map(|bytes| bytes / cores() * threads);
+    memory_bytes(setting_mb, 1).min(share.map_or(usize::MAX, |share| share.max(MIN_SHARE_BYTES)))
+}
+
 /// Returns a limit on memory. The default is what the process may use, or 16 GB if the system does
 /// not report that, divided by `divisor`.
 fn memory_bytes(setting_mb: Option<NonZeroU32>, divisor: usize) -> usize {
@@ -348,12 +361,16 @@ fn memory_bytes(setting_mb: Option<NonZeroU32>, divisor: usize) -> usize {
     set.unwrap_or_else(|| usable().unwrap_or(16_000_000_000) / divisor)
 }
 
+fn machine_memory_bytes(read: impl Fn(&Path) -> Option<String>) -> Option<usize> {
+    let report = read(Path::new("/proc/meminfo"))?;
+    let kilobytes = report.strip_prefix("MemTotal:")?.split_whitespace().next()?;
+    Some(kilobytes.parse::<usize>().ok()? * 1024)
+}
+
 /// Returns the machine's memory, or the lowest cgroup v2 limit on the process if that is less.
 /// systemd's `MemoryMax` sets such a limit.
 fn usable_memory_bytes(read: impl Fn(&Path) -> Option<String>) -> Option<usize> {
-    let report = read(Path::new("/proc/meminfo"))?;
-    let kilobytes = report.strip_prefix("MemTotal:")?.split_whitespace().next()?;
-    let machine = kilobytes.parse::<usize>().ok()? * 1024;
+    let machine = machine_memory_bytes(&read)?;
     let groups = read(Path::new("/proc/self/cgroup")).unwrap_or_default();
     let own = groups.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
     let limit = |group| {

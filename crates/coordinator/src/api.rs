@@ -494,7 +494,7 @@ impl RequestHandler<'_> {
     fn waits(&self, scan: &RegisteredScan, published: u64) -> Vec<SiteWait> {
         let mut waits = scan.waits.clone();
         waits.retain(|wait| !wait.cause.is_outdated(published));
-        crate::supervisor::drop_stale_waits(
+        self.coordinator.slots.drop_stale_waits(
             &self.coordinator.view.registry.borrow(),
             &scan.id,
             &mut waits,

@@ -115,6 +115,8 @@ impl Coordinator {
                 }
                 link.send(&message);
             }
+            let scans = registry.borrow().scans.len();
+            crate::pacing::pause_after_walk(scans).await;
             registry.changed().await.expect("the coordinator keeps its registry");
         }
     }

@@ -1,19 +1,50 @@
 //! Takes and renews the ledger's leases, which give one coordinator at a time the right to drive a
 //! scan or to run an admission.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use cofit_ledger::{Lease, LedgerError};
+use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use crate::Coordinator;
+use crate::{Coordinator, lock};
 
 /// How long a dead coordinator's scans wait before another can take them. This affects only speed:
 /// safety depends on the lease's fencing token.
 pub(crate) const LEASE_DURATION: Duration = Duration::from_secs(10);
 /// How often a lease is renewed. Several renewals can fail before it expires.
 pub(crate) const RENEWAL_INTERVAL: Duration = Duration::from_millis(2500);
+
+/// The leases under which work is running. Dropping a lease's sender cancels that work.
+pub(crate) type HeldLeases = Mutex<Vec<(Lease, oneshot::Sender<()>)>>;
+
+/// Renews all held leases in one commit at a time, however many scans run. It never returns.
+pub(crate) async fn renew_regularly(coordinator: Arc<Coordinator>) {
+    let Coordinator { held_leases, view, name, .. } = &*coordinator;
+    loop {
+        sleep(RENEWAL_INTERVAL).await;
+        let mut held = std::mem::take(&mut *lock(held_leases));
+        held.retain(|(_, work)| !work.is_closed());
+        if held.is_empty() {
+            continue;
+        }
+        // While reads hang, so does the work, and the leases must pass to another coordinator.
+        view.ledger.head().await.ok();
+        let leases = Vec::from_iter(held.iter().map(|(lease, _)| lease.clone()));
+        match view.ledger.renew(&leases, name, LEASE_DURATION).await {
+            Ok(renewed) => {
+                view.forget_old_write_error();
+                let renewed = BTreeMap::from_iter(renewed.iter().map(|lease| (&lease.name, lease)));
+                held.retain(|(lease, _)| renewed.get(&lease.name) == Some(&lease));
+            }
+            failed => drop(view.record_write_error(failed)),
+        }
+        lock(held_leases).append(&mut held);
+    }
+}
 
 impl Coordinator {
     /// Takes or renews the lease `name`, or returns `None` if another coordinator holds it.
@@ -59,21 +90,12 @@ impl Coordinator {
         lease: &Lease,
         work: impl Future<Output = T>,
     ) -> Result<T, LedgerError> {
-        let lost = async {
-            loop {
-                sleep(RENEWAL_INTERVAL).await;
-                // While reads hang, so does the work, and the lease must pass to another coordinator.
-                self.view.ledger.head().await.ok();
-                if self.take_lease(&lease.name).await.is_ok_and(|held| held.as_ref() != Some(lease))
-                {
-                    return;
-                }
-            }
-        };
+        let (on_loss, lost) = oneshot::channel();
+        lock(&self.held_leases).push((lease.clone(), on_loss));
         let outcome = tokio::select! {
             biased;
             outcome = work => outcome,
-            () = lost => return Err(LedgerError::Fenced),
+            _ = lost => return Err(LedgerError::Fenced),
         };
         // If the release fails, the lease expires by itself.
         self.view.ledger.release(lease).await.ok();

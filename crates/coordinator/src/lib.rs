@@ -44,6 +44,7 @@ mod lease;
 mod ledger_view;
 mod lookup;
 mod loss;
+mod pacing;
 mod pause;
 mod peers;
 mod queued_scans;
@@ -57,6 +58,7 @@ mod request_limits;
 mod scan;
 mod site_records;
 mod sites;
+mod slots;
 mod stored_event;
 mod study;
 mod submission;
@@ -118,6 +120,9 @@ pub struct Coordinator {
     schedulers: BatchSchedulers,
     admissions: AdmissionQueues,
     completions: completions::Completions,
+    slots: slots::Slots,
+    held_leases: lease::HeldLeases,
+    plan_turns: scan::PlanTurns,
     quality_permits: scan::QualityPermits,
     heterogeneity_permits: tokio::sync::Semaphore,
     request_permits: request_limits::RequestPermits,
@@ -175,6 +180,9 @@ impl Coordinator {
             freezes: FreezeCache::default(),
             excerpts: Default::default(),
             publications: Default::default(),
+            slots: Default::default(),
+            held_leases: Default::default(),
+            plan_turns: Default::default(),
             quality_permits: Default::default(),
             heterogeneity_permits: tokio::sync::Semaphore::new(scan::MAX_HETEROGENEITY_JOBS),
             request_permits: Default::default(),
@@ -233,6 +241,7 @@ impl Coordinator {
         tasks.spawn(replication::run(self.clone()));
         tasks.spawn(charter::run(self.clone()));
         tasks.spawn(supervisor::run(self.clone()));
+        tasks.spawn(lease::renew_regularly(self.clone()));
         tasks.spawn(excerpts::preload(self.clone()));
         tasks.spawn(keepers::run(self.clone()));
         tasks.spawn(refill::run(self.clone()));

@@ -110,6 +110,8 @@ impl Coordinator {
             }
             // A subscription hastens the next round, so it is kept only while one is awaited.
             let watermark = (!is_published).then_some(watermark);
+            let scans = changes.borrow().scans.len();
+            crate::pacing::pause_after_walk(scans).await;
             tokio::select! {
                 biased;
                 Some(()) = async { watermark?.changed().await.ok() } => {}
@@ -136,6 +138,8 @@ impl Coordinator {
                 }
                 link.send(&ToSite::RecordedApproval(Box::new(approval)));
             }
+            let scans = registry.borrow().scans.len();
+            crate::pacing::pause_after_walk(scans).await;
             registry.changed().await.expect("the coordinator keeps its registry");
         }
     }
@@ -210,10 +214,11 @@ impl Coordinator {
             if let Some((site, _)) = stopped.borrow_and_update().iter().find(stops) {
                 return site.clone();
             }
+            let is_reported = stopped.borrow().values().any(|report| report.scans.contains(id));
             tokio::select! {
                 biased;
                 _ = stopped.changed() => {}
-                _ = registry.changed() => {}
+                _ = registry.changed(), if is_reported => {}
             }
         }
     }

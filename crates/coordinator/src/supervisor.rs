@@ -1,11 +1,10 @@
-//! Decides which scans run now, and which of those this coordinator drives.
+//! Decides which of the scans that [run now](crate::slots) this coordinator drives.
 //!
 //! Coordinators do not talk to each other about scans. Each reads the leases in the ledger and computes the
 //! same assignment, in which the coordinators with the most connected sites share the scans, or of
 //! those the ones with the most steady links. A scan goes to the coordinator that has others of its
 //! pass, because only there can they share jobs.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,19 +18,9 @@ use crate::ledger_view::{LedgerStatus, RegisteredScan, ScanRegistry};
 use crate::queued_scans::{Absences, QueuedScans};
 use crate::{Coordinator, lease, scan};
 
-/// The most scans that run at once. Each keeps a model in the memory of every gateway and worker.
-const MAX_RUNNING_SCANS: usize = 40;
-/// The most running scans from one of the queues that [`scans_to_run`] forms. A week's thirty
-/// scans fit, so that they are planned together.
-const MAX_RUNNING_SCANS_PER_QUEUE: usize = 32;
-/// How many look-ups may run besides, so that they never wait for long scans to end.
-const MAX_EXTRA_LOOK_UPS: usize = 8;
-/// The most scans that have given up their slots because a site declines them, and are still
-/// retried.
-const MAX_DECLINED_SCANS: usize = 64;
-/// The most scans that have given up their slots because they have only deferred variants left. With
-/// the others, their contexts just fit in a gateway's cache.
-const MAX_FINISHING_SCANS: usize = 12;
+/// The most drivers that start in one look at the ledger. Each takes a commit, and other coordinators
+/// must not take the rest of a pass for neglected meanwhile.
+const MAX_STARTS_AT_ONCE: usize = 48;
 /// The most scans that run without a slot, because a site has used up their timeout in the queue.
 const MAX_OVERDUE_SCANS: usize = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -52,12 +41,15 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
         queued: QueuedScans::default(),
         absences: Absences::default(),
         presence: None,
+        has_more_to_start: false,
         less_connected_since: None,
     };
     loop {
         let is_driven = |id: &ScanId| supervisor.drivers.contains_key(id);
         let finishing = supervisor.coordinator.schedulers.finishing(is_driven);
-        let wanted = scans_to_run(&registry.borrow_and_update(), &finishing);
+        let Coordinator { slots, site_connections, .. } = &*supervisor.coordinator;
+        let room = |sites: &_| site_connections.room(sites);
+        let wanted = slots.choose(&registry.borrow_and_update(), &finishing, room);
         if *status.borrow_and_update() != LedgerStatus::Verified {
             supervisor.drivers.clear();
             supervisor.queued = QueuedScans::default();
@@ -65,6 +57,10 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
         } else if let Err(error) = supervisor.reconcile(&wanted).await {
             tracing::debug!("cannot take scans on: {error}");
         }
+        if std::mem::take(&mut supervisor.has_more_to_start) {
+            continue;
+        }
+        crate::pacing::pause_after_walk(wanted.len()).await;
         tokio::select! {
             biased;
             _ = registry.changed() => {}
@@ -72,80 +68,6 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
             () = sleep(POLL_INTERVAL) => {}
         }
     }
-}
-
-/// Chooses the scans to run, by taking from several queues in round-robin order.
-///
-/// Each analyst has separate queues, so that everyone's first scan comes before anyone's second.
-/// Scans are also separated by site set, by their policy on site loss and by whether they are dry
-/// runs, so that scans which wait for a site do not block scans which need not. A scan that a
-/// site declines takes no slot: it does no work but to ask again now and then. Nor does one that is
-/// `finishing`. Only its own coordinator knows that, and so starts the next scan.
-fn scans_to_run(registry: &ScanRegistry, finishing: &BTreeSet<ScanId>) -> Vec<ScanId> {
-    let mut open: Vec<_> =
-        registry.scans.values().filter(|scan| scan.terminal_status.is_none()).collect();
-    open.sort_by_key(|scan| (Reverse(scan.priority), scan.submitted));
-    let is_declined = |scan: &mut &RegisteredScan| scan.waits.iter().any(|w| w.cause.is_decline());
-    let declined: Vec<_> = open.extract_if(.., is_declined).take(MAX_DECLINED_SCANS).collect();
-    let is_finishing = |scan: &mut &RegisteredScan| finishing.contains(&scan.id);
-    let finishing: Vec<_> = open.extract_if(.., is_finishing).take(MAX_FINISHING_SCANS).collect();
-    let running = take_in_turn(&open, MAX_RUNNING_SCANS);
-    open.retain(|scan| {
-        let request = &scan.request.body;
-        let freeze = registry.freeze.as_ref().filter(|freeze| freeze.digest == request.freeze);
-        request.is_look_up(freeze.map_or(u32::MAX, |freeze| freeze.variants))
-            && running.iter().all(|other| other.id != scan.id)
-    });
-    let look_ups = take_in_turn(&open, MAX_EXTRA_LOOK_UPS);
-    [running, look_ups, declined, finishing]
-        .into_iter()
-        .flatten()
-        .map(|scan| scan.id.clone())
-        .collect()
-}
-
-/// Drops from the `waits` of a scan that has lost its slot those that no running scan shares.
-///
-/// Only a driver renews a scan's waits, so these may name a site that has long been back. A decline
-/// concerns only its own scan, and stays.
-pub(crate) fn drop_stale_waits(
-    registry: &ScanRegistry,
-    id: &ScanId,
-    waits: &mut Vec<scan::SiteWait>,
-) {
-    if waits.is_empty() {
-        return;
-    }
-    let running = scans_to_run(registry, &BTreeSet::new());
-    if running.contains(id) {
-        return;
-    }
-    let current = running.iter().filter_map(|id| registry.scans.get(id)).flat_map(|it| &it.waits);
-    waits.retain(|wait| {
-        wait.cause.is_decline()
-            || current.clone().any(|other| other.site == wait.site && other.cause == wait.cause)
-    });
-}
-
-/// Returns up to `slots` of the `open` scans: the first of each queue, then the second, and so on.
-fn take_in_turn<'a>(open: &[&'a RegisteredScan], slots: usize) -> Vec<&'a RegisteredScan> {
-    let mut counts = BTreeMap::new();
-    let mut ranked = Vec::new();
-    for &scan in open {
-        let request = &scan.request.body;
-        let queue = (
-            &scan.analyst,
-            &request.sites,
-            request.on_site_loss == OnSiteLoss::Reduce,
-            request.dry_run,
-        );
-        let rank = counts.entry(queue).and_modify(|count| *count += 1).or_insert(0);
-        if *rank < MAX_RUNNING_SCANS_PER_QUEUE {
-            ranked.push((*rank, scan));
-        }
-    }
-    ranked.sort_by_key(|&(rank, _)| rank);
-    ranked.into_iter().take(slots).map(|(_, scan)| scan).collect()
 }
 
 /// Returns, for each of `scans`, a value that is equal for the scans which can share a pass.
@@ -173,6 +95,8 @@ struct Supervisor {
     /// The name has the form `reach/SITES/STEADY_SITES/COORDINATOR`.
     presence: Option<(Lease, Instant)>,
     less_connected_since: Option<Instant>,
+    /// Whether the last look started as many drivers as it may.
+    has_more_to_start: bool,
 }
 
 impl Supervisor {
@@ -196,22 +120,28 @@ impl Supervisor {
         if must_yield && !self.drivers.is_empty() {
             self.coordinator.site_connections.record_yield();
         }
-        let unwanted = self.drivers.extract_if(.., |id, _| must_yield || !wanted.contains(id));
+        let kept = BTreeSet::from_iter(wanted.iter().filter(|_| !must_yield));
+        let unwanted = self.drivers.extract_if(.., |id, _| !kept.contains(id));
         for lease in unwanted.map(|(_, (lease, _))| lease).collect::<Vec<_>>() {
             self.coordinator.view.ledger.release(&lease).await?;
         }
 
         let me = self.coordinator.name.clone();
-        let is_held_by_other =
-            |id: &ScanId| leases.iter().any(|(name, by)| *name == lease_name(id) && *by != me);
+        let holders = BTreeMap::from_iter(leases);
+        let is_held_by_other = |id| holders.get(&lease_name(id)).is_some_and(|by| *by != me);
         let free: Vec<_> = wanted
             .iter()
             .filter(|id| !self.drivers.contains_key(id) && !is_held_by_other(id))
+            .take(MAX_STARTS_AT_ONCE)
             .collect();
         self.unclaimed.retain(|id, _| free.contains(&id));
+        if free.is_empty() {
+            return Ok(());
+        }
+        let driven_before = self.drivers.len();
         let passes = pass_keys(&self.coordinator.view.registry.borrow(), wanted);
         let holder = |id: &ScanId| {
-            let (_, by) = leases.iter().find(|(name, _)| *name == lease_name(id))?;
+            let by = holders.get(&lease_name(id))?;
             loads.contains_key(by).then(|| by.clone())
         };
         let mut homes: BTreeMap<_, _> =
@@ -229,11 +159,13 @@ impl Supervisor {
                 self.drive(id).await?;
             }
         }
+        self.has_more_to_start = self.drivers.len() == driven_before + MAX_STARTS_AT_ONCE;
         Ok(())
     }
 
     /// Updates the lost time of the scans without a slot, and returns some whose timeout has passed.
     fn overdue_scans(&mut self, wanted: &[ScanId]) -> Vec<ScanId> {
+        let wanted = BTreeSet::from_iter(wanted.iter().cloned());
         let (sites, connections) =
             (self.coordinator.charter().site_set(), &self.coordinator.site_connections);
         self.absences.observe(sites.iter().filter(|site| !connections.health(site).is_ready()));

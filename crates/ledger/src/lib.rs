@@ -245,6 +245,10 @@ pub trait Ledger: Send + Sync {
     /// A renewal keeps the token. Taking a free or expired lease gives a higher token.
     async fn lease(&self, name: &str, holder: &str, ttl: Duration) -> Result<Option<Lease>>;
 
+    /// Renews in one commit those of `leases` that `holder` still has under the same token. Returns
+    /// them with the present term.
+    async fn renew(&self, leases: &[Lease], holder: &str, ttl: Duration) -> Result<Vec<Lease>>;
+
     /// Frees the lease and invalidates its token. A lease with an outdated token is ignored.
     async fn release(&self, lease: &Lease) -> Result<()>;
 

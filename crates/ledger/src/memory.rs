@@ -319,6 +319,18 @@ impl Ledger for MemoryLedger {
         })
     }
 
+    async fn renew(&self, leases: &[Lease], holder: &str, ttl: Duration) -> Result<Vec<Lease>> {
+        self.write(|disk| {
+            let renew = |lease: &Lease| {
+                let state =
+                    disk.leases.get_mut(&lease.name).filter(|it| it.token == lease.token)?;
+                state.held.as_mut().filter(|(by, _)| by == holder)?.1 = Instant::now() + ttl;
+                Some(Lease { term: disk.term, ..lease.clone() })
+            };
+            Ok(leases.iter().filter_map(renew).collect())
+        })
+    }
+
     async fn release(&self, lease: &Lease) -> Result<()> {
         self.write(|disk| {
             if disk.holds(lease) {

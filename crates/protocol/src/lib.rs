@@ -53,6 +53,7 @@ mod pins;
 mod quality;
 mod records;
 mod request;
+pub mod room;
 mod rounding;
 mod signed;
 pub mod site;

@@ -206,6 +206,8 @@ pub enum FromSite {
     /// Reports whether the site's workers have tasks and have stopped answering. That tells a hung site
     /// from a slow one when another site keeps breaking off the jobs.
     WorkersSilent(bool),
+    /// Reports how many scans the site's memory holds. It comes before [`Self::Capacity`].
+    Room(crate::room::Room),
 }
 
 /// A part of a site's record of withdrawals, which is padded, and which only that site can decrypt.

@@ -217,6 +217,10 @@ impl Ledger for FlakyLedger {
         self.call(self.server.lease(name, holder, ttl)).await
     }
 
+    async fn renew(&self, leases: &[Lease], holder: &str, ttl: Duration) -> Result<Vec<Lease>> {
+        self.call(self.server.renew(leases, holder, ttl)).await
+    }
+
     async fn release(&self, lease: &Lease) -> Result<()> {
         self.call(self.server.release(lease)).await
     }

@@ -103,6 +103,7 @@ pub(crate) async fn gateway(
         link.sender.send(&WorkerHello {
             name: "doctor".into(),
             threads: 0,
+            room: cofit_protocol::room::Room::ASSUMED,
             inventory,
             source: None,
             has_files: false,

@@ -151,6 +151,8 @@ impl Reconciler {
             }
             self.pass(&charter, &sites);
             sleep(MIN_PASS_INTERVAL).await;
+            let scans = registry.borrow().scans.len();
+            crate::pacing::pause_after_walk(scans).await;
             tokio::select! {
                 biased;
                 Some(site) = self.transfers.join_next() => {

@@ -23,6 +23,8 @@ impl ScanDriver {
         registration: Registration,
         was_declined: bool,
     ) -> Result<(), RunError> {
+        let columns = admitted.recipe.model.column_count();
+        self.coordinator.slots.note_plan(&self.request().analysis, columns);
         let context = JobContext::Plan { scan: self.context.id, plan };
         let plan = SharedJobContext::new(
             &self.coordinator.site_connections,

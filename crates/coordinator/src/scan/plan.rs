@@ -91,11 +91,14 @@ impl ScanDriver {
             let earlier_plans = coordinator.stored_plans(scan).await?.binding;
             let job = Job::Plan { scan: self.context.id, admission, earlier_plans };
             let mut attempts = JobAttempts::new(sites, job, Some(&*self.context), uploaded);
+            let is_look_up = self.request().is_look_up(self.freeze.record.eligibility.variants());
+            let turn = coordinator.plan_turns.take(sites, is_look_up, &self.scan.analyst).await;
             let plan = loop {
                 if let Some(plan) = coordinator.epochs.attempt::<Plan>(&mut attempts).await? {
                     break plan;
                 }
             };
+            drop(turn);
             let separated = match plan.record.verdict {
                 Verdict::Separated(_) => Some(plan.certified),
                 Verdict::Outdated => None,

@@ -4,21 +4,23 @@
 //! scan gets a notice that says so.
 
 use std::pin::pin;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use cofit_core::SiteSet;
 use cofit_protocol::QualityVerdicts;
 use cofit_protocol::site::Job;
 use futures::FutureExt;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::timeout;
 
 use super::driver::{RunError, ScanDriver};
 use crate::ledger_view::LedgerEvent;
 use crate::sites::TICK;
 use crate::sites::{JobAttempts, SharedJobContext};
 
-/// The longest that the checks may take. They need about a second for each scan at a large site, and
-/// a week's scans end together.
+/// The longest that a scan's checks may take, or wait for a turn while no others finish. They need about a
+/// second at a large site.
 const MAX_CHECK_TIME: Duration = Duration::from_secs(120);
 /// How long the checks wait for sites that are away, which is enough for a gateway to restart.
 const MAX_WAIT_FOR_SITES: Duration = Duration::from_secs(10);
@@ -27,11 +29,30 @@ const MAX_WAIT_FOR_SITES: Duration = Duration::from_secs(10);
 const MAX_CHECKS_AT_ONCE: usize = 8;
 
 /// Makes the scans of a group, which end together, take turns at their checks.
-pub(crate) struct QualityPermits(Semaphore);
+pub(crate) struct QualityPermits {
+    permits: Semaphore,
+    /// The number of checks that have given their verdicts.
+    finished: AtomicU64,
+}
 
 impl Default for QualityPermits {
     fn default() -> Self {
-        Self(Semaphore::new(MAX_CHECKS_AT_ONCE))
+        Self { permits: Semaphore::new(MAX_CHECKS_AT_ONCE), finished: AtomicU64::default() }
+    }
+}
+
+impl QualityPermits {
+    /// Waits for a turn, for as long as some check finishes in every period of `patience`.
+    async fn turn(&self, patience: Duration) -> Option<SemaphorePermit<'_>> {
+        let mut turn = pin!(self.permits.acquire());
+        loop {
+            let before = self.finished.load(Relaxed);
+            match timeout(patience, &mut turn).await {
+                Ok(turn) => return turn.ok(),
+                Err(_) if self.finished.load(Relaxed) == before => return None,
+                Err(_) => {}
+            }
+        }
     }
 }
 
@@ -86,11 +107,17 @@ impl ScanDriver {
         plan: &SharedJobContext,
     ) -> Result<Vec<String>, String> {
         let limit = MAX_CHECK_TIME.min(self.request().site_timeout / 2);
+        let permits = &self.coordinator.quality_permits;
+        let in_time = async {
+            let _turn = permits.turn(limit).await?;
+            let verdicts = timeout(limit, self.ask_for_verdicts(sites, plan)).await.ok()?;
+            permits.finished.fetch_add(1, Relaxed);
+            Some(verdicts)
+        };
         tokio::select! {
             biased;
-            verdicts = self.ask_for_verdicts(sites, plan) => verdicts,
+            verdicts = in_time => verdicts.unwrap_or_else(|| Err("they took too long".into())),
             () = self.until_one_is_away(sites) => Err("a site was away".into()),
-            () = tokio::time::sleep(limit) => Err("they took too long".into()),
         }
     }
 
@@ -99,7 +126,6 @@ impl ScanDriver {
         sites: &SiteSet,
         plan: &SharedJobContext,
     ) -> Result<Vec<String>, String> {
-        let _permit = self.coordinator.quality_permits.0.acquire().await;
         let job = Job::Quality { plan: plan.id };
         let mut attempts = JobAttempts::new(sites, job, Some(plan), &self.uploaded);
         loop {

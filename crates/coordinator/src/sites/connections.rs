@@ -9,6 +9,7 @@ use std::time::Duration;
 use cofit_core::{SiteName, SiteSet};
 use cofit_protocol::CharterChain;
 use cofit_protocol::analyst::SiteHealth;
+use cofit_protocol::room::Room;
 use cofit_protocol::site::{AnyId, FromSite, GatewayInstance, Reply, ToSite};
 use cofit_transport::{Frame, Link, LinkError, Reservation, Sender};
 use tokio::sync::{mpsc, watch};
@@ -63,6 +64,7 @@ pub(crate) struct SiteCounters {
     steadiness: Mutex<Steadiness>,
     bytes_up: AtomicU64,
     overruns: Mutex<Overruns>,
+    room: Mutex<Option<Room>>,
     last_disk_error: Mutex<Option<Instant>>,
     /// The gateway processes that have been accepted, with the current one last.
     instances: Mutex<VecDeque<GatewayInstance>>,
@@ -179,6 +181,7 @@ impl SiteConnections {
                 }
                 FromSite::Keep(message) => keeper.receive(message, receiver.keep_last()),
                 FromSite::WorkersSilent(are) => connection.are_workers_silent.store(are, Relaxed),
+                FromSite::Room(room) => *lock(&connection.counters.room) = Some(room),
                 FromSite::Capacity(threads) => {
                     self.connections
                         .send_modify(|_| connection.worker_threads.store(threads, Relaxed));
@@ -292,6 +295,14 @@ impl SiteConnections {
 
     pub(super) fn overruns(&self, site: &SiteName) -> Overruns {
         lock(&self.counters).get(site).map(|site| *lock(&site.overruns)).unwrap_or_default()
+    }
+
+    /// Returns the least room that any of `sites` last reported.
+    pub(crate) fn room(&self, sites: &SiteSet) -> Room {
+        let counters = lock(&self.counters);
+        let reported = |site| counters.get(site).and_then(|site| *lock(&site.room));
+        let rooms = sites.iter().map(|site| reported(site).unwrap_or(Room::ASSUMED));
+        rooms.min().unwrap_or(Room::ASSUMED)
     }
 
     pub(crate) fn connected_sites(&self) -> usize {

@@ -240,6 +240,10 @@ impl Ledger for PostgresLedger {
         with_connection!(self.writes, lease(name, holder, ttl))
     }
 
+    async fn renew(&self, leases: &[Lease], holder: &str, ttl: Duration) -> Result<Vec<Lease>> {
+        with_connection!(self.writes, renew(leases, holder, ttl))
+    }
+
     async fn release(&self, lease: &Lease) -> Result<()> {
         with_connection!(self.writes, release(lease))
     }

@@ -93,8 +93,18 @@ impl<'a> Queries<'a> {
         let call = format!("cofit.{function}({})", placeholders.join(", "));
         let sql = format!("SELECT sequence, hash, outcome, value FROM {call}");
         let row = self.connection.row(&sql, &parameters, bytes).await?;
-        let (head, outcome) = (position(&row)?, column(&row, 2)?);
-        let value = column::<Option<i64>>(&row, 3)?.map(|value| value as u64);
+        self.answer(&row, era, known)
+    }
+
+    /// Reads the answer of a writing function that was called in `era` with the `known` position.
+    fn answer(
+        self,
+        row: &tokio_postgres::Row,
+        era: u64,
+        known: LedgerPosition,
+    ) -> Result<(LedgerPosition, Option<u64>)> {
+        let (head, outcome) = (position(row)?, column(row, 2)?);
+        let value = column::<Option<i64>>(row, 3)?.map(|value| value as u64);
         if outcome == "gone back" {
             return Err(LedgerError::rolled_back(known));
         }
@@ -160,6 +170,36 @@ impl<'a> Queries<'a> {
         let term = self.term().await?;
         let (_, token) = self.write("lease", &arguments, 0).await?;
         Ok(token.map(|token| Lease { name: name.into(), token, term }))
+    }
+
+    pub(super) async fn renew(
+        self,
+        leases: &[Lease],
+        holder: &str,
+        ttl: Duration,
+    ) -> Result<Vec<Lease>> {
+        // The function would also take a free lease, so the held ones are chosen before it is called.
+        let sql = "WITH held AS MATERIALIZED (
+                       SELECT name FROM cofit.leases
+                       JOIN unnest($3, $4) AS asked (name, token) USING (name, token) WHERE holder = $5)
+                   SELECT sequence, hash, outcome, value, name
+                   FROM held, LATERAL cofit.lease($1, $2, held.name, $5, $6)";
+        let term = self.term().await?;
+        let (era, known) = (self.acknowledged.era(), self.acknowledged.get());
+        let parameters: [SqlParameter; 6] = [
+            (&to_sql_integer(known.sequence), Type::INT8),
+            (&known.hash.0, Type::BYTEA),
+            (&each(leases, |lease| &lease.name), Type::TEXT_ARRAY),
+            (&each(leases, |lease| to_sql_integer(lease.token)), Type::INT8_ARRAY),
+            (&holder, Type::TEXT),
+            (&ttl.as_secs_f64(), Type::FLOAT8),
+        ];
+        let mut renewed = Vec::new();
+        for row in self.connection.rows(sql, &parameters, 0).await? {
+            let (name, (_, token)) = (column(&row, 4)?, self.answer(&row, era, known)?);
+            renewed.extend(token.map(|token| Lease { name, token, term }));
+        }
+        Ok(renewed)
     }
 
     pub(super) async fn release(self, lease: &Lease) -> Result<()> {

@@ -206,6 +206,9 @@ fn run(db: &Connection, request: SqliteRequest) -> Result<Vec<u8>> {
         SqliteRequest::Lease { name, holder, ttl } => {
             encode_ok(queries::lease(db, name, &holder, ttl)?)
         }
+        SqliteRequest::Renew { leases, holder, ttl } => {
+            encode_ok(queries::renew(db, leases, &holder, ttl)?)
+        }
         SqliteRequest::Release(lease) => queries::release(db, &lease).map(encode_ok)?,
         SqliteRequest::ConfirmByReading => {
             encode_ok(Confirmed { head: queries::head(db)?, witnessed: queries::witnessed(db)? })

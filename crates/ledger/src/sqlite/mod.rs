@@ -36,6 +36,7 @@ enum SqliteRequest {
     Append { fences: Vec<Lease>, contents: Vec<EntryColumns> },
     Confirm { witnessed: u64 },
     Lease { name: String, holder: String, ttl: Duration },
+    Renew { leases: Vec<Lease>, holder: String, ttl: Duration },
     Release(Lease),
     Head,
     Witnessed,
@@ -70,6 +71,7 @@ impl SqliteRequest {
                 | Append { .. }
                 | Confirm { .. }
                 | Lease { .. }
+                | Renew { .. }
                 | Release(_)
                 | Import { .. }
                 | Fill(_)
@@ -231,6 +233,10 @@ impl Ledger for SqliteLedger {
 
     async fn lease(&self, name: &str, holder: &str, ttl: Duration) -> Result<Option<Lease>> {
         self.call(SqliteRequest::Lease { name: name.into(), holder: holder.into(), ttl }).await
+    }
+
+    async fn renew(&self, leases: &[Lease], holder: &str, ttl: Duration) -> Result<Vec<Lease>> {
+        self.call(SqliteRequest::Renew { leases: leases.into(), holder: holder.into(), ttl }).await
     }
 
     async fn release(&self, lease: &Lease) -> Result<()> {

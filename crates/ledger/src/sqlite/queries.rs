@@ -127,6 +127,22 @@ pub(super) fn lease(
     Ok(token.map(|token| Lease { name, token, term }))
 }
 
+pub(super) fn renew(
+    db: &Connection,
+    leases: Vec<Lease>,
+    holder: &str,
+    ttl: Duration,
+) -> Result<Vec<Lease>> {
+    let sql = "SELECT 1 FROM leases WHERE name = ?1 AND token = ?2 AND holder = ?3";
+    let (mut held, mut renewed) = (db.prepare_cached(sql)?, Vec::new());
+    for Lease { name, token, .. } in leases {
+        if held.exists((&name, to_sql_integer(token), holder))? {
+            renewed.extend(lease(db, name, holder, ttl)?);
+        }
+    }
+    Ok(renewed)
+}
+
 pub(super) fn release(db: &Connection, lease: &Lease) -> Result<()> {
     let sql = "UPDATE leases SET holder = NULL WHERE name = ?1 AND token = ?2";
     db.execute(sql, (&lease.name, to_sql_integer(lease.token)))?;

@@ -14,6 +14,7 @@ macro_rules! conformance {
         conformance!($fresh: starts_empty, reads_back_ranges, a_key_is_written_once,
             a_variant_is_published_once, racing_writers_publish_each_variant_once,
             pages_are_bounded, leases_fence, every_lease_of_a_commit_fences, the_watermark_only_rises,
+            renewing_extends_only_the_leases_that_are_still_held,
             positions_depend_on_the_entries_alone, a_backup_restores_the_same_chain,
             a_log_is_imported_and_filled, repeated_keys_and_variants_are_imported, a_new_term_fences,
             setting_aside_starts_afresh);
@@ -172,6 +173,24 @@ pub(crate) async fn leases_fence([one, two]: Handles) {
     two.release(&second).await.unwrap();
     assert_eq!(two.append(Some(&second), vec![]).await, Err(LedgerError::Fenced));
     assert!(two.lease("a", "two", LONG).await.unwrap().unwrap().token > second.token);
+}
+
+pub(crate) async fn renewing_extends_only_the_leases_that_are_still_held([one, two]: Handles) {
+    let mut leases = Vec::new();
+    for name in ["kept", "kept too", "released", "taken", "taken again"] {
+        leases.push(one.lease(name, "one", Duration::ZERO).await.unwrap().unwrap());
+    }
+    one.release(&leases[2]).await.unwrap();
+    two.lease("taken", "two", Duration::ZERO).await.unwrap().unwrap();
+    one.release(&leases[4]).await.unwrap();
+    one.lease("taken again", "one", Duration::ZERO).await.unwrap().unwrap();
+    assert_eq!(two.renew(&leases, "two", LONG).await, Ok(vec![]));
+
+    let mut renewed = one.renew(&leases, "one", LONG).await.unwrap();
+    renewed.sort_by(|a, b| a.name.cmp(&b.name));
+    assert_eq!(renewed, leases[..2]);
+    let held = ["kept", "kept too"].map(|name| (name.into(), "one".into()));
+    assert_eq!(two.leases().await, Ok(held.into()));
 }
 
 pub(crate) async fn every_lease_of_a_commit_fences([one, _]: Handles) {

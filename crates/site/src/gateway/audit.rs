@@ -127,6 +127,7 @@ fn describe(message: &FromSite) -> String {
     let (id, reply) = match message {
         FromSite::Log(message) => return super::ledger_log::describe(message),
         FromSite::Capacity(threads) => return format!("sent its worker threads: {threads}"),
+        FromSite::Room(room) => return format!("sent its room for scans: {}", room.models()),
         FromSite::WorkersSilent(are) => {
             return format!("sent whether its workers are silent: {are}");
         }

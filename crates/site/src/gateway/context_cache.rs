@@ -19,9 +19,9 @@ use super::audit::AuditedSender;
 use super::decline::Rejection;
 use super::models::ModelCache;
 
-/// The most contexts that one coordinator can make the gateway keep. A job that names a further one
-/// fails.
-const MAX_CONTEXTS: usize = 256;
+/// The most contexts that one coordinator can make the gateway keep. A scan has a request and a plan, and
+/// may have a freeze of its own. A job that names a further context fails.
+const MAX_CONTEXTS: usize = 3 * cofit_protocol::room::MAX_DRIVEN_SCANS;
 
 /// The job contexts of one link, each either verified or with the reason why it was rejected.
 #[derive(Default)]

@@ -45,11 +45,8 @@ pub(super) fn files(site: &GatewayState) -> impl Iterator<Item = PathBuf> {
 
 /// Iterates over the files that are kept for `scan`.
 pub(super) fn files_of(site: &GatewayState, scan: Digest) -> impl Iterator<Item = PathBuf> {
-    files(site).filter(move |path| belongs_to(path, scan))
-}
-
-fn belongs_to(path: &Path, scan: Digest) -> bool {
-    name(path).starts_with(&format!("{scan:.32}-"))
+    let prefix = format!("{scan:.32}-");
+    files(site).filter(move |path| name(path).starts_with(&prefix))
 }
 
 pub(super) fn name(path: &Path) -> &str {
@@ -108,13 +105,25 @@ pub(super) fn discard(site: &GatewayState, ended: &BTreeSet<ScanId>) {
     delete(site, |path| scan_of(path).is_some_and(|scan| ended.contains(&scan)));
 }
 
-/// Deletes all that is too old. It is not called at a start, when the clock may not be set yet.
-pub(super) fn discard_old(site: &GatewayState) {
-    delete(site, |path| {
-        let age =
-            path.metadata().and_then(|file| file.modified()).ok().and_then(|at| at.elapsed().ok());
-        age > Some(MAX_AGE)
-    });
+/// Deletes all that is too old when scans end. It does not do so at a start, when the clock may not be set yet.
+#[derive(Default)]
+pub(super) struct Expiry {
+    ends_to_skip: usize,
+}
+
+impl Expiry {
+    /// Looks at every file's age, unless that was done a few ends ago and there are many files.
+    pub(super) fn note_ended_scan(&mut self, site: &GatewayState) {
+        const FILES_PER_END: usize = 32;
+        if let Some(fewer) = self.ends_to_skip.checked_sub(1) {
+            return self.ends_to_skip = fewer;
+        }
+        delete(site, |path| {
+            let modified = path.metadata().and_then(|file| file.modified());
+            modified.ok().and_then(|at| at.elapsed().ok()) > Some(MAX_AGE)
+        });
+        self.ends_to_skip = files(site).count() / FILES_PER_END;
+    }
 }
 
 /// Deletes the kept files that `is_unwanted` chooses.

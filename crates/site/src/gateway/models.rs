@@ -3,16 +3,13 @@
 
 use std::sync::{Arc, Mutex};
 
+use cofit_protocol::room::MAX_MODELS_PER_PLAN;
 use cofit_transport::Reservation;
 use serde::Serialize;
 use tokio::sync::OnceCell;
 
 use super::decline::DeclineReason;
 use crate::gateway::worker_pool::SharedModel;
-
-/// The most models that a plan keeps. Batches arrive in genome order, so a few are enough, while
-/// one for every chromosome could take a gigabyte.
-const MAX_CACHED_MODELS: usize = 4;
 
 /// A model with its reservation, which counts against the coordinator's memory budget for as long
 /// as the cache or a batch holds it.
@@ -54,7 +51,7 @@ impl ModelCache {
         cells.retain(|(other, _)| other.has_own_planes || !choice.has_own_planes);
         let cached = cells.extract_if(.., |(other, _)| *other == choice).next();
         let cell = cached.map_or_else(Arc::default, |(_, cell)| cell);
-        if cells.len() == MAX_CACHED_MODELS {
+        if cells.len() == MAX_MODELS_PER_PLAN {
             cells.remove(0);
         }
         cells.push((choice, cell.clone()));

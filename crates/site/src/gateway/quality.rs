@@ -12,7 +12,7 @@ use super::context_cache::VerifiedScan;
 use super::worker_pool::SiteManifest;
 
 /// The most scans that are observed at once. Each takes one bit for every variant.
-const MAX_OBSERVED_SCANS: usize = 128;
+const MAX_OBSERVED_SCANS: usize = cofit_protocol::room::MAX_DRIVEN_SCANS;
 
 /// A scan's digest and a site set. The checks assume that the rows include the checked site's own
 /// people, so rows of different site sets are never mixed.
@@ -54,8 +54,12 @@ impl QualityState {
         let known = position.and_then(|position| observers.remove(position));
         let (key, mut observer) = known.unwrap_or_else(|| (key, ScanObserver::new(scan.layout())));
         rows.iter().for_each(|row| observer.observe(row));
-        if observers.len() == MAX_OBSERVED_SCANS {
-            observers.pop_front();
+        if observers.len() == MAX_OBSERVED_SCANS
+            && let Some(((idle, _), _)) = observers.pop_front()
+        {
+            tracing::warn!(
+                "forgot the rows of the idle scan {idle:.12}, which its checks would use"
+            );
         }
         observers.push_back((key, observer));
     }

@@ -41,7 +41,7 @@ const MAX_LARGE_JOBS: usize = 16;
 /// wait for a hung site take nothing from scans.
 const MAX_TRAITS_JOBS: usize = 8;
 /// The most plans and tests of heterogeneity at once, which allows one for each running scan.
-const MAX_PLAN_JOBS: usize = 128;
+const MAX_PLAN_JOBS: usize = cofit_protocol::room::MAX_DRIVEN_SCANS;
 /// The memory that is reserved for a job's own future, apart from its sums.
 const JOB_OVERHEAD_BYTES: usize = 32 << 10;
 
@@ -83,6 +83,7 @@ pub(super) async fn serve(
         ledger_withdrawals,
         to_log,
         contexts: ContextCache::default(),
+        expiry: kept_columns::Expiry::default(),
         epochs: BTreeMap::new(),
         jobs: BTreeMap::new(),
     };
@@ -93,12 +94,17 @@ pub(super) async fn serve(
     }
 }
 
-/// Tells the coordinator the number of worker threads, at first and after every update.
+/// Tells the coordinator the room for scans and the number of worker threads, at first and after every update.
 async fn report_capacity(sender: AuditedSender) {
-    let mut capacity = sender.site.pool.capacity();
+    let (mut capacity, mut reported_room) = (sender.site.pool.capacity(), None);
     capacity.mark_changed();
     while capacity.changed().await.is_ok() {
         let threads = *capacity.borrow_and_update();
+        if let Some(room) = sender.site.pool.room(sender.site.settings.peer_memory_bytes)
+            && reported_room.replace(room) != Some(room)
+        {
+            sender.send(&FromSite::Room(room));
+        }
         sender.send(&FromSite::Capacity(threads));
     }
 }
@@ -118,6 +124,7 @@ struct CoordinatorSession {
     ledger_withdrawals: Arc<LedgerWithdrawals>,
     to_log: mpsc::UnboundedSender<(ToFollower, Reservation)>,
     contexts: ContextCache,
+    expiry: kept_columns::Expiry,
     to_keeper: tokio::sync::mpsc::UnboundedSender<super::keeper::NumberedRequest>,
     epochs: BTreeMap<EpochId, EpochMembership>,
     jobs: BTreeMap<JobId, RunningJob>,
@@ -199,7 +206,7 @@ impl CoordinatorSession {
                 if self.sender.site.check_not_cancelled(scan).is_ok() {
                     self.sender.site.quality.forget(scan);
                 }
-                kept_columns::discard_old(&self.sender.site);
+                self.expiry.note_ended_scan(&self.sender.site);
                 return kept_columns::discard(&self.sender.site, &[ScanId::of(scan)].into());
             }
             ToSite::ScansEnded(scans) => return kept_columns::discard(&self.sender.site, &scans),

@@ -42,8 +42,12 @@ impl ChunkCache {
         design_bytes: usize,
         max_bytes: usize,
     ) {
-        let available =
-            max_bytes.min(threads * MAX_TOTAL_BYTES_PER_THREAD).saturating_sub(design_bytes);
+        // More scans than fit in one job share a read only through this cache.
+        let total = match scans > cofit_protocol::site::MAX_GROUP_MEMBERS {
+            true => max_bytes,
+            false => max_bytes.min(threads * MAX_TOTAL_BYTES_PER_THREAD),
+        };
+        let available = total.saturating_sub(design_bytes);
         self.max_bytes =
             if scans > 1 { available.min(threads * MAX_CACHE_BYTES_PER_THREAD) } else { 0 };
         self.evict();

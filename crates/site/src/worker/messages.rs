@@ -145,6 +145,8 @@ pub struct WorkerHello {
     pub name: String,
     /// The number of threads on which the worker computes, or zero to only have the store checked.
     pub threads: u32,
+    /// The number of scans that its memory holds.
+    pub room: cofit_protocol::room::Room,
     /// The samples and chunks in the worker's store.
     pub inventory: Inventory,
     /// A digest of the contents of the files that the store was imported from, if that is known.

@@ -23,6 +23,7 @@ use std::time::Duration;
 
 use cofit_genotypes::Store;
 use cofit_masking::PublicKey;
+use cofit_protocol::room::Room;
 use cofit_transport::{Dial, Link, handshake};
 use tokio::task::JoinSet;
 
@@ -39,6 +40,9 @@ use crate::{BoxError, StoreImporter};
 /// The memory that a thread needs beside the designs and the chunk cache: for the chunks that it reads,
 /// the kernels' buffers, and preparing a design. It is measured at 210,000 samples.
 const WORKING_BYTES_PER_THREAD_AND_SAMPLE: usize = 1200;
+/// The memory of a usual model for each sample, with a margin that leaves some for the chunk cache.
+/// `journal/many-traits.md` has the measurements.
+const MODEL_BYTES_PER_SAMPLE: usize = 256;
 
 /// The settings of a worker, which [`Worker::run`] starts.
 pub struct Worker {
@@ -96,19 +100,20 @@ impl Worker {
         let context = Arc::new(self.open_context().await?);
         let Link { sender, mut receiver, .. } = link;
         receiver.set_frame_limit(MAX_FRAME_BYTES);
+        let samples = context.source.store.inventory().sample_ids.len();
+        let working_bytes = WORKING_BYTES_PER_THREAD_AND_SAMPLE * self.threads as usize * samples;
+        // Dropping designs would not make up for a limit that is far too low for the threads.
+        let max_bytes = self.memory_bytes - working_bytes.min(self.memory_bytes / 2);
         sender.send(&WorkerHello {
             name: self.name.clone(),
             threads: self.threads,
+            room: Room::of(max_bytes, MODEL_BYTES_PER_SAMPLE * samples),
             inventory: context.source.store.inventory().clone(),
             source: StoreSource::read(&self.store, context.source.store.inventory())
                 .map(|s| s.contents),
             has_files: self.importer.as_ref().is_some_and(|importer| importer.has_files()),
         });
 
-        let samples = context.source.store.inventory().sample_ids.len();
-        let working_bytes = WORKING_BYTES_PER_THREAD_AND_SAMPLE * self.threads as usize * samples;
-        // Dropping designs would not make up for a limit that is far too low for the threads.
-        let max_bytes = self.memory_bytes - working_bytes.min(self.memory_bytes / 2);
         let mut designs = Designs::new(max_bytes);
         let mut borrowed = BTreeMap::new();
         let mut running = JoinSet::new();

@@ -95,11 +95,12 @@ fn refuses_one_variant(full_newton: bool) {
 
 #[test]
 fn scans_that_wait_for_their_last_rows_keep_no_other_from_starting() {
-    /// An analyst has 32 slots, and scans as small as these have 8 more.
+    /// The workers' memory gives 32 slots, and scans as small as these have 8 more.
     const SLOTS: usize = 40;
     const CARRIERS_PER_SITE: usize = 10;
     run(None, async {
         let mut testbed = Testbed::without_admission_with(1);
+        testbed.worker_memory_bytes = 12_000 * SAMPLES_PER_SITE;
         // Every carrier is a case, so the only variant is deferred to Firth's fit.
         let make_case = |(row, line): (usize, &str)| match row {
             1..=CARRIERS_PER_SITE => format!("{}1\n", &line[..line.len() - 1]),

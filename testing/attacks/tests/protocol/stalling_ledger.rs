@@ -116,6 +116,10 @@ impl Ledger for StallingLedger {
         self.inner.lease(name, holder, ttl).await
     }
 
+    async fn renew(&self, leases: &[Lease], holder: &str, ttl: Duration) -> Result<Vec<Lease>> {
+        self.inner.renew(leases, holder, ttl).await
+    }
+
     async fn release(&self, lease: &Lease) -> Result<()> {
         self.inner.release(lease).await
     }

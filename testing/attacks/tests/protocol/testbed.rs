@@ -84,6 +84,7 @@ pub(crate) struct Testbed {
     /// Each site's copy of the ledger, which outlasts a restart.
     ledger_copies: BTreeMap<&'static str, Arc<LedgerCopy>>,
     pub peer_memory_bytes: usize,
+    pub worker_memory_bytes: usize,
     running: BTreeMap<&'static str, [AbortOnDrop<()>; 2]>,
     folder: TempDir,
 }
@@ -154,6 +155,7 @@ impl Testbed {
             allowed_columns: None,
             ledger_copies: BTreeMap::new(),
             peer_memory_bytes: 1 << 30,
+            worker_memory_bytes: usize::MAX,
             running: BTreeMap::new(),
             folder: tempfile::tempdir().unwrap(),
         };
@@ -290,7 +292,7 @@ impl Testbed {
         };
         let gateway = gateway.run(gateway_dialer, self.network.listen(key));
         let worker = Worker {
-            memory_bytes: usize::MAX,
+            memory_bytes: self.worker_memory_bytes,
             name: "worker".into(),
             gateway_address: "memory".into(),
             gateway_key: key,

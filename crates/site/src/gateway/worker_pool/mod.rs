@@ -23,6 +23,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use cofit_core::{CHUNK_VARIANTS, ChromosomeLayout, Digest, VariantIndex};
 use cofit_genotypes::VariantSummary;
+use cofit_protocol::room::Room;
 use cofit_qc::{Survey, surveyed_chunks};
 use cofit_regression::{Ancestry, GroupWorkers, Partials, SiteModel, Task};
 use cofit_transport::{Frame, Link};
@@ -45,6 +46,11 @@ use crate::worker::model_inputs::ModelInputs;
 pub(super) const WORKERS_DISAGREE: &str = "the site's workers hold different versions of its \
     genotypes; give every machine the same files, and restart its workers, or stop those that have old ones";
 
+/// What a gateway reserves for a usual model, for each sample. Its covariates are shared with other models.
+const MODEL_BYTES_PER_SAMPLE: usize = 32;
+/// Models may take one part in this many of a gateway's budget. Null fits and jobs take the rest.
+const BUDGET_PARTS: usize = 4;
+
 /// A handle on all of a site's workers.
 ///
 /// Its methods never fail: a task waits until some worker has done it, however many leave or fail
@@ -55,6 +61,8 @@ pub(super) struct WorkerPool {
     events: mpsc::UnboundedSender<PoolEvent>,
     manifest: watch::Receiver<Option<Arc<SiteManifest>>>,
     capacity: watch::Receiver<u32>,
+    /// The least room of any connected worker.
+    workers_room: watch::Receiver<Option<Room>>,
     has_disagreement: watch::Receiver<bool>,
     silence: watch::Receiver<bool>,
     /// Describes each worker that is much slower than the others.
@@ -121,6 +129,16 @@ impl WorkerPool {
     /// read all of the site's genotypes.
     pub(super) fn capacity(&self) -> watch::Receiver<u32> {
         self.capacity.clone()
+    }
+
+    /// Returns how many scans fit both in every worker, and in a gateway with `budget_bytes`. It is
+    /// unknown while there is no worker or no manifest.
+    pub(super) fn room(&self, budget_bytes: usize) -> Option<Room> {
+        let (workers, manifest) = ((*self.workers_room.borrow())?, self.known_manifest()?);
+        // Quality control keeps a bit for each variant.
+        let observer_bytes = manifest.chunks().len() * CHUNK_VARIANTS as usize / 8;
+        let scan_bytes = MODEL_BYTES_PER_SAMPLE * manifest.samples.len() + observer_bytes;
+        Some(workers.min(Room::of(budget_bytes / BUDGET_PARTS, scan_bytes)))
     }
 
     /// Returns a receiver of whether a request is overdue, while no worker answers any.

@@ -10,6 +10,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use cofit_protocol::room::Room;
 use cofit_transport::Sender;
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -74,6 +75,7 @@ pub(super) struct Scheduler {
     cache: Arc<Mutex<PartialSumCache>>,
     manifest: watch::Sender<Option<Arc<SiteManifest>>>,
     capacity: watch::Sender<u32>,
+    workers_room: watch::Sender<Option<Room>>,
     /// Whether two connected workers hold different versions of the genotypes.
     has_disagreement: watch::Sender<bool>,
     slow_workers: watch::Sender<Vec<String>>,
@@ -106,6 +108,7 @@ impl Scheduler {
             cache: Arc::default(),
             manifest: watch::Sender::new(None),
             capacity: watch::Sender::new(0),
+            workers_room: watch::Sender::default(),
             has_disagreement: watch::Sender::new(false),
             unreadable: broadcast::Sender::new(64),
             importer,
@@ -119,6 +122,7 @@ impl Scheduler {
             events,
             manifest: self.manifest.subscribe(),
             capacity: self.capacity.subscribe(),
+            workers_room: self.workers_room.subscribe(),
             has_disagreement: self.has_disagreement.subscribe(),
             slow_workers: self.slow_workers.subscribe(),
             silence: self.silence.subscribe(),
@@ -272,6 +276,7 @@ impl Scheduler {
         let threads = self.workers.values().filter(|_| is_readable).map(|it| it.threads).sum();
         metrics::gauge!("cofit_workers").set(self.workers.len() as f64);
         metrics::gauge!("cofit_worker_threads").set(threads);
+        self.workers_room.send_replace(self.workers.values().map(|it| it.room).min());
         self.capacity.send_replace(threads);
     }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use cofit_protocol::room::Room;
 use cofit_transport::Sender;
 use tokio::time::Instant;
 
@@ -29,6 +30,7 @@ pub(super) struct WorkerState {
     pub name: String,
     pub sender: Sender,
     pub threads: u32,
+    pub room: Room,
     pub store: WorkerInventory,
     /// The parts of models that the worker has been sent, and has not been told to forget.
     pub parts: BTreeSet<PartId>,
@@ -68,6 +70,7 @@ impl WorkerState {
             name: hello.name,
             sender,
             threads: hello.threads.clamp(1, 4096),
+            room: hello.room,
             store: WorkerInventory::new(hello.inventory, hello.source),
             parts: BTreeSet::new(),
             requests: BTreeMap::new(),

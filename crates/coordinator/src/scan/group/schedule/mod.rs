@@ -200,7 +200,8 @@ impl Schedule {
 
     /// Returns whether a scan is in a job whose rows are not yet in the ledger.
     pub(super) fn has_job(&self, id: MemberId) -> bool {
-        self.jobs.values().any(|job| job.work.members().any(|member| member == id))
+        let pass = self.scans.get(&id).and_then(|pass| self.passes.get(pass));
+        pass.is_some_and(|pass| pass.has_job(id))
     }
 
     /// Returns the next thing to do. Call it until it returns `None`, after every event and whenever

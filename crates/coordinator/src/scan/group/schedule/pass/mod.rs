@@ -144,6 +144,10 @@ impl Pass {
         self.scans.entry(id).and_modify(|scan| scan.work.priority = priority);
     }
 
+    pub(super) fn has_job(&self, id: MemberId) -> bool {
+        self.scans.get(&id).is_some_and(|scan| scan.stages.iter().any(|stage| stage.jobs > 0))
+    }
+
     pub(super) fn is_unused(&self) -> bool {
         self.scans.is_empty() && self.in_admission.is_empty()
     }
