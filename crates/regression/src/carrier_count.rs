@@ -11,8 +11,10 @@
 
 use std::sync::{Arc, OnceLock};
 
+use smallvec::{SmallVec, smallvec};
+
 use crate::MIN_INDEPENDENT_SHARE;
-use crate::linalg::{PackedTriangle, add_scaled, dot};
+use crate::linalg::{PackedTriangle, ShortVector, add_scaled};
 
 /// The most carriers that a site counts for each unit of RSS. It is part of the filter's definition.
 const MAX_CARRIERS_PER_UNIT_RSS: f64 = 8.0;
@@ -42,7 +44,7 @@ pub struct CarrierLimit {
 /// The cross products of the intercept and the site covariates over a prefix of the samples.
 struct Prefix {
     gram: PackedTriangle,
-    factor: PackedTriangle,
+    factor: Factor,
 }
 
 impl CarrierLimit {
@@ -144,7 +146,7 @@ impl CarrierLimit {
         (0..end)
             .filter(|&i| self.included[i])
             .for_each(|i| self.add_sample(&mut gram, i, &mut row));
-        Prefix { factor: factor_without(&gram, &self.empty_gram()), gram }
+        Prefix { factor: Factor::new(&gram, None), gram }
     }
 }
 
@@ -154,20 +156,19 @@ struct DosageSums<'a> {
     limit: &'a CarrierLimit,
     squares: f64,
     /// The products with the intercept and the site covariates.
-    products: Vec<f64>,
+    products: ShortVector,
     /// The samples and dosages that the site covariates' `products` do not have yet.
-    pending: Vec<(usize, f64)>,
+    pending: SmallVec<[(usize, f64); FIRST_PREFIX_SAMPLES]>,
     /// The cross products of the samples without a call, if there are any.
     missing: Option<PackedTriangle>,
     /// Working memory for one sample's site covariates.
-    row: Vec<f64>,
+    row: ShortVector,
 }
 
 impl<'a> DosageSums<'a> {
     fn new(limit: &'a CarrierLimit) -> Self {
-        let (products, row) = (vec![0.0; 1 + limit.covariates], vec![0.0; limit.covariates]);
-        let pending = Vec::with_capacity(FIRST_PREFIX_SAMPLES);
-        Self { limit, squares: 0.0, products, pending, missing: None, row }
+        let (products, row) = (smallvec![0.0; 1 + limit.covariates], smallvec![0.0; limit.covariates]);
+        Self { limit, squares: 0.0, products, pending: SmallVec::new(), missing: None, row }
     }
 
     #[inline]
@@ -184,61 +185,88 @@ impl<'a> DosageSums<'a> {
     }
 
     /// Returns the count that the RSS allows. `gram` must be over exactly the samples so far, and
-    /// `factor` may give its Cholesky factor.
-    fn allowed(&mut self, gram: &PackedTriangle, factor: Option<&PackedTriangle>) -> u32 {
+    /// `factor` may give its factorisation.
+    fn allowed(&mut self, gram: &PackedTriangle, factor: Option<&Factor>) -> u32 {
         (self.limit.rows)(&self.pending, &mut self.products[1..]);
         self.pending.clear();
-        let explained = match (&self.missing, factor) {
-            (Some(missing), _) => explained(&factor_without(gram, missing), &self.products),
-            (None, Some(factor)) => explained(factor, &self.products),
-            (None, None) => {
-                explained(&factor_without(gram, &self.limit.empty_gram()), &self.products)
-            }
+        let explained = match factor.filter(|_| self.missing.is_none()) {
+            Some(factor) => factor.explained(&self.products),
+            None => Factor::new(gram, self.missing.as_ref()).explained(&self.products),
         };
         CarrierLimit::count_for(self.squares - explained)
     }
 
-    /// Returns the count that `prefix` allows together with the first few `later` samples.
+    /// Returns a count that `prefix` allows together with the first few `later` samples. It is below
+    /// `wanted` only if they allow no more.
     fn allowed_with(
         mut self,
         prefix: &Prefix,
         later: impl Iterator<Item = (usize, f64)>,
         wanted: u32,
     ) -> u32 {
-        let mut gram = prefix.gram.clone();
+        let mut added = SmallVec::<[usize; 16]>::new();
         for (sample, dosage) in later {
-            self.limit.add_sample(&mut gram, sample, &mut self.row);
+            added.push(sample);
             self.add(sample, dosage);
             if CarrierLimit::count_for(self.squares / SQUARES_MARGIN) >= wanted {
                 break;
             }
         }
+        // Without the later samples' cross products, a regression of full rank seems to explain more.
+        if self.missing.is_none()
+            && prefix.factor.has_full_rank
+            && self.allowed(&prefix.gram, Some(&prefix.factor)) >= wanted
+        {
+            return wanted;
+        }
+        let mut gram = prefix.gram.clone();
+        added.iter().for_each(|&sample| self.limit.add_sample(&mut gram, sample, &mut self.row));
         self.allowed(&gram, None)
     }
 }
 
-/// Returns the Cholesky factor of `gram - missing`.
-///
-/// A column that is aliased among the remaining samples gets an infinite pivot, which removes it from
-/// every later division.
-fn factor_without(gram: &PackedTriangle, missing: &PackedTriangle) -> PackedTriangle {
-    let called = PackedTriangle::from_fn(gram.dimension(), |i, j| gram[(i, j)] - missing[(i, j)]);
-    let mut factor = PackedTriangle::zeros(gram.dimension());
-    for i in 0..gram.dimension() {
-        let pivot = factor.eliminate_row(&called, i);
-        let is_aliased = pivot <= MIN_INDEPENDENT_SHARE * gram[(i, i)];
-        factor[(i, i)] = if is_aliased { f64::INFINITY } else { pivot.sqrt() };
-    }
-    factor
+/// The factorisation L D L' of a Gram matrix, which leaves out any aliased column.
+struct Factor {
+    /// For each column, the reciprocal of its pivot or else zero, and then L below the diagonal.
+    columns: Vec<f64>,
+    has_full_rank: bool,
 }
 
-/// Returns the sum of squares that the regression explains, by forward substitution.
-fn explained(factor: &PackedTriangle, products: &[f64]) -> f64 {
-    let mut whitened = Vec::with_capacity(products.len());
-    for (i, product) in products.iter().enumerate() {
-        whitened.push((product - dot(&factor.row(i)[..i], &whitened)) / factor[(i, i)]);
+impl Factor {
+    /// Factors `gram - missing` by Gaussian elimination.
+    fn new(gram: &PackedTriangle, missing: Option<&PackedTriangle>) -> Self {
+        let (count, mut columns) = (gram.dimension(), Vec::with_capacity(gram.packed().len()));
+        for j in 0..count {
+            columns.extend((j..count).map(|i| gram[(i, j)] - missing.map_or(0.0, |it| it[(i, j)])));
+        }
+        let (mut rest, mut has_full_rank) = (&mut columns[..], true);
+        for j in 0..count {
+            let column;
+            (column, rest) = rest.split_at_mut(count - j);
+            let is_aliased = column[0] <= MIN_INDEPENDENT_SHARE * gram[(j, j)];
+            column[0] = if is_aliased { 0.0 } else { column[0].recip() };
+            has_full_rank &= !is_aliased;
+            let mut start = 0;
+            for i in 1..column.len() {
+                let multiplier = column[i] * column[0];
+                add_scaled(&mut rest[start..], -multiplier, &column[i..]);
+                (column[i], start) = (multiplier, start + column.len() - i);
+            }
+        }
+        Self { columns, has_full_rank }
     }
-    dot(&whitened, &whitened)
+
+    /// Returns the sum of squares that the regression explains, by forward substitution.
+    fn explained(&self, products: &[f64]) -> f64 {
+        let (rests, mut start, mut sum) = (&mut ShortVector::from_slice(products)[..], 0, 0.0);
+        for j in 0..rests.len() {
+            let rest = rests[j];
+            sum += rest * rest * self.columns[start];
+            add_scaled(&mut rests[j + 1..], -rest, &self.columns[start + 1..]);
+            start += rests.len() - j;
+        }
+        sum
+    }
 }
 
 #[cfg(test)]

@@ -10,8 +10,16 @@ use serde::{Deserialize, Serialize};
 /// misses. Changing it changes the last bits of the results.
 pub const BLOCK: usize = 256;
 
+/// A vector with one number for each column of a design. A usual design's needs no allocation.
+pub type ShortVector = smallvec::SmallVec<[f64; 16]>;
+
 /// Returns the inner product of two vectors. If one is longer, its extra entries are ignored.
+#[inline]
 pub fn dot(a: &[f64], b: &[f64]) -> f64 {
+    if (1..=BLOCK).contains(&a.len().min(b.len())) { block_dot(a, b) } else { long_dot(a, b) }
+}
+
+fn long_dot(a: &[f64], b: &[f64]) -> f64 {
     a.chunks(BLOCK).zip(b.chunks(BLOCK)).map(|(a, b)| block_dot(a, b)).sum()
 }
 
@@ -26,6 +34,7 @@ pub(crate) fn dots(columns: &[Vec<f64>], values: &[f64]) -> Vec<f64> {
     products
 }
 
+#[inline]
 fn block_dot(a: &[f64], b: &[f64]) -> f64 {
     let length = a.len().min(b.len());
     let ((a, a_rest), (b, b_rest)) = (a[..length].as_chunks::<8>(), b[..length].as_chunks::<8>());
@@ -92,8 +101,9 @@ impl PackedTriangle {
 
     /// Builds a triangle by calling `entry(row, column)` in packed order.
     pub fn from_fn(dimension: usize, mut entry: impl FnMut(usize, usize) -> f64) -> Self {
-        let places = (0..dimension).flat_map(|i| (0..=i).map(move |j| (i, j)));
-        Self { dimension, packed: places.map(|(i, j)| entry(i, j)).collect() }
+        let mut packed = Vec::with_capacity(dimension * (dimension + 1) / 2);
+        (0..dimension).for_each(|i| packed.extend((0..i + 1).map(|j| entry(i, j))));
+        Self { dimension, packed }
     }
 
     /// Returns the Gram matrix X'WX of the columns X, with the weights on the diagonal of W.
@@ -136,6 +146,7 @@ impl PackedTriangle {
     /// # Panics
     ///
     /// Panics if `i` is not below the dimension.
+    #[inline]
     pub fn row(&self, i: usize) -> &[f64] {
         &self.packed[i * (i + 1) / 2..][..=i]
     }
@@ -227,12 +238,14 @@ impl PackedTriangle {
 impl Index<(usize, usize)> for PackedTriangle {
     type Output = f64;
 
+    #[inline]
     fn index(&self, (i, j): (usize, usize)) -> &f64 {
         &self.row(i)[j]
     }
 }
 
 impl IndexMut<(usize, usize)> for PackedTriangle {
+    #[inline]
     fn index_mut(&mut self, (i, j): (usize, usize)) -> &mut f64 {
         &mut self.packed[i * (i + 1) / 2..][..=i][j]
     }
