@@ -167,7 +167,8 @@ struct DosageSums<'a> {
 
 impl<'a> DosageSums<'a> {
     fn new(limit: &'a CarrierLimit) -> Self {
-        let (products, row) = (smallvec![0.0; 1 + limit.covariates], smallvec![0.0; limit.covariates]);
+        let (products, row) =
+            (smallvec![0.0; 1 + limit.covariates], smallvec![0.0; limit.covariates]);
         Self { limit, squares: 0.0, products, pending: SmallVec::new(), missing: None, row }
     }
 

@@ -25,45 +25,46 @@ pub const GAMMA_TERMS: usize = 4;
 /// The number of vectors in an expansion: Γ's coefficients, `base` and `tangent`.
 pub(super) const VECTORS: usize = GAMMA_TERMS + 2;
 
-/// The scalar part of one variant's expansion. Whatever does not apply is zero.
+/// The scalar part of one variant's expansion, or of several in the lanes of `T`. Whatever does not apply
+/// is zero.
 ///
 /// A pair has one entry for the intercept z₀ and one for the other columns together, because the
 /// intercept's coefficient is large and its moments are small.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Expansion {
+pub struct Expansion<T = f64, Degree = u8> {
     /// The value of β at which t is zero.
-    pub beta: f64,
+    pub beta: T,
     /// The score at the null fit, Σ r g for the null residuals r.
-    pub score: f64,
+    pub score: T,
     /// The coefficients of φ, from the constant up.
-    pub phi: [f64; PHI_TERMS],
+    pub phi: [T; PHI_TERMS],
     /// The standard deviation of each coefficient's random rounding error.
-    pub phi_sd: [f64; PHI_TERMS],
+    pub phi_sd: [T; PHI_TERMS],
     /// A bound on each coefficient's other errors.
-    pub phi_slack: [f64; PHI_TERMS],
+    pub phi_slack: [T; PHI_TERMS],
     /// The standard deviation of the random rounding error in each coefficient of Γ, along any unit
     /// vector.
-    pub gamma_sd: [[f64; GAMMA_TERMS]; 2],
+    pub gamma_sd: [[T; GAMMA_TERMS]; 2],
     /// A bound on the length of each coefficient's other errors.
-    pub gamma_slack: [f64; GAMMA_TERMS],
+    pub gamma_slack: [T; GAMMA_TERMS],
     /// The degree of φ.
-    pub phi_degree: u8,
+    pub phi_degree: Degree,
     /// The degree of Γ.
-    pub gamma_degree: [u8; 2],
+    pub gamma_degree: [Degree; 2],
     /// A bound on the first derivative of φ that its degree leaves out.
-    pub phi_tail: f64,
+    pub phi_tail: T,
     /// A bound on the length of the first derivative of Γ that its degree leaves out.
-    pub gamma_tail: [f64; 2],
+    pub gamma_tail: [T; 2],
     /// A bound on the norm of the matrix Σ w' h z z'.
-    pub weight_slope: [f64; 2],
+    pub weight_slope: [T; 2],
     /// A bound on the square root of the norm of the matrix Σ w h² z z'.
-    pub weighted_h: [f64; 2],
+    pub weighted_h: [T; 2],
     /// A bound on the norm of the matrix Σ w z z' - I.
-    pub weight_change: [f64; 2],
+    pub weight_change: [T; 2],
     /// A bound on any linear predictor's distance from the null fit's.
-    pub drift: f64,
+    pub drift: T,
     /// A bound on |h|.
-    pub largest: f64,
+    pub largest: T,
 }
 
 /// The vectors of one expansion. Each has one entry for each column of the site's basis.
@@ -184,7 +185,7 @@ pub struct SeriesPoint {
 pub struct SeriesPoints {
     columns: usize,
     scalars: Vec<SeriesPoint>,
-    #[serde(with = "raw")]
+    #[serde(with = "super::packed::halves")]
     vectors: Vec<f64>,
 }
 
@@ -192,6 +193,11 @@ impl SeriesPoints {
     /// Returns an empty list, for a basis with this many columns.
     pub fn new(columns: usize) -> Self {
         Self { columns, scalars: Vec::new(), vectors: Vec::new() }
+    }
+
+    pub(crate) fn reserve(&mut self, rows: usize) {
+        self.scalars.reserve_exact(rows);
+        self.vectors.reserve_exact(2 * rows * self.columns);
     }
 
     /// Adds a point.

@@ -18,6 +18,7 @@ pub use self::expansion::{
 };
 pub use self::inputs::{GenotypeCoding, NewtonPoint};
 pub use self::packed::PackedExpansions;
+pub(crate) use self::packed::{SCALARS, cut, numbers_per_row};
 pub use self::sums::{CrossProducts, DosageCounts, Evaluation};
 use crate::DesignShape;
 
@@ -37,6 +38,8 @@ pub struct Task {
     pub(crate) variants: Vec<VariantIndex>,
     /// This is behind an `Arc` because a task is cloned several times on its way to a worker.
     pub(crate) work: Arc<Work>,
+    /// For [`Work::Expand`], the number of leading columns whose tangent need not be exact.
+    pub(crate) own_columns: usize,
 }
 
 /// The kind of sums that a [`Task`] asks for. Each list has one entry per variant of the task.
@@ -90,7 +93,7 @@ impl Task {
     /// Returns a task on `variants`, which must all be in one chunk.
     pub fn new(variants: Vec<VariantIndex>, work: Work) -> Self {
         let chunk = variants.first().map_or(0, |variant| variant / CHUNK_VARIANTS);
-        Self { chunk, variants, work: work.into() }
+        Self { chunk, variants, work: work.into(), own_columns: 0 }
     }
 
     /// Returns the index of the chunk that holds the variants.

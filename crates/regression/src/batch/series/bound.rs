@@ -4,6 +4,7 @@
 //! and W for a weight anywhere along the step. `docs/shared-pass.md` has the argument.
 
 use super::lanes::{Each, LANES, Lanes, at, from_fn, inlined, powers};
+use super::replies::LaneExpansion;
 use super::scan::Scan;
 use super::verdict::{Errors, SIGMAS};
 use crate::{Expansion, GAMMA_TERMS, PHI_TERMS};
@@ -45,18 +46,16 @@ struct Column {
 
 /// Returns this site's part of the errors of the gain, the score and the information.
 #[inline(always)]
-pub(super) fn errors(scan: &Scan, rows: &[&Expansion; LANES], position: &Position) -> [Errors; 3] {
+pub(super) fn errors(scan: &Scan, rows: &LaneExpansion, position: &Position) -> [Errors; 3] {
     let Position { omitted, balance, .. } = *position;
     let (basis, t, curved) = (scan.basis, position.t.abs(), f64::from(!scan.is_linear));
-    let pair =
-        |of: fn(&Expansion) -> [f64; 2]| [0, 1].each(|part| Lanes::of(rows, |e| of(e)[part]));
-    let (slope, weighted_h) = (pair(|e| e.weight_slope), pair(|e| e.weighted_h));
-    let (change, largest) = (pair(|e| e.weight_change), Lanes::of(rows, |e| e.largest));
+    let (slope, weighted_h) = (rows.weight_slope, rows.weighted_h);
+    let (change, largest) = (rows.weight_change, rows.largest);
 
     // No weight changes by a larger factor than `growth` along the step.
     let [u0, u1] = position.u[0];
     let reach = t * largest + u0 / basis.weight.sqrt() + u1 * basis.longest;
-    let (growth, drift) = ((curved * reach).exp_bound(), Lanes::of(rows, |e| e.drift).exp_bound());
+    let (growth, drift) = ((curved * reach).exp_bound(), rows.drift.exp_bound());
     let plain = (1.0 + change[1]).sqrt();
     let fourth =
         [1.0 / basis.weight, basis.fourth].each(|sum| curved * (drift * sum).sqrt().sqrt());
@@ -80,12 +79,12 @@ pub(super) fn errors(scan: &Scan, rows: &[&Expansion; LANES], position: &Positio
     let t_powers = powers::<{ PHI_TERMS + 1 }>(t, 0);
     let remainder = inlined(
         #[inline(always)]
-        |size: Lanes, degree: fn(&Expansion) -> u8| -> [Lanes; 3] {
+        |size: Lanes, degree: [u8; LANES]| -> [Lanes; 3] {
             from_fn(
                 #[inline(always)]
                 |derivative| {
                     let term = Lanes(from_fn(|lane| {
-                        let power = (usize::from(degree(rows[lane])).min(PHI_TERMS - 1) + 1)
+                        let power = (usize::from(degree[lane]).min(PHI_TERMS - 1) + 1)
                             .saturating_sub(derivative);
                         t_powers[power].0[lane] * INVERSE_FACTORIALS[power]
                     }));
@@ -94,13 +93,11 @@ pub(super) fn errors(scan: &Scan, rows: &[&Expansion; LANES], position: &Positio
             )
         },
     );
-    let phi_tail = remainder(Lanes::of(rows, |e| e.phi_tail), |e| e.phi_degree);
-    let sizes = pair(|e| e.gamma_tail);
-    let gamma_tail =
-        [remainder(sizes[0], |e| e.gamma_degree[0]), remainder(sizes[1], |e| e.gamma_degree[1])];
-    let gamma_slack: [Lanes; GAMMA_TERMS] = from_fn(|j| Lanes::of(rows, |e| e.gamma_slack[j]));
-    let gamma_slack = [0, 1, 2].each(|derivative| at(&gamma_slack, t, derivative));
-    let phi_slack: [Lanes; PHI_TERMS] = from_fn(|j| Lanes::of(rows, |e| e.phi_slack[j]));
+    let phi_tail = remainder(rows.phi_tail, rows.phi_degree);
+    let (sizes, degrees) = (rows.gamma_tail, rows.gamma_degree);
+    let gamma_tail = [remainder(sizes[0], degrees[0]), remainder(sizes[1], degrees[1])];
+    let gamma_slack = [0, 1, 2].each(|derivative| at(&rows.gamma_slack, t, derivative));
+    let Expansion { phi_slack, phi_sd, gamma_sd, .. } = rows;
 
     // This bounds y times a derivative of what is missing from Γ.
     let tail = inlined(
@@ -146,12 +143,10 @@ pub(super) fn errors(scan: &Scan, rows: &[&Expansion; LANES], position: &Positio
             + changed(v, v)
             + changed(u, c),
     ];
-    (0..3).for_each(|d| bounds[d] += phi_tail[d] + at(&phi_slack, t, d));
+    (0..3).for_each(|d| bounds[d] += phi_tail[d] + at(phi_slack, t, d));
 
     // The second-order terms are there because the true path differs from the model's.
     let factors = [0, 1, 2].each(|derivative| powers::<GAMMA_TERMS>(t, derivative));
-    let gamma_sd: [[Lanes; GAMMA_TERMS]; 2] =
-        from_fn(|part| from_fn(|j| Lanes::of(rows, |e| e.gamma_sd[part][j])));
     let sigmas = [SIGMAS, ((scan.columns - 1) as f64).sqrt() + 5.0];
     let noise: [Lengths; 3] = factors.each(
         #[inline(always)]
@@ -185,7 +180,6 @@ pub(super) fn errors(scan: &Scan, rows: &[&Expansion; LANES], position: &Positio
 
     // The read's rounding is random. The sums of one power share a plane, so their deviations add.
     let lengths: [Lengths; 3] = from_fn(|d| from_fn(|part| position.u[d][part] + noise[d][part]));
-    let phi_sd: [Lanes; PHI_TERMS] = from_fn(|j| Lanes::of(rows, |e| e.phi_sd[j]));
     from_fn(
         #[inline(always)]
         |derivative| {

@@ -2,6 +2,9 @@
 //! never accuracy.
 
 use super::fit::{FitBuffers, GAIN_TERMS, SeriesFit};
+use super::lanes::{LANES, Lanes};
+use super::point::points_of;
+use super::replies::BlockExpansions;
 use super::scan::Scan;
 use crate::SiteModel;
 use crate::batch::newton::{ExponentialProfile, NewtonFit};
@@ -10,15 +13,20 @@ use crate::batch::newton::{ExponentialProfile, NewtonFit};
 const MAX_RARE_MEAN_DOSAGE: f64 = 0.04;
 
 /// Continues from the fit's point.
-pub(super) fn from_point(model: &SiteModel, fit: &SeriesFit, buffers: &FitBuffers) -> NewtonFit {
-    let mut start = on_own_columns(model, buffers.point(fit).0.iter().copied());
+pub(super) fn from_point(
+    (model, scan): (&SiteModel, &Scan),
+    fit: &SeriesFit,
+    buffers: &FitBuffers,
+) -> NewtonFit {
+    let point = points_of(scan, &[fit], buffers);
+    let mut start = on_own_columns(model, point.row(0).1.iter().copied());
     start.extend(buffers.path(fit).iter().map(|path| path[0]).chain([fit.beta]));
     NewtonFit::new(model, fit.column.clone(), start, fit.profile)
 }
 
 /// Starts again, after the series of this `round` has led out of range.
 pub(super) fn from_afar(
-    model: &SiteModel,
+    (model, scan): (&SiteModel, &Scan),
     fit: &SeriesFit,
     buffers: &FitBuffers,
     round: usize,
@@ -29,13 +37,17 @@ pub(super) fn from_afar(
         return NewtonFit::new(model, column, vec![0.0; model.shape().columns + 1], profile);
     }
     // The genotype's regression on the design is the opposite of the coefficients' slopes at the null fit.
-    let own = (0..model.basis.own).map(|column| {
-        let vectors = buffers.expansion(fit).1;
-        -vectors.tangent[column] - vectors.gamma[1][column]
-    });
+    let mut rows = BlockExpansions::new(scan);
+    rows.load(&[fit; LANES], &buffers.replies);
+    let own = (0..model.basis.own).map(|column| -own_slope(&rows, column).0[0]);
     let mut projection = on_own_columns(model, own);
     projection.extend(buffers.path(fit).iter().map(|path| 2.0 * fit.beta * path[2] - path[1]));
     NewtonFit::from_profile(model, column, fit.beta * f64::INFINITY, &projection, profile)
+}
+
+/// Returns the slope in β of the coefficient of one of the site's own columns, at the expansions' points.
+fn own_slope(rows: &BlockExpansions, column: usize) -> Lanes {
+    rows.line(column, Lanes::ZERO)[1] + rows.gamma(column)[1]
 }
 
 /// Takes coefficients of the site's basis, and returns those of the design's own columns. The two are the
@@ -52,7 +64,7 @@ fn on_own_columns(model: &SiteModel, on_basis: impl Iterator<Item = f64>) -> Vec
 pub(super) fn profile(
     scan: &Scan,
     fit: &SeriesFit,
-    buffers: &FitBuffers,
+    (rows, lane): (&BlockExpansions, usize),
     gain: &[f64; GAIN_TERMS],
     shared_intercept: f64,
 ) -> ExponentialProfile {
@@ -62,10 +74,9 @@ pub(super) fn profile(
         return flat;
     }
     let (mean, variance) = if scan.basis.own > 0 {
-        let (expansion, vectors) = buffers.expansion(fit);
-        let own = vectors.gamma[1][..scan.basis.own].iter().map(|slope| slope * slope);
-        let (weight, slope) = (scan.basis.weight, vectors.tangent[0] + vectors.gamma[1][0]);
-        (-slope / weight.sqrt(), (-2.0 * expansion.phi[2] - own.sum::<f64>()) / weight)
+        let own = (0..scan.basis.own).map(|column| rows.gamma(column)[1].squared().0[lane]);
+        let (weight, slope) = (scan.basis.weight, own_slope(rows, 0).0[lane]);
+        (-slope / weight.sqrt(), (-2.0 * rows.scalars.phi[2].0[lane] - own.sum::<f64>()) / weight)
     } else {
         let mean =
             if null.site_intercepts { 0.0 } else { -shared_intercept * null.basis.constant() };

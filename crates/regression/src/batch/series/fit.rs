@@ -3,9 +3,9 @@
 use super::lanes::{Each, LANES, Lanes, from_fn};
 use super::replies::Replies;
 use super::scan::Scan;
+use crate::GAMMA_TERMS;
 use crate::batch::calls::GenotypeColumn;
 use crate::batch::newton::ExponentialProfile;
-use crate::{Expansion, ExpansionVectors, GAMMA_TERMS};
 
 /// The number of coefficients of the polynomial that gives the shared coefficients as β moves.
 pub(super) const PATH_TERMS: usize = 3;
@@ -47,7 +47,7 @@ pub(super) struct SeriesFit {
     pub profile: ExponentialProfile,
     /// The place of this site's latest expansion in [`FitBuffers::replies`].
     pub expansion: (usize, usize),
-    /// The place of the fit's path and point in [`FitBuffers`].
+    /// The place of the fit's path in [`FitBuffers`].
     pub slot: usize,
 }
 
@@ -93,23 +93,13 @@ pub(super) struct FitBuffers {
     pub replies: Replies,
     /// For each fit and shared column, the polynomial that gives its coefficient around the fit's β.
     paths: Vec<[f64; PATH_TERMS]>,
-    /// For each fit, this site's coefficients on its basis at the fit's β, and then their slopes in β.
-    points: Vec<f64>,
     shared: usize,
-    columns: usize,
 }
 
 impl FitBuffers {
     pub(super) fn new(scan: &Scan, fits: usize) -> Self {
-        let Scan { shared, columns, .. } = *scan;
-        let (paths, points) =
-            (vec![[0.0; PATH_TERMS]; fits * shared], vec![0.0; fits * 2 * columns]);
-        Self { replies: Replies::default(), paths, points, shared, columns }
-    }
-
-    #[inline(always)]
-    pub(super) fn expansion(&self, fit: &SeriesFit) -> (&Expansion, ExpansionVectors<&[f64]>) {
-        self.replies.of(fit)
+        let paths = vec![[0.0; PATH_TERMS]; fits * scan.shared];
+        Self { replies: Replies::default(), paths, shared: scan.shared }
     }
 
     #[inline(always)]
@@ -117,25 +107,11 @@ impl FitBuffers {
         &self.paths[fit.slot * self.shared..][..self.shared]
     }
 
-    /// Returns the base and the tangent of the fit's next read.
-    pub(super) fn point(&self, fit: &SeriesFit) -> (&[f64], &[f64]) {
-        self.points[fit.slot * 2 * self.columns..][..2 * self.columns].split_at(self.columns)
-    }
-
-    /// Stores one lane of a block's new `paths` and `points` for the fit.
-    pub(super) fn store(
-        &mut self,
-        fit: &SeriesFit,
-        lane: usize,
-        paths: &[[Lanes; PATH_TERMS]],
-        points: &[[Lanes; 2]],
-    ) {
+    /// Stores one lane of a block's new `paths` for the fit.
+    #[inline(always)]
+    pub(super) fn store(&mut self, fit: &SeriesFit, lane: usize, paths: &[[Lanes; PATH_TERMS]]) {
         let stored = self.paths[fit.slot * self.shared..].iter_mut();
-        stored.zip(paths).for_each(|(stored, path)| *stored = path.each(|term| term.0[lane]));
-        let (base, tangent) = self.points[fit.slot * 2 * self.columns..].split_at_mut(self.columns);
-        for ((base, tangent), point) in base.iter_mut().zip(tangent).zip(points) {
-            [*base, *tangent] = point.each(|part| part.0[lane]);
-        }
+        stored.zip(paths).for_each(|(stored, path)| *stored = from_fn(|term| path[term].0[lane]));
     }
 }
 
@@ -144,6 +120,6 @@ pub(super) type Block<'a> = [&'a SeriesFit; LANES];
 
 /// Returns a block of up to [`LANES`] fits, in which the last fills any spare lanes.
 #[inline(always)]
-pub(super) fn block_of(fits: &[SeriesFit]) -> Block<'_> {
+pub(super) fn block_of<Fit>(fits: &[Fit]) -> [&Fit; LANES] {
     from_fn(|lane| &fits[lane.min(fits.len() - 1)])
 }

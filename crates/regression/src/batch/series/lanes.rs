@@ -55,6 +55,7 @@ pub(super) struct Lanes(pub [f64; LANES]);
 impl Lanes {
     pub(super) const ZERO: Self = Self::splat(0.0);
 
+    #[inline(always)]
     pub(super) const fn splat(value: f64) -> Self {
         Self([value; LANES])
     }
@@ -187,8 +188,12 @@ pub(super) fn falling_factorial(power: usize, times: usize) -> f64 {
 /// Evaluates a derivative of a polynomial, whose coefficients go from the constant up, by Horner's rule.
 #[inline(always)]
 pub(super) fn at<const N: usize>(polynomial: &[Lanes; N], t: Lanes, derivative: usize) -> Lanes {
-    let term = |power: usize| polynomial[power] * falling_factorial(power, derivative);
-    (derivative..N - 1).rev().fold(term(N - 1), |sum, power| sum * t + term(power))
+    let (mut sum, mut power) = (polynomial[N - 1] * falling_factorial(N - 1, derivative), N - 1);
+    while power > derivative {
+        power -= 1;
+        sum = sum * t + polynomial[power] * falling_factorial(power, derivative);
+    }
+    sum
 }
 
 /// Returns a derivative of each of 1, t, t² and so on.

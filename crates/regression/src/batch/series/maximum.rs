@@ -1,9 +1,10 @@
 //! Finds the maximum of the pooled polynomial, and where it lies in this site's model.
 
 use super::bound::{Lengths, Position};
-use super::fit::{Block, FitBuffers, GAIN_TERMS};
+use super::fit::{Block, GAIN_TERMS};
 use super::lanes::{Each, LANES, Lanes, add_square, at, from_fn, shifted};
 use super::message::Series;
+use super::replies::BlockExpansions;
 use super::scan::Scan;
 use crate::GAMMA_TERMS;
 
@@ -69,35 +70,28 @@ impl Maximum {
         }
     }
 
-    /// Returns the maximum's position in this site's expansions, and writes the coefficient of each of
-    /// its columns there, with that coefficient's slope, to `points`. The paths must have been moved.
+    /// Returns the maximum's position in this site's expansions. The paths must have been moved.
     #[inline(always)]
     pub(super) fn locate(
         &self,
         scan: &Scan,
-        (fits, buffers): (&Block, &FitBuffers),
+        (fits, rows): (&Block, &BlockExpansions),
         totals: &Series,
         round: usize,
-        points: &mut [[Lanes; 2]],
     ) -> Position {
-        let rows = fits.each(|fit| buffers.expansion(fit));
-        let t = self.beta - Lanes::of(&rows, |row| row.0.beta);
+        let t = self.beta - rows.scalars.beta;
         let (mut u, mut last): ([Lengths; 3], Lengths) = Default::default();
-        for (column, point) in points.iter_mut().enumerate() {
-            let gamma = |power: usize| Lanes::of(&rows, |row| row.1.gamma[power][column]);
-            let tangent = Lanes::of(&rows, |row| row.1.tangent[column]);
-            let base = Lanes::of(&rows, |row| row.1.base[column]) + t * tangent;
-            let part = column.min(1);
+        for column in 0..scan.columns {
+            let (gamma, part) = (rows.gamma(column), column.min(1));
             let parts = match column.checked_sub(scan.basis.own) {
                 None => {
-                    let gamma = shifted::<GAMMA_TERMS>(from_fn(gamma), t);
-                    *point = [base + gamma[0], tangent + gamma[1]];
+                    let gamma = shifted(gamma, t);
                     [gamma[0], gamma[1], 2.0 * gamma[2]]
                 }
                 Some(place) => {
                     let path = totals.path_in_basis(scan, place);
-                    *point = [path[0], path[1]];
-                    last[part] += gamma(GAMMA_TERMS - 1).squared();
+                    let [base, tangent] = rows.line(column, t);
+                    last[part] += gamma[GAMMA_TERMS - 1].squared();
                     [path[0] - base, path[1] - tangent, 2.0 * path[2]]
                 }
             };

@@ -16,9 +16,10 @@ use cofit_core::{Digest, VariantIndex};
 use super::dither::Dither;
 use super::fit::{Block, FitBuffers, GAIN_TERMS, PATH_TERMS, SeriesFit};
 use super::lanes::{Each, LANES, Lanes, add_square, from_fn, shifted};
+use super::replies::BlockExpansions;
 use super::scan::Scan;
 use super::units::Units;
-use crate::{GAMMA_TERMS, PHI_TERMS};
+use crate::PHI_TERMS;
 
 /// A site's number may be this many units. Derived: an SE of 1,000 needs a tenth of it.
 const MAX_UNITS: f64 = (1u64 << 42) as f64;
@@ -81,7 +82,7 @@ impl Series {
     pub(super) fn compute(
         &mut self,
         scan: &Scan,
-        fits: &Block,
+        (fits, rows): (&Block, &BlockExpansions),
         buffers: &FitBuffers,
         is_first: bool,
     ) {
@@ -90,16 +91,13 @@ impl Series {
         if scan.columns == 0 {
             return;
         }
-        let rows = fits.each(|fit| buffers.expansion(fit));
-        let start = Lanes::of(fits, |fit| fit.beta) - Lanes::of(&rows, |row| row.0.beta);
-        let phi: [Lanes; PHI_TERMS] = from_fn(|power| Lanes::of(&rows, |row| row.0.phi[power]));
-        self.scalars[..PHI_TERMS].copy_from_slice(&shifted(phi, start));
+        let start = Lanes::of(fits, |fit| fit.beta) - rows.scalars.beta;
+        self.scalars[..PHI_TERMS].copy_from_slice(&shifted(rows.scalars.phi, start));
         if !is_first {
             self.load_paths(fits, buffers);
         }
         for column in 0..scan.columns {
-            let gamma: [Lanes; GAMMA_TERMS] =
-                from_fn(|power| Lanes::of(&rows, |row| row.1.gamma[power][column]));
+            let gamma = rows.gamma(column);
             let gamma = if is_first { gamma } else { shifted(gamma, start) };
             let Some(place) = column.checked_sub(scan.basis.own) else {
                 add_square(&mut self.scalars, 0.5, &gamma);
@@ -107,8 +105,7 @@ impl Series {
             };
             // The last coefficient is not sent. The site's bound accounts for it.
             let gamma: [Lanes; PATH_TERMS] = from_fn(|power| gamma[power]);
-            let tangent = Lanes::of(&rows, |row| row.1.tangent[column]);
-            let base = Lanes::of(&rows, |row| row.1.base[column]) + start * tangent;
+            let [base, tangent] = rows.line(column, start);
             // The gap is how far from the path this site alone would choose the coefficient.
             let mut gap = [gamma[0] + base, gamma[1] + tangent, gamma[2]];
             if !is_first {

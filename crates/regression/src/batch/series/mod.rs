@@ -14,6 +14,7 @@ mod fit;
 mod lanes;
 mod maximum;
 mod message;
+mod point;
 mod replies;
 mod round;
 mod scan;
@@ -31,7 +32,7 @@ use super::calls::GenotypeColumn;
 use super::context::{BatchContext, BatchError};
 use super::newton::NewtonFit;
 use crate::p_value::{normal_estimate, student_log10p};
-use crate::{NullPoint, Partials, SeriesPoint, SeriesPoints, Task, Work, Workers};
+use crate::{NullPoint, Partials, SeriesPoint, Task, Work, Workers};
 
 /// A binary trait's row falls back to Newton-Raphson after this many series, counting the aim. Tuned for
 /// speed; it does not affect accuracy.
@@ -86,14 +87,11 @@ pub(super) async fn run(
             break;
         }
         read(context, scan, &mut fits, &mut buffers, round).await?;
-        buffers.replies.unpack(&fits);
         let (fields, sent) = vectorised(
             #[inline(always)]
             || round::message(scan, (&fits, &buffers), model.design().dither_key, round),
         );
-        buffers.replies.drop_unpacked();
         let totals = context.add_fields(fields).await?;
-        buffers.replies.unpack(&fits);
         let findings = vectorised(
             #[inline(always)]
             || round::advance(scan, (&mut fits, &mut buffers), (&sent, &totals), round),
@@ -115,15 +113,19 @@ pub(super) async fn run(
                 NextStep::Projection => unfinished.columns.push(fit.column.clone()),
                 // Most of these end in a penalised fit, so a first pass leaves them out.
                 NextStep::FarNewton if budget == IterationBudget::FirstPass => {}
-                NextStep::FarNewton => {
-                    unfinished.newton_fits.push(fallback::from_afar(model, fit, &buffers, round))
-                }
+                NextStep::FarNewton => unfinished.newton_fits.push(fallback::from_afar(
+                    (model, scan),
+                    fit,
+                    &buffers,
+                    round,
+                )),
                 NextStep::NearNewton => {
-                    unfinished.newton_fits.push(fallback::from_point(model, fit, &buffers))
+                    unfinished.newton_fits.push(fallback::from_point((model, scan), fit, &buffers))
                 }
             }
             false
         });
+        fits.shrink_to_fit();
     }
     unfinished.columns.sort_by_key(|column| column.variant);
     Ok(unfinished)
@@ -195,12 +197,11 @@ async fn read(
     let mut tasks = Vec::new();
     for fits in wanted.chunk_by_mut(|a, b| chunk(a) == chunk(b)) {
         let work = if round > 0 {
-            let mut points = SeriesPoints::new(scan.columns);
-            for fit in fits.iter() {
-                let (base, tangent) = buffers.point(fit);
-                points.push(series_point(scan, fit, buffers), base, tangent);
-            }
-            Work::ExpandAt(points)
+            let fits = Vec::from_iter(fits.iter().map(|fit| &**fit));
+            Work::ExpandAt(vectorised(
+                #[inline(always)]
+                || point::points_of(scan, &fits, buffers),
+            ))
         } else {
             let point = |fit: &&mut SeriesFit| NullPoint {
                 mean: fit.column.genotype.mean,
@@ -210,11 +211,11 @@ async fn read(
         };
         let reply = buffers.replies.next_number() + tasks.len();
         fits.iter_mut().enumerate().for_each(|(row, fit)| fit.expansion = (reply, row));
-        tasks.push(Task::new(fits.iter().map(|fit| fit.column.variant).collect(), work));
+        let task = Task::new(fits.iter().map(|fit| fit.column.variant).collect(), work);
+        tasks.push(Task { own_columns: if round == 0 { scan.basis.own } else { 0 }, ..task });
     }
-    if !tasks.is_empty() {
-        buffers.replies.drop_unpacked();
-    }
+    drop(wanted);
+    buffers.replies.retain(fits);
     let replies = context.run(tasks.clone(), |reply| Some(vec![reply])).await?;
     let packed =
         replies.into_iter().zip(&tasks).filter_map(|(reply, task)| match reply.packed(task) {
@@ -225,8 +226,7 @@ async fn read(
     Ok(())
 }
 
-fn series_point(scan: &Scan, fit: &SeriesFit, buffers: &FitBuffers) -> SeriesPoint {
-    let earlier = buffers.expansion(fit).0;
+fn series_point(scan: &Scan, fit: &SeriesFit, [score, score_sd]: [f64; 2]) -> SeriesPoint {
     // A worker's shortcuts may take a quarter of the site's usual budget.
     let in_score = 0.16
         * scan.share(fit.is_at_point)
@@ -236,8 +236,8 @@ fn series_point(scan: &Scan, fit: &SeriesFit, buffers: &FitBuffers) -> SeriesPoi
         mean: fit.column.genotype.mean,
         beta: fit.beta,
         exact: fit.is_exact,
-        score: earlier.score,
-        score_sd: earlier.phi_sd[1],
+        score,
+        score_sd,
         max_slack: [in_score, in_score / fit.se],
     }
 }

@@ -7,6 +7,7 @@ use super::fit::{FitBuffers, SeriesFit, block_of};
 use super::lanes::{Each, LANES, Lanes, at, from_fn, shifted};
 use super::maximum::Maximum;
 use super::message::{Sent, Series, Upload};
+use super::replies::BlockExpansions;
 use super::scan::Scan;
 use super::units::Units;
 use super::verdict::{Budget, Errors};
@@ -43,10 +44,12 @@ pub(super) fn message(
     round: usize,
 ) -> (Fields, Vec<Sent>) {
     let (mut upload, mut series) = (Upload::new(scan, key, round, fits.len()), Series::new(scan));
+    let mut rows = BlockExpansions::new(scan);
     let mut sent = Vec::with_capacity(fits.len().div_ceil(LANES));
     for fits in fits.chunks(LANES) {
         let block = block_of(fits);
-        series.compute(scan, &block, buffers, round == 0);
+        rows.load(&block, &buffers.replies);
+        series.compute(scan, (&block, &rows), buffers, round == 0);
         sent.push(series.send(scan, fits, Units::new(scan, &block, round == 0), &mut upload));
     }
     (upload.fields, sent)
@@ -60,7 +63,7 @@ pub(super) fn advance(
     (sent, totals): (&[Sent], &[i64]),
     round: usize,
 ) -> Vec<Finding> {
-    let (mut series, mut points) = (Series::new(scan), vec![[Lanes::ZERO; 2]; scan.columns]);
+    let (mut series, mut rows) = (Series::new(scan), BlockExpansions::new(scan));
     let (mut totals, mut findings) = (totals.iter().copied(), Vec::with_capacity(fits.len()));
     for (fits, sent) in fits.chunks_mut(LANES).zip(sent) {
         let block = block_of(fits);
@@ -73,19 +76,18 @@ pub(super) fn advance(
         maximum.move_paths(&mut series);
 
         let mut vouches = [true; LANES];
-        if scan.columns > 0 {
-            let position = maximum.locate(scan, (&block, buffers), &series, round, &mut points);
-            if round == 0 || budget.is_candidate.contains(&true) {
-                let rows = block.each(|fit| buffers.expansion(fit).0);
-                let mut errors = bound::errors(scan, &rows, &position);
-                if round > 0 || scan.is_linear {
-                    add_unsent(&mut errors, sent, maximum.t, round);
-                }
-                let is_small =
-                    budget.allows(&errors, Lanes::of(&block, |fit| scan.share(fit.is_at_point)));
-                vouches =
-                    from_fn(|i| is_small[i] && sent.is_in_range[i] && rows[i].drift < MAX_DRIFT);
+        if scan.columns > 0 && (round == 0 || budget.is_candidate.contains(&true)) {
+            rows.load(&block, &buffers.replies);
+            let position = maximum.locate(scan, (&block, &rows), &series, round);
+            let mut errors = bound::errors(scan, &rows.scalars, &position);
+            if round > 0 || scan.is_linear {
+                add_unsent(&mut errors, sent, maximum.t, round);
             }
+            let is_small =
+                budget.allows(&errors, Lanes::of(&block, |fit| scan.share(fit.is_at_point)));
+            vouches = from_fn(|i| {
+                is_small[i] && sent.is_in_range[i] && rows.scalars.drift.0[i] < MAX_DRIFT
+            });
         }
 
         let gain = shifted(maximum.gain, maximum.t);
@@ -115,12 +117,13 @@ pub(super) fn advance(
             if round == 0 {
                 let at_null = maximum.gain.each(|term| term.0[lane]);
                 let shared_intercept = first_slopes.map_or(0.0, |slopes| slopes.0[lane]);
-                fit.profile = fallback::profile(scan, fit, buffers, &at_null, shared_intercept);
+                fit.profile =
+                    fallback::profile(scan, fit, (&rows, lane), &at_null, shared_intercept);
             }
             (fit.beta, fit.se, fit.information) = (beta, se, maximum.information.0[lane]);
             fit.gain = gain.each(|term| term.0[lane]);
             forecast(scan, fit, t, noise.0[lane], &sent.units, lane);
-            buffers.store(fit, lane, &series.paths, &points);
+            buffers.store(fit, lane, &series.paths);
         }
     }
     findings
