@@ -107,7 +107,7 @@ def to_refit(data: Path, scans: list[Scan], cost: Cost) -> list[tuple[Path, Scan
 
     def is_plain(scan: Scan) -> bool:
         is_special = isinstance(scan, Model) and any(
-            [scan.stratum, scan.condition, scan.offsets, scan.males]
+            [scan.stratum, scan.condition, scan.offsets, scan.males, scan.coding]
         )
         return not (is_special or scan.site_cat_covar)
 

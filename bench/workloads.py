@@ -88,3 +88,6 @@ def _options(cohort: Cohort) -> Iterator[tuple[str, Cohort, list[Scan]]]:
     yield "no PCs", cohort, scans(site_covar=())
     yield "no intercepts", cohort, scans(site_intercepts=False, **pooled)
     yield "lacking sites", cohort, scans(("rare02", "rare03"))
+    yield "recessive", cohort, scans(coding="recessive")
+    yield "dominant", cohort, scans(coding="dominant")
+    yield "case freq", cohort, [replace(it, case_freq=it.pheno != "height") for it in scans()]

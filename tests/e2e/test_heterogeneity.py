@@ -197,6 +197,7 @@ def test_the_tests_wait_for_a_lost_site_and_outlast_every_restart(cluster):
     [
         (["--region", "1"], "genome-wide"),
         (["--condition", "equal"], "--condition"),
+        (["--coding", "dominant"], "--coding"),
         (["--on-site-loss", "reduce"], "every site"),
         (["--sites"], "every site"),
     ],

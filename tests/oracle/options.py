@@ -27,6 +27,9 @@ class Model(Scan):
     offsets: Optional[str] = None
     males: Optional[str] = None
     info: bool = False
+    # `tests/e2e/test_codings.py` has the pooled fits under these two.
+    coding: Optional[str] = None
+    case_freq: bool = False
 
     def arguments(self):
         options = {
@@ -34,9 +37,11 @@ class Model(Scan):
             "--stratum": self.stratum,
             "--condition": ",".join(self.condition),
             "--offsets": self.offsets,
+            "--coding": self.coding,
         }
         words = [word for pair in options.items() if pair[1] for word in pair]
         words += ["--x-males", "0/1", "--males", self.males, "--build", "b38"] if self.males else []
+        words += ["--case-freq"] if self.case_freq else []
         return super().arguments() + words + (["--info"] if self.info else [])
 
 

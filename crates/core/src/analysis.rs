@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Condition, Expression, Filter, ModelOptions, VariantIndex};
+use crate::{Coding, Condition, Expression, Filter, ModelOptions, VariantIndex};
 
 /// The most names and segments that an analysis may hold, which is far above any real model.
 ///
@@ -128,7 +128,13 @@ impl Analysis {
     /// Returns the columns without which a site analyses nobody: all but the site covariates.
     pub fn required_columns(&self) -> impl Iterator<Item = &str> {
         // An option that names a column must be listed, since sites check these against what they allow.
-        let ModelOptions { info: _, rint_residuals: _, heterogeneity: _ } = self.options;
+        let ModelOptions {
+            info: _,
+            rint_residuals: _,
+            case_frequencies: _,
+            coding: _,
+            heterogeneity: _,
+        } = self.options;
         let labels = self.categorical.iter().chain(self.selecting_columns());
         self.shared_terms().flat_map(|text| inputs(text)).chain(labels.map(String::as_str))
     }
@@ -196,7 +202,13 @@ impl Analysis {
     /// Returns a message for the analyst if there are too many names, or if one is too long.
     pub fn check_size(&self) -> Result<(), String> {
         // An option that holds a name must be counted.
-        let ModelOptions { info: _, rint_residuals: _, heterogeneity: _ } = self.options;
+        let ModelOptions {
+            info: _,
+            rint_residuals: _,
+            case_frequencies: _,
+            coding: _,
+            heterogeneity: _,
+        } = self.options;
         let selectors =
             [&self.stratum, &self.males].into_iter().flatten().map(|selector| &selector.label);
         let variants = self.conditioning.iter().map(|variant| &variant.name);
@@ -254,7 +266,10 @@ impl Analysis {
             Firth::Below(p) => format!("below p = {p}"),
             Firth::All => "all".to_owned(),
         };
+        let coding = Some(self.options.coding).filter(|&coding| coding != Coding::Additive);
         let options = [
+            ("coding", coding.map(|coding| coding.to_string()).unwrap_or_default()),
+            ("case_freq", if self.options.case_frequencies { "yes" } else { "" }.to_owned()),
             ("rint_residuals", if self.options.rint_residuals { "yes" } else { "" }.to_owned()),
             ("categorical_covariates", self.categorical.join(",")),
             ("site_covariates", self.site_covariates.join(",")),
@@ -290,7 +305,13 @@ impl fmt::Display for Analysis {
             write!(f, "; {name} {value}")?;
         }
         // A new option must be named, here or in `described_options`.
-        let ModelOptions { info, rint_residuals: _, heterogeneity: _ } = self.options;
+        let ModelOptions {
+            info,
+            rint_residuals: _,
+            case_frequencies: _,
+            coding: _,
+            heterogeneity: _,
+        } = self.options;
         let flags = [
             ("site_intercepts", self.site_intercepts),
             ("full_newton", self.full_newton),

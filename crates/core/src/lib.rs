@@ -20,6 +20,7 @@
 //! ```
 
 mod analysis;
+mod coding;
 mod column_range;
 mod columns;
 pub mod decode;
@@ -49,6 +50,7 @@ mod warning;
 mod withholding;
 
 pub use analysis::{Analysis, ColumnValue, Family, Firth, NamedVariant, Segment, Test};
+pub use coding::{Coding, Genotype};
 pub use column_range::expand_column_range;
 pub use columns::{Columns, Covariate, SiteCovariate, SiteValues};
 pub use digest::Digest;

@@ -3,7 +3,7 @@
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{Tagged, optional_field};
+use crate::{Coding, Tagged, optional_field};
 
 /// The numbered options of an [`Analysis`](crate::Analysis).
 ///
@@ -20,6 +20,12 @@ pub struct ModelOptions {
     /// each site.
     #[cbor(n(1), with = "optional_field", has_nil)]
     pub rint_residuals: bool,
+    /// Whether rows report the frequency of the ALT allele among cases and among controls.
+    #[cbor(n(2), with = "optional_field", has_nil)]
+    pub case_frequencies: bool,
+    /// How a scanned variant's dosage enters the model. Conditioning variants are always additive.
+    #[cbor(n(3), with = "optional_field", has_nil)]
+    pub coding: Coding,
     /// Whether the sites test each locus's lead for an effect that differs between them.
     #[cbor(n(4), with = "optional_field", has_nil)]
     pub heterogeneity: bool,

@@ -39,7 +39,7 @@ impl CarrierLimits {
         Self { all, by_sex, memory_bytes: analysed.len() * (1 + own_bytes) }
     }
 
-    fn of(&self, group: SampleGroup) -> &CarrierLimit {
+    pub(crate) fn of(&self, group: SampleGroup) -> &CarrierLimit {
         match (group, &self.by_sex) {
             (SampleGroup::Females, Some([females, _])) => females,
             (SampleGroup::Males, Some([_, males])) => males,

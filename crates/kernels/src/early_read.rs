@@ -25,7 +25,7 @@ impl EarlyRead {
         let suits =
             |&variant: &VariantIndex| !chunk.has_missing(variant) && is_dense(chunk, variant);
         let Work::Count { group: SampleGroup::All, .. } = task.work() else { return None };
-        centring(design)?;
+        centring(design).filter(|_| design.options.coding == cofit_core::Coding::Additive)?;
         let variants = Vec::from_iter(task.variants().iter().copied().filter(suits));
         let points = vec![NullPoint { mean: 0.0, exact: false }; variants.len()];
         (!variants.is_empty()).then(|| Task::new(variants, Work::Expand(points)))

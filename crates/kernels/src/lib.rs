@@ -33,6 +33,8 @@
 mod carriers;
 mod early_read;
 mod first_read;
+mod parts;
+mod recoded;
 mod reference;
 mod simd;
 mod small_matrix;
@@ -41,11 +43,12 @@ mod vectorised;
 
 use cofit_core::Family;
 use cofit_genotypes::{Chunk, Dosages, SimdLevel, StoreError};
-use cofit_regression::{Design, DesignShape, Partials, SampleGroup, Task, Work};
+use cofit_regression::{Design, DesignShape, Partials, SampleGroup, ScanOptions, Task, Work};
 
 use self::carriers::CarrierLimits;
 pub use self::carriers::limit_carriers;
 pub use self::early_read::EarlyRead;
+use self::parts::PartSets;
 pub use self::vectorised::Scratch;
 use self::vectorised::VectorLayouts;
 
@@ -80,6 +83,8 @@ pub struct PreparedDesign {
     layout: DesignLayout,
     /// This is `None` only for a malformed design.
     carrier_limits: Option<CarrierLimits>,
+    options: ScanOptions,
+    part_sets: PartSets,
 }
 
 enum DesignLayout {
@@ -110,6 +115,7 @@ impl PreparedDesign {
     pub fn with_engine(engine: Engine, design: Design) -> Self {
         let (family, samples, shape) = (design.family, design.analysed.len(), design.shape());
         let halves_males = design.males.is_some();
+        let (options, part_sets) = (design.options, PartSets::new(&design));
         let (carrier_limits, layout) = match engine {
             _ if !design.is_whole() => (None, DesignLayout::Malformed),
             Engine::Reference => {
@@ -121,7 +127,7 @@ impl PreparedDesign {
                 (Some(limits), DesignLayout::Tiled(layouts, level))
             }
         };
-        Self { family, samples, shape, halves_males, layout, carrier_limits }
+        Self { family, samples, shape, halves_males, layout, carrier_limits, options, part_sets }
     }
 
     fn level(&self) -> Option<SimdLevel> {
@@ -134,7 +140,9 @@ impl PreparedDesign {
             DesignLayout::Tiled(layouts, _) => layouts.memory_bytes(),
             _ => self.samples * (self.shape.columns + 2) * size_of::<f64>(),
         };
-        layout + self.carrier_limits.as_ref().map_or(0, |limits| limits.memory_bytes)
+        layout
+            + self.part_sets.memory_bytes()
+            + self.carrier_limits.as_ref().map_or(0, |limits| limits.memory_bytes)
     }
 }
 
@@ -205,6 +213,14 @@ pub fn run(
 /// a record cannot be decoded.
 pub fn run_fused(tasks: &[ChunkTask], scratch: &mut Scratch) -> Result<Vec<Partials>, KernelError> {
     tasks.iter().try_for_each(ChunkTask::check)?;
+    match tasks.iter().all(|one| one.design.options == ScanOptions::default()) {
+        true => run_as_stored(tasks, scratch),
+        false => recoded::run(tasks, scratch),
+    }
+}
+
+/// Answers tasks whose chunks hold the columns to fit.
+fn run_as_stored(tasks: &[ChunkTask], scratch: &mut Scratch) -> Result<Vec<Partials>, KernelError> {
     let mut results = Vec::with_capacity(tasks.len());
     let alike = |a: &ChunkTask, b: &ChunkTask| {
         a.design.level() == b.design.level() && a.design.samples == b.design.samples
@@ -242,6 +258,7 @@ impl ChunkTask<'_> {
             Work::Count { group: SampleGroup::All, .. } | Work::CrossProducts(_) => true,
             Work::Expand(_) | Work::ExpandAt(_) => true,
             Work::Count { .. } => halves_males,
+            Work::CountParts { .. } => self.design.options != ScanOptions::default(),
             Work::Evaluate(_) => family == Family::Logistic,
         };
         let store = self.chunk.sample_count() as usize;

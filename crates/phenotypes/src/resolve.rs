@@ -124,6 +124,10 @@ async fn resolve(
         let problem = "--rint-residuals is for quantitative traits: leave it out";
         return Err(ModelError::Unsupported(problem.into()));
     }
+    if family == Family::Linear && analysis.options.case_frequencies {
+        let problem = "--case-freq is for binary traits with a logistic model: leave it out";
+        return Err(ModelError::Unsupported(problem.into()));
+    }
     // Requests that were signed before 0.3.0 have `Fallback` for any trait.
     if family == Family::Linear && !matches!(analysis.firth, Firth::Off | Firth::Fallback) {
         return Err(ModelError::Unsupported("--firth is for binary traits: leave it out".into()));
@@ -157,6 +161,7 @@ fn check(analysis: &Analysis) -> Result<(), ModelError> {
         }
     }
     let columns = analysis.columns().count() + analysis.conditioning.len();
+    let is_coded = analysis.options.coding != cofit_core::Coding::Additive;
     let problem = if columns > MAX_COLUMNS || analysis.segments.len() > MAX_SEGMENTS {
         TOO_LARGE
     } else if analysis.columns().any(|name| name == "IID" || name == "FID") {
@@ -166,6 +171,11 @@ fn check(analysis: &Analysis) -> Result<(), ModelError> {
     } else if analysis.options.rint_residuals && analysis.offsets.is_some() {
         "offsets do not have the scale of the ranks of residuals: with --offsets, scan rint(TRAIT) \
          instead of passing --rint-residuals"
+    } else if is_coded && analysis.males.is_some() {
+        "a dominant or recessive --coding counts a male carrier on X as a homozygote: leave out \
+         --x-males 0/1"
+    } else if is_coded && analysis.options.info {
+        "--info describes additive dosages: leave it out, or leave out --coding"
     } else if analysis.needs_site_intercepts() && !analysis.site_intercepts {
         "rint and site covariates need site intercepts: add --site-intercepts"
     } else {

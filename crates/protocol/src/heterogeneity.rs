@@ -43,6 +43,8 @@ impl ScanRequest {
             "needs a genome-wide scan: of all variants, or of all autosomes with or without X"
         } else if !self.analysis.conditioning.is_empty() {
             "cannot go with --condition, which would choose the leads; leave one of them out"
+        } else if self.analysis.options.coding != cofit_core::Coding::Additive {
+            "is for the additive coding; leave out --coding"
         } else {
             return Ok(());
         };

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use cofit_core::{Digest, Family};
 use serde::{Deserialize, Serialize};
 
-use crate::Ancestry;
 use crate::logistic::LogisticTerms;
+use crate::{Ancestry, ScanOptions};
 
 /// Everything about a scan that a worker needs besides the genotypes.
 ///
@@ -48,6 +48,8 @@ pub struct Design {
     /// The site's secret for this null model, from which the dithers of the scan's columns and
     /// uploads derive. It is the same in every group, batch and attempt.
     pub dither_key: Digest,
+    /// What the scan computes beyond an additive fit.
+    pub options: ScanOptions,
 }
 
 /// The samples whose dosages are halved on the X chromosome, after mean imputation.

@@ -46,11 +46,15 @@ pub mod linalg;
 pub mod logistic;
 mod null;
 mod p_value;
+mod scan_options;
 mod site_basis;
 mod task;
 
 pub use ancestry::Ancestry;
-pub use batch::{BatchError, DominanceTests, IterationBudget, PrivacyGroups, fit_batch};
+pub use batch::{
+    BatchError, CaseFrequencies, DominanceTests, FittedBatch, IterationBudget, PrivacyGroups,
+    fit_batch,
+};
 pub use carrier_count::{CarrierLimit, CovariateRows};
 pub use conditioning::{dosage_if_no_carriers, mean_if_enough_carriers};
 pub use design::{Design, DesignShape, MaleSamples, raw};
@@ -63,6 +67,7 @@ pub use null::{
     leave_out_separated,
 };
 pub use p_value::{normal_log10p, student_log10p};
+pub use scan_options::{PartRules, ScanOptions, VariantPart};
 pub use site_basis::{BasisSummary, SiteBasis};
 pub use task::{
     CrossProducts, DosageCounts, Evaluation, Expansion, ExpansionVectors, Expansions, GAMMA_TERMS,

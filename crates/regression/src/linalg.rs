@@ -53,7 +53,7 @@ pub fn total(values: &[f64]) -> f64 {
 }
 
 /// Returns the sum of numbers that are not negative, to within its last digit (Kahan's summation).
-pub(crate) fn compensated_total(values: &[f64]) -> f64 {
+pub fn compensated_total(values: &[f64]) -> f64 {
     let (mut sum, mut lost) = (0.0, 0.0);
     for value in values {
         let (before, more) = (sum, value + lost);

@@ -125,6 +125,11 @@ const WHOLE_ROW = VARIANT.toSpliced(5, 0, ["SE", (row) => real(row.estimate?.se)
   ["Status", (row) => STATUSES[row.status] ?? row.status],
   ["", (row) => acrossLink(row, "In all scans")],
 ]);
+const BY_STATUS = [
+  ["In cases", (row) => real(row.ALT_FREQ_CASES), "number"],
+  ["In controls", (row) => real(row.ALT_FREQ_CONTROLS), "number"],
+];
+const withCases = (columns, rows) => (rows.some((row) => "ALT_FREQ_CASES" in row) ? columns.toSpliced(4, 0, ...BY_STATUS) : columns);
 const withGenes = (columns, rows) => (rows.some((row) => row.gene) ? [...columns, ["Nearest gene", geneLinks]] : columns);
 
 function showResults(status, results) {
@@ -143,13 +148,13 @@ function showResults(status, results) {
     onkeydown: (event) => event.key === "Enter" && goTo(lead),
   });
   const columns = leads.some((lead) => "heterogeneity_log10p" in lead) ? [...VARIANT, HETEROGENEITY] : VARIANT;
-  fill("loci", leads.length ? table(withGenes(columns, leads), leads, opens) : element("p", { className: "muted" }, "None."));
+  fill("loci", leads.length ? table(withGenes(withCases(columns, leads), leads), leads, opens) : element("p", { className: "muted" }, "None."));
 }
 
 function choose(row) {
   shown.chosen = row;
   plot.mark(row);
-  fill("chosen", row && table(withGenes(WHOLE_ROW, [row]), [row]));
+  fill("chosen", row && table(withGenes(withCases(WHOLE_ROW, [row]), [row]), [row]));
 }
 
 function goTo(row) {

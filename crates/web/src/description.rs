@@ -1,6 +1,6 @@
 //! Describes a scan and its rows in the JSON that the page expects.
 
-use cofit_core::VariantIndex;
+use cofit_core::{ExtraColumn, VariantIndex};
 use cofit_genotypes::VariantList;
 use cofit_report::VariantStatus;
 use cofit_report::summary::Locus;
@@ -48,8 +48,19 @@ impl ReplicaContents {
     }
 
     pub(crate) fn row(&self, number: VariantIndex) -> Value {
-        row(&self.results.list, number, self.results.get(number))
+        let results = &self.results;
+        let cells = results.extra_columns().zip(results.extra_cells(number));
+        with_extra_cells(row(&results.list, number, results.get(number)), cells)
     }
+}
+
+/// Adds to a [`row`] the cells that only some scans have, under their names in exports.
+pub(crate) fn with_extra_cells(
+    mut row: Value,
+    cells: impl Iterator<Item = (ExtraColumn, Option<f64>)>,
+) -> Value {
+    cells.for_each(|(column, cell)| row[column.name()] = json!(cell));
+    row
 }
 
 /// Returns a variant with its result in one scan.

@@ -11,7 +11,7 @@ use cofit_report::{SiteSetInfo, VariantStatus};
 use serde_json::Value;
 
 use crate::AppState;
-use crate::description::row;
+use crate::description::{row, with_extra_cells};
 use crate::error::HttpError;
 use crate::local_client::LocalClient;
 use crate::scan_index::ScanIndex;
@@ -34,7 +34,8 @@ pub(crate) async fn published_row(
         let only = Arc::new([list.get(variant)].into_iter().collect());
         let found = copied_rows(&mut client, std::slice::from_ref(scan), only, &[variant]).await?;
         let status = found[0].get(0);
-        return Ok(status.site_set().map(|_| row(list, variant, status)));
+        let cells = found[0].extra_columns().zip(found[0].extra_cells(0));
+        return Ok(status.site_set().map(|_| with_extra_cells(row(list, variant, status), cells)));
     };
     for upto in sequences {
         let request = Request::Batches { scan: scan.clone(), after: upto - 1, upto };
@@ -42,12 +43,15 @@ pub(crate) async fn published_row(
         let ((_, bytes), charter) = (page.pop().ok_or(Error::MissingRows)?, client.charter.clone());
         let verify = move || Certified::<Batch>::from_bytes(&bytes)?.verify_outline(&charter);
         let batch = state.compute(verify).await?.map_err(Error::from)?;
-        if let Some(found) = batch.rows.iter().find(|row| row.variant == variant) {
+        if let Some(place) = batch.rows.iter().position(|row| row.variant == variant) {
             let sites = batch.header.map_or(batch.sites, |header| header.cohort.contributing);
             // A row on the page has its sites, but not their counts.
             let sites =
                 SiteSetInfo { sites, people: 0, cases: None, label: String::new(), rows: 0 };
-            return Ok(Some(row(list, variant, VariantStatus::Published(&sites, found.outcome))));
+            let status = VariantStatus::Published(&sites, batch.rows[place].outcome);
+            let columns = batch.extra_cells.iter();
+            let cells = columns.map(|(column, all)| (*column, all.get(place).copied().flatten()));
+            return Ok(Some(with_extra_cells(row(list, variant, status), cells)));
         }
     }
     Ok(None)

@@ -135,13 +135,15 @@ pub(crate) fn draw_request(
         Scenario::LostDisks => ("height", Family::Linear, 48),
         _ => (phenotype, family, usize::MAX),
     };
+    let nonce = rng.u128(..);
     let mut request = ScanRequest {
-        nonce: rng.u128(..).to_le_bytes(),
+        nonce: nonce.to_le_bytes(),
         freeze,
         analysis: Analysis {
             phenotype: phenotype.into(),
             covariates: vec!["age".into()],
             family: Some(family),
+            options: cluster.dataset.model_options(family, nonce),
             ..Analysis::default()
         },
         sites,
@@ -325,7 +327,8 @@ fn rows(results: &Results) -> impl Iterator<Item = (u32, ObservedRow)> {
     scanned_variants().filter_map(|variant| {
         let VariantStatus::Published(cohort, outcome) = results.get(variant) else { return None };
         let (sites, sample_count) = (cohort.sites.clone(), cohort.people);
-        Some((variant, ObservedRow { sites, sample_count, outcome }))
+        let extra_cells = results.extra_cells(variant).collect();
+        Some((variant, ObservedRow { sites, sample_count, outcome, extra_cells }))
     })
 }
 

@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use cofit_core::{
-    CHUNK_VARIANTS, Digest, DisclosureThresholds, Family, SiteName, SiteSet, VariantIndex,
+    CHUNK_VARIANTS, Coding, Digest, DisclosureThresholds, Family, ModelOptions, SiteName, SiteSet,
+    VariantIndex,
 };
 use cofit_genotypes::{Dosages, Shard, StoreWriter, Variant, VariantList};
 use cofit_masking::Identity;
@@ -46,12 +47,14 @@ pub struct Dataset {
     pub(crate) has_loci: bool,
     pub(crate) earlier_release: EarlierRelease,
     pub(crate) samples: BTreeMap<SiteName, Vec<Sample>>,
+    /// Whether scans have dominant and recessive codings, and frequencies in cases.
+    has_model_options: bool,
     /// Beta and its standard error, for each fit that a checker has asked for.
     expected_fits: Mutex<BTreeMap<Fit, Option<(f64, f64)>>>,
 }
 
-/// A cohort, whether the model is logistic, and a variant.
-type Fit = (Cohort, bool, VariantIndex);
+/// A cohort, whether the model is logistic, the number of a coding, and a variant.
+type Fit = (Cohort, bool, u8, VariantIndex);
 
 /// The people of some sites.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -83,7 +86,23 @@ impl Dataset {
     ///
     /// Panics if the temporary folder cannot be written.
     pub fn new() -> Arc<Self> {
-        Self::generate(false)
+        Self::generate(false).into()
+    }
+
+    /// Is like [`Self::new`], for scans that mix the codings and ask for frequencies in cases.
+    pub fn with_model_options() -> Arc<Self> {
+        Arc::new(Self { has_model_options: true, ..Self::generate(false) })
+    }
+
+    /// Returns the options of a scan, given a random number.
+    pub(crate) fn model_options(&self, family: Family, random: u128) -> ModelOptions {
+        let codings = [Coding::Additive, Coding::Dominant, Coding::Recessive];
+        let options = ModelOptions {
+            coding: codings[(random % 3) as usize],
+            case_frequencies: family == Family::Logistic,
+            ..ModelOptions::default()
+        };
+        if self.has_model_options { options } else { ModelOptions::default() }
     }
 
     /// Does what [`Dataset::new`] does, with three loci for height. One has no effect at the third site.
@@ -92,10 +111,10 @@ impl Dataset {
     ///
     /// Panics if the temporary folder cannot be written.
     pub fn with_loci() -> Arc<Self> {
-        Self::generate(true)
+        Self::generate(true).into()
     }
 
-    fn generate(has_loci: bool) -> Arc<Self> {
+    fn generate(has_loci: bool) -> Self {
         let mut rng = Rng::with_seed(0);
         let variant = |number: u32| Variant {
             chromosome: "1",
@@ -119,6 +138,7 @@ impl Dataset {
             list: (1..=BATCHES * BATCH_VARIANTS).map(variant).collect(),
             earlier_release: EarlierRelease::load(),
             samples: SITES.iter().enumerate().map(cohort).collect(),
+            has_model_options: false,
             expected_fits: Mutex::default(),
         };
         for (site, samples) in &dataset.samples {
@@ -127,7 +147,7 @@ impl Dataset {
         let mut wrong = dataset.samples[&"a".into()].clone();
         wrong[0].dosages.values_mut().for_each(|dosage| *dosage = 2.0 - *dosage);
         dataset.write_store(&dataset.store("wrong"), &wrong);
-        Arc::new(dataset)
+        dataset
     }
 
     pub(crate) fn people(&self, cohort: &Cohort) -> impl Iterator<Item = &Sample> {
@@ -138,11 +158,15 @@ impl Dataset {
         &self,
         cohort: &Cohort,
         family: Family,
+        coding: Coding,
         variant: VariantIndex,
     ) -> Option<(f64, f64)> {
         let is_logistic = family == Family::Logistic;
-        let fit = || pooled::fit(&Vec::from_iter(self.people(cohort)), variant, is_logistic);
-        *lock(&self.expected_fits).entry((cohort.clone(), is_logistic, variant)).or_insert_with(fit)
+        let fit =
+            || pooled::fit(&Vec::from_iter(self.people(cohort)), variant, coding, is_logistic);
+        *lock(&self.expected_fits)
+            .entry((cohort.clone(), is_logistic, coding as u8, variant))
+            .or_insert_with(fit)
     }
 
     /// Returns a charter with groups of three `sites`, of which the last also takes any remainder.

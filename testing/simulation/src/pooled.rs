@@ -5,7 +5,7 @@
 use std::array::from_fn;
 use std::collections::BTreeMap;
 
-use cofit_core::VariantIndex;
+use cofit_core::{Coding, VariantIndex};
 
 #[derive(Clone)]
 pub(crate) struct Sample {
@@ -25,11 +25,17 @@ type Matrix = [Vector; 3];
 pub(crate) fn fit(
     samples: &[&Sample],
     variant: VariantIndex,
+    coding: Coding,
     is_logistic: bool,
 ) -> Option<(f64, f64)> {
     let outcome = |sample: &Sample| if is_logistic { sample.disease } else { sample.height };
+    let coded = |dosage: f64| match coding {
+        Coding::Additive => dosage,
+        Coding::Dominant => dosage.min(1.0),
+        Coding::Recessive => (dosage - 1.0).max(0.0),
+    };
     let rows: Vec<_> =
-        samples.iter().map(|p| ([1.0, p.age, p.dosages[&variant]], outcome(p))).collect();
+        samples.iter().map(|p| ([1.0, p.age, coded(p.dosages[&variant])], outcome(p))).collect();
     if !is_logistic {
         let covariance = inverse(weighted_gram(&rows, |_| 1.0));
         let beta = times(&covariance, &from_fn(|j| rows.iter().map(|(x, y)| x[j] * y).sum()));
@@ -44,7 +50,8 @@ pub(crate) fn fit(
 /// Returns the score statistic for the hypothesis that the variant's effect on height is `beta`. It is
 /// the share of the residual sum of squares that freeing the effect removes, times the degrees of freedom.
 pub(crate) fn score_statistic(samples: &[&Sample], variant: VariantIndex, beta: f64) -> f64 {
-    let (own, se) = fit(samples, variant, false).expect("least squares always has a fit");
+    let (own, se) =
+        fit(samples, variant, Coding::Additive, false).expect("least squares always has a fit");
     let (wald, people) = (((own - beta) / se).powi(2), samples.len() as f64);
     (people - 2.0) * wald / (people - 3.0 + wald)
 }

@@ -150,6 +150,7 @@ pub(crate) struct ObservedRow {
     pub sites: SiteSet,
     pub sample_count: u32,
     pub outcome: Outcome,
+    pub extra_cells: Vec<Option<f64>>,
 }
 
 impl Trace {

@@ -31,6 +31,16 @@ fn the_first_schedules_keep_every_promise() {
 }
 
 #[test]
+fn codings_and_case_frequencies_keep_every_promise() {
+    let dataset = &Dataset::with_model_options();
+    std::thread::scope(|scope| {
+        for first in (0..40).step_by(10) {
+            scope.spawn(move || keeps_every_promise(dataset, first..first + 10));
+        }
+    });
+}
+
+#[test]
 fn the_first_schedules_of_lost_disks_keep_every_promise() {
     let dataset = &Dataset::new();
     std::thread::scope(|scope| {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use cofit_client::{Analyst, FoundVariants};
 use cofit_core::{
-    Analysis, ColumnValue, Digest, Family, Filter, Firth, NamedVariant, Segment, Test,
+    Analysis, Coding, ColumnValue, Digest, Family, Filter, Firth, NamedVariant, Segment, Test,
     expand_column_range,
 };
 use cofit_genotypes::{ChromosomeKey, VariantList, VariantNames, chromosome_key};
@@ -42,6 +42,9 @@ pub(crate) struct ModelArgs {
     /// By default logistic for a 0/1 trait, and linear for any other
     #[arg(long, value_enum)]
     model: Option<FamilyArg>,
+    /// How the effect depends on the number of ALT alleles
+    #[arg(long, value_enum, default_value = "additive")]
+    coding: CodingArg,
     /// Fit an intercept for each site. Most consortia need this
     #[arg(long)]
     site_intercepts: bool,
@@ -76,6 +79,9 @@ pub(crate) struct ModelArgs {
     /// Add a column INFO, the imputation quality over all analysed samples
     #[arg(long)]
     info: bool,
+    /// Add the columns ALT_FREQ_CASES and ALT_FREQ_CONTROLS, for a binary trait
+    #[arg(long)]
+    case_freq: bool,
     /// Test whether each locus's lead has the same effect at all sites: HET_Q, HET_DF and HET_P
     #[arg(long)]
     heterogeneity: bool,
@@ -90,6 +96,17 @@ pub(crate) struct ModelArgs {
 enum FamilyArg {
     Logistic,
     Linear,
+}
+
+/// The values of `--coding`.
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum CodingArg {
+    /// Each copy has the same effect
+    Additive,
+    /// One or two copies against none
+    Dominant,
+    /// Two copies against fewer
+    Recessive,
 }
 
 /// The values of `--test`.
@@ -190,6 +207,12 @@ impl ModelArgs {
             options: cofit_core::ModelOptions {
                 info: self.info,
                 rint_residuals: self.rint_residuals,
+                case_frequencies: self.case_freq,
+                coding: match self.coding {
+                    CodingArg::Additive => Coding::Additive,
+                    CodingArg::Dominant => Coding::Dominant,
+                    CodingArg::Recessive => Coding::Recessive,
+                },
                 heterogeneity: self.heterogeneity,
             },
         };

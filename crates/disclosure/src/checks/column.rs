@@ -114,7 +114,8 @@ pub trait ColumnSource: Sync {
 /// Lists the columns by which a scan's sums weight the genotypes.
 ///
 /// A scan that halves male dosages differs from one that does not by sums over the males alone, so
-/// its columns are listed a second time for the males.
+/// its columns are listed a second time for the males. Frequencies in cases and controls are those of
+/// scans of each, so both are listed as sets of people.
 pub fn checked_columns(
     columns: Columns,
     analysis: &Analysis,
@@ -125,6 +126,13 @@ pub fn checked_columns(
         Column { registered: is_covariate && is_registered(&name), name, role, values }
     };
     let analysed = columns.analysed.iter().map(|&is| f64::from(is)).collect();
+    let by_status = analysis.options.case_frequencies.then(|| {
+        [("who is a case of", 1.0), ("who is a control of", 0.0)].map(|(name, status)| {
+            let people = columns.analysed.iter().zip(&columns.outcome);
+            let values = people.map(|(&is, &outcome)| f64::from(is && outcome == status));
+            column(format!("{name} {}", analysis.phenotype), Role::Analysed, values.collect())
+        })
+    });
     let mut all = vec![
         column("who is analysed".into(), Role::Analysed, analysed),
         column(analysis.phenotype.clone(), Role::Outcome, columns.outcome),
@@ -155,5 +163,6 @@ pub fn checked_columns(
         };
         all.extend(all.iter().map(of_males).collect::<Vec<_>>());
     }
+    all.extend(by_status.into_iter().flatten());
     all
 }

@@ -24,7 +24,7 @@ use crate::{Dosages, StoreError};
 
 /// The number of readable bytes after each record in memory. The vectorised decoder loads beyond
 /// the bytes that it uses, and without padding would have to leave a record's end to slower code.
-const PADDING_BYTES: usize = 192;
+pub(super) const PADDING_BYTES: usize = 192;
 
 /// One variant's counts over all the site's samples, which are known without decoding it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

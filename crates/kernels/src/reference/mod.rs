@@ -14,6 +14,7 @@ pub(crate) fn answer(chunk: &Chunk, design: &Design, task: &Task) -> Result<Part
         Work::Count { group, .. } => {
             Partials::Counts(variants.map(|_, dosages| sums::count(design, *group, dosages))?)
         }
+        Work::CountParts { .. } => unreachable!("parts are counted ahead of the kernels"),
         Work::CrossProducts(genotypes) => Partials::CrossProducts(
             variants.map(|at, dosages| sums::cross_products(design, &genotypes[at], dosages))?,
         ),

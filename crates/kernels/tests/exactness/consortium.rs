@@ -109,7 +109,8 @@ impl Consortium {
             let mut worker =
                 Worker { store: &site.store, designs, buffers, scans, log: Vec::new() };
             let rows = fit_group(&members, &self.thresholds, budget, &mut sum, &mut worker).await;
-            (rows.expect("no site's sums are out of range"), sum, worker.log)
+            let fitted = rows.expect("no site's sums are out of range").into_iter();
+            (Vec::from_iter(fitted.map(|batch| batch.rows)), sum, worker.log)
         };
         let sites = self.sites.iter().zip(&mut workers.0).zip(local_sums(self.sites.len()));
         let mut batch = Batch::default();

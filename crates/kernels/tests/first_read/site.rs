@@ -125,6 +125,7 @@ impl Site {
         };
         let halved = kind.halves_males.then(|| self.males.clone());
         Design {
+            options: Default::default(),
             family: if kind.log_odds.is_some() { Family::Logistic } else { Family::Linear },
             site_intercepts: true,
             outcome: predictor.iter().map(outcome).collect(),

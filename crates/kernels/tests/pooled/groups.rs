@@ -152,6 +152,7 @@ async fn fit_in_two_passes(
         let group =
             Vec::from_iter(models.iter().zip(variants.iter().map(Vec::as_slice)).map(member));
         let fitted = fit_group(&group, &thresholds(), budget, sum, worker).await?;
+        let fitted = fitted.into_iter().map(|batch| batch.rows);
         for ((all, variants), rows) in all.iter_mut().zip(&mut variants).zip(fitted) {
             variants.retain(|&variant| rows.iter().all(|row| row.variant != variant));
             all.extend(rows);

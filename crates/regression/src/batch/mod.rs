@@ -2,6 +2,7 @@
 //!
 //! 1. [`gate`] applies the minimum-carrier filter, and pools the call counts and mean dosages.
 //!    [`voters`] and [`dominance`] withhold the variants whose sums would show one site.
+//!    [`parts`] repeats those filters for each genotype, or for cases and controls, if a scan shows them.
 //!
 //! 2. [`series`] is the shared pass. It fits most variants from O(k) sums, for k covariates.
 //!
@@ -17,12 +18,15 @@ mod dominance;
 mod gate;
 mod newton;
 mod options;
+mod parts;
 mod projection;
 mod rounding;
 mod series;
 mod voters;
 
-use cofit_core::{DisclosureThresholds, Family, Firth, Outcome, Row, SecureSum, VariantIndex};
+use cofit_core::{
+    Coding, DisclosureThresholds, Family, Firth, Outcome, Row, SecureSum, VariantIndex,
+};
 
 use self::calls::GenotypeColumn;
 pub(crate) use self::context::BatchContext;
@@ -30,10 +34,11 @@ pub use self::context::BatchError;
 pub use self::dominance::DominanceTests;
 pub(crate) use self::dominance::MaxOdds;
 use self::newton::NewtonFit;
+pub use self::parts::cases::CaseFrequencies;
 use self::rounding::Candidate;
 use self::series::Unfinished;
 pub use self::voters::PrivacyGroups;
-use crate::{SampleGroup, SiteModel, Workers};
+use crate::{SiteModel, Workers};
 
 /// Says how many rounds [`fit_batch`] may spend on variants that converge slowly.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -45,6 +50,15 @@ pub enum IterationBudget {
     UntilConverged,
     /// Tries every variant, but gives no row to one that needs more Newton-Raphson rounds than this.
     NewtonRounds(u32),
+}
+
+/// All that one scan found for a batch of variants.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct FittedBatch {
+    /// The rows, in the order of their variants.
+    pub rows: Vec<Row>,
+    /// This is empty unless the scan's [options](crate::ScanOptions) ask for it.
+    pub case_frequencies: CaseFrequencies,
 }
 
 /// Fits `variants`, which must be in ascending order, and returns their rows in that order.
@@ -67,20 +81,42 @@ pub async fn fit_batch(
     sum: &mut impl SecureSum,
     workers: &mut impl Workers,
 ) -> Result<Vec<Row>, BatchError> {
+    Ok(fit_with_columns(model, thresholds, variants, budget, sum, workers).await?.rows)
+}
+
+/// Does what [`fit_batch`] does, and also returns the rows' extra columns.
+pub(crate) async fn fit_with_columns(
+    model: &SiteModel,
+    thresholds: &DisclosureThresholds,
+    variants: &[VariantIndex],
+    budget: IterationBudget,
+    sum: &mut impl SecureSum,
+    workers: &mut impl Workers,
+) -> Result<FittedBatch, BatchError> {
     let mut context = BatchContext { model, sum, workers };
     let mut rows = Vec::with_capacity(variants.len());
     let null = &model.null;
-    let counts = calls::count(&mut context, thresholds, variants, SampleGroup::All).await?;
+    let (counts, of_parts) = parts::count(&mut context, thresholds, variants).await?;
     let counted = Vec::from_iter(variants.iter().copied().zip(counts));
     let mut called = gate::pass(&mut context, thresholds, counted, &mut rows).await?;
     if null.info && null.male_share.is_none() {
         options::add_info(&mut context, &mut called).await?;
     }
+    let case_frequencies = match model.design().options.case_frequencies {
+        true => parts::cases::frequencies(&mut context, thresholds, &of_parts, &called).await?,
+        false => CaseFrequencies::new(),
+    };
+    if model.design().options.coding != Coding::Additive {
+        let context = &mut context;
+        called =
+            parts::genotypes::recode(context, thresholds, &of_parts, called, &mut rows).await?;
+    }
+    drop(of_parts);
     // The filters take more rounds for some scans, and all of a group must share their first read.
     context.sum.wait_for_others().await;
     fit_called(&mut context, called, budget, &mut rows).await?;
     rows.sort_by_key(|row| row.variant);
-    Ok(rows)
+    Ok(FittedBatch { rows, case_frequencies })
 }
 
 /// Runs the stages after the first on variants in ascending order, and adds their rows in any order.

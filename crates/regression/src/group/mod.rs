@@ -1,7 +1,7 @@
 //! Fits one batch of variants for all scans of a scan group, with one message in each round.
 //!
 //! The scans share their rounds and their workers' reads of the genotypes, and no arithmetic.
-//! [`per_scan`] runs [`fit_batch`] for each of them, which sees only its own model and its own totals.
+//! [`per_scan`] runs [`fit_with_columns`] for each of them, which sees only its own model and its own totals.
 //!
 //! That must stay so. A coordinator chooses the groups, and can run a variant twice. If a scan's sums
 //! depended on its group, a site could subtract the two totals, and the difference might be another
@@ -10,9 +10,10 @@
 mod per_scan;
 mod row_bytes;
 
-use cofit_core::{DisclosureThresholds, Row, SecureSum, VariantIndex};
+use cofit_core::{DisclosureThresholds, SecureSum, VariantIndex};
 
-use crate::{BatchError, IterationBudget, Partials, SiteModel, Task, fit_batch};
+use crate::batch::fit_with_columns;
+use crate::{BatchError, FittedBatch, IterationBudget, Partials, SiteModel, Task};
 
 /// One scan of a scan group, with its share of a batch.
 #[derive(Clone, Copy)]
@@ -59,10 +60,12 @@ pub async fn fit_group(
     budget: IterationBudget,
     sum: &mut impl SecureSum,
     workers: &mut impl GroupWorkers,
-) -> Result<Vec<Vec<Row>>, GroupError> {
+) -> Result<Vec<FittedBatch>, GroupError> {
     per_scan::for_each_member(members.len(), sum, workers, |member, mut sum, mut workers| {
         let GroupMember { model, variants } = members[member];
-        async move { fit_batch(model, thresholds, variants, budget, &mut sum, &mut workers).await }
+        async move {
+            fit_with_columns(model, thresholds, variants, budget, &mut sum, &mut workers).await
+        }
     })
     .await
 }

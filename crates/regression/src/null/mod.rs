@@ -155,8 +155,13 @@ impl NullModel {
 
     /// Copies the options of `analysis` that affect the variants' fits but not the null fit.
     pub fn with_options(self, analysis: &Analysis) -> Self {
-        let cofit_core::ModelOptions { info, rint_residuals: _, heterogeneity: _ } =
-            analysis.options;
+        let cofit_core::ModelOptions {
+            info,
+            rint_residuals: _,
+            case_frequencies: _,
+            coding: _,
+            heterogeneity: _,
+        } = analysis.options;
         Self {
             shortcuts: self.shortcuts && !analysis.full_newton,
             firth: analysis.firth,

@@ -74,6 +74,7 @@ impl NullColumns {
             basis_columns: 0,
             ancestry,
             dither_key: Digest::default(),
+            options: Default::default(),
         }
     }
 

@@ -12,7 +12,9 @@ use super::{AnalysedData, NullModel};
 use crate::design::{Design, DesignShape};
 use crate::elimination::Elimination;
 use crate::linalg::PackedTriangle;
-use crate::{Ancestry, BasisSummary, DominanceTests, PrivacyGroups, SiteBasis};
+use crate::{
+    Ancestry, BasisSummary, DominanceTests, PartRules, PrivacyGroups, ScanOptions, SiteBasis,
+};
 
 /// The pooled [`NullModel`] together with the [`Design`] that it gives at this site.
 pub struct SiteModel {
@@ -36,6 +38,10 @@ pub struct SiteModel {
     pub(crate) dominance_tests: Option<DominanceTests>,
     /// The sums of the site's basis, which the shared pass needs.
     pub(crate) basis: BasisSummary,
+    /// The rules for the parts of a variant that the scan's options reveal.
+    pub(crate) part_rules: PartRules,
+    /// The number of cases at this site, if the scan gives their frequencies.
+    pub(crate) own_cases: u32,
 }
 
 impl SiteModel {
@@ -92,6 +98,8 @@ impl SiteModel {
             groups: None,
             dominance_tests: None,
             basis: basis.summary,
+            part_rules: PartRules::default(),
+            own_cases: 0,
         }
     }
 
@@ -100,6 +108,15 @@ impl SiteModel {
     pub fn with_dither_key(mut self, key: Digest) -> Self {
         self.design.dither_key = key;
         self
+    }
+
+    /// Sets what the scan computes beyond an additive fit. Call it before [`Self::drop_design_values`].
+    pub fn with_options(mut self, options: ScanOptions, part_rules: PartRules) -> Self {
+        self.design.options = options;
+        if options.case_frequencies {
+            self.own_cases = self.design.outcome.iter().filter(|&&it| it == 1.0).count() as u32;
+        }
+        Self { part_rules, ..self }
     }
 
     /// Makes the model's batches withhold a variant that a group's analysed people carry at only one
@@ -131,6 +148,7 @@ impl SiteModel {
             basis_columns: *basis_columns,
             ancestry_key: ancestry.key,
             dither_key: *dither_key,
+            options: self.design.options,
         }
     }
 
@@ -159,6 +177,7 @@ pub struct DesignChoices {
     /// The key of the ancestry that the scan uses, which has no columns if the site's do not serve it.
     ancestry_key: Digest,
     dither_key: Digest,
+    options: ScanOptions,
 }
 
 impl DesignChoices {
@@ -168,10 +187,15 @@ impl DesignChoices {
     ///
     /// May panic if `columns` has fewer covariates than `null` was fitted to.
     pub fn design(self, null: &NullModel, columns: &Columns, ancestry: Arc<Ancestry>) -> Design {
-        let Self { basis_columns, ancestry_key, dither_key } = self;
+        let Self { basis_columns, ancestry_key, dither_key, options } = self;
         let serves = ancestry.key == ancestry_key;
         let ancestry = if serves { ancestry } else { ancestry.without_columns().into() };
         let at_null = NullColumns::new(null, &AnalysedData::of(columns, null.offset));
-        Design { basis_columns, dither_key, ..at_null.into_design(null, columns, ancestry) }
+        Design {
+            basis_columns,
+            dither_key,
+            options,
+            ..at_null.into_design(null, columns, ancestry)
+        }
     }
 }

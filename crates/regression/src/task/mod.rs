@@ -20,7 +20,7 @@ pub use self::inputs::{GenotypeCoding, NewtonPoint};
 pub use self::packed::PackedExpansions;
 pub(crate) use self::packed::{SCALARS, cut, numbers_per_row};
 pub use self::sums::{CrossProducts, DosageCounts, Evaluation};
-use crate::DesignShape;
+use crate::{DesignShape, VariantPart};
 
 /// Computes sums over one site's genotypes, on behalf of [`fit_batch`](crate::fit_batch).
 pub trait Workers: Send {
@@ -53,6 +53,13 @@ pub enum Work {
         /// The worker may stop counting carriers once it has found this many.
         enough: u32,
     },
+    /// Asks for the [`DosageCounts`] of each part of each variant, with only its minor allele's carriers.
+    CountParts {
+        /// The parts, which the design's [options](crate::ScanOptions) must call for.
+        parts: Vec<VariantPart>,
+        /// The worker stops counting carriers once it has found this many.
+        enough: u32,
+    },
     /// Asks for the unweighted [`CrossProducts`] of each coded genotype.
     CrossProducts(Vec<GenotypeCoding>),
     /// Asks for the whole [`Evaluation`] at the given points. The trait must be binary.
@@ -77,7 +84,7 @@ pub enum SampleGroup {
 /// A worker's reply to a [`Task`]: this site's partial sums, with one entry per variant.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Partials {
-    /// Answers [`Work::Count`].
+    /// Answers [`Work::Count`], and [`Work::CountParts`] with one entry for each variant and part.
     Counts(Vec<DosageCounts>),
     /// Answers [`Work::CrossProducts`].
     CrossProducts(Vec<CrossProducts>),
@@ -123,7 +130,7 @@ impl Task {
                 && point.hat_root.as_ref().is_none_or(|root| root.dimension() == columns + 1)
         };
         match self.work() {
-            Work::Count { .. } => true,
+            Work::Count { .. } | Work::CountParts { .. } => true,
             Work::CrossProducts(genotypes) => self.has_one_each(genotypes, genotype_suits),
             Work::Evaluate(points) => self.has_one_each(points, point_suits),
             Work::Expand(points) => self.has_one_each(points, |_| design.basis_columns > 0),
@@ -176,6 +183,9 @@ impl Partials {
         };
         match (self, task.work()) {
             (Self::Counts(all), Work::Count { .. }) => task.has_one_each(all, possible),
+            (Self::Counts(all), Work::CountParts { parts, .. }) => {
+                all.len() == task.variants.len() * parts.len() && all.iter().all(possible)
+            }
             (Self::CrossProducts(all), Work::CrossProducts(_)) => {
                 task.has_one_each(all, |one| one.with_columns.len() == columns)
             }

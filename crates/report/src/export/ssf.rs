@@ -52,6 +52,7 @@ impl Layout for SsfLayout {
     ];
     const ALLELES: [usize; 2] = [3, 2];
     const MISSING: &str = "#NA";
+    const HAS_EXTRA_COLUMNS: bool = true;
 
     fn chromosome(name: &str) -> Cell<'_> {
         chromosome_number(name).into()

@@ -125,6 +125,8 @@ pub enum ChunkQuery {
     Summary {
         /// Carriers are counted only up to this number.
         enough: u32,
+        /// Asks for the samples with this genotype, in place of the carriers.
+        genotype: Option<cofit_core::Genotype>,
     },
     /// Asks for every sample's dosage of this variant.
     Dosages(VariantIndex),

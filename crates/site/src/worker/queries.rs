@@ -1,5 +1,6 @@
 //! Answers the queries about a chunk's genotypes that need no design.
 
+use cofit_core::Genotype;
 use cofit_genotypes::{Dosages, VariantSummary};
 use cofit_kernels::limit_carriers;
 use cofit_qc::{MIN_STRAND_CALLS, Survey};
@@ -23,7 +24,9 @@ impl ChunkQuery {
     ) -> Result<TaskOutput, BoxError> {
         Ok(match self {
             Self::Copy => TaskOutput::Copy(Box::new(source.store.export(chunk.number)?)),
-            Self::Summary { enough } => TaskOutput::Summary(summarise(source, chunk, enough)?),
+            Self::Summary { enough, genotype } => {
+                TaskOutput::Summary(summarise(source, chunk, enough, genotype)?)
+            }
             Self::Frequencies => TaskOutput::Frequencies(
                 source.read(chunk, &[])?.rough_frequencies(MIN_STRAND_CALLS),
             ),
@@ -50,12 +53,19 @@ fn summarise(
     source: &ChunkSource,
     chunk: PinnedChunk,
     enough: u32,
+    genotype: Option<Genotype>,
 ) -> Result<Vec<VariantSummary>, BoxError> {
     let (mut summaries, variants) = (source.read(chunk, &[])?.summary(), source.variants_of(chunk));
     let carried = variants.iter().zip(&summaries).filter(|(_, one)| one.carriers > 0);
     let records = source.read(chunk, &Vec::from_iter(carried.map(|(&variant, _)| variant)))?;
     let limit = CarrierLimit::new(&vec![true; records.sample_count() as usize], &[]);
+    let (mut decoded, mut dosages) = (Dosages::default(), Vec::new());
     for (variant, summary) in variants.into_iter().zip(&mut summaries) {
+        if let Some(range) = genotype.filter(|_| summary.carriers > 0).map(Genotype::dosages) {
+            records.decode(variant, &mut decoded)?;
+            decoded.to_f64(&mut dosages);
+            summary.carriers = dosages.iter().filter(|&it| range.contains(it)).count() as u32;
+        }
         summary.carriers = limit_carriers(&limit, &records, variant, summary.carriers.min(enough))?;
     }
     Ok(summaries)

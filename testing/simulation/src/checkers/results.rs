@@ -1,6 +1,6 @@
 //! Checks the promises about the results that clients receive.
 
-use cofit_core::{Outcome, SiteSet};
+use cofit_core::{Coding, Outcome, SiteSet};
 use cofit_protocol::OnSiteLoss;
 use cofit_protocol::analyst::ScanState;
 
@@ -102,8 +102,17 @@ pub(super) fn exact(dataset: &Dataset, trace: &Trace) -> CheckResult {
                 dataset.people(&cohort).count() == row.sample_count as usize,
                 "variant {variant} has the wrong N: {row:?}"
             );
-            let pooled = dataset.expected_fit(&cohort, family, variant);
+            let options = &scan.request.analysis.options;
+            require!(
+                !options.case_frequencies
+                    || are_case_frequencies(dataset, &cohort, variant, &row.extra_cells),
+                "variant {variant} has the wrong frequencies in cases and controls: {row:?}"
+            );
+            let pooled = dataset.expected_fit(&cohort, family, options.coding, variant);
             let is_right = match (row.outcome, pooled) {
+                _ if options.coding != Coding::Additive && !is_common(dataset, variant) => {
+                    matches!(row.outcome, Outcome::Withheld(_))
+                }
                 (Outcome::Fitted(_, fit), Some((beta, se))) => {
                     (fit.beta - beta).abs().max((fit.se - se).abs()) <= 1e-6
                 }
@@ -117,6 +126,30 @@ pub(super) fn exact(dataset: &Dataset, trace: &Trace) -> CheckResult {
         }
     }
     Ok(())
+}
+
+/// Returns whether a variant is one of those that have every genotype, at every site.
+fn is_common(dataset: &Dataset, variant: u32) -> bool {
+    dataset.samples.values().flatten().any(|sample| sample.dosages[&variant] > 1.5)
+}
+
+/// Checks the frequencies in cases and in controls, to one allele for each site.
+fn are_case_frequencies(
+    dataset: &Dataset,
+    cohort: &Cohort,
+    variant: u32,
+    cells: &[Option<f64>],
+) -> bool {
+    let is_close = |status: f64, frequency: f64| {
+        let people = dataset.people(cohort).filter(|sample| sample.disease == status);
+        let error: f64 = people.map(|sample| sample.dosages[&variant] - 2.0 * frequency).sum();
+        frequency > 0.0 && error.abs() < cohort.sites.len() as f64
+    };
+    match *cells {
+        [Some(cases), Some(controls)] => is_close(1.0, cases) && is_close(0.0, controls),
+        [None, None] => !is_common(dataset, variant),
+        _ => false,
+    }
 }
 
 /// Applies the minimum-carrier filter. Only the rare variants come near its threshold, and their

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use cofit_core::defence::Defence;
 use cofit_core::sum::Forecast;
-use cofit_core::{CHUNK_VARIANTS, SecureSum, SiteSet, VariantIndex};
+use cofit_core::{CHUNK_VARIANTS, Coding, Genotype, SecureSum, SiteSet, VariantIndex};
 use cofit_disclosure::MIN_SITES;
 use cofit_regression::{DominanceTests, PrivacyGroups};
 
@@ -31,6 +31,15 @@ pub(super) fn counted_groups(site: &GatewayState, plan: &VerifiedPlan) -> Option
     })
 }
 
+/// Returns whether this site is in each set of analysing sites that alone set the scan apart from an
+/// earlier one.
+pub(super) fn differing_sets(site: &GatewayState, plan: &VerifiedPlan) -> Vec<bool> {
+    let contributing = &plan.admitted.contributing;
+    let is_counted = |set: &&SiteSet| set.is_subset(contributing) && *set != contributing;
+    let sets = plan.admitted.voters.sets().iter().filter(is_counted).filter(|_| applies(site));
+    sets.map(|set| set.contains(&site.name)).collect()
+}
+
 /// Returns whether a scan analyses nobody of some privacy group.
 pub(super) fn lacks_a_group(site: &GatewayState, plan: &VerifiedPlan) -> bool {
     let mut groups = site.charter().groups.iter();
@@ -39,10 +48,29 @@ pub(super) fn lacks_a_group(site: &GatewayState, plan: &VerifiedPlan) -> bool {
 
 /// Returns those of `variants` that just one or two sites carry, among sites that analyse nobody and
 /// alone set the scan apart from an earlier one. It takes a round only if there are such sites.
+///
+/// A dominant or recessive scan asks the same of each genotype.
 pub(super) async fn rarely_carried(
     site: &GatewayState,
     plan: &VerifiedPlan,
     variants: &[VariantIndex],
+    sum: &mut impl SecureSum,
+) -> Result<BTreeSet<VariantIndex>, DeclineReason> {
+    let mut rare = rare_at_absent_sites(site, plan, variants, None, sum).await?;
+    if plan.scan.request.analysis.options.coding != Coding::Additive {
+        for genotype in Genotype::ALL {
+            rare.extend(rare_at_absent_sites(site, plan, variants, Some(genotype), sum).await?);
+        }
+    }
+    Ok(rare)
+}
+
+/// Applies the rule of [`rarely_carried`] to the carriers, or to the people with one `genotype`.
+async fn rare_at_absent_sites(
+    site: &GatewayState,
+    plan: &VerifiedPlan,
+    variants: &[VariantIndex],
+    genotype: Option<Genotype>,
     sum: &mut impl SecureSum,
 ) -> Result<BTreeSet<VariantIndex>, DeclineReason> {
     let is_absent =
@@ -56,7 +84,7 @@ pub(super) async fn rarely_carried(
         let manifest = frozen_genotypes(site, &plan.scan.freeze).await?;
         let numbers = BTreeSet::from_iter(variants.iter().map(|variant| variant / CHUNK_VARIANTS));
         let chunks = numbers.iter().filter_map(|&number| manifest.chunks().get(number as usize));
-        let summaries = site.pool.summaries_of(&Vec::from_iter(chunks.copied()), 1).await;
+        let summaries = site.pool.summaries_of(&Vec::from_iter(chunks.copied()), 1, genotype).await;
         let all = numbers.iter().flat_map(|n| n * CHUNK_VARIANTS..(n + 1) * CHUNK_VARIANTS);
         let all = all.zip(summaries).filter(|(_, summary)| summary.present && summary.carriers > 0);
         carried.extend(all.map(|(variant, _)| variant));

@@ -10,10 +10,14 @@ use std::sync::Arc;
 
 use cofit_core::WithholdingRule::{FewCarriers, FewSites};
 use cofit_core::defence::Defence;
-use cofit_core::{CHUNK_VARIANTS, Digest, Outcome, Row, SecureSum, SiteSet, VariantIndex};
+use cofit_core::{
+    CHUNK_VARIANTS, Digest, ExtraColumn, Outcome, Row, SecureSum, SiteSet, VariantIndex,
+};
 use cofit_protocol::site::{BatchPart, MAX_GROUP_MEMBERS, Reply};
 use cofit_protocol::{BATCH_VARIANTS, Batch, BatchHeader, Selection};
-use cofit_regression::{BatchError, GroupError, GroupMember, IterationBudget, fit_group};
+use cofit_regression::{
+    BatchError, CaseFrequencies, GroupError, GroupMember, IterationBudget, fit_group,
+};
 
 use super::absent_sites::{lacks_a_group, rarely_carried};
 use super::earlier_plans::PLANNED_BY_EARLIER_RELEASE;
@@ -173,6 +177,7 @@ impl BatchJob {
             IterationBudget::FirstPass => Urgency::Bulk,
             _ => Urgency::Deferred,
         });
+        let mut frequencies = vec![CaseFrequencies::new(); self.members.len()];
         while left.iter().any(|variants| !variants.is_empty()) {
             let (mut indices, mut parts, mut models) = (Vec::new(), Vec::new(), Vec::new());
             for (index, &Member { ref plan, has_own_planes, .. }) in self.members.iter().enumerate()
@@ -205,7 +210,10 @@ impl BatchJob {
                 };
                 failed.iter().map(|&index| (index, reason.clone())).collect::<Declines>()
             })?;
-            indices.iter().zip(fitted).for_each(|(&index, fitted)| rows[index].extend(fitted));
+            for (&index, fitted) in indices.iter().zip(fitted) {
+                rows[index].extend(fitted.rows);
+                frequencies[index].extend(fitted.case_frequencies);
+            }
             // No row is signed after a withdrawal, even if its rounds began before.
             check_consent(site, &indices, &models).await?;
         }
@@ -213,8 +221,8 @@ impl BatchJob {
         Ok(self
             .members
             .iter()
-            .zip(rows)
-            .map(|(member, rows)| member.record(site, sites, rows))
+            .zip(rows.into_iter().zip(&frequencies))
+            .map(|(member, (rows, frequencies))| member.record(site, sites, rows, frequencies))
             .collect())
     }
 }
@@ -277,7 +285,13 @@ impl Member {
         Ok((allowed, disallowed.into_iter().map(|v| Row::withheld(v, FewSites)).collect()))
     }
 
-    fn record(&self, site: &GatewayState, sites: &SiteSet, mut rows: Vec<Row>) -> Batch {
+    fn record(
+        &self,
+        site: &GatewayState,
+        sites: &SiteSet,
+        mut rows: Vec<Row>,
+        frequencies: &CaseFrequencies,
+    ) -> Batch {
         let plan = &self.plan;
         rows.sort_by_key(|row| row.variant);
         // A withheld row is final, and the lost sites' carriers may be enough. So a rerun signs one
@@ -295,7 +309,14 @@ impl Member {
             cohort: plan.admitted.cohort(),
             freedom: plan.admitted.null_model.residual_freedom(),
         };
-        Batch::new(plan.digest, sites.clone(), header, plan.admitted.inputs.clone(), &rows)
+        let inputs = plan.admitted.inputs.clone();
+        let mut batch = Batch::new(plan.digest, sites.clone(), header, inputs, &rows);
+        if plan.scan.request.analysis.options.case_frequencies {
+            batch.add_column(ExtraColumn::AltFrequencyInCases, |v| Some(frequencies.get(&v)?[0]));
+            batch
+                .add_column(ExtraColumn::AltFrequencyInControls, |v| Some(frequencies.get(&v)?[1]));
+        }
+        batch
     }
 }
 

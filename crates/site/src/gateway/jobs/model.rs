@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use cofit_core::Columns;
+use cofit_core::{Columns, ModelOptions};
 use cofit_phenotypes::{has_level, values};
-use cofit_regression::SiteModel;
+use cofit_regression::{PartRules, ScanOptions, SiteModel};
 
 use super::absent_sites::{self, counted_groups};
 use super::planes::Planes;
@@ -48,7 +48,14 @@ pub(super) async fn build(
     let (ancestry, ancestry_part) = site.pool.share_ancestry(ancestry);
     let dither_key = planes.dither_key(null)?;
     let has_consented = plan.admitted.consents.0.founder_variants.contains(&site.name);
+    let ModelOptions { coding, case_frequencies, .. } = plan.scan.request.analysis.options;
+    let part_rules = PartRules {
+        autosomes: plan.scan.layout().autosomes.clone(),
+        differing_sets: absent_sites::differing_sets(site, plan),
+        rounding_key: site.identity().keyed_digest("cofit rounding of cases' alleles", &[]),
+    };
     let model = SiteModel::with_ancestry(null, &columns, ancestry)
+        .with_options(ScanOptions { coding, case_frequencies }, part_rules)
         .with_dither_key(dither_key)
         .with_dominance_tests(absent_sites::dominance_tests(site, has_consented))
         .with_privacy_groups(counted_groups(site, plan));

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use cofit_core::{Analysis, Columns, Digest, SecureSum, SiteValues};
+use cofit_core::{Analysis, Coding, Columns, Digest, SecureSum, SiteValues};
 use cofit_phenotypes::{TableError, has_level, values};
 use cofit_protocol::{InputPin, PlanePins};
 use cofit_regression::{Ancestry, NullModel};
@@ -195,6 +195,10 @@ impl Planes<'_> {
     /// same model and data round alike, and so give the same digits.
     pub(super) fn dither_key(&self, model: &NullModel) -> Result<Digest, DeclineReason> {
         let unkeyed = Digest::of("cofit dither key", &(self.seed()?, model));
+        let unkeyed = match self.plan.scan.request.analysis.options.coding {
+            Coding::Additive => unkeyed,
+            coding => Digest::of("cofit dither key of a coding", &(unkeyed, coding)),
+        };
         Ok(self.site.identity().keyed_digest("cofit dither key", &unkeyed.0))
     }
 

@@ -136,7 +136,9 @@ async fn own_effect(
 ) -> Option<OwnEffect> {
     let mut score = cofit_qc::HitScore::default();
     for &(variant, beta) in digest.hits.iter().filter(|hit| hit.0 < manifest.variants) {
-        score.add(beta, &site.pool.dosages(manifest, variant).await);
+        let dosages = site.pool.dosages(manifest, variant).await.into_iter();
+        let coding = plan.scan.request.analysis.options.coding;
+        score.add(beta, &Vec::from_iter(dosages.map(|dosage| coding.apply(dosage))));
     }
     let _one_at_a_time = site.model_build_lock.lock().await;
     OwnEffect::estimate(&score, columns, &plan.admitted.null_model)

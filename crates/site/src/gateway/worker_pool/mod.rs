@@ -275,7 +275,7 @@ impl WorkerPool {
         manifest: &SiteManifest,
         enough: u32,
     ) -> Vec<VariantSummary> {
-        self.summaries_of(manifest.chunks(), enough).await
+        self.summaries_of(manifest.chunks(), enough, None).await
     }
 
     /// Does the same for the variants of some chunks.
@@ -283,13 +283,14 @@ impl WorkerPool {
         &self,
         chunks: &[PinnedChunk],
         enough: u32,
+        genotype: Option<cofit_core::Genotype>,
     ) -> Vec<VariantSummary> {
         let priority = self.next_serial();
         let mut summaries = Vec::new();
         for chunks in chunks.chunks(1024) {
-            let tasks = chunks
-                .iter()
-                .map(|&chunk| (chunk, TaskKind::Describe(ChunkQuery::Summary { enough })));
+            let tasks = chunks.iter().map(|&chunk| {
+                (chunk, TaskKind::Describe(ChunkQuery::Summary { enough, genotype }))
+            });
             for output in self.submit(priority, tasks.collect()).await {
                 if let TaskOutput::Summary(summary) = output {
                     summaries.extend(summary);

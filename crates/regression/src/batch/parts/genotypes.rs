@@ -1,0 +1,76 @@
+//! Turns variants into dominant or recessive columns, if each of their three genotypes may be revealed.
+//!
+//! Either coding, together with the additive one, gives the sums over each genotype by subtraction.
+
+use cofit_core::WithholdingRule::{FewCarriers, FounderVariant};
+use cofit_core::{Coding, DisclosureThresholds, Genotype, Row, SecureSum};
+
+use super::{PartCounts, keep_widely_carried};
+use crate::batch::calls::{self, Called, GenotypeColumn};
+use crate::batch::context::{BatchContext, BatchError};
+use crate::batch::dominance;
+use crate::{DosageCounts, ScanOptions, VariantPart, Workers};
+
+/// Outside the autosomes, a site counts at most this share of the diploid homozygotes that it expects.
+/// It is a policy choice, which leaves room for chance.
+const COUNTED_SHARE_OF_EXPECTED: f64 = 0.5;
+
+/// Returns the scan's coding of those `columns` that may be fitted. The others get a withheld row.
+pub(in crate::batch) async fn recode(
+    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
+    thresholds: &DisclosureThresholds,
+    counts: &PartCounts<'_>,
+    columns: Vec<GenotypeColumn>,
+    rows: &mut Vec<Row>,
+) -> Result<Vec<GenotypeColumn>, BatchError> {
+    let model = context.model;
+    let asked = Vec::from_iter(columns.iter().map(|column| column.variant));
+    let mut kept = Vec::from_iter(columns.into_iter().map(|column| {
+        let mut own = Genotype::ALL.map(|it| counts.of(column.variant, VariantPart::Genotype(it)));
+        if !model.part_rules.autosomes.contains(&column.variant) {
+            count_only_diploids(&mut own);
+        }
+        (column, own)
+    }));
+    keep_widely_carried(context, thresholds, &mut kept).await?;
+    let rare = asked.iter().filter(|v| kept.binary_search_by_key(*v, |it| it.0.variant).is_err());
+    rows.extend(rare.map(|&variant| Row::withheld(variant, FewCarriers)));
+
+    let called = Vec::from_iter(kept.iter().flat_map(|(column, own)| {
+        own.map(|own| Called { variant: column.variant, own, calls: column.calls.samples })
+    }));
+    let pooled = calls::pool_dosages(context, thresholds, &called).await?;
+    let are_spread = dominance::are_alleles_spread(context, &pooled, &called).await?;
+    let mut recoded = Vec::new();
+    for ((mut column, _), (pooled, are_spread)) in
+        kept.into_iter().zip(pooled.chunks(3).zip(are_spread.chunks(3)))
+    {
+        if are_spread.contains(&false) {
+            rows.push(Row::withheld(column.variant, FounderVariant));
+            continue;
+        }
+        let is_recessive = model.design().options.coding == Coding::Recessive;
+        let homozygotes = &pooled[if is_recessive { 2 } else { 0 }];
+        let (share, length) = (homozygotes.genotype.mean, homozygotes.length);
+        column.genotype.mean =
+            ScanOptions::shifted_mean(if is_recessive { share } else { 1.0 - share });
+        // That length allows for values up to 2, and these end at 1.
+        column.length = (length * length - share * f64::from(column.calls.samples)).sqrt();
+        recoded.push(column);
+    }
+    Ok(recoded)
+}
+
+/// Limits the counts of homozygotes by what the heterozygotes imply under Hardy-Weinberg equilibrium.
+///
+/// A male's call on X is stored as a homozygote. An additive scan of males gives those sums, so they do
+/// not hide the few homozygous females. The scan need not know who is male.
+fn count_only_diploids([reference, heterozygous, alternate]: &mut [DosageCounts; 3]) {
+    let alleles = |homozygous: &DosageCounts| 2.0 * homozygous.dosage + heterozygous.dosage;
+    let odds = alleles(alternate) / alleles(reference);
+    for (homozygous, odds) in [(alternate, odds), (reference, odds.recip())] {
+        let expected = 0.5 * heterozygous.dosage * odds;
+        let most = (COUNTED_SHARE_OF_EXPECTED * expected) as u32;
+        homozygous.counted_carriers = homozygous.counted_carriers.min(most);
+    }
+}

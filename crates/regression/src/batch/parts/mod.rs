@@ -1,0 +1,105 @@
+//! The stages of scans that reveal sums over [parts](VariantPart) of a variant.
+//!
+//! They follow the ordinary filters, and apply those to each part. [`genotypes`] serves the dominant and
+//! recessive codings, and [`cases`] the frequencies in cases and controls.
+
+pub(super) mod cases;
+pub(super) mod genotypes;
+
+use cofit_core::{Coding, DisclosureThresholds, Genotype, SecureSum, VariantIndex};
+
+use super::calls::{self, GenotypeColumn};
+use super::context::{BatchContext, BatchError, tasks};
+use crate::null::MIN_VOTERS;
+use crate::{DosageCounts, Partials, SampleGroup, VariantPart, Work, Workers};
+
+/// This site's counts of the parts that a scan reveals, for each variant of a batch.
+#[derive(Default)]
+pub(super) struct PartCounts<'a> {
+    variants: &'a [VariantIndex],
+    parts: Vec<VariantPart>,
+    /// One entry for each variant and part.
+    counts: Vec<DosageCounts>,
+}
+
+impl PartCounts<'_> {
+    fn of(&self, variant: VariantIndex, part: VariantPart) -> DosageCounts {
+        let row = self.variants.binary_search(&variant).expect("the variant is in the batch");
+        let place = self.parts.iter().position(|&it| it == part).expect("the scan has this part");
+        self.counts[row * self.parts.len() + place]
+    }
+}
+
+/// Returns this site's counts of each whole variant and of its parts, from one read of the genotypes.
+pub(super) async fn count<'a>(
+    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
+    thresholds: &DisclosureThresholds,
+    variants: &'a [VariantIndex],
+) -> Result<(Vec<DosageCounts>, PartCounts<'a>), BatchError> {
+    let (options, mut parts) = (context.model.design().options, Vec::new());
+    let is_coded = options.coding != Coding::Additive;
+    if is_coded {
+        parts.push(VariantPart::Whole);
+        parts.extend(Genotype::ALL.map(VariantPart::Genotype));
+    }
+    if options.case_frequencies {
+        parts.extend([VariantPart::Cases, VariantPart::Controls]);
+    }
+    if parts.is_empty() {
+        let whole = calls::count(context, thresholds, variants, SampleGroup::All).await?;
+        return Ok((whole, PartCounts::default()));
+    }
+    let enough = thresholds.carriers_counted_per_site();
+    let tasks_of = |work: Work| {
+        tasks(variants.iter().map(|&variant| (variant, &work)).collect(), |same| same[0].clone())
+    };
+    let mut asked = tasks_of(Work::CountParts { parts: parts.clone(), enough });
+    if !is_coded {
+        // The ordinary count also prepares the first read of the stored dosages.
+        asked.extend(tasks_of(Work::Count { group: SampleGroup::All, enough }));
+    }
+    let unpack = |reply| if let Partials::Counts(all) = reply { Some(all) } else { None };
+    let mut counts = context.run(asked, unpack).await?;
+    let whole = match is_coded {
+        true => counts.iter().copied().step_by(parts.len()).collect(),
+        false => counts.split_off(variants.len() * parts.len()),
+    };
+    Ok((whole, PartCounts { variants, parts, counts }))
+}
+
+/// A variant that has passed the ordinary filters, with this site's counts of `N` of its parts.
+type Divided<const N: usize> = (GenotypeColumn, [DosageCounts; N]);
+
+/// Keeps the variants of which every part has enough carriers at enough sites. It takes two rounds.
+async fn keep_widely_carried<const N: usize>(
+    context: &mut BatchContext<'_, impl SecureSum, impl Workers>,
+    thresholds: &DisclosureThresholds,
+    variants: &mut Vec<Divided<N>>,
+) -> Result<(), BatchError> {
+    let (model, mut mine) = (context.model, Vec::new());
+    let differing = &model.part_rules.differing_sets;
+    for (column, parts) in variants.iter() {
+        for part in parts {
+            let sets = model.counted_sets(column.variant).chain(differing.iter().copied());
+            mine.extend(sets.map(|is_member| is_member && part.counted_carriers > 0));
+        }
+    }
+    let mut totals = context.count_sites(mine).await?.into_iter();
+    let mut next_count = || totals.next().unwrap_or(0) as f64;
+    variants.retain(|(column, _)| {
+        let mut passes = true;
+        for _ in 0..N {
+            passes &= model.has_enough_sites(column.variant, &mut next_count);
+            for _ in differing {
+                passes &= !(1.0..MIN_VOTERS.into()).contains(&next_count());
+            }
+        }
+        passes
+    });
+
+    let counts = Vec::from_iter(variants.iter().flat_map(|(_, parts)| *parts));
+    let enough = calls::have_enough_carriers(context, thresholds, &counts).await?;
+    let mut enough = enough.chunks(N);
+    variants.retain(|_| enough.next() == Some(&[true; N]));
+    Ok(())
+}
