@@ -47,7 +47,7 @@ def test_a_lookup_has_each_scans_rows_of_the_named_variants(cluster, tmp_path, p
         )
         rows = found[cluster.ids[name] == found.SCAN].iloc[:, 3:]
         assert rows.to_numpy().tolist() == expected.to_numpy().tolist()
-    cluster.run(*words)
+    assert json.loads(cluster.run(*words, "--json").stdout)["verified"] == len(found)
     assert read(tmp_path / "known.tsv.gz").equals(found)
 
 

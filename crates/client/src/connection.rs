@@ -96,6 +96,7 @@ fn is_small(request: &Request) -> bool {
         | Request::AcceptLoss(_)
         | Request::Batches { .. }
         | Request::Rows { .. }
+        | Request::BatchesOfRows(_)
         | Request::Document(_)
         | Request::Variants(..) => false,
     }

@@ -43,7 +43,7 @@ use cofit_protocol::{
 };
 use cofit_transport::{Dial, Link};
 
-pub use copied_rows::copied_rows;
+pub use copied_rows::{checked_rows, copied_rows};
 pub use evidence::{Evidence, EvidenceError, ProvenExport, SignedEvidence, prove};
 pub use look_up::FoundVariants;
 pub use reader::{

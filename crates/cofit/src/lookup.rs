@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use cofit_client::{FoundVariants, copied_rows};
+use cofit_client::{FoundVariants, checked_rows};
 use cofit_core::names_by_line;
 use cofit_genotypes::VariantNames;
 use cofit_protocol::analyst::{ScanState, ScanStatus};
@@ -63,6 +63,7 @@ pub(crate) async fn run(
         by_freeze.entry(scan.freeze).or_default().push(scan.id.clone());
     }
     let (mut found, mut unmatched) = (BTreeMap::new(), None::<BTreeSet<String>>);
+    let mut verified = 0;
     for (freeze, ids) in by_freeze {
         let FoundVariants { list, indices } =
             analyst.find_variants(freeze, Some(query.clone())).await?;
@@ -82,8 +83,9 @@ pub(crate) async fn run(
         let (variants, indices): (Vec<_>, Vec<_>) = chosen.into_iter().unzip();
         if !indices.is_empty() {
             let list = Arc::new(variants.into_iter().collect());
-            found
-                .extend(ids.iter().cloned().zip(copied_rows(analyst, &ids, list, &indices).await?));
+            let (results, checked) = checked_rows(analyst, &ids, list, &indices).await?;
+            found.extend(ids.into_iter().zip(results));
+            verified += checked as u64;
         }
     }
     let unmatched = unmatched.unwrap_or_default();
@@ -112,8 +114,15 @@ pub(crate) async fn run(
     write_table(&args.out, (&["SCAN", "NAME", "TRAIT"], &[]), &all, rows)?;
     let counts = all.iter().map(|results| results.published()).filter(|&count| count > 0);
     let (scans, rows) = (counts.clone().count(), counts.sum::<u64>());
+    if verified < rows {
+        eprintln!(
+            "notice: {verified} of the rows were checked against the sites' signatures: the strongest \
+             associations, and others at random. A smaller look-up or an export checks them all"
+        );
+    }
     output.print(
         &format!("{rows} rows of {scans} scans in {}", args.out.display()),
-        &json!({ "out": args.out, "rows": rows, "scans": scans, "unmatched": unmatched }),
+        &json!({ "out": args.out, "rows": rows, "scans": scans, "verified": verified,
+            "unmatched": unmatched }),
     )
 }

@@ -181,6 +181,7 @@ impl RequestHandler<'_> {
                 Reply::List(self.statuses(scans).await.map_err(request_error)?)
             }
             Request::Rows { scans, variants } => self.coordinator.look_up(scans, &variants).await?,
+            Request::BatchesOfRows(rows) => self.coordinator.signed_batches(rows).await?,
             Request::Snapshot(id) => Reply::Snapshot(Box::new(self.snapshot(&id).await?)),
             Request::Batches { scan, after, upto } => {
                 if upto > view.watermark().await.map_err(request_error)? {
@@ -254,6 +255,7 @@ impl RequestHandler<'_> {
             | Request::Position
             | Request::Study(_)
             | Request::Rows { .. }
+            | Request::BatchesOfRows(_)
             | Request::Variants(..) => Ok(()),
         }
     }

@@ -3,7 +3,7 @@
 use cofit_core::{Tagged, VariantIndex};
 use cofit_ledger::{LedgerError, RecordFilter};
 use cofit_protocol::analyst::{Reply, RequestError, Response};
-use cofit_protocol::lookup::{CopiedRows, MAX_LOOKUP_ROWS};
+use cofit_protocol::lookup::{CopiedRows, MAX_LOOKUP_ROWS, MAX_SIGNED_BATCHES};
 use cofit_protocol::{Batch, Certified, ScanId};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -16,8 +16,6 @@ use crate::ledger_view::RegisteredScan;
 const MAX_PARALLEL_SCANS: usize = 8;
 /// The most bytes of batches that are read at once for one scan.
 const MAX_PAGE_BYTES: usize = 4 << 20;
-/// The same for batches without their rows, which the ledger weighs as if they had them.
-const MAX_LISTED_BYTES: usize = 128 << 20;
 
 impl Coordinator {
     /// Returns each scan's published rows of `variants`.
@@ -47,64 +45,74 @@ impl Coordinator {
         if !variants.iter().any(|&variant| scan.request.body.variants.contains(variant)) {
             return Ok(found);
         }
-        let damaged = || {
-            LedgerError::Unavailable(format!(
-                "some rows of scan {} are damaged; ask its operator to run `cofit ledger check`",
-                scan.id
-            ))
-        };
-        for run in self.batches_with(&scan.id, variants, upto).await?.iter() {
-            let mut left = &run[..];
-            while let (Some(first), Some(&last)) = (left.first(), left.last()) {
-                let page = self.batches(&scan.id.0, first - 1, last, MAX_PAGE_BYTES).await?;
-                // A batch that nobody has is left out of a page, and must not pass for one without the rows.
-                if page.is_empty() || !page.iter().map(|it| &it.0).eq(left.iter().take(page.len()))
-                {
-                    return Err(damaged());
-                }
-                left = &left[page.len()..];
-                let read = |(_, body): &(u64, Vec<u8>)| {
-                    Certified::<Batch>::from_bytes(body).ok()?.stated_rows(variants)
+        let damaged = || damaged(&scan.id);
+        let mut after = 0;
+        loop {
+            let page = self.batches_with(&scan.id, variants, after, upto).await?;
+            let Some(&(last, _)) = page.last() else { return Ok(found) };
+            after = last;
+            let read = |(_, body): &(u64, Vec<u8>)| {
+                Certified::<Batch>::from_bytes(body).ok()?.stated_rows(variants)
+            };
+            for batch in block_in_place(|| Vec::from_iter(page.iter().map(read))) {
+                let batch = batch.ok_or_else(damaged)?;
+                let cohort = match batch.header {
+                    Some(header) => header.cohort,
+                    None => {
+                        self.planned_cohort(&scan.id, &batch.sites).await?.ok_or_else(damaged)?
+                    }
                 };
-                for batch in block_in_place(|| Vec::from_iter(page.iter().map(read))) {
-                    let batch = batch.ok_or_else(damaged)?;
-                    let cohort = match batch.header {
-                        Some(header) => header.cohort,
-                        None => self
-                            .planned_cohort(&scan.id, &batch.sites)
-                            .await?
-                            .ok_or_else(damaged)?,
-                    };
-                    let (rows, extra_cells) = (batch.rows, Tagged(batch.extra_cells));
-                    found.push(CopiedRows { cohort, rows, extra_cells });
-                }
+                let (rows, extra_cells) = (batch.rows, Tagged(batch.extra_cells));
+                found.push(CopiedRows { cohort, rows, extra_cells });
+            }
+            if found.iter().map(|batch| batch.rows.len()).sum::<usize>() >= variants.len() {
+                return Ok(found);
             }
         }
-        Ok(found)
     }
 
-    /// Returns the sequence numbers of a scan's batches that have any of `variants`, in runs that no
-    /// other batch of the scan interrupts.
+    /// Returns the signed batch that has each of these `rows`, so that a reader can check its copies.
+    pub(crate) async fn signed_batches(&self, rows: Vec<(ScanId, VariantIndex)>) -> Response {
+        if rows.len() > MAX_SIGNED_BATCHES {
+            return Err(rejected("too many signed batches were asked for at once"));
+        }
+        let upto = self.view.watermark().await.map_err(request_error)?;
+        let batch_of = |(scan, variant): (ScanId, _)| async move {
+            let page =
+                self.batches_with(&scan, &[variant], 0, upto).await.map_err(request_error)?;
+            let (sequence, body) = page.into_iter().next().ok_or_else(|| {
+                RequestError::Unavailable(format!("it lacks a row of scan {scan}"))
+            })?;
+            Ok::<_, RequestError>((sequence, body.into()))
+        };
+        let found = stream::iter(rows).map(batch_of).buffered(MAX_PARALLEL_SCANS);
+        Ok(Reply::Batches(found.try_collect().await?))
+    }
+
+    /// Returns the next page of a scan's batches that have any of `variants`.
     async fn batches_with(
         &self,
         scan: &ScanId,
         variants: &[VariantIndex],
+        after: u64,
         upto: u64,
-    ) -> Result<Vec<Vec<u64>>, LedgerError> {
-        let (mut runs, mut after) = (vec![Vec::new()], 0);
-        loop {
-            let filter = RecordFilter::BatchDigests(scan.0.clone());
-            let page = self.view.ledger.records(filter, after, upto, MAX_LISTED_BYTES).await;
-            let page = page.map_err(|error| self.view.invalidate_if_corrupt(error))?;
-            let Some(last) = page.last() else { return Ok(runs) };
-            after = last.position.sequence.max(after + 1);
-            for record in page {
-                match runs.last_mut() {
-                    Some(run) if record.has_any_of(variants) => run.push(record.position.sequence),
-                    Some(run) if run.is_empty() => {}
-                    _ => runs.push(Vec::new()),
-                }
-            }
+    ) -> Result<Vec<(u64, Vec<u8>)>, LedgerError> {
+        let filter = RecordFilter::BatchesWith(scan.0.clone(), variants.to_vec());
+        let page = self.view.ledger.records(filter, after, upto, MAX_PAGE_BYTES).await;
+        let page = page.map_err(|error| self.view.invalidate_if_corrupt(error))?;
+        let sequences = Vec::from_iter(page.iter().map(|record| record.position.sequence));
+        let bodies = self.bodies_of(&scan.0, page).await?;
+        // A batch that nobody has is left out, and must not pass for one without the rows.
+        let is_prefix = bodies.iter().zip(&sequences).all(|(body, sequence)| body.0 == *sequence);
+        match is_prefix && bodies.is_empty() == sequences.is_empty() {
+            true => Ok(bodies),
+            false => Err(damaged(scan)),
         }
     }
+}
+
+fn damaged(scan: &ScanId) -> LedgerError {
+    LedgerError::Unavailable(format!(
+        "some rows of scan {scan} are damaged; ask its operator to run `cofit ledger check`"
+    ))
 }

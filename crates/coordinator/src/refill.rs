@@ -57,22 +57,34 @@ impl Coordinator {
                 view.ledger.records(RecordFilter::Batches(scan.into()), after, upto, max_bytes);
             let page = page.await.map_err(|error| view.invalidate_if_corrupt(error))?;
             after = page.last().map_or(upto, |last| last.position.sequence.max(after + 1));
-            let missing: Vec<_> = page.iter().filter_map(|record| record.missing_body()).collect();
-            let Fetched { mut bodies, absent } = self.fetch_bodies(&missing).await;
-            // The rows are served even if the disk has no room for them.
-            self.store_bodies(bodies.clone()).await.ok();
-            for record in page {
-                let sequence = record.position.sequence;
-                match bodies.remove(&sequence).or_else(|| record.into_body()) {
-                    Some(body) => batches.push((sequence, body)),
-                    None if absent.is_empty() => {}
-                    None if !batches.is_empty() => break,
-                    None => {
-                        return Err(LedgerError::Unavailable(format!(
-                            "some rows of scan {scan} must be fetched from a site that keeps them; \
-                             waiting for: {absent}"
-                        )));
-                    }
+            batches = self.bodies_of(scan, page).await?;
+        }
+        Ok(batches)
+    }
+
+    /// Returns the bodies of a scan's batches, up to the first that only an absent site may have. One
+    /// that nobody has is left out.
+    pub(crate) async fn bodies_of(
+        &self,
+        scan: &str,
+        page: Vec<cofit_ledger::LedgerRecord>,
+    ) -> Result<Vec<(u64, Vec<u8>)>, LedgerError> {
+        let missing: Vec<_> = page.iter().filter_map(|record| record.missing_body()).collect();
+        let Fetched { mut bodies, absent } = self.fetch_bodies(&missing).await;
+        // The rows are served even if the disk has no room for them.
+        self.store_bodies(bodies.clone()).await.ok();
+        let mut batches = Vec::new();
+        for record in page {
+            let sequence = record.position.sequence;
+            match bodies.remove(&sequence).or_else(|| record.into_body()) {
+                Some(body) => batches.push((sequence, body)),
+                None if absent.is_empty() => {}
+                None if !batches.is_empty() => break,
+                None => {
+                    return Err(LedgerError::Unavailable(format!(
+                        "some rows of scan {scan} must be fetched from a site that keeps them; \
+                         waiting for: {absent}"
+                    )));
                 }
             }
         }

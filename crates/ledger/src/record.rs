@@ -52,6 +52,8 @@ pub enum RecordFilter {
     Batches(String),
     /// Selects the same batches, and may leave out each body whose digest is known.
     BatchDigests(String),
+    /// Selects the batches of this scan that have a row of any of these ascending variants.
+    BatchesWith(String, Vec<u32>),
 }
 
 impl RecordFilter {
@@ -61,7 +63,9 @@ impl RecordFilter {
             Self::Everything => (None, None),
             Self::Events => (Some(EVENT), None),
             Self::Document(key) => (Some(DOCUMENT), Some(key)),
-            Self::Batches(scan) | Self::BatchDigests(scan) => (Some(BATCH), Some(scan)),
+            Self::Batches(scan) | Self::BatchDigests(scan) | Self::BatchesWith(scan, _) => {
+                (Some(BATCH), Some(scan))
+            }
         }
     }
 
@@ -80,8 +84,8 @@ impl RecordFilter {
         let follows = |pair: &[LedgerRecord]| {
             pair[0].published + pair[1].content.variant_count() == pair[1].published
         };
-        match self.filter() {
-            (Some(BATCH), Some(scan)) if !records.windows(2).all(follows) => {
+        match self {
+            Self::Batches(scan) | Self::BatchDigests(scan) if !records.windows(2).all(follows) => {
                 Err(damaged_claims(scan))
             }
             _ => Ok(records),
@@ -92,6 +96,7 @@ impl RecordFilter {
         let (kind, name) = self.filter();
         kind.is_none_or(|kind| record.content.kind == kind)
             && (name.is_none() || record.content.name.as_deref() == name)
+            && !matches!(self, Self::BatchesWith(_, variants) if !record.has_any_of(variants))
     }
 }
 
@@ -215,6 +220,13 @@ pub(crate) fn words(variants: &str) -> Vec<(u32, i64)> {
     serde_json::from_str(variants).unwrap_or_default()
 }
 
+/// Returns the bits of `variants` in each word of the claims that has any.
+pub(crate) fn bits_by_word(variants: &[u32]) -> BTreeMap<u32, i64> {
+    let mut words = BTreeMap::new();
+    variants.iter().for_each(|it| *words.entry(it / 64).or_default() |= 1 << (it % 64));
+    words
+}
+
 pub(crate) fn count_variants(variants: &str) -> u64 {
     words(variants).iter().map(|(_, bits)| u64::from(bits.count_ones())).sum()
 }
@@ -313,7 +325,7 @@ impl LedgerRecord {
     }
 
     /// Returns whether this is a batch with a row of any of these ascending `variants`.
-    pub fn has_any_of(&self, variants: &[u32]) -> bool {
+    fn has_any_of(&self, variants: &[u32]) -> bool {
         self.content.words().into_iter().any(|(word, bits)| {
             let from = &variants[variants.partition_point(|variant| variant / 64 < word)..];
             from.iter().take_while(|&it| it / 64 == word).any(|it| bits >> (it % 64) & 1 == 1)

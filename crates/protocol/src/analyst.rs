@@ -83,6 +83,8 @@ pub enum Request {
     },
     /// Asks which of these request keys this analyst has used.
     UsedKeys(Vec<String>),
+    /// Asks for the certified batch that has each of these published rows.
+    BatchesOfRows(Vec<(ScanId, cofit_core::VariantIndex)>),
 }
 
 /// A change to a scan that was already submitted.
@@ -193,6 +195,7 @@ impl Request {
             | Self::Position
             | Self::Study(_)
             | Self::Rows { .. }
+            | Self::BatchesOfRows(_)
             | Self::Variants(..) => false,
         }
     }

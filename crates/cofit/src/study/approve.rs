@@ -38,7 +38,7 @@ pub(super) fn note_shown(analyst: &Analyst, study: &str, scans: &[ScanStatus]) {
     }
 }
 
-/// Approves the holds that were last shown, or else the present ones, and prints them.
+/// Approves the holds that were last shown, and prints them.
 pub(super) async fn run(
     analyst: &mut Analyst,
     study: &str,
@@ -53,7 +53,7 @@ pub(super) async fn run(
     // A hold stays in the status while its scan is checked again.
     let is_open = |scan: &&ScanStatus| scan.state == ScanState::Held || !scan.state.has_ended();
     let present = holds(scans.iter().filter(is_open));
-    let seen = shown.read()?.unwrap_or_else(|| present.clone());
+    let seen = shown.read()?;
     let (signed, unseen): (Vec<_>, Vec<_>) = (scans.iter())
         .filter(|scan| present.contains_key(&scan.id.0))
         .partition(|scan| seen.contains_key(&scan.id.0));
@@ -84,7 +84,7 @@ pub(super) async fn run(
     output.print(&text, &json!({ "approved": approved, "scans": now }))?;
     ensure!(
         unseen.is_empty(),
-        "these scans were not approved, since they were not held when you last looked: {}; read \
+        "these scans were not approved, since you have not been shown their holds: {}; read \
          `cofit study status {study}`, and approve again",
         Vec::from_iter(unseen.into_iter().map(name)).join(", ")
     );

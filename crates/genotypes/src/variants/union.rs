@@ -182,7 +182,13 @@ fn merge_locus<'a>(locus: &[UnionCandidate<'a>]) -> Vec<Variant<'a>> {
 /// Returns the first of the variants, with their most common ID.
 fn with_majority_id<'a>(entries: &[UnionCandidate<'a>]) -> Variant<'a> {
     let ids = entries.iter().map(|entry| entry.variant.id).filter(|&id| id != ".");
-    Variant { id: most_common(ids).unwrap_or("."), ..entries[0].variant }
+    // An ID such as 5:101098771 says nothing that the other columns do not, so any name outranks it.
+    let is_positional = |id: &str| {
+        let position = id.split([':', '_', '-']).nth(1);
+        position.is_some_and(|it| it.parse() == Ok(entries[0].variant.position))
+    };
+    let name = most_common(ids.clone().filter(|id| !is_positional(id)));
+    Variant { id: name.or_else(|| most_common(ids)).unwrap_or("."), ..entries[0].variant }
 }
 
 /// Returns the most common name, or in a tie the one that came first.

@@ -94,6 +94,14 @@ fn a_union_goes_by_the_majority_and_then_by_the_first() {
 }
 
 #[test]
+fn a_union_prefers_a_name_to_an_id_that_repeats_the_position() {
+    let unnamed = list_of(&["5 10 5:10 A C", "5 20 chr5_20_A_G A G", "5 30 5:30:A:T A T"]);
+    let named = list_of(&["5 10 rs1 A C", "5 20 AX-7 A G", "5 30 . A T"]);
+    let union = VariantList::union(&[unnamed.clone(), unnamed, named]);
+    assert_eq!(lines(&union), ["5 10 rs1 A C", "5 20 AX-7 A G", "5 30 5:30:A:T A T"]);
+}
+
+#[test]
 fn a_stated_ref_outranks_provisional_ones_and_keeps_mirrored_indels_apart() {
     let folder = Folder::new();
     let text = "CHROM POS ID REF ALT PROVISIONAL_REF\n1 1 snp C A Y\n1 2 insertion GC G Y\n";

@@ -6,7 +6,9 @@ use tokio_postgres::types::Type;
 use super::connection::{HostConnection, SqlParameter};
 use super::queries::{column, count, digest, position};
 use crate::claims::StoredClaims;
-use crate::record::{EntryColumns, MISSING_BODY_BYTES, take_within_bytes, to_sql_integer};
+use crate::record::{
+    EntryColumns, MISSING_BODY_BYTES, bits_by_word, take_within_bytes, to_sql_integer,
+};
 use crate::{LedgerError, LedgerRecord, RecordFilter, Result};
 
 /// The most rows that one statement returns. A longer read uses several statements.
@@ -43,10 +45,21 @@ impl Tables<'_> {
             ),
             false => "NULL::bytea".into(),
         };
+        let has_variants = match selection {
+            RecordFilter::BatchesWith(_, variants) => {
+                let (words, bits): (Vec<_>, Vec<_>) = bits_by_word(variants).into_iter().unzip();
+                format!(
+                    "sequence = ANY (ARRAY(SELECT sequence FROM {schema}.claims
+                        JOIN unnest(ARRAY{words:?}::int[], ARRAY{bits:?}::bigint[]) AS wanted (word, mask)
+                        USING (word) WHERE scan = $2 AND bits & mask <> 0))"
+                )
+            }
+            _ => "true".into(),
+        };
         let sql = format!(
             "WITH stored AS (
                 SELECT *, {digest} AS digest FROM {schema}.entries
-                WHERE ($1 IS NULL OR kind = $1) AND ($2 IS NULL OR name = $2)
+                WHERE ($1 IS NULL OR kind = $1) AND ($2 IS NULL OR name = $2) AND {has_variants}
                     AND sequence > $3 AND sequence <= $4 ORDER BY sequence {order}
              ), found AS (
                 SELECT sequence, hash, previous, kind, name, variants, note,

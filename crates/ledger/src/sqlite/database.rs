@@ -167,6 +167,8 @@ pub(super) fn connect(path: &Path) -> Result<Connection> {
         }
         transaction.commit()?;
     }
+    // A full disk must not stop reads. Look-ups are then slower until the next connection.
+    super::variant_index::create(&connection).ok();
     Ok(connection)
 }
 

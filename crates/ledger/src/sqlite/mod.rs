@@ -10,6 +10,7 @@ mod log;
 mod maintenance;
 mod queries;
 mod reads;
+mod variant_index;
 
 use cofit_core::{LedgerPosition, LogEntry};
 use std::path::{Path, PathBuf};

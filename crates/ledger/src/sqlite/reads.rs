@@ -38,6 +38,13 @@ pub(super) fn records(
     let (search, second_search) = match selection {
         RecordFilter::Everything => (EVERYTHING, None),
         RecordFilter::Batches(_) | RecordFilter::BatchDigests(_) => (BATCHES, None),
+        RecordFilter::BatchesWith(scan, variants) => {
+            let found = super::variant_index::find(db, scan, variants)?;
+            let mut select = db.prepare_cached(&query(EVERYTHING, true))?;
+            let read = |at: u64| Ok(select.query_row((None::<&str>, at - 1, at), record)?);
+            let found = found.into_iter().filter(|&at| after < at && at <= upto);
+            return take_within_bytes(found.map(read), max_bytes);
+        }
         RecordFilter::Events if after == 0 => (events, Some((BATCHES.0, events.1))),
         RecordFilter::Events => (events, Some((EVERYTHING.0, "kind NOT IN ('batch', 'document')"))),
         RecordFilter::Document(_) => (

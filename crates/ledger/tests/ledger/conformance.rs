@@ -17,7 +17,7 @@ macro_rules! conformance {
             renewing_extends_only_the_leases_that_are_still_held,
             positions_depend_on_the_entries_alone, a_backup_restores_the_same_chain,
             a_log_is_imported_and_filled, repeated_keys_and_variants_are_imported, a_new_term_fences,
-            setting_aside_starts_afresh);
+            setting_aside_starts_afresh, batches_are_found_by_their_variants);
     };
     ($fresh:ident: $($check:ident),*) => {$(
         #[tokio::test]
@@ -329,4 +329,23 @@ pub(crate) async fn setting_aside_starts_afresh([one, two]: Handles) {
     assert_eq!(one.import(LedgerPosition::default(), log).await, Ok(head));
     assert_eq!(two.append(Some(&lease), vec![]).await, Err(LedgerError::Fenced));
     assert_eq!(two.head().await, Ok(head));
+}
+
+pub(crate) async fn batches_are_found_by_their_variants([ledger, _]: Handles) {
+    let entries = vec![
+        batch("a", (512..1024).filter(|&it| it != 600), "second block"),
+        batch("b", 0..512, "other scan"),
+        batch("a", (0..512).filter(|&it| it != 7), "first block"),
+        batch("a", [7, 600, 5000], "deferred"),
+    ];
+    ledger.append(None, entries).await.unwrap();
+    let find = async |variants: &[u32], after, upto| {
+        let filter = RecordFilter::BatchesWith("a".into(), variants.into());
+        let page = ledger.records(filter, after, upto, usize::MAX).await.unwrap();
+        Vec::from_iter(page.iter().map(|record| record.position.sequence))
+    };
+    assert_eq!(find(&[63, 1023], 0, ALL).await, [1, 3]);
+    assert_eq!(find(&[600], 0, ALL).await, [4]);
+    assert_eq!(find(&[6, 7, 601], 1, 3).await, [3]);
+    assert!(find(&[2000, 5001], 0, ALL).await.is_empty() && find(&[], 0, ALL).await.is_empty());
 }

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use cofit_client::{Analyst, CoordinatorApi, Error, Evidence, prove, read_results};
+use cofit_client::{Analyst, CoordinatorApi, Error, Evidence, checked_rows, prove, read_results};
 use cofit_core::{Digest, format};
 use cofit_genotypes::{Variant, VariantList};
 use cofit_ledger::{Entry, Ledger, MemoryLedger};
@@ -66,6 +66,29 @@ fn another_scans_plan_and_batches() {
             let reason = rejection(&mut Lying(analyst, swap, |_: &mut Reply| {}), &ours).await;
             let part = if swaps_plan { "plan" } else { "batch" };
             assert!(reason.contains(&format!("a {part} belongs to another scan")), "{reason}");
+        }
+    });
+}
+
+#[test]
+fn a_look_up_with_other_rows_than_the_sites_signed() {
+    with_two_scans(async |analyst, ids| {
+        let freeze = analyst.current_freeze().await.unwrap().digest;
+        let list = Arc::new(analyst.variant_list(freeze).await.unwrap());
+        let all = Vec::from_iter(0..list.len());
+        let (_, checked) = checked_rows(analyst, &ids, list.clone(), &all).await.unwrap();
+        assert_eq!(checked, 2 * all.len());
+        for swaps_batches in [false, true] {
+            let swap = |request: &mut Request| match request {
+                Request::Rows { scans, .. } => scans[0] = ids[1].clone(),
+                Request::BatchesOfRows(rows) if swaps_batches => {
+                    rows.iter_mut().for_each(|row| row.0 = ids[1].clone())
+                }
+                _ => {}
+            };
+            let mut liar = Lying(analyst, swap, |_: &mut Reply| {});
+            let error = checked_rows(&mut liar, &ids[..1], list.clone(), &all).await.err().unwrap();
+            assert!(error.to_string().contains("not what the sites signed"), "{error}");
         }
     });
 }
