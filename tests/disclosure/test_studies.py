@@ -124,6 +124,7 @@ def test_no_scan_joins_a_study_or_shares_its_approval(cluster):
     submit(cluster, "name pheno\nsecond y2\n", name="other")
     assert outcome(cluster, "other") == {"second": "held"}
 
+    assert outcome(cluster) == {"first": "held"}
     approve(cluster, "other")
     approve(cluster)
     assert consent(cluster, "f", "--study", "plan") == {"consented": []}
@@ -223,6 +224,7 @@ def test_one_hold_names_an_outlier_and_an_uneven_share(cluster):
     scan_id = submit(cluster, "name pheno site-covar\nboth y2 y3\n")["scans"]["both"]
     reason = cluster.outcome(scan_id)["reason"]
     assert "y3 has an extreme value" in reason and "share check: the trait y2" in reason
+    assert outcome(cluster) == {"both": "held"}
     approve(cluster)
     assert outcome(cluster) == {"both": "complete"}
     assert any("outlier" in it and "share" in it for it in cluster.scan_status(scan_id)["notices"])
