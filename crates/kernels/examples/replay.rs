@@ -1,17 +1,18 @@
 //! Fits recorded scans at all their sites in one thread, and prints each site's CPU time by kind of work.
 //!
 //! ```text
-//! cargo run --release -p cofit-kernels --example replay -- FOLDER VARIANTS
+//! cargo run --release -p cofit-kernels --example replay -- FOLDER VARIANTS [MAX_CHISQ]
 //! ```
 //!
-//! `experiments/second-reads/record.py` makes the folder.
+//! `experiments/second-reads/record.py` makes the folder. A short variant list has far more than a
+//! genome's share of associations, and `MAX_CHISQ` leaves those out of the timed run.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use cofit_core::sum::local_sums;
-use cofit_core::{Columns, Digest, DisclosureThresholds};
+use cofit_core::{Columns, Digest, DisclosureThresholds, Outcome, Row};
 use cofit_genotypes::Store;
 use cofit_kernels::{PreparedDesign, Scratch};
 use cofit_regression::{
@@ -95,18 +96,27 @@ fn load(site: &Path) -> (Vec<SiteModel>, Worker) {
 fn main() {
     let arguments = Vec::from_iter(std::env::args());
     let variants = Vec::from_iter(0..arguments[2].parse::<u32>().expect("a number"));
+    let max_chisq = arguments.get(3).map_or(f64::INFINITY, |text| text.parse().expect("a number"));
     let mut sites: Vec<_> =
         entries(Path::new(&arguments[1]), "site").par_iter().map(|site| load(site)).collect();
     let (thresholds, budget) = (&DisclosureThresholds::default(), IterationBudget::UntilConverged);
-    // The first, short run computes what the designs leave until it is needed.
-    for variants in [&variants[..variants.len() / 4], &variants] {
-        let sums = local_sums(sites.len());
-        block_on(join_all(sites.iter_mut().zip(sums).map(async |((models, worker), mut sum)| {
+    let mut lists = vec![variants.clone(); sites[0].0.len()];
+    // The first run also computes what the designs leave until it is needed.
+    for run in 1..=2 {
+        println!("run {run}");
+        let (sums, wanted) = (local_sums(sites.len()), &lists);
+        let at_site = async |((models, worker), mut sum): (&mut (Vec<_>, Worker), _)| {
             worker.spent = Default::default();
-            let members = Vec::from_iter(models.iter().map(|model| GroupMember { model, variants }));
-            let fitted = fit_group(&members, thresholds, budget, &mut sum, worker).await;
-            assert!(fitted.is_ok(), "the sums are in range");
-        })));
+            let members = models.iter().zip(wanted);
+            let members = members.map(|(model, variants)| GroupMember { model, variants });
+            fit_group(&Vec::from_iter(members), thresholds, budget, &mut sum, worker).await
+        };
+        let fitted = block_on(join_all(sites.iter_mut().zip(sums).map(at_site))).remove(0);
+        let is_kept =
+            |row: &&Row| !matches!(row.outcome, Outcome::Fitted(_, it) if it.chisq > max_chisq);
+        for (list, rows) in lists.iter_mut().zip(fitted.expect("the sums are in range")) {
+            *list = rows.iter().filter(is_kept).map(|row| row.variant).collect();
+        }
     }
     println!("people; ns a dosage and rows of: counts, first reads, second reads, the rest");
     for (models, worker) in &sites {
