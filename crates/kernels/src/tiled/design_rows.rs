@@ -35,6 +35,12 @@ const MIN_SINGLE_WEIGHT: f64 = 1e-6;
 /// The number of lanes in a float64 vector.
 const BATCH: usize = 8;
 
+/// Returns the samples' signs, given their rows' [`LEVERAGE`].
+#[inline(always)]
+pub(super) fn sign_of<V: SimdVector>(signed: V) -> V {
+    (signed * V::of(1e30)).max(V::of(-1.0)).min(V::of(1.0))
+}
+
 /// Some samples' values at the null fit, one in each lane. The sign, the residual and the weight are zero
 /// for a sample that is not analysed.
 pub(crate) struct NullSamples<D> {

@@ -10,6 +10,8 @@ pub(super) struct RowMatrix {
     /// The distance between rows, in words of four bytes. Rows of float32 are padded to whole half lines,
     /// so that a carrier's lies in as few cache lines as it can.
     pub stride: usize,
+    /// The number of samples, and so of the row that is zero.
+    pub samples: u32,
     pages: MmapMut,
 }
 
@@ -23,7 +25,7 @@ impl RowMatrix {
         let pages = MmapMut::map_anon(bytes).expect("there is memory for the design");
         #[cfg(target_os = "linux")]
         let _ = pages.advise(memmap2::Advice::HugePage);
-        Self { stride, pages }
+        Self { stride, samples: samples as u32, pages }
     }
 
     pub(super) fn memory_bytes(&self) -> usize {

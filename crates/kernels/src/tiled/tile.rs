@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use cofit_core::Family;
 
-use super::design_rows::{DesignRows, LEVERAGE, NULL_FIT, OWN_SOURCES};
+use super::design_rows::{DesignRows, LEVERAGE, NULL_FIT, OWN_SOURCES, sign_of};
 use super::products::{MAX_TILE_SAMPLES, TILE_VECTORS, TileColumn, combine};
 use super::row_matrix::RowMatrix;
 use crate::simd::{Gather, HALF_LINE_WORDS, HalfLine, Real, SimdVector};
@@ -174,7 +174,7 @@ impl<V: SimdVector> Tile<V> {
         let (end, halves) = (rows.end_of_sources(), usize::from(rows.male_share.is_some()));
         for step in 0..steps {
             let (null_fit, signed) = (self.store[NULL_FIT][step], self.store[LEVERAGE][step]);
-            let sign = (signed * V::of(1e30)).max(V::of(-1.0)).min(one);
+            let sign = sign_of(signed);
             (self.store[LEVERAGE][step], signs[step], leverages[step]) = (sign, sign, signed.abs());
             dosage_factors[step] = match rows.male_share {
                 Some(_) => sign * self.store[end][step],

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use cofit_core::VariantIndex;
 use cofit_genotypes::Chunk;
@@ -54,6 +55,14 @@ impl<'a> Genotype<'a> {
         let is_level = rows.male_share.is_none() || level == 0.0;
         let (level, carrier_count) = if is_level { (level, carrier_count) } else { (0.0, None) };
         Self { rows, chunk, variant, mean, level, carrier_count }
+    }
+
+    /// Returns whether both are of one record, in scans that share the same sources.
+    pub(super) fn is_like(&self, other: &Self) -> bool {
+        let key = |Self { rows, chunk, variant, .. }: &Self| {
+            (std::ptr::from_ref(*chunk), *variant, rows.sources.shared.as_ref().map(Arc::as_ptr))
+        };
+        key(self) == key(other)
     }
 
     /// Returns the constant that must be added to the column to centre it on the pooled mean.

@@ -10,11 +10,12 @@ mod non_carriers;
 mod point;
 mod projection;
 mod row;
+mod sparse;
 
 use cofit_core::Family;
 use cofit_genotypes::{Chunk, SimdLevel};
 use cofit_regression::linalg::dot;
-use cofit_regression::{Expansions, NullPoint, Task, Work};
+use cofit_regression::{Expansions, GAMMA_TERMS, NullPoint, PHI_TERMS, Task, Work};
 
 use self::moments::{HigherTerms, MAX_DEGREE, MIN_DEGREE, add_quadratic};
 pub(super) use self::moments::{Moments, null_derivatives};
@@ -22,6 +23,7 @@ use self::non_carriers::{NonCarriers, Slack, affordable_degrees};
 use self::point::{PointSums, max_drift};
 use self::projection::{Projection, ProjectionSums};
 use self::row::Row;
+use self::sparse::{CarrierColumns, Powers};
 use super::decoder::SampleBlock;
 use super::design_rows::DesignRows;
 use super::visits::{CarrierLists, Genotype, Visit, Visitor};
@@ -48,8 +50,8 @@ const MIN_VISITS: usize = 128;
 
 /// The loss and its gradient in the coefficients of z, as polynomials in the step along h.
 struct Taylor {
-    loss: [f64; 5],
-    gradient: [Vec<f64>; 3],
+    loss: [f64; PHI_TERMS],
+    gradient: [Vec<f64>; GAMMA_TERMS],
 }
 
 /// A task that asks for expansions, and its reply.
@@ -87,6 +89,7 @@ impl<'a> Vectorised for Expander<'a, '_> {
         let (mut singles, mut doubles) = (Visitor::<V>::new(), Visitor::<V::Wide>::new());
         let higher = &mut HigherTerms::<V>::new();
         let (mut to_project, mut in_singles, mut in_doubles) = (Vec::new(), Vec::new(), Vec::new());
+        let (gathered, mut alike) = (&mut CarrierColumns::new(), Vec::new());
         for row in self.rows() {
             let Genotype { rows, carrier_count, .. } = row.genotype;
             if row.max_slack.is_some() && rows.family == Family::Logistic {
@@ -97,22 +100,15 @@ impl<'a> Vectorised for Expander<'a, '_> {
                 && suits_singles(&row, None)
                 && carrier_count.is_some()
             {
-                let sums = Projection::of_carriers(
-                    &mut singles,
-                    &row.genotype,
-                    &*self.lists.of(&row.genotype)?,
-                );
-                match self.accept(row, &sums) {
-                    // The carriers' rows are in the cache now.
-                    Some(planned @ (_, Some(_))) => {
-                        in_doubles.extend(self.read(&mut singles, higher, vec![planned])?)
-                    }
-                    others => in_singles.extend(others),
+                if alike.first().is_some_and(|first: &Row| !first.genotype.is_like(&row.genotype)) {
+                    self.expand_sparse(&mut alike, (gathered, higher), &mut in_singles)?;
                 }
+                alike.push(row);
             } else {
                 to_project.push(row);
             }
         }
+        self.expand_sparse(&mut alike, (gathered, higher), &mut in_singles)?;
         for rows in batches(to_project, |row| (false, row.genotype)) {
             for (row, degree) in self.project(&mut doubles, rows)? {
                 if suits_singles(&row, degree) { &mut in_singles } else { &mut in_doubles }
@@ -153,6 +149,51 @@ impl<'a> Expander<'a, '_> {
         }
         all.sort_by_key(|row| row.genotype.variant);
         all
+    }
+
+    /// Takes the first expansions of one sparse record out of `alike` and computes them. Those for which
+    /// it is cheaper to read everybody go to `others`.
+    fn expand_sparse<V: SimdVector<Real = f32>>(
+        &mut self,
+        alike: &mut Vec<Row<'a>>,
+        (gathered, higher): (&mut CarrierColumns<V>, &mut HigherTerms<V>),
+        others: &mut Vec<Planned<'a>>,
+    ) -> Option<()> {
+        let Some(&Row { genotype: first, .. }) = alike.first() else { return Some(()) };
+        let (list, has_missing) = (self.lists.of(&first)?, first.chunk.has_missing(first.variant));
+        gathered.gather_shared(first.rows, &list.indices);
+        gathered.set_values(&first, &list);
+        let (mut rows, mut last) = (alike.drain(..), None::<(Row, usize, f64, Powers<V>)>);
+        while rows.len() > 0 || last.is_some() {
+            let [genotype, next] = [0, 1].map(|i| rows.as_slice().get(i).map(|row| &row.genotype));
+            genotype.filter(|_| has_missing).inspect(|it| gathered.set_values(it, &list));
+            let powers = last.as_mut().map(|(.., powers)| powers);
+            let sums = gathered.sweep(&list.indices, powers, genotype, next.map(|it| it.rows));
+            if let Some((row, degree, rounding, powers)) = &mut last {
+                let (basis, (mut taylor, mut sizes)) = (row.genotype.rows, powers.finish());
+                higher.add_at_null(basis, *degree, &row.source_line[1], &mut taylor);
+                taylor.gradient[2..].iter_mut().for_each(|term| *term = basis.basis_products(term));
+                taylor.loss[2] += 0.5 * dot(&row.slope, &row.slope);
+                sizes.second = 2.0 * taylor.loss[2].abs();
+                let non_carriers = NonCarriers::new(basis, row.line());
+                let mut slack = non_carriers.slack_at_null(*degree);
+                slack.gamma[1] += *rounding;
+                row.allow_for_singles(true, [sizes.second, 0.0], &mut slack);
+                let reply = &mut self.tasks[row.place.0].reply;
+                row.write(&taylor, &slack, reply.row_mut(row.place.1));
+                row.write_bounds(&taylor, sizes, Some(&non_carriers), reply.row_mut(row.place.1).0);
+            }
+            last = None;
+            let Some((row, sums)) = rows.next().zip(sums) else { continue };
+            match self.accept(row, &sums) {
+                Some((row, Some(degree))) => {
+                    let powers = Powers::new(row.genotype.rows, &row.source_line[1]);
+                    last = Some((row, degree, sums.rounding, powers));
+                }
+                planned => others.extend(planned),
+            }
+        }
+        Some(())
     }
 
     /// Projects the rows in float64, and returns the logistic ones.
@@ -213,7 +254,7 @@ impl<'a> Expander<'a, '_> {
             if let Some(degree) = degree {
                 higher.add(basis, degree, &row.source_line, &mut taylor);
             }
-            taylor.gradient.iter_mut().for_each(|term| *term = basis.basis_products(term));
+            taylor.gradient[..3].iter_mut().for_each(|term| *term = basis.basis_products(term));
             let (mut slack, mut others) = (Slack::default(), None);
             if let Some(degree) = degree {
                 add_quadratic(row.line(), &mut taylor);

@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
-use bytemuck::{Pod, Zeroable, cast_slice};
+use bytemuck::{Pod, Zeroable, cast, cast_slice};
 use cofit_regression::linalg::{add_scaled, dot};
 
 use super::Taylor;
@@ -92,9 +92,37 @@ impl<V: SimdVector<Real = f32>> HigherTerms<V> {
                         to.loss[0] += dot(&shift[first..], term) / n as f64;
                     }
                     to.loss[power + 1] += dot(&slope[first..], term) / (power + 1) as f64;
-                    if let Some(gradient) = to.gradient.get_mut(power) {
+                    if let Some(gradient) = to.gradient[..3].get_mut(power) {
                         add_scaled(&mut gradient[first..], 1.0, term);
                     }
+                }
+            }
+        }
+    }
+
+    /// Does the same at the null fit, where each degree gives one power of t.
+    pub(super) fn add_at_null(
+        &mut self,
+        rows: &DesignRows,
+        degree: usize,
+        slope: &[f64],
+        to: &mut Taylor,
+    ) {
+        let Self { line, levels: [latest, next] } = self;
+        line.clear();
+        line.extend(slope.iter().map(|&slope| [slope as f32, 0.0]));
+        for (n, moments) in (MIN_DEGREE..=degree).zip(&rows.moments.0) {
+            let moments = moments.get_or_init(|| Gradient::new::<V>(rows, n));
+            for (block, first) in moments.coefficients.iter().zip((0..).step_by(MAX_LANES)) {
+                for (done, level) in moments.last_columns.iter().rev().enumerate() {
+                    let sums = if done == 0 { cast_slice(block) } else { &latest[..] };
+                    contract::<V, 1, 1>(sums, level, line, next);
+                    std::mem::swap(latest, next);
+                }
+                let term = &cast::<V, [f32; MAX_LANES]>(latest[0]).map(f64::from);
+                to.loss[n] += dot(&slope[first..], term) / n as f64;
+                if let Some(gradient) = to.gradient.get_mut(n - 1) {
+                    add_scaled(&mut gradient[first..], 1.0, term);
                 }
             }
         }

@@ -5,6 +5,7 @@
 //! larger than w, and w changes by at most the exponential of the change in the linear predictor.
 
 use cofit_regression::linalg::dot;
+use cofit_regression::{GAMMA_TERMS, PHI_TERMS};
 
 use super::moments::{MAX_DEGREE, MIN_DEGREE, series_vectors};
 use super::point::Sizes;
@@ -70,8 +71,8 @@ pub(super) struct NonCarriers {
 /// Bounds on the errors in the coefficients of φ and of Γ.
 #[derive(Default)]
 pub(super) struct Slack {
-    pub phi: [f64; 5],
-    pub gamma: [f64; 3],
+    pub phi: [f64; PHI_TERMS],
+    pub gamma: [f64; GAMMA_TERMS],
 }
 
 impl NonCarriers {
@@ -105,10 +106,9 @@ impl NonCarriers {
             ];
             allowance * growth * sizes[j]
         };
-        let mut slack = Slack {
-            phi: std::array::from_fn(|j| remainder(degree + 1, 4, j)),
-            gamma: std::array::from_fn(|j| remainder(degree, 2, j) + rounding(j)),
-        };
+        let mut slack = Slack::default();
+        (0..5).for_each(|j| slack.phi[j] = remainder(degree + 1, 4, j));
+        (0..3).for_each(|j| slack.gamma[j] = remainder(degree, 2, j) + rounding(j));
         slack.phi[0] += delta.second * rounding(0);
         slack.phi[4] += allowance * power(h.fourth, 4);
         for j in 0..3 {
@@ -117,11 +117,23 @@ impl NonCarriers {
         slack
     }
 
+    /// Returns the same at the null fit, where φ and Γ have one more coefficient each.
+    pub(super) fn slack_at_null(&self, degree: usize) -> Slack {
+        let (mut slack, h) = (self.slack(degree), self.h);
+        let missing = |power: usize| self.allowance + f64::from(power > degree);
+        let cubes = h.top * h.fourth * h.fourth;
+        slack.phi[5] = missing(5) * cubes * h.fourth * h.fourth / FACTORIALS[5];
+        slack.gamma[3] = missing(4) * cubes / FACTORIALS[3];
+        slack
+    }
+
     /// Adds the non-carriers' parts to the carriers' sizes.
     pub(super) fn add_to(&self, sizes: &mut Sizes) {
         let Self { delta, h, growth, .. } = *self;
         sizes.second += growth * h.second * h.second;
-        sizes.fourth += growth * (h.fourth * h.fourth) * (h.fourth * h.fourth);
+        let fourth = growth * (h.fourth * h.fourth) * (h.fourth * h.fourth);
+        sizes.fourth += fourth;
+        sizes.sixth = sizes.sixth.map(|sixth| sixth + h.top * h.top * fourth);
         sizes.second_by_leverage += growth * h.squares_by_columns * h.squares_by_columns;
         sizes.first_by_leverage += growth * h.by_columns;
         sizes.weight_change += growth * delta.by_columns;

@@ -41,11 +41,14 @@ const SERIES: usize = TERMS + 9;
 const GRADIENT: usize = SERIES + 5;
 
 /// Sums over the visited samples that only the error bound needs.
+#[derive(Default)]
 pub(super) struct Sizes {
     /// Σ w h².
     pub second: f64,
     /// Σ w h⁴.
     pub fourth: f64,
+    /// Σ w h⁶, if φ has degree five and Γ three. Otherwise each has one less.
+    pub sixth: Option<f64>,
     /// Σ w h² l.
     pub second_by_leverage: f64,
     /// Σ w |h| l.
@@ -117,10 +120,12 @@ impl<V: SimdVector> PointSums<V> {
             change,
         ] = std::array::from_fn(|index| sums[LINEAR + index]);
         let exact = [self.logarithm - linear, first, second, third, fourth - 6.0 * squares];
-        let loss = std::array::from_fn(|j| (exact[j] - sums[SERIES + j]) / super::FACTORIALS[j]);
+        let loss = std::array::from_fn(|j| {
+            exact.get(j).map_or(0.0, |sum| (sum - sums[SERIES + j]) / super::FACTORIALS[j])
+        });
         let gradient = std::array::from_fn(|j| {
             let (terms, factor) = (sums[GRADIENT..].as_chunks::<3>().0, 1.0 / super::FACTORIALS[j]);
-            terms.iter().map(|terms| factor * terms[j]).collect()
+            terms.iter().filter_map(|terms| Some(factor * terms.get(j)?)).collect()
         });
         let [drift, largest] = self.greatest.map(|squares| {
             reals(&[squares]).iter().map(|square| square.wide()).fold(0.0, f64::max).sqrt()
@@ -129,6 +134,7 @@ impl<V: SimdVector> PointSums<V> {
         let sizes = Sizes {
             second,
             fourth,
+            sixth: None,
             second_by_leverage: by_second + unknown,
             first_by_leverage: by_first + unknown,
             // The positive and the negative terms each have a norm of at most their trace.

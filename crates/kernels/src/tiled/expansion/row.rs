@@ -84,15 +84,16 @@ impl<'a> Row<'a> {
 
     /// Returns a linear model's loss, which is exactly quadratic, and the errors that `sums` leave in it.
     pub(super) fn linear_loss(&self, sums: &Projection) -> (Taylor, Slack) {
-        let mut gradient = [self.shift.clone(), self.slope.clone(), Vec::new()];
+        let mut gradient = [self.shift.clone(), self.slope.clone(), Vec::new(), Vec::new()];
         add_scaled(&mut gradient[0], self.beta, &sums.coordinates);
         add_scaled(&mut gradient[1], 1.0, &sums.coordinates);
-        let ([here, slope, _], beta) = (&gradient, self.beta);
+        let ([here, slope, ..], beta) = (&gradient, self.beta);
         let unexplained = sums.squares - dot(&sums.coordinates, &sums.coordinates);
         let loss = [
             0.5 * (beta * beta * unexplained + dot(here, here)),
             beta * unexplained + dot(here, slope),
             0.5 * (unexplained + dot(slope, slope)),
+            0.0,
             0.0,
             0.0,
         ];
@@ -202,6 +203,11 @@ impl<'a> Row<'a> {
             largest,
             ..*expansion
         };
+        if let Some(sixth) = sizes.sixth {
+            (expansion.phi_degree, expansion.gamma_degree) = (5, [3; 2]);
+            expansion.phi_tail = sixth;
+            expansion.gamma_tail = [fourth / weight.sqrt(), sixth.sqrt() * weighted_h[1]];
+        }
     }
 }
 
