@@ -106,11 +106,21 @@ fn check_row(
         let [first, rest] = lengths(terms).map(|length| length * basis.columns[0][0]);
         [first.hypot(rest), PackedTriangle::gram(&basis.columns[1..], terms).norm_bound() / 1.02]
     };
+    if found.phi_degree == 5 {
+        let fifth = |i: usize| w[i] * (1.0 - 2.0 * p[i]) * (1.0 - 12.0 * w[i]) * h[i].powi(5);
+        let error = (found.phi[5] + sum(each(&fifth)) / 120.0).abs();
+        assert!(error <= found.phi_slack[5] + rounding * sum(moment(5)) + tiny, "φ5: {error:e}");
+        let cubes = each(&|i| w[i] * (1.0 - 6.0 * w[i]) * h[i].powi(3) / 6.0);
+        let mut errors = Vec::from_iter(basis.columns.iter().map(|z| dot(z, &cubes)));
+        add_scaled(&mut errors, 1.0, vectors.gamma[3]);
+        let (error, size) = (dot(&errors, &errors).sqrt(), sum(moment(6)).sqrt());
+        assert!(error <= found.gamma_slack[3] + rounding * size + tiny, "Γ3: {error:e}");
+    }
     let greatest = |values: &[f64]| values.iter().fold(0.0, |most: f64, x| most.max(x.abs()));
     for (name, bounds, exact) in [
         ("sizes", [found.largest, found.drift], [greatest(&h), greatest(&delta)]),
-        ("tail of φ", [found.phi_tail; 2], [sum(moment(5)); 2]),
-        ("tail of Γ", found.gamma_tail, lengths(&moment(3))),
+        ("tail of φ", [found.phi_tail; 2], [sum(moment(i32::from(found.phi_degree) + 1)); 2]),
+        ("tail of Γ", found.gamma_tail, lengths(&moment(i32::from(found.gamma_degree[0]) + 1))),
         ("slope", found.weight_slope, norms(&each(&|i| w[i] * (1.0 - 2.0 * p[i]) * h[i]))),
         ("change", found.weight_change, norms(&each(&|i| w[i] - basis.weights[i]))),
         (
