@@ -114,8 +114,8 @@ fn main() {
         let fitted = block_on(join_all(sites.iter_mut().zip(sums).map(at_site))).remove(0);
         let is_kept =
             |row: &&Row| !matches!(row.outcome, Outcome::Fitted(_, it) if it.chisq > max_chisq);
-        for (list, rows) in lists.iter_mut().zip(fitted.expect("the sums are in range")) {
-            *list = rows.iter().filter(is_kept).map(|row| row.variant).collect();
+        for (list, batch) in lists.iter_mut().zip(fitted.expect("the sums are in range")) {
+            *list = batch.rows.iter().filter(is_kept).map(|row| row.variant).collect();
         }
     }
     println!("people; ns a dosage and rows of: counts, first reads, second reads, the rest");

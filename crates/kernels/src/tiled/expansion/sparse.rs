@@ -278,9 +278,9 @@ fn gather<V: SimdVector<Real = f32>>(
                 for step in 0..steps.min(TILE_VECTORS) {
                     ahead.step();
                     let vectors = gather.columns::<V>(step);
-                    for place in 0..HALF_LINE_WORDS {
+                    for (place, &vector) in vectors.iter().enumerate() {
                         if let Some(column) = columns.get_mut(place) {
-                            column[step] = vectors[place];
+                            column[step] = vector;
                         }
                     }
                 }
