@@ -14,6 +14,18 @@ from prometheus_client.parser import text_string_to_metric_families
 from .rig import repeating, signal_all
 
 
+def metrics_at(port, name):
+    """A node's samples of one metric, by the value of their first label."""
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with direct.open(f"http://127.0.0.1:{port}/metrics", timeout=HANG_TIMEOUT_S) as page:
+            families = text_string_to_metric_families(page.read().decode())
+    except OSError:
+        return {}
+    samples = (s for family in families for s in family.samples if s.name == name)
+    return {next(iter(s.labels.values()), None): s.value for s in samples}
+
+
 class WatchedSite:
     """Restarts a site of a running cluster. `shards` has one `[i, n]` for each worker, if any."""
 
@@ -35,17 +47,7 @@ class WatchedSite:
         until(lambda: self.metric("cofit_workers") == len(self.workers), "the workers")
 
     def metrics(self, name):
-        """The gateway's samples of one metric, by the value of their first label."""
-        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        try:
-            with direct.open(
-                f"http://127.0.0.1:{self.port}/metrics", timeout=HANG_TIMEOUT_S
-            ) as page:
-                families = text_string_to_metric_families(page.read().decode())
-        except OSError:
-            return {}
-        samples = (s for family in families for s in family.samples if s.name == name)
-        return {next(iter(s.labels.values()), None): s.value for s in samples}
+        return metrics_at(self.port, name)
 
     def metric(self, name):
         return self.metrics(name).get(None, 0)

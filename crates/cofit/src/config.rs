@@ -165,7 +165,8 @@ pub struct WorkerConfig {
     pub genotypes: Option<GenotypesConfig>,
     /// If this is set, the worker also imputes. Its gateway must have the same table.
     pub imputation: Option<ImputationConfig>,
-    /// The directory for imputation's working files. The default is the system's temporary one.
+    /// The directory for working files. By default, imputation uses the system's temporary one, and
+    /// sums that are computed ahead go in the store's.
     pub scratch: Option<PathBuf>,
     /// The memory within which the worker stays. The default is all that the process may use.
     pub memory_mb: Option<NonZeroU32>,

@@ -257,6 +257,7 @@ pub(crate) fn worker(WorkerArgs { node: args, exit_when_idle }: &WorkerArgs) -> 
         gateway_address: settings.gateway.clone(),
         gateway_key: settings.gateway_key,
         store: config.path(&settings.store),
+        scratch: settings.scratch.as_ref().map(|path| config.path(path)),
         importer: config.store_importer()?,
         threads: args.threads(settings.threads, cores()) as u32,
         memory_bytes: worker_memory_bytes(

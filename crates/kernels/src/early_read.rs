@@ -10,6 +10,7 @@ use crate::first_read::{Centring, is_dense};
 use crate::{ChunkTask, DesignLayout, PreparedDesign};
 
 /// One scan's expansions of some variants of a chunk, taken before their means were known.
+#[derive(serde::Serialize, serde::Deserialize)]
 pub struct EarlyRead {
     variants: Vec<VariantIndex>,
     /// These are for a mean of zero.

@@ -208,6 +208,17 @@ impl Selection {
         self.0.iter().map(|own| shared(own).len()).sum::<usize>() == variants.len()
     }
 
+    /// Returns the selected variants that lie in `stretches`, which must ascend and not overlap.
+    pub fn within(&self, stretches: impl Iterator<Item = Range<VariantIndex>>) -> Self {
+        let shared = stretches.flat_map(|stretch| {
+            self.0.iter().map(move |own| own.start.max(stretch.start)..own.end.min(stretch.end))
+        });
+        let mut ranges = Vec::from_iter(shared.filter(|range| !range.is_empty()));
+        ranges
+            .dedup_by(|next, last| (last.end == next.start).then(|| last.end = next.end).is_some());
+        Self(ranges)
+    }
+
     /// Iterates over the selected variants in ascending order.
     pub fn iter(&self) -> impl Iterator<Item = VariantIndex> {
         self.0.iter().cloned().flatten()
@@ -255,6 +266,7 @@ mod tests {
         let selection: Selection = variants.into_iter().collect();
         assert_eq!(selection.0, [0..3, 7..8, 9..11]);
         assert!((0..12).all(|v| selection.contains(v) == variants.contains(&v)));
+        assert_eq!(selection.within([1..2, 2..5, 10..20].into_iter()).0, [1..3, 10..11]);
         assert!(selection.is_within(11) && !selection.is_within(10));
         assert!(!Selection(vec![4..6, 0..2]).is_within(11));
     }

@@ -236,6 +236,7 @@ impl Consortium {
 pub(crate) fn worker(folder: &Path, site: &str) -> Worker {
     Worker {
         memory_bytes: usize::MAX,
+        scratch: None,
         name: site.into(),
         gateway_address: String::new(),
         gateway_key: identity(site).public(),

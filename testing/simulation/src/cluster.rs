@@ -328,6 +328,7 @@ impl Cluster {
         let site = &node[..1];
         let worker = Worker {
             memory_bytes: usize::MAX,
+            scratch: None,
             name: node.to_string(),
             gateway_address: site.to_owned(),
             gateway_key: identity(site).public(),

@@ -32,7 +32,7 @@ pub(crate) struct ScanColumns {
 }
 
 /// What the pooled mean dosage, which centres the genotype column, changes in an expansion.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Centring {
     /// What a mean of 1 adds to the tangent's first entry.
     tangent: f64,

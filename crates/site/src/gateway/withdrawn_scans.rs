@@ -86,6 +86,7 @@ impl Sweeper {
         let Ok(withdrawn) = site.withdrawn_samples(&manifest) else { return };
         let now = (manifest.digest, withdrawn.0);
         if self.withdrawn != now {
+            site.pool.note_withdrawals(Digest::of("cofit withdrawn samples", &now));
             *self = Self { withdrawn: now, compared: BTreeSet::new() };
         }
         if self.withdrawn.1.is_empty() {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-/// Counts the requests that a worker is executing.
+/// Counts the requests that a worker is executing, or those that wait for a thread.
 #[derive(Default)]
 pub(super) struct Activity(watch::Sender<usize>);
 
@@ -16,6 +16,15 @@ impl Activity {
     pub(super) fn begin(&self) -> Busy {
         self.0.send_modify(|running| *running += 1);
         Busy(self.0.clone())
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        *self.0.borrow() == 0
+    }
+
+    /// Returns once no request is counted.
+    pub(super) async fn idle(&self) {
+        self.0.subscribe().wait_for(|&running| running == 0).await.expect("`self` has a sender");
     }
 
     /// Returns once no request has been running for `limit`.

@@ -1,18 +1,24 @@
 //! Executes a worker's requests: reads the chunks, runs the kernels on a bounded number of threads,
 //! and repairs a chunk that cannot be read.
 
+mod idle_time;
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use cofit_core::VariantIndex;
 use cofit_genotypes::{Chunk, Store};
 use cofit_kernels::Scratch;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Semaphore, oneshot, watch};
+use tokio::time::Instant;
 
+use super::activity::Activity;
 use super::chunk_cache::ChunkCache;
 use super::chunk_source::ChunkSource;
 use super::designs::{Designs, ResolvedTask};
 use super::fused_run::{QueuedFit, run_fused};
-use super::messages::{ChunkQuery, PinnedChunk, TaskOutput, Urgency};
+use super::messages::{ChunkQuery, PinnedChunk, RequestId, TaskOutput, Urgency, WorkerResponse};
+use super::read_ahead::ReadAhead;
 use super::run_queue::RunQueue;
 use crate::blocking::run_blocking;
 use crate::{BoxError, StoreImporter};
@@ -35,18 +41,26 @@ pub(super) struct WorkerContext {
     chunk_cache: Mutex<ChunkCache>,
     /// Locks striped by chunk number, so that concurrent requests for one chunk wait for one read.
     read_locks: Vec<tokio::sync::Mutex<()>>,
+    read_ahead: Arc<ReadAhead>,
+    /// When a long scan last asked for sums.
+    last_request: watch::Sender<Instant>,
+    /// Whether a thread has read ahead since the last response.
+    is_timing_disturbed: AtomicBool,
 }
 
 /// The requests of one urgency that wait, and the threads that compute them.
 struct Lane {
     /// Has one permit for each thread that may compute.
     thread_permits: Semaphore,
+    /// Counts the requests that wait for a permit.
+    waiting: Activity,
     run_queue: Mutex<RunQueue<(ChunkRecords, QueuedFit)>>,
 }
 
 impl Lane {
     fn new(threads: u32) -> Self {
-        Self { thread_permits: Semaphore::new(threads as usize), run_queue: Mutex::default() }
+        let (waiting, run_queue) = Default::default();
+        Self { thread_permits: Semaphore::new(threads as usize), waiting, run_queue }
     }
 
     fn run_queue(&self) -> MutexGuard<'_, RunQueue<(ChunkRecords, QueuedFit)>> {
@@ -63,7 +77,12 @@ pub(super) enum RequestKind {
 
 impl WorkerContext {
     /// Creates the context of a worker that computes on `threads` threads.
-    pub(super) fn new(store: Store, importer: Option<Arc<StoreImporter>>, threads: u32) -> Self {
+    pub(super) fn new(
+        store: Store,
+        importer: Option<Arc<StoreImporter>>,
+        threads: u32,
+        read_ahead: Arc<ReadAhead>,
+    ) -> Self {
         Self {
             source: ChunkSource::new(store, importer),
             threads: threads as usize,
@@ -72,7 +91,22 @@ impl WorkerContext {
             scratches: Mutex::default(),
             chunk_cache: Mutex::default(),
             read_locks: (0..READ_LOCK_STRIPES).map(|_| Default::default()).collect(),
+            read_ahead,
+            last_request: watch::Sender::new(Instant::now()),
+            is_timing_disturbed: AtomicBool::default(),
         }
+    }
+
+    async fn read_lock(&self, chunk: PinnedChunk) -> tokio::sync::MutexGuard<'_, ()> {
+        self.read_locks[chunk.number as usize % READ_LOCK_STRIPES].lock().await
+    }
+
+    fn with_scratch<T>(&self, compute: impl FnOnce(&mut Scratch) -> T) -> T {
+        let scratches = || self.scratches.lock().expect("no kernel panicked");
+        let mut scratch = scratches().pop().unwrap_or_default();
+        let result = compute(&mut scratch);
+        scratches().push(scratch);
+        result
     }
 
     fn chunk_cache(&self) -> MutexGuard<'_, ChunkCache> {
@@ -92,7 +126,7 @@ impl WorkerContext {
         pinned: PinnedChunk,
         wanted: Vec<VariantIndex>,
     ) -> Result<Arc<Chunk>, BoxError> {
-        let _guard = self.read_locks[pinned.number as usize % READ_LOCK_STRIPES].lock().await;
+        let _guard = self.read_lock(pinned).await;
         if let Some(chunk) = self.chunk_cache().get(pinned, &wanted) {
             return Ok(chunk);
         }
@@ -106,10 +140,17 @@ impl WorkerContext {
     /// repaired before the error is returned, so that a retry can succeed.
     pub(super) async fn execute(
         self: Arc<Self>,
+        request: RequestId,
         chunk: PinnedChunk,
         kind: RequestKind,
-    ) -> Result<Vec<TaskOutput>, String> {
-        let outputs = match kind {
+    ) -> WorkerResponse {
+        let (mut read_ahead, mut was_read) = (None, false);
+        let mut outputs = match kind {
+            RequestKind::Fit(Urgency::Bulk, tasks, borrowed) => {
+                was_read = self.read_ahead.knows(chunk, &tasks);
+                read_ahead = tasks.first().and_then(|it| self.read_ahead.span(it.design.id));
+                self.fit_or_recall(chunk, borrowed, tasks).await
+            }
             RequestKind::Fit(urgency, tasks, borrowed) => {
                 self.fit(chunk, borrowed, urgency, tasks).await
             }
@@ -120,9 +161,27 @@ impl WorkerContext {
         if let (Err(_), Some(importer)) =
             (&outputs, self.source.importer.clone().filter(|_| self.source.stores(chunk)))
         {
-            run_blocking(move || importer.repair(chunk.number)).await.map_err(|e| e.to_string())?;
+            let repaired = run_blocking(move || importer.repair(chunk.number)).await;
+            outputs = repaired.map_err(BoxError::from).and(outputs);
         }
-        outputs.map_err(|error| error.to_string())
+        let shows_speed = !self.is_timing_disturbed.swap(false, Relaxed) && !was_read;
+        let outputs = outputs.map_err(|error| error.to_string());
+        WorkerResponse { request, outputs, read_ahead, shows_speed }
+    }
+
+    /// Does what [`Self::fit`] does, for those of a long scan's tasks that were not read ahead.
+    async fn fit_or_recall(
+        self: &Arc<Self>,
+        chunk: PinnedChunk,
+        borrowed: Option<Arc<Chunk>>,
+        mut tasks: Vec<ResolvedTask>,
+    ) -> Result<Vec<TaskOutput>, BoxError> {
+        let known = self.take_up_reads(chunk, &mut tasks).await;
+        let mut rest = match tasks.is_empty() {
+            true => Vec::new().into_iter(),
+            false => self.fit(chunk, borrowed, Urgency::Bulk, tasks).await?.into_iter(),
+        };
+        Ok(known.into_iter().filter_map(|output| output.or_else(|| rest.next())).collect())
     }
 
     async fn describe(
@@ -166,17 +225,14 @@ impl WorkerContext {
     /// Every request calls this once after it is queued, and every call takes the oldest request,
     /// so none is left in the queue. The group need not include the caller's own request.
     async fn run_next(self: &Arc<Self>, lane: &Lane) -> Result<(), BoxError> {
+        let waiting = lane.waiting.begin();
         let _permit = lane.thread_permits.acquire().await?;
+        drop(waiting);
         let (context, group) = (self.clone(), lane.run_queue().pop_group(self.threads));
         if !group.is_empty() {
             run_blocking(move || {
-                let scratches = || context.scratches.lock().expect("no kernel panicked");
-                let mut scratch = scratches().pop().unwrap_or_default();
-                run_fused(
-                    group.into_iter().filter_map(|request| context.read(request)).collect(),
-                    &mut scratch,
-                );
-                scratches().push(scratch);
+                let group = group.into_iter().filter_map(|request| context.read(request));
+                context.with_scratch(|scratch| run_fused(group.collect(), scratch));
             })
             .await;
         }

@@ -3,29 +3,50 @@
 //! Preparing a design is left to the first thread that needs the result, so that the link is never
 //! kept waiting. A prepared design is kept while all of them fit in the worker's memory. Any further one
 //! is prepared again for each request, which is slow, so the worker says so.
+//!
+//! A part that the gateway no longer names stays for a while as a *spare*. If the gateway sends it again, as
+//! after its restart, nothing has to be prepared or read again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
+use cofit_core::Digest;
 use cofit_kernels::PreparedDesign;
 use cofit_regression::{Ancestry, Design};
+use tokio::time::Instant;
 
 use super::early_reads::EarlyReads;
 use super::messages::{FitTask, ModelPart, PartId};
 use super::model_inputs::{ModelInputs, covariates_mut};
+use super::read_ahead::ReadAhead;
 
-/// The parts of models that the gateway has sent and not withdrawn.
+/// How long a part outlives its link. It covers the default time for which a scan waits for a site.
+const UNLINKED_RETENTION: Duration = Duration::from_secs(15 * 60);
+/// How long a part outlives its last scan. It covers the longest pause before a declined scan runs again.
+const FORGOTTEN_RETENTION: Duration = Duration::from_secs(60);
+
+/// The parts of models that the gateway has sent.
 pub(super) struct Designs {
     budget: Arc<DesignBudget>,
     covariates: BTreeMap<PartId, Arc<Vec<f64>>>,
     ancestries: BTreeMap<PartId, Arc<Ancestry>>,
     by_id: BTreeMap<PartId, Arc<HeldDesign>>,
+    /// The spares that the gateway has forgotten, each with the time at which it is dropped.
+    forgotten: BTreeMap<PartId, Instant>,
+    /// The same for those whose link has ended. Their scans are still read ahead.
+    unlinked: BTreeMap<PartId, Instant>,
+    /// The gateway's last digest of who has withdrawn.
+    withdrawals: Option<Digest>,
+    /// The parts from before the last withdrawal, which never become spares.
+    outdated: BTreeSet<PartId>,
+    pub read_ahead: Arc<ReadAhead>,
 }
 
 /// The memory of a worker's designs, and its limit.
 struct DesignBudget {
-    max_bytes: usize,
+    max_bytes: AtomicUsize,
     /// The parts that they are computed from.
     part_bytes: AtomicUsize,
     prepared_bytes: AtomicUsize,
@@ -43,16 +64,35 @@ impl DesignBudget {
 pub(super) type ResolvedTask = FitTask<Arc<HeldDesign>>;
 
 impl Designs {
-    /// Creates an empty set of designs, which may take `max_bytes`.
-    pub(super) fn new(max_bytes: usize) -> Self {
-        let (part_bytes, prepared_bytes, has_warned) = Default::default();
+    /// Creates an empty set of designs, which has no memory until it is [resized](Self::resize).
+    pub(super) fn new(read_ahead: Arc<ReadAhead>) -> Self {
+        let (max_bytes, part_bytes, prepared_bytes, has_warned) = Default::default();
         let budget = Arc::new(DesignBudget { max_bytes, part_bytes, prepared_bytes, has_warned });
         let (covariates, ancestries, by_id) = Default::default();
-        Self { budget, covariates, ancestries, by_id }
+        let (forgotten, unlinked, withdrawals, outdated) = Default::default();
+        Self {
+            budget,
+            covariates,
+            ancestries,
+            by_id,
+            forgotten,
+            unlinked,
+            withdrawals,
+            outdated,
+            read_ahead,
+        }
+    }
+
+    /// Sets the memory that the designs may take.
+    pub(super) fn resize(&self, max_bytes: usize) {
+        self.budget.max_bytes.store(max_bytes, Relaxed);
     }
 
     /// Keeps a part. Returns `None` if it names another that is unknown.
     pub(super) fn insert(&mut self, id: PartId, part: ModelPart) -> Option<()> {
+        if self.forgotten.remove(&id).or(self.unlinked.remove(&id)).is_some() {
+            return Some(());
+        }
         match part {
             ModelPart::Covariate(values) => drop(self.covariates.insert(id, values.into())),
             ModelPart::Ancestry(ancestry) => drop(self.ancestries.insert(id, ancestry)),
@@ -60,6 +100,7 @@ impl Designs {
                 let covariates =
                     inputs.covariates.iter().map(|id| self.covariates.get(id).cloned());
                 let design = HeldDesign {
+                    id,
                     covariates: covariates.collect::<Option<_>>()?,
                     ancestry: self.ancestries.get(&inputs.ancestry)?.clone(),
                     inputs,
@@ -68,18 +109,68 @@ impl Designs {
                     budget: self.budget.clone(),
                 };
                 self.by_id.insert(id, design.into());
+                self.remove_all(Vec::from_iter(self.forgotten.keys().copied()));
+                metrics::counter!("cofit_worker_designs_total").increment(1);
             }
         }
         self.count_parts();
         Some(())
     }
 
-    /// Drops a part.
-    pub(super) fn remove(&mut self, id: PartId) {
-        self.covariates.remove(&id);
-        self.ancestries.remove(&id);
-        self.by_id.remove(&id);
-        self.budget.has_warned.store(false, Relaxed);
+    /// Makes a spare of a part that no scan uses.
+    pub(super) fn forget(&mut self, id: PartId) {
+        self.read_ahead.pause(id);
+        self.forgotten.insert(id, Instant::now() + FORGOTTEN_RETENTION);
+    }
+
+    /// Makes spares of all parts, because the link has ended.
+    pub(super) fn unlink(&mut self) {
+        for id in self.ids().into_iter().filter(|id| !self.forgotten.contains_key(id)) {
+            self.unlinked.entry(id).or_insert(Instant::now() + UNLINKED_RETENTION);
+        }
+    }
+
+    /// Takes the gateway's digest of who has withdrawn.
+    pub(super) fn note_withdrawals(&mut self, digest: Digest) {
+        if self.withdrawals.replace(digest).is_some_and(|before| before != digest) {
+            self.outdated = self.ids();
+            self.read_ahead.clear();
+            self.drop_spares();
+        }
+    }
+
+    /// Drops the spares that are outdated or whose time is up, or all of them if memory is short.
+    pub(super) fn drop_spares(&mut self) {
+        let (now, is_short) = (Instant::now(), self.budget.has_warned.load(Relaxed));
+        let spares = self.forgotten.iter().chain(&self.unlinked);
+        let due =
+            spares.filter(|&(id, &until)| is_short || until <= now || self.outdated.contains(id));
+        let due = Vec::from_iter(due.map(|(&id, _)| id));
+        if !due.is_empty() {
+            self.remove_all(due);
+        }
+    }
+
+    fn ids(&self) -> BTreeSet<PartId> {
+        self.covariates
+            .keys()
+            .chain(self.ancestries.keys())
+            .chain(self.by_id.keys())
+            .copied()
+            .collect()
+    }
+
+    fn remove_all(&mut self, ids: Vec<PartId>) {
+        for id in ids {
+            self.covariates.remove(&id);
+            self.ancestries.remove(&id);
+            self.by_id.remove(&id);
+            self.forgotten.remove(&id);
+            self.unlinked.remove(&id);
+            self.outdated.remove(&id);
+            self.read_ahead.remove(id);
+            self.budget.has_warned.store(false, Relaxed);
+        }
         self.count_parts();
     }
 
@@ -100,14 +191,19 @@ impl Designs {
         self.by_id.len()
     }
 
+    pub(super) fn get(&self, id: PartId) -> Option<Arc<HeldDesign>> {
+        self.by_id.get(&id).cloned()
+    }
+
     /// Looks up a task's design. Returns `None` if it is unknown.
     pub(super) fn resolve(&self, FitTask { design, task }: FitTask) -> Option<ResolvedTask> {
-        Some(FitTask { design: self.by_id.get(&design)?.clone(), task })
+        Some(FitTask { design: self.get(design)?, task })
     }
 }
 
 /// One scan's design.
 pub(super) struct HeldDesign {
+    pub id: PartId,
     inputs: Box<ModelInputs>,
     covariates: Vec<Arc<Vec<f64>>>,
     ancestry: Arc<Ancestry>,
@@ -125,6 +221,11 @@ impl Drop for HeldDesign {
 }
 
 impl HeldDesign {
+    /// Returns the layout that tasks read, if it has been prepared and kept.
+    pub(super) fn kept(&self) -> Option<Arc<PreparedDesign>> {
+        self.prepared.lock().expect("no holder panicked").as_ref().map(|kept| kept.0.clone())
+    }
+
     /// Returns the layout that tasks read, and whether it is kept for later tasks. Preparing it takes
     /// many passes over all samples.
     pub(super) fn prepared(&self) -> (Arc<PreparedDesign>, bool) {
@@ -134,7 +235,7 @@ impl HeldDesign {
         // A design grows when a task first needs another of its layouts.
         let bytes = prepared.memory_bytes();
         budget.prepared_bytes.fetch_add(bytes.wrapping_sub(counted), Relaxed);
-        if budget.used_bytes() <= budget.max_bytes {
+        if budget.used_bytes() <= budget.max_bytes.load(Relaxed) {
             *kept = Some((prepared.clone(), bytes));
             return (prepared, true);
         }

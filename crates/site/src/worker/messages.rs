@@ -5,10 +5,12 @@
 //! messages, and the worker answers each request among them with a [`WorkerResponse`], in any
 //! order.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use cofit_core::{ChromosomeLayout, Digest, VariantIndex};
 use cofit_genotypes::{EncodedChunk, Inventory, VariantSummary};
+use cofit_protocol::Selection;
 use cofit_qc::Survey;
 use cofit_regression::{Ancestry, Partials, Task};
 use serde::{Deserialize, Serialize};
@@ -19,9 +21,10 @@ use super::model_inputs::ModelInputs;
 /// the chunk again costs each scan little, and the results would take much memory.
 pub(crate) const MAX_SCANS_READ_EARLY: usize = 4;
 
-/// Identifies a [`ModelPart`] that the gateway has sent to its workers.
+/// Identifies a [`ModelPart`] by a digest of its contents, so that a gateway that has restarted gives it
+/// the same id.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct PartId(pub(crate) u64);
+pub struct PartId(pub(crate) Digest);
 
 /// Identifies a request to a worker, so that the gateway can match the response to it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,6 +47,28 @@ impl PinnedChunk {
     }
 }
 
+/// The chunks that a worker reads ahead, where `count` workers have the same store.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct StoreShare {
+    pub(crate) index: usize,
+    pub(crate) count: usize,
+}
+
+impl StoreShare {
+    pub(crate) const WHOLE: Self = Self { index: 0, count: 1 };
+
+    /// Iterates over this share of the chunks in `store`, from chunk `number` on.
+    pub(crate) fn chunks_from(
+        self,
+        store: &Inventory,
+        number: u32,
+    ) -> impl Iterator<Item = PinnedChunk> {
+        let places = store.chunks.partition_point(|chunk| chunk.0 < number)..store.chunks.len();
+        let own = places.filter(move |place| place.checked_rem(self.count) == Some(self.index));
+        own.map(|place| store.chunks[place]).map(|(number, digest)| PinnedChunk { number, digest })
+    }
+}
+
 /// Something that a worker keeps in order to compute designs.
 #[derive(Serialize, Deserialize)]
 pub enum ModelPart {
@@ -60,7 +85,7 @@ pub enum ModelPart {
 pub enum ToWorker {
     /// Tells the worker to keep a part of a model.
     Keep(PartId, ModelPart),
-    /// Tells the worker to drop a part.
+    /// Tells the worker that no scan uses a part any more.
     Forget(PartId),
     /// Requests the partial sums of several scans' tasks on one chunk, so that the chunk is read
     /// once for all of them.
@@ -78,6 +103,13 @@ pub enum ToWorker {
     Lend(PinnedChunk, Box<EncodedChunk>),
     /// Tells the worker to drop a chunk that it was lent.
     Release(PinnedChunk),
+    /// Names the variants that a long scan fits with a design, so that the worker can read ahead.
+    Expect(PartId, Selection),
+    /// Tells the worker which of its chunks it may read ahead.
+    Share(StoreShare),
+    /// Gives a digest of who has withdrawn. When that changes, the worker drops all that it keeps only in
+    /// case it is needed.
+    Withdrawals(Digest),
 }
 
 /// Says whether somebody is waiting for a task's result. Each kind has its own queue at the gateway,
@@ -164,6 +196,10 @@ pub struct WorkerResponse {
     pub request: RequestId,
     /// One output for each task of the request, in order, or the reason why the request failed.
     pub outputs: Result<Vec<TaskOutput>, String>,
+    /// The chunks within which the worker has read its share ahead, for the request's first scan.
+    pub read_ahead: Option<Range<u32>>,
+    /// Whether the time since the last response shows the worker's speed, which reading ahead prevents.
+    pub shows_speed: bool,
 }
 
 /// The result of one task or query.

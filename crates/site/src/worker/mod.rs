@@ -13,6 +13,7 @@ mod fused_run;
 pub mod messages;
 pub mod model_inputs;
 mod queries;
+mod read_ahead;
 mod run_queue;
 
 use std::collections::BTreeMap;
@@ -25,12 +26,14 @@ use cofit_genotypes::Store;
 use cofit_masking::PublicKey;
 use cofit_protocol::room::Room;
 use cofit_transport::{Dial, Link, handshake};
+use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
 use self::activity::Activity;
 use self::context::{RequestKind, WorkerContext};
 use self::designs::Designs;
-use self::messages::{FOREIGN_STORE, ToWorker, WorkerHello, WorkerResponse};
+use self::messages::{FOREIGN_STORE, ToWorker, WorkerHello};
+use self::read_ahead::ReadAhead;
 use crate::backoff::{Backoff, link_gauge};
 use crate::blocking::run_blocking;
 use crate::store_source::StoreSource;
@@ -44,6 +47,10 @@ const WORKING_BYTES_PER_THREAD_AND_SAMPLE: usize = 1200;
 /// `journal/many-traits.md` has the measurements.
 const MODEL_BYTES_PER_SAMPLE: usize = 256;
 
+const UNKNOWN_DESIGN: &str = "the gateway named a design that it has not sent";
+/// How often the worker looks for spare designs to drop.
+const SPARES_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
 /// The settings of a worker, which [`Worker::run`] starts.
 pub struct Worker {
     /// The name under which the gateway reports this worker's speed. It never leaves the site.
@@ -54,6 +61,8 @@ pub struct Worker {
     pub gateway_key: PublicKey,
     /// The directory of the genotype store.
     pub store: PathBuf,
+    /// The directory for the sums that it computes ahead. The default is the store's.
+    pub scratch: Option<PathBuf>,
     /// Imports and repairs the store, for a worker that has a shard on its own disk. It is `None`
     /// if the store is shared, since the gateway then maintains it.
     pub importer: Option<Arc<StoreImporter>>,
@@ -87,17 +96,39 @@ impl Worker {
 
     async fn keep_serving(&self, dialer: &dyn Dial, activity: &Activity) -> Infallible {
         let mut backoff = Backoff::new("gateway");
-        loop {
-            let Err(error) = self.serve(dialer, activity).await;
-            backoff.wait(error.to_string()).await;
-        }
+        let folder = self.scratch.as_ref().unwrap_or(&self.store).clone();
+        let designs = Mutex::new(Designs::new(ReadAhead::new(folder).into()));
+        let serving = async {
+            let mut idle_tasks = JoinSet::new();
+            loop {
+                let Err(error) = self.serve(dialer, activity, &designs, &mut idle_tasks).await;
+                designs.lock().unlink();
+                backoff.wait(error.to_string()).await;
+            }
+        };
+        let dropping_spares = async {
+            loop {
+                tokio::time::sleep(SPARES_CHECK_INTERVAL).await;
+                designs.lock().drop_spares();
+            }
+        };
+        tokio::join!(biased; serving, dropping_spares).0
     }
 
-    /// Connects to the gateway, and answers its requests until the link fails.
-    async fn serve(&self, dialer: &dyn Dial, activity: &Activity) -> Result<Infallible, BoxError> {
+    /// Connects to the gateway, and answers its requests until the link fails. The `idle_tasks` go on
+    /// until the next link replaces them.
+    async fn serve(
+        &self,
+        dialer: &dyn Dial,
+        activity: &Activity,
+        designs: &Mutex<Designs>,
+        idle_tasks: &mut JoinSet<()>,
+    ) -> Result<Infallible, BoxError> {
         let mut link = dialer.dial(&self.gateway_address, self.gateway_key).await?;
         handshake(&mut link, None).await?;
-        let context = Arc::new(self.open_context().await?);
+        let read_ahead = designs.lock().read_ahead.clone();
+        let context = Arc::new(self.open_context(read_ahead.clone()).await?);
+        *idle_tasks = context.use_idle_time();
         let Link { sender, mut receiver, .. } = link;
         receiver.set_frame_limit(MAX_FRAME_BYTES);
         let samples = context.source.store.inventory().sample_ids.len();
@@ -114,11 +145,11 @@ impl Worker {
             has_files: self.importer.as_ref().is_some_and(|importer| importer.has_files()),
         });
 
-        let mut designs = Designs::new(max_bytes);
+        designs.lock().resize(max_bytes);
         let mut borrowed = BTreeMap::new();
         let mut running = JoinSet::new();
         loop {
-            context.resize_cache(max_bytes, &designs);
+            context.resize_cache(max_bytes, &designs.lock());
             let (request, chunk, kind) = match receiver.recv::<ToWorker>().await? {
                 ToWorker::StoreChecked { is_foreign: true, .. } => return Err(FOREIGN_STORE.into()),
                 ToWorker::StoreChecked { is_foreign: false, .. } => {
@@ -128,13 +159,27 @@ impl Worker {
                     continue;
                 }
                 ToWorker::Keep(id, part) => {
-                    designs.insert(id, part).ok_or("the gateway sent a model without its parts")?;
+                    let kept = designs.lock().insert(id, part);
+                    kept.ok_or("the gateway sent a model without its parts")?;
                     context.source.store.free_spare_memory();
                     continue;
                 }
                 ToWorker::Forget(id) => {
-                    designs.remove(id);
+                    designs.lock().forget(id);
                     context.source.store.free_spare_memory();
+                    continue;
+                }
+                ToWorker::Expect(id, variants) => {
+                    let design = designs.lock().get(id).ok_or(UNKNOWN_DESIGN)?;
+                    read_ahead.follow(design, variants);
+                    continue;
+                }
+                ToWorker::Share(share) => {
+                    *read_ahead.share.lock() = share;
+                    continue;
+                }
+                ToWorker::Withdrawals(digest) => {
+                    designs.lock().note_withdrawals(digest);
                     continue;
                 }
                 ToWorker::Lend(chunk, copy) => {
@@ -156,10 +201,8 @@ impl Worker {
                     (request, chunk, RequestKind::Describe(query))
                 }
                 ToWorker::Fit(request, chunk, urgency, tasks) => {
-                    let tasks = tasks.into_iter().map(|task| designs.resolve(task));
-                    let tasks = tasks
-                        .collect::<Option<_>>()
-                        .ok_or("the gateway sent a request for a design that it has not sent")?;
+                    let tasks = tasks.into_iter().map(|task| designs.lock().resolve(task));
+                    let tasks = tasks.collect::<Option<_>>().ok_or(UNKNOWN_DESIGN)?;
                     (
                         request,
                         chunk,
@@ -171,19 +214,18 @@ impl Worker {
             let (context, sender, busy) = (context.clone(), sender.clone(), activity.begin());
             running.spawn(async move {
                 let _busy = busy;
-                let outputs = context.execute(chunk, kind).await;
-                sender.send(&WorkerResponse { request, outputs });
+                sender.send(&context.execute(request, chunk, kind).await);
             });
         }
     }
 
     /// Opens the store, after importing it if that is this worker's duty.
-    async fn open_context(&self) -> Result<WorkerContext, BoxError> {
+    async fn open_context(&self, read_ahead: Arc<ReadAhead>) -> Result<WorkerContext, BoxError> {
         let (importer, path) = (self.importer.clone(), self.store.clone());
         let store = run_blocking(move || -> Result<Store, BoxError> {
             importer.map(|importer| importer.import_if_stale()).transpose()?;
             Ok(Store::open(&path)?)
         });
-        Ok(WorkerContext::new(store.await?, self.importer.clone(), self.threads))
+        Ok(WorkerContext::new(store.await?, self.importer.clone(), self.threads, read_ahead))
     }
 }

@@ -293,6 +293,7 @@ impl Testbed {
         let gateway = gateway.run(gateway_dialer, self.network.listen(key));
         let worker = Worker {
             memory_bytes: self.worker_memory_bytes,
+            scratch: None,
             name: "worker".into(),
             gateway_address: "memory".into(),
             gateway_key: key,

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use cofit_core::{Columns, ModelOptions};
+use cofit_core::{Columns, ModelOptions, VariantIndex};
 use cofit_phenotypes::{has_level, values};
+use cofit_protocol::{ScanRequest, Selection};
 use cofit_regression::{PartRules, ScanOptions, SiteModel};
 
 use super::absent_sites::{self, counted_groups};
@@ -74,7 +75,18 @@ pub(super) async fn build(
     };
     parts.push(ancestry_part);
     let key = (plan.digest, choice);
-    Ok(reserve(site.pool.register_model(key, manifest.clone(), model, inputs, parts)))
+    let variants = variants_of(&plan.scan.request, choice.segment);
+    Ok(reserve(site.pool.register_model(key, manifest.clone(), model, inputs, parts, variants)))
+}
+
+/// Returns the requested variants in this segment, or those in none.
+fn variants_of(request: &ScanRequest, segment: Option<usize>) -> Selection {
+    let ScanRequest { analysis, variants, .. } = request;
+    let edges = analysis.segments.iter().flat_map(|it| [it.variants.start, it.variants.end]);
+    let mut edges = Vec::from_iter(edges.chain([0, VariantIndex::MAX]));
+    edges.sort_unstable();
+    let stretches = edges.windows(2).filter(|pair| analysis.segment_of(pair[0]) == segment);
+    variants.within(stretches.map(|pair| pair[0]..pair[1]))
 }
 
 /// Takes the numeric covariates out of `columns`. Each gets everybody's values from the `files` if

@@ -23,6 +23,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use cofit_core::{CHUNK_VARIANTS, ChromosomeLayout, Digest, VariantIndex};
 use cofit_genotypes::VariantSummary;
+use cofit_protocol::Selection;
 use cofit_protocol::room::Room;
 use cofit_qc::{Survey, surveyed_chunks};
 use cofit_regression::{Ancestry, GroupWorkers, Partials, SiteModel, Task};
@@ -70,7 +71,7 @@ pub(super) struct WorkerPool {
     unreadable: broadcast::Sender<u32>,
     cache: Arc<Mutex<PartialSumCache>>,
     models: Arc<Mutex<ModelRegistry>>,
-    /// The source of design ids and of priorities, so that earlier work has the lower value.
+    /// The source of priorities, so that earlier work has the lower value.
     serial: Arc<AtomicU64>,
     joining: Arc<JoinSignals>,
 }
@@ -98,13 +99,16 @@ pub(super) struct SharedModel {
     id: PartId,
     /// All that a worker needs to compute the design, in the order in which it must be sent.
     parts: Vec<Arc<SharedPart>>,
+    /// The message that names the variants which its scan fits with it.
+    expected: Frame,
 }
 
 impl SharedModel {
     /// Returns roughly how much memory the model takes. A part that it shares counts in proportion, and
     /// twice, since an ancestry is also kept decoded.
     pub(super) fn size_bytes(&self) -> usize {
-        self.parts.iter().map(|part| 2 * part.frame.size_bytes() / Arc::strong_count(part)).sum()
+        let share = |part: &Arc<SharedPart>| 2 * part.frame.size_bytes() / Arc::strong_count(part);
+        self.expected.size_bytes() + self.parts.iter().map(share).sum::<usize>()
     }
 }
 
@@ -206,21 +210,22 @@ impl WorkerPool {
     /// Returns the part that holds a covariate with these `values`.
     pub(super) fn share_covariate(&self, values: Vec<f64>) -> Arc<SharedPart> {
         let digest = Digest::of_numbers(&values);
-        self.models().parts.intern(digest, || self.new_part(ModelPart::Covariate(values)))
+        self.models().parts.intern(digest, || SharedPart::new(digest, ModelPart::Covariate(values)))
     }
 
     /// Returns the site's one copy of `ancestry`, and the part that holds it.
     pub(super) fn share_ancestry(&self, ancestry: Ancestry) -> (Arc<Ancestry>, Arc<SharedPart>) {
         let (key, mut models) = (ancestry.key, self.models());
         let ancestry = models.ancestries.intern(key, || ancestry);
-        let part =
-            models.parts.intern(key, || self.new_part(ModelPart::Ancestry(ancestry.clone())));
+        let part = models
+            .parts
+            .intern(key, || SharedPart::new(key, ModelPart::Ancestry(ancestry.clone())));
         (ancestry, part)
     }
 
-    fn new_part(&self, part: ModelPart) -> SharedPart {
-        let id = PartId(self.next_serial());
-        SharedPart { id, frame: Frame::of(&ToWorker::Keep(id, part)) }
+    /// Gives the workers a digest of who has withdrawn.
+    pub(super) fn note_withdrawals(&self, digest: Digest) {
+        drop(self.events.send(PoolEvent::Withdrawals(digest)));
     }
 
     /// Prepares the model with this key for use by tasks. A worker is sent its `inputs`, and the
@@ -233,13 +238,16 @@ impl WorkerPool {
         mut model: SiteModel,
         inputs: ModelInputs,
         mut parts: Vec<Arc<SharedPart>>,
+        variants: Selection,
     ) -> Arc<SharedModel> {
-        let last = self.new_part(ModelPart::Inputs(Box::new(inputs)));
+        let digest = Digest::of("cofit model inputs", &inputs);
+        let last = SharedPart::new(digest, ModelPart::Inputs(Box::new(inputs)));
         let id = last.id;
         parts.push(last.into());
         model.drop_design_values();
         metrics::counter!("cofit_models_built_total").increment(1);
-        let model = Arc::new(SharedModel { model, manifest, key, id, parts });
+        let expected = Frame::of(&ToWorker::Expect(id, variants));
+        let model = Arc::new(SharedModel { model, manifest, key, id, parts, expected });
         self.models().insert(&model);
         model
     }

@@ -3,7 +3,7 @@
 //! Building thirty models and sending their designs to every worker takes far longer than a
 //! coordinator's restart. A model depends only on its signed plan, so it may serve any link.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -27,19 +27,19 @@ pub(in crate::gateway) type ModelKey = (Digest, ModelChoice);
 pub(super) struct ModelRegistry {
     pub parts: Interner<SharedPart>,
     pub ancestries: Interner<Ancestry>,
-    live: BTreeMap<PartId, (ModelKey, Weak<SharedModel>)>,
+    live: Vec<(ModelKey, Weak<SharedModel>)>,
     /// The models whose link has ended, oldest first, each with the time at which it is dropped.
     retained: Vec<(Instant, Arc<SharedModel>)>,
 }
 
 impl ModelRegistry {
     pub(super) fn insert(&mut self, model: &Arc<SharedModel>) {
-        self.live.insert(model.id, (model.key, Arc::downgrade(model)));
+        self.live.push((model.key, Arc::downgrade(model)));
     }
 
     /// Returns the model with this key. From then on it lives only as long as its users keep it.
     pub(super) fn take(&mut self, key: ModelKey) -> Option<Arc<SharedModel>> {
-        let mut with_key = self.live.values().filter(|(other, _)| *other == key);
+        let mut with_key = self.live.iter().filter(|(other, _)| *other == key);
         let model = with_key.find_map(|(_, model)| model.upgrade());
         self.retained.retain(|(_, model)| model.key != key);
         model
@@ -49,7 +49,7 @@ impl ModelRegistry {
     /// dropped if all together exceed `max_bytes`, so that reconnecting cannot fill the memory.
     pub(super) fn retain(&mut self, is_wanted: impl Fn(&Digest) -> bool, max_bytes: usize) {
         self.retained.retain(|(_, model)| !is_wanted(&model.key.0));
-        let wanted = self.live.values().filter(|((plan, _), _)| is_wanted(plan));
+        let wanted = self.live.iter().filter(|((plan, _), _)| is_wanted(plan));
         let until = Instant::now() + RETENTION;
         self.retained.extend(wanted.filter_map(|(_, model)| Some((until, model.upgrade()?))));
         while self.retained.iter().map(|(_, model)| model.size_bytes()).sum::<usize>() > max_bytes {
@@ -60,9 +60,9 @@ impl ModelRegistry {
     /// Drops the models whose time is up, and returns the parts of all that still exist.
     pub(super) fn parts_in_use(&mut self, now: Instant) -> BTreeSet<PartId> {
         self.retained.retain(|&(until, _)| now < until);
-        self.live.retain(|_, (_, model)| model.strong_count() > 0);
+        self.live.retain(|(_, model)| model.strong_count() > 0);
         let mut in_use = BTreeSet::new();
-        for model in self.live.values().filter_map(|(_, model)| model.upgrade()) {
+        for model in self.live.iter().filter_map(|(_, model)| model.upgrade()) {
             in_use.extend(model.parts.iter().map(|part| part.id));
         }
         in_use

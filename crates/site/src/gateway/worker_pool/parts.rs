@@ -8,13 +8,21 @@ use std::sync::{Arc, Weak};
 use cofit_core::Digest;
 use cofit_transport::Frame;
 
-use crate::worker::messages::PartId;
+use crate::worker::messages::{ModelPart, PartId, ToWorker};
 
 /// A covariate, an ancestry or the rest of a model's inputs.
 pub(in crate::gateway) struct SharedPart {
     pub id: PartId,
     /// The serialised message that gives it to a worker.
     pub frame: Frame,
+}
+
+impl SharedPart {
+    /// Serialises a part whose contents have this digest.
+    pub(super) fn new(digest: Digest, part: ModelPart) -> Self {
+        let id = PartId(digest);
+        Self { id, frame: Frame::of(&ToWorker::Keep(id, part)) }
+    }
 }
 
 /// The values that somebody still holds, by the digest of their contents.

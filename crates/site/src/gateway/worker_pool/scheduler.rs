@@ -10,6 +10,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use cofit_core::Digest;
 use cofit_protocol::room::Room;
 use cofit_transport::Sender;
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
@@ -24,11 +25,11 @@ use super::partial_sum_cache::PartialSumCache;
 use super::queue::{Lane, TaskGroup, TaskId, TaskQueue};
 use super::stand_ins::StandIns;
 use super::task::{PendingTask, TaskKind};
-use super::worker_state::{InFlightRequest, WorkerState, compare_speeds};
+use super::worker_state::{InFlightRequest, WorkerState, compare_speeds, share_stores};
 use crate::StoreImporter;
 use crate::blocking::run_blocking;
 use crate::worker::messages::{
-    self, PinnedChunk, RequestId, TaskOutput, ToWorker, WorkerHello, WorkerResponse,
+    self, PinnedChunk, RequestId, TaskOutput, ToWorker, Urgency, WorkerHello, WorkerResponse,
 };
 use crate::worker_link::WorkerId;
 
@@ -56,6 +57,8 @@ pub(super) enum PoolEvent {
     Responded(WorkerId, WorkerResponse),
     /// A worker's link has ended.
     Left(WorkerId),
+    /// The site has read who has withdrawn, and this is a digest of them.
+    Withdrawals(Digest),
     /// A job wants the genotypes that pass this test, if the workers can read all of them.
     Prefer(ManifestTest, oneshot::Sender<Option<Arc<SiteManifest>>>),
 }
@@ -88,6 +91,8 @@ pub(super) struct Scheduler {
     importer: Option<Arc<StoreImporter>>,
     /// The repair in progress, if there is one.
     repair: JoinSet<()>,
+    /// The last digest of who has withdrawn.
+    withdrawals: Option<Digest>,
 }
 
 impl Scheduler {
@@ -113,6 +118,7 @@ impl Scheduler {
             unreadable: broadcast::Sender::new(64),
             importer,
             repair: JoinSet::new(),
+            withdrawals: None,
         }
     }
 
@@ -174,7 +180,9 @@ impl Scheduler {
                     chunks = inventory.chunks.len(),
                     "a worker joined"
                 );
+                self.withdrawals.inspect(|&digest| sender.send(&ToWorker::Withdrawals(digest)));
                 self.workers.insert(worker, WorkerState::new(sender, hello, now));
+                share_stores(&mut self.workers);
                 self.refresh_manifest(now);
             }
             PoolEvent::Responded(worker, response) => {
@@ -185,11 +193,16 @@ impl Scheduler {
             PoolEvent::Left(worker) => {
                 let Some(state) = self.workers.remove(&worker) else { return };
                 state.publish_speed(f64::NAN);
+                share_stores(&mut self.workers);
                 state
                     .requests
                     .into_values()
                     .for_each(|request| self.queue.push(request.group, now));
                 self.refresh_manifest(now);
+            }
+            PoolEvent::Withdrawals(digest) => {
+                self.withdrawals = Some(digest);
+                self.workers.values().for_each(|it| it.sender.send(&ToWorker::Withdrawals(digest)));
             }
             PoolEvent::Prefer(is_wanted, reply) => {
                 let inventories = Vec::from_iter(self.workers.values().map(|state| &state.store));
@@ -295,6 +308,7 @@ impl Scheduler {
         let is_worth_copying = |group: &TaskGroup| {
             let fits = group.tasks.iter().filter_map(|id| self.pending.get(id)?.kind.fit());
             is_worth_a_loan(&Vec::from_iter(fits.map(|fit| &fit.task)))
+                && reader_ahead(&self.workers, &self.pending, group).is_none()
         };
         let copies = self.loans.arrange(&self.workers, &self.queue, is_worth_copying, now);
         if !copies.is_empty() {
@@ -312,7 +326,7 @@ impl Scheduler {
             .filter(|&(&chunk, &count)| count > self.fewest_failures(chunk))
             .map(|(&chunk, _)| chunk)
             .collect();
-        let state = self.workers.get_mut(&worker).expect("a listed worker");
+        let state = &self.workers[&worker];
         let holds_already = |group: &TaskGroup| {
             state.requests.values().any(|request| request.group.overlaps(group))
         };
@@ -324,6 +338,8 @@ impl Scheduler {
                 .is_none_or(|task| task.kind.suits(state, group.chunk))
                 && !holds_already(group)
                 && !avoided.contains(&group.chunk)
+                && reader_ahead(&self.workers, &self.pending, group)
+                    .is_none_or(|it| it == worker || state.borrowed.contains(group.chunk))
         };
         let mut lanes = Lane::ALL.into_iter().filter(|&lane| state.has_free_slot(lane));
         let group = lanes.find_map(|lane| self.queue.pop(now, lane, is_eligible));
@@ -333,10 +349,14 @@ impl Scheduler {
             return true;
         }
 
+        let state = self.workers.get_mut(&worker).expect("a listed worker");
         let fits = || group.tasks.iter().filter_map(|id| self.pending[id].kind.fit());
         if !fits().all(|task| state.provide(&task.design)) {
             self.queue.push(group, now + DESIGN_PAUSE);
             return false;
+        }
+        if group.lane == Lane::Fits(Urgency::Bulk) {
+            fits().for_each(|task| state.announce(&task.design));
         }
         self.last_id += 1;
         let request_id = RequestId(self.last_id);
@@ -360,7 +380,7 @@ impl Scheduler {
     /// again.
     fn handle_response(&mut self, worker: WorkerId, response: WorkerResponse, now: Instant) {
         let Some(state) = self.workers.get_mut(&worker) else { return };
-        let Some(group) = state.finish(response.request, now) else { return };
+        let Some(group) = state.finish(&response, now) else { return };
         let outputs = response.outputs.and_then(|outputs| self.check(&group, outputs));
         let is_stand_in = self.workers[&worker].stands_in_for.contains(&group.chunk);
         if !is_stand_in {
@@ -470,8 +490,19 @@ impl Scheduler {
         for state in self.workers.values_mut() {
             state.borrowed.release_unused(&state.sender, now);
             for id in state.parts.extract_if(.., |id| !in_use.contains(id)) {
+                state.expected.remove(&id);
                 state.sender.send(&ToWorker::Forget(id));
             }
         }
     }
+}
+
+/// Returns the worker that has done most of a group's work ahead, if there is one.
+fn reader_ahead(
+    workers: &BTreeMap<WorkerId, WorkerState>,
+    pending: &BTreeMap<TaskId, PendingTask>,
+    group: &TaskGroup,
+) -> Option<WorkerId> {
+    group.tasks.iter().find_map(|id| pending.get(id)).filter(|it| it.kind.can_be_read_ahead())?;
+    workers.iter().find(|(_, state)| state.has_read_ahead(group.chunk)).map(|(&id, _)| id)
 }

@@ -55,6 +55,11 @@ impl SpeedMeter {
         }
     }
 
+    /// Forgets the time since the last response.
+    pub(super) fn discard(&mut self) {
+        self.unassigned_seconds = 0.0;
+    }
+
     /// Returns the time that `other` would have needed for this worker's rows, divided by the time
     /// that this worker took.
     fn speed_against(&self, other: &Self) -> Option<f64> {

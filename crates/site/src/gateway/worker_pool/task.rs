@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use cofit_core::Digest;
+use cofit_regression::Work;
 use tokio::sync::oneshot;
 
 use super::queue::Lane;
@@ -43,6 +44,12 @@ impl TaskKind {
             Self::Describe(ChunkQuery::Copy) => chunk.is_in(&worker.store.inventory),
             Self::Describe(_) => worker.can_read(chunk),
         }
+    }
+
+    /// Returns whether this is of a kind that workers read ahead.
+    pub(super) fn can_be_read_ahead(&self) -> bool {
+        matches!(self, Self::Fit { task, urgency: Urgency::Bulk, .. }
+            if matches!(task.task.work(), Work::Count { .. } | Work::Expand(_)))
     }
 
     pub(super) fn fit(&self) -> Option<&FitTask<Arc<SharedModel>>> {

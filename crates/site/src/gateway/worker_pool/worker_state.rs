@@ -1,6 +1,7 @@
 //! What the scheduler knows about one connected worker.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use cofit_protocol::room::Room;
@@ -12,7 +13,10 @@ use super::loans::BorrowedChunks;
 use super::manifest::WorkerInventory;
 use super::queue::{Lane, TaskGroup};
 use super::speed::{MIN_NORMAL_SPEED, SpeedMeter, WorkKind, relative_speeds};
-use crate::worker::messages::{self, PartId, PinnedChunk, RequestId, WorkerHello};
+use crate::worker::messages::{
+    self, PartId, PinnedChunk, RequestId, StoreShare, ToWorker, Urgency, WorkerHello,
+    WorkerResponse,
+};
 use crate::worker_link::WorkerId;
 
 /// Designs wait while this much is queued on a worker's link. A scan group's designs together could
@@ -34,6 +38,11 @@ pub(super) struct WorkerState {
     pub store: WorkerInventory,
     /// The parts of models that the worker has been sent, and has not been told to forget.
     pub parts: BTreeSet<PartId>,
+    /// The designs whose variants the worker has been told to expect.
+    pub expected: BTreeSet<PartId>,
+    share: Option<StoreShare>,
+    /// The chunks within which it has read its share ahead, as of its last response.
+    read_ahead: Range<u32>,
     pub borrowed: BorrowedChunks,
     /// The chunks of absent workers that it reads from the genotype files.
     pub stands_in_for: BTreeSet<PinnedChunk>,
@@ -73,6 +82,9 @@ impl WorkerState {
             room: hello.room,
             store: WorkerInventory::new(hello.inventory, hello.source),
             parts: BTreeSet::new(),
+            expected: BTreeSet::new(),
+            share: None,
+            read_ahead: 0..0,
             requests: BTreeMap::new(),
             mean_latency: None,
             failures: BTreeMap::new(),
@@ -105,6 +117,24 @@ impl WorkerState {
     pub(super) fn needs_work(&self, expected: usize) -> bool {
         let work = self.slots_taken(|lane| lane != Lane::Queries) + expected as f64;
         !self.is_stuck() && !self.is_slow && work <= f64::from(self.threads)
+    }
+
+    /// Returns whether the worker has probably taken the counts and first reads of `chunk` already, and
+    /// can be expected to hand them over.
+    pub(super) fn has_read_ahead(&self, chunk: PinnedChunk) -> bool {
+        let first =
+            |share: StoreShare| share.chunks_from(&self.store.inventory, chunk.number).next();
+        self.read_ahead.contains(&chunk.number)
+            && self.share.and_then(first) == Some(chunk)
+            && !self.is_stuck()
+            && !self.failures.contains_key(&chunk)
+    }
+
+    /// Names the variants of a long scan to a worker that has its model.
+    pub(super) fn announce(&mut self, model: &SharedModel) {
+        if self.expected.insert(model.id) {
+            self.sender.send_frame(&model.expected);
+        }
     }
 
     /// Returns whether the worker can run fits on `chunk`.
@@ -170,13 +200,19 @@ impl WorkerState {
     }
 
     /// Notes the time that a request took, and returns its tasks. Returns `None` for an unknown id.
-    pub(super) fn finish(&mut self, id: RequestId, now: Instant) -> Option<TaskGroup> {
+    pub(super) fn finish(&mut self, response: &WorkerResponse, now: Instant) -> Option<TaskGroup> {
         self.advance_meter(now);
-        let InFlightRequest { group, work, sent, .. } = self.requests.remove(&id)?;
+        let InFlightRequest { group, work, sent, .. } = self.requests.remove(&response.request)?;
+        if group.lane == Lane::Fits(Urgency::Bulk) {
+            self.read_ahead = response.read_ahead.clone().unwrap_or_default();
+        }
         if let Some((kind, rows)) = work {
             let took = now - sent;
             self.mean_latency = Some(self.mean_latency.map_or(took, |mean| (7 * mean + took) / 8));
-            self.meter.record(kind, rows, self.threads);
+            match response.shows_speed {
+                true => self.meter.record(kind, rows, self.threads),
+                false => self.meter.discard(),
+            }
         }
         Some(group)
     }
@@ -189,6 +225,25 @@ impl WorkerState {
     /// Publishes the worker's relative speed, which is NaN if it is not known.
     pub(super) fn publish_speed(&self, speed: f64) {
         metrics::gauge!("cofit_worker_relative_speed", "worker" => self.name.clone()).set(speed);
+    }
+}
+
+/// Divides the reading ahead among the workers that have the same chunks.
+pub(super) fn share_stores(workers: &mut BTreeMap<WorkerId, WorkerState>) {
+    let mut by_store = BTreeMap::<_, Vec<_>>::new();
+    for state in workers.values_mut() {
+        let chunks = &state.store.inventory.chunks;
+        by_store.entry((chunks.first().copied(), chunks.len())).or_default().push(state);
+    }
+    for alike in by_store.into_values() {
+        let count = alike.len();
+        for (index, state) in alike.into_iter().enumerate() {
+            let share = StoreShare { index, count };
+            if state.share.replace(share) != Some(share) {
+                state.read_ahead = 0..0;
+                state.sender.send(&ToWorker::Share(share));
+            }
+        }
     }
 }
 

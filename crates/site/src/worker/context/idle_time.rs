@@ -1,0 +1,112 @@
+//! Gives the time that requests leave unused to [reading ahead](crate::worker::read_ahead), and answers
+//! requests from what that has stored.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tokio::sync::SemaphorePermit;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::WorkerContext;
+use crate::BoxError;
+use crate::blocking::run_blocking;
+use crate::worker::designs::ResolvedTask;
+use crate::worker::messages::{PinnedChunk, TaskOutput};
+use crate::worker::read_ahead::Claim;
+
+/// A site with this many samples reads ahead in any idle moment. Derived: storing a row and loading it
+/// then takes under a tenth of the time of computing it.
+const MIN_SAMPLES_FOR_SHORT_GAPS: usize = 50_000;
+/// A smaller site waits until it has had no request for this long.
+const MIN_LONG_GAP: Duration = Duration::from_secs(2);
+/// How long a worker does without reading ahead after that has failed.
+const FAILURE_PAUSE: Duration = Duration::from_secs(60);
+
+impl WorkerContext {
+    /// Starts reading ahead, until the result is dropped. One task more than there are threads lets the
+    /// disk work while all of them compute.
+    pub(in crate::worker) fn use_idle_time(self: &Arc<Self>) -> JoinSet<()> {
+        (0..=self.threads).map(|task| self.clone().keep_reading_ahead(task == 0)).collect()
+    }
+
+    async fn keep_reading_ahead(self: Arc<Self>, mut logs_failure: bool) {
+        let mut last_request = self.last_request.subscribe();
+        let is_small = self.source.store.inventory().sample_ids.len() < MIN_SAMPLES_FOR_SHORT_GAPS;
+        loop {
+            let gap_is_long = *last_request.borrow_and_update() + MIN_LONG_GAP;
+            if is_small && Instant::now() < gap_is_long {
+                sleep_until(gap_is_long).await;
+                continue;
+            }
+            match self.read_next_chunk().await {
+                Ok(true) => {}
+                Ok(false) => drop(last_request.changed().await),
+                Err(error) => {
+                    if std::mem::take(&mut logs_failure) {
+                        tracing::info!("cannot read ahead while idle: {error}");
+                    }
+                    sleep(FAILURE_PAUSE).await;
+                }
+            }
+        }
+    }
+
+    /// Reads one chunk ahead. Returns `false` if none is wanted, or there is no room.
+    async fn read_next_chunk(self: &Arc<Self>) -> Result<bool, BoxError> {
+        let this = self.clone();
+        let claim = move || this.read_ahead.claim(this.source.store.inventory(), this.threads);
+        let Some(mut claim @ Claim { chunk, .. }) = run_blocking(claim).await? else {
+            return Ok(false);
+        };
+        let mut wanted = self.source.variants_of(chunk);
+        wanted.retain(|it| claim.tasks.iter().any(|one| one.variants().binary_search(it).is_ok()));
+        let records = self.fetch(chunk, wanted).await?;
+        let permit = self.idle_thread().await?;
+        // A request for this chunk now waits for the results, instead of computing them too.
+        let _guard = self.read_lock(chunk).await;
+        let this = self.clone();
+        let (results, claim) = run_blocking(move || {
+            (this.with_scratch(|it| this.read_ahead.compute(&mut claim, &records, it)), claim)
+        })
+        .await;
+        self.is_timing_disturbed.store(true, Relaxed);
+        drop(permit);
+        let (this, results) = (self.clone(), results?);
+        run_blocking(move || this.read_ahead.store(claim, results)).await?;
+        Ok(true)
+    }
+
+    /// Waits for a thread that no request wants.
+    async fn idle_thread(&self) -> Result<SemaphorePermit<'_>, BoxError> {
+        loop {
+            self.bulk.waiting.idle().await;
+            let permit = self.bulk.thread_permits.acquire().await?;
+            if self.bulk.waiting.is_idle() {
+                return Ok(permit);
+            }
+        }
+    }
+
+    /// Returns a place for each task's output. Those that were read ahead are filled in, and are removed
+    /// from `tasks`.
+    pub(super) async fn take_up_reads(
+        self: &Arc<Self>,
+        chunk: PinnedChunk,
+        tasks: &mut Vec<ResolvedTask>,
+    ) -> Vec<Option<TaskOutput>> {
+        self.read_ahead.observe(chunk, tasks);
+        self.last_request.send_replace(Instant::now());
+        if !self.read_ahead.knows(chunk, tasks) {
+            return tasks.iter().map(|_| None).collect();
+        }
+        let _guard = self.read_lock(chunk).await;
+        let (this, asked) = (self.clone(), tasks.clone());
+        let take_up = move |task| this.read_ahead.take_up(chunk, &task).map(TaskOutput::Partials);
+        let outputs = run_blocking(move || Vec::from_iter(asked.into_iter().map(take_up))).await;
+        let mut is_left = outputs.iter().map(Option::is_none);
+        tasks.retain(|_| is_left.next() == Some(true));
+        outputs
+    }
+}

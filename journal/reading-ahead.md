@@ -1,0 +1,29 @@
+# Reading ahead
+
+**The problem.** In [the whole week](the-whole-week.md) the slow site's 37 workers set the pace, yet they idled for a fifth of their time in calm, for all of another site's ten-minute outage,
+and for 60 to 140 s after their gateway restarted.
+
+**Why they idle in calm** is argued, and was not traced. A job visits its four chunks' workers about four times, and each visit waits for the slowest of them and then for a round.
+So 110 jobs keep about 220 requests at 37 workers. A closed queueing network of that size is busy for 220 / (220 + 36) of the time, which is 86%. Reaching 95% that way takes three times the window, and the gateways' memory with it.
+
+## One rule for all three
+
+A thread that no request wants takes the counts and the first read of the chunk that its scans reach next.
+
+| option | outcome |
+|---|---|
+| The coordinator starts jobs ahead. | Their sums would wait at the gateway, 100 GB of them after ten minutes. Ruled out on paper. |
+| The gateway sends tasks ahead, and workers keep the results. | Nothing is computed while the gateway itself is away or builds its models. Ruled out on paper. |
+| **The worker follows each scan's counts, and goes on from there.** | Chosen. The gateway only names the scan's variants, and divides the chunks among workers that share a store. |
+
+The results go to one unlinked file, with checksums in memory, so no crash leaves anything to clean up or to distrust. Second reads, sparse records and records with missing calls need the pooled mean, and are not read ahead.
+
+A stored row takes about 1 kB. At a site of a few thousand people, loading it is no quicker than computing it. So the budget is in proportion to the people, and a site under 50,000 reads ahead only in gaps of two seconds.
+
+Two things had to follow. A chunk that has been read ahead is not lent or given to another worker for its first visits. And the gateway ignores the times of responses that reading ahead has shortened or delayed,
+or the workers with the most spare time would have looked slow and stopped borrowing.
+
+## Designs that outlive the gateway
+
+A part's id is now a digest of its contents. A worker keeps its parts for 15 minutes after a link ends, and for one minute after a scan's end, which covers a scan that runs again after a decline.
+The restarted gateway repeats every check and builds its models as before, and the worker recognises them. It still sends them again. Listing them in the worker's hello would save that traffic, but the gateway would then own parts that no model names.

@@ -1,0 +1,102 @@
+"""What workers compute while they would otherwise wait, and what outlives their gateway."""
+
+import os
+import signal
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+from e2e.cluster import NO_ADMISSION, Cluster, pause, synth, until
+from e2e.ports import free_port
+from e2e.settings import amend
+
+from .shards import WatchedSite, metrics_at
+
+MODEL = ("--pheno", "disease", "--covar", "age,sex")
+
+
+class WatchedWorker:
+    def __init__(self, cluster, name):
+        self.name, self.port = name, free_port()
+        amend(cluster.config(name), metrics=f"127.0.0.1:{self.port}")
+
+    def reads(self, stage):
+        return metrics_at(self.port, "cofit_worker_reads_ahead_total").get(stage, 0)
+
+    def metric(self, name):
+        return metrics_at(self.port, name).get(None, 0)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("reading-ahead")
+    data = synth(folder / "data", sites=3, people=3000, variants=40_000)
+    with Cluster(data, folder / "state", NO_ADMISSION, workers=3, threads=1) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def expected(cluster):
+    return cluster.scan(*MODEL).read_text()
+
+
+@pytest.fixture
+def workers(cluster, expected):
+    """The first worker alone has the even chunks, and both of the others have the odd ones."""
+    names = [node["name"] for node in cluster.nodes(role="worker", site="site01")]
+    settings = {name: cluster.config(name).read_text() for name in names}
+    workers = [WatchedWorker(cluster, name) for name in names]
+    WatchedSite(cluster, "site01", shards=[[0, 2], [1, 2], [1, 2]])
+    yield workers
+    for name, text in settings.items():
+        cluster.config(name).write_text(text)
+
+
+@contextmanager
+def read_ahead(cluster, workers):
+    """Yields a scan that waits for another site, once every worker has read some of it ahead."""
+    pause(cluster.node(name="site02-gateway")["pid"])
+    try:
+        scan = cluster.submit(*MODEL)
+        cluster.hold_midway(scan, "site02-gateway")
+        until(lambda: all(worker.reads("made") >= 20 for worker in workers), "reads ahead")
+        yield scan
+    finally:
+        cluster.signal("site02-gateway", signal.SIGCONT)
+
+
+def test_designs_and_reads_outlive_the_gateway_and_change_no_row(cluster, workers, expected):
+    with read_ahead(cluster, workers) as scan:
+        cluster.kill("site01-gateway")
+        cluster.start("site01-gateway")
+    cluster.wait(scan)
+    assert cluster.results(scan).read_text() == expected
+    assert workers[0].reads("used") >= 10
+    assert workers[1].reads("used") + workers[2].reads("used") >= 20
+    assert [worker.metric("cofit_worker_designs_total") for worker in workers] == [1, 1, 1]
+
+
+def test_damaged_reads_are_computed_again(cluster, workers, expected):
+    with read_ahead(cluster, workers) as scan:
+        opened = Path(f"/proc/{cluster.node(name=workers[0].name)['pid']}/fd").iterdir()
+        (spill,) = (path for path in opened if os.path.realpath(path).endswith("(deleted)"))
+        with spill.open("r+b") as file:
+            for offset in range(300, spill.stat().st_size, 1000):
+                os.pwrite(file.fileno(), b"\x01", offset)
+    cluster.wait(scan)
+    assert cluster.results(scan).read_text() == expected
+
+
+def test_a_withdrawal_while_the_gateway_is_down_drops_the_reads(cluster, workers):
+    site = cluster.data / "sites/site01"
+    person = (site / "phenotypes.tsv").read_text().splitlines()[1].split()[0]
+    with read_ahead(cluster, workers) as scan:
+        cluster.kill("site01-gateway")
+        assert all(worker.metric("cofit_worker_read_ahead_bytes") for worker in workers)
+        (site / "withdrawn.txt").write_text(f"{person}\n")
+        cluster.start("site01-gateway")
+        until(
+            lambda: not any(worker.metric("cofit_worker_read_ahead_bytes") for worker in workers),
+            "the reads to be dropped",
+        )
+    assert cluster.outcome(scan)["state"] == "failed"
