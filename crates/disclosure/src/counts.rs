@@ -38,6 +38,19 @@ impl Counts {
             & ((1 << self.bits) - 1)
     }
 
+    /// Returns the indices of the counts that are not `usual`, in order. It is quick if few are.
+    pub(crate) fn unusual(&self, usual: usize) -> impl Iterator<Item = usize> {
+        let per_word = WORD_BITS / self.bits;
+        let usual_word = (0..per_word).fold(0, |word, _| word << self.bits | usual as i64);
+        let words = self.words.iter().enumerate().filter(move |it| *it.1 != usual_word);
+        words.flat_map(move |(at, &word)| {
+            let is_last = at + 1 == self.words.len();
+            let used = if is_last { self.next_bit / self.bits } else { per_word };
+            let count = move |place| word as usize >> (place * self.bits) & ((1 << self.bits) - 1);
+            (0..used).filter(move |&it| count(it) != usual).map(move |it| at * per_word + it)
+        })
+    }
+
     /// Replaces each count by its total over the sites.
     pub(crate) async fn sum(mut self, sum: &mut impl SecureSum) -> Self {
         for round in self.words.chunks_mut(MAX_ROUND_BYTES / 8) {
@@ -54,4 +67,18 @@ pub(crate) async fn count_sites(flags: Vec<bool>, sum: &mut impl SecureSum) -> V
     flags.iter().for_each(|&flag| counts.push(flag.into()));
     let totals = counts.sum(sum).await;
     (0..flags.len()).map(|index| totals.get(index)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unusual_counts_are_found_in_any_word_and_not_in_the_padding() {
+        for length in [0, 1, 15, 16, 60, 61] {
+            let (mut counts, is_unusual) = (Counts::new(14), |at: &usize| at % 44 < 2 || *at == 59);
+            (0..length).for_each(|at| counts.push(if is_unusual(&at) { at % 2 } else { 14 }));
+            assert!(counts.unusual(14).eq((0..length).filter(is_unusual)));
+        }
+    }
 }

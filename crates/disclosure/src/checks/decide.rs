@@ -290,8 +290,9 @@ impl Decider<'_> {
     }
 
     fn repeats(&self, column: usize) -> impl Iterator<Item = Target> {
-        self.job
-            .similar_targets(column)
+        self.evidence
+            .pairs
+            .notable_targets(column)
             .filter(move |&t| self.evidence.pairs.pair(column, t).differs == 0)
     }
 

@@ -37,7 +37,7 @@ pub(crate) async fn add_voters(
             Target::Column(index) => outcome.standings[index].is_some(),
         };
         // A column that came after the first of this one's repeats has withheld those variants itself.
-        let earlier = job.similar_targets(column).filter(is_visible);
+        let earlier = pairs.notable_targets(column).filter(is_visible);
         for target in earlier.take_while(|&target| pairs.pair(column, target).differs > 0) {
             let totals = pairs.pair(column, target);
             // The rules for privacy groups cover a difference of whole groups.

@@ -24,6 +24,7 @@ use super::digest::{ColumnDigest, Digests};
 use super::empty_groups;
 use super::history::Known;
 use super::job::{CheckJob, NewColumn, Target};
+use super::screen::likeness;
 use super::share::dominates_its_group;
 use super::site_sets::{self, SiteSets, sites_among};
 use crate::counts::Counts;
@@ -39,8 +40,9 @@ pub(crate) struct Pairs {
     /// Each entry's position among [`CheckJob::similar_entries`]. The others' pairs are not in `totals`.
     ranks: Vec<Option<usize>>,
     similar_count: usize,
-    /// The entries that are similar, or that isolate sites together with some column.
-    notable_entries: Vec<usize>,
+    /// For each column, the targets that are not plainly different from it, or that isolate sites
+    /// together with it. They are in order.
+    notable: Vec<Vec<Target>>,
     /// What the sites outside the job add for each entry of the history.
     outside: Vec<PairTotals>,
     /// For each entry, how many of the sites that object outside the job are still members.
@@ -167,6 +169,10 @@ impl Pairs {
         let mut mine = Counts::new(sum.site_count());
         let (mut starts, same_definition) = (vec![0], job.latest_with_definitions());
         let similar_count = job.similar_entries.len();
+        let mut by_digest = BTreeMap::<_, Vec<usize>>::new();
+        for &at in &job.similar_entries {
+            likeness(&entries[at]).for_each(|key| by_digest.entry(key).or_default().push(at));
+        }
         for (index, column) in job.columns.iter().enumerate() {
             let used = column.summary.digests.used;
             let original = same_definition[index]
@@ -181,8 +187,16 @@ impl Pairs {
                 .for_each(|flag| mine.push(flag.into()));
 
             let comparer = Comparer::new(job, index);
+            let alike = comparer.digests().filter_map(|digest| by_digest.get(&Some(digest)));
+            let alike = BTreeSet::from_iter(alike.chain(by_digest.get(&None)).flatten());
+            let mut alike = alike.into_iter().peekable();
             for target in job.similar_targets(index) {
-                comparer.vote(target).into_iter().for_each(|bit| mine.push(bit.into()));
+                // This only saves comparing the column with most entries.
+                let is_plain =
+                    matches!(target, Target::Entry(at) if alike.next_if_eq(&&at).is_none());
+                let is_plain = is_plain && !comparer.has_consent;
+                let bits = if is_plain { [true; 3] } else { comparer.vote(target) };
+                bits.into_iter().for_each(|bit| mine.push(bit.into()));
             }
             starts.push(starts[index] + 2 + 3 * groups.len() + 3 * (1 + similar_count + index));
         }
@@ -208,7 +222,7 @@ impl Pairs {
             site_count: sum.site_count(),
             ranks,
             similar_count,
-            notable_entries: Vec::new(),
+            notable: Vec::new(),
             totals,
             changes,
             starts,
@@ -220,6 +234,7 @@ impl Pairs {
             same_definition,
             site_sets: SiteSets::default(),
         };
+        pairs.notable = pairs.not_plainly_different(job);
         for column in 0..job.columns.len() {
             let is_repeat = site_sets::is_repeat(job, &pairs, column);
             // Only a job of all sites can tell a site that has left from one that was renamed.
@@ -229,17 +244,40 @@ impl Pairs {
         }
         let mut site_sets = site_sets::compare(job, &pairs, sum).await;
         site_sets.isolating.extend(empty_groups::isolating(job, &pairs, sum).await);
-        let isolating = site_sets.isolating.iter().filter_map(|&(_, target)| match target {
-            Target::Entry(index) => Some(index),
-            Target::Zero | Target::Column(_) => None,
-        });
-        let notable = BTreeSet::from_iter(isolating.chain(job.similar_entries.iter().copied()));
-        Self { site_sets, notable_entries: Vec::from_iter(notable), ..pairs }
+        for &(column, target) in &site_sets.isolating {
+            if let Err(place) = pairs.notable[column].binary_search(&target) {
+                pairs.notable[column].insert(place, target);
+            }
+        }
+        Self { site_sets, ..pairs }
     }
 
-    /// Returns those of a column's targets whose pair with it may fail or need consent.
-    pub(crate) fn notable_targets(&self, column: usize) -> impl DoubleEndedIterator<Item = Target> {
-        Target::before(column, self.notable_entries.iter().copied())
+    /// Returns, for each column, the targets that are not [plainly different](super::screen) from it.
+    fn not_plainly_different(&self, job: &CheckJob) -> Vec<Vec<Target>> {
+        if self.site_count < MIN_SITES {
+            return (0..job.columns.len()).map(|it| job.similar_targets(it).collect()).collect();
+        }
+        let mut targets = vec![Vec::new(); job.columns.len()];
+        for index in self.totals.unusual(self.site_count) {
+            let column = self.starts.partition_point(|&start| start <= index) - 1;
+            let field = index.checked_sub(self.starts[column] + 2 + 3 * self.groups);
+            targets[column].extend(field.map(|field| match field / 3 {
+                0 => Target::Zero,
+                at if at <= self.similar_count => Target::Entry(job.similar_entries[at - 1]),
+                at => Target::Column(at - 1 - self.similar_count),
+            }));
+        }
+        targets.iter_mut().for_each(Vec::dedup);
+        targets
+    }
+
+    /// Returns those of a column's targets that it may repeat, or whose pair with it may fail or need
+    /// consent.
+    pub(crate) fn notable_targets(
+        &self,
+        column: usize,
+    ) -> impl DoubleEndedIterator<Item = Target> + Clone {
+        self.notable[column].iter().copied()
     }
 
     /// Returns the totals of a pair, including what the sites outside the job add.

@@ -5,10 +5,11 @@
 //! all totals of those pairs are known. The number is a sum of the pair check's own totals, so it
 //! reveals nothing more.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use cofit_core::SecureSum;
 
+use super::digest::ColumnDigest;
 use super::history::Known;
 use super::job::{CheckJob, Target};
 use super::pair::Comparer;
@@ -24,18 +25,30 @@ pub(super) async fn similar_entries(job: &CheckJob<'_>, sum: &mut impl SecureSum
         return Vec::from_iter(0..entries.len());
     }
     let comparers = Vec::from_iter((0..job.columns.len()).map(|c| Comparer::new(job, c)));
-    let digests = BTreeSet::from_iter(comparers.iter().flat_map(Comparer::digests));
-    let has_consent = comparers.iter().any(|comparer| comparer.has_consent);
-    // This only saves comparing most entries with each column in turn.
-    let may_be_similar = |known: &Known| {
-        let mut own = known.versions().chain(known.original.map(|digests| digests.baseline));
-        has_consent || known.versions().next().is_none() || own.any(|it| digests.contains(&it))
-    };
-    let mut unset = Counts::new(3 * comparers.len() * sum.site_count());
+    let mut by_digest = BTreeMap::<_, Vec<usize>>::new();
+    for (column, comparer) in comparers.iter().enumerate() {
+        let keys = comparer.digests().map(Some).chain([None]);
+        keys.for_each(|key| by_digest.entry(key).or_default().push(column));
+    }
+    let consented = Vec::from_iter((0..comparers.len()).filter(|&at| comparers[at].has_consent));
+    let (mut unset, mut alike) = (Counts::new(3 * comparers.len() * sum.site_count()), Vec::new());
     for (index, known) in entries.iter().enumerate() {
-        let bits = comparers.iter().flat_map(|comparer| comparer.vote(Target::Entry(index)));
-        unset.push(if may_be_similar(known) { bits.filter(|bit| !bit).count() } else { 0 });
+        // This only saves comparing the entry with each column in turn.
+        alike.clone_from(&consented);
+        alike.extend(likeness(known).filter_map(|key| by_digest.get(&key)).flatten());
+        alike.sort();
+        alike.dedup();
+        let bits = alike.iter().flat_map(|&column| comparers[column].vote(Target::Entry(index)));
+        unset.push(bits.filter(|bit| !bit).count());
     }
     let totals = unset.sum(sum).await;
     (0..entries.len()).filter(|&index| totals.get(index) > 0).collect()
+}
+
+/// Returns an entry's digests. Unless a column's scan has this site's consent, all bits of their pair are
+/// set if none of them is among [`Comparer::digests`]. `None` says that the entry's digests are lost.
+pub(super) fn likeness(known: &Known) -> impl Iterator<Item = Option<ColumnDigest>> {
+    let baseline = known.original.filter(|it| it.baseline != it.used).map(|it| it.baseline);
+    let is_lost = known.versions().next().is_none();
+    known.versions().chain(baseline).map(Some).chain(is_lost.then_some(None))
 }

@@ -47,8 +47,13 @@ pub(crate) async fn compare(
     for column in 0..job.columns.len() {
         let own = sites_of(job, &everyone, Target::Column(column));
         let entries = entries_elsewhere.entry(own).or_insert_with(|| {
-            let is_elsewhere =
-                |&index: &usize| sites_of(job, &everyone, Target::Entry(index)) != own;
+            let is_partial = *own != everyone;
+            // Most entries are of everyone, which need not be compared name by name each time.
+            let is_elsewhere = |&index: &usize| match sites_of(job, &everyone, Target::Entry(index))
+            {
+                sites if std::ptr::eq(sites, &everyone) => is_partial,
+                sites => sites != own,
+            };
             Vec::from_iter((0..job.view.entries.len()).filter(is_elsewhere))
         });
         let targets = Target::before(column, entries.iter().copied());
@@ -82,9 +87,9 @@ pub(crate) async fn compare(
 
 /// Returns whether an admitted scan has had the column, so that it allows no new combination.
 pub(crate) fn is_repeat(job: &CheckJob, pairs: &Pairs, column: usize) -> bool {
-    job.similar_entries.iter().any(|&index| {
-        job.view.entries[index].scan().is_some()
-            && pairs.pair(column, Target::Entry(index)).differs == 0
+    pairs.notable_targets(column).any(|target| {
+        matches!(target, Target::Entry(index) if job.view.entries[index].scan().is_some())
+            && pairs.pair(column, target).differs == 0
     })
 }
 
@@ -196,6 +201,9 @@ pub(crate) fn counts_by_group<'a>(
 /// Returns the fewest and the most of `sites` at which a column can be, given its number of sites in
 /// each of `groups`. The two differ only if the groups have changed since.
 pub(crate) fn sites_among(groups: &[SiteSet], counts: &[usize], sites: &SiteSet) -> [usize; 2] {
+    if sites.is_empty() {
+        return [0, 0];
+    }
     groups.iter().zip(counts).fold([0, 0], |[fewest, most], (group, &count)| {
         let among = sites.intersection(group).count();
         [fewest + count.saturating_sub(group.len() - among), most + count.min(among)]

@@ -31,14 +31,14 @@ pub(super) trait Reader: Fn(usize) -> Result<Vector, HistoryError> + Sync {}
 impl<F: Fn(usize) -> Result<Vector, HistoryError> + Sync> Reader for F {}
 
 /// The Cholesky factor of a list of columns, with one row for each.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Factor {
     rows: Vec<FactorRow>,
     /// The positions of the columns that are independent of those before them.
     basis: Vec<usize>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct FactorRow {
     /// The column's coordinates in the orthonormal basis of the columns before it.
     coordinates: Vec<f64>,

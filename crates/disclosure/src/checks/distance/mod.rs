@@ -63,7 +63,8 @@ pub(crate) fn must_retest(job: &CheckJob, pairs: &Pairs, column: usize, target: 
     let Target::Entry(index) = target else { return false };
     let known = &job.view.entries[index];
     let own = job.scan_of(column).map(|scan| &scan.submission.scan.id);
-    let history = job.similar_targets(column).filter(|target| !matches!(target, Target::Column(_)));
+    let history =
+        pairs.notable_targets(column).filter(|target| !matches!(target, Target::Column(_)));
     let totals = history.map(|other| pairs.pair(column, other));
     let lacks_votes = job.is_strict()
         && known.scan().is_some_and(|scan| Some(&scan.id) != own)
@@ -221,7 +222,9 @@ fn choose_tested(
             }
             Target::Column(index) => job.columns[index].scan.is_none(),
         };
-        if !job.similar_targets(column).any(|target| repeats(target) && always_lends_votes(target))
+        if !pairs
+            .notable_targets(column)
+            .any(|target| repeats(target) && always_lends_votes(target))
         {
             let first = tested.iter().position(|&earlier| repeats(Target::Column(earlier)));
             indices.insert(column, first.unwrap_or(tested.len()));

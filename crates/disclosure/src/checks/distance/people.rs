@@ -8,7 +8,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use cofit_core::{SecureSum, SiteSet};
 
@@ -45,7 +45,7 @@ struct Sets<'a> {
     terms: Vec<Target>,
     span: Option<Span>,
     /// One bit for each person, for each set that this site still has.
-    bits: BTreeMap<ColumnDigest, Vec<u8>>,
+    bits: BTreeMap<ColumnDigest, Arc<[u8]>>,
     /// Each set of the history that is close to a combination of those before it, with that combination.
     history_fits: OnceLock<Vec<(usize, Fit)>>,
 }
@@ -269,8 +269,18 @@ impl<'a> Sets<'a> {
 
     /// Does the same for any set.
     fn differing(&self, set: Target, terms: &Combination) -> usize {
+        let bits = |(term, factor): (Target, i8)| {
+            Some((self.bits.get(&self.digest(term)?)?, i32::from(factor)))
+        };
+        // Nearly every comparison is with a single earlier set.
+        if let [(other, 1)] = terms[..]
+            && let Some(((left, _), (right, _))) = bits((set, 1)).zip(bits((other, 1)))
+        {
+            let mut bytes = left.iter().zip(&right[..]).map(|(a, b)| (a ^ b).count_ones() as usize);
+            let add = |sum, more| Some(sum + more).filter(|&sum| sum < MIN_DIFFERING_PEOPLE);
+            return bytes.try_fold(0, add).unwrap_or(MIN_DIFFERING_PEOPLE);
+        }
         let terms = terms.iter().copied().chain([(set, -1)]);
-        let bits = |(term, factor)| Some((self.bits.get(&self.digest(term)?)?, i32::from(factor)));
         let Some(terms) = terms.map(bits).collect::<Option<Vec<_>>>() else {
             return MIN_DIFFERING_PEOPLE;
         };

@@ -1,15 +1,13 @@
 //! Keeps the Cholesky factor of the history's columns up to date.
 
 use std::collections::BTreeMap;
-
-use rayon::prelude::*;
+use std::sync::Arc;
 
 use super::factor::{Factor, Reader};
 use super::values::Values;
 use crate::checks::digest::ColumnDigest;
 use crate::checks::evaluate::Evaluator;
 use crate::checks::history::{HistoryError, Known, View};
-use crate::checks::messages::{decode, encode};
 
 /// The distinct columns of the history and then of a job, with their factor.
 pub(crate) struct Span {
@@ -17,7 +15,7 @@ pub(crate) struct Span {
     pub(super) positions: BTreeMap<ColumnDigest, usize>,
     /// How many of the columns are from the history.
     pub(super) history_length: usize,
-    pub(super) factor: Factor,
+    pub(super) factor: Arc<Factor>,
 }
 
 impl Span {
@@ -28,7 +26,7 @@ impl Span {
 
 /// Factorises the history followed by `new` columns, and deletes all other stored values.
 ///
-/// The stored factor is reused as far as its columns are the same. Lost values are recomputed. If
+/// Lost values are recomputed. If
 /// the site's files no longer yield them, the standard policy goes on without them. Under the strict
 /// policy the result is then `None`, and the site cannot vote until a rebuild.
 pub(crate) fn update_span(
@@ -41,7 +39,7 @@ pub(crate) fn update_span(
         view.entries.iter().filter(|k| evaluator.stores(k.entry.spec.role)).collect();
     let mut history: Vec<ColumnDigest> = lost.iter().filter_map(|known| known.current).collect();
     let is_lost = |known: &&Known| known.current.is_some_and(|digest| !values.has(digest));
-    lost = lost.into_par_iter().filter(is_lost).collect();
+    lost.retain(is_lost);
     if !evaluator.is_strict() {
         // No scan waits for these, so trying again in every job would only slow each one down.
         lost.retain(|known| known.current.is_some_and(|digest| !values.is_given_up(digest)));
@@ -66,24 +64,17 @@ pub(crate) fn update_span(
         }
         digests.len()
     });
-    values.retain(&digests)?;
+    values.retain(|digest| positions.contains_key(digest))?;
     if let Some(known) = lost.first() {
         tracing::warn!(
             "the stored values of {} are lost and the files have changed, so this site cannot vote \
              in the distance check; consent to a `cofit history rebuild`",
             known.entry.spec.name
         );
-        values.write_factor(Vec::new())?;
+        values.erase_factor()?;
         return Ok(None);
     }
 
-    let stored =
-        values.read_factor().and_then(|bytes| decode::<(Vec<ColumnDigest>, Factor)>(&bytes));
-    let (stored_digests, mut factor) = stored.unwrap_or_default();
-    factor.truncate(stored_digests.iter().zip(&digests).take_while(|(a, b)| a == b).count());
-    factor.extend(digests.len(), values.people, &|position| values.read(digests[position]))?;
-    if stored_digests != digests {
-        values.write_factor(encode(&(&digests, &factor)))?;
-    }
+    let factor = values.factor(&digests)?;
     Ok(Some(Span { digests, positions, history_length, factor }))
 }

@@ -2,26 +2,33 @@
 //!
 //! The files are a cache: each has a checksum, none is synced, and one that is lost is recomputed
 //! from the site's data. They are participant records, and never leave the site.
+//!
+//! Every job uses all sets of people and the factor, so those also stay in memory.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fs, io};
 
 use cofit_core::Digest;
 
+use super::factor::Factor;
 use crate::checks::digest::ColumnDigest;
 use crate::checks::history::{HistoryError, io_error};
+use crate::checks::messages::{decode, encode};
 
 /// The version of the cache's files, which is part of their directory's name.
 const FORMAT: u8 = 1;
 const FACTOR_FILE: &str = "factor";
+/// The factor is saved again once it has grown by one part in this many. Its size is quadratic in its
+/// columns, and a restart only has to compute the unsaved ones.
+const UNSAVED_PARTS: usize = 16;
 
 /// One column's values for all of a site's people.
 pub(crate) enum Vector {
     /// A column of zeros and ones, with eight people to a byte.
-    Bits(Vec<u8>),
+    Bits(Arc<[u8]>),
     Reals(Vec<f64>),
 }
 
@@ -55,27 +62,46 @@ impl Vector {
 /// The place where a site keeps values, between jobs.
 pub(crate) struct ValueCache {
     root: PathBuf,
-    /// The files that this process has written or read back whole.
-    verified: Mutex<BTreeSet<PathBuf>>,
-    /// The lost files that this process has failed to recompute.
-    given_up: Mutex<BTreeSet<PathBuf>>,
+    memory: Mutex<Memory>,
+}
+
+/// What this process knows of the values in one directory.
+#[derive(Default)]
+struct Memory {
+    directory: PathBuf,
+    /// The columns whose files it has written or read back whole, with their bits if they are such.
+    intact: BTreeMap<ColumnDigest, Option<Arc<[u8]>>>,
+    /// The lost columns that it has failed to recompute.
+    given_up: BTreeSet<ColumnDigest>,
+    factor: Option<KeptFactor>,
+}
+
+/// The factor of some columns, of which the first `saved` are those of the factor on disk.
+#[derive(Default)]
+struct KeptFactor {
+    digests: Vec<ColumnDigest>,
+    factor: Arc<Factor>,
+    saved: usize,
 }
 
 /// The stored values over one list of people, during one job.
 pub(crate) struct Values<'a> {
     cache: &'a ValueCache,
     directory: PathBuf,
+    /// The columns that had a file when the job began.
+    listed: BTreeSet<ColumnDigest>,
     pub(crate) people: usize,
     write_error: Mutex<Option<HistoryError>>,
 }
 
 impl ValueCache {
     pub(crate) fn new(root: PathBuf) -> Self {
-        Self { root, verified: Mutex::default(), given_up: Mutex::default() }
+        Self { root, memory: Mutex::default() }
     }
 
     /// Deletes all values, which a consortium that has changed its policy must not keep.
     pub(crate) fn clear(&self) -> Result<(), HistoryError> {
+        *self.memory() = Memory::default();
         if self.root.exists() {
             fs::remove_dir_all(&self.root).map_err(io_error(&self.root))
         } else {
@@ -94,26 +120,42 @@ impl ValueCache {
         for other in list(&self.root)?.into_iter().filter(|other| *other != directory) {
             fs::remove_dir_all(&other).map_err(io_error(&other))?;
         }
-        Ok(Values { cache: self, directory, people, write_error: Mutex::default() })
+        let mut listed = BTreeSet::new();
+        for path in list(&directory)? {
+            match digest_of(&path) {
+                Some(digest) => drop(listed.insert(digest)),
+                None if path.ends_with(FACTOR_FILE) => {}
+                None => fs::remove_file(&path).map_err(io_error(&path))?,
+            }
+        }
+        let mut memory = self.memory();
+        if memory.directory != directory {
+            *memory = Memory { directory: directory.clone(), ..Memory::default() };
+        }
+        memory.intact.retain(|digest, _| listed.contains(digest));
+        Ok(Values { cache: self, directory, listed, people, write_error: Mutex::default() })
+    }
+
+    fn memory(&self) -> MutexGuard<'_, Memory> {
+        self.memory.lock().expect("no thread panicked")
     }
 }
 
 impl Values<'_> {
     /// Returns whether a column's values are stored and intact.
     pub(crate) fn has(&self, digest: ColumnDigest) -> bool {
-        let path = self.path(digest);
-        let is_verified = self.verified().contains(&path);
-        is_verified && path.exists() || self.read(digest).is_ok()
+        let is_verified = self.cache.memory().intact.contains_key(&digest);
+        is_verified || self.read(digest).is_ok()
     }
 
     /// Notes that a column's values are lost, and that the site's files no longer give them.
     pub(crate) fn give_up(&self, digest: ColumnDigest) {
-        self.cache.given_up.lock().expect("no thread panicked").insert(self.path(digest));
+        self.cache.memory().given_up.insert(digest);
     }
 
     /// Returns whether [`Self::give_up`] has been called for a column.
     pub(crate) fn is_given_up(&self, digest: ColumnDigest) -> bool {
-        self.cache.given_up.lock().expect("no thread panicked").contains(&self.path(digest))
+        self.cache.memory().given_up.contains(&digest)
     }
 
     /// Stores a column, with `mean` for its missing values. [`Self::check_writes`] reports failures.
@@ -127,8 +169,11 @@ impl Values<'_> {
         } else {
             values.iter().flat_map(|&x| if x.is_nan() { mean } else { x }.to_le_bytes()).collect()
         };
-        if let Err(error) = self.write_file(self.path(digest), bytes) {
-            *self.write_error.lock().expect("no thread panicked") = Some(error);
+        // The lock keeps two threads that have the same column from writing it at once.
+        let (bits, mut memory) = (self.as_bits(&bytes), self.cache.memory());
+        match write_file(&self.path(digest), bytes) {
+            Ok(()) => drop(memory.intact.insert(digest, bits)),
+            Err(error) => *self.write_error.lock().expect("no thread panicked") = Some(error),
         }
     }
 
@@ -139,64 +184,85 @@ impl Values<'_> {
 
     pub(crate) fn read(&self, digest: ColumnDigest) -> Result<Vector, HistoryError> {
         if digest == ColumnDigest::ZERO {
-            return Ok(Vector::Bits(vec![0; self.people.div_ceil(8)]));
+            return Ok(Vector::Bits(vec![0; self.people.div_ceil(8)].into()));
         }
-        let bytes = self.read_file(self.path(digest))?;
-        Ok(match bytes.len() == self.people.div_ceil(8) {
-            true => Vector::Bits(bytes),
-            false => {
-                Vector::Reals(bytes.as_chunks().0.iter().map(|&x| f64::from_le_bytes(x)).collect())
-            }
-        })
+        if let Some(Some(bits)) = self.cache.memory().intact.get(&digest) {
+            return Ok(Vector::Bits(bits.clone()));
+        }
+        let bytes = read_file(&self.path(digest));
+        let bytes = bytes.inspect_err(|_| drop(self.cache.memory().intact.remove(&digest)))?;
+        let bits = self.as_bits(&bytes);
+        self.cache.memory().intact.insert(digest, bits.clone());
+        let reals = || bytes.as_chunks().0.iter().map(|&x| f64::from_le_bytes(x)).collect();
+        Ok(bits.map_or_else(|| Vector::Reals(reals()), Vector::Bits))
     }
 
-    /// Deletes the values of all columns but `wanted`.
-    pub(crate) fn retain(&self, wanted: &[ColumnDigest]) -> Result<(), HistoryError> {
-        let mut wanted: BTreeSet<PathBuf> =
-            wanted.iter().map(|&digest| self.path(digest)).collect();
-        wanted.insert(self.directory.join(FACTOR_FILE));
-        self.verified().retain(|path| wanted.contains(path));
-        let mut others = list(&self.directory)?.into_iter().filter(|path| !wanted.contains(path));
-        others.try_for_each(|path| fs::remove_file(&path).map_err(io_error(&path)))
+    fn as_bits(&self, bytes: &[u8]) -> Option<Arc<[u8]>> {
+        (bytes.len() == self.people.div_ceil(8)).then(|| bytes.into())
     }
 
-    pub(crate) fn read_factor(&self) -> Option<Vec<u8>> {
-        self.read_file(self.directory.join(FACTOR_FILE)).ok()
+    /// Deletes the values of all columns but those that are wanted.
+    pub(crate) fn retain(
+        &self,
+        is_wanted: impl Fn(&ColumnDigest) -> bool,
+    ) -> Result<(), HistoryError> {
+        let mut memory = self.cache.memory();
+        let known = memory.intact.extract_if(.., |digest, _| !is_wanted(digest)).map(|it| it.0);
+        let listed = self.listed.iter().copied().filter(|digest| !is_wanted(digest));
+        let mut paths = known.chain(listed).map(|it| self.path(it)).filter(|path| path.exists());
+        paths.try_for_each(|path| fs::remove_file(&path).map_err(io_error(&path)))
     }
 
-    pub(crate) fn write_factor(&self, bytes: Vec<u8>) -> Result<(), HistoryError> {
-        self.write_file(self.directory.join(FACTOR_FILE), bytes)
-    }
-
-    fn write_file(&self, path: PathBuf, mut bytes: Vec<u8>) -> Result<(), HistoryError> {
-        bytes.extend(checksum(&path, &bytes));
-        // The lock keeps two threads that have the same column from writing it at once.
-        let mut verified = self.verified();
-        fs::write(&path, bytes).map_err(io_error(&path))?;
-        verified.insert(path);
-        Ok(())
-    }
-
-    fn read_file(&self, path: PathBuf) -> Result<Vec<u8>, HistoryError> {
-        let checked = fs::read(&path).and_then(|mut bytes| {
-            let stored = bytes.split_off(bytes.len().saturating_sub(blake3::OUT_LEN));
-            let is_intact = stored == checksum(&path, &bytes);
-            is_intact.then_some(bytes).ok_or_else(|| io::Error::other("its checksum is wrong"))
-        });
-        match checked {
-            Ok(_) => self.verified().insert(path.clone()),
-            Err(_) => self.verified().remove(&path),
+    /// Returns the factor of these columns. The last one is reused as far as its columns are the same.
+    pub(super) fn factor(&self, digests: &[ColumnDigest]) -> Result<Arc<Factor>, HistoryError> {
+        let (path, kept) = (self.directory.join(FACTOR_FILE), self.cache.memory().factor.take());
+        let load = || {
+            let (digests, factor): (Vec<_>, Factor) = decode(&read_file(&path).ok()?)?;
+            Some(KeptFactor { saved: digests.len(), digests, factor: factor.into() })
         };
-        checked.map_err(io_error(&path))
+        let KeptFactor { digests: before, factor, mut saved } =
+            kept.or_else(load).unwrap_or_default();
+        let common = before.iter().zip(digests).take_while(|(a, b)| a == b).count();
+        let mut factor = Arc::unwrap_or_clone(factor);
+        factor.truncate(common);
+        factor.extend(digests.len(), self.people, &|position| self.read(digests[position]))?;
+        // Nothing of a column that has left the history may stay on the disk.
+        if common < saved || digests.len() > saved + saved / UNSAVED_PARTS {
+            write_file(&path, encode(&(digests, &factor)))?;
+            saved = digests.len();
+        }
+        let kept = KeptFactor { digests: digests.into(), factor: factor.into(), saved };
+        Ok(self.cache.memory().factor.insert(kept).factor.clone())
     }
 
-    fn verified(&self) -> MutexGuard<'_, BTreeSet<PathBuf>> {
-        self.cache.verified.lock().expect("no thread panicked")
+    pub(super) fn erase_factor(&self) -> Result<(), HistoryError> {
+        self.cache.memory().factor = None;
+        write_file(&self.directory.join(FACTOR_FILE), Vec::new())
     }
 
     fn path(&self, digest: ColumnDigest) -> PathBuf {
         self.directory.join(format!("{:032x}", u128::from_be_bytes(digest.0)))
     }
+}
+
+/// Returns the digest of the column whose file is at `path`.
+fn digest_of(path: &Path) -> Option<ColumnDigest> {
+    let name = path.file_name()?.to_str().filter(|name| name.len() == 32)?;
+    Some(ColumnDigest(u128::from_str_radix(name, 16).ok()?.to_be_bytes()))
+}
+
+fn write_file(path: &Path, mut bytes: Vec<u8>) -> Result<(), HistoryError> {
+    bytes.extend(checksum(path, &bytes));
+    fs::write(path, bytes).map_err(io_error(path))
+}
+
+fn read_file(path: &Path) -> Result<Vec<u8>, HistoryError> {
+    let checked = fs::read(path).and_then(|mut bytes| {
+        let stored = bytes.split_off(bytes.len().saturating_sub(blake3::OUT_LEN));
+        let is_intact = stored == checksum(path, &bytes);
+        is_intact.then_some(bytes).ok_or_else(|| io::Error::other("its checksum is wrong"))
+    });
+    checked.map_err(io_error(path))
 }
 
 /// Hashes a file's contents with its name, so that one file cannot stand in for another.
