@@ -77,6 +77,8 @@ use cofit_protocol::history::ConsentGiven;
 use cofit_protocol::peer::FromRelay;
 use cofit_protocol::site::{StoppedScans, ToSite};
 use cofit_transport::{HandshakeError, Link, Live, MemoryBudget, handshake};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
@@ -309,11 +311,15 @@ impl Coordinator {
                 let reports = WithdrawalReports::default();
                 let keeping = self.keep_in_step(&site, link.sender.clone(), &reports);
                 let hear = |charter| self.hear_charter(&site, charter);
+                // This polls each of them only when it is woken, and not for every message of the site.
+                let mut rare = FuturesUnordered::from_iter([
+                    sending.boxed(),
+                    showing.boxed(),
+                    keeping.boxed(),
+                ]);
                 tokio::select! {
                     biased;
-                    () = sending => {}
-                    () = showing => {}
-                    () = keeping => {}
+                    _ = rare.next() => {}
                     () = self.site_connections.serve(site.clone(), link, &self.replication, &reports, hear) => {}
                 }
             }
