@@ -192,9 +192,9 @@ impl Evidence {
     }
 
     /// Rebuilds the rows from the batches, each of which must be signed by its sites.
-    fn rebuild(&self, charter: &CharterChain) -> Result<Results, EvidenceError> {
+    fn rebuild(mut self, charter: &CharterChain) -> Result<Results, EvidenceError> {
         let (request, scan) = (&self.request.body, self.request.digest());
-        let list = VariantList::from_bytes(&self.variants);
+        let list = VariantList::from_bytes(&std::mem::take(&mut self.variants));
         let list = list.map_err(|_| FormatError::Damaged("an export's list of variants"))?;
         let fits =
             self.indices.is_within(u32::MAX) && self.indices.count() == u64::from(list.len());
@@ -306,7 +306,7 @@ impl Analyst {
 /// # Errors
 ///
 /// Fails if any part of the sidecar was altered, or is not signed by members of that charter.
-pub fn prove(sidecar: &Sidecar, trusted: &CharterChain) -> Result<ProvenExport, EvidenceError> {
+pub fn prove(sidecar: Sidecar, trusted: &CharterChain) -> Result<ProvenExport, EvidenceError> {
     let (version, body) = format::split(&sidecar.evidence);
     if version > Evidence::FORMAT {
         return Err(FormatError::Newer(Evidence::NAME, version).into());
@@ -314,6 +314,7 @@ pub fn prove(sidecar: &Sidecar, trusted: &CharterChain) -> Result<ProvenExport, 
     // Evidence grows with the scan, so its limit on memory does too.
     let signed: Signed<Evidence> = decode_within(body, 2 * body.len() + (16 << 20))
         .ok_or(FormatError::Damaged(Evidence::NAME))?;
+    drop(sidecar.evidence);
     let evidence = &signed.body;
     let offered = evidence.charter.as_deref().and_then(|text| CharterChain::from_toml(text).ok());
     let charter = offered.map_or_else(|| trusted.clone(), |chain| trusted.following_sites(&chain));
@@ -325,5 +326,5 @@ pub fn prove(sidecar: &Sidecar, trusted: &CharterChain) -> Result<ProvenExport, 
             && described.field("phenotype") == Some(&request.body.analysis.phenotype),
         "its description of the scan was altered",
     )?;
-    Ok(ProvenExport { results: evidence.rebuild(&charter)?, request: request.clone(), exporter })
+    Ok(ProvenExport { request: request.clone(), results: signed.body.rebuild(&charter)?, exporter })
 }

@@ -81,17 +81,18 @@ async fn against_sidecar(
         Some(path) => read_charter(path)?,
         None => profile.charter().context("pass the charter that you trust as --charter FILE")?,
     };
-    let mut proven = prove(&sidecar, &charter);
+    let described = sidecar.provenance.clone();
+    let mut proven = prove(sidecar, &charter);
     if matches!(proven, Err(EvidenceError::Unsigned))
         && args.charter.is_none()
         && let Some(later) = latest_charter(profile).await
+        && let Some(sidecar) = read_sidecar(&args.file)?
     {
-        proven = prove(&sidecar, &later);
+        proven = prove(sidecar, &later);
     }
     let ProvenExport { results, request, exporter } = proven
         .with_context(|| format!("{} cannot be trusted", sidecar_path(&args.file).display()))?;
-    warn_of_mixture(sidecar.provenance.mixture().or(results.provenance.mixture()));
-    drop(sidecar);
+    warn_of_mixture(described.mixture().or(results.provenance.mixture()));
     let (id, file) = (request.id(), args.file.display());
     if let Some(wanted) = &args.scan {
         ensure!(id.0.starts_with(wanted), "{file} is an export of scan {id}, not of {wanted}");

@@ -79,6 +79,6 @@ fn verify(results: &Results, export: &[u8], provenance: &[u8]) {
         .expect("the temporary folder is writable");
     let _ = (read_provenance(&path), compare(results, &path));
     if let Ok(Some(sidecar)) = read_sidecar(&path) {
-        let _ = prove(&sidecar, recorded_analyst(None).charter());
+        let _ = prove(sidecar, recorded_analyst(None).charter());
     }
 }

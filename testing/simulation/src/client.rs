@@ -269,7 +269,7 @@ async fn export(
         let description = Digest::default();
         let evidence = analyst.sign_evidence(evidence, description).to_bytes();
         let sidecar = Sidecar { provenance: results.provenance, description, evidence };
-        prove(&sidecar, &lock(&cluster.analysts_charter)).map_err(|error| error.to_string())?;
+        prove(sidecar, &lock(&cluster.analysts_charter)).map_err(|error| error.to_string())?;
     }
     Ok(estimates)
 }

@@ -1,8 +1,10 @@
 //! Writes and reads the JSON file beside an export, which describes the scan and holds the evidence
 //! for its rows.
 
+use std::borrow::Cow;
 use std::fs::File;
 use std::io::{self, BufReader, Write};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use base64::Engine;
@@ -18,6 +20,8 @@ use super::parquet;
 use crate::{Provenance, Results};
 
 const EVIDENCE_KEY: &str = "evidence";
+/// How much base64 is decoded at a time. It is a multiple of four.
+const BASE64_STEP_BYTES: usize = 1 << 16;
 
 /// The contents of a sidecar, which have not been verified.
 pub struct Sidecar {
@@ -103,21 +107,73 @@ pub(super) fn published_rows(export: &Path) -> Option<(String, u64)> {
 ///
 /// Fails if the sidecar exists but cannot be read or parsed.
 pub fn read_sidecar(export: &Path) -> io::Result<Option<Sidecar>> {
-    let mut json: Value = match std::fs::read(sidecar_path(export)) {
+    /// Borrows the evidence, which is nearly all of the file, unless it has escapes.
+    #[derive(Deserialize)]
+    struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
+    #[derive(Deserialize)]
+    struct Fields<'a> {
+        #[serde(borrow)]
+        evidence: Option<Text<'a>>,
+        #[serde(flatten)]
+        description: Value,
+    }
+    let mut bytes = match std::fs::read(sidecar_path(export)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        bytes => serde_json::from_slice(&bytes?)?,
+        bytes => bytes?,
     };
-    let Some(evidence) = json.as_object_mut().and_then(|json| json.remove(EVIDENCE_KEY)) else {
-        return Ok(None);
+    let Fields { evidence, description: json } = serde_json::from_slice(&bytes)?;
+    let place = match evidence {
+        None => return Ok(None),
+        Some(Text(Cow::Borrowed(text))) => {
+            let start = text.as_ptr().addr() - bytes.as_ptr().addr();
+            start..start + text.len()
+        }
+        Some(Text(Cow::Owned(text))) => {
+            bytes = text.into_bytes();
+            0..bytes.len()
+        }
     };
-    let evidence = evidence.as_str().and_then(|text| STANDARD.decode(text).ok());
+    let evidence = decode_in_place(bytes, place);
     let evidence = evidence.ok_or_else(|| io::Error::other("its evidence is not in base64"))?;
     let provenance = Provenance::deserialize(&json)?;
     Ok(Some(Sidecar { provenance, description: digest(json), evidence }))
+}
+
+/// Replaces `bytes` by the meaning of the base64 text at `place` in them.
+fn decode_in_place(mut bytes: Vec<u8>, place: Range<usize>) -> Option<Vec<u8>> {
+    let mut length = 0;
+    for start in place.clone().step_by(BASE64_STEP_BYTES) {
+        let part = STANDARD.decode(&bytes[start..place.end.min(start + BASE64_STEP_BYTES)]).ok()?;
+        bytes[length..][..part.len()].copy_from_slice(&part);
+        length += part.len();
+    }
+    bytes.truncate(length);
+    Some(bytes)
 }
 
 /// Reads an export's provenance from its Parquet footer or its sidecar, or returns `None` if there
 /// is none. The provenance is not checked, so it only says which scan to check the file against.
 pub fn read_provenance(export: &Path) -> Option<Provenance> {
     read_description(export)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn long_evidence_is_read_whether_or_not_its_slashes_are_escaped() {
+        let folder = tempfile::tempdir().unwrap();
+        let export = folder.path().join("a.tsv");
+        let evidence = Vec::from_iter((0..2 * BASE64_STEP_BYTES).map(|at| (at % 256) as u8));
+        let description = serde_json::to_value(Provenance::default()).unwrap();
+        let mut json = description.clone();
+        json[EVIDENCE_KEY] = STANDARD.encode(&evidence).into();
+        for text in [json.to_string(), json.to_string().replace('/', "\\/")] {
+            std::fs::write(sidecar_path(&export), text).unwrap();
+            let sidecar = read_sidecar(&export).unwrap().unwrap();
+            assert!(sidecar.evidence == evidence);
+            assert_eq!(sidecar.description, digest(description.clone()));
+        }
+    }
 }

@@ -130,7 +130,7 @@ pub(crate) async fn verify_forged(
     let description = Default::default();
     let evidence = analyst.sign_evidence(evidence, description).to_bytes();
     let sidecar = Sidecar { provenance: results.provenance, description, evidence };
-    prove(&sidecar, analyst.charter()).map(drop).map_err(|error| error.to_string())
+    prove(sidecar, analyst.charter()).map(drop).map_err(|error| error.to_string())
 }
 
 #[test]
@@ -238,7 +238,7 @@ fn a_sidecar_cannot_describe_another_scan() {
             let evidence = analyst.sign_evidence(evidence, description).to_bytes();
             let mut sidecar = Sidecar { provenance: results.provenance, description, evidence };
             forge(&mut sidecar);
-            let reason = prove(&sidecar, analyst.charter()).err().expect("it was believed");
+            let reason = prove(sidecar, analyst.charter()).err().expect("it was believed");
             assert!(reason.to_string().contains("description of the scan was altered"));
         }
     });
