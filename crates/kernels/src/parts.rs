@@ -12,7 +12,7 @@ use crate::simd::register::{OnRegisters, Register, with_registers};
 use crate::{ChunkTask, KernelError, PreparedDesign};
 
 /// The number of samples that a search for carriers tests at a time. It was not tuned.
-const SEARCH_SAMPLES: usize = 256;
+const SEARCH_SAMPLES: usize = 64;
 
 /// The sets of samples over which a design's parts are counted. An ordinary scan has none.
 #[derive(Default)]
@@ -265,6 +265,17 @@ impl<T: Value> Members<T> {
         count.min(enough)
     }
 
+    /// Yields the indices of the values that are in `range` if `is_within`, and otherwise of the rest.
+    fn find(&self, range: RangeInclusive<f64>, is_within: bool) -> impl Iterator<Item = usize> {
+        let bounds = T::bounds(range, self.one);
+        let blocks = (0..).step_by(SEARCH_SAMPLES).zip(self.values.chunks(SEARCH_SAMPLES));
+        blocks
+            .filter(move |(_, it)| count_in_block(it, bounds) != usize::from(!is_within) * it.len())
+            .flat_map(|(first, block)| (first..).zip(block))
+            .filter(move |(_, value)| value.is_within(bounds) == is_within)
+            .map(|(index, _)| index)
+    }
+
     /// Returns the counts of `part`. `homozygote` is the record's major one.
     fn counts(
         &self,
@@ -290,16 +301,13 @@ impl<T: Value> Members<T> {
             let sample = self.samples.get(index).map_or(index, |&sample| sample as usize);
             (sample, column(self.values[index].dosage(self.one)) - column(homozygote))
         };
-        let is_usual = carrying.contains(&homozygote);
-        let bounds = T::bounds(carrying, self.one);
-        let blocks = (0..).step_by(SEARCH_SAMPLES).zip(self.values.chunks(SEARCH_SAMPLES));
-        let large = blocks
-            .filter(|(_, it)| count_in_block(it, bounds) != usize::from(is_usual) * it.len())
-            .flat_map(|(first, block)| (first..).zip(block))
-            .filter(|(_, value)| value.is_within(bounds) != is_usual)
-            .map(|(index, _)| entry(index))
-            .filter(|(_, difference)| !difference.is_nan());
-        let counted_carriers = limit.apply(carriers, (0..self.values.len()).map(entry), large);
+        // The other homozygote has no weight up to a dosage of 1, which leaves few samples to visit.
+        let is_flat = column(1.0) == column(homozygote);
+        let edge = if is_flat { 1.0 } else { homozygote };
+        let differing = self.find(homozygote.min(edge)..=homozygote.max(edge), false);
+        let large = self.find(carrying.clone(), !carrying.contains(&homozygote));
+        let large = large.map(entry).filter(|(_, difference)| !difference.is_nan());
+        let counted_carriers = limit.apply(carriers, differing.map(entry), large);
         let (away_from_zero, away_from_two) =
             if total <= calls { (carriers, 0) } else { (0, carriers) };
         DosageCounts { called, dosage: total, away_from_zero, away_from_two, counted_carriers }
