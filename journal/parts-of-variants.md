@@ -32,3 +32,18 @@ Asking for `--males` would give the true count of homozygous females, but would 
 - Homozygotes are not counted within the difference of two scans' people, just as [carriers are not](bugs/difference-carried-at-one-site.md). Nor are the cases of sites that analyse nobody.
 - The sites have seen a part's sum by the time that one of them is found to dominate it.
 - The number of called cases is never opened, so the test for a dominant site takes everybody's call rate for theirs.
+
+## Checks and cost
+
+The carrier count and the rules above, apart from the dither, were turned off in eight ways, one at a time. Each time, a test in
+`tests/disclosure/test_parts_of_variants.py` failed. The count of a part's sites within a privacy group has no such test.
+
+`bench/week.py 'option large (none|rec|dom|case)' --variants 2500 --threads 1` ran five scans of 620,000 people. These are single runs on a busy machine, in CPU ns a dosage:
+
+| | ordinary | recessive | dominant | case frequencies |
+|---|---|---|---|---|
+| at first | 3.74 | 6.43 | 5.15 | 4.31 |
+| skipping samples without weight, under a far heavier load | 4.51 | 7.41 | 6.41 | 3.82 |
+
+The codings miss their target of 1.2 scans. The noise hides whether case frequencies meet theirs of 3%, and what the skipping gains.
+We had expected the second encoding to cost most. The first profile of recessive scans showed page faults, and then the scalar `CarrierLimit` on the rare homozygotes, well ahead of it.
