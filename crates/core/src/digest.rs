@@ -33,8 +33,11 @@ impl Digest {
     ///
     /// Panics if postcard cannot serialise `value`.
     pub fn of<T: Serialize + ?Sized>(domain: &str, value: &T) -> Self {
-        let bytes = postcard::to_stdvec(value).expect("our own types serialise");
-        Self::of_bytes(domain, &bytes)
+        // A large value is never encoded whole. BLAKE3 is fastest on 16 KiB or more at a time.
+        let mut hasher = blake3::Hasher::new_derive_key(domain);
+        let buffered = io::BufWriter::with_capacity(16 << 10, &mut hasher);
+        drop(postcard::to_io(value, buffered).expect("our own types serialise"));
+        Self(hasher.finalize().into())
     }
 
     /// Hashes `bytes` in the given domain, as [`Digest::of`] does with an encoded value.

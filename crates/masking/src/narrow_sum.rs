@@ -11,12 +11,13 @@
 
 use std::ops::Range;
 
+use bytemuck::cast_slice;
 use cofit_core::defence::Defence;
 use cofit_core::sum::{Fields, Forecast};
 
 use crate::packing::low_bits;
 use crate::tag::FIELD_TAG_SUMS;
-use crate::widths::{LearntSpreads, width_for};
+use crate::widths::{LearntSpreads, usable, width_for};
 use crate::{Contribution, Residues};
 
 /// The most fields that share a checksum, and are sent again together. Tuned for bytes.
@@ -34,22 +35,35 @@ const MIN_BLOCKS_TO_LEARN: usize = 128;
 /// One site's state in one exact sum of [`Fields`], which usually takes one to three rounds.
 ///
 /// Call [`Self::contribution`] and [`Self::accept`] in turn, until that returns the totals.
+#[derive(Default)]
 pub struct NarrowSum {
-    fields: Fields,
-    /// The candidate for each total.
-    totals: Vec<i64>,
-    /// The indices of the fields whose range is proved. They go in the first round.
-    proved: Vec<u32>,
-    /// The indices of the other fields.
-    near: Vec<u32>,
+    /// The fields whose range is proved. They go in the first round.
+    proved: FieldList,
+    proved_widths: Vec<u8>,
+    /// The other fields. Each one's total is its forecast centre until its block's checksum has matched.
+    near: FieldList,
+    /// The forecast spread and the kind of each of those.
+    near_spreads: Vec<f32>,
+    near_kinds: Vec<u8>,
+    /// The message's order: whether each run of fields is from `near`, and its length.
+    runs: Vec<(bool, usize)>,
     /// The blocks of the present round.
     sent: Vec<Block>,
     /// The blocks that wait for the sample.
     held_back: Vec<Block>,
     spreads: LearntSpreads,
-    /// The total of the sites' checksums over all fields, once the first round has brought it.
+    /// This site's checksum over all fields.
+    own_checksum: u128,
+    /// The total of the sites' checksums, once the first round has brought it.
     checksum: Option<u128>,
     is_in_words: bool,
+}
+
+/// This site's values of some fields, and the candidates for their totals.
+#[derive(Default)]
+struct FieldList {
+    values: Vec<i64>,
+    totals: Vec<i64>,
 }
 
 /// Neighbouring fields of one part, which share a checksum.
@@ -63,16 +77,27 @@ struct Block {
 impl NarrowSum {
     /// Prepares the first round. All sites must have the same forecasts.
     pub fn new(fields: Fields) -> Self {
-        let (mut proved, mut blocks) = (Vec::new(), Vec::new());
-        let mut near = Vec::with_capacity(fields.len());
+        let is_near = |forecast: &Forecast| matches!(forecast, Forecast::Near { .. });
+        let count = fields.forecasts().iter().filter(|forecast| is_near(forecast)).count();
+        let mut sum = Self {
+            near: FieldList {
+                values: Vec::with_capacity(count),
+                totals: Vec::with_capacity(count),
+            },
+            near_spreads: Vec::with_capacity(count),
+            near_kinds: Vec::with_capacity(count),
+            own_checksum: checksum_of(fields.values()),
+            ..Self::default()
+        };
+        let mut blocks = Vec::new();
         for (part, indices) in fields.parts().enumerate() {
-            let start = near.len();
-            for index in indices {
-                let is_near = matches!(fields.forecasts()[index], Forecast::Near { .. });
-                if is_near { &mut near } else { &mut proved }.push(index as u32);
+            let (start, mut values) = (sum.near.values.len(), &fields.values()[indices.clone()]);
+            for run in fields.forecasts()[indices].chunk_by(|a, b| is_near(a) == is_near(b)) {
+                sum.push_run(values.split_off(..run.len()).expect("each field has a value"), run);
             }
-            blocks.extend((start..near.len()).step_by(BLOCK_FIELDS).map(|first| Block {
-                range: first..near.len().min(first + BLOCK_FIELDS),
+            let end = sum.near.values.len();
+            blocks.extend((start..end).step_by(BLOCK_FIELDS).map(|first| Block {
+                range: first..end.min(first + BLOCK_FIELDS),
                 part,
                 failed_tries: 0,
             }));
@@ -81,27 +106,56 @@ impl NarrowSum {
         let waits =
             |_: &mut Block| learns && number.next().is_some_and(|n| n % BLOCKS_PER_SAMPLE > 0);
         let held_back = blocks.extract_if(.., waits).collect();
-        Self {
-            is_in_words: false,
-            totals: vec![0; fields.len()],
-            fields,
-            proved,
-            near,
-            sent: blocks,
-            held_back,
-            spreads: LearntSpreads::default(),
-            checksum: None,
+        Self { sent: blocks, held_back, ..sum }
+    }
+
+    /// Adds fields that are either all near a centre or all proved.
+    fn push_run(&mut self, values: &[i64], forecasts: &[Forecast]) {
+        let is_near = matches!(forecasts[0], Forecast::Near { .. });
+        self.runs.push((is_near, values.len()));
+        if is_near { &mut self.near } else { &mut self.proved }.values.extend(values);
+        for forecast in forecasts {
+            match *forecast {
+                Forecast::AtMost(limit) => {
+                    self.proved_widths.push((64 - limit.leading_zeros()) as u8)
+                }
+                Forecast::Any => self.proved_widths.push(64),
+                Forecast::Near { centre, spread, kind } => {
+                    self.near.totals.push(centre);
+                    self.near_spreads.push(usable(spread));
+                    self.near_kinds.push(kind);
+                }
+            }
         }
+    }
+
+    /// Returns the values or the totals in the message's order.
+    fn in_order(&self, of: fn(&FieldList) -> &[i64]) -> Vec<i64> {
+        let mut lists = [of(&self.proved), of(&self.near)];
+        let run = |&(is_near, length): &(bool, usize)| {
+            lists[usize::from(is_near)].split_off(..length).expect("the runs cover the lists")
+        };
+        Vec::from_iter(self.runs.iter().map(run)).concat()
     }
 
     /// Returns what this site adds in the next round.
     pub fn contribution(&self) -> Contribution {
-        let (values, forecasts) = (self.fields.values(), self.fields.forecasts());
         if self.is_in_words {
-            return Contribution::Words(values.to_vec());
+            return Contribution::Words(self.in_order(|list| &list.values));
         }
-        let checksum = if self.checksum.is_none() { checksum_of(values) } else { 0 };
-        let count = self.proved.len() + self.sent.iter().map(|it| it.range.len()).sum::<usize>();
+        Contribution::Residues(pulp::Arch::new().dispatch(
+            #[inline(always)]
+            || self.residues(),
+        ))
+    }
+
+    #[inline(always)]
+    fn residues(&self) -> Residues {
+        let (checksum, proved) = match self.checksum {
+            None => (self.own_checksum, self.proved.values.len()),
+            Some(_) => (0, 0),
+        };
+        let count = proved + self.sent.iter().map(|it| it.range.len()).sum::<usize>();
         // The masking appends its tag to both vectors.
         let room = count + FIELD_TAG_SUMS;
         let mut mine = Residues {
@@ -109,20 +163,20 @@ impl NarrowSum {
             widths: Vec::with_capacity(room),
             checksum,
         };
-        for &index in &self.proved {
-            mine.values.push(values[index as usize] as u64);
-            mine.widths.push(match forecasts[index as usize] {
-                Forecast::AtMost(limit) => (64 - limit.leading_zeros()) as u8,
-                _ => 64,
-            });
-        }
+        mine.values.extend_from_slice(cast_slice(&self.proved.values[..proved]));
+        mine.widths.extend_from_slice(&self.proved_widths[..proved]);
         for block in &self.sent {
-            let (start, indices) = (mine.values.len(), &self.near[block.range.clone()]);
-            mine.values.extend(indices.iter().map(|&index| values[index as usize] as u64));
-            mine.widths.extend(indices.iter().map(|&index| {
-                let limit = self.spreads.limit(block.part, forecasts[index as usize]);
-                width_for(limit) + WIDENING_BITS * block.failed_tries
-            }));
+            let (start, range) = (mine.values.len(), block.range.clone());
+            mine.values.extend_from_slice(cast_slice(&self.near.values[range.clone()]));
+            let (factors, mut limits) = (self.spreads.of(block.part), [0.0; BLOCK_FIELDS]);
+            let forecasts =
+                self.near_spreads[range.clone()].iter().zip(&self.near_kinds[range.clone()]);
+            for (limit, (spread, &kind)) in limits.iter_mut().zip(forecasts) {
+                *limit = spread * factors[usize::from(kind)];
+            }
+            let mut widths = [WIDENING_BITS * block.failed_tries; BLOCK_FIELDS];
+            widths.iter_mut().zip(limits).for_each(|(width, limit)| *width += width_for(limit));
+            mine.widths.extend_from_slice(&widths[..range.len()]);
             let (values, widths) = (&mut mine.values[start..], &mut mine.widths[start..]);
             let widest = first_widest(widths);
             if block.failed_tries > 1 || widths[widest] + CHECKSUM_BITS >= 64 {
@@ -134,7 +188,7 @@ impl NarrowSum {
                 widths[widest] += CHECKSUM_BITS;
             }
         }
-        Contribution::Residues(mine)
+        mine
     }
 
     /// Takes the checked total of the sites' contributions, and returns the exact totals if that was
@@ -149,76 +203,76 @@ impl NarrowSum {
             Contribution::Residues(total) => total,
             Contribution::Reals(_) => panic!("a total has the shape of its contributions"),
         };
+        let mut start = if self.checksum.is_none() { self.proved.values.len() } else { 0 };
+        self.proved.totals.extend_from_slice(cast_slice(&values[..start]));
         let checksum = *self.checksum.get_or_insert(checksum);
-        let mut start = self.proved.len();
-        for (index, &total) in self.proved.drain(..).zip(&values) {
-            self.totals[index as usize] = total as i64;
-        }
         let mut next = std::mem::take(&mut self.held_back);
-        let mut sample = Vec::new();
+        let (mut sample, arch) = (Vec::new(), pulp::Arch::new());
         let learns = !next.is_empty();
         for block in std::mem::take(&mut self.sent) {
             let place = start..start + block.range.len();
             start = place.end;
-            if !self.decode(&block, &mut values[place.clone()], &widths[place]) {
+            let (residues, range) = (&mut values[place.clone()], block.range.clone());
+            let candidates = &mut self.near.totals[range.clone()];
+            if !arch.dispatch(
+                #[inline(always)]
+                || decode(residues, &widths[place], candidates),
+            ) {
                 next.push(Block { failed_tries: block.failed_tries + 1, ..block });
-            } else if learns {
-                sample.extend(self.near[block.range].iter().map(|&index| {
-                    (
-                        block.part,
-                        self.fields.forecasts()[index as usize],
-                        self.totals[index as usize],
-                    )
+                continue;
+            }
+            let totals: &[i64] = cast_slice(residues);
+            if learns {
+                sample.extend(range.zip(totals).zip(&*candidates).map(|((at, total), &centre)| {
+                    let distance = total.abs_diff(centre) as f32 / self.near_spreads[at];
+                    (block.part, self.near_kinds[at], distance)
                 }));
             }
+            candidates.copy_from_slice(totals);
         }
         if learns {
             self.spreads = LearntSpreads::from_sample(&sample);
         }
         self.sent = next;
         if self.sent.is_empty() {
-            if checksum_of(&self.totals) == checksum || !Defence::Tag.is_enabled() {
-                return Some(std::mem::take(&mut self.totals));
+            let totals = self.in_order(|list| &list.totals);
+            if checksum_of(&totals) == checksum || !Defence::Tag.is_enabled() {
+                return Some(totals);
             }
             self.is_in_words = true;
         }
         None
     }
+}
 
-    /// Stores a block's candidates, and returns whether they match its checksum.
-    fn decode(&mut self, block: &Block, residues: &mut [u64], widths: &[u8]) -> bool {
-        let indices = &self.near[block.range.clone()];
-        let centre = |place: usize| match self.fields.forecasts()[indices[place] as usize] {
-            Forecast::Near { centre, .. } => centre,
-            _ => 0,
-        };
-        for (place, (residue, &width)) in residues.iter_mut().zip(widths).enumerate() {
-            *residue = nearest(*residue, width, centre(place));
-        }
-        let (widest, mut matches) = (first_widest(widths), true);
-        if widths[widest] < 64 {
-            let own = residues[widest].wrapping_sub(mix_of_others(residues, widest));
-            residues[widest] = nearest(own, widths[widest], centre(widest));
-            matches =
-                residues[widest] == nearest(own, widths[widest] - CHECKSUM_BITS, centre(widest));
-        }
-        for (&index, &total) in indices.iter().zip(&*residues) {
-            self.totals[index as usize] = total as i64;
-        }
-        matches
+/// Replaces a block's residues by the candidates nearest to their `centres`, and returns whether those
+/// match its checksum.
+#[inline(always)]
+fn decode(residues: &mut [u64], widths: &[u8], centres: &[i64]) -> bool {
+    for ((residue, &width), &centre) in residues.iter_mut().zip(widths).zip(centres) {
+        *residue = nearest(*residue, width, centre);
     }
+    let widest = first_widest(widths);
+    if widths[widest] == 64 {
+        return true;
+    }
+    let own = residues[widest].wrapping_sub(mix_of_others(residues, widest));
+    residues[widest] = nearest(own, widths[widest], centres[widest]);
+    residues[widest] == nearest(own, widths[widest] - CHECKSUM_BITS, centres[widest])
 }
 
 /// Returns the integer nearest to `centre` that equals `residue` modulo 2^`width`.
-#[inline]
+#[inline(always)]
 fn nearest(residue: u64, width: u8, centre: i64) -> u64 {
-    let lowest = (centre as u64).wrapping_sub((1u128 << width >> 1) as u64);
-    lowest.wrapping_add(low_bits(residue.wrapping_sub(lowest), width))
+    let mask = low_bits(u64::MAX, width);
+    let lowest = (centre as u64).wrapping_sub(mask ^ mask >> 1);
+    lowest.wrapping_add(residue.wrapping_sub(lowest) & mask)
 }
 
+#[inline(always)]
 fn first_widest(widths: &[u8]) -> usize {
-    let widest = widths.iter().max();
-    widths.iter().position(|width| Some(width) == widest).expect("a block is not empty")
+    let widest = widths.iter().copied().fold(0, u8::max);
+    widths.iter().position(|&width| width == widest).expect("a block is not empty")
 }
 
 /// Returns the public coefficient for a place, which is odd. The generator is SplitMix64 (Steele et
@@ -232,6 +286,7 @@ const fn coefficient(place: usize) -> u64 {
 }
 
 /// Returns a linear combination of a block's values, without the one at `left_out`.
+#[inline(always)]
 fn mix_of_others(values: &[u64], left_out: usize) -> u64 {
     const COEFFICIENTS: [u64; BLOCK_FIELDS] = {
         let (mut all, mut place) = ([0; BLOCK_FIELDS], 0);

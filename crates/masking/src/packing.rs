@@ -13,7 +13,7 @@ pub(crate) struct Layout(Vec<(u8, u32)>);
 /// Returns `value` modulo 2^`width`.
 #[inline]
 pub(crate) fn low_bits(value: u64, width: u8) -> u64 {
-    value & ((1u128 << width) - 1) as u64
+    value & !u64::MAX.unbounded_shl(width.into())
 }
 
 fn limbs_of(&(width, count): &(u8, u32)) -> usize {
@@ -23,8 +23,10 @@ fn limbs_of(&(width, count): &(u8, u32)) -> usize {
 impl Layout {
     /// Returns the layout of fields with these widths.
     pub(crate) fn of(widths: &[u8]) -> Self {
-        let mut counts = [0; 65];
-        widths.iter().for_each(|&width| counts[usize::from(width)] += 1);
+        // Neighbours are often equal. They have separate tallies, so that none waits for the last.
+        let mut tallies = [[0; 4]; 65];
+        widths.iter().enumerate().for_each(|(at, &width)| tallies[usize::from(width)][at % 4] += 1);
+        let counts = tallies.map(|tallies| tallies.iter().sum());
         Self((0..=64).zip(counts).filter(|&(width, count)| width > 0 && count > 0).collect())
     }
 

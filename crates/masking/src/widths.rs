@@ -3,8 +3,6 @@
 //! Only forecasts and totals of the same sum are used, with correctly rounded arithmetic. So all sites
 //! choose the same widths, on any processor and in any attempt.
 
-use cofit_core::sum::Forecast;
-
 /// The distance from its centre, in spreads, that a field holds if nothing was learnt about its kind.
 const UNLEARNT_SPREADS: f32 = 16.0;
 /// A field holds this many times the largest distance in its kind's sample. Tuned for bytes.
@@ -16,44 +14,45 @@ const TOTALS_PER_OUTLIER: usize = 100;
 const MIN_SAMPLE_SIZE: usize = 8;
 
 /// For each part and kind, the distance from its centre that a field must hold, in spreads.
-#[derive(Default)]
 pub(crate) struct LearntSpreads {
-    /// Each kind's factor in the parts that have none of their own.
-    common: Vec<f32>,
-    /// The factors of each part in turn.
-    factors: Vec<f32>,
+    /// The factors of the parts that come after the sample's.
+    common: Factors,
+    /// The factors of each earlier part.
+    parts: Vec<Factors>,
+}
+
+/// One factor for each kind.
+type Factors = [f32; 256];
+
+impl Default for LearntSpreads {
+    fn default() -> Self {
+        Self { common: [UNLEARNT_SPREADS; _], parts: Vec::new() }
+    }
 }
 
 impl LearntSpreads {
-    /// Learns from exact totals, each with its part and its forecast, in the order of the parts.
-    pub(crate) fn from_sample(sample: &[(usize, Forecast, i64)]) -> Self {
-        let (mut distances, mut parts) = (Vec::<Vec<(usize, f32)>>::new(), 0);
-        for &(part, forecast, total) in sample {
-            let Forecast::Near { centre, spread, kind } = forecast else { continue };
-            let (kind, distance) =
-                (usize::from(kind), total.abs_diff(centre) as f32 / usable(spread));
-            distances.resize_with(distances.len().max(kind + 1), Vec::new);
-            distances[kind].push((part, distance));
-            parts = parts.max(part + 1);
+    /// Learns from each total's part, kind and distance from its centre in spreads, in the order of the
+    /// parts.
+    pub(crate) fn from_sample(sample: &[(usize, u8, f32)]) -> Self {
+        let mut distances: [Vec<(usize, f32)>; 256] = [const { Vec::new() }; _];
+        for &(part, kind, distance) in sample {
+            distances[usize::from(kind)].push((part, distance));
         }
-        let common = Vec::from_iter(distances.iter().map(|all| factor(all)));
-        let mut factors = common.repeat(parts);
+        let common = distances.each_ref().map(|all| factor(all));
+        let mut parts = vec![common; sample.last().map_or(0, |last| last.0 + 1)];
         for (kind, all) in distances.iter().enumerate() {
             for own in all.chunk_by(|a, b| a.0 == b.0).filter(|own| own.len() >= TOTALS_PER_OUTLIER)
             {
-                factors[own[0].0 * common.len() + kind] = factor(own);
+                parts[own[0].0][kind] = factor(own);
             }
         }
-        Self { common, factors }
+        Self { common, parts }
     }
 
-    /// Returns the distance from its centre that a field should hold.
+    /// Returns the distances from their centres that one part's fields should hold, in spreads.
     #[inline]
-    pub(crate) fn limit(&self, part: usize, forecast: Forecast) -> f32 {
-        let Forecast::Near { spread, kind, .. } = forecast else { return f32::INFINITY };
-        let kind = usize::from(kind);
-        let own = |common| self.factors.get(part * self.common.len() + kind).unwrap_or(common);
-        usable(spread) * self.common.get(kind).map_or(&UNLEARNT_SPREADS, own)
+    pub(crate) fn of(&self, part: usize) -> &Factors {
+        self.parts.get(part).unwrap_or(&self.common)
     }
 }
 
@@ -68,12 +67,13 @@ fn factor(sample: &[(usize, f32)]) -> f32 {
 
 /// Returns a spread that is positive and finite.
 #[inline]
-fn usable(spread: f32) -> f32 {
+pub(crate) fn usable(spread: f32) -> f32 {
     if spread < 1e19 { spread.max(1e-3) } else { 1e19 }
 }
 
 /// Returns the width of a field that holds totals up to `limit` from its centre, on both sides.
 #[inline]
 pub(crate) fn width_for(limit: f32) -> u8 {
-    (limit as u64).checked_ilog2().map_or(0, |bits| bits as u8 + 2)
+    let exponent = (limit.to_bits() as i32 >> 23) - 127;
+    if limit >= 1.0 { exponent.min(63) as u8 + 2 } else { 0 }
 }

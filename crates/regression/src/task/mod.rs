@@ -18,7 +18,7 @@ pub use self::expansion::{
 };
 pub use self::inputs::{GenotypeCoding, NewtonPoint};
 pub use self::packed::PackedExpansions;
-pub(crate) use self::packed::{SCALARS, cut, numbers_per_row};
+pub(crate) use self::packed::{PackedRow, SCALARS, cut, numbers_per_row, unpack_rows};
 pub use self::sums::{CrossProducts, DosageCounts, Evaluation};
 use crate::{DesignShape, VariantPart};
 

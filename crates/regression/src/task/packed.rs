@@ -93,9 +93,11 @@ impl<T: Copy + Default, Degree: Default> Expansion<T, Degree> {
 
     /// Takes its numbers from the front of a row's.
     #[inline(always)]
-    pub(crate) fn fill(&mut self, mut numbers: &[T]) {
+    pub(crate) fn fill<U: Copy>(&mut self, numbers: &[U], convert: impl Fn(U) -> T) {
+        let mut numbers = &numbers[..SCALARS];
         for run in self.runs() {
-            run.copy_from_slice(numbers.split_off(..run.len()).expect("a row has every scalar"));
+            let own = numbers.split_off(..run.len()).expect("a row has every scalar");
+            run.iter_mut().zip(own).for_each(|(to, &number)| *to = convert(number));
         }
     }
 }
@@ -209,24 +211,89 @@ fn write_words(
     for_scalars[0] ^= word_of(beta);
 }
 
-/// Reads one row's words in order.
-struct WordReader<'a> {
-    bytes: &'a [u8],
-    offset: usize,
-    widths: &'a [u8],
+/// One row of the expansions that [answer](PackedExpansions::answers) a task.
+#[derive(Clone, Copy)]
+pub(crate) struct PackedRow<'a> {
+    pub reply: &'a PackedExpansions,
+    pub task: &'a Task,
+    pub row: usize,
 }
 
-impl WordReader<'_> {
-    /// Gives the next word to each of the `targets`, together with its index among them.
+impl<'a> PackedRow<'a> {
+    /// Returns the row's bytes and all that follow.
     #[inline(always)]
-    fn read<T>(&mut self, targets: &mut [T], mut put: impl FnMut(&mut T, usize, u64)) {
-        const MASKS: [u64; 9] =
-            [low(0), low(1), low(2), low(3), low(4), low(5), low(6), low(7), low(8)];
-        let widths = self.widths.split_off(..targets.len()).expect("every number has a width");
-        for (index, (target, &width)) in targets.iter_mut().zip(widths).enumerate() {
-            let bytes = self.bytes[self.offset..self.offset + 8].try_into().expect("it is a word");
-            put(target, index, u64::from_le_bytes(bytes) & MASKS[usize::from(width)]);
-            self.offset += usize::from(width);
+    fn bytes(self) -> &'a [u8] {
+        let all = &self.reply.rows;
+        &all[self.row * ((all.len() - PADDING_BYTES) / self.task.variants.len())..]
+    }
+
+    /// Returns the degrees of φ and of Γ's two parts.
+    #[inline(always)]
+    pub(crate) fn degrees(self) -> [u8; DEGREE_BYTES] {
+        *self.bytes().first_chunk().expect("a row starts with its degrees")
+    }
+}
+
+/// Unpacks one row into each lane of `numbers`. Those that are not `wanted` get any values.
+#[inline(always)]
+pub(crate) fn unpack_rows<const N: usize>(
+    rows: &[PackedRow; N],
+    wanted: &[bool],
+    numbers: &mut [[f64; N]],
+) {
+    // The rows of one reply have the same widths, so they are read together.
+    let mut is_read = [false; N];
+    while let Some(first) = is_read.iter().position(|is| !is) {
+        let (reply, mut lanes, mut count) = (rows[first].reply, [(0, &[][..]); N], 0);
+        for lane in (first..N).filter(|&lane| std::ptr::eq(rows[lane].reply, reply)) {
+            (lanes[count], is_read[lane]) = ((lane, rows[lane].bytes()), true);
+            count += 1;
+        }
+        let mut offset = DEGREE_BYTES;
+        for ((words, &width), &is_wanted) in numbers.iter_mut().zip(&reply.widths).zip(wanted) {
+            let mask = low(width);
+            if first == 0 {
+                *words = [0.0; N];
+            }
+            if width > 0 && is_wanted {
+                for &(lane, bytes) in &lanes[..count] {
+                    let word = bytes[offset..offset + 8].try_into().expect("it is a word");
+                    words[lane % N] = f64::from_bits(u64::from_le_bytes(word) & mask);
+                }
+            }
+            offset += usize::from(width);
+        }
+    }
+
+    let columns = rows[0].reply.first_gamma.len();
+    let (first, later) = numbers.split_at_mut(SCALARS + columns);
+    let (integers, lines) = later.split_at_mut(GAMMA_BITS.len() * columns);
+    for floats in [&mut *first, &mut *lines] {
+        floats.as_flattened_mut().iter_mut().for_each(|it| *it = float_of(it.to_bits()));
+    }
+    for (term, bits) in GAMMA_BITS.into_iter().enumerate() {
+        let mut units = first[CURVATURE];
+        units.iter_mut().for_each(|unit| *unit = gamma_unit(*unit, bits));
+        for words in &mut integers[term * columns..][..columns] {
+            for lane in 0..N {
+                let word = words[lane].to_bits();
+                words[lane] = ((word >> 1) as i64 ^ -((word & 1) as i64)) as f64 * units[lane];
+            }
+        }
+    }
+    for (lane, &PackedRow { reply, task, row }) in rows.iter().enumerate() {
+        let (beta, [base, tangent]) = asked(task, row);
+        let lines = SCALARS + GAMMA_TERMS * columns;
+        let repeats = [
+            (0, &[beta][..]),
+            (SCALARS, &reply.first_gamma),
+            (lines, base),
+            (lines + columns, tangent),
+        ];
+        for (start, repeated) in repeats {
+            for (numbers, other) in numbers[start..].iter_mut().zip(repeated) {
+                numbers[lane] = f64::from_bits(numbers[lane].to_bits() ^ other.to_bits());
+            }
         }
     }
 }
@@ -284,43 +351,6 @@ impl PackedExpansions {
             && self.rows.len() == task.variants.len() * row_bytes(&self.widths) + PADDING_BYTES
     }
 
-    /// Puts one row's numbers into the `targets`, and returns the degrees of φ and of Γ's two parts. These
-    /// must [answer](Self::answers) the task.
-    #[inline(always)]
-    pub(crate) fn read_row<T>(
-        &self,
-        (task, row): (&Task, usize),
-        mut targets: &mut [T],
-        put: impl Fn(&mut T, f64),
-    ) -> [u8; DEGREE_BYTES] {
-        let bytes = &self.rows[row * ((self.rows.len() - PADDING_BYTES) / task.variants.len())..];
-        let mut words = WordReader { bytes, offset: DEGREE_BYTES, widths: &self.widths };
-        let mut next = |count: usize| targets.split_off_mut(..count).expect("there is room");
-        let ((beta, repeated), columns, mut curvature) =
-            (asked(task, row), self.first_gamma.len(), 0.0);
-        words.read(next(1), |to, _, word| put(to, float_of(word ^ word_of(beta))));
-        words.read(next(CURVATURE), |to, _, word| {
-            curvature = float_of(word);
-            put(to, curvature);
-        });
-        words.read(next(SCALARS - 1 - CURVATURE), |to, _, word| put(to, float_of(word)));
-        words.read(next(columns), |to, i, word| {
-            put(to, float_of(word ^ word_of(self.first_gamma[i])))
-        });
-        for bits in GAMMA_BITS {
-            let unit = gamma_unit(curvature, bits);
-            words.read(next(columns), |to, _, word| {
-                put(to, ((word >> 1) as i64 ^ -((word & 1) as i64)) as f64 * unit)
-            });
-        }
-        for repeated in repeated {
-            words.read(next(columns), |to, i, word| {
-                put(to, float_of(word ^ repeated.get(i).map_or(0, |&number| word_of(number))))
-            });
-        }
-        [bytes[0], bytes[1], bytes[2]]
-    }
-
     /// Returns the expansions.
     ///
     /// # Panics
@@ -329,12 +359,14 @@ impl PackedExpansions {
     pub fn unpack(&self, task: &Task) -> Expansions {
         let columns = self.first_gamma.len();
         let mut expansions = Expansions::zeros(task.variants.len(), columns);
-        let mut numbers = vec![0.0; self.widths.len()];
+        let (wanted, mut numbers) = (vec![true; self.widths.len()], vec![[0.0]; self.widths.len()]);
         for row in 0..expansions.rows() {
-            let [phi, gamma @ ..] = self.read_row((task, row), &mut numbers, |to, it| *to = it);
+            let packed = PackedRow { reply: self, task, row };
+            unpack_rows(&[packed], &wanted, &mut numbers);
+            let ([phi, gamma @ ..], numbers) = (packed.degrees(), numbers.as_flattened());
             let (scalars, vectors) = expansions.row_mut(row);
             (scalars.phi_degree, scalars.gamma_degree) = (phi, gamma);
-            scalars.fill(&numbers);
+            scalars.fill(numbers, f64::from);
             let entries =
                 vectors.gamma.into_iter().chain([vectors.base, vectors.tangent]).flatten();
             entries.zip(&numbers[SCALARS..]).for_each(|(entry, number)| *entry = *number);
@@ -389,7 +421,7 @@ mod tests {
         let mut numbers = (1..).map(|n| f64::from(n).sin() * 10f64.powi(n % 61 - 30));
         for index in 0..rows {
             let mut row = all.row_mut(index);
-            row.0.fill(&Vec::from_iter(numbers.by_ref().take(SCALARS)));
+            row.0.fill(&Vec::from_iter(numbers.by_ref().take(SCALARS)), f64::from);
             row.0.runs().into_iter().skip(3).flatten().for_each(|bound| *bound = bound.abs());
             let root = (2.0 * row.0.phi[2]).abs().sqrt();
             let [constant, later @ ..] = &mut row.1.gamma;

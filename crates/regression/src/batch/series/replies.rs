@@ -4,9 +4,9 @@
 //! a quarter of the memory, and the gateway's cache holds the same bytes anyway.
 
 use super::fit::{Block, SeriesFit};
-use super::lanes::{LANES, Lanes};
+use super::lanes::{Each, LANES, Lanes, from_fn};
 use super::scan::Scan;
-use crate::task::{SCALARS, numbers_per_row};
+use crate::task::{PackedRow, SCALARS, numbers_per_row, unpack_rows};
 use crate::{Expansion, GAMMA_TERMS, PackedExpansions, Task};
 
 /// The replies to one batch's reads so far. There are none at a site that analyses nobody.
@@ -43,39 +43,57 @@ pub(super) type LaneExpansion = Expansion<Lanes, [u8; LANES]>;
 pub(super) struct BlockExpansions {
     pub scalars: LaneExpansion,
     /// All numbers, in the order in which they travel.
-    numbers: Vec<Lanes>,
+    numbers: Vec<[f64; LANES]>,
+    /// Which of them are unpacked.
+    wanted: Vec<bool>,
     columns: usize,
 }
 
 impl BlockExpansions {
     pub(super) fn new(scan: &Scan) -> Self {
-        let numbers = vec![Lanes::ZERO; numbers_per_row(scan.columns)];
-        Self { scalars: Expansion::default(), numbers, columns: scan.columns }
+        let (count, columns) = (numbers_per_row(scan.columns), scan.columns);
+        let (numbers, wanted) = (vec![[0.0; LANES]; count], vec![true; count]);
+        Self { scalars: Expansion::default(), numbers, wanted, columns }
+    }
+
+    /// Leaves out the [lines](Self::line) of the site's own covariates, which no round needs.
+    pub(super) fn for_rounds(scan: &Scan) -> Self {
+        let mut rows = Self::new(scan);
+        for vector in [GAMMA_TERMS, GAMMA_TERMS + 1] {
+            let own = &mut rows.wanted[SCALARS + vector * scan.columns..][..scan.basis.own];
+            own.iter_mut().skip(1).for_each(|is_wanted| *is_wanted = false);
+        }
+        rows
     }
 
     /// Unpacks the expansions of `fits`. They stay zero at a site that analyses nobody.
     #[inline(always)]
     pub(super) fn load(&mut self, fits: &Block, replies: &Replies) {
-        let Self { scalars, numbers, .. } = self;
-        for (lane, &&SeriesFit { expansion: (reply, row), .. }) in fits.iter().enumerate() {
-            let Some(reply) = replies.packed.get(reply) else { return };
-            let (packed, task) = reply.as_ref().expect("a fit's latest reply is kept");
-            let [first, others] = &mut scalars.gamma_degree;
-            [scalars.phi_degree[lane], first[lane], others[lane]] =
-                packed.read_row((task, row), numbers, |lanes, number| lanes.0[lane] = number);
+        if self.columns == 0 {
+            return;
         }
-        scalars.fill(numbers);
+        let rows = fits.each(|&SeriesFit { expansion: (reply, row), .. }| {
+            let (reply, task) =
+                replies.packed[reply].as_ref().expect("a fit's latest reply is kept");
+            PackedRow { reply, task, row }
+        });
+        unpack_rows(&rows, &self.wanted, &mut self.numbers);
+        self.scalars.fill(&self.numbers, Lanes);
+        let Expansion { phi_degree, gamma_degree: [first, others], .. } = &mut self.scalars;
+        for (lane, row) in rows.into_iter().enumerate() {
+            [phi_degree[lane], first[lane], others[lane]] = row.degrees();
+        }
     }
 
     #[inline(always)]
     fn vector(&self, index: usize, column: usize) -> Lanes {
-        self.numbers[SCALARS + index * self.columns + column]
+        Lanes(self.numbers[SCALARS + index * self.columns + column])
     }
 
     /// Returns one column's coefficients of Γ.
     #[inline(always)]
     pub(super) fn gamma(&self, column: usize) -> [Lanes; GAMMA_TERMS] {
-        super::lanes::from_fn(
+        from_fn(
             #[inline(always)]
             |power| self.vector(power, column),
         )

@@ -44,7 +44,7 @@ pub(super) fn message(
     round: usize,
 ) -> (Fields, Vec<Sent>) {
     let (mut upload, mut series) = (Upload::new(scan, key, round, fits.len()), Series::new(scan));
-    let mut rows = BlockExpansions::new(scan);
+    let mut rows = BlockExpansions::for_rounds(scan);
     let mut sent = Vec::with_capacity(fits.len().div_ceil(LANES));
     for fits in fits.chunks(LANES) {
         let block = block_of(fits);
@@ -63,7 +63,7 @@ pub(super) fn advance(
     (sent, totals): (&[Sent], &[i64]),
     round: usize,
 ) -> Vec<Finding> {
-    let (mut series, mut rows) = (Series::new(scan), BlockExpansions::new(scan));
+    let (mut series, mut rows) = (Series::new(scan), BlockExpansions::for_rounds(scan));
     let (mut totals, mut findings) = (totals.iter().copied(), Vec::with_capacity(fits.len()));
     for (fits, sent) in fits.chunks_mut(LANES).zip(sent) {
         let block = block_of(fits);

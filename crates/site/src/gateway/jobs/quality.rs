@@ -58,7 +58,9 @@ pub(super) async fn check(
         return Err("it may not check its data under this plan".into());
     }
     let manifest = frozen_genotypes(site, &scan.freeze).await?;
+    let one_at_a_time = site.model_build_lock.lock().await;
     let columns = admitted_columns::get(site, plan, &manifest).await?;
+    drop(one_at_a_time);
     let _reservation = scan.link.reserve(columns.size_bytes());
     site.check_consent(&manifest, &columns.analysed)?;
     let survey = site.update_findings(&manifest, scan.layout(), |_| {}).await.survey;
