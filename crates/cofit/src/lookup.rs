@@ -17,6 +17,7 @@ use crate::config::AnalystProfile;
 use crate::output::Printer;
 use crate::scan::ListFile;
 use crate::scan::export::check_table_name;
+use crate::scan::selection::query_for_names;
 
 /// The most variants in a look-up. With 1,000 scans, their rows take 500 MB of memory.
 const MAX_VARIANTS: usize = 10_000;
@@ -46,11 +47,10 @@ pub(crate) async fn run(
     let too_many = format!(
         "{path} names over {MAX_VARIANTS} variants; split it, or export the scans that you need"
     );
-    // An ID with a comma is known as one only from the list, so the query has both readings.
-    let readings = [true, false].map(|is_id| names_by_line(text, |_| is_id));
-    ensure!(!readings[1].is_empty(), "{path} names no variant; put one on each line");
-    ensure!(readings[1].len() <= MAX_VARIANTS + 1, too_many);
-    let query = VariantNames::from_iter(readings.concat().concat()).query();
+    let lines = names_by_line(text, |_| false).len();
+    ensure!(lines > 0, "{path} names no variant; put one on each line");
+    ensure!(lines <= MAX_VARIANTS + 1, too_many);
+    let query = query_for_names(text);
 
     let analyst = &mut profile.analyst()?;
     let mut scans = match &args.study {

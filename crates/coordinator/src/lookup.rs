@@ -6,10 +6,10 @@ use cofit_protocol::analyst::{Reply, RequestError, Response};
 use cofit_protocol::lookup::{CopiedRows, MAX_LOOKUP_ROWS, MAX_SIGNED_BATCHES};
 use cofit_protocol::{Batch, Certified, ScanId};
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::runtime::{Handle, RuntimeFlavor};
 
 use crate::Coordinator;
 use crate::api::{rejected, request_error};
-use crate::excerpts::block_in_place;
 use crate::ledger_view::RegisteredScan;
 
 /// How many scans are read at once. It was not tuned.
@@ -51,10 +51,11 @@ impl Coordinator {
             let page = self.batches_with(&scan.id, variants, after, upto).await?;
             let Some(&(last, _)) = page.last() else { return Ok(found) };
             after = last;
-            let read = |(_, body): &(u64, Vec<u8>)| {
-                Certified::<Batch>::from_bytes(body).ok()?.stated_rows(variants)
+            let wanted = variants.to_vec();
+            let read = move |(_, body): (u64, Vec<u8>)| {
+                Certified::<Batch>::from_bytes(&body).ok()?.stated_rows(&wanted)
             };
-            for batch in block_in_place(|| Vec::from_iter(page.iter().map(read))) {
+            for batch in on_another_thread(|| Vec::from_iter(page.into_iter().map(read))).await {
                 let batch = batch.ok_or_else(damaged)?;
                 let cohort = match batch.header {
                     Some(header) => header.cohort,
@@ -108,6 +109,16 @@ impl Coordinator {
             true => Ok(bodies),
             false => Err(damaged(scan)),
         }
+    }
+}
+
+/// Runs `work` while this task reads the next scan. The simulation has only one thread.
+async fn on_another_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match Handle::current().runtime_flavor() {
+        RuntimeFlavor::MultiThread => {
+            tokio::task::spawn_blocking(work).await.expect("decoding does not panic")
+        }
+        _ => work(),
     }
 }
 

@@ -6,7 +6,7 @@ mod list_file;
 mod loci;
 mod model;
 mod recorded_options;
-mod selection;
+pub(crate) mod selection;
 mod status;
 mod submit;
 mod unconfirmed;

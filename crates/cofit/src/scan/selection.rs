@@ -16,6 +16,9 @@ use cofit_protocol::analyst::FreezeSummary;
 
 use super::list_file::ListFile;
 
+/// The names of a larger `--extract` file are looked for in the whole list, and not sent to a coordinator.
+const MAX_QUERIED_BYTES: usize = 256 << 10;
+
 /// The options that choose a scan's variants. If both are given, a variant must satisfy both.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Variants (all, by default)")]
@@ -93,6 +96,13 @@ fn chromosomes(text: &str) -> Result<RangeInclusive<ChromosomeKey>, String> {
     Ok(chromosome_key(first)..=end)
 }
 
+/// Returns a query for every variant that the names in a file's `text` can mean. An ID with a comma is
+/// known as one only from the list, so the query has both readings.
+pub(crate) fn query_for_names(text: &str) -> VariantQuery {
+    let readings = [true, false].map(|is_id| names_by_line(text, |_| is_id));
+    VariantNames::from_iter(readings.concat().concat()).query()
+}
+
 /// Formats a variant as `CHR:POS:REF:ALT`.
 pub(crate) fn positional_id(variant: &Variant) -> String {
     format!(
@@ -121,6 +131,10 @@ impl SelectionArgs {
         }
         let spans = Vec::from_iter(self.region.iter().map(Region::span));
         let query = (!spans.is_empty()).then(|| VariantQuery { spans, ..VariantQuery::default() });
+        let query = match (query, self.extract.as_ref().map(ListFile::text).transpose()?) {
+            (None, Some(text)) if text.len() <= MAX_QUERIED_BYTES => Some(query_for_names(text)),
+            (query, _) => query,
+        };
         let FoundVariants { list, indices } = analyst.find_variants(freeze.digest, query).await?;
         let mut chosen = self.in_regions(&list)?;
         if let Some(file) = &self.extract {

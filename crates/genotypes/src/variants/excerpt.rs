@@ -5,14 +5,17 @@
 
 use cofit_core::{Digest, VariantIndex};
 use serde::{Deserialize, Serialize};
+use std::collections::HashSet;
 
 use super::identities::SubtreeHashes;
 use super::{ChromosomeKey, IdentityProof, VariantList, chromosome_key};
 
 /// A larger excerpt is not made, and the reader fetches the whole list instead.
 pub const MAX_EXCERPT_VARIANTS: usize = 100_000;
-/// The limit on a query's spans and IDs together. Each ID costs the server a pass over the list.
-const MAX_SEARCHES: usize = 64;
+/// The limit on a query's spans and IDs together. It allows the 10,000 names of a `cofit lookup` as both.
+const MAX_SEARCHES: usize = 25_000;
+/// How often the spans may cover the largest excerpt. It bounds the memory of an answer.
+const MAX_OVERLAP: usize = 64;
 
 /// A chromosome and a base-pair position.
 pub type GenomePosition = (ChromosomeKey, u32);
@@ -75,9 +78,10 @@ impl ExcerptSource {
             let start = list.count_while(|place| place < first).saturating_sub(1);
             let end = list.len().min(list.count_while(|place| place <= last) + 1);
             indices.extend((start..end).take(MAX_EXCERPT_VARIANTS + 1));
+            (indices.len() <= MAX_OVERLAP * MAX_EXCERPT_VARIANTS).then_some(())?;
         }
-        for id in &query.ids {
-            indices.extend(list.with_id(id).take(MAX_EXCERPT_VARIANTS + 1));
+        if !query.ids.is_empty() {
+            indices.extend(list.with_ids(&query.ids).take(MAX_EXCERPT_VARIANTS + 1));
         }
         indices.sort_unstable();
         indices.dedup();
@@ -100,9 +104,11 @@ impl OfferedExcerpt {
         let hides_wanted = |place: u32| {
             let before = place.checked_sub(1);
             let expected = before.map_or(0, |before| indices[before as usize] + 1);
+            let start = before.map(|before| list.genome_position(before));
+            let end = (place < list.len()).then(|| list.genome_position(place));
             let is_in_gap = |(first, last): &(GenomePosition, GenomePosition)| {
-                before.is_none_or(|before| list.genome_position(before) <= *last)
-                    && (place == list.len() || *first <= list.genome_position(place))
+                start.as_ref().is_none_or(|it| it <= last)
+                    && end.as_ref().is_none_or(|it| first <= it)
             };
             *indices.get(place as usize).unwrap_or(&proof.variants) != expected
                 && query.spans.iter().any(is_in_gap)
@@ -128,12 +134,14 @@ impl VariantList {
         self.chromosomes.iter().map(count).sum()
     }
 
-    fn with_id(&self, id: &str) -> impl Iterator<Item = VariantIndex> {
-        let field = format!("{id}\t");
+    fn with_ids(&self, ids: &[String]) -> impl Iterator<Item = VariantIndex> {
+        let wanted: HashSet<_> = ids.iter().map(String::as_bytes).collect();
         let lines = (0..self.len()).zip(self.names.line_starts());
         let text = self.names.text.as_bytes();
         lines
-            .filter(move |&(_, at)| text[at..].starts_with(field.as_bytes()))
+            .filter(move |&(_, at)| {
+                text[at..].split(|&byte| byte == b'\t').next().is_some_and(|id| wanted.contains(id))
+            })
             .map(|(index, _)| index)
     }
 }
