@@ -30,6 +30,6 @@ scan's status would then be told to sign all the others.
 
 - The dry run foresaw none of the six refusals, all for a covariate that is "not shared". It admitted one, and held five, so the approver and
   the sites signed for scans that could never run. This is [a known bug](bugs/dry-run-admits-refused-scan.md).
-- `variants union` takes the ID that most lists have. Three sites called a variant `5:101098771` and two gave its name, so `lookup` did not find that name.
+- `variants union` took the ID that most lists have. Three sites called a variant `5:101098771` and two gave its name, so `lookup` did not find that name. A name now outranks a position.
 - Loci and figures take a command for each scan, which prints all of its notices again: over 500 lines for this study.
 - On the page, eight notices pushed the plot to the bottom of the window. The approval shows twice among them.

@@ -13,8 +13,8 @@ submitting to the exported file, at 80 ms from the coordinator, on a freeze of 9
   the one that the export's sidecar needs. The variants just outside a region show that none was left out.
 
 A search by ID cannot be proved complete. A dishonest coordinator could hide that two variants share an ID, but
-the one that it returns does have that ID, and the request names it by position and alleles. `--extract` without
-`--region`, `--offsets` and `--x-males` still fetch the whole list, and so does the export of an unfinished scan.
+the one that it returns does have that ID, and the request names it by position and alleles. A long `--extract`
+file, `--offsets` and `--x-males` still fetch the whole list, and so does the export of an unfinished scan.
 
 ## Precedence
 
@@ -66,18 +66,58 @@ Both programs ran at once, twenty look-ups each, with a load average above 200. 
 | A look-up's quality control runs beside its batches, since it uses no row. | 0.25 s from the last batch to the end |
 | The pause between polls is a hundredth of the wait so far. | about 0.1 s, by arithmetic |
 
-| median and slowest of twenty | before | after, with the rejected merge below | as built, in a later run under a falling load |
+| median and slowest of twenty | before | after, with the plan's merge below | as built, in a later run under a falling load |
 |---|---|---|---|
 | an admitted model | 6.4 and 8.7 s | 5.7 and 7.9 s | 5.7 and 7.9 s |
 | a new model | 8.4 and 11.6 s | 7.6 and 10.4 s | 7.5 and 10.8 s |
 
-**Rejected: the plan's notices in the round of its objections**. It saves one round. But with it,
-`a_scan_gets_the_same_rows_while_sites_keep_restarting` took 20.5 s of virtual time against a limit of 17, each time. We did not find out why, so
-that test's time may depend on where in a job its restarts fall.
+## Fewer rounds
 
-**Not tried.** The admission's rounds that we read guard the next one's totals, or take the history's lock. The round that counts the sites out
-of range guards a Newton-Raphson total, so it cannot share that message.
+Each change's own gain is a count of round trips from the audit log or from the client's requests. One takes about 85 ms.
 
-The aim of 3 s is out of reach this way: it allows about 35 round trips, and a look-up takes about 65. It needs fewer rounds of checks for a
-model that the history holds, a proved range for Newton-Raphson, and one connection for all three commands. Look-ups during the week took
-19 to 35 s, and we have no timeline of those.
+| change | round trips |
+|---|---|
+| The registered covariates are compared in the round that asks whether the columns are allowed. | 1 |
+| The vote on centred components goes with the reports on the columns. Both follow that permission. | 1 |
+| The empty round before the history's lock is kept only if dosages or consents were read since the last. | 1 |
+| Every site tries its lock, and one round shows that all have it, that none lacks a record, and that all have the same. | 2 |
+| The sites' shares of the genotyped people, which depend on no column, are pooled beside the outlier check. | 1 |
+| The plan's notices go with its objections. | 1 |
+| A complete scan's end is witnessed together with its last rows. The sites are told only after that. | 2 |
+| Submitting asks for the freeze and the excerpt together. | 1, and 1 more with `--condition` |
+| An export takes its status from the snapshot, and asks for the freeze, excerpt, plan and batches together. | 4 |
+
+A job that finds a lock taken now costs one round more than before.
+
+**Why the plan's merge had failed the restart test.** It had only moved a restart to just after the plan's last round, where a real bug waited.
+Five sites had then remembered the null fit, in memory. The plan's first upload names the remembered fit, so each of them, once restarted, could not replay
+that round. The plan began again at each of six restarts, until all had forgotten. Any admitted model would have met the same. The fits are now on disk.
+
+## What is left
+
+One admitted model at 620,000 people and 14 sites, on a busy machine, with a worker of few threads at each site:
+
+| step | seconds | round trips |
+|---|---|---|
+| submitting, until the first round | 0.5 | 5 |
+| admission | 1.4 | 14, or 13 with one privacy group |
+| plan | 0.3 | 3 |
+| building the model and the design, and the first read | 0.6 to 0.9 | |
+| the slowest batch | 3.1 | 36: 5 of filters, 10 of series, 20 of Newton-Raphson, and the signature |
+| keepers, witnesses and the poll | 0.3 | 4 |
+| exporting | 0.4 | 4 |
+
+Three of the five batches needed no Newton-Raphson, and took 15 or 16 rounds. So a few rare variants cost 1.7 s, and 3 s would be missed without them too.
+`--condition` makes a new model, with its null fit and five rounds for the variant's filters. That is the time that it adds.
+
+Thirty scans beside it, with 9,000 people and all nodes on six cores, raised a round from about 85 ms to 90 to 110 ms. We found no queue in which a look-up
+waits behind them. That is no test of the week at full size, where a look-up shares each worker's cores equally with the pass.
+
+| not built | why |
+|---|---|
+| Replay the checks on remembered totals, and confirm equal inputs in one round. | It would save about seven rounds, but only the null fit may be reused. |
+| Prove a Newton-Raphson point in range from the length of its step. | A site's own coefficients are private. The public bound on them holds only for the last two or three steps (reasoned). |
+| Let a site that is out of range send noise, in the round of the sums. | It would save ten rounds, but opens a total before its check, and hides it only statistically. |
+| Assume that all are in range, and repeat the job with the votes if one declines. | It would save ten too, but tells the coordinator which site that was. |
+| Start Newton-Raphson for a variant while others are still in their series. | Up to eight rounds. The two would have to share one job's workers. This is the next to try. |
+| Keep the gateway's model after its scan. | Building it takes 0.2 s of the largest site's CPU. |

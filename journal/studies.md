@@ -15,8 +15,8 @@ study can gain no scan. A study that is not full cannot be approved. `study appr
 `consent --study` writes one ordinary consent for each request, so neither can lift more than the single commands.
 
 A hold can still appear, or move to edited data, between reading and signing. So each listing saves the digests that it showed, and the
-signing command uses those. A digest to copy from one command to the next would do the same, but only for those who pass it. Somebody
-who has listed nothing signs what waits, as with `scan approve`.
+signing command uses those. A digest to copy from one command to the next would do the same, but only for those who pass it. At first somebody
+who had listed nothing signed what waited. That special case is gone: no listing is an empty one.
 
 ## One approval
 
@@ -42,12 +42,20 @@ their own, in which they count for each other.
 ## Look-ups
 
 The sites sign batches of 512 rows. Verifying 200 variants in 1,000 whole-genome scans would take 200,000 batches, at the 9 KB each of
-the trial below about 2 GB. So the coordinator copies the rows out, and the reader trusts it. A Merkle tree over each batch's rows would allow proofs, but
+the trial below about 2 GB. So the coordinator copies the rows out. The reader then verifies up to 500 batches: the 250 with the smallest p-values, and
+250 at random, which catch a forgery of 2% of the others with a probability of 99%. A row that is left out goes unnoticed. A Merkle tree over each batch's rows would allow proofs, but
 changes what the sites sign. It was not built.
 
 With 1,000 scans of 20,000 variants on SQLite, 200 variants took 3.4 to 3.8 s, and 0.2 s of the client's CPU, on a shared machine
 with three times more busy threads than cores. Every one of the 40,000 batches had a wanted variant.
 
-The coordinator lists each scan's batches without their rows, and then reads the wanted ones. A scan of 9 million variants has 17,600
-to list, so 1,000 such scans should take minutes. That was not measured. SQLite's table of claims would need the batch's sequence number,
-as PostgreSQL's has, to find a batch directly.
+That version listed all of a scan's batches to find the wanted ones. And for over 64 names it fetched the whole variant list, which we noticed only
+because the index below gained so little: 1.0 to 2.0 s against 0.9 to 1.1 s, for ten scans of 2 million variants. The names now take one pass at the coordinator.
+
+| finding a variant's batch in SQLite | verdict |
+|---|---|
+| the sequence number in the table of claims, as PostgreSQL has it | every claim of an existing ledger would have to be rewritten |
+| a map in the coordinator's memory | over 200 MB for 1,000 scans, and minutes to build after each start (reasoned) |
+| **an index on the block of 512 variants, computed from each batch's own list** | chosen: no new format, and the claims show if damage hides a batch |
+
+Each wanted batch is still read, hashed and decoded whole, at about 100 µs of CPU, of which a third is in the ledger's one reading process.

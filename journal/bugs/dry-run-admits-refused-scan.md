@@ -15,6 +15,9 @@ subtracted unchecked. The check would need a form that reveals only its verdict.
 the voters alone would not do. In the test's case every site votes, and only the pooled information shows the fault. An unrecorded count would also let an
 analyst move a filter until one person's value changes a vote.
 
+Running the null fit on a secret half of each site's people would give nearly the same verdicts. But repeats would average that noise away, and a rare level could
+lose its vote by chance. And five of the six such refusals in [a trial](../a-study-as-a-new-user.md) were of held scans, of which no sum may be opened before the approval.
+
 **Cost.** None so far.
 
 **Test.** `tests/known_issues/test_dry_runs.py::test_a_dry_run_does_not_admit_a_scan_that_is_refused`.
