@@ -24,8 +24,8 @@ def test_a_look_up_receives_a_small_part_of_a_long_list(tmp_path):
             listed.write(f"22\t{10**8 + number}\trs{pow(number, 5, 10**9 + 7)}\tA\tG\n")
     with Rig(data, tmp_path / "rig", old_disks=False, workers=1, policy="none") as rig:
         cluster, network = rig.cluster, rig.network
-        # A selection by ID needs the whole list, and so shows what that costs.
-        (tmp_path / "ids").write_text("".join(f"syn{number}\n" for number in range(1000)))
+        # This many names need the whole list, and so show what that costs.
+        (tmp_path / "ids").write_text("".join(f"syn{number}\n" for number in range(30_000)))
         wide = cluster.scan(*MODEL, "--extract", tmp_path / "ids")
         with_whole_list = network.bytes_to_analysts
         second = [row for row in rows_of(wide) if row["CHROM"] == "2"][3:20]
@@ -35,6 +35,9 @@ def test_a_look_up_receives_a_small_part_of_a_long_list(tmp_path):
         export = cluster.scan(*MODEL, "--region", region)
         for name in (lead["ID"], "{CHROM}:{POS}:{REF}:{ALT}".format(**lead)):
             cluster.scan(*MODEL, "--region", region, "--condition", name)
+        (tmp_path / "ids").write_text("".join(f"syn{number}\n" for number in range(0, 1000, 5)))
+        named = rows_of(cluster.scan(*MODEL, "--extract", tmp_path / "ids"))
+        assert [row["ID"] for row in named] == [row["ID"] for row in rows_of(wide)[::5]]
         assert network.bytes_to_analysts - with_whole_list < with_whole_list / 4
 
         for found, expected in zip(rows_of(export), second, strict=True):
