@@ -276,9 +276,17 @@ async fn export(
 
 /// Records the scan's status and rows, as any coordinator that responds gives them.
 async fn observe(cluster: &Cluster, id: &ScanId) -> Option<ScanState> {
-    let mut analyst = cluster.analyst("analyst");
-    let fetch = async { Ok::<_, Error>((analyst.status(id).await?, analyst.results(id).await?)) };
-    let fetched = timeout(READ_TIMEOUT, fetch).await.ok()?;
+    let fetch = async |mut analyst: Analyst| {
+        Ok::<_, Error>((analyst.status(id).await?, analyst.results(id).await?))
+    };
+    let mut fetched = timeout(READ_TIMEOUT, fetch(cluster.analyst("analyst"))).await.ok()?;
+    // While no site can know of the scan, only an analyst who does can be owed a better answer.
+    let is_forgotten = lock(&cluster.trace).forgotten_until > Some(Instant::now());
+    if is_forgotten && fetched.as_ref().is_err_and(|it| it.to_string().contains("there is no scan"))
+    {
+        lock(&cluster.trace).count("readings repeated by an analyst who remembers");
+        fetched = timeout(READ_TIMEOUT, fetch(cluster.remembering_analyst())).await.ok()?;
+    }
     let mut trace = lock(&cluster.trace);
     let is_beyond_repair = trace.is_beyond_repair;
     let scan = trace.scans.get_mut(id).expect("it was submitted");
@@ -302,18 +310,20 @@ async fn observe(cluster: &Cluster, id: &ScanId) -> Option<ScanState> {
     let state = status.state;
     let (rows, refused) = (rows(&results).collect(), refused(&results).collect());
     let test = |variant| {
-        let mut cells = results.extra_cells(variant);
+        let mut cells = extra_cells(&results, variant, true);
         Some((variant, (cells.next()??, cells.next()??)))
     };
     let heterogeneity = scanned_variants().filter_map(test).collect();
+    let is_served = |&variant: &u32| matches!(results.get(variant), VariantStatus::Published(..));
     let observation = ClientObservation {
         at: Instant::now(),
         status,
         rows,
-        served: results.published() as usize,
+        served: (0..results.list.len()).filter(is_served).count(),
         refused,
         heterogeneity,
     };
+    tracing::debug!(%id, %state, served = observation.served, "a reading");
     let is_reduced = observation.rows.values().any(|row| row.sites != scan.request.sites);
     let is_first_export = state == ScanState::Complete && !scan.finished;
     scan.observations.push(observation);
@@ -327,9 +337,19 @@ fn rows(results: &Results) -> impl Iterator<Item = (u32, ObservedRow)> {
     scanned_variants().filter_map(|variant| {
         let VariantStatus::Published(cohort, outcome) = results.get(variant) else { return None };
         let (sites, sample_count) = (cohort.sites.clone(), cohort.people);
-        let extra_cells = results.extra_cells(variant).collect();
+        let extra_cells = extra_cells(results, variant, false).collect();
         Some((variant, ObservedRow { sites, sample_count, outcome, extra_cells }))
     })
+}
+
+/// Returns either a lead's test of heterogeneity, which comes after the last row, or a row's own cells.
+fn extra_cells(
+    results: &Results,
+    variant: u32,
+    of_test: bool,
+) -> impl Iterator<Item = Option<f64>> {
+    let cells = results.extra_columns().zip(results.extra_cells(variant));
+    cells.filter(move |(column, _)| column.name().starts_with("HET_") == of_test).map(|it| it.1)
 }
 
 fn refused(results: &Results) -> impl Iterator<Item = u32> {

@@ -205,6 +205,16 @@ impl Cluster {
         Analyst::new(lock(&self.analysts_charter).clone(), identity(name), Arc::new(dialer))
     }
 
+    /// Returns an analyst who has kept the last position that was read, as the command line does.
+    /// The others keep none, so that they cannot make up for a site's failure to notice a rollback.
+    pub(crate) fn remembering_analyst(&self) -> Analyst {
+        let path = self.disks.path().join("analyst.position");
+        std::fs::write(&path, &lock(&self.trace).read_position).expect("the folder is writable");
+        let mut analyst = self.analyst("analyst");
+        analyst.position_file = Some(path);
+        analyst
+    }
+
     pub(crate) fn state_dir(&self, site: &str) -> PathBuf {
         self.disks.path().join(site)
     }

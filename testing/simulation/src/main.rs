@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use clap::Parser;
-use cofit_simulation::{Dataset, simulate, simulate_lost_disks};
+use cofit_simulation::{Dataset, simulate, simulate_faults, simulate_lost_disks};
 use tokio::time::Instant;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::FormatTime;
@@ -27,6 +27,9 @@ struct Args {
     /// Run the schedules in which coordinators and sites lose their disks
     #[arg(long)]
     lost_disks: bool,
+    /// Run genome-wide scans that test heterogeneity, at nine sites
+    #[arg(long)]
+    loci: bool,
     /// Start no more schedules once one has failed
     #[arg(long)]
     fail_fast: bool,
@@ -46,7 +49,7 @@ impl FormatTime for VirtualTime {
 
 fn main() -> ExitCode {
     let args = Args::parse();
-    let dataset = Dataset::new();
+    let dataset = if args.loci { Dataset::with_loci() } else { Dataset::new() };
     if args.verbose {
         tracing_subscriber::fmt()
             .with_max_level(tracing::Level::DEBUG)
@@ -56,7 +59,11 @@ fn main() -> ExitCode {
     }
     let [next, passed, failed] = [0; 3].map(AtomicU64::new);
     let totals = Mutex::new(BTreeMap::new());
-    let simulate = if args.lost_disks { simulate_lost_disks } else { simulate };
+    let simulate = match (args.lost_disks, args.loci) {
+        (true, _) => simulate_lost_disks,
+        (_, true) => simulate_faults,
+        _ => simulate,
+    };
     let work = || {
         while let taken = next.fetch_add(1, Relaxed)
             && taken < args.schedules

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use cofit_core::format::Stored;
 use cofit_core::{Digest, LedgerPosition, LogEntry, Outcome, SiteName, SiteSet, VariantIndex};
 use cofit_ledger::{Entry, Lease};
 use cofit_masking::Masked;
@@ -58,6 +59,10 @@ pub(crate) struct Trace {
     /// Whether the ledger is an old copy at this moment, and more sites have gone back with it than
     /// the rules allow for.
     pub is_beyond_repair: bool,
+    /// Until when every site that remembers what such a rollback lost is out of reach.
+    pub forgotten_until: Option<Instant>,
+    /// The last signed position that an analyst was sent before it, as a client stores that.
+    pub read_position: Vec<u8>,
     /// The violations up to a rollback of so many sites that they can elect a leader by themselves.
     pub before_a_quorum_forgot: Option<Vec<Violation>>,
     /// The estimates in each scan's last export, or why that could not be made or verified.
@@ -230,6 +235,11 @@ impl Trace {
                     self.losses.push(format!("two batches were served as entry {sequence}"));
                 }
             }
+        }
+        if let Ok(analyst::Reply::Snapshot(snapshot)) = &response
+            && !self.is_beyond_repair
+        {
+            self.read_position = snapshot.head.to_stored();
         }
         let last_counted = |status: &ScanStatus| {
             let of_scan = self.commits.iter().filter(|commit| commit.scan == status.id);

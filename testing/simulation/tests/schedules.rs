@@ -97,6 +97,12 @@ fn a_second_history_is_refused_once_a_site_that_remembers_is_back() {
 }
 
 #[test]
+fn an_analyst_is_told_of_a_rollback_that_no_site_in_reach_knows_of() {
+    let violations = simulate_faults(&Dataset::with_loci(), 106, None).violations;
+    assert!(violations.is_empty(), "{violations:?}");
+}
+
+#[test]
 fn a_second_history_that_is_served_is_noticed() {
     let (dataset, bug) = (&Dataset::new(), Some(InjectedBug::SecondHistoryServed));
     let mut violations = (0..64).flat_map(|seed| simulate(dataset, seed, bug).violations);

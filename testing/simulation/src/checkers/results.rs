@@ -12,6 +12,11 @@ pub(super) fn durable(trace: &Trace) -> CheckResult {
     for (id, scan) in &trace.scans {
         require!(scan.rejections.is_empty(), "scan {id}: {}", scan.rejections[0]);
         for (earlier, later) in scan.observations.iter().zip(scan.observations.iter().skip(1)) {
+            require!(earlier.served <= later.served, "scan {id} serves fewer rows than it did");
+            require!(
+                earlier.heterogeneity.is_empty() || earlier.heterogeneity == later.heterogeneity,
+                "the tests of heterogeneity of scan {id} have changed"
+            );
             for (variant, row) in &earlier.rows {
                 let now = later.rows.get(variant);
                 require!(

@@ -6,7 +6,7 @@ use cofit_ledger::MemorySnapshot;
 use cofit_site::ledger_copy::LedgerCopy;
 use fastrand::Rng;
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{Disk, copy_of, crash, isolate, until_committed};
 use crate::cluster::Cluster;
@@ -82,6 +82,9 @@ pub(crate) async fn roll_back(cluster: &Cluster, backup: Backup, mut rng: Rng) {
         join_all(remembering.iter().map(|site| crash(cluster, site, Duration::ZERO, None))).await;
     }
     let absence = Duration::from_millis(rng.u64(..2) * rng.u64(..20_000));
+    if !is_injected && forgetting.len() >= needed_to_elect {
+        lock(&cluster.trace).forgotten_until = Some(Instant::now() + absence);
+    }
     let read = async {
         cluster.ensure_all_running();
         client::observe_all(cluster).await;
