@@ -2,17 +2,43 @@
 //! the links' heartbeats.
 //!
 //! On a single-threaded runtime these functions run the work in place instead. The simulation uses
-//! such a runtime, and this keeps it deterministic.
+//! such a runtime, and this keeps it deterministic. They do the same on the [threads for batches](spawn_batch).
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::pin;
+use std::sync::OnceLock;
 use std::task::Poll;
 
-use tokio::runtime::{Handle, RuntimeFlavor};
+use cofit_transport::{AbortOnDrop, spawn};
+use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
 use tokio::sync::Semaphore;
 
-fn is_multi_threaded() -> bool {
-    Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread
+thread_local! {
+    static IS_FOR_BATCHES: Cell<bool> = const { Cell::new(false) };
+}
+
+fn may_block() -> bool {
+    IS_FOR_BATCHES.get() || Handle::current().runtime_flavor() != RuntimeFlavor::MultiThread
+}
+
+/// Spawns a large batch on threads that serve no link. There are as many as the caller's runtime has.
+///
+/// The allocator keeps free memory for each thread. With [`block_in_place_future`], batches would pass
+/// through the whole blocking pool, and leave their memory at every thread: see `journal/row-cost.md`.
+pub(crate) fn spawn_batch(batch: impl Future<Output = ()> + Send + 'static) -> AbortOnDrop<()> {
+    static RUNTIME: OnceLock<Runtime> = OnceLock::new();
+    let start = || {
+        Builder::new_multi_thread()
+            .worker_threads(Handle::current().metrics().num_workers())
+            .thread_name("batches")
+            .on_thread_start(|| IS_FOR_BATCHES.set(true))
+            .enable_time()
+            .build()
+            .expect("the threads for batches start")
+    };
+    let _entered = (!may_block()).then(|| RUNTIME.get_or_init(start).enter());
+    spawn(batch)
 }
 
 /// Runs `work` on the runtime's blocking pool and returns its result.
@@ -27,7 +53,7 @@ fn is_multi_threaded() -> bool {
 pub(crate) async fn run_blocking<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> T {
-    if !is_multi_threaded() {
+    if may_block() {
         return work();
     }
     match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
@@ -41,7 +67,7 @@ pub(crate) async fn run_blocking<T: Send + 'static>(
 /// [`tokio::task::block_in_place`].
 pub(crate) async fn block_in_place_future<F: Future>(future: F) -> F::Output {
     let mut future = pin!(future);
-    if !is_multi_threaded() {
+    if may_block() {
         return future.await;
     }
     poll_fn(|context| tokio::task::block_in_place(|| future.as_mut().poll(context))).await

@@ -55,7 +55,6 @@ use cofit_phenotypes::TableError;
 use cofit_protocol::site::GatewayInstance;
 use cofit_protocol::{Charter, CharterChain};
 use cofit_transport::{Dial, Link};
-use tokio::runtime::Handle;
 use tokio::sync::{Mutex, Semaphore, mpsc};
 use tokio::task::JoinSet;
 
@@ -152,9 +151,6 @@ struct GatewayState {
     trait_counting_lock: Arc<Mutex<()>>,
     /// Lets [`MAX_COMPUTING_PLANS`] plans compute at once.
     planning_permits: Semaphore,
-    /// Lets one large batch compute for each of the runtime's threads. More would only take turns on
-    /// the cores, and push each other's rows out of the caches.
-    batch_permits: Semaphore,
     /// Lets one scan at a time keep a copy of the phenotypes.
     table_copy_lock: std::sync::Mutex<()>,
 }
@@ -218,7 +214,6 @@ impl Gateway {
             heterogeneity_lock: Default::default(),
             traits_lock: Mutex::default(),
             trait_counting_lock: Arc::default(),
-            batch_permits: Semaphore::new(Handle::current().metrics().num_workers()),
             planning_permits: Semaphore::new(MAX_COMPUTING_PLANS),
             table_copy_lock: Default::default(),
             credentials,

@@ -346,7 +346,7 @@ impl CoordinatorSession {
             withdrawals: None,
             ledger_withdrawals: self.ledger_withdrawals.clone(),
         };
-        let task = spawn(job.run(sites.clone(), sum));
+        let task = job.spawn(sites.clone(), sum);
         let _reservation = [reservation, self.sender.link.reserve(JOB_OVERHEAD_BYTES)];
         self.jobs.insert(id, RunningJob { pending_total, limit, task, saved_rounds, _reservation });
         Ok(())

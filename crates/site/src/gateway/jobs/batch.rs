@@ -24,7 +24,7 @@ use super::earlier_plans::PLANNED_BY_EARLIER_RELEASE;
 use super::recipe::{disallowed_column, is_eligible};
 use super::site_job::SiteJob;
 use super::{DeclineReason, GatewayState, VerifiedPlan, model};
-use crate::blocking::{block_in_place_future, poll_with_permit};
+use crate::blocking::block_in_place_future;
 use crate::gateway::context_cache::{ContextCache, VerifiedFreeze};
 use crate::gateway::models::ModelChoice;
 use crate::gateway::rounds::RemoteSum;
@@ -75,16 +75,14 @@ impl SiteJob for BatchJob {
         true
     }
 
+    fn is_large_batch(&self) -> bool {
+        self.row_count() > 2 * BATCH_VARIANTS as usize
+    }
+
     async fn run(&self, sites: SiteSet, sum: &mut RemoteSum) {
         let site = sum.sender.site.clone();
-        let fit = async {
-            let records = self.fit(&site, &sites, sum).await;
-            super::finish_group(sum, records).await;
-        };
-        match self.is_large() {
-            true => poll_with_permit(&site.batch_permits, block_in_place_future(fit)).await,
-            false => fit.await,
-        }
+        let records = self.fit(&site, &sites, sum).await;
+        super::finish_group(sum, records).await;
     }
 }
 
@@ -131,12 +129,6 @@ impl BatchJob {
             variants.overlaps(&in_chunk)
                 || conditioning.iter().any(|c| in_chunk.contains(&c.variant))
         })
-    }
-
-    /// Returns whether the job computes for so long between two rounds that it must not do so on one
-    /// of the runtime's threads.
-    pub(super) fn is_large(&self) -> bool {
-        self.row_count() > 2 * BATCH_VARIANTS as usize
     }
 
     fn row_count(&self) -> usize {

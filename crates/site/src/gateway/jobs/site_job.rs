@@ -1,14 +1,15 @@
 //! Defines what a kind of job must provide, and the steps that all kinds share.
 
 use std::fmt;
-use std::pin::Pin;
 use std::sync::Arc;
 
 use cofit_core::defence::Defence;
 use cofit_core::{CHUNK_VARIANTS, Digest, SiteSet};
 use cofit_protocol::site::Reply;
+use cofit_transport::{AbortOnDrop, spawn};
 
 use super::{DeclineReason, GatewayState, frozen_genotypes};
+use crate::blocking::spawn_batch;
 use crate::gateway::context_cache::{VerifiedFreeze, VerifiedScan};
 use crate::gateway::inputs;
 use crate::gateway::rounds::RemoteSum;
@@ -48,9 +49,12 @@ pub(super) trait SiteJob: fmt::Display + Send + Sync + 'static {
     fn pins_its_inputs(&self) -> bool {
         false
     }
-}
 
-type Running = Pin<Box<dyn Future<Output = ()> + Send>>;
+    /// Returns whether the job is a batch that computes for too long to share the links' threads.
+    fn is_large_batch(&self) -> bool {
+        false
+    }
+}
 
 /// A [`SiteJob`] of any kind, which is ready to start.
 pub(in crate::gateway) struct ResolvedJob {
@@ -58,22 +62,23 @@ pub(in crate::gateway) struct ResolvedJob {
     pub subject: Digest,
     /// What the audit log calls the job.
     pub description: String,
-    start: Box<dyn FnOnce(SiteSet, RemoteSum) -> Running + Send>,
+    start: Box<dyn FnOnce(SiteSet, RemoteSum) -> AbortOnDrop<()> + Send>,
 }
 
 impl ResolvedJob {
     pub(super) fn of(job: impl SiteJob) -> Self {
         let (subject, description) = (job.subject(), job.to_string());
-        let start = move |sites, sum| Box::pin(supervise(job, subject, sites, sum)) as Running;
+        let start = move |sites, sum| {
+            let start = if job.is_large_batch() { spawn_batch } else { spawn };
+            start(Box::pin(supervise(job, subject, sites, sum)))
+        };
         Self { subject, description, start: Box::new(start) }
     }
 
-    /// Runs the job, and replies with this site's signature of the record, or its reason to decline.
+    /// Starts the job, which replies with this site's signature of the record, or its reason to decline.
     ///
-    /// # Cancel safety
-    ///
-    /// The session drops this future whenever the coordinator ends the job or the link fails.
-    pub(in crate::gateway) fn run(self, sites: SiteSet, sum: RemoteSum) -> Running {
+    /// The session drops the handle whenever the coordinator ends the job or the link fails.
+    pub(in crate::gateway) fn spawn(self, sites: SiteSet, sum: RemoteSum) -> AbortOnDrop<()> {
         (self.start)(sites, sum)
     }
 }
