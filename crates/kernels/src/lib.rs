@@ -31,6 +31,7 @@
 //! ```
 
 mod carriers;
+mod dosage_rows;
 mod early_read;
 mod first_read;
 mod parts;
@@ -47,6 +48,7 @@ use cofit_regression::{Design, DesignShape, Partials, SampleGroup, ScanOptions, 
 
 use self::carriers::CarrierLimits;
 pub use self::carriers::limit_carriers;
+pub use self::dosage_rows::{DosageRows, STEPS_PER_ALLELE, SampleVectors};
 pub use self::early_read::EarlyRead;
 use self::parts::PartSets;
 pub use self::vectorised::Scratch;

@@ -15,6 +15,7 @@ use cofit_qc::Survey;
 use cofit_regression::{Ancestry, Partials, Task};
 use serde::{Deserialize, Serialize};
 
+use super::matrix_query::{MatrixAnswer, MatrixQuery};
 use super::model_inputs::ModelInputs;
 
 /// A worker that counts a chunk for up to this many scans takes their first reads too. With more, reading
@@ -170,6 +171,8 @@ pub enum ChunkQuery {
     Frequencies,
     /// Asks which variants of the whole list with this digest are A/T or C/G SNPs.
     Palindromes(Digest),
+    /// Asks about the dosages of some variants in this chunk and in others.
+    Matrix(MatrixQuery),
 }
 
 /// A worker's first message, which says what it can do.
@@ -221,6 +224,8 @@ pub enum TaskOutput {
     /// that list. It is empty if the worker's file is unreadable or has another list, and `None` if its
     /// settings name no file.
     Palindromes(Option<Vec<u8>>),
+    /// The answer to [`ChunkQuery::Matrix`].
+    Matrix(MatrixAnswer),
 }
 
 /// Returns how many full-sized requests a worker may have in flight: for each thread one to compute

@@ -10,6 +10,7 @@ mod context;
 mod designs;
 mod early_reads;
 mod fused_run;
+pub(crate) mod matrix_query;
 pub mod messages;
 pub mod model_inputs;
 mod queries;

@@ -13,7 +13,7 @@ use crate::BoxError;
 impl ChunkQuery {
     /// Returns whether the query decodes a whole chunk, and so takes one of the worker's threads.
     pub(super) fn computes(&self) -> bool {
-        matches!(self, Self::Summary { .. } | Self::Survey(_))
+        matches!(self, Self::Summary { .. } | Self::Survey(_) | Self::Matrix(_))
     }
 
     /// Answers the query. This blocks the thread.
@@ -37,6 +37,7 @@ impl ChunkQuery {
                 let records = source.read(chunk, &source.variants_of(chunk))?;
                 TaskOutput::Survey(Survey::of_chunk(&records, &layout)?)
             }
+            Self::Matrix(query) => TaskOutput::Matrix(query.answer(source)?),
             Self::Dosages(variant) => {
                 let (mut decoded, mut dosages) = (Dosages::default(), Vec::new());
                 source.read(chunk, &[variant])?.decode(variant, &mut decoded)?;

@@ -64,6 +64,9 @@ impl TaskKind {
             | (Self::Describe(ChunkQuery::Palindromes(_)), TaskOutput::Palindromes(_))
             | (Self::Describe(ChunkQuery::Copy), TaskOutput::Copy(_))
             | (Self::Describe(ChunkQuery::Summary { .. }), TaskOutput::Summary(_)) => true,
+            (Self::Describe(ChunkQuery::Matrix(query)), TaskOutput::Matrix(answer)) => {
+                query.accepts(answer)
+            }
             (Self::Describe(ChunkQuery::Dosages(_)), TaskOutput::Dosages(dosages)) => {
                 dosages.iter().all(|dosage| dosage.is_nan() || (0.0..=2.0).contains(dosage))
                     && manifest.is_some_and(|manifest| manifest.samples.len() == dosages.len())
