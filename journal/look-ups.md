@@ -89,6 +89,18 @@ Each change's own gain is a count of round trips from the audit log or from the 
 
 A job that finds a lock taken now costs one round more than before.
 
+These are the median and the slowest from `bench/look_up.py`, in one run each on a machine with a load average of 75 to 150 on 32 cores. The small cohort's
+runs were simultaneous, with a list of 20,000 variants. The newest program also has that day's other changes. Every idle target is missed.
+
+| | look-ups of each kind | an admitted model | a new model |
+|---|---|---|---|
+| 9,000 people, `e75d93ed` | 5 | 15.2 and 15.8 s | 15.2 and 17.0 s |
+| `cb68241b` | 20 | 5.5 and 8.6 s | 7.8 and 10.9 s |
+| now | 20 | 4.6 and 6.8 s | 6.8 and 9.7 s |
+| now, with `--week` over 110,000 variants, on four cores | 10 | 6.6 and 8.2 s | 8.0 and 10.3 s |
+| 620,000 people at 14 sites, `cb68241b` | 4 | 9.9 and 10.2 s | 12.0 and 12.5 s |
+| now | 4 | 9.1 and 9.6 s | 11.1 and 12.2 s |
+
 **Why the plan's merge had failed the restart test.** It had only moved a restart to just after the plan's last round, where a real bug waited.
 Five sites had then remembered the null fit, in memory. The plan's first upload names the remembered fit, so each of them, once restarted, could not replay
 that round. The plan began again at each of six restarts, until all had forgotten. Any admitted model would have met the same. The fits are now on disk.

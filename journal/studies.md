@@ -59,3 +59,6 @@ because the index below gained so little: 1.0 to 2.0 s against 0.9 to 1.1 s, for
 | **an index on the block of 512 variants, computed from each batch's own list** | chosen: no new format, and the claims show if damage hides a batch |
 
 Each wanted batch is still read, hashed and decoded whole, at about 100 µs of CPU, of which a third is in the ledger's one reading process.
+
+On a busy machine, `bench/known_variants.py --scans 2` took 0.63 to 0.68 s at 9 million variants with all 400 rows verified, against 2.1 to 4.2 s with none.
+A hundred scans, with each of the 200 variants in another batch, took 1.4 s. That projects to at most 14 s for 1,000 scans, if the ledger is in the page cache.
