@@ -36,6 +36,7 @@
 mod contribution;
 mod epoch;
 mod error;
+mod field_lists;
 mod fixed_point;
 mod identity;
 mod kem;

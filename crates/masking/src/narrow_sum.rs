@@ -13,11 +13,12 @@ use std::ops::Range;
 
 use bytemuck::cast_slice;
 use cofit_core::defence::Defence;
-use cofit_core::sum::{Fields, Forecast};
+use cofit_core::sum::Fields;
 
+use crate::field_lists::FieldLists;
 use crate::packing::low_bits;
 use crate::tag::FIELD_TAG_SUMS;
-use crate::widths::{LearntSpreads, usable, width_for};
+use crate::widths::{LearntSpreads, width_for};
 use crate::{Contribution, Residues};
 
 /// The most fields that share a checksum, and are sent again together. Tuned for bytes.
@@ -35,40 +36,24 @@ const MIN_BLOCKS_TO_LEARN: usize = 128;
 /// One site's state in one exact sum of [`Fields`], which usually takes one to three rounds.
 ///
 /// Call [`Self::contribution`] and [`Self::accept`] in turn, until that returns the totals.
-#[derive(Default)]
 pub struct NarrowSum {
-    /// The fields whose range is proved. They go in the first round.
-    proved: FieldList,
-    proved_widths: Vec<u8>,
-    /// The other fields. Each one's total is its forecast centre until its block's checksum has matched.
-    near: FieldList,
-    /// The forecast spread and the kind of each of those.
-    near_spreads: Vec<f32>,
-    near_kinds: Vec<u8>,
-    /// The message's order: whether each run of fields is from `near`, and its length.
-    runs: Vec<(bool, usize)>,
+    /// The fields of each part. Those whose range is proved go in the first round.
+    parts: Vec<FieldLists>,
     /// The blocks of the present round.
     sent: Vec<Block>,
     /// The blocks that wait for the sample.
     held_back: Vec<Block>,
     spreads: LearntSpreads,
     /// This site's checksum over all fields.
-    own_checksum: u128,
+    own_checksum: Checksum,
     /// The total of the sites' checksums, once the first round has brought it.
     checksum: Option<u128>,
     is_in_words: bool,
 }
 
-/// This site's values of some fields, and the candidates for their totals.
-#[derive(Default)]
-struct FieldList {
-    values: Vec<i64>,
-    totals: Vec<i64>,
-}
-
 /// Neighbouring fields of one part, which share a checksum.
 struct Block {
-    /// The block's place in [`NarrowSum::near`].
+    /// The block's place in [`FieldLists::values`].
     range: Range<usize>,
     part: usize,
     failed_tries: u8,
@@ -77,26 +62,12 @@ struct Block {
 impl NarrowSum {
     /// Prepares the first round. All sites must have the same forecasts.
     pub fn new(fields: Fields) -> Self {
-        let is_near = |forecast: &Forecast| matches!(forecast, Forecast::Near { .. });
-        let count = fields.forecasts().iter().filter(|forecast| is_near(forecast)).count();
-        let mut sum = Self {
-            near: FieldList {
-                values: Vec::with_capacity(count),
-                totals: Vec::with_capacity(count),
-            },
-            near_spreads: Vec::with_capacity(count),
-            near_kinds: Vec::with_capacity(count),
-            own_checksum: checksum_of(fields.values()),
-            ..Self::default()
-        };
-        let mut blocks = Vec::new();
-        for (part, indices) in fields.parts().enumerate() {
-            let (start, mut values) = (sum.near.values.len(), &fields.values()[indices.clone()]);
-            for run in fields.forecasts()[indices].chunk_by(|a, b| is_near(a) == is_near(b)) {
-                sum.push_run(values.split_off(..run.len()).expect("each field has a value"), run);
-            }
-            let end = sum.near.values.len();
-            blocks.extend((start..end).step_by(BLOCK_FIELDS).map(|first| Block {
+        let (mut parts, mut blocks, mut checksum) = (Vec::new(), Vec::new(), Checksum::default());
+        for (part, fields) in fields.into_parts().enumerate() {
+            checksum = checksum.with(&fields.values);
+            parts.push(FieldLists::new(fields));
+            let end = parts[part].values.len();
+            blocks.extend((0..end).step_by(BLOCK_FIELDS).map(|first| Block {
                 range: first..end.min(first + BLOCK_FIELDS),
                 part,
                 failed_tries: 0,
@@ -106,42 +77,28 @@ impl NarrowSum {
         let waits =
             |_: &mut Block| learns && number.next().is_some_and(|n| n % BLOCKS_PER_SAMPLE > 0);
         let held_back = blocks.extract_if(.., waits).collect();
-        Self { sent: blocks, held_back, ..sum }
-    }
-
-    /// Adds fields that are either all near a centre or all proved.
-    fn push_run(&mut self, values: &[i64], forecasts: &[Forecast]) {
-        let is_near = matches!(forecasts[0], Forecast::Near { .. });
-        self.runs.push((is_near, values.len()));
-        if is_near { &mut self.near } else { &mut self.proved }.values.extend(values);
-        for forecast in forecasts {
-            match *forecast {
-                Forecast::AtMost(limit) => {
-                    self.proved_widths.push((64 - limit.leading_zeros()) as u8)
-                }
-                Forecast::Any => self.proved_widths.push(64),
-                Forecast::Near { centre, spread, kind } => {
-                    self.near.totals.push(centre);
-                    self.near_spreads.push(usable(spread));
-                    self.near_kinds.push(kind);
-                }
-            }
+        Self {
+            parts,
+            sent: blocks,
+            held_back,
+            spreads: LearntSpreads::default(),
+            own_checksum: checksum,
+            checksum: None,
+            is_in_words: false,
         }
     }
 
-    /// Returns the values or the totals in the message's order.
-    fn in_order(&self, of: fn(&FieldList) -> &[i64]) -> Vec<i64> {
-        let mut lists = [of(&self.proved), of(&self.near)];
-        let run = |&(is_near, length): &(bool, usize)| {
-            lists[usize::from(is_near)].split_off(..length).expect("the runs cover the lists")
-        };
-        Vec::from_iter(self.runs.iter().map(run)).concat()
+    /// Returns this site's values, or else the totals, in the message's order.
+    fn in_order(&self, wants_totals: bool) -> Vec<i64> {
+        let mut all = Vec::with_capacity(self.own_checksum.count);
+        self.parts.iter().for_each(|part| part.append_to(&mut all, wants_totals));
+        all
     }
 
     /// Returns what this site adds in the next round.
     pub fn contribution(&self) -> Contribution {
         if self.is_in_words {
-            return Contribution::Words(self.in_order(|list| &list.values));
+            return Contribution::Words(self.in_order(false));
         }
         Contribution::Residues(pulp::Arch::new().dispatch(
             #[inline(always)]
@@ -151,11 +108,12 @@ impl NarrowSum {
 
     #[inline(always)]
     fn residues(&self) -> Residues {
-        let (checksum, proved) = match self.checksum {
-            None => (self.own_checksum, self.proved.values.len()),
-            Some(_) => (0, 0),
+        let (checksum, with_proved) = match self.checksum {
+            None => (self.own_checksum.sum, &self.parts[..]),
+            Some(_) => (0, &[][..]),
         };
-        let count = proved + self.sent.iter().map(|it| it.range.len()).sum::<usize>();
+        let proved = with_proved.iter().map(|part| part.proved.len());
+        let count: usize = proved.chain(self.sent.iter().map(|block| block.range.len())).sum();
         // The masking appends its tag to both vectors.
         let room = count + FIELD_TAG_SUMS;
         let mut mine = Residues {
@@ -163,14 +121,16 @@ impl NarrowSum {
             widths: Vec::with_capacity(room),
             checksum,
         };
-        mine.values.extend_from_slice(cast_slice(&self.proved.values[..proved]));
-        mine.widths.extend_from_slice(&self.proved_widths[..proved]);
+        for part in with_proved {
+            mine.values.extend(part.proved.iter().map(|field| field.value as u64));
+            mine.widths.extend(part.proved.iter().map(|field| field.width));
+        }
         for block in &self.sent {
-            let (start, range) = (mine.values.len(), block.range.clone());
-            mine.values.extend_from_slice(cast_slice(&self.near.values[range.clone()]));
+            let (start, part, range) =
+                (mine.values.len(), &self.parts[block.part], block.range.clone());
+            mine.values.extend_from_slice(cast_slice(&part.values[range.clone()]));
             let (factors, mut limits) = (self.spreads.of(block.part), [0.0; BLOCK_FIELDS]);
-            let forecasts =
-                self.near_spreads[range.clone()].iter().zip(&self.near_kinds[range.clone()]);
+            let forecasts = part.spreads[range.clone()].iter().zip(&part.kinds[range.clone()]);
             for (limit, (spread, &kind)) in limits.iter_mut().zip(forecasts) {
                 *limit = spread * factors[usize::from(kind)];
             }
@@ -203,8 +163,14 @@ impl NarrowSum {
             Contribution::Residues(total) => total,
             Contribution::Reals(_) => panic!("a total has the shape of its contributions"),
         };
-        let mut start = if self.checksum.is_none() { self.proved.values.len() } else { 0 };
-        self.proved.totals.extend_from_slice(cast_slice(&values[..start]));
+        let mut start = 0;
+        for part in self.parts.iter_mut().filter(|_| self.checksum.is_none()) {
+            part.proved
+                .iter_mut()
+                .zip(&values[start..])
+                .for_each(|(it, &total)| it.total = total as i64);
+            start += part.proved.len();
+        }
         let checksum = *self.checksum.get_or_insert(checksum);
         let mut next = std::mem::take(&mut self.held_back);
         let (mut sample, arch) = (Vec::new(), pulp::Arch::new());
@@ -213,7 +179,8 @@ impl NarrowSum {
             let place = start..start + block.range.len();
             start = place.end;
             let (residues, range) = (&mut values[place.clone()], block.range.clone());
-            let candidates = &mut self.near.totals[range.clone()];
+            let part = &mut self.parts[block.part];
+            let candidates = &mut part.totals[range.clone()];
             if !arch.dispatch(
                 #[inline(always)]
                 || decode(residues, &widths[place], candidates),
@@ -224,8 +191,8 @@ impl NarrowSum {
             let totals: &[i64] = cast_slice(residues);
             if learns {
                 sample.extend(range.zip(totals).zip(&*candidates).map(|((at, total), &centre)| {
-                    let distance = total.abs_diff(centre) as f32 / self.near_spreads[at];
-                    (block.part, self.near_kinds[at], distance)
+                    let distance = total.abs_diff(centre) as f32 / part.spreads[at];
+                    (block.part, part.kinds[at], distance)
                 }));
             }
             candidates.copy_from_slice(totals);
@@ -235,8 +202,8 @@ impl NarrowSum {
         }
         self.sent = next;
         if self.sent.is_empty() {
-            let totals = self.in_order(|list| &list.totals);
-            if checksum_of(&totals) == checksum || !Defence::Tag.is_enabled() {
+            let totals = self.in_order(true);
+            if Checksum::default().with(&totals).sum == checksum || !Defence::Tag.is_enabled() {
                 return Some(totals);
             }
             self.is_in_words = true;
@@ -301,9 +268,20 @@ fn mix_of_others(values: &[u64], left_out: usize) -> u64 {
     products.fold(0, u64::wrapping_add).wrapping_sub(own)
 }
 
-/// Returns a linear combination of whole integers, in a ring 64 bits wider than they are. It changes
-/// if one of them does, and with probability 1 - 2^-63 if several do.
-fn checksum_of(values: &[i64]) -> u128 {
-    let product = |(place, &value)| (i128::from(value) * i128::from(coefficient(place))) as u128;
-    values.iter().enumerate().map(product).fold(0, u128::wrapping_add)
+/// A linear combination of whole integers, in a ring 64 bits wider than they are. It changes if one of
+/// them does, and with probability 1 - 2^-63 if several do.
+#[derive(Clone, Copy, Default)]
+struct Checksum {
+    count: usize,
+    sum: u128,
+}
+
+impl Checksum {
+    /// Adds the next integers.
+    fn with(self, values: &[i64]) -> Self {
+        let product =
+            |(&value, place)| (i128::from(value) * i128::from(coefficient(place))) as u128;
+        let sum = values.iter().zip(self.count..).map(product).fold(self.sum, u128::wrapping_add);
+        Self { count: self.count + values.len(), sum }
+    }
 }

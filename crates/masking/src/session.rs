@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use cofit_core::Digest;
 use cofit_core::defence::{Defence, PlaintextVector, record_plaintext};
-use cofit_core::sum::Forecast;
+use cofit_core::sum::Fields;
 
 use crate::keys::{DEALER, EpochKeys};
 use crate::limbs::Sign;
@@ -121,7 +121,7 @@ impl MaskingSession {
         let mut upload = Masked::unmasked(kind.clone(), limbs);
         self.start_round(upload.shape());
         let parts = upload.parts();
-        self.record_plaintext(false, parts.body, &[]);
+        self.record_plaintext(false, parts.body);
         parts.tag.copy_from_slice(&tag_of(
             parts.body,
             &kind,
@@ -137,7 +137,7 @@ impl MaskingSession {
         let expected = tag_of(parts.body, kind, &self.keys.group_key, self.transcript);
         let differences = differences(&expected, parts.tag);
         if differences == 0 || !Defence::Tag.is_enabled() {
-            self.record_plaintext(true, parts.body, &[]);
+            self.record_plaintext(true, parts.body);
         }
         let opened = match kind {
             WordKind::Reals => Contribution::Reals(fixed_point::decode_all(&plain.into_body())),
@@ -185,12 +185,7 @@ impl MaskingSession {
 
     /// Records a vector for the attack tests, and does nothing in any other build. Residues are not
     /// recorded by themselves, because the exact integers behind them say more.
-    pub fn record_plaintext<T: bytemuck::Pod>(
-        &self,
-        is_total: bool,
-        limbs: &[T],
-        forecasts: &[Forecast],
-    ) {
+    pub fn record_plaintext<T: bytemuck::Pod>(&self, is_total: bool, limbs: &[T]) {
         let (header, site_index) = (self.transcript, self.keys.site_index);
         let limbs = || bytemuck::cast_slice(limbs).to_vec();
         record_plaintext(|| PlaintextVector {
@@ -198,7 +193,16 @@ impl MaskingSession {
             site_index,
             is_total,
             limbs: limbs(),
-            forecasts: forecasts.into(),
+            forecasts: Vec::new(),
+        });
+    }
+
+    /// Records this site's fields in the same way.
+    pub fn record_fields(&self, mine: &Fields) {
+        let (header, site_index) = (self.transcript, self.keys.site_index);
+        record_plaintext(|| {
+            let (limbs, forecasts) = mine.iter().map(|(value, it)| (value as u64, it)).unzip();
+            PlaintextVector { header, site_index, is_total: false, limbs, forecasts }
         });
     }
 

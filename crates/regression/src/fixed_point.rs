@@ -144,7 +144,7 @@ mod tests {
             let layout = FixedPointLayout::new([1e9, 1e9], word_count);
             let mut words = Fields::default();
             layout.encode(&[-1e9, 1.234e-11], &mut words);
-            let numbers = layout.decode(words.values());
+            let numbers = layout.decode(&words.clone().into_values());
             assert_eq!((words.len(), numbers[0]), (layout.words(), -1e9));
             assert!((numbers[1] - 1.234e-11).abs() <= layout.error(1, 1));
             assert!(layout.error(1, 1) < tolerance);
@@ -158,8 +158,11 @@ mod tests {
             .with_guesses([0.3, 0.0, f64::NAN].map(guess), 4);
         let mut fields = Fields::default();
         layout.encode(&[2.8; 3], &mut fields);
-        assert_eq!(layout.decode(fields.values()), [2.75, 2.8, 2.8]);
-        assert_eq!(fields.forecasts()[0], Forecast::Near { centre: 12, spread: 5.0, kind: 0 });
+        assert_eq!(layout.decode(&fields.clone().into_values()), [2.75, 2.8, 2.8]);
+        assert_eq!(
+            fields.iter().next().unwrap().1,
+            Forecast::Near { centre: 12, spread: 5.0, kind: 0 }
+        );
         assert!(layout.error(0, 4) == 0.5 && !layout.holds(&[32.0, 0.0, 0.0]));
     }
 

@@ -1,7 +1,5 @@
 //! Defines integers that travel in narrow fields, because their totals are roughly known beforehand.
 
-use std::ops::Range;
-
 /// What all sites know about one total before it is added. It sets the field's width on the wire, and
 /// never affects the total.
 ///
@@ -28,70 +26,74 @@ pub enum Forecast {
 /// forecast of its total.
 #[derive(Clone, Default, PartialEq)]
 pub struct Fields {
-    values: Vec<i64>,
-    forecasts: Vec<Forecast>,
-    /// The index of the first field of each appended part.
-    part_starts: Vec<usize>,
+    /// The fields that were pushed one by one.
+    own: FieldPart,
+    /// The parts that follow those.
+    appended: Vec<FieldPart>,
+}
+
+/// The fields of one computation, whose spreads may be wrong by factors of their own.
+#[derive(Clone, Default, PartialEq)]
+pub struct FieldPart {
+    /// This site's integers.
+    pub values: Vec<i64>,
+    /// The forecast of each one's total.
+    pub forecasts: Vec<Forecast>,
 }
 
 impl Fields {
     /// Returns an empty message with room for `count` fields.
     pub fn with_capacity(count: usize) -> Self {
         let (values, forecasts) = (Vec::with_capacity(count), Vec::with_capacity(count));
-        Self { values, forecasts, part_starts: Vec::new() }
+        Self { own: FieldPart { values, forecasts }, appended: Vec::new() }
     }
 
-    /// Appends this site's `value`. Only the total needs to match the `forecast`.
+    /// Adds this site's `value` to the first part. Only the total needs to match the `forecast`.
     #[inline]
     pub fn push(&mut self, value: i64, forecast: Forecast) {
-        self.values.push(value);
-        self.forecasts.push(forecast);
+        self.own.values.push(value);
+        self.own.forecasts.push(forecast);
     }
 
-    /// Appends another computation's fields as a part, whose spreads may be wrong by factors of their own.
-    pub fn append(&mut self, part: &Self) {
-        self.part_starts.push(self.len());
-        self.values.extend(&part.values);
-        self.forecasts.extend(&part.forecasts);
+    /// Appends another message's parts, without copying their fields.
+    pub fn append(&mut self, other: Self) {
+        self.appended.extend(other.into_parts());
     }
 
     /// Returns the number of fields.
     pub fn len(&self) -> usize {
-        self.values.len()
+        self.parts().map(|part| part.values.len()).sum()
     }
 
     /// Returns whether there are no fields.
     pub fn is_empty(&self) -> bool {
-        self.values.is_empty()
+        self.len() == 0
     }
 
-    /// Returns this site's integers.
-    #[inline]
-    pub fn values(&self) -> &[i64] {
-        &self.values
+    /// Returns this site's integers, each with the forecast of its total.
+    pub fn iter(&self) -> impl Iterator<Item = (i64, Forecast)> {
+        self.parts()
+            .flat_map(|part| part.values.iter().copied().zip(part.forecasts.iter().copied()))
     }
 
     /// Returns this site's integers, and drops the forecasts.
     pub fn into_values(self) -> Vec<i64> {
-        self.values
+        Vec::from_iter(self.into_parts().map(|part| part.values)).concat()
     }
 
-    /// Returns the forecast of each total.
-    #[inline]
-    pub fn forecasts(&self) -> &[Forecast] {
-        &self.forecasts
+    fn parts(&self) -> impl Iterator<Item = &FieldPart> {
+        [&self.own].into_iter().chain(&self.appended)
     }
 
-    /// Returns the indices of the fields that came before any part, and then those of each part.
-    pub fn parts(&self) -> impl Iterator<Item = Range<usize>> {
-        let starts = self.part_starts.iter().copied();
-        [0].into_iter().chain(starts.clone()).zip(starts.chain([self.len()])).map(|(a, b)| a..b)
+    /// Returns the parts that have any fields, in order.
+    pub fn into_parts(self) -> impl Iterator<Item = FieldPart> {
+        [self.own].into_iter().chain(self.appended).filter(|part| !part.values.is_empty())
     }
 }
 
 impl FromIterator<(i64, Forecast)> for Fields {
     fn from_iter<I: IntoIterator<Item = (i64, Forecast)>>(fields: I) -> Self {
         let (values, forecasts) = fields.into_iter().unzip();
-        Self { values, forecasts, part_starts: Vec::new() }
+        Self { own: FieldPart { values, forecasts }, appended: Vec::new() }
     }
 }

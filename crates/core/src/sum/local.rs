@@ -83,7 +83,7 @@ impl SecureSum for LocalSum {
     }
 
     async fn sum_fields(&mut self, mine: Fields) -> Vec<i64> {
-        let mine = mine.values().iter().copied().zip(mine.forecasts().iter().copied()).collect();
+        let mine = mine.iter().collect();
         let add = |(a, forecast): Field, (b, theirs): Field| {
             // A spread may be NaN, which does not equal itself.
             let is_same = forecast == theirs || format!("{forecast:?}") == format!("{theirs:?}");

@@ -55,12 +55,11 @@ pub async fn in_lockstep<I, F: Future>(
             return outputs.map(|output| output.expect("every task has finished")).collect();
         }
         if !integers.is_empty() {
-            let mut all = Fields::with_capacity(integers.iter().map(|(mine, _)| mine.len()).sum());
-            let append = |(mine, reply): (Fields, _)| {
-                all.append(&mine);
-                (mine.len(), reply)
-            };
-            let replies = integers.into_iter().map(append).collect();
+            let (mut all, mut replies) = (Fields::default(), Vec::new());
+            for (mine, reply) in integers {
+                replies.push((mine.len(), reply));
+                all.append(mine);
+            }
             deliver(replies, sum.sum_fields(all).await);
         }
         if !reals.is_empty() {

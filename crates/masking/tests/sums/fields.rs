@@ -23,7 +23,7 @@ fn upload_bytes(sites: usize, parts: &[Vec<(i64, Forecast)>]) -> Vec<usize> {
     let fields_of = |site: usize| {
         let mut all = Fields::default();
         for part in parts {
-            all.append(&Fields::from_iter(part.iter().enumerate().map(
+            all.append(Fields::from_iter(part.iter().enumerate().map(
                 |(at, &(total, forecast))| {
                     (
                         share(site, at) - share(site + 1, at) + if site == 0 { total } else { 0 },

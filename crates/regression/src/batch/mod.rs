@@ -94,7 +94,7 @@ pub(crate) async fn fit_with_columns(
     workers: &mut impl Workers,
 ) -> Result<FittedBatch, BatchError> {
     let mut context = BatchContext { model, sum, workers };
-    let mut rows = Vec::with_capacity(variants.len());
+    let mut rows = Vec::new();
     let null = &model.null;
     let (counts, of_parts) = parts::count(&mut context, thresholds, variants).await?;
     let counted = Vec::from_iter(variants.iter().copied().zip(counts));

@@ -34,6 +34,7 @@ const OWN_TANGENT_BYTES: u8 = 3;
 const DEGREE_BYTES: usize = 3;
 /// The zeros after the last row, which let every number be read and written as a whole word.
 const PADDING_BYTES: usize = 8;
+const CACHE_LINE_BYTES: usize = 64;
 /// The scalars that travel whole come first in a row: β, the score and φ.
 const EXACT_SCALARS: usize = 2 + PHI_TERMS;
 /// The place in a row of φ's second coefficient, which is -Σ w h² / 2.
@@ -220,11 +221,12 @@ pub(crate) struct PackedRow<'a> {
 }
 
 impl<'a> PackedRow<'a> {
-    /// Returns the row's bytes and all that follow.
+    /// Returns the row's bytes and some padding.
     #[inline(always)]
     fn bytes(self) -> &'a [u8] {
         let all = &self.reply.rows;
-        &all[self.row * ((all.len() - PADDING_BYTES) / self.task.variants.len())..]
+        let length = (all.len() - PADDING_BYTES) / self.task.variants.len();
+        &all[self.row * length..][..length + PADDING_BYTES]
     }
 
     /// Returns the degrees of φ and of Γ's two parts.
@@ -241,6 +243,12 @@ pub(crate) fn unpack_rows<const N: usize>(
     wanted: &[bool],
     numbers: &mut [[f64; N]],
 ) {
+    // The rows have long left the caches. Touching all their lines first lets the misses overlap.
+    for row in rows {
+        std::hint::black_box(
+            row.bytes().iter().step_by(CACHE_LINE_BYTES).fold(0, |all, byte| all | byte),
+        );
+    }
     // The rows of one reply have the same widths, so they are read together.
     let mut is_read = [false; N];
     while let Some(first) = is_read.iter().position(|is| !is) {

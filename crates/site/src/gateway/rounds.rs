@@ -213,15 +213,15 @@ impl SecureSum for RemoteSum {
         if mine.is_empty() {
             return Vec::new();
         }
-        if mine.forecasts().iter().all(|forecast| *forecast == Forecast::Any) {
+        if mine.iter().all(|(_, forecast)| forecast == Forecast::Any) {
             return self.sum_i64(mine.into_values()).await;
         }
-        self.masking.record_plaintext(false, mine.values(), mine.forecasts());
+        self.masking.record_fields(&mine);
         let mut exchange = NarrowSum::new(mine);
         loop {
             let total = self.sum(exchange.contribution()).await;
             if let Some(totals) = exchange.accept(total) {
-                self.masking.record_plaintext(true, &totals, &[]);
+                self.masking.record_plaintext(true, &totals);
                 return totals;
             }
         }
