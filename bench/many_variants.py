@@ -3,8 +3,8 @@
 
     bench/many_variants.py --variants 50000000 [--cofit OTHER_PROGRAM]
 
-The peaks cover the import, the freeze and one whole scan. Each million variants needs about 0.5 GB in
-$TMPDIR. Exits 1 if the export lacks a row or does not verify.
+The peaks cover the freeze and one whole scan, but no import. Each million variants needs about 0.5 GB
+in $TMPDIR. Exits 1 if the export lacks a row or does not verify.
 """
 
 import argparse

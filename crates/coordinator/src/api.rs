@@ -364,10 +364,9 @@ impl RequestHandler<'_> {
 
     async fn statuses(&self, scans: Vec<RegisteredScan>) -> Result<Vec<ScanStatus>, LedgerError> {
         let upto = self.coordinator.view.watermark().await?;
-        let statuses = stream::iter(scans).map(|scan| async move {
-            let progress = self.coordinator.view.listed_progress(&scan, upto).await?;
-            self.status_with(scan, progress, upto).await
-        });
+        let progress = self.coordinator.view.listed_progress(&scans, upto).await?;
+        let statuses = stream::iter(scans.into_iter().zip(progress))
+            .map(|(scan, progress)| self.status_with(scan, progress, upto));
         statuses.buffered(MAX_STATUSES_AT_ONCE).try_collect().await
     }
 

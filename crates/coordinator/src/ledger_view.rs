@@ -214,21 +214,29 @@ impl LedgerView {
     /// Does the same for a list of scans, but reads the database only for those that may have new rows.
     pub(crate) async fn listed_progress(
         &self,
-        scan: &RegisteredScan,
+        scans: &[RegisteredScan],
         upto: u64,
-    ) -> Result<PublishedCount, LedgerError> {
-        if scan.site_sets.is_empty() {
-            return Ok(PublishedCount::default());
-        } else if scan.state() != ScanState::Complete || scan.ended > upto {
-            return self.progress(&scan.id, upto).await;
+    ) -> Result<Vec<PublishedCount>, LedgerError> {
+        const MAX_SCANS_PER_READ: usize = 128;
+        let (resets, mut listed, mut unknown) = (self.resets(), Vec::new(), Vec::new());
+        for (index, scan) in scans.iter().enumerate() {
+            let known = lock(&self.final_progress).get(&(resets, scan.id.clone())).cloned();
+            unknown.extend((known.is_none() && !scan.site_sets.is_empty()).then_some(index));
+            listed.push(known.unwrap_or_default());
         }
-        let key = (self.resets(), scan.id.clone());
-        if let Some(progress) = lock(&self.final_progress).get(&key) {
-            return Ok(progress.clone());
+        for indices in unknown.chunks(MAX_SCANS_PER_READ) {
+            let ids = Vec::from_iter(indices.iter().map(|&index| scans[index].id.0.clone()));
+            let read = self.ledger.progress_of_each(&ids, upto).await;
+            let read = read.map_err(|error| self.invalidate_if_corrupt(error))?;
+            for (&index, progress) in indices.iter().zip(read) {
+                let scan = &scans[index];
+                if scan.state() == ScanState::Complete && scan.ended <= upto {
+                    lock(&self.final_progress).insert((resets, scan.id.clone()), progress.clone());
+                }
+                listed[index] = progress;
+            }
         }
-        let progress = self.progress(&scan.id, upto).await?;
-        lock(&self.final_progress).insert(key, progress.clone());
-        Ok(progress)
+        Ok(listed)
     }
 
     pub(crate) fn write_error(&self) -> Option<String> {

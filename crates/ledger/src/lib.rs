@@ -235,6 +235,17 @@ pub trait Ledger: Send + Sync {
     /// Returns how many variants `scan` has published in the entries up to `upto`.
     async fn progress(&self, scan: &str, upto: u64) -> Result<PublishedCount>;
 
+    /// Does the same for each of `scans`, in order.
+    async fn progress_of_each(&self, scans: &[String], upto: u64) -> Result<Vec<PublishedCount>> {
+        const MAX_READS_AT_ONCE: usize = 16;
+        let mut all = Vec::new();
+        for scans in scans.chunks(MAX_READS_AT_ONCE) {
+            let reads = scans.iter().map(|scan| self.progress(scan, upto));
+            all.extend(futures::future::try_join_all(reads).await?);
+        }
+        Ok(all)
+    }
+
     /// Returns the published variants of `scan` as a bitmap.
     ///
     /// Variant `v` is bit `v % 64` of word `v / 64`. Trailing zero words are omitted.

@@ -224,6 +224,10 @@ fn run(db: &Connection, request: SqliteRequest) -> Result<Vec<u8>> {
         SqliteRequest::NewestBatches { scan, upto } => {
             encode_ok(reads::newest_batches(db, &scan, upto)?)
         }
+        SqliteRequest::NewestBatchesOfEach { scans, upto } => {
+            let newest = scans.iter().map(|scan| reads::newest_batches(db, scan, upto));
+            encode_ok(newest.collect::<Result<Vec<_>>>()?)
+        }
         SqliteRequest::Claims { scan } => encode_ok(reads::claims(db, &scan)?),
         SqliteRequest::Leases => encode_ok(queries::leases(db)?),
         SqliteRequest::NoteBodies(bodies) => log::note_bodies(db, bodies).map(encode_ok)?,

@@ -44,6 +44,7 @@ enum SqliteRequest {
     Contains(LedgerPosition),
     Records { selection: RecordFilter, after: u64, upto: u64, max_bytes: usize },
     NewestBatches { scan: String, upto: u64 },
+    NewestBatchesOfEach { scans: Vec<String>, upto: u64 },
     Claims { scan: String },
     Leases,
     ConfirmByReading,
@@ -225,6 +226,12 @@ impl Ledger for SqliteLedger {
             scan,
             self.call(SqliteRequest::NewestBatches { scan: scan.into(), upto }).await?,
         )
+    }
+
+    async fn progress_of_each(&self, scans: &[String], upto: u64) -> Result<Vec<PublishedCount>> {
+        let request = SqliteRequest::NewestBatchesOfEach { scans: scans.into(), upto };
+        let newest: Vec<_> = self.call(request).await?;
+        scans.iter().zip(newest).map(|(scan, newest)| claims::progress(scan, newest)).collect()
     }
 
     async fn published(&self, scan: &str) -> Result<Vec<u64>> {
