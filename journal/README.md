@@ -80,6 +80,8 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [what-is-opened](what-is-opened.md) | Can two rounds of a row differ by one site's error, and does a study's signature cover only what was shown? |
 | [narrow-fields](narrow-fields.md) | How are exact totals found from fields too narrow to hold a site's own number? |
 | [many-traits](many-traits.md) | What do a thousand traits, a long history and a repeated model cost? |
+| [slots](slots.md) | How many scans run at once? |
+| [long-history](long-history.md) | Why does admission slow down after thousands of scans? |
 | [look-ups](look-ups.md) | What does a scan of 2,000 variants wait for? |
 | [trade-offs](trade-offs.md) | In whole scans, do lists, layers, float32, light rounds and batches of 512 beat their rivals? |
 | **Genotypes** | |

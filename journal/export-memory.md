@@ -40,6 +40,12 @@ of a scan. With 10 million variants, gateways peaked at 353 to 392 MB. Their pea
 **Projections to 50 million** are straight lines through the two sizes: an export 1.7 GB, a gateway 1.4 GB, and `verify` 2.6 GB. The list's names stay in memory, so each further
 character of an ID adds 50 MB, and IDs of the form `CHROM:POS:REF:ALT` would exceed 2 GB.
 
+## At 20 million variants
+
+`verify` now decodes the sidecar's base64 in place, and frees the evidence and the compressed list before it rebuilds the rows. In one run, gateways then peaked at 619 to 668 MB,
+the coordinator at 738, the export at 742 and `verify` at 682. In proportion, 50 million would take 1.7, 1.8, 1.9 and 1.7 GB. That size was not run, because it needs over 20 GB of files.
+These gateways did not import their stores.
+
 ## What is left
 
 - `verify` still reads the whole sidecar into memory, and `verify --online` the whole table.

@@ -73,3 +73,5 @@ site has *some* fit would be wrong, since they could come from different states 
   have entries that no screen removes. The coordinator also walks all scans at every change.
 - **An analyst still runs 32 scans at once,** so 1,000 read the genotypes 32 times. More needs the sites to report their memory, and larger limits
   on contexts and members of a job.
+
+The last two were taken further in [the cost of a long history](long-history.md) and [slots](slots.md).

@@ -33,3 +33,7 @@ target was a fifth. At 100 sites half of what is left is sending and receiving e
 
 With 3 million variants `bench/many_variants.py` gave gateways 249 to 313 MB, against about 300 at `e75d93ed`, and an export 639 MB against 560. A sorted list is no
 longer copied, which hardly showed. Both would be far above 2 GB at 50 million. An export needs a table on disk, since it holds the list and 48 bytes for each row.
+
+**A second attempt at 250 sites** gave 320, 335 and 388 µs a row, against 960, 1,014 and 1,050 at `e75d93ed`, in alternating runs on an idle AMD EPYC of 32 cores. That is 0.33,
+so a fifth is still missed. The only change for it was that a site's task no longer polls its rare duties for every message, and no gain showed. At 100 sites the profile is flat: the
+kernel 37%, tasks and links 16%, TLS 9%, the coordinator's own code 9%, signatures 6% and adding 5%. Fewer and larger jobs at many sites, or delaying writes to join them, were not tried.

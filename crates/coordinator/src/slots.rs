@@ -1,7 +1,7 @@
 //! Chooses the scans that run now: as many as the memory of their sites holds.
 //!
 //! A running scan keeps a model at every gateway and worker, and is said to have a *slot*. The scans that
-//! run together read the genotypes once. `journal/many-traits.md` gives the reasons.
+//! run together read the genotypes once. `journal/slots.md` gives the reasons.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

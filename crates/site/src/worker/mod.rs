@@ -45,7 +45,7 @@ use crate::{BoxError, StoreImporter};
 /// the kernels' buffers, and preparing a design. It is measured at 210,000 samples.
 const WORKING_BYTES_PER_THREAD_AND_SAMPLE: usize = 1200;
 /// The memory of a usual model for each sample, with a margin that leaves some for the chunk cache.
-/// `journal/many-traits.md` has the measurements.
+/// `journal/slots.md` has the measurements.
 const MODEL_BYTES_PER_SAMPLE: usize = 256;
 
 const UNKNOWN_DESIGN: &str = "the gateway named a design that it has not sent";

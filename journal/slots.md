@@ -1,0 +1,48 @@
+# How many scans run at once
+
+**The problem.** An analyst had 32 slots, so 1,000 traits read the genotypes 32 times, however much memory the sites had.
+
+| option | outcome |
+|---|---|
+| A larger constant | Not tried. A thousand designs of 210,000 people take tens of gigabytes a worker. |
+| Sites report their memory and their people | Not tried. It gives the coordinator each site's size. |
+| A job that opens only the least room of any site | Not built. The least is nearly always the largest site's, so it hides little, and it needs every site present. |
+| Each site reports how many usual models fit, as a power of two up to 1,024 | Built. |
+
+The rounding can waste half of the room. A coordinator that knows a site's memory learns its size within a factor of two, unless 1,024 fit. Analysts and other sites are not told.
+
+A job still has at most 64 scans. The jobs of one batch follow each other, and share a read through the workers' chunk caches, but each decodes the chunk again.
+Eight look-ups, twelve finishing scans and the first scans of eight queues run beyond the room. A worker that overflows prepares designs again, and says so.
+A worker's default memory became its threads' share of the machine, because several workers would otherwise each fill all of it.
+
+**The size of a model.** With 34,000 people at the largest site and eight columns, 270 more scans took 949 MB more at its worker and 186 MB at its gateway.
+That is 103 and 20 bytes a person. The constants for 16 columns are 256 and 32. Wider models were not measured.
+
+## What had assumed a few dozen scans
+
+These were found by reading or in profiles, and were not timed one by one.
+
+- Each scan renewed its own lease, which would be 400 commits a second. One commit now renews all, and cannot take back a lease that was just released.
+- Another coordinator takes a scan that is unclaimed for two seconds, which would split a pass. Only the first 48 free scans now count as unclaimed.
+- Every running scan could be in its null fit. They take turns, 32 at a time.
+- Quality control timed out while it queued. Its clock now starts with its turn.
+- Several tasks walked all scans at every change of the ledger, and a gateway examined all kept files at every scan's end.
+- `scan list` made a request to the database for each running scan, and took up to 1.7 s. With 128 scans a request it took 0.5 s. PostgreSQL still gets one request each.
+
+## Figures
+
+`bench/many_scans.py --waves 30,1000 --sites 3 --people 3000`, single runs on a shared machine whose load average went from 15 to over 100. Trust bytes and CPU more than seconds.
+"Read" includes the designs that the workers receive.
+
+| | submitted, s | ended, s | slowest list, s | read, MB | CPU ms a scan: coordinator, gateways, workers | a gateway's peak, MB |
+|---|---|---|---|---|---|---|
+| 30, e75d93ed | 1.5 | 7.9 | 0.13 | 5 | 20, 109, 45 | 117 |
+| 1,000, e75d93ed | 55.9 | 157 | 1.99 | 94 | 32, 184, 44 | 189 |
+| 1,000, cb68241b | 0.4 | 43 | 0.36 | 82 | 20, 110, 29 | 985 |
+| 30, now | 0.0 | 2.1 | 0.02 | 5 | 16, 115, 30 | 218 |
+| 1,000, now | 1.2 | 24 | 0.30 | 21 | 24, 116, 27 | 1,204 |
+
+So the coordinator still pays half as much again for each of 1,000. With 60,000 people and 1,000 variants, 30 traits read 41 MB, and 300 read 45 MB instead of 211.
+
+In two runs of 1,000 with two coordinators, a gateway was killed for ten seconds and then the driving coordinator for good, both while scans were being planned.
+All scans completed, and the sampled rows of eight equalled the pooled fit.
