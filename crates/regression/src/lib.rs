@@ -71,8 +71,8 @@ pub use scan_options::{PartRules, ScanOptions, VariantPart};
 pub use site_basis::{BasisSummary, SiteBasis};
 pub use task::{
     CrossProducts, DosageCounts, Evaluation, Expansion, ExpansionVectors, Expansions, GAMMA_TERMS,
-    GenotypeCoding, NewtonPoint, NullPoint, PHI_TERMS, PackedExpansions, Partials, SampleGroup,
-    SeriesPoint, SeriesPoints, Task, Work, Workers,
+    GammaEstimate, GenotypeCoding, NewtonPoint, NullPoint, PHI_TERMS, PackedExpansions, Partials,
+    SampleGroup, SeriesPoint, SeriesPoints, Task, Work, Workers,
 };
 
 /// A covariate or a variant is collinear if 1 - R² on the columns before it is below this.

@@ -93,6 +93,14 @@ impl Consortium {
         Workers(self.sites.iter().map(worker).collect())
     }
 
+    /// Returns the reference kernel's answer to one site's task.
+    pub(crate) fn reference(&self, site: usize, scan: usize, task: &Task) -> Partials {
+        let Site { store, models, .. } = &self.sites[site];
+        let design = PreparedDesign::with_engine(Engine::Reference, models[scan].design().clone());
+        let chunk = store.read(task.chunk(), task.variants()).unwrap();
+        cofit_kernels::run(&chunk, &[(&design, task)], &mut Scratch::default()).unwrap().remove(0)
+    }
+
     /// Fits a group, which lists scans with their variants.
     pub(crate) fn fit(
         &self,

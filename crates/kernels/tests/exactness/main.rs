@@ -5,6 +5,7 @@
 
 mod cohort;
 mod consortium;
+mod estimates;
 mod extended;
 mod hard_rows;
 mod hostile;

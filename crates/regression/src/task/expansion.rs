@@ -47,6 +47,8 @@ pub struct Expansion<T = f64, Degree = u8> {
     pub gamma_sd: [[T; GAMMA_TERMS]; 2],
     /// A bound on the length of each coefficient's other errors.
     pub gamma_slack: [T; GAMMA_TERMS],
+    /// The same for what a [`GammaEstimate`] adds to those, which is nothing in the intercept's entry.
+    pub estimate_slack: [T; 3],
     /// The degree of φ.
     pub phi_degree: Degree,
     /// The degree of Γ.
@@ -180,6 +182,16 @@ pub struct SeriesPoint {
     pub max_slack: [f64; 2],
 }
 
+/// Γ at a point, as far as an earlier expansion knows it. A read that may take this over needs no products
+/// with the covariates, which are a third of its work.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GammaEstimate {
+    /// The first three coefficients for each column but the intercept.
+    pub terms: Vec<[f32; 3]>,
+    /// A bound on the length of each coefficient's error.
+    pub slack: [f64; 3],
+}
+
 /// The points at which several variants are read again, in flat buffers.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SeriesPoints {
@@ -187,16 +199,18 @@ pub struct SeriesPoints {
     scalars: Vec<SeriesPoint>,
     #[serde(with = "super::packed::halves")]
     vectors: Vec<f64>,
+    estimates: Vec<Option<GammaEstimate>>,
 }
 
 impl SeriesPoints {
     /// Returns an empty list, for a basis with this many columns.
     pub fn new(columns: usize) -> Self {
-        Self { columns, scalars: Vec::new(), vectors: Vec::new() }
+        Self { columns, scalars: Vec::new(), vectors: Vec::new(), estimates: Vec::new() }
     }
 
     pub(crate) fn reserve(&mut self, rows: usize) {
         self.scalars.reserve_exact(rows);
+        self.estimates.reserve_exact(rows);
         self.vectors.reserve_exact(2 * rows * self.columns);
     }
 
@@ -210,6 +224,19 @@ impl SeriesPoints {
         self.scalars.push(point);
         self.vectors.extend_from_slice(base);
         self.vectors.extend_from_slice(tangent);
+        self.estimates.push(None);
+    }
+
+    /// Lets the read at the last point take over an estimate of Γ.
+    pub fn offer(&mut self, estimate: GammaEstimate) {
+        if let Some(last) = self.estimates.last_mut() {
+            *last = Some(estimate);
+        }
+    }
+
+    /// Returns the estimate that was offered for one point, if any was.
+    pub fn estimate(&self, row: usize) -> Option<&GammaEstimate> {
+        self.estimates.get(row)?.as_ref()
     }
 
     /// Returns the number of points.
@@ -231,5 +258,6 @@ impl SeriesPoints {
 
     pub(crate) fn has_shape(&self, rows: usize, columns: usize) -> bool {
         (self.rows(), self.columns, self.vectors.len()) == (rows, columns, 2 * rows * columns)
+            && self.estimates.iter().flatten().all(|estimate| estimate.terms.len() + 1 == columns)
     }
 }

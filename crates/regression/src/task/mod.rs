@@ -13,12 +13,14 @@ use cofit_core::{CHUNK_VARIANTS, VariantIndex};
 use serde::{Deserialize, Serialize};
 
 pub use self::expansion::{
-    Expansion, ExpansionVectors, Expansions, GAMMA_TERMS, NullPoint, PHI_TERMS, SeriesPoint,
-    SeriesPoints,
+    Expansion, ExpansionVectors, Expansions, GAMMA_TERMS, GammaEstimate, NullPoint, PHI_TERMS,
+    SeriesPoint, SeriesPoints,
 };
 pub use self::inputs::{GenotypeCoding, NewtonPoint};
 pub use self::packed::PackedExpansions;
-pub(crate) use self::packed::{PackedRow, SCALARS, cut, numbers_per_row, unpack_rows};
+pub(crate) use self::packed::{
+    OWN_TANGENT_ERROR, PackedRow, SCALARS, cut, numbers_per_row, unpack_rows,
+};
 pub use self::sums::{CrossProducts, DosageCounts, Evaluation};
 use crate::{DesignShape, VariantPart};
 

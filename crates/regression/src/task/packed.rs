@@ -30,6 +30,9 @@ const GAMMA_BYTES: u8 = 5;
 const GAMMA_BITS: [u64; GAMMA_TERMS - 1] = [28, 20, 18];
 /// The leading bytes that the tangent of a site's own column keeps at the null fit.
 const OWN_TANGENT_BYTES: u8 = 3;
+/// The most that such a tangent loses, as a share of what it keeps.
+pub(crate) const OWN_TANGENT_ERROR: f64 =
+    f64::EPSILON * (1u64 << (64 - 8 * OWN_TANGENT_BYTES)) as f64;
 /// The number of bytes for a row's degrees, which come before its numbers.
 const DEGREE_BYTES: usize = 3;
 /// The zeros after the last row, which let every number be read and written as a whole word.
@@ -55,7 +58,7 @@ impl<T: Copy + Default, Degree: Default> Expansion<T, Degree> {
     /// Returns the numbers in the order in which they travel. From the fourth run on they are bounds or
     /// deviations.
     #[inline(always)]
-    fn runs(&mut self) -> [&mut [T]; 14] {
+    fn runs(&mut self) -> [&mut [T]; 15] {
         let Expansion {
             beta,
             score,
@@ -66,6 +69,7 @@ impl<T: Copy + Default, Degree: Default> Expansion<T, Degree> {
             phi_slack,
             gamma_sd,
             gamma_slack,
+            estimate_slack,
             phi_tail,
             gamma_tail,
             weight_slope,
@@ -82,6 +86,7 @@ impl<T: Copy + Default, Degree: Default> Expansion<T, Degree> {
             phi_slack,
             gamma_sd.as_flattened_mut(),
             gamma_slack,
+            estimate_slack,
             from_mut(phi_tail),
             gamma_tail,
             weight_slope,

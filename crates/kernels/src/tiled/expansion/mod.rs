@@ -140,8 +140,13 @@ impl<'a> Expander<'a, '_> {
                         all.push(Row::at_null(genotype(mean), (index, place), exact));
                     }
                     Work::ExpandAt(points) => {
-                        let point = points.row(place);
-                        all.push(Row::at_point(genotype(point.0.mean), (index, place), point));
+                        let (point, estimate) = (points.row(place), points.estimate(place));
+                        all.push(Row::at_point(
+                            genotype(point.0.mean),
+                            (index, place),
+                            point,
+                            estimate,
+                        ));
                     }
                     _ => {}
                 }
@@ -227,8 +232,7 @@ impl<'a> Expander<'a, '_> {
         let information = sums.squares - dot(&sums.coordinates, &sums.coordinates);
         let quartic = NonCarriers::new(row.genotype.rows, row.line()).slack(MIN_DEGREE).phi[4];
         let wanted = MIN_DEGREE + usize::from(quartic > MAX_QUARTIC_SHARE * information);
-        let degree =
-            affordable_degrees(&row.genotype).take_while(|&degree| degree <= wanted).last();
+        let degree = affordable_degrees(&row).take_while(|&degree| degree <= wanted).last();
         Some((row, degree))
     }
 
@@ -240,9 +244,9 @@ impl<'a> Expander<'a, '_> {
         rows: Vec<Planned<'a>>,
     ) -> Option<Vec<Planned<'a>>> {
         let mut visits = Vec::with_capacity(rows.len());
-        for &(ref row @ Row { genotype, beta, .. }, degree) in &rows {
+        for &(ref row @ Row { genotype, .. }, degree) in &rows {
             let carriers = if degree.is_some() { Some(self.lists.of(&genotype)?) } else { None };
-            let sums = PointSums::<R>::new(&genotype, beta, &row.source_line, degree);
+            let sums = PointSums::<R>::new(row, degree);
             visits.push(Visit { genotype, carriers, sums });
         }
         visitor.run(&mut visits, self.blocks)?;
@@ -260,6 +264,7 @@ impl<'a> Expander<'a, '_> {
                 add_quadratic(row.line(), &mut taylor);
                 slack = others.insert(NonCarriers::new(basis, row.line())).slack(degree);
             }
+            row.take_estimate(&mut taylor);
             let is_in_range = sizes.drift <= max_drift::<R>();
             if R::Real::IS_SINGLE {
                 let sums = [sizes.second, dot(&taylor.gradient[1], &taylor.gradient[1])];
@@ -285,7 +290,7 @@ impl<'a> Expander<'a, '_> {
 /// Returns the lowest degree at which the non-carriers' series serves a second read, if there is one.
 fn choose_degree(row: &Row) -> Option<usize> {
     let others = NonCarriers::new(row.genotype.rows, row.line());
-    affordable_degrees(&row.genotype).find(|&degree| {
+    affordable_degrees(row).find(|&degree| {
         let share = if degree < MAX_DEGREE { LOW_DEGREE_SHARE_OF_SLACK } else { 0.75 };
         row.permits(&others.slack(degree), share)
     })

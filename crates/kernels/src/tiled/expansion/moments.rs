@@ -92,8 +92,10 @@ impl<V: SimdVector<Real = f32>> HigherTerms<V> {
                         to.loss[0] += dot(&shift[first..], term) / n as f64;
                     }
                     to.loss[power + 1] += dot(&slope[first..], term) / (power + 1) as f64;
-                    if let Some(gradient) = to.gradient[..3].get_mut(power) {
-                        add_scaled(&mut gradient[first..], 1.0, term);
+                    let gradient =
+                        to.gradient[..3].get_mut(power).and_then(|all| all.get_mut(first..));
+                    if let Some(gradient) = gradient {
+                        add_scaled(gradient, 1.0, term);
                     }
                 }
             }

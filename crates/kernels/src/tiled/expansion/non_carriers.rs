@@ -9,21 +9,22 @@ use cofit_regression::{GAMMA_TERMS, PHI_TERMS};
 
 use super::moments::{MAX_DEGREE, MIN_DEGREE, series_vectors};
 use super::point::Sizes;
+use super::row::Row;
 use super::{FACTORIALS, FLOAT32_ALLOWANCE};
 use crate::tiled::design_rows::DesignRows;
-use crate::tiled::visits::Genotype;
 
-/// What a visit to a carrier costs, in visits to samples that are read in order. Tuned: see
-/// `journal/second-reads.md`. A vector of moments costs about one.
-const CARRIER_COST: f64 = 3.5;
+/// What a visit to a carrier costs, in visits to samples that are read in order, without and with an
+/// estimate of Γ. Tuned: see `journal/second-reads.md`. A vector of moments costs about one.
+const CARRIER_COSTS: [f64; 2] = [3.5, 5.0];
 /// The most vectors of moments that a scan may have, which take 1 MB.
 const MAX_SERIES_VECTORS: usize = 1 << 14;
 
 /// Returns the degrees of series with which it is cheaper to visit the carriers than everybody.
-pub(super) fn affordable_degrees(genotype: &Genotype) -> impl Iterator<Item = usize> + use<> {
-    let rows = genotype.rows;
+pub(super) fn affordable_degrees(row: &Row) -> impl Iterator<Item = usize> + use<> {
+    let (genotype, rows) = (row.genotype, row.genotype.rows);
+    let cost = CARRIER_COSTS[usize::from(row.estimate.is_some())];
     let carriers = genotype.carrier_count.filter(|_| rows.suits_singles());
-    let spare = carriers.map_or(0.0, |count| rows.samples as f64 - CARRIER_COST * count as f64);
+    let spare = carriers.map_or(0.0, |count| rows.samples as f64 - cost * count as f64);
     let (most, columns) = ((spare as usize).min(MAX_SERIES_VECTORS), rows.columns());
     (MIN_DEGREE..=MAX_DEGREE).take_while(move |&degree| series_vectors(columns, degree) <= most)
 }

@@ -8,11 +8,12 @@ use bytemuck::Zeroable;
 
 use super::Taylor;
 use super::moments::null_derivatives;
+use super::row::Row;
 use crate::simd::{MAX_LANES, Real, SimdVector, reals};
 use crate::tiled::prefetches::Prefetches;
 use crate::tiled::products::{TILE_VECTORS, TileColumn, add_products, combine};
 use crate::tiled::tile::Tile;
-use crate::tiled::visits::{Accumulators, Genotype, Sums, Workspace};
+use crate::tiled::visits::{Accumulators, Sums, Workspace};
 
 /// The number of vectors whose likelihood ratios are multiplied in the kernel's own precision.
 const VECTORS_PER_PRODUCT: usize = 8;
@@ -68,6 +69,8 @@ pub(super) struct PointSums<V: SimdVector> {
     coefficients: Vec<[V::Real; 2]>,
     /// The degree of the series that is subtracted, if one is.
     series_degree: Option<usize>,
+    /// The number of the tile's columns that have an entry in the gradient.
+    columns: usize,
     /// Whether the sums with leverages are taken. If not, the greatest |h| and |δ| must do.
     has_leverages: bool,
     sums: Accumulators<V>,
@@ -81,20 +84,19 @@ pub(super) struct PointSums<V: SimdVector> {
 }
 
 impl<V: SimdVector> PointSums<V> {
-    /// Starts the sums where δ is β g + z·`shift`, and h is g + z·`slope`, for the sources z.
-    pub(super) fn new(
-        genotype: &Genotype,
-        beta: f64,
-        [shift, slope]: &[Vec<f64>; 2],
-        series_degree: Option<usize>,
-    ) -> Self {
+    /// Starts the sums. If the row has an estimate of Γ, the gradient has only the constant's entry.
+    pub(super) fn new(row: &Row, series_degree: Option<usize>) -> Self {
+        let Row { genotype, beta, source_line: [ref shift, ref slope], estimate, .. } = *row;
+        let columns = if estimate.is_some() { 1 } else { genotype.rows.columns() };
         let (rows, both) = (genotype.rows, shift.iter().zip(slope));
         Self {
             beta,
             coefficients: both.map(|(&shift, &slope)| [shift, slope].map(Real::of)).collect(),
             series_degree,
-            has_leverages: genotype.variance() * (rows.columns() as f64) < MAX_TRACE_BOUND,
-            sums: Accumulators::new(GRADIENT + 3 * rows.columns()),
+            columns,
+            has_leverages: estimate.is_none()
+                && genotype.variance() * (rows.columns() as f64) < MAX_TRACE_BOUND,
+            sums: Accumulators::new(GRADIENT + 3 * columns),
             greatest: [V::zeroed(); 2],
             products: [1.0; MAX_LANES],
             logarithm: 0.0,
@@ -198,7 +200,12 @@ impl<V: SimdVector> Sums<V> for PointSums<V> {
                 }
             },
         );
-        add_products(&mut sums[GRADIENT..], [first, second, third], tile.columns(), tile.steps);
+        add_products(
+            &mut sums[GRADIENT..],
+            [first, second, third],
+            &tile.columns()[..self.columns],
+            tile.steps,
+        );
         V::enabled(
             #[inline(always)]
             || {
@@ -311,6 +318,7 @@ impl<V: SimdVector> Terms<'_, V> {
             let square = weighted * h;
             let slope = square * skew;
             let change = moved * (q - null_p) * leverage;
+
             *self.first[step].part_mut(part) = moved;
             *self.second[step].part_mut(part) = weighted;
             *self.third[step].part_mut(part) = slope;

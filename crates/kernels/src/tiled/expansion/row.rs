@@ -6,7 +6,7 @@
 
 use cofit_core::Family;
 use cofit_regression::linalg::{add_scaled, dot};
-use cofit_regression::{Expansion, ExpansionVectors, SeriesPoint};
+use cofit_regression::{Expansion, ExpansionVectors, GammaEstimate, SeriesPoint};
 
 use super::non_carriers::{NonCarriers, Slack};
 use super::point::Sizes;
@@ -30,6 +30,8 @@ pub(super) struct Row<'a> {
     pub is_exact: bool,
     /// The limits for the slack of φ₁ and φ₂. A row at the null fit has none.
     pub max_slack: Option<[f64; 2]>,
+    /// Γ, if a logistic row need not sum it.
+    pub estimate: Option<&'a GammaEstimate>,
 }
 
 impl<'a> Row<'a> {
@@ -48,6 +50,7 @@ impl<'a> Row<'a> {
             score,
             is_exact,
             max_slack: None,
+            estimate: None,
         }
     }
 
@@ -55,6 +58,7 @@ impl<'a> Row<'a> {
         genotype: Genotype<'a>,
         place: (usize, usize),
         (point, base, tangent): (&SeriesPoint, &[f64], &[f64]),
+        estimate: Option<&'a GammaEstimate>,
     ) -> Self {
         let (mut shift, mut slope, centring) =
             (base.to_vec(), tangent.to_vec(), centring(&genotype));
@@ -63,7 +67,18 @@ impl<'a> Row<'a> {
         let score = (point.score - centring * genotype.rows.summary.null_score[0], point.score_sd);
         let (beta, is_exact, max_slack) = (point.beta, point.exact, Some(point.max_slack));
         let source_line = [&shift, &slope].map(|it| genotype.rows.sources.coefficients(it));
-        Self { genotype, place, beta, shift, slope, source_line, score, is_exact, max_slack }
+        Self {
+            genotype,
+            place,
+            beta,
+            shift,
+            slope,
+            source_line,
+            score,
+            is_exact,
+            max_slack,
+            estimate,
+        }
     }
 
     /// Takes the exact score from `sums`. At the null fit, h becomes the residual on the basis.
@@ -102,6 +117,16 @@ impl<'a> Row<'a> {
         slack.phi[2] = sums.rounding * dot(&self.slope[1..], &self.slope[1..]).sqrt();
         slack.gamma[1] = sums.rounding;
         (Taylor { loss, gradient }, slack)
+    }
+
+    /// Replaces all of the gradient but the intercept's entry by any estimate.
+    pub(super) fn take_estimate(&self, taylor: &mut Taylor) {
+        let Some(estimate) = self.estimate else { return };
+        for (power, gradient) in taylor.gradient[..3].iter_mut().enumerate() {
+            gradient.truncate(1);
+            gradient.extend(estimate.terms.iter().map(|terms| -f64::from(terms[power])));
+        }
+        add_scaled(&mut taylor.gradient[0][1..], 1.0, &self.genotype.rows.summary.null_score[1..]);
     }
 
     /// Adds an allowance for what cancels in sums of float32. `second` is Σ w h², and `gradient` the
@@ -173,11 +198,14 @@ impl<'a> Row<'a> {
         others.inspect(|others| others.add_to(&mut sizes));
         let Sizes { second, fourth, largest, drift, .. } = sizes;
         let (weight, growth) = (self.genotype.rows.summary.weight, libm::expm1(drift.min(300.0)));
+        let estimate_slack = self.estimate.map_or([0.0; 3], |estimate| estimate.slack);
+        let slack = |power: usize| expansion.gamma_slack[power] + estimate_slack[power];
         let change = sizes.weight_change.min(growth);
         // No weight has changed by more than its probability, and Σ Δp δ bounds those changes' squares.
         let along_delta = self.beta * (taylor.loss[1] - dot(&self.slope, &taylor.gradient[0]))
             + dot(&self.shift, &taylor.gradient[0]);
-        let left_out = dot(&self.shift, &self.shift).sqrt() * expansion.gamma_slack[0];
+        let [shift, slope] = self.line().map(|all| dot(all, all).sqrt());
+        let left_out = (shift + self.beta.abs() * slope) * slack(0);
         let intercept_change = ((1.0 + growth) * (along_delta.abs() + left_out) / weight).sqrt();
         let weighted_h = [
             (second / weight).sqrt(),
@@ -185,12 +213,13 @@ impl<'a> Row<'a> {
         ];
         let first_row = |power: usize, size: f64| {
             let gradient = &taylor.gradient[power];
-            let plain = dot(gradient, gradient).sqrt() + expansion.gamma_slack[power];
+            let plain = dot(gradient, gradient).sqrt() + slack(power);
             self.genotype.rows.summary.intercept_row(plain, size, growth)
         };
         let slope = first_row(1, weighted_h[0] * (1.0 + growth).sqrt());
         let intercept_change = intercept_change.min(first_row(0, intercept_change));
         *expansion = Expansion {
+            estimate_slack,
             phi_tail: largest * fourth,
             gamma_tail: weighted_h.map(|root| root * fourth.sqrt()),
             weight_slope: [

@@ -3,6 +3,7 @@
 //! The notation is that of [`Expansion`]. In the comments, x and y stand for the columns z·x and z·y,
 //! and W for a weight anywhere along the step. `docs/shared-pass.md` has the argument.
 
+use super::fit::Block;
 use super::lanes::{Each, LANES, Lanes, at, from_fn, inlined, powers};
 use super::replies::LaneExpansion;
 use super::scan::Scan;
@@ -28,6 +29,18 @@ pub(super) struct Position {
     pub balance: Lanes,
 }
 
+/// Returns a round's [`Position::balance`]. The best is about the root of u's share of its second derivative,
+/// which each read shrinks.
+#[inline(always)]
+pub(super) fn balance(fits: &Block, [beta, se]: [Lanes; 2], round: usize) -> Lanes {
+    let nearness = Lanes::of(fits, |fit| match (fit.is_at_point, round) {
+        (false, _) => 1.0,
+        (true, 1) => 0.17,
+        (true, _) => 0.05,
+    });
+    (beta.abs() + 1e-3 * se) * nearness
+}
+
 /// A vector's [`Lengths`], with the norms that the bound needs of its column.
 #[derive(Clone, Copy)]
 struct Column {
@@ -44,9 +57,39 @@ struct Column {
     stepped: Lanes,
 }
 
-/// Returns this site's part of the errors of the gain, the score and the information.
+/// How far the true gradient in u may be from the model's, along the model's path.
+pub(super) struct GradientError {
+    /// The squared lengths of the difference and of its first two derivatives in β.
+    pub squares: [Lanes; 3],
+    /// A bound on the norm of the inverse of Σ W z z'.
+    inverse: Lanes,
+    /// A bound on |h|.
+    largest: Lanes,
+}
+
+impl GradientError {
+    /// Bounds what it does to the gain, the score and the information, given a [`Position::balance`].
+    #[inline(always)]
+    pub(super) fn effects(&self, balance: Lanes) -> [Lanes; 3] {
+        let Self { squares: [value, first, second], inverse, largest } = *self;
+        let skewed = 0.5 * inverse * largest * value;
+        let balanced = balance.squared() * second / 6.0 + 1.5 * value / balance.squared();
+        [
+            0.5 * inverse * value,
+            inverse * (0.25 * balance * first + value / balance + skewed),
+            inverse * (first + balanced + skewed * largest),
+        ]
+    }
+}
+
+/// Returns this site's part of the errors of the gain, the score and the information, and its gradient's
+/// error, whose effects they include.
 #[inline(always)]
-pub(super) fn errors(scan: &Scan, rows: &LaneExpansion, position: &Position) -> [Errors; 3] {
+pub(super) fn errors(
+    scan: &Scan,
+    rows: &LaneExpansion,
+    position: &Position,
+) -> ([Errors; 3], GradientError) {
     let Position { omitted, balance, .. } = *position;
     let (basis, t, curved) = (scan.basis, position.t.abs(), f64::from(!scan.is_linear));
     let (slope, weighted_h) = (rows.weight_slope, rows.weighted_h);
@@ -97,6 +140,7 @@ pub(super) fn errors(scan: &Scan, rows: &LaneExpansion, position: &Position) -> 
     let (sizes, degrees) = (rows.gamma_tail, rows.gamma_degree);
     let gamma_tail = [remainder(sizes[0], degrees[0]), remainder(sizes[1], degrees[1])];
     let gamma_slack = [0, 1, 2].each(|derivative| at(&rows.gamma_slack, t, derivative));
+    let estimated = [0, 1, 2].each(|derivative| at(&rows.estimate_slack, t, derivative));
     let Expansion { phi_slack, phi_sd, gamma_sd, .. } = rows;
 
     // This bounds y times a derivative of what is missing from Γ.
@@ -104,7 +148,7 @@ pub(super) fn errors(scan: &Scan, rows: &LaneExpansion, position: &Position) -> 
         #[inline(always)]
         |y: &Column, d: usize| {
             y.parts[0] * (gamma_tail[0][d] + omitted[d][0])
-                + y.parts[1] * (gamma_tail[1][d] + omitted[d][1])
+                + y.parts[1] * (gamma_tail[1][d] + omitted[d][1] + estimated[d])
                 + y.length * gamma_slack[d]
         },
     );
@@ -172,15 +216,12 @@ pub(super) fn errors(scan: &Scan, rows: &LaneExpansion, position: &Position) -> 
         total_change += changed(y, y);
     }
     let inverse = (1.0 / (1.0 - total_change).max(1e-30)).min(growth * drift);
-    let skewed = 0.5 * inverse * largest * value;
-    bounds[0] += 0.5 * inverse * value;
-    bounds[1] += inverse * (0.25 * balance * first + value / balance + skewed);
-    let balanced = balance.squared() * second / 6.0 + 1.5 * value / balance.squared();
-    bounds[2] += inverse * (first + balanced + skewed * largest);
+    let gradient = GradientError { squares: [value, first, second], inverse, largest };
+    bounds.iter_mut().zip(gradient.effects(balance)).for_each(|(bound, more)| *bound += more);
 
     // The read's rounding is random. The sums of one power share a plane, so their deviations add.
     let lengths: [Lengths; 3] = from_fn(|d| from_fn(|part| position.u[d][part] + noise[d][part]));
-    from_fn(
+    let errors = from_fn(
         #[inline(always)]
         |derivative| {
             let mut sd = powers::<PHI_TERMS>(t, derivative);
@@ -199,5 +240,6 @@ pub(super) fn errors(scan: &Scan, rows: &LaneExpansion, position: &Position) -> 
             }
             Errors { bound: bounds[derivative], variance: sd.into_iter().map(Lanes::squared).sum() }
         },
-    )
+    );
+    (errors, gradient)
 }

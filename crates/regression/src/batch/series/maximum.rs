@@ -1,6 +1,6 @@
 //! Finds the maximum of the pooled polynomial, and where it lies in this site's model.
 
-use super::bound::{Lengths, Position};
+use super::bound::{Lengths, Position, balance};
 use super::fit::{Block, GAIN_TERMS};
 use super::lanes::{Each, LANES, Lanes, add_square, at, from_fn, shifted};
 use super::message::Series;
@@ -99,17 +99,11 @@ impl Maximum {
         }
         let (step, last) = (self.t.abs(), last.each(Lanes::sqrt));
         let factors = [step * step * step, 3.0 * step * step, 6.0 * step];
-        // The best balance is about the root of u's share of its second derivative, which each read shrinks.
-        let nearness = Lanes::of(fits, |fit| match (fit.is_at_point, round) {
-            (false, _) => 1.0,
-            (true, 1) => 0.17,
-            (true, _) => 0.05,
-        });
         Position {
             t,
             u: u.each(|squares| squares.each(Lanes::sqrt)),
             omitted: factors.each(|factor| last.each(|length| length * factor)),
-            balance: (self.beta.abs() + 1e-3 * self.se) * nearness,
+            balance: balance(fits, [self.beta, self.se], round),
         }
     }
 }

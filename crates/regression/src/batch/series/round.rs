@@ -79,7 +79,7 @@ pub(super) fn advance(
         if scan.columns > 0 && (round == 0 || budget.is_candidate.contains(&true)) {
             rows.load(&block, &buffers.replies);
             let position = maximum.locate(scan, (&block, &rows), &series, round);
-            let mut errors = bound::errors(scan, &rows.scalars, &position);
+            let mut errors = bound::errors(scan, &rows.scalars, &position).0;
             if round > 0 || scan.is_linear {
                 add_unsent(&mut errors, sent, maximum.t, round);
             }

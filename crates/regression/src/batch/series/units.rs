@@ -2,6 +2,7 @@
 //!
 //! Everything here follows from public numbers. A poor choice costs bytes or a round, and never accuracy.
 
+use super::MAX_BETA_FROM_FIRST_READ;
 use super::fit::{Block, GAIN_TERMS, PATH_TERMS};
 use super::lanes::{Each, Lanes, at, from_fn, powers};
 use super::scan::Scan;
@@ -12,6 +13,20 @@ use super::verdict::{Errors, SIGMAS, gain_tolerance, min_z_from_gain};
 const FIELD_SD_SHARE: f64 = 0.022;
 /// The same for a coarse series, as a share of SE. Tuned for bandwidth.
 const AIM_SD_SHARE: f64 = 5e-3;
+
+/// From this |β| on, a large site's first read is often near the limit of its errors. Tuned for speed.
+const MIN_BETA_FOR_FINER_UNITS: f64 = 0.03;
+
+/// Returns the factor for a series' rounding errors. Where that may spare a second read, each field gets one
+/// more bit, which leaves the sites a fifth more of the tolerance.
+#[inline(always)]
+pub(super) fn fineness(beta: f64) -> f64 {
+    if (MIN_BETA_FOR_FINER_UNITS..MAX_BETA_FROM_FIRST_READ).contains(&beta.abs()) {
+        0.5
+    } else {
+        1.0
+    }
+}
 
 /// The units of a block's fields. A field whose unit is zero is not sent.
 #[derive(Clone, Copy)]
@@ -32,6 +47,7 @@ impl Units {
         let (is_aiming, curved) = (fits.each(|fit| fit.is_aiming), f64::from(!scan.is_linear));
         let root_sites = scan.sites.sqrt();
         let sd = FIELD_SD_SHARE * se.map(|se| scan.beta_tolerance(se, !scan.uses_gain));
+        let sd = sd * beta.map(fineness);
         // A dithered rounding has a deviation of at most half its unit.
         let in_score = sd / (1.5 * curved * se).max(1.0) * information * (2.0 / root_sites);
         let aimed_score = AIM_SD_SHARE * se.min(0.1) * information * (2.0 / root_sites);

@@ -7,6 +7,7 @@ use super::fit::Block;
 use super::lanes::{Each, LANES, Lanes, at, from_fn};
 use super::maximum::Maximum;
 use super::scan::Scan;
+use super::units::fineness;
 
 /// A random error counts as this many standard deviations.
 pub(super) const SIGMAS: f64 = 6.0;
@@ -111,8 +112,10 @@ impl Budget {
             factors,
             limits: [Lanes::ZERO; 2],
         };
-        let (is_aiming, [bound, sd]) =
-            (fits.each(|fit| fit.is_aiming), EXPECTED_WIRE_ERRORS.each(Lanes::splat));
+        let (is_aiming, [bound, sd]) = (
+            fits.each(|fit| fit.is_aiming),
+            EXPECTED_WIRE_ERRORS.each(|usual| usual * maximum.beta.map(fineness)),
+        );
         let [estimate, gain] = budget.as_shares(wire).each(|errors| Errors {
             bound: bound.where_else(is_aiming, errors.bound),
             variance: sd.squared().where_else(is_aiming, errors.variance),
