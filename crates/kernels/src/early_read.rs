@@ -6,7 +6,7 @@
 use cofit_core::VariantIndex;
 use cofit_regression::{Expansions, NullPoint, Partials, SampleGroup, Task, Work};
 
-use crate::first_read::{Centring, is_dense};
+use crate::first_read::{Centring, FirstReadColumns};
 use crate::{ChunkTask, DesignLayout, PreparedDesign};
 
 /// One scan's expansions of some variants of a chunk, taken before their means were known.
@@ -23,10 +23,12 @@ impl EarlyRead {
     /// follow it.
     pub fn task_beside(count: &ChunkTask) -> Option<Task> {
         let ChunkTask { chunk, design, task } = *count;
-        let suits =
-            |&variant: &VariantIndex| !chunk.has_missing(variant) && is_dense(chunk, variant);
+        let columns =
+            columns(design).filter(|_| design.options.coding == cofit_core::Coding::Additive)?;
+        let suits = |&variant: &VariantIndex| {
+            !chunk.has_missing(variant) && columns.can_read(chunk, variant)
+        };
         let Work::Count { group: SampleGroup::All, .. } = task.work() else { return None };
-        centring(design).filter(|_| design.options.coding == cofit_core::Coding::Additive)?;
         let variants = Vec::from_iter(task.variants().iter().copied().filter(suits));
         let points = vec![NullPoint { mean: 0.0, exact: false }; variants.len()];
         (!variants.is_empty()).then(|| Task::new(variants, Work::Expand(points)))
@@ -35,7 +37,11 @@ impl EarlyRead {
     /// Keeps the `reply` to a task from [`task_beside`](Self::task_beside).
     pub fn new(design: &PreparedDesign, task: &Task, reply: Partials) -> Option<Self> {
         let Partials::Expansions(expansions) = reply else { return None };
-        Some(Self { variants: task.variants().into(), expansions, centring: centring(design)? })
+        Some(Self {
+            variants: task.variants().into(),
+            expansions,
+            centring: columns(design)?.centring(),
+        })
     }
 
     /// Returns what is left of `task`, which must be of the same scan and chunk. Returns `None` if this
@@ -80,7 +86,7 @@ impl EarlyRead {
     }
 }
 
-fn centring(design: &PreparedDesign) -> Option<Centring> {
+fn columns(design: &PreparedDesign) -> Option<&FirstReadColumns> {
     let DesignLayout::Tiled(layouts, _) = &design.layout else { return None };
-    Some(layouts.columns.as_ref()?.centring)
+    layouts.columns.as_ref()
 }

@@ -6,8 +6,8 @@ use cofit_genotypes::{Chunk, SimdLevel};
 use cofit_regression::{Design, Expansions, Partials, SampleGroup, SiteBasis, Task, Work};
 
 use crate::first_read::{
-    Buffers, CountTask, CountedSamples, Counting, FirstReadTask, FirstReads, Preparation,
-    ScanColumns,
+    Buffers, CountTask, CountedSamples, Counting, FirstReadColumns, FirstReadTask, FirstReads,
+    Preparation,
 };
 use crate::simd::register::with_registers;
 use crate::tiled::{self, DesignRows, ExpansionTask, SampleBlock, TiledTask};
@@ -25,7 +25,7 @@ pub(crate) struct VectorLayouts {
     /// The analysed samples, and then the males and the females if the males' dosages are halved.
     counted: Vec<CountedSamples>,
     /// This is `None` if the scan does not use the shared pass at this site.
-    pub columns: Option<ScanColumns>,
+    pub columns: Option<FirstReadColumns>,
 }
 
 impl VectorLayouts {
@@ -48,7 +48,7 @@ impl VectorLayouts {
 
     /// Returns the memory that the rows and columns take.
     pub(crate) fn memory_bytes(&self) -> usize {
-        self.rows.memory_bytes() + self.columns.as_ref().map_or(0, ScanColumns::memory_bytes)
+        self.rows.memory_bytes() + self.columns.as_ref().map_or(0, FirstReadColumns::memory_bytes)
     }
 }
 
@@ -71,10 +71,15 @@ pub(crate) fn answer(
                     SampleGroup::Males => 1,
                     SampleGroup::Females => 2,
                 }];
+                let scan = match scan {
+                    Some(FirstReadColumns::Logistic(scan)) => Some(scan),
+                    _ => None,
+                };
                 counts.push(CountTask { chunk, variants, samples, enough, scan });
             }
             Work::Expand(points) => {
-                first_reads.push(FirstReadTask { chunk, scan: scan?, variants, points })
+                let columns = design.rows.columns();
+                first_reads.push(FirstReadTask { chunk, scan: scan?, columns, variants, points })
             }
             Work::ExpandAt(_) => {}
             _ => others.push(TiledTask { chunk, design: &design.rows, task }),

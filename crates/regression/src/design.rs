@@ -42,6 +42,8 @@ pub struct Design {
     /// The number of columns of the design's [`SiteBasis`](crate::SiteBasis), or zero if the shared
     /// pass does not use one.
     pub basis_columns: usize,
+    /// The size of the whole scan, from which a site chooses how finely to round its columns.
+    pub pooled: PooledSize,
     /// The planes that the scan reads. They include every analysed sample, and their columns lie in
     /// the design's span.
     pub ancestry: Arc<Ancestry>,
@@ -50,6 +52,15 @@ pub struct Design {
     pub dither_key: Digest,
     /// What the scan computes beyond an additive fit.
     pub options: ScanOptions,
+}
+
+/// How much a scan knows, over all its sites. These numbers are public, and affect only the speed.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct PooledSize {
+    /// The number of analysed samples.
+    pub samples: f64,
+    /// The SE of a variant whose dosages have a variance of 1, in the trait's unit.
+    pub unit_se: f64,
 }
 
 /// The samples whose dosages are halved on the X chromosome, after mean imputation.

@@ -57,7 +57,7 @@ pub use batch::{
 };
 pub use carrier_count::{CarrierLimit, CovariateRows};
 pub use conditioning::{dosage_if_no_carriers, mean_if_enough_carriers};
-pub use design::{Design, DesignShape, MaleSamples, raw};
+pub use design::{Design, DesignShape, MaleSamples, PooledSize, raw};
 pub use group::{GroupError, GroupMember, GroupWorkers, fit_group};
 pub use heterogeneity::{
     HeterogeneityTest, MIN_HETEROGENEITY_SITES, PublishedEffect, SiteScoreTest, test_heterogeneity,

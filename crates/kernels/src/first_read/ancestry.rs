@@ -8,8 +8,8 @@ use cofit_core::Digest;
 use cofit_regression::Ancestry;
 use cofit_regression::linalg::total;
 
-use super::columns::{BLOCK, Columns, Dither, Format, Precision};
-use super::planes::{ROUNDED_PLANES, RUN};
+use super::columns::{BLOCK, Columns, Dither, Format, Precision, RUN};
+use super::planes::{ByteRange, ROUNDED_PLANES, SAMPLED_PLANE};
 
 /// The most regressions that are remembered in each of two generations. That is many more than a worker
 /// has between their counts and their first reads.
@@ -31,6 +31,10 @@ pub(super) struct PreparedAncestry {
     pub regressors: Columns,
     /// The sum of each of the `regressors`, before and after its rounding.
     regressor_totals: Vec<[f64; 2]>,
+    /// The least and the greatest value of each ancestry column.
+    extremes: Vec<[f64; 2]>,
+    /// The greatest length of a sample's values in those columns.
+    longest_row: f64,
     /// The members' mean factor.
     mean_factor: f64,
     /// The newer and the older generation of regressions, by their records' checksums.
@@ -45,7 +49,10 @@ pub(super) struct SampleRun {
     /// What each sample's dosage is multiplied by: ½ if it is halved, and otherwise 1.
     pub factors: [f32; RUN],
     /// Each rounded plane's dither, plus its offset.
-    pub dithers: [[f32; RUN]; ROUNDED_PLANES.len()],
+    pub dithers: [[f32; RUN]; SAMPLED_PLANE],
+    /// The sample that stands for the run in the sampled plane, and its dither there.
+    pub drawn: u8,
+    pub drawn_dither: f32,
 }
 
 /// The regression of one variant's codes on an intercept and the ancestry columns.
@@ -56,6 +63,7 @@ pub(super) struct SampleRun {
 pub(super) struct DosageFit {
     pub intercept: f32,
     pub slopes: Box<[f32]>,
+    pub range: ByteRange,
 }
 
 impl PreparedAncestry {
@@ -89,6 +97,7 @@ impl PreparedAncestry {
         for (block, start) in (0..samples).step_by(BLOCK).enumerate() {
             let dithers =
                 ROUNDED_PLANES.map(|plane| dither.next_block().map(|it| it + plane.offset()));
+            let draws = dither.next_block();
             for first in (start..start + BLOCK).step_by(RUN) {
                 let run_of = |column: &Vec<f64>| from_fn(|i| -value(column, first + i) as f32);
                 negated.extend(columns.iter().map(run_of));
@@ -96,6 +105,8 @@ impl PreparedAncestry {
                     members: from_fn(|i| (members.get(first + i) == Some(&true)).into()),
                     factors: from_fn(|i| factor(first + i) as f32),
                     dithers: from_fn(|plane| from_fn(|i| dithers[plane][first - start + i])),
+                    drawn: ((draws[first - start] + 0.5) * RUN as f32) as u8,
+                    drawn_dither: dithers[SAMPLED_PLANE][first - start],
                 });
             }
             for (number, (column, totals)) in columns.iter().zip(&mut regressor_totals).enumerate()
@@ -107,6 +118,8 @@ impl PreparedAncestry {
             }
         }
         let factors = Vec::from_iter((0..samples).filter(|&sample| members[sample]).map(factor));
+        let widen = |[low, high]: [f64; 2], &value: &f64| [low.min(value), high.max(value)];
+        let squared_length = |sample: usize| columns.iter().map(|it| it[sample] * it[sample]).sum();
         let member_count = factors.len() as f64;
         Self {
             key: *key,
@@ -117,6 +130,8 @@ impl PreparedAncestry {
             member_count,
             regressors,
             regressor_totals,
+            extremes: columns.iter().map(|it| it.iter().fold([0.0; 2], widen)).collect(),
+            longest_row: (0..samples).map(squared_length).fold(0.0, f64::max).sqrt(),
             mean_factor: total(&factors) / member_count.max(1.0),
             fits: Mutex::default(),
         }
@@ -144,10 +159,26 @@ impl PreparedAncestry {
         };
         // With so few bits, a code less the intercept is exact in float32.
         let unit = f64::from(denominator.next_power_of_two()) / f64::from(1 << 20);
+        let intercept = (mean * self.mean_factor / unit).round() * unit;
+        let slopes: Box<[f32]> = regressors.zip(&self.regressor_totals).map(slope).collect();
+        let [below, above] = [-1.0, 1.0].map(|sign| self.reach(&slopes, sign));
+        let bounds = [-intercept - above, 2.0 * f64::from(denominator) - intercept + below];
         DosageFit {
-            intercept: ((mean * self.mean_factor / unit).round() * unit) as f32,
-            slopes: regressors.zip(&self.regressor_totals).map(slope).collect(),
+            intercept: intercept as f32,
+            slopes,
+            range: ByteRange::new(denominator, bounds),
         }
+    }
+
+    /// Returns a bound on any sample's ancestry columns times `slopes` and `sign`. It is not negative.
+    fn reach(&self, slopes: &[f32], sign: f64) -> f64 {
+        let (mut in_box, mut squares) = (0.0, 0.0);
+        for (&slope, [low, high]) in slopes.iter().zip(&self.extremes) {
+            let slope = sign * f64::from(slope);
+            in_box += (slope * low).max(slope * high);
+            squares += slope * slope;
+        }
+        in_box.min(squares.sqrt() * self.longest_row)
     }
 
     /// Returns the regression of the record with this checksum, if it is remembered.

@@ -4,12 +4,18 @@
 //! the errors independent and unbiased, so by Hoeffding's lemma each has tails like those of a normal
 //! variable with a standard deviation of half a step.
 
+use std::ops::Range;
+
 use bytemuck::{NoUninit, cast_slice, cast_slice_mut};
 use cofit_core::Digest;
 use memmap2::MmapMut;
 
 /// The number of samples that share a column's step. A block's sum of products fits in an `i32`.
 pub(super) const BLOCK: usize = 256;
+/// The number of samples in a *run*. Their residuals are computed together, which hides the latency of a sum.
+pub(super) const RUN: usize = 8;
+/// The number of runs in a block.
+pub(super) const RUNS: usize = BLOCK / RUN;
 /// The most steps in a byte, which leaves room for the dither.
 const MAX_BYTE_STEPS: f64 = 126.0;
 /// The most steps in a word, which leaves room for the dither.
@@ -20,6 +26,8 @@ const ROUNDER: f64 = 1.5 * (1u64 << 52) as f64;
 /// The type of a plane's or a column's values, in the order of their size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Precision {
+    /// Bytes, for only one sample of each run. That sample is drawn in secret, and stands for the run.
+    SampledByte,
     /// A column's bytes are signed, and a plane's are not.
     Byte,
     /// Signed 16-bit integers.
@@ -29,13 +37,18 @@ pub(super) enum Precision {
 }
 
 impl Precision {
-    /// Returns the size of one of a column's values.
-    pub(super) const fn bytes(self) -> usize {
+    /// Returns the size of one block of a column.
+    pub(super) const fn block_bytes(self) -> usize {
         match self {
-            Self::Byte => 1,
-            Self::Word => 2,
-            Self::Double => 8,
+            Self::SampledByte => RUNS,
+            Self::Byte => BLOCK,
+            Self::Word => 2 * BLOCK,
+            Self::Double => 8 * BLOCK,
         }
+    }
+
+    pub(super) const fn is_byte(self) -> bool {
+        matches!(self, Self::SampledByte | Self::Byte)
     }
 }
 
@@ -87,11 +100,12 @@ impl Columns {
         let mut stride = first;
         let layout = Vec::from_iter(formats.map(|format| match format {
             Format::Values(precision) => {
-                stride += BLOCK * precision.bytes();
-                (format, stride - BLOCK * precision.bytes())
+                stride += precision.block_bytes();
+                (format, stride - precision.block_bytes())
             }
             Format::Weights => (format, first),
         }));
+        let stride = stride.next_multiple_of(64);
         Self { layout, stride, blocks: zero_pages(stride * samples.div_ceil(BLOCK)) }
     }
 
@@ -99,7 +113,7 @@ impl Columns {
     pub(super) fn indicator(chosen: &[bool]) -> Self {
         let mut column = Self::zeros([Format::Values(Precision::Byte)].into_iter(), chosen.len());
         for (block, chosen) in chosen.chunks(BLOCK).enumerate() {
-            column.set_indicator((block, 0), chosen, 1.0);
+            column.store((block, 0), chosen, 1.0);
         }
         column
     }
@@ -114,9 +128,28 @@ impl Columns {
         self.blocks[sample / BLOCK * self.stride + self.layout[0].1 + sample % BLOCK]
     }
 
-    /// Sets one block of a column of bytes to exactly `value` for the `chosen` samples, and 0 for others.
-    pub(super) fn set_indicator(&mut self, place: (usize, usize), chosen: &[bool], value: f64) {
-        self.store(place, cast_slice::<_, u8>(chosen), value);
+    /// Is like [`set`](Self::set), for a column that is the sum of several *digits*. Each is rounded to what
+    /// those before it left over. Returns the last one's step.
+    #[inline(always)]
+    pub(super) fn set_digits(
+        &mut self,
+        block: usize,
+        digits: Range<usize>,
+        values: &mut [f64; BLOCK],
+        plane_top: f64,
+        dither: &mut Dither,
+    ) -> f64 {
+        if digits.len() == 1 {
+            return self.set((block, digits.start), values, plane_top, dither);
+        }
+        let (exact, mut step) = (std::mem::replace(values, [0.0; BLOCK]), 0.0);
+        for digit in digits {
+            let mut rest = exact;
+            rest.iter_mut().zip(&*values).for_each(|(rest, done)| *rest -= done);
+            step = self.set((block, digit), &mut rest, plane_top, dither);
+            values.iter_mut().zip(&rest).for_each(|(done, more)| *done += more);
+        }
+        step
     }
 
     /// Sets one block of one column, and returns its step, or zero if nothing was rounded. `values` are
@@ -134,7 +167,7 @@ impl Columns {
         let (largest, total) = sizes(values);
         let format = self.layout[place.1].0;
         let step = match format {
-            Format::Values(Precision::Byte) => largest / MAX_BYTE_STEPS,
+            Format::Values(Precision::Byte | Precision::SampledByte) => largest / MAX_BYTE_STEPS,
             // The second limit keeps a block's sum of products within an `i32`.
             Format::Values(Precision::Word) => (largest / MAX_WORD_STEPS)
                 .max(total / (f64::from(i32::MAX) / plane_top - (BLOCK + 1) as f64)),
@@ -150,18 +183,26 @@ impl Columns {
             (integers[sample], values[sample]) =
                 (rounded.to_bits() as i16, (rounded - ROUNDER) * step);
         }
-        if format == Format::Values(Precision::Byte) {
+        if let Format::Values(precision) = format
+            && precision.is_byte()
+        {
             let mut bytes = [0; BLOCK];
             bytes.iter_mut().zip(&integers).for_each(|(byte, &integer)| *byte = integer as i8);
-            self.store(place, &bytes, step);
+            self.store(place, &bytes[..precision.block_bytes()], step);
         } else {
             self.store(place, &integers, step);
         }
         step
     }
 
+    /// Sets one block of one column to `values` times `step`, without rounding.
     #[inline(always)]
-    fn store<T: NoUninit>(&mut self, (block, column): (usize, usize), values: &[T], step: f64) {
+    pub(super) fn store<T: NoUninit>(
+        &mut self,
+        (block, column): (usize, usize),
+        values: &[T],
+        step: f64,
+    ) {
         let block = &mut self.blocks[block * self.stride..][..self.stride];
         block[self.layout[column].1..][..size_of_val(values)].copy_from_slice(cast_slice(values));
         cast_slice_mut(block)[column] = step;
@@ -178,7 +219,7 @@ fn zero_pages(bytes: usize) -> MmapMut {
 
 /// Returns the greatest absolute value and the sum of them all, in a loop that can be vectorised.
 #[inline(always)]
-fn sizes(values: &[f64; BLOCK]) -> (f64, f64) {
+pub(super) fn sizes(values: &[f64; BLOCK]) -> (f64, f64) {
     let (mut largest, mut totals) = ([0.0; 8], [0.0; 8]);
     for eight in values.as_chunks::<8>().0 {
         for lane in 0..8 {
@@ -188,4 +229,22 @@ fn sizes(values: &[f64; BLOCK]) -> (f64, f64) {
         }
     }
     (largest.into_iter().fold(0.0, f64::max), totals.iter().sum())
+}
+
+/// Returns the inner product of two blocks. It has enough running sums for the widest registers, and the
+/// same number with any other.
+#[inline(always)]
+pub(super) fn block_dot(a: &[f64; BLOCK], b: &[f64; BLOCK]) -> f64 {
+    const SUMS: usize = 32;
+    let mut sums = [0.0; SUMS];
+    for (a, b) in a.as_chunks::<SUMS>().0.iter().zip(b.as_chunks::<SUMS>().0) {
+        for i in 0..SUMS {
+            sums[i] += a[i] * b[i];
+        }
+    }
+    let mut eight = [0.0; 8];
+    for i in 0..8 {
+        eight[i] = (sums[i] + sums[i + 8]) + (sums[i + 16] + sums[i + 24]);
+    }
+    eight.iter().sum()
 }

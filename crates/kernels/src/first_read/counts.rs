@@ -33,7 +33,7 @@ pub(crate) struct CountTask<'a> {
     pub samples: &'a CountedSamples,
     /// Carriers are counted up to this number.
     pub enough: u32,
-    /// The scan's columns, if a first read will follow. Its regressions are then computed on the way.
+    /// The scan's columns, if a logistic first read will follow. Its regressions are then computed on the way.
     pub scan: Option<&'a ScanColumns>,
 }
 
@@ -54,7 +54,7 @@ impl OnRegisters for Counting<'_> {
         let mut replies = Vec::from_iter(
             tasks.iter().map(|task| vec![DosageCounts::default(); task.variants.len()]),
         );
-        let (groups, sparse) = group(&requests);
+        let (groups, sparse) = group(&requests, |_| true);
         for group in groups {
             let readers =
                 Vec::from_iter(group.readers.iter().map(|rows| &tasks[rows[0].0.request]));

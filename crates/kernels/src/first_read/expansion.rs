@@ -1,11 +1,10 @@
 //! Turns one row's sums into its [`Expansion`] at the null fit, with the sizes of its errors.
 
-use cofit_core::Family;
 use cofit_regression::linalg::{add_scaled, dot};
 use cofit_regression::{Expansion, ExpansionVectors, GAMMA_TERMS, PHI_TERMS};
 
 use super::ancestry::DosageFit;
-use super::planes::{Plane, ROUNDED_PLANES};
+use super::planes::{Plane, RANGED_PLANE, ROUNDED_PLANES};
 use super::recipe::Sum;
 use super::scan::ScanColumns;
 use super::sums::{ENERGIES, ScanSums};
@@ -23,19 +22,26 @@ pub(super) struct VariantSizes {
     units: [f64; 7],
     /// What an integer of 1 stands for in each rounded plane, in dosages.
     steps: [f64; ROUNDED_PLANES.len()],
+    /// What was added to the integers of each rounded plane.
+    offsets: [f32; ROUNDED_PLANES.len()],
     /// The largest |h| of any member with a call, in dosages.
     pub largest: f64,
 }
 
 impl VariantSizes {
     /// Takes the largest h² in codes.
-    pub(super) fn new(denominator: u16, largest_square: f32) -> Self {
+    pub(super) fn new(denominator: u16, fit: &DosageFit, largest_square: f32) -> Self {
         let mut units = [1.0; 7];
         (1..7).for_each(|power| units[power] = units[power - 1] / f64::from(denominator));
+        let mut scales = ROUNDED_PLANES.map(|plane| plane.scale(denominator));
+        let mut offsets = ROUNDED_PLANES.map(|plane| plane.offset());
+        scales[RANGED_PLANE] = fit.range.scale;
+        offsets[RANGED_PLANE] += fit.range.shift;
+        let step = |plane: usize| units[ROUNDED_PLANES[plane].power] / f64::from(scales[plane]);
         Self {
             units,
-            steps: ROUNDED_PLANES
-                .map(|plane| units[plane.power] / f64::from(plane.scale(denominator))),
+            steps: std::array::from_fn(step),
+            offsets,
             largest: f64::from(largest_square.next_up()).sqrt() * units[1],
         }
     }
@@ -103,12 +109,13 @@ impl RowSums {
                 (&read.products[number][lane..], read.noises[number * read.lanes + lane]);
             let (step, offset, sd) = match term.term.plane {
                 Plane::Rounded(plane) => {
-                    let (step, plane) = (sizes.steps[plane], ROUNDED_PLANES[plane]);
+                    let (step, offset, plane) =
+                        (sizes.steps[plane], sizes.offsets[plane], ROUNDED_PLANES[plane]);
                     let unit = sizes.units[plane.power.min(ENERGIES)];
                     let unit = (ENERGIES..plane.power).fold(unit, |unit, _| unit * sizes.largest);
                     // The plane's errors meet the rounded columns, and the columns' the exact plane.
                     let variance = step * step * term.squares + unit * unit * noise;
-                    (step, plane.offset().into(), 0.5 * variance.sqrt())
+                    (step, offset.into(), 0.5 * variance.sqrt())
                 }
                 Plane::Squares => (sizes.units[2], 0.0, 0.0),
                 _ => (sizes.units[1], 0.0, 0.0),
@@ -125,10 +132,7 @@ impl RowSums {
             };
             *deviation = sd;
             for (entry, (value, total)) in values.iter_mut().zip(&term.totals).enumerate() {
-                let digits = entry * term.term.digits..(entry + 1) * term.term.digits;
-                let product =
-                    digits.fold(-offset * total, |sum, digit| sum + products[digit * read.lanes]);
-                *value = step * product;
+                *value = step * (products[entry * read.lanes] - offset * total);
             }
         }
         phi[1] += sizes.units[1] * read.fractions[lane];
@@ -161,10 +165,7 @@ impl RowSums {
         }
         expansion.phi_slack[2] = 0.5 * FLOAT32_SHARE * dot(gamma[1], gamma[1]);
         expansion.largest = self.values.largest;
-        (expansion.phi_degree, expansion.gamma_degree) = (2, [1; 2]);
-        if scan.family == Family::Logistic {
-            self.bound_the_rest(scan, gamma[1], expansion);
-        }
+        self.bound_the_rest(scan, gamma[1], expansion);
     }
 
     /// Bounds what a logistic expansion leaves out. No derivative of w, up to the fourth, exceeds w.

@@ -46,8 +46,11 @@ pub(super) struct SparseRecord<'a> {
     pub rows: Vec<Row>,
 }
 
-/// Groups the requests' dense records, and lists the others.
-pub(super) fn group<'a>(requests: &[Request<'a>]) -> (Vec<Group<'a>>, Vec<SparseRecord<'a>>) {
+/// Groups the requests' dense records that the caller `can_read`, and lists the others.
+pub(super) fn group<'a>(
+    requests: &[Request<'a>],
+    can_read: fn(&DenseRecord) -> bool,
+) -> (Vec<Group<'a>>, Vec<SparseRecord<'a>>) {
     let mut alike: Vec<Vec<usize>> = Vec::new();
     for (number, request) in requests.iter().enumerate() {
         let shares = |others: &&mut Vec<usize>| {
@@ -64,7 +67,7 @@ pub(super) fn group<'a>(requests: &[Request<'a>]) -> (Vec<Group<'a>>, Vec<Sparse
         for numbers in
             numbers.chunks(numbers.len().div_ceil(numbers.len().div_ceil(MAX_GROUP_SCANS)))
         {
-            let new = Group::of_one_chunk(requests, numbers, &mut sparse);
+            let new = Group::of_one_chunk(requests, numbers, can_read, &mut sparse);
             let scans = |group: &Group| {
                 Vec::from_iter(group.readers.iter().map(|rows| requests[rows[0].0.request].scan))
             };
@@ -79,13 +82,14 @@ pub(super) fn group<'a>(requests: &[Request<'a>]) -> (Vec<Group<'a>>, Vec<Sparse
             }
         }
     }
-    (groups, sparse)
+    (groups.iter().map(Group::with_missing_last).collect(), sparse)
 }
 
 impl<'a> Group<'a> {
     fn of_one_chunk(
         requests: &[Request<'a>],
         numbers: &[usize],
+        can_read: fn(&DenseRecord) -> bool,
         sparse: &mut Vec<SparseRecord<'a>>,
     ) -> Self {
         #[derive(Clone, Copy)]
@@ -99,7 +103,7 @@ impl<'a> Group<'a> {
             let mut rows = Vec::new();
             for &(row, variant) in &requests[request].variants {
                 let mut place_it = || {
-                    if let Some(record) = DenseRecord::of(chunk, variant) {
+                    if let Some(record) = DenseRecord::of(chunk, variant).filter(can_read) {
                         group.records.push(record);
                         return Place::Dense(group.records.len() - 1);
                     }
@@ -131,10 +135,18 @@ impl<'a> Group<'a> {
         self.records.extend(other.records);
     }
 
+    /// Puts the records that lack calls last, so that few registers need any work for those.
+    fn with_missing_last(&self) -> Self {
+        let mut order = Vec::from_iter(0..self.records.len());
+        order.sort_by_key(|&lane| self.records[lane].has_missing);
+        self.among(&order)
+    }
+
     /// Returns the group of only those records that are `chosen` by their numbers.
     pub(super) fn among(&self, chosen: &[usize]) -> Self {
-        let place =
-            |&(row, lane): &(Row, usize)| Some((row, chosen.iter().position(|&one| one == lane)?));
+        let mut places = vec![None; self.records.len()];
+        chosen.iter().enumerate().for_each(|(place, &lane)| places[lane] = Some(place));
+        let place = |&(row, lane): &(Row, usize)| Some((row, places[lane]?));
         let readers = self.readers.iter().map(|rows| Vec::from_iter(rows.iter().filter_map(place)));
         Self {
             records: chosen.iter().map(|&lane| self.records[lane].clone()).collect(),

@@ -5,14 +5,14 @@
 use std::ops::Range;
 
 use bytemuck::cast;
-use cofit_core::Family;
 
 use super::ancestry::DosageFit;
 use super::expansion::{RowSums, SumValues};
 use super::group::Group;
-use super::read::FirstReadTask;
 use super::recipe::mean_derivatives;
 use super::records::{DecodedSpan, SPAN};
+use super::scan::ScanColumns;
+use super::task::FirstReadTask;
 use super::uncalled::{BATCH, Uncalled, UncalledSamples};
 use crate::simd::register::Register;
 use crate::simd::{SimdVector, Vectorised, dispatch};
@@ -20,10 +20,12 @@ use crate::tiled::{DesignRows, NullSamples};
 
 /// A sample's row is prefetched this many batches before it is used. Tuned with 2% of the calls missing.
 const PREFETCH_BATCHES: usize = 6;
+/// The number of powers of h in Γ.
+const POWERS: usize = 3;
 
 /// The sums over the samples without a call, for each row of a group.
 pub(super) struct MissingCalls<'a> {
-    tasks: &'a [FirstReadTask<'a>],
+    tasks: &'a [FirstReadTask<'a, ScanColumns>],
     group: &'a Group<'a>,
     fits: &'a [DosageFit],
     /// The sums of each reader's rows. They are empty if no record has a missing dosage.
@@ -32,18 +34,18 @@ pub(super) struct MissingCalls<'a> {
     /// The numbers of the records that `uncalled` holds.
     lanes: Range<usize>,
     /// What one row's samples add to each power's part of Γ, for each unit of their z.
-    factors: Vec<[[f64; BATCH]; 3]>,
+    factors: Vec<[[f64; BATCH]; POWERS]>,
 }
 
 impl<'a> MissingCalls<'a> {
     pub(super) fn new(
-        tasks: &'a [FirstReadTask<'a>],
+        tasks: &'a [FirstReadTask<'a, ScanColumns>],
         group: &'a Group<'a>,
         fits: &'a [DosageFit],
     ) -> Self {
         let (mut sums, mut factors) = (Vec::new(), Vec::new());
         if group.records.iter().any(|record| record.has_missing) {
-            factors.resize(SPAN / BATCH, [[0.0; BATCH]; 3]);
+            factors.resize(SPAN / BATCH, [[0.0; BATCH]; POWERS]);
             for rows in &group.readers {
                 let mut zeros = SumValues::default();
                 zeros.clear(tasks[rows[0].0.request].scan.rows.columns());
@@ -81,8 +83,8 @@ impl<'a> MissingCalls<'a> {
     pub(super) fn complete(&self, reader: usize, place: usize, called: &mut RowSums) {
         if let Some(sums) = self.sums.get(reader) {
             // The sums so far are products with the scan's sources.
-            let rows = &self.tasks[self.group.readers[reader][0].0.request].scan.rows;
-            let gamma = sums[place].gamma.each_ref().map(|sums| rows.basis_products(sums));
+            let scan = self.tasks[self.group.readers[reader][0].0.request].scan;
+            let gamma = sums[place].gamma.each_ref().map(|sums| scan.rows.basis_products(sums));
             called.values.add(&SumValues { gamma, ..sums[place] });
         }
     }
@@ -116,10 +118,8 @@ impl Vectorised for &mut MissingCalls<'_> {
                         .unwrap_or_default(),
                     batches: &uncalled.batches[batches],
                 };
-                match scan.family {
-                    _ if row.batches.is_empty() => {}
-                    Family::Linear => row.add::<V::Wide, 1>(factors, sums),
-                    Family::Logistic => row.add::<V::Wide, 3>(factors, sums),
+                if !row.batches.is_empty() {
+                    row.add::<V::Wide>(factors, sums);
                 }
             }
         }
@@ -138,27 +138,27 @@ struct UncalledRow<'a> {
 }
 
 impl UncalledRow<'_> {
-    /// Adds the samples to `sums`, whose Γ has this many `POWERS` of h.
-    fn add<D: SimdVector<Real = f64>, const POWERS: usize>(
+    /// Adds the samples to `sums`.
+    fn add<D: SimdVector<Real = f64>>(
         &self,
-        factors: &mut [[[f64; BATCH]; 3]],
+        factors: &mut [[[f64; BATCH]; POWERS]],
         sums: &mut SumValues,
     ) {
         D::enabled(
             #[inline(always)]
             || {
-                self.add_scalars::<D, POWERS>(factors, sums);
+                self.add_scalars::<D>(factors, sums);
                 let samples = self.batches.iter().map(|batch| &batch.samples);
-                self.rows.add_products::<D, POWERS, 3>(samples, factors, &mut sums.gamma);
+                self.rows.add_products::<D, POWERS>(samples, factors, &mut sums.gamma);
             },
         );
     }
 
     /// Adds all but the covariates' entries of Γ, with a sample in each lane, and sets `factors`.
     #[inline(always)]
-    fn add_scalars<D: SimdVector<Real = f64>, const POWERS: usize>(
+    fn add_scalars<D: SimdVector<Real = f64>>(
         &self,
-        factors: &mut [[[f64; BATCH]; 3]],
+        factors: &mut [[[f64; BATCH]; POWERS]],
         sums: &mut SumValues,
     ) {
         let zero = D::zeroed();
@@ -181,21 +181,19 @@ impl UncalledRow<'_> {
                 totals[power] = totals[power] + terms[power];
                 factors[power] = cast(terms[power]);
             }
-            if POWERS > 1 {
-                let (slope, squares, h4) = (c2 * h * leverage, terms[0] * h, h2 * h2);
-                phi[4] = phi[4] + c4 * h * h4;
-                bounds = [
-                    bounds[0] + squares * h4,
-                    bounds[1] + slope.abs(),
-                    bounds[2] + slope,
-                    bounds[3] + squares * leverage,
-                ];
-            }
+            let (slope, squares, h4) = (c2 * h * leverage, terms[0] * h, h2 * h2);
+            phi[4] = phi[4] + c4 * h * h4;
+            bounds = [
+                bounds[0] + squares * h4,
+                bounds[1] + slope.abs(),
+                bounds[2] + slope,
+                bounds[3] + squares * leverage,
+            ];
         }
-        for (sum, part) in sums.phi[1..].iter_mut().zip(&phi).take(if POWERS > 1 { 5 } else { 2 }) {
+        for (sum, part) in sums.phi[1..].iter_mut().zip(&phi) {
             *sum += part.total();
         }
-        for (sum, bound) in sums.bounds.iter_mut().zip(&bounds).filter(|_| POWERS > 1) {
+        for (sum, bound) in sums.bounds.iter_mut().zip(&bounds) {
             *sum += bound.total();
         }
         for (gamma, total) in sums.gamma.iter_mut().zip(&totals) {

@@ -4,17 +4,20 @@
 //! into [`planes`] that no scan affects. Each scan has [rounded columns](scan) that no other scan
 //! affects. One [`product`] of the planes with all scans' columns gives the sums in the [`recipe`], and
 //! those give each scan's [`expansion`] at its null fit. Samples without a call are zero in the planes,
-//! and are [added one by one](missing).
+//! and are [added one by one](missing). [`linear`] scans need less, and have planes of their own.
 //!
 //! A row has the same bits in any company, in any lane and with any instruction set.
 
 mod ancestry;
+mod centring;
 mod columns;
 mod counts;
 mod expansion;
 mod group;
+mod linear;
 mod missing;
 mod panel;
+mod places;
 mod planes;
 mod product;
 mod read;
@@ -23,15 +26,15 @@ mod records;
 mod scan;
 mod sums;
 mod survey;
+mod task;
 mod uncalled;
 
 use std::ops::Range;
 
+pub(crate) use self::centring::Centring;
 pub(crate) use self::counts::{CountTask, CountedSamples, Counting};
-pub(crate) use self::read::{FirstReadTask, FirstReads};
 use self::records::DecodedSpan;
-pub(crate) use self::records::is_dense;
-pub(crate) use self::scan::{Centring, Preparation, ScanColumns};
+pub(crate) use self::task::{FirstReadColumns, FirstReadTask, FirstReads, Preparation};
 use crate::simd::register::{Aligned, Register};
 
 /// One thread's working memory.

@@ -89,7 +89,7 @@ pub(super) trait Operand {
     /// A column's values for the samples of one step.
     type Item: Pod;
     /// The number of steps in a block.
-    const STEPS: usize = BLOCK * Self::PRECISION.bytes() / size_of::<Self::Item>();
+    const STEPS: usize = Self::PRECISION.block_bytes() / size_of::<Self::Item>();
     /// The number of accumulators for one register of variants and one column.
     const SUMS: usize = 1;
 
@@ -110,10 +110,12 @@ pub(super) trait Operand {
     }
 }
 
-pub(super) struct Bytes;
+/// Bytes, of which a block has this many.
+pub(super) struct Bytes<const COUNT: usize>;
 
-impl Operand for Bytes {
-    const PRECISION: Precision = Precision::Byte;
+impl<const COUNT: usize> Operand for Bytes<COUNT> {
+    const PRECISION: Precision =
+        if COUNT == BLOCK { Precision::Byte } else { Precision::SampledByte };
     type Item = u32;
 
     fn convert(_: Format, _: &[u8], _: &mut [u8]) {
@@ -131,15 +133,17 @@ impl Operand for Bytes {
     }
 }
 
-pub(super) struct Words;
+/// Words, likewise.
+pub(super) struct Words<const COUNT: usize>;
 
-impl Operand for Words {
+impl<const COUNT: usize> Operand for Words<COUNT> {
+    const STEPS: usize = COUNT / 2;
     const PRECISION: Precision = Precision::Word;
     type Item = u32;
 
     #[inline(always)]
     fn convert(_: Format, from: &[u8], to: &mut [u8]) {
-        map_block(from, to, |byte: i8| i16::from(byte));
+        map_block::<COUNT, _, _>(from, to, |byte: i8| i16::from(byte));
     }
 
     #[inline(always)]
@@ -162,11 +166,10 @@ impl Operand for Doubles {
 
     #[inline(always)]
     fn convert(format: Format, from: &[u8], to: &mut [u8]) {
+        let weight = |residual: f64| residual.abs() * (1.0 - residual.abs());
         match format {
-            Format::Weights => {
-                map_block(from, to, |residual: f64| residual.abs() * (1.0 - residual.abs()))
-            }
-            _ => map_block(from, to, |byte: i8| f64::from(byte)),
+            Format::Weights => map_block::<BLOCK, _, _>(from, to, weight),
+            _ => map_block::<BLOCK, _, _>(from, to, |byte: i8| f64::from(byte)),
         }
     }
 
@@ -192,7 +195,11 @@ impl Operand for Doubles {
 }
 
 #[inline(always)]
-fn map_block<A: Pod, B: Pod>(from: &[u8], to: &mut [u8], convert: impl Fn(A) -> B) {
-    let (from, to) = (&cast_slice(from)[..BLOCK], &mut cast_slice_mut(to)[..BLOCK]);
+fn map_block<const COUNT: usize, A: Pod, B: Pod>(
+    from: &[u8],
+    to: &mut [u8],
+    convert: impl Fn(A) -> B,
+) {
+    let (from, to) = (&cast_slice(from)[..COUNT], &mut cast_slice_mut(to)[..COUNT]);
     to.iter_mut().zip(from).for_each(|(to, &from)| *to = convert(from));
 }

@@ -10,14 +10,12 @@ use bytemuck::cast_slice_mut;
 use cofit_genotypes::MISSING;
 
 use super::ancestry::{DosageFit, PreparedAncestry, SampleRun};
-use super::columns::{BLOCK, Precision};
+use super::columns::{BLOCK, Precision, RUN, RUNS};
 use super::product::PlaneSlot;
 use super::records::{DecodedSpan, DenseRecord};
 use super::sums::ENERGIES;
 use crate::simd::register::{Aligned, Register, prefetch_line};
 
-/// The number of samples whose residuals are computed together, which hides the latency of a sum.
-pub(super) const RUN: usize = 8;
 /// The largest |h| that the rounded planes can hold, in dosages. A dosage less a mean is at most 2.
 pub(super) const MAX_RESIDUAL: f64 = 2.25;
 /// What is added to a signed plane of bytes, because the instruction needs unsigned ones.
@@ -44,31 +42,57 @@ pub(super) struct RoundedPlane {
     pub precision: Precision,
 }
 
-/// The rounded planes. A linear scan needs only the first.
-pub(super) const ROUNDED_PLANES: [RoundedPlane; 8] = [
+/// The rounded planes.
+pub(super) const ROUNDED_PLANES: [RoundedPlane; 10] = [
     RoundedPlane { power: 1, is_signed: true, precision: Precision::Word },
+    RoundedPlane { power: 1, is_signed: true, precision: Precision::Byte },
     RoundedPlane { power: 1, is_signed: false, precision: Precision::Byte },
     RoundedPlane { power: 2, is_signed: false, precision: Precision::Byte },
     RoundedPlane { power: 3, is_signed: true, precision: Precision::Word },
     RoundedPlane { power: 3, is_signed: true, precision: Precision::Byte },
     RoundedPlane { power: 4, is_signed: false, precision: Precision::Word },
-    RoundedPlane { power: 5, is_signed: true, precision: Precision::Word },
+    RoundedPlane { power: 5, is_signed: true, precision: Precision::Byte },
     RoundedPlane { power: 6, is_signed: false, precision: Precision::Byte },
+    RoundedPlane { power: 3, is_signed: true, precision: Precision::SampledByte },
 ];
+/// The plane of h in bytes, which has a [`ByteRange`] for each variant.
+pub(super) const RANGED_PLANE: usize = 1;
+/// The plane that has one sample of each run.
+pub(super) const SAMPLED_PLANE: usize = 9;
+
+/// How one variant's h fits in bytes. It seldom spans much over half of what the other planes allow for.
+#[derive(Clone, Copy)]
+pub(super) struct ByteRange {
+    /// What h is multiplied by.
+    pub scale: f32,
+    /// The whole number that is then added, beyond the plane's offset.
+    pub shift: f32,
+}
+
+impl ByteRange {
+    /// Takes bounds on h, in codes. They must be at least a dosage apart, and have zero between them.
+    pub(super) fn new(denominator: u16, [low, high]: [f64; 2]) -> Self {
+        let limit = MAX_RESIDUAL * f64::from(denominator);
+        let (low, high) = (low.max(-limit), high.min(limit));
+        // The spare steps are for the dither, and for making the shift whole.
+        let scale = f64::from(u8::MAX - 3) / (high - low);
+        Self { scale: scale as f32, shift: (1.0 - low * scale).ceil() as f32 - BYTE_OFFSET }
+    }
+}
 
 impl RoundedPlane {
     /// Returns the largest size of the plane's integers, before any offset.
     pub(super) const fn top(self) -> f64 {
-        match (self.precision, self.is_signed) {
-            (Precision::Byte, true) => 127.0,
-            (Precision::Byte, false) => 255.0,
+        match (self.precision.is_byte(), self.is_signed) {
+            (true, true) => 127.0,
+            (true, false) => 255.0,
             _ => 16384.0,
         }
     }
 
     /// Returns what is added to each of the plane's integers.
     pub(super) const fn offset(self) -> f32 {
-        if self.is_signed && matches!(self.precision, Precision::Byte) { BYTE_OFFSET } else { 0.0 }
+        if self.is_signed && self.precision.is_byte() { BYTE_OFFSET } else { 0.0 }
     }
 
     /// Returns what a power of h is multiplied by before it is rounded.
@@ -114,6 +138,8 @@ pub(super) struct PlaneCutter<V> {
     negated_intercept: V,
     slopes: Vec<V>,
     scales: [V; ROUNDED_PLANES.len()],
+    /// The shifts of [`RANGED_PLANE`].
+    shifts: V,
     has_missing: bool,
     /// The largest h² so far.
     pub largest_square: V,
@@ -134,21 +160,23 @@ impl<V: Register> PlaneCutter<V> {
         Self {
             negated_intercept: each(&|lane| -fits[lane].intercept),
             slopes: (0..fits[0].slopes.len()).map(slope).collect(),
-            scales: ROUNDED_PLANES
-                .map(|plane| each(&|lane| plane.scale(records[lane].denominator))),
+            scales: from_fn(|plane| match plane {
+                RANGED_PLANE => each(&|lane| fits[lane].range.scale),
+                _ => each(&|lane| ROUNDED_PLANES[plane].scale(records[lane].denominator)),
+            }),
+            shifts: each(&|lane| fits[lane].range.shift),
             has_missing: records.iter().any(|record| record.has_missing),
             largest_square: V::zeroed(),
             energies: [V::zeroed(); ENERGIES],
         }
     }
 
-    /// Writes one block's planes to `buffer`: all of them, or only those of a linear scan. The variants
-    /// are register number `register` of `span`.
+    /// Writes one block's planes to `buffer`. The variants are register number `register` of `span`.
     pub(super) fn cut(
         &mut self,
         ancestry: &PreparedAncestry,
         (span, register, block): (&DecodedSpan, usize, usize),
-        [is_linear, has_fractions]: [bool; 2],
+        has_fractions: bool,
         (pairs, buffer): (&mut Aligned, &mut [V]),
     ) {
         let pairs = pairs.view_mut();
@@ -161,27 +189,22 @@ impl<V: Register> PlaneCutter<V> {
                 }
             },
         );
-        const ALL: usize = ROUNDED_PLANES.len();
-        let cut_block = match (is_linear, self.has_missing, has_fractions) {
-            (true, false, false) => Self::cut_block::<1, false, false>,
-            (true, true, false) => Self::cut_block::<1, true, false>,
-            (true, _, true) => Self::cut_block::<1, true, true>,
-            (false, false, false) => Self::cut_block::<ALL, false, false>,
-            (false, true, false) => Self::cut_block::<ALL, true, false>,
-            (false, _, true) => Self::cut_block::<ALL, true, true>,
+        let cut_block = match (self.has_missing, has_fractions) {
+            (false, false) => Self::cut_block::<false, false>,
+            (true, false) => Self::cut_block::<true, false>,
+            (_, true) => Self::cut_block::<true, true>,
         };
         cut_block(self, ancestry, block, pairs, buffer);
     }
 
-    /// Cuts the first `PLANES` rounded planes. Without `GAPS`, no sample may lack a call.
-    fn cut_block<const PLANES: usize, const GAPS: bool, const FRACTIONS: bool>(
+    /// Cuts the planes from transposed codes. Without `GAPS`, no sample may lack a call.
+    fn cut_block<const GAPS: bool, const FRACTIONS: bool>(
         &mut self,
         ancestry: &PreparedAncestry,
         block: usize,
         pairs: &[V],
         buffer: &mut [V],
     ) {
-        const RUNS: usize = BLOCK / RUN;
         let columns = self.slopes.len();
         let runs = &ancestry.runs[block * RUNS..][..RUNS];
         let negated = &ancestry.negated[block * RUNS * columns..][..RUNS * columns];
@@ -190,9 +213,10 @@ impl<V: Register> PlaneCutter<V> {
             || {
                 let (pairs, buffer) = (&pairs[..BLOCK / 2], &mut buffer[..PLANE_REGISTERS]);
                 let (mut largest_square, mut energies) = (V::zeroed(), [V::zeroed(); ENERGIES]);
+                let (mut cubes, mut drawn) = ([V::zeroed(); RUN], [V::zeroed(); RUNS]);
                 for (number, run) in runs[..RUNS].iter().enumerate() {
                     // Only the first register of variants finds these in memory, but it would wait long.
-                    for line in (0..(2 + PLANES) * size_of::<[f32; RUN]>()).step_by(64) {
+                    for line in (0..size_of::<SampleRun>()).step_by(64) {
                         prefetch_line(run, RUNS * size_of::<SampleRun>() + line);
                     }
                     let mut h = [V::zeroed(); RUN];
@@ -231,22 +255,42 @@ impl<V: Register> PlaneCutter<V> {
                                 powers[power + 1][i] = value;
                             }
                             buffer[Plane::Squares.slot().offset + first + i] = square;
+                            cubes[4 * half + i] = cube;
                         }
                         let [a, b, c, d] = powers[2];
                         largest_square = largest_square.max_f32(a.max_f32(b).max_f32(c.max_f32(d)));
-                        for energy in 0..PLANES.min(ENERGIES) {
+                        for energy in 0..ENERGIES {
                             let [a, b, c, d] = powers[2 * energy + 2];
                             energies[energy] =
                                 energies[energy].add_f32(a.add_f32(b).add_f32(c.add_f32(d)));
                         }
                         macro_rules! round {
-                            ($($plane:literal)*) => {$(if $plane < PLANES {
-                                let dithers = from_fn(|i| run.dithers[$plane][4 * half + i]);
-                                round::<V, $plane>(&powers, self.scales[$plane], dithers, first, buffer);
+                            ($($plane:literal)*) => {$({
+                                let mut dithers = [self.shifts; 4];
+                                for (i, dither) in dithers.iter_mut().enumerate() {
+                                    let own = V::splat_f32(run.dithers[$plane][4 * half + i]);
+                                    *dither = if $plane == RANGED_PLANE { dither.add_f32(own) } else { own };
+                                }
+                                let values = powers[ROUNDED_PLANES[$plane].power];
+                                round::<V, $plane>(values, self.scales[$plane], dithers, first, buffer);
                             })*};
                         }
-                        round!(0 1 2 3 4 5 6 7);
+                        round!(0 1 2 3 4 5 6 7 8);
                     }
+                    drawn[number] = cubes[usize::from(run.drawn) % RUN];
+                }
+                for (first, &cubes) in (0..).step_by(4).zip(drawn.as_chunks().0) {
+                    let mut dithers = cubes;
+                    for (dither, run) in dithers.iter_mut().zip(&runs[first..]) {
+                        *dither = V::splat_f32(run.drawn_dither);
+                    }
+                    round::<V, SAMPLED_PLANE>(
+                        cubes,
+                        self.scales[SAMPLED_PLANE],
+                        dithers,
+                        first,
+                        buffer,
+                    );
                 }
                 self.largest_square = self.largest_square.max_f32(largest_square);
                 self.energies = energies;
@@ -258,20 +302,19 @@ impl<V: Register> PlaneCutter<V> {
 /// Rounds one plane's values for four samples, of which the first is number `first` in its block.
 #[inline(always)]
 fn round<V: Register, const PLANE: usize>(
-    powers: &[[V; 4]; 7],
+    mut whole: [V; 4],
     scale: V,
-    dithers: [f32; 4],
+    dithers: [V; 4],
     first: usize,
     buffer: &mut [V],
 ) {
     let (plane, offset) = const { (ROUNDED_PLANES[PLANE], Plane::Rounded(PLANE).slot().offset) };
-    let mut whole = powers[plane.power];
     for i in 0..4 {
         let value =
             if plane.power % 2 == 1 && !plane.is_signed { whole[i].abs_f32() } else { whole[i] };
-        whole[i] = value.fma_f32(scale, V::splat_f32(dithers[i])).f32_to_i32();
+        whole[i] = value.fma_f32(scale, dithers[i]).f32_to_i32();
     }
-    if V::MULTIPLIES_BYTES && matches!(plane.precision, Precision::Byte) {
+    if V::MULTIPLIES_BYTES && plane.precision.is_byte() {
         buffer[offset + first / 4] = V::pack_bytes(whole);
     } else {
         buffer[offset + first / 2] = V::pack_words([whole[0], whole[1]]);

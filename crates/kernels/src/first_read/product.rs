@@ -9,11 +9,12 @@ use std::ops::Range;
 
 use bytemuck::{cast_slice, cast_slice_mut};
 
-use super::columns::{BLOCK, Columns, Format, Precision};
+use super::columns::{BLOCK, Columns, Format, Precision, RUNS};
 use super::panel::{
     Bytes, Doubles, MAX_PANEL_COLUMNS, MAX_STRIP_REGISTERS, Operand, PREFETCH_STREAMS, Panel,
     Strip, Words,
 };
+use super::records::DenseRecord;
 use crate::simd::register::{Aligned, Register, prefetch_line};
 
 /// A panel prefetches the columns and the sums of the one that comes this many later.
@@ -36,6 +37,17 @@ pub(super) struct Planes<'a, V> {
     pub block: usize,
     /// The numbers of the registers of variants.
     pub registers: Range<usize>,
+}
+
+impl<V: Register> Planes<'_, V> {
+    /// Returns the registers from the first in which one of the planes' `records` lacks a call. A group has
+    /// such records last.
+    pub(super) fn with_missing(&self, records: &[DenseRecord]) -> Self {
+        let first = records.iter().position(|record| record.has_missing);
+        let skipped = first.map_or(self.registers.len(), |lane| lane / V::LANES);
+        let registers = self.registers.start + skipped..self.registers.end;
+        Self { buffers: &self.buffers[skipped * self.stride..], registers, ..*self }
+    }
 }
 
 /// The running sums of some planes times their columns.
@@ -116,10 +128,21 @@ impl<'a> Product<'a> {
 
     /// Adds one block's products.
     pub(super) fn add<V: Register>(&mut self, planes: &Planes<V>) {
+        if planes.registers.is_empty() {
+            return;
+        }
         for number in 0..self.panels.len() {
             match self.panels[number].0.precision {
-                Precision::Byte if V::MULTIPLIES_BYTES => self.add_any::<V, Bytes>(number, planes),
-                Precision::Byte | Precision::Word => self.add_any::<V, Words>(number, planes),
+                Precision::SampledByte if V::MULTIPLIES_BYTES => {
+                    self.add_any::<V, Bytes<RUNS>>(number, planes)
+                }
+                Precision::SampledByte => self.add_any::<V, Words<RUNS>>(number, planes),
+                Precision::Byte if V::MULTIPLIES_BYTES => {
+                    self.add_any::<V, Bytes<BLOCK>>(number, planes)
+                }
+                Precision::Byte | Precision::Word => {
+                    self.add_any::<V, Words<BLOCK>>(number, planes)
+                }
                 Precision::Double => self.add_any::<V, Doubles>(number, planes),
             }
         }
@@ -163,7 +186,7 @@ impl<'a> Product<'a> {
         let column_stride = 2 * self.lanes / V::LANES;
         let (sums, room) =
             self.sums.view_mut::<V>().split_at_mut(self.columns.len() * column_stride);
-        let mut room = cast_slice_mut(room).chunks_exact_mut(BLOCK * O::PRECISION.bytes());
+        let mut room = cast_slice_mut(room).chunks_exact_mut(O::PRECISION.block_bytes());
         let mut panel = Panel::<O, C> { values: [&[]; C], steps: [&0.0; C], upcoming };
         for (place, column) in self.columns[first..][..C].iter().enumerate() {
             let block = &column.blocks[planes.block * column.stride..][..column.stride];

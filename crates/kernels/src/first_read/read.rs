@@ -1,14 +1,11 @@
-//! Runs the first read: for each group of records, one loop over the samples for all of its scans.
+//! Runs the first read of logistic scans: for a group of records, one loop over the samples for all scans.
 
 use bytemuck::cast_slice;
-use cofit_core::{Family, VariantIndex};
-use cofit_genotypes::Chunk;
-use cofit_regression::{Expansions, NullPoint};
 
 use super::ancestry::{DosageFit, PreparedAncestry};
 use super::columns::BLOCK;
 use super::expansion::{RowSums, VariantSizes};
-use super::group::{Group, Request, Row, group};
+use super::group::{Group, Row};
 use super::missing::MissingCalls;
 use super::planes::{MAX_RESIDUAL, PLANE_REGISTERS, PlaneCutter};
 use super::product::Planes;
@@ -16,72 +13,27 @@ use super::records::{DenseRecord, SPAN};
 use super::scan::ScanColumns;
 use super::sums::GroupSums;
 use super::survey::Survey;
+use super::task::{FirstReadTask, FirstReply};
 use super::{Buffers, sweeps};
-use crate::simd::register::{OnRegisters, Register};
+use crate::simd::register::Register;
 
-/// Asks for some variants' expansions at a scan's null fit.
-pub(crate) struct FirstReadTask<'a> {
-    pub chunk: &'a Chunk,
-    pub scan: &'a ScanColumns,
-    pub variants: &'a [VariantIndex],
-    /// One for each variant.
-    pub points: &'a [NullPoint],
-}
-
-/// A reply to a [`FirstReadTask`].
-pub(crate) struct FirstReply {
-    pub expansions: Expansions,
-    /// The rows that are still zeros, in ascending order: those whose record is not dense, and those
-    /// that must be exact.
-    pub unread: Vec<usize>,
-}
-
-/// The work of some first reads, which gives `None` if a record does not decode.
-pub(crate) struct FirstReads<'a>(pub &'a [FirstReadTask<'a>], pub &'a mut Buffers);
-
-impl OnRegisters for FirstReads<'_> {
-    type Output = Option<Vec<FirstReply>>;
-
-    fn run<V: Register>(self) -> Self::Output {
-        let Self(tasks, buffers) = self;
-        let requests = Vec::from_iter(tasks.iter().map(|task| {
-            Request {
-                chunk: task.chunk,
-                key: task.scan.ancestry.key,
-                scan: std::ptr::from_ref(task.scan).addr(),
-                variants: task
-                    .variants
-                    .iter()
-                    .copied()
-                    .enumerate()
-                    .filter(|&(row, _)| !task.points[row].exact)
-                    .collect(),
-            }
-        }));
-        let mut replies = Vec::from_iter(tasks.iter().map(|task| FirstReply {
-            expansions: Expansions::zeros(task.variants.len(), task.scan.summary.null_score.len()),
-            unread: (0..task.points.len()).filter(|&row| task.points[row].exact).collect(),
-        }));
-        let (groups, sparse) = group(&requests);
-        for Row { request, row } in sparse.into_iter().flat_map(|record| record.rows) {
-            replies[request].unread.push(row);
-        }
-        replies.iter_mut().for_each(|reply| reply.unread.sort_unstable());
-        for group in groups {
-            let ancestry = &*tasks[group.readers[0][0].0.request].scan.ancestry;
-            let mut fits = fits::<V>(ancestry, &group.records, buffers)?;
-            let wild = read::<V>(tasks, &group, &fits, &mut replies, buffers)?;
-            if !wild.is_empty() {
-                // Without slopes, every residual fits in the planes.
-                wild.iter().for_each(|&lane| fits[lane].slopes.fill(0.0));
-                let fits = Vec::from_iter(wild.iter().map(|&lane| fits[lane].clone()));
-                read::<V>(tasks, &group.among(&wild), &fits, &mut replies, buffers)?
-                    .is_empty()
-                    .then_some(())?;
-            }
-        }
-        Some(replies)
+/// Reads a group's records and fills in its rows. Returns `None` if a record does not decode.
+pub(super) fn read_group<V: Register>(
+    tasks: &[FirstReadTask<ScanColumns>],
+    group: &Group,
+    replies: &mut [FirstReply],
+    buffers: &mut Buffers,
+) -> Option<()> {
+    let ancestry = &*tasks[group.readers[0][0].0.request].scan.ancestry;
+    let mut fits = fits::<V>(ancestry, &group.records, buffers)?;
+    let wild = read::<V>(tasks, group, &fits, replies, buffers)?;
+    if wild.is_empty() {
+        return Some(());
     }
+    // Without slopes, every residual fits in the planes.
+    wild.iter().for_each(|&lane| fits[lane].slopes.fill(0.0));
+    let fits = Vec::from_iter(wild.iter().map(|&lane| fits[lane].clone()));
+    read::<V>(tasks, &group.among(&wild), &fits, replies, buffers)?.is_empty().then_some(())
 }
 
 /// Returns the records' regressions, which their counts have usually left behind.
@@ -103,7 +55,7 @@ fn fits<V: Register>(
 /// Reads a group's records and fills in its rows. Returns the records that have a residual too large for
 /// the planes, whose rows it leaves alone.
 fn read<V: Register>(
-    tasks: &[FirstReadTask],
+    tasks: &[FirstReadTask<ScanColumns>],
     group: &Group,
     fits: &[DosageFit],
     replies: &mut [FirstReply],
@@ -111,7 +63,6 @@ fn read<V: Register>(
 ) -> Option<Vec<usize>> {
     let scans = Vec::from_iter(group.readers.iter().map(|rows| tasks[rows[0].0.request].scan));
     let (ancestry, mut records) = (&*scans[0].ancestry, group.records.clone());
-    let is_linear = scans.iter().all(|scan| scan.family == Family::Linear);
     let registers = records.chunks(V::LANES).zip(fits.chunks(V::LANES));
     let mut cutters =
         Vec::from_iter(registers.map(|(records, fits)| PlaneCutter::<V>::new(records, fits)));
@@ -130,12 +81,7 @@ fn read<V: Register>(
                 for (register, (cutter, buffer)) in
                     cutters[sweep.clone()].iter_mut().zip(buffers).enumerate()
                 {
-                    cutter.cut(
-                        ancestry,
-                        (span, register, block),
-                        [is_linear, has_fractions],
-                        (pairs, buffer),
-                    );
+                    cutter.cut(ancestry, (span, register, block), has_fractions, (pairs, buffer));
                 }
                 let planes = Planes {
                     buffers: buffer.view(),
@@ -150,9 +96,9 @@ fn read<V: Register>(
     }
 
     let largest_squares = Vec::from_iter(cutters.iter().map(|cutter| cutter.largest_square));
-    let sizes = group.records.iter().zip(cast_slice::<V, f32>(&largest_squares));
+    let sizes = group.records.iter().zip(fits).zip(cast_slice::<V, f32>(&largest_squares));
     let sizes = Vec::from_iter(
-        sizes.map(|(record, &square)| VariantSizes::new(record.denominator, square)),
+        sizes.map(|((record, fit), &square)| VariantSizes::new(record.denominator, fit, square)),
     );
     let is_wild = |lane: usize| sizes[lane].largest > MAX_RESIDUAL || sizes[lane].largest.is_nan();
     let mut row_sums = RowSums::default();

@@ -1,13 +1,27 @@
-//! Lists the sums that the first read computes, and the precision of each.
+//! Lists the sums that a logistic scan's first read computes, and the precision of each.
 //!
 //! Each is Σ plane × weight × multiplier over the samples. `journal/first-read-kernel.md` says how the
 //! precisions were chosen.
 
 use std::ops::{Mul, Sub};
 
+use cofit_regression::Design;
+
 use super::columns::Format;
-use super::columns::Precision::{self, Byte, Double, Word};
 use super::planes::Plane::{self, Codes, Rounded, Squares};
+use super::planes::{RANGED_PLANE, SAMPLED_PLANE};
+
+// These name the entries of [`ROUNDED_PLANES`](super::planes::ROUNDED_PLANES).
+const H_WORDS: Plane = Rounded(0);
+const H_BYTES: Plane = Rounded(RANGED_PLANE);
+const SIZE_BYTES: Plane = Rounded(2);
+const H2_BYTES: Plane = Rounded(3);
+const H3_WORDS: Plane = Rounded(4);
+const H3_BYTES: Plane = Rounded(5);
+const H4_WORDS: Plane = Rounded(6);
+const H5_BYTES: Plane = Rounded(7);
+const H6_BYTES: Plane = Rounded(8);
+const H3_SAMPLED: Plane = Rounded(SAMPLED_PLANE);
 
 /// One sum of the first read. Below, cⱼ is derivative j of the mean in the linear predictor, so that c₁
 /// is the weight w.
@@ -37,40 +51,54 @@ pub(super) struct Term {
     pub sum: Sum,
     pub plane: Plane,
     pub format: Format,
-    /// The number of times that each column is rounded, each time to what the last left over.
-    pub digits: usize,
 }
 
-const fn term(sum: Sum, plane: Plane, precision: Precision, digits: usize) -> Term {
-    Term { sum, plane, format: Format::Values(precision), digits }
+/// Returns a term whose columns have the precision of their plane.
+const fn term(sum: Sum, plane: Plane) -> Term {
+    Term { sum, plane, format: Format::Values(plane.slot().precision) }
 }
 
-/// The sums of a linear scan. Its weights are 0 or 1, which a byte holds exactly.
-pub(super) const LINEAR: [Term; 4] = [
-    term(Sum::Score, Codes, Double, 1),
-    term(Sum::Phi(2), Squares, Byte, 1),
-    term(Sum::Intercept(1), Rounded(0), Byte, 1),
-    term(Sum::Covariates(1), Rounded(0), Word, 2),
-];
+/// The number of terms in a recipe.
+pub(super) const TERMS: usize = 15;
+/// Up to this SE, for dosages with a variance of 1, few rows' β is large enough to need fine sums. Tuned for
+/// speed, as is the next limit; they decide only how many rows are read again.
+const MAX_COARSE_UNIT_SE: f64 = 0.0065;
+/// Bytes add as much error at a small site as at a large one, which has more of the tolerance. So they also
+/// need that SE to be at most this for each of the site's samples.
+const MAX_UNIT_SE_PER_SAMPLE: f64 = 1.5e-7;
 
-/// The sums of a logistic scan.
-pub(super) const LOGISTIC: [Term; 15] = [
-    term(Sum::Score, Codes, Double, 1),
-    Term { sum: Sum::Phi(2), plane: Squares, format: Format::Weights, digits: 1 },
-    term(Sum::Intercept(1), Rounded(0), Word, 1),
-    term(Sum::Covariates(1), Rounded(0), Word, 1),
-    term(Sum::SignedSlope, Rounded(0), Byte, 1),
-    term(Sum::SlopeSize, Rounded(1), Byte, 1),
-    term(Sum::Intercept(2), Rounded(2), Byte, 1),
-    term(Sum::Covariates(2), Rounded(2), Byte, 1),
-    term(Sum::WeightedSquares, Rounded(2), Byte, 1),
-    term(Sum::Phi(3), Rounded(3), Word, 2),
-    term(Sum::Intercept(3), Rounded(4), Byte, 1),
-    term(Sum::Covariates(3), Rounded(4), Byte, 1),
-    term(Sum::Phi(4), Rounded(5), Word, 1),
-    term(Sum::Phi(5), Rounded(6), Word, 1),
-    term(Sum::SixthMoment, Rounded(7), Byte, 1),
-];
+/// Returns the sums of a logistic scan at this site. They depend on no other scan.
+pub(super) fn recipe(design: &Design) -> [Term; TERMS] {
+    let se = design.pooled.unit_se;
+    let is_large = se <= MAX_UNIT_SE_PER_SAMPLE * design.outcome.len() as f64;
+    // With shared components, Γ's errors are multiplied by the gap between the site's slopes and the pooled
+    // ones, and its last coefficient is not even sent.
+    let has_own_slopes =
+        design.site_intercepts && design.ancestry.columns.len() <= design.site_covariate_count;
+    [
+        term(Sum::Score, Codes),
+        Term { sum: Sum::Phi(2), plane: Squares, format: Format::Weights },
+        term(Sum::Intercept(1), H_WORDS),
+        match se <= MAX_COARSE_UNIT_SE && is_large && has_own_slopes {
+            true => term(Sum::Covariates(1), H_BYTES),
+            false => term(Sum::Covariates(1), H_WORDS),
+        },
+        term(Sum::SignedSlope, H_BYTES),
+        term(Sum::SlopeSize, SIZE_BYTES),
+        term(Sum::Intercept(2), H2_BYTES),
+        term(Sum::Covariates(2), H2_BYTES),
+        term(Sum::WeightedSquares, H2_BYTES),
+        term(Sum::Phi(3), H3_WORDS),
+        term(Sum::Intercept(3), H3_BYTES),
+        match se <= MAX_COARSE_UNIT_SE || is_large && !has_own_slopes {
+            true => term(Sum::Covariates(3), H3_SAMPLED),
+            false => term(Sum::Covariates(3), H3_BYTES),
+        },
+        term(Sum::Phi(4), H4_WORDS),
+        term(Sum::Phi(5), H5_BYTES),
+        term(Sum::SixthMoment, H6_BYTES),
+    ]
+}
 
 /// Returns c₁ to c₄ for samples with the weight `w`, whose two probabilities differ by `q_less_p`.
 /// `constant` gives a number of their type.

@@ -52,11 +52,6 @@ impl<'a> DenseRecord<'a> {
     }
 }
 
-/// Returns whether the planes are cut from the variant's record.
-pub(crate) fn is_dense(chunk: &Chunk, variant: VariantIndex) -> bool {
-    DenseRecord::of(chunk, variant).is_some()
-}
-
 /// One span of some variants' dosages, with a row for each variant.
 #[derive(Default)]
 pub(super) struct DecodedSpan {

@@ -1,23 +1,23 @@
-//! Prepares one scan's columns for the first read. They depend on no other scan.
+//! Prepares one logistic scan's columns for the first read. They depend on no other scan.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use cofit_core::Family;
 use cofit_regression::linalg::PackedTriangle;
-use cofit_regression::{BasisSummary, Design, Expansion, ExpansionVectors, SiteBasis};
+use cofit_regression::{BasisSummary, Design, SiteBasis};
 
-use super::ancestry::PreparedAncestry;
-use super::columns::{BLOCK, Columns, Dither, Format, Precision};
-use super::planes::{Plane, ROUNDED_PLANES};
-use super::recipe::{LINEAR, LOGISTIC, Sum, Term, mean_derivatives};
-use crate::simd::register::{OnRegisters, Register};
+use super::ancestry::{PreparedAncestry, SampleRun};
+use super::centring::Centring;
+use super::columns::{BLOCK, Columns, Dither, RUN, RUNS, block_dot, sizes};
+use super::places::Places;
+use super::planes::{Plane, ROUNDED_PLANES, SAMPLED_PLANE};
+use super::recipe::{Sum, Term, mean_derivatives, recipe};
+use crate::simd::register::Register;
 use crate::small_matrix::SmallMatrix;
 use crate::tiled::DesignRows;
 
-/// Everything that the first read needs of one scan.
+/// Everything that the first read needs of one logistic scan.
 pub(crate) struct ScanColumns {
-    pub(super) family: Family,
     pub(super) ancestry: Arc<PreparedAncestry>,
     /// The columns of all terms.
     pub(super) columns: Columns,
@@ -31,73 +31,45 @@ pub(crate) struct ScanColumns {
     pub(super) rows: Arc<DesignRows>,
 }
 
-/// What the pooled mean dosage, which centres the genotype column, changes in an expansion.
-#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
-pub(crate) struct Centring {
-    /// What a mean of 1 adds to the tangent's first entry.
-    tangent: f64,
-    /// The null score of the basis's first column.
-    null_score: f64,
-}
-
-impl Centring {
-    /// Turns an expansion for a mean of zero into that for `mean`.
-    pub(crate) fn apply(
-        self,
-        mean: f64,
-        (expansion, vectors): (&mut Expansion, ExpansionVectors<&mut [f64]>),
-    ) {
-        vectors.tangent[0] += mean * self.tangent;
-        expansion.score -= mean * self.tangent * self.null_score;
-    }
-}
-
-/// The work of rounding a design's columns. The design must be whole, and the basis must be its own and
-/// have a column.
-pub(crate) struct Preparation<'a>(pub &'a Design, pub &'a SiteBasis, pub Arc<DesignRows>);
-
-impl OnRegisters for Preparation<'_> {
-    type Output = ScanColumns;
-
-    fn run<V: Register>(self) -> ScanColumns {
-        ScanColumns::new::<V>(self.0, self.1, self.2)
-    }
-}
-
 /// The columns of one sum, and the sizes that its rounding errors are proportional to.
 pub(super) struct TermColumns {
     pub term: Term,
-    /// The numbers of its columns, which are the digits of each of the sum's entries in turn.
+    /// The numbers of its columns, one for each of the sum's entries.
     pub columns: Range<usize>,
     /// The sum of each entry's rounded column.
     pub totals: Vec<f64>,
     /// A bound on the sum of squares of any unit combination of the rounded columns.
     pub squares: f64,
-    /// For each block, the square of the largest step of a last digit.
+    /// For each block, the square of the largest step.
     pub squared_steps: Vec<f64>,
 }
 
 impl ScanColumns {
-    fn new<V: Register>(design: &Design, basis: &SiteBasis, rows: Arc<DesignRows>) -> Self {
+    pub(super) fn new<V: Register>(
+        design: &Design,
+        basis: &SiteBasis,
+        rows: Arc<DesignRows>,
+    ) -> Self {
         let ancestry = PreparedAncestry::shared(&design.ancestry);
-        let recipe = if design.family == Family::Linear { &LINEAR[..] } else { &LOGISTIC };
         let (mut terms, mut formats) = (Vec::new(), Vec::new());
-        for &term in recipe {
-            let builder = TermBuilder::new(term, formats.len(), basis.columns.len(), design.family);
+        for term in recipe(design) {
+            let builder = TermBuilder::new(term, formats.len(), basis.columns.len());
             formats.resize(builder.result.columns.end, term.format);
             terms.push(builder);
         }
         let mut columns = Columns::zeros(formats.into_iter(), design.analysed.len());
         let mut ancestry_coordinates = vec![vec![0.0; basis.columns.len()]; ancestry.columns()];
-        let (mut dither, mut next) = (Dither::new(&design.dither_key, "columns"), 0);
+        let (mut dither, mut places) = (Dither::new(&design.dither_key, "columns"), Places::new());
         let mut block = BasisBlock::new(basis);
         for (number, analysed) in design.analysed.chunks(BLOCK).enumerate() {
             V::enabled(
                 #[inline(always)]
                 || {
-                    next = block.gather(basis, next, analysed);
+                    places.advance(analysed);
+                    block.gather(basis, &places);
+                    let runs = &ancestry.runs[number * RUNS..][..RUNS];
                     for term in &mut terms {
-                        term.add_block((number, &block, analysed), &mut columns, &mut dither);
+                        term.add_block((number, &block, runs), &mut columns, &mut dither);
                     }
                     for (column, sums) in
                         design.ancestry.columns.iter().zip(&mut ancestry_coordinates)
@@ -107,11 +79,8 @@ impl ScanColumns {
                 },
             );
         }
-        let share = 1.0 - 0.5 * design.males.as_ref().map_or(0.0, |males| males.share);
-        let BasisSummary { weight, null_score, .. } = &basis.summary;
         Self {
             rows,
-            family: design.family,
             ancestry,
             terms: terms.into_iter().map(TermBuilder::finish).collect(),
             summary: basis.summary.clone(),
@@ -120,12 +89,12 @@ impl ScanColumns {
                 |column, source| ancestry_coordinates[source][column],
             ),
             columns,
-            centring: Centring { tangent: share * weight.sqrt(), null_score: null_score[0] },
+            centring: Centring::new(design, &basis.summary),
         }
     }
 
     /// Returns the memory that the scan takes, with its share of what it has in common with others.
-    pub(crate) fn memory_bytes(&self) -> usize {
+    pub(super) fn memory_bytes(&self) -> usize {
         let own = self.columns.blocks.len();
         own + self.ancestry.memory_bytes() / Arc::strong_count(&self.ancestry)
     }
@@ -133,8 +102,6 @@ impl ScanColumns {
 
 /// One block of a [`SiteBasis`], with zeros for the samples that are not analysed.
 struct BasisBlock {
-    /// The value of the first column for an analysed sample.
-    constant: f64,
     residuals: [f64; BLOCK],
     derivatives: [[f64; BLOCK]; 4],
     leverages: [f64; BLOCK],
@@ -144,32 +111,27 @@ struct BasisBlock {
 impl BasisBlock {
     fn new(basis: &SiteBasis) -> Self {
         let zeros = [0.0; BLOCK];
-        let (constant, columns) = (basis.columns[0][0], vec![zeros; basis.columns.len()]);
-        Self { constant, residuals: zeros, derivatives: [zeros; 4], leverages: zeros, columns }
+        let columns = vec![zeros; basis.columns.len()];
+        Self { residuals: zeros, derivatives: [zeros; 4], leverages: zeros, columns }
     }
 
-    /// Takes the samples from analysed sample number `first` on, and returns the number of the next.
+    /// Takes the samples at these places.
     #[inline(always)]
-    fn gather(&mut self, basis: &SiteBasis, first: usize, analysed: &[bool]) -> usize {
-        let places = Vec::from_iter((0..analysed.len()).filter(|&place| analysed[place]));
-        let spread = |values: &[f64], block: &mut [f64; BLOCK]| {
-            block.fill(0.0);
-            places
-                .iter()
-                .zip(&values[first..])
-                .for_each(|(&place, &value)| block[place % BLOCK] = value);
-        };
-        basis.columns.iter().zip(&mut self.columns).for_each(|(all, block)| spread(all, block));
-        spread(&basis.residuals, &mut self.residuals);
-        spread(&basis.leverages, &mut self.leverages);
+    fn gather(&mut self, basis: &SiteBasis, places: &Places) {
+        basis
+            .columns
+            .iter()
+            .zip(&mut self.columns)
+            .for_each(|(all, block)| places.spread(all, block));
+        places.spread(&basis.residuals, &mut self.residuals);
+        places.spread(&basis.leverages, &mut self.leverages);
         let [c1, c2, c3, c4] = &mut self.derivatives;
-        spread(&basis.weights, c1);
-        spread(&basis.probabilities[0], c2);
-        spread(&basis.probabilities[1], c3);
+        places.spread(&basis.weights, c1);
+        places.spread(&basis.probabilities[0], c2);
+        places.spread(&basis.probabilities[1], c3);
         for i in 0..BLOCK {
             [c1[i], c2[i], c3[i], c4[i]] = mean_derivatives(c1[i], c3[i] - c2[i], |number| number);
         }
-        first + places.len()
     }
 
     /// Writes the exact column of one of a sum's entries.
@@ -205,8 +167,6 @@ impl BasisBlock {
 /// A term whose columns are being rounded.
 struct TermBuilder {
     result: TermColumns,
-    /// Whether the column has one value for all analysed samples, which needs no rounding.
-    is_indicator: bool,
     /// The Gram matrix of the rounded columns so far.
     gram: PackedTriangle,
     /// The current block of each entry's rounded column.
@@ -215,13 +175,11 @@ struct TermBuilder {
 
 impl TermBuilder {
     /// Starts a term whose columns are numbered from `first`, for a basis with this many columns.
-    fn new(term: Term, first: usize, basis_columns: usize, family: Family) -> Self {
+    fn new(term: Term, first: usize, basis_columns: usize) -> Self {
         let entries = if let Sum::Covariates(_) = term.sum { basis_columns - 1 } else { 1 };
-        let (columns, totals) = (first..first + entries * term.digits, vec![0.0; entries]);
+        let (columns, totals) = (first..first + entries, vec![0.0; entries]);
         Self {
             result: TermColumns { term, columns, totals, squares: 0.0, squared_steps: Vec::new() },
-            is_indicator: family == Family::Linear
-                && term.format == Format::Values(Precision::Byte),
             gram: PackedTriangle::zeros(entries),
             rounded: vec![[0.0; BLOCK]; entries],
         }
@@ -230,58 +188,38 @@ impl TermBuilder {
     #[inline(always)]
     fn add_block(
         &mut self,
-        (number, block, analysed): (usize, &BasisBlock, &[bool]),
+        (number, block, runs): (usize, &BasisBlock, &[SampleRun]),
         all: &mut Columns,
         dither: &mut Dither,
     ) {
         let TermColumns { term, columns, totals, squared_steps, .. } = &mut self.result;
         let top =
             if let Plane::Rounded(plane) = term.plane { ROUNDED_PLANES[plane].top() } else { 0.0 };
-        let mut largest_step: f64 = 0.0;
+        let (mut largest_step, mut squares) = (0.0f64, [0.0; BLOCK]);
         for (entry, sum) in totals.iter_mut().enumerate() {
-            let (first, rounded) = (columns.start + entry * term.digits, &mut self.rounded[entry]);
+            let rounded = &mut self.rounded[entry];
             block.column(term.sum, entry, rounded);
-            let mut step = 0.0;
-            if self.is_indicator {
-                let value = if term.sum == Sum::Phi(2) { 1.0 } else { block.constant };
-                all.set_indicator((number, first), analysed, value);
-            } else {
-                let exact = std::mem::replace(rounded, [0.0; BLOCK]);
-                for column in first..first + term.digits {
-                    let mut rest = exact;
-                    rest.iter_mut().zip(&*rounded).for_each(|(rest, done)| *rest -= done);
-                    step = all.set((number, column), &mut rest, top, dither);
-                    rounded.iter_mut().zip(&rest).for_each(|(done, more)| *done += more);
+            if term.plane == Plane::Rounded(SAMPLED_PLANE) {
+                squares.iter_mut().zip(&*rounded).for_each(|(sum, value)| *sum += value * value);
+                for (place, run) in runs.iter().enumerate() {
+                    rounded[place] = RUN as f64 * rounded[place * RUN + usize::from(run.drawn)];
                 }
+                rounded[RUNS..].fill(0.0);
             }
+            let step = all.set((number, columns.start + entry), rounded, top, dither);
             largest_step = largest_step.max(step);
             *sum += block_dot(rounded, &[1.0; BLOCK]);
             for other in 0..=entry {
                 self.gram[(entry, other)] += block_dot(&self.rounded[entry], &self.rounded[other]);
             }
         }
-        squared_steps.push(largest_step * largest_step);
+        // A draw is like a rounding whose step is the range of what it may give. That is `RUN` times the
+        // distance between two of the run's products, whose square is at most twice the sum of theirs.
+        let drawing = (2 * RUN * RUN) as f64 * sizes(&squares).0;
+        squared_steps.push(largest_step * largest_step + drawing);
     }
 
     fn finish(self) -> TermColumns {
         TermColumns { squares: self.gram.norm_bound(), ..self.result }
     }
-}
-
-/// Returns the inner product of two blocks. It has enough running sums for the widest registers, and the
-/// same number with any other.
-#[inline(always)]
-fn block_dot(a: &[f64; BLOCK], b: &[f64; BLOCK]) -> f64 {
-    const SUMS: usize = 32;
-    let mut sums = [0.0; SUMS];
-    for (a, b) in a.as_chunks::<SUMS>().0.iter().zip(b.as_chunks::<SUMS>().0) {
-        for i in 0..SUMS {
-            sums[i] += a[i] * b[i];
-        }
-    }
-    let mut eight = [0.0; 8];
-    for i in 0..8 {
-        eight[i] = (sums[i] + sums[i + 8]) + (sums[i + 16] + sums[i + 24]);
-    }
-    eight.iter().sum()
 }

@@ -4,12 +4,10 @@
 use super::columns::BLOCK;
 use super::planes::{Plane, PlaneCutter, ROUNDED_PLANES};
 use super::product::{Planes, Product};
-use super::recipe::LOGISTIC;
+use super::recipe::TERMS;
 use super::scan::ScanColumns;
 use crate::simd::register::{Aligned, Register};
 
-/// The most terms in a recipe.
-const TERMS: usize = LOGISTIC.len();
 /// The number of powers of h whose squares are summed. The last stands in for the higher ones.
 pub(super) const ENERGIES: usize = 3;
 

@@ -14,14 +14,14 @@ use super::records::{DecodedSpan, DenseRecord, SPAN};
 use super::{Buffers, sweeps};
 use crate::simd::register::Register;
 
-const fn slot(number: usize, precision: Precision) -> PlaneSlot {
+pub(super) const fn slot(number: usize, precision: Precision) -> PlaneSlot {
     PlaneSlot { offset: number * (BLOCK / 2 + 1), precision }
 }
 
 /// The code less the denominator, or 0 if it is missing.
-const CENTRED: PlaneSlot = slot(0, Precision::Word);
+pub(super) const CENTRED: PlaneSlot = slot(0, Precision::Word);
 /// Is -1 for a missing dosage, and otherwise 0.
-const UNCALLED: PlaneSlot = slot(1, Precision::Word);
+pub(super) const UNCALLED: PlaneSlot = slot(1, Precision::Word);
 /// Are -1 for a dosage of at least 0.5, and for one of at most 1.5.
 const CARRIES: [PlaneSlot; 2] = [slot(2, Precision::Word), slot(3, Precision::Word)];
 /// What a float dosage has beyond its code, in two parts.
@@ -41,7 +41,7 @@ pub(super) struct Survey<'a> {
 }
 
 impl<'a> Survey<'a> {
-    /// Reads the records, which have this many `samples`. It stops counting carriers once every set has
+    /// Reads the records of a group, which have this many `samples`. It stops counting carriers once every set has
     /// `enough` of each allele. Returns `None` if a record is malformed.
     pub(super) fn of<V: Register>(
         records: &[DenseRecord],
@@ -83,7 +83,6 @@ impl<'a> Survey<'a> {
                     let counts = &survey.carries.sums(column)[lanes.clone()];
                     counts.iter().any(|count| -count < f64::from(enough))
                 });
-                let has_missing = records.iter().any(|record| record.has_missing);
                 let has_fractions = records.iter().any(DenseRecord::has_fractions);
                 for block in start / BLOCK..end.div_ceil(BLOCK) {
                     let buffers = buffer.view_mut().chunks_exact_mut(PLANE_REGISTERS);
@@ -92,7 +91,7 @@ impl<'a> Survey<'a> {
                     {
                         thresholds.cut(
                             (span, register, block),
-                            [has_missing, lacks_carriers, has_fractions],
+                            [lacks_carriers, has_fractions],
                             buffer,
                         );
                     }
@@ -102,17 +101,14 @@ impl<'a> Survey<'a> {
                         block,
                         registers: sweep.clone(),
                     };
-                    let Self { centred, uncalled, carries, fractions, .. } = &mut survey;
-                    let products = [
-                        (centred, true),
-                        (uncalled, has_missing),
-                        (carries, lacks_carriers),
-                        (fractions, has_fractions),
-                    ];
-                    products
-                        .into_iter()
-                        .filter(|one| one.1)
-                        .for_each(|(product, _)| product.add(&planes));
+                    survey.centred.add(&planes);
+                    survey.uncalled.add(&planes.with_missing(records));
+                    if lacks_carriers {
+                        survey.carries.add(&planes);
+                    }
+                    if has_fractions {
+                        survey.fractions.add(&planes);
+                    }
                 }
             }
         }
@@ -157,16 +153,17 @@ impl<'a> Survey<'a> {
 }
 
 /// What one register of variants' codes are compared with, in both words of each lane.
-struct Thresholds<V> {
+pub(super) struct Thresholds<V> {
     denominator: V,
     /// The greatest centred code of a dosage below 0.5.
     low: V,
     /// The least centred code of a dosage above 1.5.
     high: V,
+    has_missing: bool,
 }
 
 impl<V: Register> Thresholds<V> {
-    fn new(records: &[DenseRecord]) -> Self {
+    pub(super) fn new(records: &[DenseRecord]) -> Self {
         let each = |value: fn(i16) -> i16| {
             let mut register = [V::zeroed()];
             let lanes = cast_slice_mut::<_, [i16; 2]>(&mut register).iter_mut().zip(records);
@@ -177,36 +174,38 @@ impl<V: Register> Thresholds<V> {
             denominator: each(|one| one),
             low: each(|one| -(one / 2) - 1),
             high: each(|one| one / 2 + 1),
+            has_missing: records.iter().any(|record| record.has_missing),
         }
     }
 
-    /// Writes [`CENTRED`], and those of [`UNCALLED`], [`CARRIES`] and [`FRACTIONS`] that are `wanted`.
-    fn cut(
+    /// Writes [`CENTRED`], [`UNCALLED`] if a record lacks a call, and those of [`CARRIES`] and [`FRACTIONS`]
+    /// that are `wanted`.
+    pub(super) fn cut(
         &self,
         (span, register, block): (&DecodedSpan, usize, usize),
-        wanted: [bool; 3],
+        wanted: [bool; 2],
         buffer: &mut [V],
     ) {
         V::enabled(
             #[inline(always)]
             || {
-                let buffer = &mut buffer[..PLANE_REGISTERS];
+                assert!(buffer.len() >= FRACTIONS[0].offset, "the planes of words fit");
                 span.code_pairs(register, block, buffer);
                 for step in 0..BLOCK / 2 {
                     let is_missing = buffer[step].equals_i16(V::splat(u32::MAX));
                     let centred = buffer[step].sub_i16(self.denominator);
                     buffer[CENTRED.offset + step] = is_missing.clear_in(centred);
-                    if wanted[0] {
+                    if self.has_missing {
                         buffer[UNCALLED.offset + step] = is_missing;
                     }
-                    if wanted[1] {
+                    if wanted[0] {
                         buffer[CARRIES[0].offset + step] =
                             is_missing.clear_in(centred.exceeds_i16(self.low));
                         buffer[CARRIES[1].offset + step] =
                             is_missing.clear_in(self.high.exceeds_i16(centred));
                     }
                 }
-                if wanted[2] {
+                if wanted[1] {
                     span.fractions(register, block, &mut buffer[FRACTIONS[0].offset..]);
                     span.remainders(register, block, &mut buffer[FRACTIONS[1].offset..]);
                 }

@@ -210,13 +210,13 @@ impl DesignRows {
         NullSamples { sign, residual, weight, q_less_p: sign * (one - p - p), leverage }
     }
 
-    /// Adds each sample's sources, apart from the constant, times its first `N` factors to the first `N`
-    /// of `sums`. The sources have the precision of a float32. The caller must enable its instruction set.
+    /// Adds each sample's sources, apart from the constant, times each of its factors to one of the
+    /// `sums`. The sources have the precision of a float32. The caller must enable its instruction set.
     #[inline(always)]
-    pub(crate) fn add_products<'a, D: SimdVector<Real = f64>, const N: usize, const ALL: usize>(
+    pub(crate) fn add_products<'a, D: SimdVector<Real = f64>, const N: usize>(
         &self,
         batches: impl Iterator<Item = &'a [u32; BATCH]> + Clone,
-        factors: &[[[f64; BATCH]; ALL]],
+        factors: &[[[f64; BATCH]; N]],
         sums: &mut [Vec<f64>],
     ) {
         let (own, shared) = self.matrices::<f32>();

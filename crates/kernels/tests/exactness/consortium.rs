@@ -9,8 +9,8 @@ use cofit_core::{
 use cofit_genotypes::{Shard, Store, StoreWriter};
 use cofit_kernels::{ChunkTask, Engine, PreparedDesign, Scratch, run_fused};
 use cofit_regression::{
-    Ancestry, DominanceTests, GroupMember, GroupWorkers, IterationBudget, NullFitError, Partials,
-    SiteModel, Task, Work, fit_group, fit_null, leave_out_separated,
+    Ancestry, Design, DominanceTests, GroupMember, GroupWorkers, IterationBudget, NullFitError,
+    Partials, SiteModel, Task, Work, fit_group, fit_null, leave_out_separated,
 };
 use futures::executor::block_on;
 use futures::future::join_all;
@@ -82,9 +82,24 @@ impl Consortium {
     }
 
     pub(crate) fn workers(&self, engine: Engine, threads: usize) -> Workers {
+        self.workers_after(|_| {}, engine, threads)
+    }
+
+    /// Returns workers that take every scan for a huge one, and so round its columns most coarsely.
+    pub(crate) fn coarse_workers(&self, engine: Engine, threads: usize) -> Workers {
+        self.workers_after(
+            |design| (design.pooled.unit_se, design.pooled.samples) = (0.0, 1e9),
+            engine,
+            threads,
+        )
+    }
+
+    fn workers_after(&self, edit: fn(&mut Design), engine: Engine, threads: usize) -> Workers {
         let prepare = |model: &SiteModel| {
             let sent = postcard::to_stdvec(model.design()).unwrap();
-            PreparedDesign::with_engine(engine, postcard::from_bytes(&sent).unwrap())
+            let mut design = postcard::from_bytes(&sent).unwrap();
+            edit(&mut design);
+            PreparedDesign::with_engine(engine, design)
         };
         let worker = |site: &Site| {
             let buffers = (0..threads).map(|_| Scratch::default()).collect();

@@ -120,17 +120,22 @@ impl Tally {
     }
 }
 
-/// Fits all of a cohort's scans as one group, and judges every row.
+/// Fits all of a cohort's scans as one group, with the usual columns and with the coarsest, and
+/// judges every row.
 fn check(cohort: &Cohort, label: &str) -> Tally {
     let consortium = Consortium::new(cohort, false);
     let variants = Vec::from_iter(0..cohort.variants.len() as u32);
     let group = Vec::from_iter((0..consortium.scans.len()).map(|scan| (scan, &variants[..])));
-    let mut workers = consortium.workers(Engine::from_env(), 1);
-    let batch = consortium.fit(&group, IterationBudget::UntilConverged, &mut workers);
-    drop(workers);
+    let batches = [Consortium::workers, Consortium::coarse_workers].map(|workers| {
+        let mut workers = workers(&consortium, Engine::from_env(), 1);
+        consortium.fit(&group, IterationBudget::UntilConverged, &mut workers)
+    });
     let scans_without_model = cohort.scans.len() - group.len();
     let mut tally = Tally { scans_without_model, ..Tally::default() };
-    for (number, rows) in batch.rows.iter().enumerate() {
+    for (batch, number) in
+        batches.iter().flat_map(|it| (0..group.len()).map(move |number| (it, number)))
+    {
+        let rows = &batch.rows[number];
         assert!(rows.iter().map(|row| row.variant).eq(variants.clone()), "{label} lacks rows");
         let scan = &cohort.scans[consortium.scans[number]];
         let oracle = Oracle::new(&cohort.sites, scan, &consortium.analysed(number));

@@ -46,6 +46,10 @@ fn hard_site(lowest_frequency: f64, rng: &mut Rng) -> (Site, Vec<Design>) {
             ));
         }
     }
+    // Scans that claim to be huge and to have their own components get the coarsest recipe.
+    for design in designs.iter_mut().step_by(3) {
+        (design.pooled.unit_se, design.site_covariate_count) = (0.0, design.ancestry.columns.len());
+    }
     (site, designs)
 }
 
@@ -112,9 +116,10 @@ fn check_row(
         errors.extend((sd > allowance).then_some(error / sd));
     };
 
-    let scale = dot(&basis.residuals, &basis.residuals).sqrt();
-    assert!((expansion.score - dot(&basis.residuals, g)).abs() < 1e-10 * scale);
-    assert!((expansion.phi[1] - dot(&basis.residuals, &h)).abs() < 1e-10 * scale);
+    let allowed =
+        1e-10 * dot(&basis.residuals, &basis.residuals).sqrt() + 6.0 * expansion.phi_sd[1];
+    assert!((expansion.score - dot(&basis.residuals, g)).abs() < allowed);
+    assert!((expansion.phi[1] - dot(&basis.residuals, &h)).abs() < allowed);
     assert_eq!(vectors.gamma[0], basis.summary.null_score);
     for (j, factorial) in [(1, 1.0), (2, 2.0), (3, 6.0), (4, 24.0)] {
         let terms = each(&|i| -derivative(j, i) * h[i].powi(j as i32) / factorial);
@@ -128,10 +133,10 @@ fn check_row(
             compare(vectors.gamma[j][column], &terms, z, expansion.gamma_sd[column.min(1)][j]);
         }
     }
-    assert!(h.iter().all(|h| h.abs() <= expansion.largest + 1e-6));
     if family == Family::Linear {
         return;
     }
+    assert!(h.iter().all(|h| h.abs() <= expansion.largest + 1e-6));
 
     let moment = |power: i32| each(&|i| basis.weights[i] * h[i].abs().powi(power));
     let lengths = |terms: &[f64]| {
@@ -170,7 +175,7 @@ fn every_sum_is_within_its_stated_deviation_and_every_bound_holds() {
             let Partials::Expansions(all) = answer(chunk, &prepared, &task) else { panic!() };
             for (row, &variant) in task.variants().iter().enumerate() {
                 // Rows that skipped the planes have no rounding of this kind.
-                if all.row(row).0.gamma_sd[0][1] > 0.0 {
+                if all.row(row).0.gamma_sd[0][1] + all.row(row).0.phi_sd[1] > 0.0 {
                     let g = genotype(design, &site.variants[variant as usize], mean_of(variant));
                     check_row(design.family, &basis, &g, (&all, row), &mut errors);
                     let has_components = !design.ancestry.columns.is_empty();

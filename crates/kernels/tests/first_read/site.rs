@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cofit_core::{CHUNK_VARIANTS, Digest, Family};
 use cofit_genotypes::{Chunk, Dosages, MISSING, Shard, Store, StoreWriter};
-use cofit_regression::{Ancestry, Design, MaleSamples};
+use cofit_regression::{Ancestry, Design, MaleSamples, PooledSize};
 use fastrand::Rng;
 
 /// How a variant's dosages are stored.
@@ -124,6 +124,9 @@ impl Site {
             None => normal(rng) / (origins.len() as f64).sqrt(),
         };
         let halved = kind.halves_males.then(|| self.males.clone());
+        // The site has a third of the scan's people.
+        let samples = 3.0 * origins.len() as f64;
+        let weight = kind.log_odds.map_or(1.0, |odds| 0.25 / (0.5 * odds).cosh().powi(2));
         Design {
             options: Default::default(),
             family: if kind.log_odds.is_some() { Family::Logistic } else { Family::Linear },
@@ -135,6 +138,7 @@ impl Site {
                 .halves_males
                 .then(|| MaleSamples { indicator: among(&self.others[1]), share: 0.48 }),
             basis_columns: columns.len(),
+            pooled: PooledSize { samples, unit_se: 1.0 / (samples * weight).sqrt() },
             columns,
             ancestry: Arc::new(Ancestry::new(
                 Digest::default(),

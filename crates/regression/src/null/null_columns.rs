@@ -6,7 +6,7 @@ use cofit_core::{Columns, Digest, Family};
 
 use super::{AnalysedData, NullModel};
 use crate::Ancestry;
-use crate::design::{Design, MaleSamples};
+use crate::design::{Design, MaleSamples, PooledSize};
 use crate::linalg::{PackedTriangle, add_scaled};
 use crate::logistic::LogisticTerms;
 
@@ -61,6 +61,9 @@ impl NullColumns {
         ancestry: Arc<Ancestry>,
     ) -> Design {
         let males = columns.male.as_ref().zip(null.male_share);
+        let samples = f64::from(null.sample_count());
+        // A linear design's outcome has a variance of about one over the samples.
+        let information = null.weight() * if null.family == Family::Linear { samples } else { 1.0 };
         Design {
             family: null.family,
             site_intercepts: null.site_intercepts,
@@ -72,6 +75,7 @@ impl NullColumns {
             males: males
                 .map(|(male, share)| MaleSamples { indicator: columns.of_analysed(male), share }),
             basis_columns: 0,
+            pooled: PooledSize { samples, unit_se: null.trait_unit() / information.sqrt() },
             ancestry,
             dither_key: Digest::default(),
             options: Default::default(),

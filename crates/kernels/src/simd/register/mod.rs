@@ -39,6 +39,10 @@ pub(crate) trait Register: Pod {
     fn clear_in(self, other: Self) -> Self;
 
     fn sub_i16(self, other: Self) -> Self;
+    /// Returns the lower half of each 16-bit lane's product.
+    fn mul_low_i16(self, other: Self) -> Self;
+    /// Returns the upper half.
+    fn mul_high_i16(self, other: Self) -> Self;
     /// Sets all bits of each 16-bit lane that equals the other's.
     fn equals_i16(self, other: Self) -> Self;
     /// Sets all bits of each 16-bit lane that is greater than the other's.

@@ -64,6 +64,8 @@ impl Register for Portable {
         and: [u32; 4], |a, b| a & b;
         clear_in: [u32; 4], |a, b| !a & b;
         sub_i16: [i16; 8], |a, b| a.wrapping_sub(b);
+        mul_low_i16: [i16; 8], |a, b| a.wrapping_mul(b);
+        mul_high_i16: [i16; 8], |a, b| ((i32::from(a) * i32::from(b)) >> 16) as i16;
         equals_i16: [i16; 8], |a, b| -i16::from(a == b);
         exceeds_i16: [i16; 8], |a, b| -i16::from(a > b);
         equals_i32: [i32; 4], |a, b| -i32::from(a == b);

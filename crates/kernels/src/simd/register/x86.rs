@@ -139,6 +139,8 @@ impl Register for Vnni {
         and(other) _mm512_and_si512;
         clear_in(other) _mm512_andnot_si512;
         sub_i16(other) _mm512_sub_epi16;
+        mul_low_i16(other) _mm512_mullo_epi16;
+        mul_high_i16(other) _mm512_mulhi_epi16;
         high_words() _mm512_srli_epi32::<16>;
         add_f32(other) _mm512_add_ps;
         mul_f32(other) _mm512_mul_ps;
@@ -262,6 +264,8 @@ impl Register for Avx2 {
         and(other) _mm256_and_si256;
         clear_in(other) _mm256_andnot_si256;
         sub_i16(other) _mm256_sub_epi16;
+        mul_low_i16(other) _mm256_mullo_epi16;
+        mul_high_i16(other) _mm256_mulhi_epi16;
         equals_i16(other) _mm256_cmpeq_epi16;
         exceeds_i16(other) _mm256_cmpgt_epi16;
         equals_i32(other) _mm256_cmpeq_epi32;
