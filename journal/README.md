@@ -57,6 +57,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [narrower-sums](narrower-sums.md) | What of variants that leave out some of a scan's people? |
 | [counting-every-site](counting-every-site.md) | When does a site add nothing to a total, and how is that prevented? |
 | [parts-of-variants](parts-of-variants.md) | How are codings and case frequencies computed, and what may they reveal? |
+| [review-of-optional-analyses](review-of-optional-analyses.md) | What did a second reader get out of codings, case frequencies and heterogeneity? |
 | [model-options](model-options.md) | How do offsets, strata and conditioning avoid new leaks? |
 | [founder-variants](founder-variants.md) | How is a variant withheld when one site has nearly all its alleles, and what does imputation noise hide? |
 | **Fitting** | |

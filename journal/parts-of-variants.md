@@ -36,7 +36,7 @@ Asking for `--males` would give the true count of homozygous females, but would 
 ## Checks and cost
 
 The carrier count and the rules above, apart from the dither, were turned off in eight ways, one at a time. Each time, a test in
-`tests/disclosure/test_parts_of_variants.py` failed. The count of a part's sites within a privacy group has no such test.
+`tests/disclosure/test_parts_of_variants.py` failed. The count of a part's sites within a privacy group has a test, but was not turned off.
 
 `bench/week.py 'option large (none|rec|dom|case)' --variants 2500 --threads 1` ran five scans of 620,000 people. These are single runs on a busy machine, in CPU ns a dosage:
 

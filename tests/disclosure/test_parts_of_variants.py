@@ -115,3 +115,19 @@ def test_frequencies_of_nearly_the_same_cases_are_held(cluster):
     cluster.scan(*words, "--keep-if", "kept=1")
     status = cluster.outcome(cluster.submit(*words, "--keep-if", "kept=1", "--case-freq"))
     assert status["state"] == "held" and "who is a case" in status["reason"], status
+
+
+def test_a_privacy_group_must_share_each_part(tmp_path):
+    """In one group, a single site has the homozygotes of one variant, and the case carriers of another."""
+    study = Study(tmp_path, AUTOSOMAL, sites=10, people=400)
+    study.table["case"] = case = 1 * (study.table.y > 0.5)
+    with Cluster(study.write(), tmp_path / "trial", {}) as cluster:
+        groups = cluster.status()["groups"]
+    lacking = study.at(groups[0][1:])
+    study.dosages[AUTOSOMAL[1]][lacking] %= 2
+    study.dosages[AUTOSOMAL[2]][lacking & (case == 1)] = 0
+    with Cluster(study.write(), tmp_path / "state", {}) as cluster:
+        assert cluster.status()["groups"] == groups and len(groups) == 2
+        additive = published(cluster, "case")
+        assert additive - published(cluster, "case --coding recessive") == {AUTOSOMAL[1]}
+        assert additive - published(cluster, "case --case-freq", "ALT_FREQ_CASES") == {AUTOSOMAL[2]}

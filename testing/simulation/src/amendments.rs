@@ -132,8 +132,9 @@ fn edit(
             *group = group.iter().cloned().chain([JOINING_SITE.into()]).collect();
         }
         Amendment::GroupJoins => {
-            charter.sites.extend(SITES[6..9].iter().map(|site| member(site)));
-            charter.groups.push(SITES[6..9].iter().map(|&site| site.into()).collect());
+            let joining = &SITES[if cluster.dataset.has_loci { 9..12 } else { 6..9 }];
+            charter.sites.extend(joining.iter().map(|site| member(site)));
+            charter.groups.push(joining.iter().map(|&site| site.into()).collect());
         }
         Amendment::FoundersLeave => {
             let staying: SiteSet = charter.groups.pop().expect("a charter has a group");

@@ -1,0 +1,85 @@
+"""What `--coding`, `--case-freq` and `--heterogeneity` show in differences of scans."""
+
+import numpy as np
+import pandas as pd
+from oracle import Variant
+
+from .marker import known_issue, require
+from .study import Study, snps
+from .test_disclosure import STANDARD
+
+
+def scan(cluster, words):
+    return pd.read_csv(cluster.scan("--pheno", *words.split()), sep="\t")
+
+
+@known_issue("homozygous females are inferred from the heterozygotes, and not counted")
+def test_a_coding_on_x_does_not_show_the_only_homozygous_female(start, tmp_path):
+    study = Study(tmp_path, snps(10) + snps(1, "X", 10_000_000), people=800)
+    table, on_x = study.table, list(study.dosages)[-1]
+    table["sex"] = table.index % 2 + 1
+    men, carries = (table.sex == 1).to_numpy(), study.random.random(len(table)) < 0.4
+    study.dosages[on_x] = carries * (1.0 + men)
+    study.dosages[on_x][woman := 1] = 2
+    study.write()
+    for site in study.sites:
+        sexes = table[study.at(site)][["IID", "sex"]].rename(columns=str.upper)
+        sexes.to_csv(study.file("sexes.tsv", site), sep="\t", index=False)
+        study.file("declarations.toml", site).write_text('sex = "sexes.tsv"\n')
+    cluster = start(study.data, STANDARD)
+    coded = scan(cluster, "y --coding recessive").iloc[-1]
+    males = scan(cluster, "y --stratum sex=1").iloc[-1]
+
+    def sum_of_traits(row, effect, count, mean):
+        return count * (mean + effect * (1 - count / row.N))
+
+    count = round(males.ALT_FREQ * males.N)
+    hers = sum_of_traits(coded, coded.BETA, count + 1, table.y.mean())
+    hers -= sum_of_traits(males, 2 * males.BETA, count, table.y[men].mean())
+    require(not abs(hers - table.y[woman]) < 1e-3, f"one woman's trait is {hers:.4f}")
+
+
+@known_issue("no scan counts the carriers among the cases by whom two scans differ")
+def test_a_stratum_does_not_show_the_one_other_case_who_is_a_carrier(start, tmp_path):
+    study = Study(tmp_path, people=600)
+    table, dosages = study.table, next(iter(study.dosages.values()))
+    table["sex"] = table.index % 2 + 1
+    male_cases = np.flatnonzero(table.index % 200 == 0)
+    table["case"] = 1 * (table.index.isin(male_cases) | (table.sex == 2) & (table.y > 0.5))
+    dosages[male_cases] = male_cases == 0
+    cluster = start(study.write(), STANDARD)
+    rows = [scan(cluster, f"case --case-freq {who}").iloc[0] for who in ("", "--stratum sex=2")]
+    everyone, women = (2 * row.N_CASES * row.ALT_FREQ_CASES for row in rows)
+    require(not abs(everyone - women - 1) < 0.01, "one of the 15 male cases is a carrier")
+
+
+@known_issue("sites that abstain count among the three by which two scans must differ")
+def test_two_tests_of_heterogeneity_do_not_differ_by_one_sites_term(start, tmp_path):
+    leads = [Variant("1", 10**6 * (1 + k), "A", "G") for k in range(20)]
+    study = Study(tmp_path, leads, sites=11, people=[1500] * 8 + [200, 19, 19])
+    study.table["kept"] = 1 * ~study.at("ijk")
+    for dosages in study.dosages.values():
+        study.table["y"] += dosages * (0.3 + study.random.normal(0, 0.5) * study.at("i"))
+    cluster = start(study.write(), {"min_group_size": 6})
+    model = "y --site-intercepts --heterogeneity"
+    whole, most = scan(cluster, model), scan(cluster, f"{model} --keep-if kept=1")
+    terms = []
+    for dosages, beta in zip(study.dosages.values(), whole.BETA):
+        own, trait = dosages[study.at("i")], study.table.y[study.at("i")]
+        terms.append(min(9, round(199 * np.corrcoef(own, trait - beta * own)[0, 1] ** 2)))
+    shown = (abs(whole.HET_Q - most.HET_Q - terms) <= 1).sum()
+    require(shown < 15, f"{shown} of site i's 20 terms are shown to within 1")
+
+
+@known_issue("the cases of sites that analyse nobody are not weighed")
+def test_two_scans_frequencies_do_not_differ_by_nearly_one_sites_cases(start, tmp_path):
+    study = Study(tmp_path, sites=8, people=600)
+    table, cases = study.table, np.repeat([200] * 6 + [2, 2], 600)
+    table["case"], table["kept"] = 1 * (table.index % 600 < cases), 1 * ~study.at("fgh")
+    cluster = start(study.write(), STANDARD)
+    model = "case --site-intercepts --case-freq"
+    rows = scan(cluster, model), scan(cluster, f"{model} --keep-if kept=1")
+    whole, most = (2 * it.N_CASES * it.ALT_FREQ_CASES for it in rows)
+    own = [dosages[study.at("f") & (table.case == 1)].sum() for dosages in study.dosages.values()]
+    match = (whole - most).corr(pd.Series(own))
+    require(not match > 0.9, f"the difference has a correlation of {match:.3f} with site f's cases")
