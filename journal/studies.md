@@ -39,6 +39,9 @@ would tell an analyst whether a filter keeps anybody, which the size check's fix
 Dry runs leave no history, so a trait and its near copy both passed, and the second was then held. A study's dry runs now get a job of
 their own, in which they count for each other.
 
+An approver who was never shown the holds is refused. We briefly refused a site that had never listed its requests too. That made every site run two commands
+for holds that an approver had already read and signed, so its one command covers those again, and prints them.
+
 ## Look-ups
 
 The sites sign batches of 512 rows. Verifying 200 variants in 1,000 whole-genome scans would take 200,000 batches, at the 9 KB each of

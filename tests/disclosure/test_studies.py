@@ -50,12 +50,7 @@ def approve(cluster, name="plan"):
     return cluster.as_approver("study", "approve", name, "--reason", "minute 12")
 
 
-def read_and_consent(cluster, site):
-    consent(cluster, site)
-    return consent(cluster, site, "--study", "plan")
-
-
-def test_nobody_signs_holds_that_were_never_shown(cluster):
+def test_nobody_approves_holds_that_were_never_shown(cluster):
     scan_id = submit(cluster, "name pheno\nfirst y1\n")["scans"]["first"]
     assert cluster.outcome(scan_id)["state"] == "held"
     for _ in range(2):
@@ -64,11 +59,7 @@ def test_nobody_signs_holds_that_were_never_shown(cluster):
     assert not cluster.outcome(scan_id)["approvals"]
     assert outcome(cluster) == {"first": "held"}
     approve(cluster)
-    for _ in range(2):
-        with pytest.raises(Failed, match="have not consented"):
-            consent(cluster, "e", "--study", "plan")
-    assert outcome(cluster) == {"first": "held"}
-    read_and_consent(cluster, "e")
+    consent(cluster, "e", "--study", "plan")
     assert outcome(cluster) == {"first": "complete"}
 
 
@@ -97,7 +88,7 @@ def test_a_study_goes_from_its_file_to_exports_with_one_approval(cluster, tmp_pa
 
     approve(cluster)
     assert consent(cluster, "f", "--study", "plan") == {"consented": []}
-    assert scans["first"] in read_and_consent(cluster, "e")["consented"]
+    assert scans["first"] in consent(cluster, "e", "--study", "plan")["consented"]
     assert set(outcome(cluster).values()) == {"complete"}
     cluster.run("study", "export", "plan", "--out", tmp_path / "out")
     for name, scan_id in scans.items():
@@ -128,7 +119,7 @@ def test_no_scan_joins_a_study_or_shares_its_approval(cluster):
     approve(cluster, "other")
     approve(cluster)
     assert consent(cluster, "f", "--study", "plan") == {"consented": []}
-    read_and_consent(cluster, "e")
+    consent(cluster, "e", "--study", "plan")
     assert outcome(cluster) == {"first": "complete"}
     assert outcome(cluster, "other") == {"second": "held"}
     status = cluster.outcome(outsider)
@@ -176,7 +167,7 @@ def test_a_repeated_approval_does_not_sign_a_further_check_unseen(cluster):
     scan_id = submit(cluster, "name pheno\nfirst y1\n")["scans"]["first"]
     assert outcome(cluster) == {"first": "held"}
     approve(cluster)
-    read_and_consent(cluster, "e")
+    consent(cluster, "e", "--study", "plan")
     for _ in range(2):
         status = cluster.outcome(scan_id)
         assert status["state"] == "held" and "outlier check" in status["reason"]

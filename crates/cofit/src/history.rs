@@ -38,7 +38,7 @@ pub(crate) enum HistoryCommand {
         /// or `freeze` for your present genotypes
         #[arg(value_name = "ID|changes|freeze")]
         subject: Option<String>,
-        /// Consent to this study's approved scans that you were last shown
+        /// Consent to this study's approved scans that you were last shown, or else to all that ask now
         #[arg(long, value_name = "NAME", conflicts_with = "subject")]
         study: Option<String>,
     },
@@ -126,7 +126,9 @@ async fn consent_to_study(
     let consents = Consents::new(&gateway.history_dir);
     let is_of_study = |request: &ConsentRequest| request.context.0.study.as_deref() == Some(study);
     let seen = ShownHolds::new(&gateway.history_dir, study).read()?;
-    let is_seen = |request: &ConsentRequest| seen.get(&request.name) == Some(&request.subject);
+    let is_seen = |request: &ConsentRequest| {
+        seen.as_ref().is_none_or(|seen| seen.get(&request.name) == Some(&request.subject))
+    };
     let (given, unseen): (Vec<_>, Vec<_>) =
         consents.pending()?.into_iter().filter(is_of_study).partition(is_seen);
     for ConsentRequest { name, subject, .. } in &given {
@@ -146,7 +148,7 @@ async fn consent_to_study(
     ensure!(
         unseen.is_empty(),
         "you have not consented to these, which are new or changed since you listed the requests; \
-         list them by leaving out --study, and then repeat this command:\n{}",
+         list them again, and repeat this command:\n{}",
         String::from_iter(unseen.iter().map(describe_request)).trim_end()
     );
     Ok(())

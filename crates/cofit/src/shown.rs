@@ -32,10 +32,10 @@ impl ShownHolds {
         })
     }
 
-    /// Returns the holds that were last listed.
-    pub(crate) fn read(&self) -> Result<Holds> {
+    /// Returns the holds that were last listed, or `None` if none ever were.
+    pub(crate) fn read(&self) -> Result<Option<Holds>> {
         let read = match std::fs::read(&self.0) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Holds::new()),
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             read => read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
         };
         read.with_context(|| format!("cannot read {}; list the holds again", self.0.display()))

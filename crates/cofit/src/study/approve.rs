@@ -53,7 +53,7 @@ pub(super) async fn run(
     // A hold stays in the status while its scan is checked again.
     let is_open = |scan: &&ScanStatus| scan.state == ScanState::Held || !scan.state.has_ended();
     let present = holds(scans.iter().filter(is_open));
-    let seen = shown.read()?;
+    let seen = shown.read()?.unwrap_or_default();
     let (signed, unseen): (Vec<_>, Vec<_>) = (scans.iter())
         .filter(|scan| present.contains_key(&scan.id.0))
         .partition(|scan| seen.contains_key(&scan.id.0));
