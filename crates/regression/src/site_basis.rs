@@ -3,7 +3,9 @@
 use cofit_core::Family;
 
 use crate::Design;
-use crate::linalg::{PackedTriangle, add_combination, add_scaled, dot, dots, total};
+use crate::linalg::{
+    PackedTriangle, add_combination, add_scaled, dot, dots, orthonormalise_leading, total,
+};
 
 /// A column is left out of the basis if the ones before it leave less than this share of its sum of
 /// squares, which is then rounding error. A covariate that is constant at the site is the usual case.
@@ -70,12 +72,14 @@ impl BasisSummary {
 }
 
 impl SiteBasis {
-    /// Computes the basis by the Gram-Schmidt process. `design` must be whole.
+    /// Computes the basis, in which each column depends only on the design's up to its own. `design` must be whole.
     pub fn new(design: &Design) -> Self {
-        let probabilities = [-1.0, 1.0].map(|sign: f64| {
-            let probability = |&eta: &f64| 1.0 / (1.0 + libm::exp((sign * eta).min(700.0)));
-            Vec::from_iter(design.predictor.iter().map(probability))
+        let probabilities = design.predictor.iter().map(|&eta| {
+            let odds = libm::exp(-eta.abs().min(700.0));
+            let likelier = 1.0 / (1.0 + odds);
+            if eta > 0.0 { (likelier, odds * likelier) } else { (odds * likelier, likelier) }
         });
+        let probabilities: [Vec<f64>; 2] = <(_, _)>::from_iter(probabilities).into();
         let both = probabilities[0].iter().zip(&probabilities[1]);
         let (weights, residuals): (Vec<f64>, Vec<f64>) = both
             .clone()
@@ -86,25 +90,24 @@ impl SiteBasis {
             })
             .unzip();
 
-        let design_own = design.own_columns();
-        let (mut columns, mut shared, mut own) = (Vec::new(), Vec::new(), 0);
-        let mut design_columns = Vec::new();
-        for (place, column) in design.columns.iter().enumerate() {
-            let mut rest = column.clone();
+        let mut columns = design.columns.clone();
+        let factor = orthonormalise_leading(&mut columns, &weights);
+        let mut design_columns =
+            Vec::from_iter((0..factor.dimension()).map(|i| factor.row(i).to_vec()));
+        for mut rest in columns.split_off(factor.dimension()) {
+            let squares = dot(&rest, &rest);
             let mut coordinates = remove_span(&columns, &weights, &mut rest);
             let length = dot(&weighted(&weights, &rest), &rest).sqrt();
-            if dot(&rest, &rest) > MAX_ALIASED_SHARE * dot(column, column) && length > 0.0 {
+            if dot(&rest, &rest) > MAX_ALIASED_SHARE * squares && length > 0.0 {
                 rest.iter_mut().for_each(|value| *value /= length);
                 columns.push(rest);
                 coordinates.push(length);
             }
-            design_columns.push(coordinates.clone());
-            if place < design_own {
-                own = columns.len();
-            } else {
-                shared.push(coordinates.split_off(own));
-            }
+            design_columns.push(coordinates);
         }
+        let (own, shared) = design_columns.split_at(design.own_columns());
+        let own = own.last().map_or(0, Vec::len);
+        let mut shared = Vec::from_iter(shared.iter().map(|column| column[own..].to_vec()));
         shared.iter_mut().for_each(|column| column.resize(columns.len() - own, 0.0));
 
         let others = columns.get(1..).unwrap_or_default();

@@ -7,7 +7,7 @@
 use std::sync::{Arc, Mutex, Weak};
 
 use cofit_core::Digest;
-use cofit_regression::linalg::{BLOCK, PackedTriangle, add_scaled, dot};
+use cofit_regression::linalg::{PackedTriangle, add_combinations, add_scaled, cross_products, dot};
 use cofit_regression::{Ancestry, Design, SiteBasis};
 
 use super::row_matrix::RowMatrix;
@@ -109,8 +109,9 @@ impl Sources {
             sources.shared = Some(AncestryRows::shared(&design.ancestry));
         }
         sources.design = basis.design_columns.iter().map(|it| sources.coefficients(it)).collect();
-        let samples = 0..basis.weights.len();
-        (sources, own.iter().map(|own| combination(basis, own, samples.clone())).collect())
+        let mut values = vec![vec![0.0; basis.weights.len()]; own.len()];
+        add_combinations(&mut values, &own, &basis.columns);
+        (sources, values)
     }
 
     /// Completes shared sources with these coordinates on the basis. Returns the own sources' coordinates
@@ -196,32 +197,17 @@ impl Sources {
 
 /// Returns the coordinates of the ancestry's columns on the basis, if it gives them all to the last bits.
 fn shared_coordinates(design: &Design, basis: &SiteBasis) -> Option<Vec<Vec<f64>>> {
-    let coordinates = |column: &Vec<f64>| {
-        let values = column.iter().zip(&design.analysed).filter(|(_, is)| **is);
-        let values = Vec::from_iter(values.map(|(&value, _)| value));
-        let (coordinates, mut outside) = (basis.coordinates(&values), 0.0);
-        for (start, values) in (0..).step_by(BLOCK).zip(values.chunks(BLOCK)) {
-            let mut errors = combination(basis, &coordinates, start..start + values.len());
-            add_scaled(&mut errors, -1.0, values);
-            outside += dot(&errors, &errors);
-        }
-        (outside <= MAX_SHARE_OUTSIDE_BASIS * dot(&values, &values)).then_some(coordinates)
-    };
-    let is_even = basis.summary.longest <= MAX_ROW_LENGTH_RATIO * basis.columns[0][0];
-    is_even.then(|| design.ancestry.columns.iter().map(coordinates).collect())?
-}
-
-/// Returns some analysed samples' values of a combination of the basis.
-fn combination(
-    basis: &SiteBasis,
-    coordinates: &[f64],
-    samples: std::ops::Range<usize>,
-) -> Vec<f64> {
-    let mut values = vec![0.0; samples.len()];
-    for (&part, z) in coordinates.iter().zip(&basis.columns).filter(|(part, _)| **part != 0.0) {
-        add_scaled(&mut values, part, &z[samples.clone()]);
-    }
-    values
+    (basis.summary.longest <= MAX_ROW_LENGTH_RATIO * basis.columns[0][0]).then_some(())?;
+    let analysed = Vec::from_iter((0..design.analysed.len()).filter(|&i| design.analysed[i]));
+    let of_analysed = |column: &Vec<f64>| Vec::from_iter(analysed.iter().map(|&i| column[i]));
+    let mut rests = Vec::from_iter(design.ancestry.columns.iter().map(of_analysed));
+    let squares = Vec::from_iter(rests.iter().map(|values| dot(values, values)));
+    let coordinates = cross_products(&rests, &basis.columns, &basis.weights);
+    let negated = |all: &Vec<f64>| Vec::from_iter(all.iter().map(|part| -part));
+    add_combinations(&mut rests, &Vec::from_iter(coordinates.iter().map(negated)), &basis.columns);
+    let is_inside =
+        |(rest, squares): (&Vec<f64>, f64)| dot(rest, rest) <= MAX_SHARE_OUTSIDE_BASIS * squares;
+    rests.iter().zip(squares).all(is_inside).then_some(coordinates)
 }
 
 /// Orthonormal combinations of the basis, each also as a combination of the sources (Gram-Schmidt).

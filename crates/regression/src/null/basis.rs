@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::own_columns::largest;
 use super::{AnalysedData, add, add_matrices};
 use crate::MIN_INDEPENDENT_SHARE;
-use crate::linalg::{BLOCK, PackedTriangle, add_scaled, dot, total};
+use crate::linalg::{BLOCK, PackedTriangle, add_scaled, dot, substitute_columns, total};
 
 /// A Cholesky pivot below this share of its diagonal entry has lost too many digits to decide
 /// collinearity. Tuned; `journal/fit-numerics.md` gives the reasons.
@@ -317,26 +317,6 @@ fn partial_cholesky(
 /// Returns whether every Cholesky pivot kept more than 1% of its diagonal entry.
 pub(super) fn is_well_conditioned(gram: &PackedTriangle, factor: &PackedTriangle) -> bool {
     (0..gram.dimension()).all(|j| factor[(j, j)] * factor[(j, j)] > 0.01 * gram[(j, j)])
-}
-
-/// Multiplies the columns by the inverse of `factor`, by forward substitution.
-///
-/// Each column is reduced by the earlier ones as they were rounded, so the span stays that of the
-/// covariates even if some are nearly collinear.
-fn substitute_columns(factor: &PackedTriangle, columns: &mut [Vec<f64>]) {
-    let samples = columns.first().map_or(0, Vec::len);
-    for start in (0..samples).step_by(BLOCK) {
-        let block = start..samples.min(start + BLOCK);
-        for i in 0..columns.len() {
-            let (earlier, rest) = columns.split_at_mut(i);
-            let column = &mut rest[0][block.clone()];
-            for (source, &part) in earlier.iter().zip(factor.row(i)) {
-                add_scaled(column, -part, &source[block.clone()]);
-            }
-            let scale = factor[(i, i)].recip();
-            column.iter_mut().for_each(|value| *value *= scale);
-        }
-    }
 }
 
 /// Multiplies the columns by `mix`, in place.

@@ -9,7 +9,9 @@ use cofit_core::{Columns, SiteValues};
 
 use crate::MIN_INDEPENDENT_SHARE;
 use crate::elimination::Elimination;
-use crate::linalg::{PackedTriangle, add_combination, add_scaled, dot, dots, total};
+use crate::linalg::{
+    PackedTriangle, add_combinations, add_scaled, dot, dots, orthonormalise_leading, total,
+};
 use crate::logistic::LogisticTerms;
 
 /// The most Newton-Raphson steps, halved ones included, in a fit of the own columns.
@@ -69,11 +71,23 @@ impl OwnColumns {
             }
         }
         own.drop_aliased_levels();
+        let (mut numeric, mut sizes) = (Vec::new(), Vec::new());
         for (place, covariate) in columns.site_covariates.iter().enumerate() {
             if let SiteValues::Numbers(values) = &covariate.values {
-                own.add_numeric(place, columns.of_analysed(values));
+                let mut values = columns.of_analysed(values);
+                let raw_size = largest(&values) / farthest_from(values[0], &values);
+                sizes.push((place, raw_size, standardise(&mut values)));
+                numeric.push(values);
             }
         }
+        // Centred columns are orthogonal to the intercept already, but not to other indicators.
+        if own.factors.is_empty() {
+            let factor = orthonormalise_leading(&mut numeric, &vec![1.0; own.samples]);
+            own.numeric.extend(numeric.drain(..factor.dimension()));
+            let done = sizes.drain(..factor.dimension()).enumerate();
+            own.raw_sizes.extend(done.map(|(i, (_, raw_size, _))| raw_size / factor[(i, i)]));
+        }
+        numeric.into_iter().zip(sizes).for_each(|(values, sizes)| own.add_numeric(values, sizes));
         own
     }
 
@@ -101,10 +115,12 @@ impl OwnColumns {
         self.indicators = kept.start as usize;
     }
 
-    fn add_numeric(&mut self, place: usize, mut values: Vec<f64>) {
-        let spread = values.iter().map(|value| (value - values[0]).abs()).fold(0.0, f64::max);
-        let raw_size = largest(&values) / spread;
-        let variation = standardise(&mut values);
+    /// Adds a standardised covariate, given its place, its largest raw value and its sum of squares.
+    fn add_numeric(
+        &mut self,
+        mut values: Vec<f64>,
+        (place, raw_size, variation): (usize, f64, f64),
+    ) {
         self.unweighted().residualise(&mut values);
         let left = dot(&values, &values);
         if left > MIN_INDEPENDENT_SHARE * variation {
@@ -157,14 +173,24 @@ impl OwnColumns {
 
     /// Returns the linear combination of the columns with these coefficients.
     fn times(&self, coefficients: &[f64]) -> Vec<f64> {
-        let mut values = vec![coefficients.first().copied().unwrap_or(0.0); self.samples];
-        for factor in &self.factors {
-            for (value, column) in values.iter_mut().zip(factor) {
-                *value += column.map_or(0.0, |column| coefficients[column as usize]);
+        self.combinations(&[coefficients]).remove(0)
+    }
+
+    /// Returns one such combination for each list of coefficients.
+    fn combinations(&self, all: &[impl AsRef<[f64]>]) -> Vec<Vec<f64>> {
+        let (mut combinations, mut of_numeric) = (Vec::new(), Vec::new());
+        for coefficients in all.iter().map(AsRef::as_ref) {
+            let mut values = vec![coefficients.first().copied().unwrap_or(0.0); self.samples];
+            for factor in &self.factors {
+                for (value, column) in values.iter_mut().zip(factor) {
+                    *value += column.map_or(0.0, |column| coefficients[column as usize]);
+                }
             }
+            combinations.push(values);
+            of_numeric.push(&coefficients[self.indicators..]);
         }
-        add_combination(&mut values, &coefficients[self.indicators..], &self.numeric);
-        values
+        add_combinations(&mut combinations, &of_numeric, &self.numeric);
+        combinations
     }
 
     fn gram(&self, weights: &[f64]) -> PackedTriangle {
@@ -296,10 +322,12 @@ impl OwnRegression<'_> {
         let column = |i: usize| {
             let mut coefficients = inverse.row(i).to_vec();
             coefficients.resize(self.own.rank(), 0.0);
-            self.own.times(&coefficients)
+            coefficients
         };
         let strong = (1..self.own.rank()).filter(|&i| !self.gram.is_singular(i)).map(column);
-        strong.chain(self.weak.iter().cloned()).collect()
+        let mut columns = self.own.combinations(&Vec::from_iter(strong));
+        columns.extend_from_slice(&self.weak);
+        columns
     }
 }
 
@@ -315,5 +343,17 @@ pub(super) fn standardise(values: &mut [f64]) -> f64 {
 
 /// Returns the largest absolute value.
 pub(super) fn largest(values: &[f64]) -> f64 {
-    values.iter().fold(0.0, |largest, value| value.abs().max(largest))
+    farthest_from(0.0, values)
+}
+
+/// Returns the largest distance of a value from `origin`, in a loop that can be vectorised.
+fn farthest_from(origin: f64, values: &[f64]) -> f64 {
+    let farther = |far: f64, value: &f64| {
+        if (value - origin).abs() > far { (value - origin).abs() } else { far }
+    };
+    let ((eights, rest), mut lanes) = (values.as_chunks::<8>(), [0.0; 8]);
+    for eight in eights {
+        lanes.iter_mut().zip(eight).for_each(|(far, value)| *far = farther(*far, value));
+    }
+    rest.iter().fold(lanes.into_iter().fold(0.0, f64::max), farther)
 }

@@ -2,9 +2,16 @@
 //!
 //! The order of operations is fixed, so that every site computes the same bits on any CPU.
 
+mod long_columns;
+
 use std::ops::{Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
+
+pub(crate) use self::long_columns::{
+    add_combination, dots, orthonormalise_leading, substitute_columns,
+};
+pub use self::long_columns::{add_combinations, cross_products};
 
 /// Long sums are taken in blocks of this many terms, which limits both rounding error and cache
 /// misses. Changing it changes the last bits of the results.
@@ -23,18 +30,7 @@ fn long_dot(a: &[f64], b: &[f64]) -> f64 {
     a.chunks(BLOCK).zip(b.chunks(BLOCK)).map(|(a, b)| block_dot(a, b)).sum()
 }
 
-/// Returns the [`dot`] of each column with `values`, which are read from memory only once.
-pub(crate) fn dots(columns: &[Vec<f64>], values: &[f64]) -> Vec<f64> {
-    let mut products = vec![0.0; columns.len()];
-    for (start, values) in (0..).step_by(BLOCK).zip(values.chunks(BLOCK)) {
-        for (product, column) in products.iter_mut().zip(columns) {
-            *product += block_dot(&column[start..], values);
-        }
-    }
-    products
-}
-
-#[inline]
+#[inline(always)]
 fn block_dot(a: &[f64], b: &[f64]) -> f64 {
     let length = a.len().min(b.len());
     let ((a, a_rest), (b, b_rest)) = (a[..length].as_chunks::<8>(), b[..length].as_chunks::<8>());
@@ -69,15 +65,6 @@ pub fn add_scaled(target: &mut [f64], factor: f64, source: &[f64]) {
     target.iter_mut().zip(source).for_each(|(t, s)| *t += factor * s);
 }
 
-/// Adds each column times its factor to `target`, which is read from memory only once.
-pub(crate) fn add_combination(target: &mut [f64], factors: &[f64], columns: &[Vec<f64>]) {
-    for (start, target) in (0..).step_by(BLOCK).zip(target.chunks_mut(BLOCK)) {
-        for (&factor, column) in factors.iter().zip(columns) {
-            add_scaled(target, factor, &column[start..]);
-        }
-    }
-}
-
 /// A lower triangle, packed by rows. It holds a triangular matrix or half of a symmetric one.
 ///
 /// Indexing with `(row, column)` panics if the column is greater than the row.
@@ -108,22 +95,8 @@ impl PackedTriangle {
 
     /// Returns the Gram matrix X'WX of the columns X, with the weights on the diagonal of W.
     pub fn gram(columns: &[Vec<f64>], weights: &[f64]) -> Self {
-        let mut gram = Self::zeros(columns.len());
-        let mut weighted = [0.0; BLOCK];
-        for (block, weights) in weights.chunks(BLOCK).enumerate() {
-            let samples = block * BLOCK..block * BLOCK + weights.len();
-            for (i, column) in columns.iter().enumerate() {
-                for ((product, x), w) in
-                    weighted.iter_mut().zip(&column[samples.clone()]).zip(weights)
-                {
-                    *product = x * w;
-                }
-                for j in 0..=i {
-                    gram[(i, j)] += block_dot(&weighted, &columns[j][samples.clone()]);
-                }
-            }
-        }
-        gram
+        let rows = long_columns::products(columns, columns, weights, |row| row + 1);
+        Self { dimension: columns.len(), packed: rows.concat() }
     }
 
     /// Returns the number of rows, which is also the number of columns.
