@@ -3,12 +3,11 @@
 
     COFIT=$PWD/target/release/cofit bench/slow_site.py DIR [--away-s 60] [--restart]
 
-It prints how much of their allowed time those workers used while rows were coming, and a digest of
-the rows. The faults begin with the first rows. DIR keeps the stores for the next run.
+It prints how much of their allowed time those workers used while rows were coming, and refits
+some rows. The faults begin with the first rows. DIR keeps the stores for the next run.
 """
 
 import argparse
-import hashlib
 import os
 import shutil
 import signal
@@ -21,6 +20,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent / "consortium"))
 
+import checks
 import load
 import machines
 from bundle import Bundle
@@ -28,6 +28,7 @@ from bundle import Bundle
 ADDRESS = "127.0.0.1"
 TURN_S = 0.05
 SITES = 3
+REFITTED_ROWS = 20
 
 
 def lay_out(options: argparse.Namespace) -> Bundle:
@@ -37,7 +38,7 @@ def lay_out(options: argparse.Namespace) -> Bundle:
         if path.name != "data" and "worker" not in path.name:
             shutil.rmtree(path, ignore_errors=True)
     sizes = {"sites": SITES, "people": options.people, "variants": options.variants}
-    settings = (1, options.workers, "standard", "", str(state), 7400)
+    settings = (1, options.workers, "standard", "", str(state), options.port)
     machines.lay_out(options.folder / "bundle", [ADDRESS], *settings, preset="borealis", **sizes)
     bundle = Bundle(options.folder / "bundle")
     for node in (node for node in bundle.nodes if node["role"] == "worker"):
@@ -97,10 +98,12 @@ def measure(bundle: Bundle, throttles: list[Throttle], options: argparse.Namespa
 
     def submit(trait: str) -> str:
         model = load.week("own")[trait]
-        return str(bundle.ask("scan", "submit", "--pheno", trait, *model.options())["id"])
+        return str(
+            bundle.ask("scan", "submit", "--name=week", "--pheno", trait, *model.options())["id"]
+        )
 
     with ThreadPoolExecutor(30) as pool:
-        ids = list(pool.map(submit, load.week("own")))
+        list(pool.map(submit, load.week("own")))
     first = reach(0.02)
     if options.restart:
         restart(bundle, "site01", 0.1)
@@ -108,13 +111,10 @@ def measure(bundle: Bundle, throttles: list[Throttle], options: argparse.Namespa
         restart(bundle, "site02", options.away_s)
     seconds, done, used, allowed = (b - a for a, b in zip(first, reach(0.5)))
     last, _, cpu_s, _ = reach(1)
-    digest, export = hashlib.sha256(), options.folder / "rows.tsv"
-    for scan in ids[:3]:
-        bundle.ask("scan", "results", scan, "--out", export)
-        digest.update(export.read_bytes())
     print(f"first rows after {first[0]:.0f} s, then {done / seconds:.0f} a second;", end=" ")
     print(f"{len(throttles)} workers used {used / allowed:.0%} of their time, {cpu_s:.0f} s in all")
-    print(f"rows {digest.hexdigest()[:12]}; the last after {last:.1f} s")
+    print(f"the last row after {last:.1f} s")
+    checks.sample(bundle.folder, "week", "disease", options.folder, REFITTED_ROWS)
 
 
 def main() -> None:
@@ -126,6 +126,7 @@ def main() -> None:
     parser.add_argument("--factor", type=float, default=3, help="by which the site is slow")
     parser.add_argument("--away-s", type=float, default=0, help="another site's outage")
     parser.add_argument("--restart", action="store_true", help="the slow site's gateway")
+    parser.add_argument("--port", type=int, default=7400, help="the first that the nodes use")
     options = parser.parse_args()
     bundle, throttles = lay_out(options), []
     try:
@@ -142,6 +143,7 @@ def main() -> None:
             throttle.is_over = True
             throttle.join()
         machines.signal_all(bundle, bundle.nodes, signal.SIGKILL)
+    checks.check(bundle.folder, [options.folder / "disease.tsv"], "own")
 
 
 if __name__ == "__main__":
