@@ -235,7 +235,9 @@ pub(super) fn share_stores(workers: &mut BTreeMap<WorkerId, WorkerState>) {
         let chunks = &state.store.inventory.chunks;
         by_store.entry((chunks.first().copied(), chunks.len())).or_default().push(state);
     }
-    for alike in by_store.into_values() {
+    for mut alike in by_store.into_values() {
+        // After a restart of the gateway, they join in any order but must keep their shares.
+        alike.sort_by(|a, b| a.name.cmp(&b.name));
         let count = alike.len();
         for (index, state) in alike.into_iter().enumerate() {
             let share = StoreShare { index, count };
