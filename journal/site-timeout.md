@@ -136,3 +136,10 @@ All drivers now wake on one tick and share one census of the sites. Before, each
 The gain has not been measured.
 
 **What remains.** If a gateway itself hangs while another site restarts five times or more, the one that restarts is lost, and the reason names both.
+
+## What a queued scan shows
+
+Scans take turns at admission, so while a site declined it, the last of many showed no cause for minutes. Nor did a scan without a slot name a hung site. A scan without a job now shows
+what the scans ahead of it wait for. Another scan's decline is marked as such, and is still not charged to it, since the site may accept this one.
+
+The detector's other cases stay. Each is pinned by a test that one clock of owed time would fail, for [the reason above](#lasting-debts).

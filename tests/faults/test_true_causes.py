@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 from e2e.cluster import COFIT, NO_ADMISSION, Cluster, cofit, paused, processes_under, synth, until
+from e2e.settings import give_room_for_32_scans
 
 from .rig import signal_all
 from .test_blocking import file_system_hangs
@@ -72,6 +73,15 @@ def test_a_scan_waits_for_a_site_whose_clock_is_wrong(data, tmp_path, policy):
         until(names_it, "the status to name the site and the clocks")
         set_clock("+0")
         cluster.wait(scan)
+
+
+def test_scans_that_are_queued_behind_a_declined_admission_name_the_site(cluster):
+    give_room_for_32_scans(cluster)
+    restart_with_clock(cluster, GATEWAY, "+60d")
+    # These are more than the slots and the 64 declined scans that need none.
+    *_, last = [cluster.submit(*HEIGHT) for _ in range(100)]
+    until(lambda: "site02 declined" in reason(cluster, last), "the status to name the site")
+    assert f"running scan={last}" not in cluster.log(FIRST)
 
 
 def test_a_start_with_a_wrong_clock_keeps_a_running_scans_columns(cluster):

@@ -495,11 +495,7 @@ impl RequestHandler<'_> {
     fn waits(&self, scan: &RegisteredScan, published: u64) -> Vec<SiteWait> {
         let mut waits = scan.waits.clone();
         waits.retain(|wait| !wait.cause.is_outdated(published));
-        self.coordinator.slots.drop_stale_waits(
-            &self.coordinator.view.registry.borrow(),
-            &scan.id,
-            &mut waits,
-        );
+        self.coordinator.slots.inherit_waits(scan, &mut waits);
         for site in scan.request.body.sites.iter() {
             let cause = WaitCause::of_unready(&self.coordinator.site_connections.health(site));
             // Only a full disk is more telling than what the driver has seen.

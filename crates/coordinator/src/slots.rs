@@ -13,7 +13,7 @@ use cofit_protocol::{OnSiteLoss, ScanId};
 
 use crate::ledger_view::{RegisteredScan, ScanRegistry};
 use crate::lock;
-use crate::scan::SiteWait;
+use crate::scan::{SiteWait, WaitCause};
 
 /// How many queues may run their first scan without room for it, so that no wide scan stops the others.
 const MAX_QUEUES_WITHOUT_ROOM: usize = 8;
@@ -29,6 +29,8 @@ const MAX_FINISHING_SCANS: usize = 12;
 #[derive(Default)]
 pub(crate) struct Slots {
     chosen: Mutex<BTreeSet<ScanId>>,
+    /// What keeps the chosen scans waiting.
+    waits: Mutex<Vec<SiteWait>>,
     /// How many more columns a plan had than its request, by its categorical covariates. Only the
     /// sites know their levels, and these are much the same for every trait.
     further_columns: Mutex<BTreeMap<Vec<String>, usize>>,
@@ -108,26 +110,33 @@ impl Slots {
         Room::needed_by(analysis, analysis.column_count() - offsets + further.unwrap_or(0))
     }
 
-    /// Drops from the `waits` of a scan that has lost its slot those that no running scan shares.
-    ///
-    /// Only a driver renews a scan's waits, so these may name a site that has long been back. A decline
-    /// concerns only its own scan, and stays.
-    pub(crate) fn drop_stale_waits(
-        &self,
-        registry: &ScanRegistry,
-        id: &ScanId,
-        waits: &mut Vec<SiteWait>,
-    ) {
-        let running = lock(&self.chosen);
-        if running.contains(id) {
-            return;
+    /// Notes what the scans with a slot wait for. Only each site's longest wait is kept.
+    pub(crate) fn note_waits(&self, mut waits: Vec<SiteWait>) {
+        waits.sort_by_key(|wait| (wait.site.clone(), Reverse(wait.waited)));
+        waits.dedup_by(|a, b| a.site == b.site);
+        *lock(&self.waits) = waits;
+    }
+
+    /// Adds to a scan's recorded `waits` those of the scans that it is queued behind, for a slot or
+    /// for its turn at admission.
+    pub(crate) fn inherit_waits(&self, scan: &RegisteredScan, waits: &mut Vec<SiteWait>) {
+        let has_slot = lock(&self.chosen).contains(&scan.id);
+        // Only a driver renews a scan's waits, so these may name a site that has long been back.
+        waits.retain(|wait| has_slot || wait.cause.is_decline());
+        for ahead in lock(&self.waits).iter() {
+            let mut wait = ahead.clone();
+            let is_behind =
+                if wait.cause.is_decline() { scan.awaits_admission() } else { !has_slot };
+            if is_behind
+                && scan.request.body.sites.contains(&wait.site)
+                && waits.iter().all(|own| own.site != wait.site)
+            {
+                if let WaitCause::Declined { reason, .. } = &mut wait.cause {
+                    reason.push_str(" (said of another scan, which this one is queued behind)");
+                }
+                waits.push(wait);
+            }
         }
-        let current =
-            running.iter().filter_map(|id| registry.scans.get(id)).flat_map(|it| &it.waits);
-        waits.retain(|wait| {
-            wait.cause.is_decline()
-                || current.clone().any(|other| other.site == wait.site && other.cause == wait.cause)
-        });
     }
 }
 

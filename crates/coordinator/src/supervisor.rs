@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::ledger_view::{LedgerStatus, RegisteredScan, ScanRegistry};
 use crate::queued_scans::{Absences, QueuedScans};
+use crate::scan::SiteWait;
 use crate::{Coordinator, lease, scan};
 
 /// The most drivers that start in one look at the ledger. Each takes a commit, and other coordinators
@@ -190,9 +191,12 @@ impl Supervisor {
             let reduces_after =
                 (request.on_site_loss == OnSiteLoss::Reduce).then_some(request.site_timeout);
             let lasting_part = |wait| self.absences.lasting_part(wait, reduces_after);
-            waits.extend(scan.waits.iter().filter_map(lasting_part));
+            // A declined scan holds others up only while they share its admission.
+            let holds_up = |wait: &&SiteWait| !wait.cause.is_decline() || scan.awaits_admission();
+            waits.extend(scan.waits.iter().filter(holds_up).filter_map(lasting_part));
         }
         self.queued.charge(queued, &waits);
+        self.coordinator.slots.note_waits(waits);
         let timeout = |id: &ScanId| Some(registry.scans.get(id)?.request.body.site_timeout);
         let mut overdue =
             Vec::from_iter(self.queued.overdue(timeout).filter(|id| !wanted.contains(id)));

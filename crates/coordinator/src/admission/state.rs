@@ -141,7 +141,7 @@ impl ScanRegistry {
 
 impl RegisteredScan {
     /// Returns whether the scan waits for a decision on the sites that it asked for.
-    pub(super) fn awaits_admission(&self) -> bool {
+    pub(crate) fn awaits_admission(&self) -> bool {
         let sites = &self.request.body.sites;
         self.terminal_status.is_none()
             && !self.admission.admitted.contains_key(sites)

@@ -16,6 +16,8 @@ use crate::lock;
 
 const AVERAGING_PERIOD: Duration = Duration::from_secs(60);
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// Rows count as steady once they have come in this many intervals without a long gap. The value is a choice.
+const MIN_STEADY_SAMPLES: usize = 20;
 /// How long an estimate of the time left is still shown once it has passed. The value is a choice.
 const ESTIMATE_GRACE: Duration = Duration::from_secs(5);
 
@@ -101,8 +103,9 @@ impl PublicationTimes {
         lock(&self.0).insert(scan.clone(), (Instant::now(), None));
     }
 
-    /// Returns whether a scan has had no new row for longer than its estimate of `seconds_left`. A
-    /// scan's last rows are the hard ones, whose time its throughput does not predict.
+    /// Returns whether a scan has had no new row for longer than its estimate of `seconds_left`, or than
+    /// the period that its throughput is measured over. That predicts neither the time of a scan's last
+    /// rows, which are the hard ones, nor how long it gives way to other scans.
     pub(crate) fn has_outlived(&self, scan: &ScanId, seconds_left: f64) -> bool {
         let mut times = lock(&self.0);
         let (since, estimate) = times.entry(scan.clone()).or_insert((Instant::now(), None));
@@ -110,7 +113,8 @@ impl PublicationTimes {
         if estimate.replace(seconds_left).is_some_and(|earlier| earlier != seconds_left) {
             *since = Instant::now();
         }
-        since.elapsed().as_secs_f64() > seconds_left + ESTIMATE_GRACE.as_secs_f64()
+        let valid_for = seconds_left.min(AVERAGING_PERIOD.as_secs_f64());
+        since.elapsed().as_secs_f64() > valid_for + ESTIMATE_GRACE.as_secs_f64()
     }
 }
 
@@ -119,22 +123,36 @@ pub(crate) struct ThroughputMeter {
     variants: usize,
     /// Earlier values of `variants` with their times, oldest first. There is always at least one.
     samples: VecDeque<(Instant, usize)>,
+    /// The number of samples since the last whole period without rows.
+    steady_samples: usize,
 }
 
 impl ThroughputMeter {
     pub(crate) fn start() -> Self {
-        Self { variants: 0, samples: [(Instant::now(), 0)].into() }
+        Self { variants: 0, samples: [(Instant::now(), 0)].into(), steady_samples: 0 }
+    }
+
+    /// Leaves out a whole period without rows that followed steady ones, since it says nothing about the
+    /// rows to come.
+    fn skip_outage(&mut self) {
+        let gap = self.samples[self.samples.len() - 1].0.elapsed();
+        if gap > AVERAGING_PERIOD && std::mem::take(&mut self.steady_samples) >= MIN_STEADY_SAMPLES
+        {
+            self.samples.iter_mut().for_each(|(at, _)| *at += gap - SAMPLE_INTERVAL);
+        }
     }
 
     /// Counts variants that have just finished, and returns the variants per second if that is
     /// known.
     pub(crate) fn count(&mut self, variants: usize) -> Option<f64> {
         self.variants += variants;
+        self.skip_outage();
         while self.samples.get(1).is_some_and(|(at, _)| at.elapsed() > AVERAGING_PERIOD) {
             self.samples.pop_front();
         }
         if self.samples.back().is_some_and(|(at, _)| at.elapsed() >= SAMPLE_INTERVAL) {
             self.samples.push_back((Instant::now(), self.variants));
+            self.steady_samples += 1;
         }
         let (since, before) = self.samples[0];
         let is_known = since.elapsed() >= SAMPLE_INTERVAL && self.variants > before;
@@ -172,6 +190,24 @@ mod tests {
         assert!(!times.has_outlived(&scan, 60.0));
         tokio::time::advance(Duration::from_secs(10)).await;
         assert!(times.has_outlived(&scan, 60.0));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_estimate_lapses_while_the_scan_gives_way() {
+        let (times, scan) = (PublicationTimes::default(), ScanId("a".into()));
+        times.note(&scan);
+        tokio::time::advance(Duration::from_secs(70)).await;
+        assert!(times.has_outlived(&scan, 3600.0));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_outage_does_not_lower_the_rate_but_lasting_slowness_does() {
+        let (mut throughput, mut rates) = (ThroughputMeter::start(), Vec::new());
+        for seconds in [1; 100].into_iter().chain([600; 3]) {
+            tokio::time::advance(Duration::from_secs(seconds)).await;
+            rates.extend(throughput.count(600));
+        }
+        assert_eq!((rates[100], rates[102]), (600.0, 1.0));
     }
 
     #[tokio::test(start_paused = true)]
