@@ -45,11 +45,16 @@ pub(crate) fn tag_of_fields(
             }
         }
     }
-    let sum = |k: usize| {
-        let chosen = buckets[k / 8].chunks(1 << (k % 8)).skip(1).step_by(2).flatten();
-        low_bits(chosen.copied().fold(0, u64::wrapping_add), tag_width)
-    };
-    (0..FIELD_TAG_SUMS).map(sum).collect()
+    // The upper half of the buckets has the highest bit. Folding it onto the lower half drops that bit.
+    let mut sums = vec![0; FIELD_TAG_SUMS];
+    for (buckets, sums) in buckets.iter_mut().zip(sums.chunks_mut(8)) {
+        for (bit, sum) in sums.iter_mut().enumerate().rev() {
+            let (lower, upper) = buckets[..2 << bit].split_at_mut(1 << bit);
+            *sum = low_bits(upper.iter().copied().fold(0, u64::wrapping_add), tag_width);
+            lower.iter_mut().zip(upper).for_each(|(low, high)| *low = low.wrapping_add(*high));
+        }
+    }
+    sums
 }
 
 /// Returns the tag of the words in `body`, for the round with this `header`.

@@ -22,7 +22,7 @@ fn may_block() -> bool {
     IS_FOR_BATCHES.get() || Handle::current().runtime_flavor() != RuntimeFlavor::MultiThread
 }
 
-/// Spawns a large batch on threads that serve no link. There are as many as the caller's runtime has.
+/// Spawns a batch on threads that serve no link. There are as many as the caller's runtime has.
 ///
 /// The allocator keeps free memory for each thread. With [`block_in_place_future`], batches would pass
 /// through the whole blocking pool, and leave their memory at every thread: see `journal/row-cost.md`.

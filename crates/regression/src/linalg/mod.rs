@@ -166,20 +166,25 @@ impl PackedTriangle {
 
     /// Fills row `i` of a Cholesky factor left of the diagonal, and returns the diagonal's square.
     pub(crate) fn eliminate_row(&mut self, symmetric: &Self, i: usize) -> f64 {
+        let ((earlier, row), given) = (self.packed.split_at_mut(i * (i + 1) / 2), symmetric.row(i));
         for j in 0..i {
-            let known = dot(&self.row(i)[..j], &self.row(j)[..j]);
-            self[(i, j)] = (symmetric[(i, j)] - known) / self[(j, j)];
+            let other = &earlier[j * (j + 1) / 2..][..=j];
+            row[j] = (given[j] - dot(&row[..j], &other[..j])) / other[j];
         }
-        symmetric[(i, i)] - dot(&self.row(i)[..i], &self.row(i)[..i])
+        given[i] - dot(&row[..i], &row[..i])
     }
 
     /// Returns the inverse of this triangular matrix, by forward substitution.
     pub(crate) fn inverse(&self) -> Self {
         let mut inverse = Self::zeros(self.dimension);
         for i in 0..self.dimension {
-            for j in 0..=i {
-                let known: f64 = (j..i).map(|k| self[(i, k)] * inverse[(k, j)]).sum();
-                inverse[(i, j)] = (f64::from(i == j) - known) / self[(i, i)];
+            let (earlier, known) = inverse.packed.split_at_mut(i * (i + 1) / 2);
+            for (k, &factor) in self.row(i)[..i].iter().enumerate() {
+                add_scaled(known, factor, &earlier[k * (k + 1) / 2..][..=k]);
+            }
+            let pivot = self[(i, i)];
+            for (j, entry) in known[..=i].iter_mut().enumerate() {
+                *entry = (f64::from(i == j) - *entry) / pivot;
             }
         }
         inverse

@@ -70,7 +70,7 @@ fn a_coordinator_that_starts_batches_and_never_answers() {
             attacker.send_scan(freeze, signed(attacker.testbed.request(freeze.digest, "disease")));
         let plan = attacker.plan(epoch, scan).await.unwrap().id;
         let job = batch_job(plan, COMMON..128, IterationBudget::UntilConverged);
-        for id in (1000..3500).map(JobId) {
+        for id in (1000..6000).map(JobId) {
             attacker.send_to(
                 &["a"],
                 &ToSite::Start { id, epoch: epoch.id, job: job.clone(), resume: None },

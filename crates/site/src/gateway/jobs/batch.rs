@@ -75,8 +75,8 @@ impl SiteJob for BatchJob {
         true
     }
 
-    fn is_large_batch(&self) -> bool {
-        self.row_count() > 2 * BATCH_VARIANTS as usize
+    fn is_bulk_batch(&self) -> bool {
+        !self.is_look_up() || self.row_count() > 2 * BATCH_VARIANTS as usize
     }
 
     async fn run(&self, sites: SiteSet, sum: &mut RemoteSum) {
@@ -131,6 +131,12 @@ impl BatchJob {
         })
     }
 
+    fn is_look_up(&self) -> bool {
+        self.members.iter().all(|Member { plan, .. }| {
+            plan.scan.request.is_look_up(plan.scan.freeze.record.eligibility.variants())
+        })
+    }
+
     fn row_count(&self) -> usize {
         self.members.iter().map(|member| member.variants.count() as usize).sum()
     }
@@ -161,11 +167,8 @@ impl BatchJob {
 
         // Each segment of the genome has its own model, so a member's variants may take several steps.
         let mut left: Vec<&[VariantIndex]> = allowed.iter().map(Vec::as_slice).collect();
-        let is_look_up = |Member { plan, .. }: &Member| {
-            plan.scan.request.is_look_up(plan.scan.freeze.record.eligibility.variants())
-        };
         let mut session = site.pool.start_batch(match self.budget {
-            _ if self.members.iter().all(is_look_up) => Urgency::LookUp,
+            _ if self.is_look_up() => Urgency::LookUp,
             IterationBudget::FirstPass => Urgency::Bulk,
             _ => Urgency::Deferred,
         });

@@ -50,8 +50,8 @@ pub(super) trait SiteJob: fmt::Display + Send + Sync + 'static {
         false
     }
 
-    /// Returns whether the job is a batch that computes for too long to share the links' threads.
-    fn is_large_batch(&self) -> bool {
+    /// Returns whether the job is a batch, other than a small look-up.
+    fn is_bulk_batch(&self) -> bool {
         false
     }
 }
@@ -69,7 +69,7 @@ impl ResolvedJob {
     pub(super) fn of(job: impl SiteJob) -> Self {
         let (subject, description) = (job.subject(), job.to_string());
         let start = move |sites, sum| {
-            let start = if job.is_large_batch() { spawn_batch } else { spawn };
+            let start = if job.is_bulk_batch() { spawn_batch } else { spawn };
             start(Box::pin(supervise(job, subject, sites, sum)))
         };
         Self { subject, description, start: Box::new(start) }
