@@ -106,7 +106,7 @@ impl Slots {
     fn needed_by(&self, analysis: &Analysis) -> f64 {
         let further = lock(&self.further_columns).get(&analysis.categorical).copied();
         // Each segment's model has only its own offset.
-        let offsets = if analysis.offsets.is_some() { analysis.segments.len() } else { 0 };
+        let offsets = if analysis.has_offsets() { analysis.segments.len() } else { 0 };
         Room::needed_by(analysis, analysis.column_count() - offsets + further.unwrap_or(0))
     }
 

@@ -134,6 +134,7 @@ impl Analysis {
             case_frequencies: _,
             coding: _,
             heterogeneity: _,
+            polygenic: _,
         } = self.options;
         let labels = self.categorical.iter().chain(self.selecting_columns());
         self.shared_terms().flat_map(|text| inputs(text)).chain(labels.map(String::as_str))
@@ -183,6 +184,7 @@ impl Analysis {
         !(self.site_covariates.is_empty() && self.site_categorical.is_empty())
             || self.expressions().any(|(_, expression)| expression.has_rint())
             || self.options.rint_residuals
+            || self.options.polygenic
     }
 
     fn shared_terms(&self) -> impl Iterator<Item = &String> {
@@ -208,6 +210,7 @@ impl Analysis {
             case_frequencies: _,
             coding: _,
             heterogeneity: _,
+            polygenic: _,
         } = self.options;
         let selectors =
             [&self.stratum, &self.males].into_iter().flatten().map(|selector| &selector.label);
@@ -232,8 +235,13 @@ impl Analysis {
     /// categorical covariate counts as one, since only the sites know its levels.
     pub fn column_count(&self) -> usize {
         let own = self.site_covariates.len() + self.site_categorical.len();
-        let offsets = if self.offsets.is_some() { self.segments.len() } else { 0 };
+        let offsets = if self.has_offsets() { self.segments.len() } else { 0 };
         2 + self.covariates.len() + self.categorical.len() + self.conditioning.len() + own + offsets
+    }
+
+    /// Returns whether each chromosome has an offset, from a file or from the sites' own fits.
+    pub fn has_offsets(&self) -> bool {
+        self.offsets.is_some() || self.options.polygenic
     }
 
     /// Returns how many times the disclosure checks list each column: once more for the males, if
@@ -280,6 +288,7 @@ impl Analysis {
             ("firth", firth),
             ("test", if self.test == Test::Wald { "wald" } else { "" }.to_owned()),
             ("offsets", self.offsets.clone().unwrap_or_default()),
+            ("polygenic", if self.options.polygenic { "yes" } else { "" }.to_owned()),
             ("males_coded_0_1_on_x", selector(&self.males)),
             ("heterogeneity", if self.options.heterogeneity { "yes" } else { "" }.to_owned()),
         ];
@@ -311,6 +320,7 @@ impl fmt::Display for Analysis {
             case_frequencies: _,
             coding: _,
             heterogeneity: _,
+            polygenic: _,
         } = self.options;
         let flags = [
             ("site_intercepts", self.site_intercepts),

@@ -29,6 +29,9 @@ pub struct ModelOptions {
     /// Whether the sites test each locus's lead for an effect that differs between them.
     #[cbor(n(4), with = "optional_field", has_nil)]
     pub heterogeneity: bool,
+    /// Whether each site fits leave-one-chromosome-out offsets from its genotypes.
+    #[cbor(n(5), with = "optional_field", has_nil)]
+    pub polygenic: bool,
 }
 
 /// The encoding of [`ModelOptions`]. The first two variants have the bytes of the flag that releases

@@ -177,7 +177,7 @@ fn check(analysis: &Analysis) -> Result<(), ModelError> {
     } else if is_coded && analysis.options.info {
         "--info describes additive dosages: leave it out, or leave out --coding"
     } else if analysis.needs_site_intercepts() && !analysis.site_intercepts {
-        "rint and site covariates need site intercepts: add --site-intercepts"
+        "--polygenic, rint and site covariates need site intercepts: add --site-intercepts"
     } else {
         return Ok(());
     };

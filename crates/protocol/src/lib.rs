@@ -50,6 +50,7 @@ mod membership;
 mod outline;
 pub mod peer;
 mod pins;
+mod polygenic;
 mod quality;
 mod records;
 mod request;
@@ -71,8 +72,11 @@ pub use job_tree::MerklePath;
 pub use labels::ScanLabels;
 pub use outline::{Cohort, FreezeOutline, PlanOutline};
 pub use pins::{Disagreement, InputPin, PlanPins, PlanePins, ScanPins};
+pub use polygenic::{PooledScore, SourceScan};
 pub use quality::QualityVerdicts;
-pub use records::{Admitted, Freeze, Plan, SeparatedFit, StandingConsents, Verdict, keys};
+pub use records::{
+    Admitted, Freeze, Plan, PlanDetails, SeparatedFit, StandingConsents, Verdict, keys,
+};
 pub use request::{FreezeRequest, OnSiteLoss, ScanId, ScanRequest, Selection};
 pub use signed::{
     Certified, Deadline, DetachedSignature, JobRecord, REQUEST_EXPIRED, Signable, Signed,

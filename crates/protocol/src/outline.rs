@@ -98,7 +98,8 @@ impl Plan {
         };
         let (pins, consents) = match &self.verdict {
             Verdict::Admitted(admitted) => {
-                (Some(PlanPins::of(&self.sites, admitted)), admitted.consents.0.clone())
+                let founder_variants = admitted.details.0.founder_variants.clone();
+                (Some(PlanPins::of(&self.sites, admitted)), StandingConsents { founder_variants })
             }
             _ => Default::default(),
         };

@@ -78,7 +78,7 @@ impl fmt::Display for Verdict {
 }
 
 /// All that a site needs to fit a scan's batches, so that a restart repeats no earlier rounds.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Admitted {
     /// How each site computes its columns.
     pub recipe: Recipe,
@@ -98,17 +98,27 @@ pub struct Admitted {
     /// Each site's pin, in site order, to which it holds the scan's later plans. A plan of release
     /// 0.2.0 has none.
     pub inputs: Vec<InputPin>,
-    /// What the sites' settings allowed when they made the plan.
-    pub consents: Tagged<StandingConsents>,
+    /// The numbered fields, among which new ones go.
+    pub details: Tagged<PlanDetails>,
     /// The pins of the ordinary planes, and then of those where males are hemizygous if it has any.
     pub planes: Tagged<Vec<PlanePins>>,
 }
 
-/// The sites whose settings give up a protection for every scan.
+/// The numbered fields of [`Admitted`].
 #[derive(Clone, Default, minicbor::Encode, minicbor::Decode)]
+pub struct PlanDetails {
+    /// [`StandingConsents::founder_variants`], as the sites' settings were when they made the plan.
+    #[cbor(n(0), default)]
+    pub founder_variants: SiteSet,
+    /// What the polygenic offsets were fitted from, if the scan has any.
+    #[n(1)]
+    pub source_scan: Option<crate::SourceScan>,
+}
+
+/// The sites whose settings give up a protection for every scan.
+#[derive(Clone, Default)]
 pub struct StandingConsents {
     /// The sites that allow rows for which they have nearly all the minor alleles.
-    #[cbor(n(0), default)]
     pub founder_variants: SiteSet,
 }
 

@@ -67,6 +67,10 @@ pub(crate) struct ModelArgs {
     /// Take offsets from each site's REGENIE step 1 run, NAME_pred.list beside its phenotype file
     #[arg(long, value_name = "NAME")]
     offsets: Option<String>,
+    /// Have each site fit offsets from its own genotypes, which allow for relatives and add power.
+    /// Implies --site-intercepts
+    #[arg(long)]
+    polygenic: bool,
     /// A male's dosage on X, outside the pseudoautosomal regions
     #[arg(long, value_enum, default_value = "0/2", requires_ifs = [("0/1", "males"), ("0/1", "build")])]
     x_males: MaleCoding,
@@ -214,10 +218,11 @@ impl ModelArgs {
                     CodingArg::Recessive => Coding::Recessive,
                 },
                 heterogeneity: self.heterogeneity,
+                polygenic: self.polygenic,
             },
         };
-        if halves || self.offsets.is_some() || !self.condition.is_empty() {
-            let needs_segments = halves || self.offsets.is_some();
+        if halves || analysis.has_offsets() || !self.condition.is_empty() {
+            let needs_segments = halves || analysis.has_offsets();
             let query = (!needs_segments).then(|| {
                 VariantNames::from_iter(self.condition.iter().map(String::as_str)).query()
             });
@@ -275,8 +280,9 @@ impl ModelArgs {
                 (middle.clone(), true),
                 (middle.end..all.end, false),
             ];
-            let special =
-                parts.into_iter().filter(|(_, hemizygous)| *hemizygous || self.offsets.is_some());
+            let special = parts
+                .into_iter()
+                .filter(|(_, hemizygous)| *hemizygous || self.offsets.is_some() || self.polygenic);
             segments.extend(special.map(|(variants, hemizygous)| Segment {
                 variants,
                 chromosome,

@@ -13,6 +13,7 @@ mod leverage;
 mod newton;
 mod null_columns;
 mod own_columns;
+mod residuals;
 mod search;
 mod segments;
 mod separation;
@@ -27,6 +28,7 @@ use self::data::AnalysedData;
 pub use self::error::NullFitError;
 use self::leverage::LeverageMoments;
 pub(crate) use self::own_columns::OwnColumns;
+pub use self::residuals::SiteResiduals;
 use self::segments::ChromosomeOffset;
 pub use self::separation::{Separation, leave_out_separated};
 pub use self::sharing::fit_null_if_shared;
@@ -161,6 +163,7 @@ impl NullModel {
             case_frequencies: _,
             coding: _,
             heterogeneity: _,
+            polygenic: _,
         } = analysis.options;
         Self {
             shortcuts: self.shortcuts && !analysis.full_newton,

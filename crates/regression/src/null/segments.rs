@@ -85,7 +85,7 @@ impl NullModel {
 
     /// Returns the unit of REGENIE's predictions. For a quantitative trait, REGENIE predicts the
     /// residual on the covariates, scaled to unit variance.
-    fn offset_unit(&self) -> f64 {
+    pub(super) fn offset_unit(&self) -> f64 {
         let freedom = f64::from(self.samples - self.rank() + 1);
         match self.family {
             Family::Logistic => 1.0,

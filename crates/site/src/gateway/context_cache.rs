@@ -100,6 +100,21 @@ pub(super) struct VerifiedPlan {
     _reservation: Reservation,
 }
 
+impl VerifiedPlan {
+    /// Wraps a plan that this site's planning job has just computed. No other job can name it.
+    pub(super) fn unsigned(scan: Arc<VerifiedScan>, sites: SiteSet, admitted: Admitted) -> Self {
+        Self {
+            digest: Digest::of("cofit unsigned plan", &(scan.digest, &sites, &admitted)),
+            _reservation: scan.link.reserve(size_of::<Self>()),
+            scan,
+            sites,
+            admitted,
+            is_from_earlier_release: false,
+            models: ModelCache::default(),
+        }
+    }
+}
+
 /// Checks that a request has not expired, or that this site saw it before it did.
 pub(super) fn take_up(
     site: &GatewayState,

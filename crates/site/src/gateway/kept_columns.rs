@@ -102,6 +102,7 @@ pub(super) fn read(path: &Path) -> Option<KeptColumns> {
 
 /// Deletes what was kept for the scans that have `ended`.
 pub(super) fn discard(site: &GatewayState, ended: &BTreeSet<ScanId>) {
+    site.polygenic_fits.discard(ended);
     delete(site, |path| scan_of(path).is_some_and(|scan| ended.contains(&scan)));
 }
 

@@ -34,6 +34,7 @@ mod ledger_withdrawals;
 mod membership;
 mod models;
 mod null_fits;
+mod polygenic;
 mod quality;
 mod rounds;
 mod saved_rounds;
@@ -144,6 +145,7 @@ struct GatewayState {
     model_build_lock: Mutex<()>,
     /// Held while the site computes one scan's statistics of heterogeneity.
     heterogeneity_lock: tokio::sync::Mutex<()>,
+    polygenic_fits: polygenic::PolygenicFits,
     /// Lets one list of traits read the phenotypes at a time. A read that hangs keeps its thread even
     /// after its job has ended.
     traits_lock: Mutex<()>,
@@ -212,6 +214,7 @@ impl Gateway {
             recent_records: Default::default(),
             model_build_lock: Mutex::default(),
             heterogeneity_lock: Default::default(),
+            polygenic_fits: Default::default(),
             traits_lock: Mutex::default(),
             trait_counting_lock: Arc::default(),
             planning_permits: Semaphore::new(MAX_COMPUTING_PLANS),

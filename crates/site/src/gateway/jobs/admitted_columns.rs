@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use cofit_core::Columns;
+use cofit_core::{Columns, Digest};
 
 use super::columns::SiteData;
 use super::plan::columns_digest;
 use super::{DeclineReason, GatewayState, VerifiedPlan};
 use crate::gateway::worker_pool::SiteManifest;
-use crate::gateway::{kept_columns, withdrawn_scans};
+use crate::gateway::{kept_columns, polygenic, withdrawn_scans};
 
 /// The most earlier states of the withdrawal list on which a scan's columns are tried.
 pub(super) const MAX_EARLIER_WITHDRAWALS: usize = 8;
@@ -20,10 +20,53 @@ pub(super) async fn get(
     plan: &VerifiedPlan,
     manifest: &Arc<SiteManifest>,
 ) -> Result<Columns, DeclineReason> {
-    let pinned = plan.sites.index_of(&site.name).and_then(|site| plan.admitted.columns.get(site));
-    let pinned = *pinned.ok_or("the plan lacks this site's columns")?;
-    let is_pinned = |columns: &Columns| columns_digest(site, &plan.scan, columns) == pinned;
-    if let Some(columns) = kept_columns::load(site, plan.scan.digest, pinned).filter(is_pinned) {
+    let pinned = pin_among(site, plan, &plan.admitted.columns)?;
+    let Some(source) = &plan.admitted.details.0.source_scan else {
+        return kept_or_read(site, plan, manifest, pinned).await;
+    };
+    if let Some(columns) = kept(site, plan, pinned) {
+        return Ok(columns);
+    }
+    let without_offsets = pin_among(site, plan, &source.columns)?;
+    let mut columns = kept_or_read(site, plan, manifest, without_offsets).await?;
+    site.check_consent(manifest, &columns.analysed)?;
+    let (scan, null) = (&plan.scan, &plan.admitted.null_model);
+    tracing::warn!(scan = %scan.request.id(), "has lost its polygenic offsets, and fits them again");
+    columns.offsets = polygenic::offsets(site, scan, manifest, (null, &columns), source).await;
+    if columns_digest(site, scan, &columns) != pinned {
+        return Err(DeclineReason::Permanent(
+            "it has lost its polygenic offsets, and a new fit gives others; submit the scan again"
+                .into(),
+        ));
+    }
+    site.check_consent(manifest, &columns.analysed)?;
+    kept_columns::keep(site, scan.digest, pinned, &columns, &manifest.samples)?;
+    Ok(columns)
+}
+
+/// Returns this site's among the `pins` of the plan's sites.
+fn pin_among(
+    site: &GatewayState,
+    plan: &VerifiedPlan,
+    pins: &[Digest],
+) -> Result<Digest, &'static str> {
+    let pin = plan.sites.index_of(&site.name).and_then(|site| pins.get(site));
+    pin.copied().ok_or("the plan lacks this site's columns")
+}
+
+fn kept(site: &GatewayState, plan: &VerifiedPlan, pinned: Digest) -> Option<Columns> {
+    let columns = kept_columns::load(site, plan.scan.digest, pinned);
+    columns.filter(|columns| columns_digest(site, &plan.scan, columns) == pinned)
+}
+
+/// Returns the columns with the digest `pinned`, which have no polygenic offsets.
+async fn kept_or_read(
+    site: &GatewayState,
+    plan: &VerifiedPlan,
+    manifest: &Arc<SiteManifest>,
+    pinned: Digest,
+) -> Result<Columns, DeclineReason> {
+    if let Some(columns) = kept(site, plan, pinned) {
         return Ok(columns);
     }
     withdrawn_scans::check(site, manifest, plan.scan.digest)?;
@@ -40,7 +83,7 @@ pub(super) async fn get(
             &admitted.conditioning_means,
             &mut columns,
         )?;
-        if is_pinned(&columns) {
+        if columns_digest(site, &plan.scan, &columns) == pinned {
             site.check_consent(manifest, &columns.analysed)?;
             data.keep(site, &plan.scan, pinned, &columns)?;
             return Ok(columns);

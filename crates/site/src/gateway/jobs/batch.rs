@@ -154,6 +154,46 @@ impl BatchJob {
         sites: &SiteSet,
         sum: &mut impl SecureSum,
     ) -> Result<Vec<Batch>, Declines> {
+        let members = self.members.iter().zip(self.rows(site, sites, sum).await?);
+        Ok(members
+            .map(|(member, (rows, frequencies))| member.record(site, sites, rows, &frequencies))
+            .collect())
+    }
+
+    /// Fits some ascending `variants` within another job, under all the rules of a batch. Returns a row
+    /// for each, in order.
+    pub(super) async fn unsigned_rows(
+        site: &GatewayState,
+        plan: &Arc<VerifiedPlan>,
+        variants: &[VariantIndex],
+        sum: &mut impl SecureSum,
+    ) -> Result<Vec<Row>, DeclineReason> {
+        let members = variants.chunks(BATCH_VARIANTS as usize).map(|batch| Member {
+            plan: plan.clone(),
+            variants: batch.iter().copied().collect(),
+            has_own_planes: false,
+        });
+        let job = Self { members: members.collect(), budget: IterationBudget::UntilConverged };
+        let fitted = job.rows(site, &plan.sites, sum).await;
+        let fitted = fitted.map_err(|mut declines| match declines.swap_remove(0).1 {
+            // The next attempt pins the planes afresh.
+            DeclineReason::PlanesChanged => {
+                "its files have just changed, so its work starts again".into()
+            }
+            reason => reason,
+        })?;
+        let mut rows = Vec::from_iter(fitted.into_iter().flat_map(|(rows, _)| rows));
+        rows.sort_by_key(|row| row.variant);
+        Ok(rows)
+    }
+
+    /// Returns each member's rows, in no order.
+    async fn rows(
+        &self,
+        site: &GatewayState,
+        sites: &SiteSet,
+        sum: &mut impl SecureSum,
+    ) -> Result<Vec<(Vec<Row>, CaseFrequencies)>, Declines> {
         let _rows = self.members[0].plan.scan.link.reserve(ROW_STATE_BYTES * self.row_count());
         let checked = self.members.iter().map(|member| member.check(site, sites));
         let (mut allowed, mut rows): (Vec<_>, Vec<_>) =
@@ -213,12 +253,7 @@ impl BatchJob {
             check_consent(site, &indices, &models).await?;
         }
         session.finish();
-        Ok(self
-            .members
-            .iter()
-            .zip(rows.into_iter().zip(&frequencies))
-            .map(|(member, (rows, frequencies))| member.record(site, sites, rows, frequencies))
-            .collect())
+        Ok(rows.into_iter().zip(frequencies).collect())
     }
 }
 

@@ -1,10 +1,9 @@
 //! The job that tests whether the effects at a scan's leads differ between the sites.
 
-use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
-use cofit_core::{CHUNK_VARIANTS, Digest, SecureSum, SiteSet, VariantIndex, durable};
+use cofit_core::{CHUNK_VARIANTS, Digest, SecureSum, SiteSet, VariantIndex};
 use cofit_protocol::{Heterogeneity, OfferedLeads};
 use cofit_regression::{SiteScoreTest, test_heterogeneity};
 
@@ -107,18 +106,10 @@ impl HeterogeneityJob {
 /// Holds a scan to the first leads that it was given. A coordinator could otherwise have every
 /// significant variant tested in turn.
 fn pin_leads(history_dir: &Path, scan: Digest, leads: &[VariantIndex]) -> Result<(), String> {
-    let folder = history_dir.join("leads");
-    let (path, digest) = (folder.join(scan.to_string()), Digest::of("cofit leads", leads));
-    let is_pinned = match std::fs::read(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => std::fs::create_dir_all(&folder)
-            .and_then(|()| durable::write(&path, &digest.0))
-            .map(|()| true),
-        earlier => earlier.map(|earlier| earlier == digest.0),
-    };
-    match is_pinned {
-        Ok(true) => Ok(()),
-        Ok(false) => Err("it has already tested other leads of this scan; submit it again".into()),
-        Err(error) => Err(format!("it cannot use {}: {error}", path.display())),
+    let choice = Digest::of("cofit leads", leads);
+    match super::first_choice::is_same(&history_dir.join("leads"), scan, choice)? {
+        true => Ok(()),
+        false => Err("it has already tested other leads of this scan; submit it again".into()),
     }
 }
 

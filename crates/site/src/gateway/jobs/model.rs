@@ -30,8 +30,16 @@ pub(super) async fn build(
     if let Some(model) = site.pool.find_model((plan.digest, choice)) {
         return Ok(reserve(model));
     }
-    let _one_at_a_time = site.model_build_lock.lock().await;
-    let mut columns = admitted_columns::get(site, plan, &manifest).await?;
+    let _one_at_a_time;
+    let mut columns;
+    // Lost polygenic offsets take long to fit again, and other scans must not wait for that.
+    if plan.admitted.details.0.source_scan.is_some() {
+        columns = admitted_columns::get(site, plan, &manifest).await?;
+        _one_at_a_time = site.model_build_lock.lock().await;
+    } else {
+        _one_at_a_time = site.model_build_lock.lock().await;
+        columns = admitted_columns::get(site, plan, &manifest).await?;
+    }
     let (null, segment) = match choice.segment {
         None => (&plan.admitted.null_model, None),
         Some(index) => (
@@ -48,7 +56,7 @@ pub(super) async fn build(
     let ancestry = planes.ancestry(files.as_ref(), samples, &columns)?;
     let (ancestry, ancestry_part) = site.pool.share_ancestry(ancestry);
     let dither_key = planes.dither_key(null)?;
-    let has_consented = plan.admitted.consents.0.founder_variants.contains(&site.name);
+    let has_consented = plan.admitted.details.0.founder_variants.contains(&site.name);
     let ModelOptions { coding, case_frequencies, .. } = plan.scan.request.analysis.options;
     let part_rules = PartRules {
         autosomes: plan.scan.layout().autosomes.clone(),

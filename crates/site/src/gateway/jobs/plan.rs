@@ -46,12 +46,15 @@ impl SiteJob for PlanJob {
     }
 
     fn reads(&self, chunk: u32) -> bool {
-        conditions_on(&self.scan, chunk)
+        conditions_on(&self.scan, chunk) || self.scan.request.analysis.options.polygenic
     }
 
     async fn run(&self, sites: SiteSet, sum: &mut RemoteSum) {
         let (Self { scan, admission, earlier_plans }, site) = (self, sum.sender.site.clone());
-        let plan = make(&site, scan, admission.clone(), earlier_plans, sites, sum);
+        let plan = async {
+            let plan = make(&site, scan, admission.clone(), earlier_plans, sites, sum).await?;
+            super::polygenic_plan::complete(&site, scan, plan, sum).await
+        };
         let record = block_in_place_future(watch_reads(plan)).await;
         if let Ok(Plan { verdict, .. }) = &record {
             sum.sender.audit(&format!("verdict on {}: {verdict}", scan.request.id()));
@@ -264,7 +267,10 @@ async fn fit(
             null_model,
             segment_models,
             inputs,
-            consents: cofit_core::Tagged(cofit_protocol::StandingConsents { founder_variants }),
+            details: cofit_core::Tagged(cofit_protocol::PlanDetails {
+                founder_variants,
+                source_scan: None,
+            }),
             planes: cofit_core::Tagged(planes),
         })));
     }
@@ -352,14 +358,26 @@ async fn fit_nulls(
         false => fit_null(columns, sum).await?,
     };
     let whole = whole.with_options(analysis);
-    let mut segments = Vec::new();
+    let segments = fit_segments(site, analysis, &whole, columns, sum).await?;
+    Ok((whole, segments))
+}
+
+/// Fits the null model of each of the analysis's segments, given that of the `whole` genome.
+pub(super) async fn fit_segments(
+    site: &GatewayState,
+    analysis: &Analysis,
+    whole: &NullModel,
+    columns: &Columns,
+    sum: &mut impl SecureSum,
+) -> Result<Vec<NullModel>, NullFitError> {
+    let (rules, mut segments) = (&site.charter().rules, Vec::new());
     for segment in &analysis.segments {
         segments.push(match rules.policy.has_checks() {
             true => whole.for_segment_if_shared(segment, columns, sum).await?,
             false => whole.for_segment(segment, columns, sum).await?,
         });
     }
-    Ok((whole, segments))
+    Ok(segments)
 }
 
 /// Returns the digest by which a plan pins this site's columns. It is keyed and specific to the

@@ -51,6 +51,8 @@ pub(super) async fn for_scan(
     let analysis = &scan.request.analysis;
     check_charter(site, analysis).map_err(Rejection::Refused)?;
     scan.request.check_heterogeneity(&scan.freeze.record).map_err(Rejection::Refused)?;
+    let policy = site.charter().rules.policy;
+    scan.request.check_polygenic(&scan.freeze.record, policy).map_err(Rejection::Refused)?;
     let mut conditioning = analysis.conditioning.iter();
     if let Some(withheld) = conditioning.find(|c| !is_eligible(site, scan, sites, c.variant)) {
         return Err(Rejection::Refused(unusable_for_conditioning(withheld)));

@@ -5,7 +5,6 @@
 //! says which genotypes the workers hold between them. Where they hold shards, [`loans`] moves
 //! chunks to the idle ones, and [`stand_ins`] shares out those of an absent one.
 
-#[allow(dead_code, reason = "no job uses it yet")]
 pub(super) mod dosage_matrix;
 mod loans;
 mod manifest;

@@ -1,0 +1,102 @@
+//! Defines what a scan with polygenic offsets may ask for, and what its plan records about them.
+
+use std::ops::Range;
+
+use cofit_core::{Coding, Digest, Policy, VariantIndex};
+use minicbor::{Decode, Encode};
+
+use crate::{Freeze, OnSiteLoss, ScanRequest};
+
+/// A score is rounded to this many steps for each standard deviation.
+const SCORE_STEPS: f64 = 128.0;
+/// A spread is rounded to this many steps for each allele.
+const SPREAD_STEPS: f64 = 256.0;
+
+/// The outcome of a *source scan*: the same model without offsets, on the freeze's thinned variants.
+///
+/// With this and its own files, a site that has lost its disk computes the same offsets again.
+#[derive(Clone, Encode, Decode)]
+pub struct SourceScan {
+    /// A keyed digest of each site's columns without offsets, in site order.
+    #[n(0)]
+    pub columns: Vec<Digest>,
+    /// Each thinned variant's score in two bytes and spread in one, which is zero if it is not used.
+    #[cbor(n(1), with = "minicbor::bytes")]
+    scores: Vec<u8>,
+}
+
+/// What a [`SourceScan`] keeps of one variant's row.
+#[derive(Clone, Copy, serde::Serialize)]
+pub struct PooledScore {
+    /// The dosages' product with the null residuals, over `spread` and the root of the total weight.
+    pub score: f64,
+    /// √(2p(1 − p)) for the pooled frequency p.
+    pub spread: f64,
+}
+
+impl SourceScan {
+    /// Rounds the `scores`, of which there is one for each thinned variant.
+    pub fn new(columns: Vec<Digest>, scores: impl Iterator<Item = Option<PooledScore>>) -> Self {
+        let encode = |PooledScore { score, spread }| {
+            let [low, high] = ((score * SCORE_STEPS).round() as i16).to_le_bytes();
+            [low, high, (spread * SPREAD_STEPS).round() as u8]
+        };
+        Self { columns, scores: scores.flat_map(|score| score.map_or([0; 3], encode)).collect() }
+    }
+
+    /// Iterates over the rounded scores.
+    pub fn scores(&self) -> impl Iterator<Item = Option<PooledScore>> {
+        self.scores.as_chunks().0.iter().map(|&[low, high, spread]| {
+            (spread > 0).then(|| PooledScore {
+                score: f64::from(i16::from_le_bytes([low, high])) / SCORE_STEPS,
+                spread: f64::from(spread) / SPREAD_STEPS,
+            })
+        })
+    }
+}
+
+impl ScanRequest {
+    /// Returns the number and the variants of each chromosome that has segments.
+    pub fn chromosomes(&self) -> Vec<(u8, Range<VariantIndex>)> {
+        let runs = self.analysis.segments.chunk_by(|a, b| a.chromosome == b.chromosome);
+        runs.map(|run| (run[0].chromosome, run[0].variants.start..run[run.len() - 1].variants.end))
+            .collect()
+    }
+
+    /// Checks that a request for polygenic offsets has nothing that they cannot go with.
+    ///
+    /// # Errors
+    ///
+    /// Returns the refusal.
+    pub fn check_polygenic(&self, freeze: &Freeze, policy: Policy) -> Result<(), String> {
+        let (analysis, autosomes) = (&self.analysis, &freeze.request.layout.autosomes);
+        if !analysis.options.polygenic {
+            return Ok(());
+        }
+        let chromosomes = self.chromosomes();
+        let edges = analysis.segments.iter().flat_map(|it| [it.variants.start, it.variants.end]);
+        let autosome_count =
+            chromosomes.iter().filter(|it| autosomes.contains(&it.1.start)).count();
+        let problem = if policy == Policy::Strict {
+            "is not allowed under the strict policy, whose history would not hold the offsets; have \
+             the sites supply --offsets"
+        } else if analysis.offsets.is_some() {
+            "fits the offsets itself; leave out --offsets"
+        } else if self.on_site_loss == OnSiteLoss::Reduce {
+            "borrows from every site, so no row can lack one; leave out --on-site-loss reduce"
+        } else if !self.variants.covers(autosomes) {
+            "needs a genome-wide scan, with all variants of the autosomes"
+        } else if !edges.is_sorted() || !chromosomes.is_sorted_by(|a, b| a.0 < b.0) {
+            "needs a variant list whose chromosomes are in order"
+        } else if autosome_count < 2 {
+            "leaves out one chromosome at a time, so the variant list needs two autosomes"
+        } else if !analysis.conditioning.is_empty() {
+            "cannot go with --condition; leave one of them out"
+        } else if analysis.options.coding != Coding::Additive {
+            "is for the additive coding; leave out --coding"
+        } else {
+            return Ok(());
+        };
+        Err(format!("--polygenic {problem}"))
+    }
+}

@@ -1,0 +1,113 @@
+//! The last part of the planning job of a scan with polygenic offsets.
+//!
+//! The sites first run the *source scan* under the plan without offsets. It opens just what an ordinary scan
+//! of the admitted columns would. Each site then fits its offsets, and all fit a null model for each.
+
+use std::sync::Arc;
+
+use cofit_core::{Digest, Outcome, Row, SecureSum};
+use cofit_disclosure::MIN_SITES;
+use cofit_protocol::{BATCH_VARIANTS, Plan, PooledScore, SourceScan, Verdict};
+use cofit_regression::NullModel;
+
+use super::batch::BatchJob;
+use super::plan::{columns_digest, fit_segments};
+use super::{DeclineReason, GatewayState, VerifiedPlan, VerifiedScan};
+use super::{admitted_columns, first_choice, frozen_genotypes, gather};
+use crate::blocking::poll_with_permit;
+use crate::gateway::kept_columns;
+use crate::gateway::polygenic::{self, MIN_FREQUENCY, MIN_PEOPLE, source_variants};
+
+/// The variants of a source scan that share their rounds.
+const VARIANTS_AT_ONCE: usize = 16 * BATCH_VARIANTS as usize;
+
+const NO_OFFSETS: &str = "the scan has no polygenic offsets: the genotypes predict the trait at fewer \
+    than three sites";
+
+/// Adds polygenic offsets to `plan`, if it admits a scan that asks for them.
+pub(super) async fn complete(
+    site: &GatewayState,
+    scan: &Arc<VerifiedScan>,
+    plan: Plan,
+    sum: &mut impl SecureSum,
+) -> Result<Plan, DeclineReason> {
+    match plan.verdict {
+        Verdict::Admitted(admitted) if scan.request.analysis.options.polygenic => {
+            let source = VerifiedPlan::unsigned(scan.clone(), plan.sites.clone(), *admitted);
+            Ok(Plan { verdict: Box::pin(add_offsets(site, source.into(), sum)).await?, ..plan })
+        }
+        _ => Ok(plan),
+    }
+}
+
+async fn add_offsets(
+    site: &GatewayState,
+    plan: Arc<VerifiedPlan>,
+    sum: &mut impl SecureSum,
+) -> Result<Verdict, DeclineReason> {
+    let (scan, null, mut admitted) = (&plan.scan, &plan.admitted.null_model, plan.admitted.clone());
+    let manifest = frozen_genotypes(site, &scan.freeze).await?;
+    let mut columns = admitted_columns::get(site, &plan, &manifest).await?;
+    let min_sites = if site.charter().rules.policy.has_checks() { MIN_SITES as i64 } else { 1 };
+
+    // A site cannot check where the chromosomes end. If an analyst could move an end past one variant,
+    // two scans' offsets would differ by that variant's dosages.
+    let (mut chromosomes, autosomes) = (scan.request.chromosomes(), &scan.layout().autosomes);
+    chromosomes.retain(|(_, it)| it.start < autosomes.end && autosomes.start < it.end);
+    let ends = Digest::of("cofit chromosomes", &chromosomes);
+    let folder = site.settings.history_dir.join("chromosomes");
+    let has_moved = !first_choice::is_same(&folder, manifest.list, ends)?;
+    let is_large = columns.analysed_count() >= MIN_PEOPLE;
+    let votes = sum.sum_i64(vec![has_moved.into(), is_large.into()]).await;
+    if votes[0] > 0 {
+        return Ok(Verdict::Refused(
+            "--polygenic needs the chromosomes to end where they did in this variant list's first such \
+             scan. If that scan was wrong, each site deletes `chromosomes` from its history folder"
+                .into(),
+        ));
+    } else if votes[1] < min_sites {
+        return Ok(Verdict::Refused(format!(
+            "--polygenic needs {MIN_PEOPLE} analysed people at each of {min_sites} or more sites; \
+             leave it out"
+        )));
+    }
+
+    let mut scores = Vec::new();
+    for variants in source_variants(scan).chunks(VARIANTS_AT_ONCE) {
+        let rows = BatchJob::unsigned_rows(site, &plan, variants, sum).await?;
+        scores.extend(rows.iter().map(|row| pooled_score(null, row)));
+    }
+    if scores.iter().all(Option::is_none) {
+        let reason =
+            "--polygenic needs common variants on the autosomes, and found none; leave it out";
+        return Ok(Verdict::Failed(reason.into()));
+    }
+    let source = SourceScan::new(admitted.columns.clone(), scores.into_iter());
+    columns.offsets = polygenic::offsets(site, scan, &manifest, (null, &columns), &source).await;
+    let has_offsets = columns.offsets.values().flat_map(|it| &it.values).any(|&it| it != 0.0);
+    if sum.sum_i64(vec![has_offsets.into()]).await[0] < min_sites {
+        admitted.recipe.model.add_notices(vec![NO_OFFSETS.into()]);
+        return Ok(Verdict::Admitted(Box::new(admitted)));
+    }
+
+    let fits = fit_segments(site, &scan.request.analysis, null, &columns, sum);
+    admitted.segment_models = match poll_with_permit(&site.planning_permits, fits).await {
+        Ok(models) => models,
+        Err(error) if error.is_refusal() => return Ok(Verdict::Refused(error.to_string())),
+        Err(error) => return Ok(Verdict::Failed(error.to_string())),
+    };
+    let digest = columns_digest(site, scan, &columns);
+    kept_columns::keep(site, scan.digest, digest, &columns, &manifest.samples)?;
+    admitted.columns = gather(digest, sum).await;
+    admitted.details.0.source_scan = Some(source);
+    Ok(Verdict::Admitted(Box::new(admitted)))
+}
+
+/// Returns the score of a common variant that has an estimate. It shows nothing that the row does not.
+fn pooled_score(null: &NullModel, row: &Row) -> Option<PooledScore> {
+    let Outcome::Fitted(calls, estimate) = row.outcome else { return None };
+    let minor = calls.alt_frequency.min(1.0 - calls.alt_frequency);
+    let spread = (2.0 * minor * (1.0 - minor)).sqrt();
+    let score = null.score_of(estimate) / (spread * null.score_spread());
+    (minor > MIN_FREQUENCY).then_some(PooledScore { score, spread })
+}
