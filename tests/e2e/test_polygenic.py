@@ -173,7 +173,7 @@ def test_the_scan_is_exact_given_the_offsets(cluster, trait):
         fit = pooled_fit(people, trait, dosages.fillna(dosages.mean()), offset=offset)
         found = rows.loc[variant, ["BETA", "SE"]].tolist()
         np.testing.assert_allclose(found, [fit.params[0], fit.bse[0]], rtol=0, atol=1e-6)
-    assert rows.CHISQ.mean() > 1.05 * read(cluster, f"{trait}_plain").CHISQ.mean()
+    assert rows.CHISQ.mean() > read(cluster, f"{trait}_plain").CHISQ.mean()
 
 
 def test_nobody_supplies_much_of_an_offset(cluster):

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use cofit_client::{Analyst, Error, prove};
-use cofit_core::{Analysis, Digest, Family, SiteSet};
+use cofit_core::{Analysis, Digest, Family, Segment, SiteSet};
 use cofit_protocol::analyst::{ScanControl, ScanState};
 use cofit_protocol::{OnSiteLoss, ScanId, ScanRequest, Selection};
 use cofit_report::{Results, Sidecar, VariantStatus};
@@ -157,6 +157,15 @@ pub(crate) fn draw_request(
         request.analysis.phenotype = "height".into();
         request.analysis.family = Some(Family::Linear);
         request.analysis.options.heterogeneity = true;
+    }
+    if cluster.dataset.is_polygenic {
+        let chromosomes = (1..).zip(cluster.dataset.list.chromosomes());
+        let segment =
+            |(chromosome, (_, variants))| Segment { variants, chromosome, hemizygous: false };
+        request.analysis.segments = chromosomes.map(segment).collect();
+        (request.analysis.site_intercepts, request.analysis.options.polygenic) = (true, true);
+    }
+    if cluster.dataset.has_genome_wide_scans() {
         request.variants = Selection::all(cluster.dataset.list.len());
         request.on_site_loss = OnSiteLoss::Refuse;
     }
@@ -306,7 +315,10 @@ async fn observe(cluster: &Cluster, id: &ScanId) -> Option<ScanState> {
             return None;
         }
     };
-    assert_ne!(results.get(UNSCANNED_VARIANT) == VariantStatus::Unasked, cluster.dataset.has_loci);
+    assert_ne!(
+        results.get(UNSCANNED_VARIANT) == VariantStatus::Unasked,
+        cluster.dataset.has_genome_wide_scans()
+    );
     let state = status.state;
     let (rows, refused) = (rows(&results).collect(), refused(&results).collect());
     let test = |variant| {

@@ -45,6 +45,8 @@ pub struct Dataset {
     pub(crate) list: VariantList,
     /// Whether some variants affect height. Every scan is then genome-wide, and tests heterogeneity.
     pub(crate) has_loci: bool,
+    /// Whether all variants affect height. Every scan is then genome-wide, with polygenic offsets.
+    pub(crate) is_polygenic: bool,
     pub(crate) earlier_release: EarlierRelease,
     pub(crate) samples: BTreeMap<SiteName, Vec<Sample>>,
     /// Whether scans have dominant and recessive codings, and frequencies in cases.
@@ -55,6 +57,14 @@ pub struct Dataset {
 
 /// A cohort, whether the model is logistic, the number of a coding, and a variant.
 type Fit = (Cohort, bool, u8, VariantIndex);
+
+/// Says which variants affect height.
+#[derive(PartialEq)]
+enum Genetics {
+    None,
+    Loci,
+    Polygenic,
+}
 
 /// The people of some sites.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -86,12 +96,12 @@ impl Dataset {
     ///
     /// Panics if the temporary folder cannot be written.
     pub fn new() -> Arc<Self> {
-        Self::generate(false).into()
+        Self::generate(Genetics::None).into()
     }
 
     /// Is like [`Self::new`], for scans that mix the codings and ask for frequencies in cases.
     pub fn with_model_options() -> Arc<Self> {
-        Arc::new(Self { has_model_options: true, ..Self::generate(false) })
+        Arc::new(Self { has_model_options: true, ..Self::generate(Genetics::None) })
     }
 
     /// Returns the options of a scan, given a random number.
@@ -111,30 +121,51 @@ impl Dataset {
     ///
     /// Panics if the temporary folder cannot be written.
     pub fn with_loci() -> Arc<Self> {
-        Self::generate(true).into()
+        Self::generate(Genetics::Loci).into()
     }
 
-    fn generate(has_loci: bool) -> Self {
+    /// Does what [`Dataset::new`] does, with larger sites and a height that every variant affects.
+    ///
+    /// # Panics
+    ///
+    /// Panics if the temporary folder cannot be written.
+    pub fn polygenic() -> Arc<Self> {
+        Self::generate(Genetics::Polygenic).into()
+    }
+
+    fn generate(genetics: Genetics) -> Self {
+        let (has_loci, is_polygenic) =
+            (genetics == Genetics::Loci, genetics == Genetics::Polygenic);
+        let fewest_people = if is_polygenic { 410 } else { 50 };
         let mut rng = Rng::with_seed(0);
         let variant = |number: u32| Variant {
-            chromosome: "1",
+            chromosome: if is_polygenic && number > BATCHES * BATCH_VARIANTS / 2 {
+                "2"
+            } else {
+                "1"
+            },
             position: if has_loci { 1000 * number } else { number },
             id: ".",
             reference: "A",
             alternate: "C",
         };
         let cohort = |(index, &site): (usize, &&str)| {
-            let mut samples = Vec::from_iter((0..50 + 6 * index).map(|_| draw_sample(&mut rng)));
+            let mut samples =
+                Vec::from_iter((0..fewest_people + 6 * index).map(|_| draw_sample(&mut rng)));
             for batch in [2, 10, 18].into_iter().filter(|&batch| has_loci && batch != index as u32)
             {
                 let variant = batch * BATCH_VARIANTS;
                 samples.iter_mut().for_each(|it| it.height += 0.4 * it.dosages[&variant]);
+            }
+            for sample in samples.iter_mut().filter(|_| is_polygenic) {
+                sample.height += 0.1 * sample.dosages.values().sum::<f64>();
             }
             (SiteName::from(site), samples)
         };
         let dataset = Self {
             files: scratch(),
             has_loci,
+            is_polygenic,
             list: (1..=BATCHES * BATCH_VARIANTS).map(variant).collect(),
             earlier_release: EarlierRelease::load(),
             samples: SITES.iter().enumerate().map(cohort).collect(),
@@ -148,6 +179,10 @@ impl Dataset {
         wrong[0].dosages.values_mut().for_each(|dosage| *dosage = 2.0 - *dosage);
         dataset.write_store(&dataset.store("wrong"), &wrong);
         dataset
+    }
+
+    pub(crate) fn has_genome_wide_scans(&self) -> bool {
+        self.has_loci || self.is_polygenic
     }
 
     pub(crate) fn people(&self, cohort: &Cohort) -> impl Iterator<Item = &Sample> {
@@ -167,6 +202,16 @@ impl Dataset {
         *lock(&self.expected_fits)
             .entry((cohort.clone(), is_logistic, coding as u8, variant))
             .or_insert_with(fit)
+    }
+
+    /// Returns the first beta and standard error that any schedule has `observed` for this fit.
+    pub(crate) fn first_observed(
+        &self,
+        (cohort, family, variant): (&Cohort, Family, VariantIndex),
+        observed: (f64, f64),
+    ) -> Option<(f64, f64)> {
+        let fit = (cohort.clone(), family == Family::Logistic, 0, variant);
+        *lock(&self.expected_fits).entry(fit).or_insert(Some(observed))
     }
 
     /// Returns a charter with groups of three `sites`, of which the last also takes any remainder.

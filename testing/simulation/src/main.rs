@@ -30,6 +30,9 @@ struct Args {
     /// Run genome-wide scans that test heterogeneity, at nine sites
     #[arg(long)]
     loci: bool,
+    /// Run genome-wide scans with polygenic offsets
+    #[arg(long, conflicts_with = "loci")]
+    polygenic: bool,
     /// Start no more schedules once one has failed
     #[arg(long)]
     fail_fast: bool,
@@ -49,7 +52,13 @@ impl FormatTime for VirtualTime {
 
 fn main() -> ExitCode {
     let args = Args::parse();
-    let dataset = if args.loci { Dataset::with_loci() } else { Dataset::new() };
+    let dataset = if args.loci {
+        Dataset::with_loci()
+    } else if args.polygenic {
+        Dataset::polygenic()
+    } else {
+        Dataset::new()
+    };
     if args.verbose {
         tracing_subscriber::fmt()
             .with_max_level(tracing::Level::DEBUG)
@@ -59,7 +68,7 @@ fn main() -> ExitCode {
     }
     let [next, passed, failed] = [0; 3].map(AtomicU64::new);
     let totals = Mutex::new(BTreeMap::new());
-    let simulate = match (args.lost_disks, args.loci) {
+    let simulate = match (args.lost_disks, args.loci || args.polygenic) {
         (true, _) => simulate_lost_disks,
         (_, true) => simulate_faults,
         _ => simulate,

@@ -67,6 +67,22 @@ fn tests_of_heterogeneity_keep_every_promise() {
 }
 
 #[test]
+fn polygenic_offsets_keep_every_promise() {
+    let dataset = &Dataset::polygenic();
+    std::thread::scope(|scope| {
+        scope.spawn(|| keeps_what_disks_lose(dataset, 0..4));
+        for first in (0..18).step_by(6) {
+            scope.spawn(move || {
+                for seed in first..first + 6 {
+                    let violations = simulate_faults(dataset, seed, None).violations;
+                    assert!(violations.is_empty(), "seed {seed}: {violations:?}");
+                }
+            });
+        }
+    });
+}
+
+#[test]
 fn a_removal_waits_for_the_copies_at_sites_that_reconnect() {
     keeps_what_disks_lose(&Dataset::new(), 530..531);
 }

@@ -113,7 +113,20 @@ pub(super) fn exact(dataset: &Dataset, trace: &Trace) -> CheckResult {
                     || are_case_frequencies(dataset, &cohort, variant, &row.extra_cells),
                 "variant {variant} has the wrong frequencies in cases and controls: {row:?}"
             );
-            let pooled = dataset.expected_fit(&cohort, family, options.coding, variant);
+            let pooled = match row.outcome {
+                // Another test compares the offsets with a dense solve. Here, no fault may change them.
+                Outcome::Fitted(_, fit) if options.polygenic => {
+                    dataset.first_observed((&cohort, family, variant), (fit.beta, fit.se))
+                }
+                _ if options.polygenic => None,
+                _ => dataset.expected_fit(&cohort, family, options.coding, variant),
+            };
+            if options.polygenic && family == cofit_core::Family::Linear && variant == 0 {
+                let people = Vec::from_iter(dataset.people(&cohort));
+                let both = pooled.zip(crate::pooled::fit(&people, variant, options.coding, false));
+                let has_gained = both.is_some_and(|(with, without)| with.1 < 0.9 * without.1);
+                require!(has_gained, "the offsets did not shrink the standard error: {both:?}");
+            }
             let is_right = match (row.outcome, pooled) {
                 _ if options.coding != Coding::Additive && !is_common(dataset, variant) => {
                     matches!(row.outcome, Outcome::Withheld(_))
