@@ -37,6 +37,25 @@ A scan without offsets less one with them is each variant's sum with the offset.
 - The analyst states where chromosomes end, and a gateway has no list to check that against. Each site holds all scans of a list to the first one's ends.
 - The scan must be genome-wide, so the source scan opens no variant that admission has not recorded.
 
+## Cost
+
+These are the CPU seconds that the option adds over all nodes, from single runs of `bench/polygenic.py` at 14 sites on a busy machine. The target is 2 core-hours a trait at 620,000 people.
+The synthetic list would then have 240,000 common variants among its 300,000.
+
+| people | common variants | quantitative | binary |
+|---|---|---|---|
+| 620,000 | 786 | 109 | 130 |
+| 620,000 | 4,062 | 286 | 262 |
+| full size, from that slope | | 3.6 hours | 2.7 hours |
+| 45,000 | 21,552 | 45 | 65 |
+| full size, in proportion | | 1.9 hours | 2.8 hours |
+
+So the target is not shown to be met. Both projections are probably high. The first has 50 people for each variant at the largest site, which conditions the system badly, and the second multiplies the fixed costs.
+The second has about the full size's ratio, and its ridge took 4 to 12 steps of two reads each. Traits share no reads; that would save the decoding.
+A source scan of all 300,000 variants ran with 4,500 people, and its export verified.
+
+A wrong guess: the thinned variants were first those that every privacy group may sum. With one group the freeze marks none so, and the scan ran without offsets. It now fails if it finds no common variant.
+
 ## What remains
 
 - After a new freeze that changes one person's genotypes, that person's offset moves most. The difference of two scans then correlates with their dosage at every variant, and not only at those that changed.

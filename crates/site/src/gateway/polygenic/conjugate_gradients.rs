@@ -16,7 +16,7 @@ pub(super) struct RidgeSystem {
     residual: Vec<f64>,
     penalty: f64,
     max_squares: f64,
-    steps: usize,
+    pub steps: usize,
 }
 
 impl RidgeSystem {

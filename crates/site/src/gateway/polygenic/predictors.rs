@@ -120,6 +120,12 @@ impl Cohort {
                 systems[fold].step(without(fold, product));
             }
         }
+        let steps = systems.iter().map(|system| system.steps).max();
+        tracing::info!(
+            variants = self.matrix.variants.len(),
+            steps,
+            "fitted its own polygenic predictor"
+        );
         self.transposed_times(systems.map(|system| system.solution).into()).await
     }
 
