@@ -160,7 +160,8 @@ impl Coordinator {
                 if now.health.worker_threads == 0 {
                     return SiteFault::Lost(site.clone());
                 }
-                let is_silent = !owed.is_empty() && !owed.iter().any(Receipt::is_answered);
+                let is_silent =
+                    !now.is_computing && !owed.is_empty() && !owed.iter().any(Receipt::is_answered);
                 *silence = if is_silent { *silence + POLL_INTERVAL } else { Duration::ZERO };
                 if *silence >= limit {
                     return SiteFault::Silent(site.clone(), limit);

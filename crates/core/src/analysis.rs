@@ -135,6 +135,8 @@ impl Analysis {
             coding: _,
             heterogeneity: _,
             polygenic: _,
+            site_pcs: _,
+            autosomes: _,
         } = self.options;
         let labels = self.categorical.iter().chain(self.selecting_columns());
         self.shared_terms().flat_map(|text| inputs(text)).chain(labels.map(String::as_str))
@@ -182,6 +184,7 @@ impl Analysis {
     /// covariates or ranks people within each site.
     pub fn needs_site_intercepts(&self) -> bool {
         !(self.site_covariates.is_empty() && self.site_categorical.is_empty())
+            || self.options.site_pcs > 0
             || self.expressions().any(|(_, expression)| expression.has_rint())
             || self.options.rint_residuals
             || self.options.polygenic
@@ -211,6 +214,8 @@ impl Analysis {
             coding: _,
             heterogeneity: _,
             polygenic: _,
+            site_pcs: _,
+            autosomes: _,
         } = self.options;
         let selectors =
             [&self.stratum, &self.males].into_iter().flatten().map(|selector| &selector.label);
@@ -234,7 +239,9 @@ impl Analysis {
     /// Returns roughly how many columns the model has, counting who is analysed and the outcome. A
     /// categorical covariate counts as one, since only the sites know its levels.
     pub fn column_count(&self) -> usize {
-        let own = self.site_covariates.len() + self.site_categorical.len();
+        let own = self.site_covariates.len()
+            + self.site_categorical.len()
+            + usize::from(self.options.site_pcs);
         let offsets = if self.has_offsets() { self.segments.len() } else { 0 };
         2 + self.covariates.len() + self.categorical.len() + self.conditioning.len() + own + offsets
     }
@@ -275,12 +282,14 @@ impl Analysis {
             Firth::All => "all".to_owned(),
         };
         let coding = Some(self.options.coding).filter(|&coding| coding != Coding::Additive);
+        let site_pcs = Some(self.options.site_pcs).filter(|&count| count > 0);
         let options = [
             ("coding", coding.map(|coding| coding.to_string()).unwrap_or_default()),
             ("case_freq", if self.options.case_frequencies { "yes" } else { "" }.to_owned()),
             ("rint_residuals", if self.options.rint_residuals { "yes" } else { "" }.to_owned()),
             ("categorical_covariates", self.categorical.join(",")),
             ("site_covariates", self.site_covariates.join(",")),
+            ("site_pcs", site_pcs.map(|count| count.to_string()).unwrap_or_default()),
             ("site_categorical_covariates", self.site_categorical.join(",")),
             ("keep_if", filters.join(" and ")),
             ("stratum", selector(&self.stratum)),
@@ -321,6 +330,8 @@ impl fmt::Display for Analysis {
             coding: _,
             heterogeneity: _,
             polygenic: _,
+            site_pcs: _,
+            autosomes: _,
         } = self.options;
         let flags = [
             ("site_intercepts", self.site_intercepts),

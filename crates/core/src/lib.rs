@@ -62,7 +62,7 @@ pub use layout::ChromosomeLayout;
 pub use ledger_position::LedgerPosition;
 pub use lines::lines_within;
 pub use log_entry::LogEntry;
-pub use model_options::ModelOptions;
+pub use model_options::{MAX_SITE_PCS, ModelOptions, site_pc_name};
 pub use name_list::names_by_line;
 pub use row::{CallStats, Estimate, Method, Outcome, Row};
 pub use row_counts::RowCounts;

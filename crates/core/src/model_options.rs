@@ -3,7 +3,7 @@
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{Coding, Tagged, optional_field};
+use crate::{Coding, Tagged, VariantIndex, optional_field};
 
 /// The numbered options of an [`Analysis`](crate::Analysis).
 ///
@@ -32,6 +32,21 @@ pub struct ModelOptions {
     /// Whether each site fits leave-one-chromosome-out offsets from its genotypes.
     #[cbor(n(5), with = "optional_field", has_nil)]
     pub polygenic: bool,
+    /// How many principal components of its own genotypes each site adds to its site covariates.
+    #[cbor(n(6), with = "optional_field", has_nil)]
+    pub site_pcs: u8,
+    /// The start and the end of the variants that those are computed from. The sites ignore a request's.
+    /// They put the freeze's into the recipe, because a rebuild of the history has no freeze.
+    #[cbor(n(7), with = "optional_field", has_nil)]
+    pub autosomes: (VariantIndex, VariantIndex),
+}
+
+/// The most components of [`ModelOptions::site_pcs`].
+pub const MAX_SITE_PCS: u8 = 20;
+
+/// Returns the name of a site's principal component, by its index from zero. No expression has that name.
+pub fn site_pc_name(index: u8) -> String {
+    format!("(site PC {})", usize::from(index) + 1)
 }
 
 /// The encoding of [`ModelOptions`]. The first two variants have the bytes of the flag that releases

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use cofit_core::{
     Analysis, ColumnValue, Columns, Covariate, Expression, Family, SiteCovariate, SiteName,
-    SiteValues,
+    SiteValues, site_pc_name,
 };
 use serde::{Deserialize, Serialize};
 
@@ -158,7 +158,23 @@ pub fn columns(
     model: &ResolvedModel,
     withdrawn: &[bool],
 ) -> Result<Columns, TableError> {
-    Ok(build(table, samples, model, withdrawn)?.0)
+    columns_with_site_pcs(table, samples, model, withdrawn, &[])
+}
+
+/// Does what [`columns`] does, given the site's principal components. Any further ones that the model asks
+/// for are absent.
+///
+/// # Errors
+///
+/// Fails as [`columns`] does.
+pub fn columns_with_site_pcs(
+    table: &PhenotypeTable,
+    samples: &[String],
+    model: &ResolvedModel,
+    withdrawn: &[bool],
+    site_pcs: &[Covariate],
+) -> Result<Columns, TableError> {
+    Ok(build(table, samples, model, withdrawn, site_pcs)?.0)
 }
 
 /// A reason for leaving samples out, and their number.
@@ -176,7 +192,7 @@ pub fn count_left_out(
     model: &ResolvedModel,
     withdrawn: &[bool],
 ) -> Result<Vec<LeftOut>, TableError> {
-    Ok(build(table, samples, model, withdrawn)?.1)
+    Ok(build(table, samples, model, withdrawn, &[])?.1)
 }
 
 /// The reason that [`count_left_out`] gives for the people of a site that has only one class.
@@ -187,6 +203,7 @@ fn build(
     samples: &[String],
     model: &ResolvedModel,
     withdrawn: &[bool],
+    site_pcs: &[Covariate],
 ) -> Result<(Columns, Vec<LeftOut>), TableError> {
     let ResolvedModel { analysis, family, levels, .. } = model;
     table.parse_numbers(&analysis.numeric_columns())?;
@@ -267,6 +284,12 @@ fn build(
             false => SiteValues::Absent,
         };
         site_covariates.push(SiteCovariate { name: name.clone(), values });
+    }
+    for index in 0..analysis.options.site_pcs {
+        let component = site_pcs.get(usize::from(index));
+        let values =
+            component.map_or(SiteValues::Absent, |it| SiteValues::Numbers(it.values.clone()));
+        site_covariates.push(SiteCovariate { name: site_pc_name(index), values });
     }
     for (name, labels) in analysis.site_categorical.iter().zip(&own_labels) {
         site_covariates.push(SiteCovariate { name: name.clone(), values: level_numbers(labels) });

@@ -58,6 +58,7 @@ pub mod room;
 mod rounding;
 mod signed;
 pub mod site;
+mod site_pcs;
 mod study;
 mod traits;
 mod witness;
@@ -82,6 +83,7 @@ pub use signed::{
     Certified, Deadline, DetachedSignature, JobRecord, REQUEST_EXPIRED, Signable, Signed,
     VerificationError,
 };
+pub use site_pcs::SitePcsReady;
 pub use study::StudyRow;
 pub use traits::{TraitKind, TraitList, TraitSummary, TraitsRequest};
 pub use witness::{LedgerGeneration, LossAcceptance, WitnessedPosition};

@@ -151,6 +151,11 @@ pub enum Job {
         /// The leads, which the site checks.
         leads: Box<crate::OfferedLeads>,
     },
+    /// Waits for the sites' principal components, and produces [`SitePcsReady`](crate::SitePcsReady).
+    SitePcs {
+        /// The context that holds the scan's request.
+        scan: ContextId,
+    },
 }
 
 impl Job {
@@ -208,6 +213,8 @@ pub enum FromSite {
     WorkersSilent(bool),
     /// Reports how many scans the site's memory holds. It comes before [`Self::Capacity`].
     Room(crate::room::Room),
+    /// Reports whether the site is making a long computation that takes no rounds.
+    Computing(bool),
 }
 
 /// A part of a site's record of withdrawals, which is padded, and which only that site can decrypt.

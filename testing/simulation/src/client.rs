@@ -153,6 +153,11 @@ pub(crate) fn draw_request(
         dry_run: false,
         labels: Default::default(),
     };
+    if cluster.dataset.has_site_pcs() {
+        request.analysis.phenotype = "height".into();
+        request.analysis.family = Some(Family::Linear);
+        (request.analysis.site_intercepts, request.analysis.options.site_pcs) = (true, 1);
+    }
     if cluster.dataset.has_loci {
         request.analysis.phenotype = "height".into();
         request.analysis.family = Some(Family::Linear);

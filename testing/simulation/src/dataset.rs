@@ -16,8 +16,8 @@ use fastrand::Rng;
 use tempfile::TempDir;
 
 use crate::earlier_release::{EarlierRelease, KEYS};
-use crate::lock;
 use crate::pooled::{self, Sample};
+use crate::{lock, site_pcs};
 
 pub(crate) const SITES: [&str; 14] =
     ["a", "b", "c", "d", "e", "f", JOINING_SITE, "h", "i", "j", "k", "l", "m", "n"];
@@ -51,6 +51,9 @@ pub struct Dataset {
     pub(crate) samples: BTreeMap<SiteName, Vec<Sample>>,
     /// Whether scans have dominant and recessive codings, and frequencies in cases.
     has_model_options: bool,
+    /// What each site's first PC leaves of its samples, with and without its first person. If this is not
+    /// empty, every scan is of height and has that PC.
+    adjusted: BTreeMap<SiteName, [Vec<Sample>; 2]>,
     /// Beta and its standard error, for each fit that a checker has asked for.
     expected_fits: Mutex<BTreeMap<Fit, Option<(f64, f64)>>>,
 }
@@ -102,6 +105,19 @@ impl Dataset {
     /// Is like [`Self::new`], for scans that mix the codings and ask for frequencies in cases.
     pub fn with_model_options() -> Arc<Self> {
         Arc::new(Self { has_model_options: true, ..Self::generate(Genetics::None) })
+    }
+
+    /// Is like [`Self::new`], for scans in which each site adjusts for its first principal component.
+    pub fn with_site_pcs() -> Arc<Self> {
+        let dataset = Arc::into_inner(Self::new()).unwrap_or_else(|| unreachable!("it is new"));
+        let adjust = |(site, all): (&SiteName, &Vec<Sample>)| {
+            (site.clone(), [0, 1].map(|withdrawn| site_pcs::adjusted(&all[withdrawn..])))
+        };
+        Arc::new(Self { adjusted: dataset.samples.iter().map(adjust).collect(), ..dataset })
+    }
+
+    pub(crate) fn has_site_pcs(&self) -> bool {
+        !self.adjusted.is_empty()
     }
 
     /// Returns the options of a scan, given a random number.
@@ -170,6 +186,7 @@ impl Dataset {
             earlier_release: EarlierRelease::load(),
             samples: SITES.iter().enumerate().map(cohort).collect(),
             has_model_options: false,
+            adjusted: BTreeMap::new(),
             expected_fits: Mutex::default(),
         };
         for (site, samples) in &dataset.samples {
@@ -197,8 +214,18 @@ impl Dataset {
         variant: VariantIndex,
     ) -> Option<(f64, f64)> {
         let is_logistic = family == Family::Logistic;
-        let fit =
-            || pooled::fit(&Vec::from_iter(self.people(cohort)), variant, coding, is_logistic);
+        let adjusted = |(index, site): (usize, &SiteName)| {
+            &self.adjusted[site][usize::from(index == 0 && cohort.has_withdrawal)][..]
+        };
+        let fit = || match self.has_site_pcs() {
+            true => site_pcs::fit(
+                &Vec::from_iter(cohort.sites.iter().enumerate().map(adjusted)),
+                variant,
+            ),
+            false => {
+                pooled::fit(&Vec::from_iter(self.people(cohort)), variant, coding, is_logistic)
+            }
+        };
         *lock(&self.expected_fits)
             .entry((cohort.clone(), is_logistic, coding as u8, variant))
             .or_insert_with(fit)

@@ -25,6 +25,7 @@ mod flaky_ledger;
 mod lost_disks;
 mod network;
 mod pooled;
+mod site_pcs;
 mod trace;
 mod witnesses;
 

@@ -41,6 +41,17 @@ fn codings_and_case_frequencies_keep_every_promise() {
 }
 
 #[test]
+fn site_pcs_keep_every_promise() {
+    let dataset = &Dataset::with_site_pcs();
+    std::thread::scope(|scope| {
+        scope.spawn(|| keeps_what_disks_lose(dataset, 0..8));
+        for first in (0..30).step_by(10) {
+            scope.spawn(move || keeps_every_promise(dataset, first..first + 10));
+        }
+    });
+}
+
+#[test]
 fn the_first_schedules_of_lost_disks_keep_every_promise() {
     let dataset = &Dataset::new();
     std::thread::scope(|scope| {

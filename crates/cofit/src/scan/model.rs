@@ -45,6 +45,10 @@ pub(crate) struct ModelArgs {
     /// How the effect depends on the number of ALT alleles
     #[arg(long, value_enum, default_value = "additive")]
     coding: CodingArg,
+    /// Have each site adjust for this many principal components of its own genotypes, up to 20.
+    /// Implies --site-intercepts
+    #[arg(long, value_name = "K", value_parser = clap::value_parser!(u8).range(0..=i64::from(cofit_core::MAX_SITE_PCS)))]
+    site_pcs: Option<u8>,
     /// Fit an intercept for each site. Most consortia need this
     #[arg(long)]
     site_intercepts: bool,
@@ -212,6 +216,8 @@ impl ModelArgs {
                 info: self.info,
                 rint_residuals: self.rint_residuals,
                 case_frequencies: self.case_freq,
+                site_pcs: self.site_pcs.unwrap_or(0),
+                autosomes: Default::default(),
                 coding: match self.coding {
                     CodingArg::Additive => Coding::Additive,
                     CodingArg::Dominant => Coding::Dominant,

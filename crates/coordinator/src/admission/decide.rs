@@ -204,6 +204,11 @@ impl Applicant<'_> {
         };
         let own = registry.scans.get(self.scan).and_then(dry_run_of);
         scans.retain(|scan| dry_run_of(scan) == own);
+        // The sites may still be computing their PCs, unless this scan has waited for them.
+        let has_pcs = |scan: &RegisteredScan| scan.request.body.analysis.options.site_pcs > 0;
+        if own.is_none() && !registry.scans.get(self.scan).is_some_and(has_pcs) {
+            scans.retain(|scan| !has_pcs(scan));
+        }
         scans.sort_by_key(|scan| scan.submitted);
         // Each analyst has an equal share of a job, so one's wide scans do not keep another's out.
         let mut columns_by_analyst = BTreeMap::<_, usize>::new();

@@ -40,6 +40,8 @@ pub(super) struct SiteActivity {
     pub debts: Vec<Receipt>,
     /// An answer that the scan needs, and that stays owed when the scan's jobs start again.
     pub lasting_debt: Option<LastingDebt>,
+    /// Whether the site is getting on with a long computation, behind which replies may wait.
+    pub is_computing: bool,
 }
 
 /// An answer that a site owes outside this coordinator's jobs.
@@ -83,6 +85,7 @@ impl ScanDriver {
                 unready: WaitCause::of_unready(&state.health),
                 disconnections: state.disconnections,
                 debts: Vec::new(),
+                is_computing: state.is_computing,
                 lasting_debt: (needs_workers && state.are_workers_silent)
                     .then_some(LastingDebt::Workers),
             }

@@ -4,7 +4,7 @@ use cofit_core::SiteSet;
 use cofit_ledger::Entry;
 use cofit_protocol::analyst::ScanState;
 use cofit_protocol::site::Job;
-use cofit_protocol::{Certified, Plan, PlanOutline, Verdict, keys};
+use cofit_protocol::{Certified, Plan, PlanOutline, SitePcsReady, Verdict, keys};
 
 use super::driver::{RunError, ScanDriver, ended};
 use crate::admission::Applicant;
@@ -80,6 +80,11 @@ impl ScanDriver {
         let coordinator = &*self.coordinator;
         let (scan, freeze, uploaded) = (&self.scan.id, &*self.freeze.context, &self.uploaded);
         let applicant = Applicant { coordinator, scan, sites, freeze, uploaded };
+        if self.request().analysis.options.site_pcs > 0 {
+            let job = Job::SitePcs { scan: self.context.id };
+            let mut attempts = JobAttempts::new(sites, job, Some(&*self.context), uploaded);
+            while coordinator.epochs.attempt::<SitePcsReady>(&mut attempts).await?.is_none() {}
+        }
         loop {
             let mut admission = None;
             if coordinator.charter().rules.policy.has_checks() {

@@ -47,6 +47,8 @@ pub(crate) enum WaitCause {
     Expired { published: u64 },
     /// The gateway is ready, but has not answered an admission that another coordinator runs.
     NoReplyElsewhere,
+    /// The site is making a long computation, which does not count towards its timeout.
+    Computing,
 }
 
 impl WaitCause {
@@ -100,6 +102,11 @@ impl fmt::Display for SiteWait {
                 "site {site} is connected, but has not answered a round for {} s or more; its \
                  workers or a file read may be slow or hung",
                 self.waited.as_secs()
+            ),
+            WaitCause::Computing => write!(
+                f,
+                "site {site} is computing its principal components or polygenic offsets, which does \
+                 not count towards its timeout"
             ),
             WaitCause::Declined { reason, .. } => write!(f, "site {site} declined: {reason}"),
             WaitCause::Expired { .. } => write!(f, "site {site} declined: {REQUEST_EXPIRED}"),

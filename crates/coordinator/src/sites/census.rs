@@ -23,6 +23,8 @@ pub(crate) struct SiteState {
     pub disconnections: u64,
     /// Whether its gateway says that its workers have tasks, and have stopped answering.
     pub are_workers_silent: bool,
+    /// Whether its gateway says that it is making a long computation, and its workers are answering.
+    pub is_computing: bool,
     pub(super) connection: Option<Arc<SiteConnection>>,
 }
 

@@ -52,6 +52,7 @@ pub(crate) struct SiteConnection {
     pub debts: Mutex<Debts>,
     worker_threads: AtomicU32,
     are_workers_silent: AtomicBool,
+    is_computing: AtomicBool,
     is_open: AtomicBool,
 }
 
@@ -148,6 +149,7 @@ impl SiteConnections {
             debts: Mutex::default(),
             worker_threads: AtomicU32::new(0),
             are_workers_silent: AtomicBool::default(),
+            is_computing: AtomicBool::default(),
             is_open: AtomicBool::new(true),
         });
         tracing::info!(site = %connection.site, "connected");
@@ -181,6 +183,7 @@ impl SiteConnections {
                 }
                 FromSite::Keep(message) => keeper.receive(message, receiver.keep_last()),
                 FromSite::WorkersSilent(are) => connection.are_workers_silent.store(are, Relaxed),
+                FromSite::Computing(is) => connection.is_computing.store(is, Relaxed),
                 FromSite::Room(room) => *lock(&connection.counters.room) = Some(room),
                 FromSite::Capacity(threads) => {
                     self.connections
@@ -336,6 +339,9 @@ impl SiteConnections {
             are_workers_silent: connection
                 .as_ref()
                 .is_some_and(|it| it.are_workers_silent.load(Relaxed)),
+            is_computing: connection.as_ref().is_some_and(|it| {
+                it.is_computing.load(Relaxed) && !it.are_workers_silent.load(Relaxed)
+            }),
             connection,
         }
     }

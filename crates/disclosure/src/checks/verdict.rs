@@ -290,6 +290,9 @@ impl fmt::Display for Hold {
                     let level = if role.is_local() { " or a very rare level" } else { "" };
                     format!("{} has an extreme value{level}", describe(column, *role))
                 };
+                let is_site_pc = |(column, _): &(String, Role)| {
+                    (0..cofit_core::MAX_SITE_PCS).any(|it| cofit_core::site_pc_name(it) == *column)
+                };
                 let is_ranked = |(column, _): &(String, Role)| {
                     Expression::parse(column).is_ok_and(|expression| expression.has_rint())
                 };
@@ -300,6 +303,9 @@ impl fmt::Display for Hold {
                     Vec::from_iter(columns.iter().map(fault)).join(" and "),
                     if columns.iter().all(|(_, role)| *role == Role::SiteCategorical) {
                         "Ask the sites to merge levels of under five people"
+                    } else if columns.iter().all(is_site_pc) {
+                        "Such a component marks a duplicate, or a person of unusual ancestry. Give \
+                         --site-pcs a smaller number"
                     } else if columns.iter().all(is_ranked) {
                         "Ranks fail this check where people are few or most values are tied. Analyse \
                          more people, leave the column out"

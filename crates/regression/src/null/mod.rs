@@ -164,6 +164,8 @@ impl NullModel {
             coding: _,
             heterogeneity: _,
             polygenic: _,
+            site_pcs: _,
+            autosomes: _,
         } = analysis.options;
         Self {
             shortcuts: self.shortcuts && !analysis.full_newton,

@@ -170,6 +170,8 @@ fn adjusted_covariates(provenance: &Provenance) -> Vec<String> {
         let names = provenance.field(field).unwrap_or_default().split(',');
         names.filter(|name| !name.is_empty()).map(move |name| format!("{name}{remark}"))
     });
+    let site_pcs = provenance.field("site_pcs").and_then(|count| count.parse().ok()).unwrap_or(0u8);
+    let named = named.chain((1..=site_pcs).map(|number| format!("PC{number} (of each site)")));
     let site = (provenance.field("site_intercepts") == Some("true")).then(|| "site".into());
     named.chain(site).collect()
 }

@@ -131,6 +131,9 @@ fn describe(message: &FromSite) -> String {
         FromSite::WorkersSilent(are) => {
             return format!("sent whether its workers are silent: {are}");
         }
+        FromSite::Computing(is) => {
+            return format!("sent whether it makes a long computation: {is}");
+        }
         FromSite::Instance(_) => return "sent the random number of this process".into(),
         FromSite::Charter(charter) => {
             return format!("sent that it has accepted charter {}", charter.fingerprint());

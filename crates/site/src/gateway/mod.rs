@@ -12,6 +12,7 @@
 //!   scan's columns;
 //! - `ledger_withdrawals`, which keeps a copy of the withdrawals in the ledger, and `withdrawn_scans`,
 //!   which deletes the columns that a withdrawal affects;
+//! - `site_pcs`, which computes and keeps the site's own principal components;
 //! - `quality`, which keeps what the checks of the site's data need between jobs;
 //! - `worker_pool`, which has the site's workers read the genotypes;
 //! - `store_upkeep`, which imports the genotypes again if their store is lost or out of date;
@@ -20,6 +21,7 @@
 
 mod accepted;
 mod audit;
+mod computing;
 mod context_cache;
 mod decline;
 mod failed_read;
@@ -39,6 +41,7 @@ mod quality;
 mod rounds;
 mod saved_rounds;
 mod session;
+mod site_pcs;
 mod store_upkeep;
 mod withdrawn_scans;
 mod worker_pool;
@@ -140,6 +143,8 @@ struct GatewayState {
     saved_rounds: Arc<RoundStore>,
     quality: QualityState,
     null_fits: null_fits::NullFits,
+    site_pcs: site_pcs::SitePcCache,
+    computing: computing::LongComputations,
     recent_records: keeper::RecentRecords,
     /// Lets one model be built at a time, because building takes several times the model's memory.
     model_build_lock: Mutex<()>,
@@ -210,6 +215,8 @@ impl Gateway {
             input_files: InputFiles::new(&self),
             saved_rounds: RoundStore::new(&self.state_dir, self.peer_memory_bytes).into(),
             null_fits: null_fits::NullFits::new(&self.state_dir),
+            site_pcs: site_pcs::SitePcCache::new(&self.state_dir),
+            computing: Default::default(),
             quality: QualityState::default(),
             recent_records: Default::default(),
             model_build_lock: Mutex::default(),

@@ -73,6 +73,7 @@ pub(super) async fn serve(
     let _copying = spawn(ledger_log::serve(sender.clone(), log_messages));
     let _reporting = spawn(report_capacity(sender.clone()));
     let _reporting_silence = spawn(report_silence(sender.clone()));
+    let _reporting_computations = spawn(super::computing::report(sender.clone()));
     let ledger_withdrawals = Arc::<LedgerWithdrawals>::default();
     let _following = spawn(ledger_withdrawals.clone().follow(sender.clone()));
     let (to_keeper, requests) = tokio::sync::mpsc::unbounded_channel();
@@ -313,7 +314,9 @@ impl CoordinatorSession {
         };
         let limit = match job {
             Job::Batch { .. } => None,
-            Job::Plan { .. } | Job::Heterogeneity { .. } => Some(MAX_PLAN_JOBS),
+            Job::Plan { .. } | Job::Heterogeneity { .. } | Job::SitePcs { .. } => {
+                Some(MAX_PLAN_JOBS)
+            }
             Job::Traits(_) => Some(MAX_TRAITS_JOBS),
             Job::Freeze(_) | Job::History(_) | Job::Quality { .. } => Some(MAX_LARGE_JOBS),
         };

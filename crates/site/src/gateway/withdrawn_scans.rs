@@ -84,6 +84,7 @@ impl Sweeper {
     pub(super) fn sweep(&mut self, site: &GatewayState) {
         let Some(manifest) = site.pool.known_manifest() else { return };
         let Ok(withdrawn) = site.withdrawn_samples(&manifest) else { return };
+        site.site_pcs.delete_outdated(&manifest, &withdrawn.0);
         let now = (manifest.digest, withdrawn.0);
         if self.withdrawn != now {
             site.pool.note_withdrawals(Digest::of("cofit withdrawn samples", &now));

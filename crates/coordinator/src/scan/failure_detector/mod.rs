@@ -8,7 +8,7 @@
 //! - while it is not ready, or during the pause after it has declined;
 //! - while it is silent: a reply is awaited, and it sends neither that nor one that is ahead of it. A
 //!   reply cancels the silence, so a slow site gathers no lost time. So does another site's setback,
-//!   which discards the question, unless the answer is a [`LastingDebt`];
+//!   which discards the question, unless the answer is a [`LastingDebt`], and so does a long computation;
 //! - between two of its own setbacks, which are disconnections and declines, since each discards its
 //!   answers. That does not hold while the scan was waiting for a lasting debt anyway, and the
 //!   site with that debt is lost first.
@@ -225,6 +225,9 @@ impl FailureDetector {
                 (None, None) if is_silent => {
                     (Some(site.silence_cause()), account.lost_time + account.silence)
                 }
+                (None, None) if site.owes_a_computation() => {
+                    (Some(WaitCause::Computing), account.lost_time)
+                }
                 (None, cause) => (cause, account.lost_time),
             };
             // The scan cannot advance to show that the site has settled, while it waits for another.
@@ -288,6 +291,11 @@ impl SiteLiveness {
         })
     }
 
+    fn owes_a_computation(&self) -> bool {
+        let last = self.last.as_ref().filter(|last| last.is_computing);
+        last.is_some_and(|last| !last.debts.is_empty() || last.lasting_debt.is_some())
+    }
+
     fn silence_cause(&self) -> WaitCause {
         match self.lasting_debt() {
             Some(LastingDebt::Admission) => WaitCause::NoReplyElsewhere,
@@ -320,6 +328,7 @@ impl SiteLiveness {
         let (has_disconnected, is_ready) = (self.has_disconnected(&now), now.unready.is_none());
         let is_away = has_disconnected || !is_ready;
         let (lasting_debt, owes_lastingly) = (now.lasting_debt, self.owes_lastingly(&now));
+        let is_computing = now.is_computing;
         let last = self.last.replace(now).unwrap_or_default();
         // A site whose workers hang can still exchange keys, and repeat its saved rounds.
         let pays = |reply: &&Receipt| reply.is_progress || lasting_debt.is_none();
@@ -355,7 +364,9 @@ impl SiteLiveness {
         } else {
             let is_awaited = !last.debts.is_empty()
                 && !matches!(activity, ScanActivity::Blocked | ScanActivity::Interrupted);
-            if owes_lastingly || (is_awaited && !has_answered) {
+            if is_computing {
+                account.silence = Duration::ZERO;
+            } else if owes_lastingly || (is_awaited && !has_answered) {
                 account.silence += TICK;
             }
             // A queued scan is not asking the site whether it still declines.

@@ -240,6 +240,19 @@ fn a_silence_in_another_coordinators_admission_counts_until_it_ends() {
 }
 
 #[test]
+fn a_long_computation_is_named_and_costs_no_time_until_it_stalls() {
+    let mut fixture = Fixture::new(&[]);
+    (fixture.a.is_computing, fixture.b.is_computing) = (true, true);
+    fixture.ask_a();
+    fixture.wait(500);
+    let wait = SiteWait { site: "a".into(), cause: WaitCause::Computing, waited: Duration::ZERO };
+    assert_eq!((fixture.detector.waits(), fixture.losses()), (vec![wait], vec![0, 0]));
+    fixture.a.is_computing = false;
+    fixture.wait(55);
+    assert_eq!(fixture.losses(), [1, 0]);
+}
+
+#[test]
 fn only_a_reply_ends_a_silence() {
     for (answers, losses) in [(false, [1, 0]), (true, [0, 0])] {
         let mut fixture = Fixture::new(&[]);

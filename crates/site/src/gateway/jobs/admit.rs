@@ -87,13 +87,14 @@ pub(super) async fn decide(
     let mut submissions = Vec::new();
     for (applicant, checked) in applicants.iter().zip(&prepared).filter(|(a, _)| !a.has_lapsed) {
         let Ok(checked) = checked else { continue };
-        data.fetch_dosages(site, &checked.recipe).await;
+        data.fetch_genotypes(site, &checked.recipe).await?;
         submissions.push(submission(run, applicant, checked));
     }
     // The lock is taken only once every site has read its files. The rounds so far show that for all
     // but dosages and consents.
     let has_read_more = |it: &VerifiedCandidate| {
-        it.earlier.is_some() || !it.scan.request.analysis.conditioning.is_empty()
+        let analysis = &it.scan.request.analysis;
+        it.earlier.is_some() || !analysis.conditioning.is_empty() || analysis.options.site_pcs > 0
     };
     if applicants.iter().any(has_read_more) {
         sum.sum_i64(vec![0]).await;

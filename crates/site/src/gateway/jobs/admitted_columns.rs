@@ -71,7 +71,9 @@ async fn kept_or_read(
     }
     withdrawn_scans::check(site, manifest, plan.scan.digest)?;
     let (mut data, admitted) = (SiteData::read(site, manifest.clone())?, &plan.admitted);
-    data.fetch_dosages(site, &admitted.recipe).await;
+    data.fetch_genotypes(site, &admitted.recipe).await?;
+    let index = plan.sites.index_of(&site.name).ok_or("the plan lacks this site")?;
+    super::planes::check_site_pcs(site, &plan.scan, &data, admitted, index)?;
     let inputs = &data.inputs;
     // Trying earlier withdrawals tells a withdrawal, which ends the scan, from an edit, which can be
     // undone.

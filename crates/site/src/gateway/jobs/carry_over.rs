@@ -66,7 +66,7 @@ pub(super) async fn definitions(
     for ((id, _, sites), recipe) in admitted.into_iter().zip(recipes) {
         match recipe {
             Ok(recipe) => {
-                data.fetch_dosages(run.site, &recipe).await;
+                data.fetch_genotypes(run.site, &recipe).await?;
                 definitions.push(ScanDefinition { recipe: recipe.to_stored(), id, sites });
             }
             Err(error) => drop(failures.insert(id, error)),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cofit_core::format::Stored;
 use cofit_core::{Analysis, Columns, Covariate, Digest, Expression, NamedVariant, VariantIndex};
 use cofit_disclosure::checks::{Column, ColumnSource, Role, checked_columns};
-use cofit_phenotypes::OF_ONE_CLASS;
+use cofit_phenotypes::{OF_ONE_CLASS, columns_with_site_pcs};
 use cofit_protocol::history::Recipe;
 use cofit_protocol::{OnSiteLoss, SeparatedFit};
 use cofit_regression::leave_out_separated;
@@ -15,6 +15,7 @@ use cofit_transport::{Reservation, Sender};
 use super::{DeclineReason, GatewayState, VerifiedScan};
 use crate::gateway::failed_read::FailedRead;
 use crate::gateway::inputs::Inputs;
+use crate::gateway::site_pcs::{SitePcSource, SitePcs};
 use crate::gateway::worker_pool::SiteManifest;
 use crate::gateway::{kept_columns, kept_tables, withdrawn_scans};
 
@@ -26,6 +27,8 @@ pub(super) struct SiteData {
     registered: Vec<String>,
     /// The dosages of the conditioning variants that have been fetched, with NaN for missing calls.
     dosages: BTreeMap<VariantIndex, Vec<f64>>,
+    /// The principal components of all who have not withdrawn, if they have been fetched.
+    site_pcs: Option<SitePcs>,
 }
 
 impl SiteData {
@@ -61,7 +64,7 @@ impl SiteData {
     fn new(site: &GatewayState, inputs: Inputs, manifest: Arc<SiteManifest>) -> Self {
         let registered = site.charter().registered.clone();
         let failed_read = FailedRead::of_job();
-        Self { manifest, inputs, failed_read, registered, dosages: BTreeMap::new() }
+        Self { manifest, inputs, failed_read, registered, dosages: BTreeMap::new(), site_pcs: None }
     }
 
     /// Keeps a plan's `columns`, whose digest is `pinned`, and also the phenotypes if the scan may
@@ -79,9 +82,18 @@ impl SiteData {
         kept_columns::keep(site, scan.digest, pinned, columns, &self.manifest.samples)
     }
 
-    /// Has the workers read the recipe's conditioning variants, which the columns need. It
-    /// reads none if the recipe counts them in another variant list.
-    pub(super) async fn fetch_dosages(&mut self, site: &GatewayState, recipe: &Recipe) {
+    /// Has the workers read the recipe's conditioning variants, unless it counts them in another variant
+    /// list. It also gets the principal components, for the first recipe that has any.
+    pub(super) async fn fetch_genotypes(
+        &mut self,
+        site: &GatewayState,
+        recipe: &Recipe,
+    ) -> Result<(), DeclineReason> {
+        let (manifest, analysis) = (&self.manifest, recipe.model.analysis());
+        if analysis.options.site_pcs > 0 && self.site_pcs.is_none() {
+            let source = SitePcSource { site, manifest, withdrawn: self.withdrawn(), analysis };
+            self.site_pcs = Some(source.get().await?);
+        }
         for &NamedVariant { variant, .. } in &recipe.model.analysis().conditioning {
             let exists =
                 recipe.list == Some(self.manifest.list) && variant < self.manifest.variants;
@@ -89,6 +101,13 @@ impl SiteData {
                 self.dosages.insert(variant, site.pool.dosages(&self.manifest, variant).await);
             }
         }
+        Ok(())
+    }
+
+    /// Returns the principal components that have been fetched. The checks also ask who was analysed in
+    /// earlier scans, which needs none.
+    pub(super) fn site_pcs(&self) -> &[Covariate] {
+        self.site_pcs.as_deref().unwrap_or_default()
     }
 
     /// Counts this many columns against the budget of `link`, before they are computed. Fails if that
@@ -131,8 +150,9 @@ impl SiteData {
         if recipe.list.is_some_and(|list| list != self.manifest.list) {
             return Err("the conditioning variants are those of another variant list".into());
         }
+        let (table, people) = (&self.inputs.table, self.people());
         let columns =
-            cofit_phenotypes::columns(&self.inputs.table, self.people(), &recipe.model, left_out);
+            columns_with_site_pcs(table, people, &recipe.model, left_out, self.site_pcs());
         columns.inspect_err(|error| self.failed_read.note(error)).map_err(|e| e.to_string())
     }
 

@@ -114,7 +114,8 @@ impl EarlierPlans {
             if agreed.is_some() && admitted.inputs.get(index) == agreed.as_ref() {
                 continue;
             }
-            data.fetch_dosages(site, &admitted.recipe).await;
+            data.fetch_genotypes(site, &admitted.recipe).await?;
+            super::planes::check_site_pcs(site, scan, data, admitted, index)?;
             let pin = check_plan(site, scan, data, admitted, index, if_changed)?;
             if *agreed.get_or_insert(pin) != pin {
                 return Err(if_changed.into());

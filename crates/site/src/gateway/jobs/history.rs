@@ -11,7 +11,7 @@ use cofit_protocol::history::{HistoryJob, HistoryOutcome, HistoryTask, HistoryUp
 use cofit_protocol::site::Reply;
 use tokio::sync::MutexGuard;
 
-use super::site_job::{SiteJob, conditions_on};
+use super::site_job::{SiteJob, has_columns_from};
 use super::{DeclineReason, GatewayState, VerifiedScan, admit, freeze, rebuild};
 use crate::blocking::block_in_place_future;
 use crate::gateway::audit::AuditedSender;
@@ -57,7 +57,7 @@ impl SiteJob for VerifiedHistoryJob {
     }
 
     fn reads(&self, chunk: u32) -> bool {
-        self.scans.is_empty() || self.scans.iter().any(|scan| conditions_on(scan, chunk))
+        self.scans.is_empty() || self.scans.iter().any(|scan| has_columns_from(scan, chunk))
     }
 
     fn honours_withdrawals(&self) -> bool {

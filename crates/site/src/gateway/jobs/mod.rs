@@ -25,6 +25,7 @@ mod rebuild;
 mod recipe;
 mod registered;
 mod site_job;
+mod site_pcs;
 mod strand;
 mod traits;
 
@@ -83,6 +84,12 @@ pub(super) fn resolve(
                 take_up(&sender.site, scan.digest, scan.deadline)?;
             }
             ResolvedJob::of(plan::PlanJob { scan, admission, earlier_plans })
+        }
+        Job::SitePcs { scan } => {
+            let scan = contexts.scan(scan)?;
+            // The request must not expire during the wait. If it has already, the next job says so.
+            take_up(&sender.site, scan.digest, scan.deadline).ok();
+            ResolvedJob::of(site_pcs::SitePcsJob(scan))
         }
         Job::Batch { parts, budget } => ResolvedJob::of(BatchJob::new(contexts, parts, budget)?),
     })

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cofit_core::{Columns, ModelOptions, VariantIndex};
+use cofit_core::{Columns, Covariate, ModelOptions, VariantIndex};
 use cofit_phenotypes::{has_level, values};
 use cofit_protocol::{ScanRequest, Selection};
 use cofit_regression::{PartRules, ScanOptions, SiteModel};
@@ -12,6 +12,7 @@ use super::planes::Planes;
 use super::{DeclineReason, GatewayState, VerifiedPlan, admitted_columns, frozen_genotypes};
 use crate::gateway::inputs::Inputs;
 use crate::gateway::models::{ModelChoice, ReservedModel};
+use crate::gateway::site_pcs::SitePcSource;
 use crate::gateway::worker_pool::SharedModel;
 use crate::worker::model_inputs::{ModelInputs, covariates_mut};
 
@@ -53,7 +54,13 @@ pub(super) async fn build(
     let (files, samples) = (site.inputs(&manifest).ok(), &manifest.samples);
     let is_hemizygous = segment.is_some_and(|segment| segment.hemizygous);
     let planes = Planes { site, plan, is_hemizygous, are_own: choice.has_own_planes };
-    let ancestry = planes.ancestry(files.as_ref(), samples, &columns)?;
+    let site_pcs = files.as_ref().and_then(|files| {
+        let (withdrawn, analysis) = (&files.withdrawn.flags, plan.admitted.recipe.model.analysis());
+        let source = SitePcSource { site, manifest: &manifest, withdrawn, analysis };
+        (analysis.options.site_pcs > 0).then(|| source.kept())?
+    });
+    let files = files.as_ref().map(|files| (files, site_pcs.as_deref().unwrap_or_default()));
+    let ancestry = planes.ancestry(files, samples, &columns)?;
     let (ancestry, ancestry_part) = site.pool.share_ancestry(ancestry);
     let dither_key = planes.dither_key(null)?;
     let has_consented = plan.admitted.details.0.founder_variants.contains(&site.name);
@@ -70,7 +77,7 @@ pub(super) async fn build(
         .with_privacy_groups(counted_groups(site, plan));
 
     let mut parts = Vec::from_iter(
-        take_covariates(&mut columns, files.as_ref(), samples)
+        take_covariates(&mut columns, files, samples)
             .map(|values| site.pool.share_covariate(values)),
     );
     let covariates = parts.iter().map(|part| part.id).collect();
@@ -101,7 +108,7 @@ fn variants_of(request: &ScanRequest, segment: Option<usize>) -> Selection {
 /// those agree with it, so that scans of other people have the same vector.
 fn take_covariates<'a>(
     columns: &'a mut Columns,
-    files: Option<&'a Inputs>,
+    files: Option<(&'a Inputs, &'a [Covariate])>,
     samples: &'a [String],
 ) -> impl Iterator<Item = Vec<f64>> + 'a {
     let analysed = columns.analysed.clone();
@@ -117,10 +124,15 @@ fn take_covariates<'a>(
 }
 
 /// Returns the values of the covariate or the dummy with this name, for all who have not withdrawn.
-fn whole_column(files: &Inputs, samples: &[String], name: &str) -> Option<Vec<f64>> {
-    let mut whole = match name.split_once('=') {
-        Some((column, level)) => has_level(&files.table, samples, column, level),
-        None => values(&files.table, samples, name),
+fn whole_column(
+    (files, site_pcs): (&Inputs, &[Covariate]),
+    samples: &[String],
+    name: &str,
+) -> Option<Vec<f64>> {
+    let mut whole = match (site_pcs.iter().find(|it| it.name == name), name.split_once('=')) {
+        (Some(component), _) => Ok(component.values.clone()),
+        (_, Some((column, level))) => has_level(&files.table, samples, column, level),
+        _ => values(&files.table, samples, name),
     }
     .ok()?;
     let withdrawn = whole.iter_mut().zip(&files.withdrawn.flags).filter(|(_, has)| **has);

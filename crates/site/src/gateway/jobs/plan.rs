@@ -18,7 +18,7 @@ use cofit_regression::{
 use super::columns::SiteData;
 use super::earlier_plans::{EarlierPlans, INPUTS_CHANGED, input_pin};
 use super::recipe::{self, ColumnPermission, Rejection};
-use super::site_job::{SiteJob, conditions_on};
+use super::site_job::{SiteJob, has_columns_from};
 use super::{DeclineReason, GatewayState, VerifiedScan, frozen_genotypes, gather, notices, planes};
 use crate::blocking::{block_in_place_future, poll_with_permit};
 use crate::gateway::context_cache::VerifiedFreeze;
@@ -46,7 +46,7 @@ impl SiteJob for PlanJob {
     }
 
     fn reads(&self, chunk: u32) -> bool {
-        conditions_on(&self.scan, chunk) || self.scan.request.analysis.options.polygenic
+        has_columns_from(&self.scan, chunk) || self.scan.request.analysis.options.polygenic
     }
 
     async fn run(&self, sites: SiteSet, sum: &mut RemoteSum) {
@@ -154,7 +154,7 @@ async fn fit(
         return Ok(Verdict::Admissible([checked.recipe.model.notices(), &notices].concat()));
     }
     let _reservation = data.reserve_columns(&scan.link, checked.recipe.model.column_count())?;
-    data.fetch_dosages(site, &checked.recipe).await;
+    data.fetch_genotypes(site, &checked.recipe).await?;
     // Offsets are read from their file each time, so the pin is taken from the same reading.
     let read = |recipe: &_| -> Result<_, String> {
         let inputs = data.complete_cases(recipe, data.withdrawn())?;
@@ -236,7 +236,7 @@ async fn fit(
             kept_tables::discard(site, scan.digest)?;
         }
         data.keep(site, scan, digest, &fitted)?;
-        let plane_inputs = planes::digests(site, scan, &data.inputs, data.people())?;
+        let plane_inputs = planes::digests(site, scan, data)?;
         drop((fitted, permit));
         let (all, planes) = side_by_side(
             sum,

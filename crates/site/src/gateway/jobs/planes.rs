@@ -8,11 +8,15 @@
 
 use std::collections::BTreeMap;
 
-use cofit_core::{Analysis, Coding, Columns, Digest, SecureSum, SiteValues};
+use cofit_core::{
+    Analysis, Coding, Columns, Covariate, Digest, SecureSum, SiteValues, site_pc_name,
+};
 use cofit_phenotypes::{TableError, has_level, values};
-use cofit_protocol::{InputPin, PlanePins};
+use cofit_protocol::site::StoppedScans;
+use cofit_protocol::{Admitted, InputPin, PlanePins};
 use cofit_regression::{Ancestry, NullModel};
 
+use super::columns::SiteData;
 use super::{DeclineReason, GatewayState, VerifiedPlan, VerifiedScan, gather};
 use crate::gateway::inputs::Inputs;
 
@@ -20,11 +24,17 @@ use crate::gateway::inputs::Inputs;
 /// scans with 10, 20 and 40 components share their planes.
 const MAX_ANCESTRY_COLUMNS: usize = 8;
 
-/// Returns the covariates of `analysis` that look like principal components.
+/// Returns the covariates of `analysis` that are principal components, or else look like them.
 ///
-/// Those are a series of numeric covariates, shared or not, whose names differ only in a number. One
+/// The latter are a series of numeric covariates, shared or not, whose names differ only in a number. One
 /// with "PC" in its names goes first, and then the longest. A wrong guess only costs time.
 fn ancestry_columns(analysis: &Analysis) -> Vec<String> {
+    if analysis.options.site_pcs > 0 {
+        return (0..analysis.options.site_pcs)
+            .take(MAX_ANCESTRY_COLUMNS)
+            .map(site_pc_name)
+            .collect();
+    }
     let mut series = BTreeMap::<_, Vec<_>>::new();
     for name in analysis.covariates.iter().chain(&analysis.site_covariates) {
         let numbered = name.trim_end_matches(|c: char| !c.is_ascii_digit());
@@ -54,14 +64,17 @@ impl PlaneInputs {
     /// Takes everybody who has not withdrawn and has all the `names` that anybody has. For
     /// hemizygous planes, they must also have a sex.
     fn of_site(
-        inputs: &Inputs,
+        (inputs, site_pcs): (&Inputs, &[Covariate]),
         samples: &[String],
         analysis: &Analysis,
         names: &[String],
         is_hemizygous: bool,
     ) -> Result<Self, TableError> {
         let read = names.iter().map(|name| values(&inputs.table, samples, name));
-        let mut columns = read.collect::<Result<Vec<_>, _>>()?;
+        let mut columns = match analysis.options.site_pcs {
+            0 => read.collect::<Result<Vec<_>, _>>()?,
+            _ => site_pcs.iter().take(names.len()).map(|it| it.values.clone()).collect(),
+        };
         columns.retain(|column| column.iter().any(|value| !value.is_nan()));
         let males = analysis.males.as_ref().filter(|_| is_hemizygous);
         let male = males.map(|it| has_level(&inputs.table, samples, &it.column, &it.label));
@@ -139,9 +152,9 @@ fn pin_of(scan: &VerifiedScan, digest: Digest) -> InputPin {
 pub(super) fn digests(
     site: &GatewayState,
     scan: &VerifiedScan,
-    inputs: &Inputs,
-    samples: &[String],
+    data: &SiteData,
 ) -> Result<Vec<Digest>, DeclineReason> {
+    let (inputs, samples) = ((&data.inputs, data.site_pcs()), &data.manifest.samples);
     let analysis = &scan.request.analysis;
     let columns = ancestry_columns(analysis);
     let has_hemizygous = analysis.segments.iter().any(|segment| segment.hemizygous);
@@ -150,6 +163,25 @@ pub(super) fn digests(
         Ok(read.map_err(|error| error.to_string())?.digest(site))
     };
     [false, true].into_iter().filter(|&is| !is || has_hemizygous).map(digest).collect()
+}
+
+/// Ends a scan whose site PCs can no longer be computed, because somebody who counted for them has
+/// withdrawn. The pin of its planes shows that, since they are made of nothing else. This site is at
+/// `index` in the plan.
+pub(super) fn check_site_pcs(
+    site: &GatewayState,
+    scan: &VerifiedScan,
+    data: &SiteData,
+    admitted: &Admitted,
+    index: usize,
+) -> Result<(), DeclineReason> {
+    let pinned = admitted.planes.0.first().and_then(|pins| pins.inputs.get(index));
+    if scan.request.analysis.options.site_pcs > 0
+        && pinned != Some(&pin_of(scan, digests(site, scan, data)?[0]))
+    {
+        return Err(DeclineReason::Permanent(StoppedScans::REASON.into()));
+    }
+    Ok(())
 }
 
 /// Agrees on the pins of a scan's planes, in one round for each of this site's [`digests`]. The other
@@ -202,15 +234,15 @@ impl Planes<'_> {
         Ok(self.site.identity().keyed_digest("cofit dither key", &unkeyed.0))
     }
 
-    /// Makes the ancestry from the site's present files, which are `None` if they are unreadable, or
-    /// from the scan's `columns`.
+    /// Makes the ancestry from the site's present files and PCs, which are `None` if they are unreadable,
+    /// or from the scan's `columns`.
     ///
     /// # Errors
     ///
     /// Returns [`DeclineReason::PlanesChanged`] if the files no longer give what the plan pins.
     pub(super) fn ancestry(
         &self,
-        inputs: Option<&Inputs>,
+        inputs: Option<(&Inputs, &[Covariate])>,
         samples: &[String],
         columns: &Columns,
     ) -> Result<Ancestry, DeclineReason> {

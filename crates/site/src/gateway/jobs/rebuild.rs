@@ -53,8 +53,9 @@ pub(super) async fn run(
             .await?;
     let recipes: Vec<_> =
         history.recipes().filter_map(|bytes| Recipe::from_stored(bytes).ok()).collect();
-    for recipe in recipes {
-        data.fetch_dosages(site, &recipe).await;
+    // The newest recipe says best where the autosomes lie, for the principal components of all.
+    for recipe in recipes.into_iter().rev() {
+        data.fetch_genotypes(site, &recipe).await?;
     }
     let consortium = site.consortium(run.sites);
     let rebuilt = checks::rebuild(

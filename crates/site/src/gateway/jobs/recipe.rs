@@ -48,7 +48,7 @@ pub(super) async fn for_scan(
     sites: &SiteSet,
     sum: &mut impl SecureSum,
 ) -> Result<Recipe, Rejection> {
-    let analysis = &scan.request.analysis;
+    let analysis = &super::site_pcs::analysis_of(site, scan).map_err(Rejection::Refused)?;
     check_charter(site, analysis).map_err(Rejection::Refused)?;
     scan.request.check_heterogeneity(&scan.freeze.record).map_err(Rejection::Refused)?;
     let policy = site.charter().rules.policy;

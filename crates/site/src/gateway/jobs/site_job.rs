@@ -83,9 +83,11 @@ impl ResolvedJob {
     }
 }
 
-/// Returns whether `scan` conditions on a variant in this chunk of the store.
-pub(super) fn conditions_on(scan: &VerifiedScan, chunk: u32) -> bool {
-    scan.request.analysis.conditioning.iter().any(|named| named.variant / CHUNK_VARIANTS == chunk)
+/// Returns whether the columns of `scan` may be computed from this chunk of the store.
+pub(super) fn has_columns_from(scan: &VerifiedScan, chunk: u32) -> bool {
+    let analysis = &scan.request.analysis;
+    analysis.options.site_pcs > 0
+        || analysis.conditioning.iter().any(|named| named.variant / CHUNK_VARIANTS == chunk)
 }
 
 /// Runs `job`, and declines it as soon as the genotypes that it needs are gone or unreadable.

@@ -91,6 +91,7 @@ pub(super) async fn offsets(
     (null, columns): (&NullModel, &Columns),
     source: &SourceScan,
 ) -> Offsets {
+    let _computation = site.computing.begin();
     let _permit = site.polygenic_fits.permits.acquire().await;
     let scores = source_variants(scan).into_iter().zip(source.scores());
     let scores = BTreeMap::from_iter(scores.filter_map(|(variant, score)| Some((variant, score?))));
