@@ -68,3 +68,8 @@ A power loss dropped the unsynced writes of a gateway. A worker's store was not 
 - **A start costs 100 s at the slow site,** and so does its gateway's restart, because every worker builds every scan's columns again.
 - **Look-ups** take twice as long at 620,000 people as in the small benchmark, and `--condition` adds about 5 s.
 - The twentieth idle look-up was cut off by our own time limit.
+
+## The second visit
+
+**The question.** Since `590c301e`, both reads and a row's fixed cost have become cheaper, idle workers read ahead, and designs outlive a gateway's restart. What is the rate now under all the stated conditions,
+what is full, and does reading ahead win back an outage? One machine cannot hold the 18 GB shards beside their stocks, nor show how 37 unequal machines share a stock. The set-up is the same as before.

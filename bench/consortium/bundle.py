@@ -25,6 +25,9 @@ class Bundle:
     def nodes_on(self, address):
         return [node for node in self.nodes if node["machine"] == address]
 
+    def settings_file(self, node: dict) -> Path:
+        return self.folder / f"{node['name']}.toml"
+
     def pid(self, node):
         return int((self.state / "run" / f"{node['name']}.pid").read_text())
 

@@ -14,6 +14,8 @@ from pathlib import Path
 from bundle import COFIT, REPOSITORY, Bundle, cofit
 from models import REGISTERED
 
+METRICS_PORT_OFFSET = 1000
+
 
 def lay_out(bundle, addresses, coordinators, workers, policy, ledger, state, port, **cohorts):
     """Addresses go to the coordinators, the gateways, then the workers, and round again."""
@@ -38,6 +40,11 @@ def lay_out(bundle, addresses, coordinators, workers, policy, ledger, state, por
         script = REPOSITORY / "deploy/lay_out.py"
         subprocess.run([sys.executable, script, listing.name, *words], check=True)
     Path(bundle, "cohorts.json").write_text(json.dumps(options))
+    consortium = Bundle(bundle)
+    for address in set(places):
+        for number, node in enumerate(consortium.nodes_on(address), port + METRICS_PORT_OFFSET):
+            with consortium.settings_file(node).open("a") as settings:
+                settings.write(f'metrics = "127.0.0.1:{number}"\n')
     print("workers:", shares)
 
 
