@@ -2,16 +2,17 @@
 
     here            python3 bench/consortium lay-out BUNDLE ADDRESS... --variants 9000000 ...
     copy the program, this folder and BUNDLE to every machine, the analyst's too; then
-    on each         python3 bench/consortium prepare BUNDLE ADDRESS;  BUNDLE/start ADDRESS
-    the analyst     python3 bench/consortium freeze BUNDLE
-                    python3 bench/consortium run BUNDLE --load one|week --pcs own|shared
-                    python3 bench/consortium look-ups BUNDLE
-    before a fault  python3 bench/consortium snapshot BUNDLE week-own TRAIT LABEL
-    at the end      python3 bench/consortium sample BUNDLE week-own TRAIT --out rows
-    anywhere        .venv/bin/python bench/consortium check BUNDLE rows/*.tsv --pcs own
+    on each         python3 bench/consortium machine BUNDLE ADDRESS --at TIME > ADDRESS.log
+    the analyst     python3 bench/consortium analyst BUNDLE --at TIME --pcs own|shared --out rows
+    anywhere        .venv/bin/python bench/consortium check BUNDLE rows/*.tsv --pcs own|shared
+                    python3 bench/consortium rates BUNDLE *.log
 
-Meanwhile, on each machine: `watch`, whose logs `rates` sums up, and the troubles `slow` and
-`churn`. Delays, bandwidth caps and outages are the network's business. COFIT names the program.
+That is the whole week with its faults. TIME is the Unix time at which it begins, which must leave
+room for drawing the shards and freezing them. To rehearse on few variants, shorten `--minute`.
+
+The other commands are the steps, for shorter stretches: `prepare` and BUNDLE/start on each machine,
+with `watch`, `slow` and `churn`; then `freeze`, `run`, `snapshot`, `sample`, `cancel` and `look-ups`.
+Delays and bandwidth caps are the network's business. COFIT names the program.
 """
 
 import argparse
@@ -21,6 +22,7 @@ import checks
 import load
 import machines
 import meters
+import unattended
 
 parser = argparse.ArgumentParser(
     prog="bench/consortium", description=__doc__, formatter_class=argparse.RawTextHelpFormatter
@@ -52,13 +54,16 @@ command(
     state="/srv/cofit",
     port=7400,
 )
+command(unattended.machine, "address", at=0.0, minute=60.0, skip="")
+command(unattended.analyst, at=0.0, minute=60.0, pcs="own", out="rows", look_ups=20)
 command(machines.prepare, "address")
 command(meters.watch, "address", every=10.0)
 command(meters.rates, "logs+", since=0.0, seconds=float("inf"))
 command(machines.slow, "address", site="site01", factor=3.0, seconds=600.0)
 command(machines.churn, "address", every=10.0, seconds=600.0)
 command(load.freeze)
-command(load.run, load="one", pcs="own", region="", rate_every=30.0)
+command(load.run, load="one", pcs="own", region="", rate_every=30.0, seconds=float("inf"))
+command(load.cancel)
 command(load.look_ups, pcs="own", count=20)
 command(checks.snapshot, "name", "trait", "label")
 command(checks.sample, "name", "trait", out="rows", rows=80)

@@ -19,7 +19,7 @@ LOOK_UP_VARIANTS = 2000
 
 
 def say(**facts: object) -> None:
-    print(json.dumps(facts), flush=True)
+    print(json.dumps(facts) + "\n", end="", flush=True)  # One write, as threads share the output.
 
 
 def freeze(bundle):
@@ -29,9 +29,10 @@ def freeze(bundle):
     print(f"froze in {time.monotonic() - began:.1f} s")
 
 
-def run(bundle: str, load: str, pcs: str, region: str, rate_every: float) -> None:
+def run(bundle: str, load: str, pcs: str, region: str, rate_every: float, seconds: float) -> None:
     """Submits `one` scan or the `week`, named LOAD-PCS, and prints each scan's wait, and the rate
-    every `rate_every` seconds. Held scans are approved, and that time counts."""
+    every `rate_every` seconds. Held scans are approved, and that time counts. After
+    `seconds` it returns, and the scans run on."""
     consortium, began, waits = Bundle(bundle), time.monotonic(), []
     models = {"one": {"disease": model(pcs)}, "week": week(pcs)}[load]
     options = ["--name", f"{load}-{pcs}", *(["--region", region] if region else [])]
@@ -48,6 +49,8 @@ def run(bundle: str, load: str, pcs: str, region: str, rate_every: float) -> Non
         waiting = {scan for scans in pool.map(submit, set(models.values())) for scan in scans}
     progress = Progress(began, rate_every)
     while waiting:
+        if time.monotonic() - began > seconds:
+            return
         current = [status for status in statuses(consortium) if status["id"] in waiting]
         progress.observe(current)
         for status in current:
@@ -60,6 +63,15 @@ def run(bundle: str, load: str, pcs: str, region: str, rate_every: float) -> Non
                 say(**{name: status[name] for name in shown}, wait_s=waits[-1])
         time.sleep(1)
     say(median_wait_s=statistics.median(waits), last_wait_s=max(waits))
+
+
+def cancel(bundle: str) -> None:
+    """Cancels every unfinished scan."""
+    consortium = Bundle(bundle)
+    scans = consortium.ask("scan", "list")["scans"]
+    ids = [scan["id"] for scan in scans if scan["state"] in ("queued", "held", "running")]
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(lambda scan: consortium.ask("scan", "cancel", scan), ids))
 
 
 class Progress:

@@ -80,7 +80,7 @@ def prepare(bundle, address):
 
 def signal_all(bundle, nodes, number):
     for node in nodes:
-        with suppress(ProcessLookupError):
+        with suppress(ProcessLookupError, ValueError):  # It is down, or just starting.
             os.kill(bundle.pid(node), number)
 
 

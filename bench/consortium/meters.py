@@ -12,6 +12,7 @@ from pathlib import Path
 from statistics import median
 
 from bundle import Bundle
+from load import say
 
 TICKS = os.sysconf("SC_CLK_TCK")
 # The nodes' own metrics that `rates` prints, each with the factor that gives its unit.
@@ -71,7 +72,7 @@ def watch(bundle: str, address: str, every: float) -> None:
             with suppress(OSError, KeyError, ValueError, HTTPException):  # The node is down.
                 counters = process_counters(consortium.pid(node)) | machine_counters()
                 counters["metrics"] = metrics(consortium.settings_file(node))
-                print(json.dumps({"node": node["name"], "at": time.time(), **counters}), flush=True)
+                say(node=node["name"], at=time.time(), **counters)
         time.sleep(every)
 
 
@@ -80,7 +81,8 @@ def rates(bundle: str, logs: list[str], since: float, seconds: float) -> None:
     `since`: the least, the median and the most, and last its CPU seconds in all."""
     readings = defaultdict(list)
     for line in (line for log in logs for line in Path(log).read_text().splitlines()):
-        if since <= (reading := json.loads(line))["at"] <= since + seconds:
+        is_reading = line.startswith('{"node"')
+        if is_reading and since <= (reading := json.loads(line))["at"] <= since + seconds:
             own = reading.pop("metrics")
             reading |= {name: own.get(key, 0) * unit for name, (key, unit) in SHOWN_METRICS.items()}
             readings[reading.pop("node")].append(reading)
