@@ -34,6 +34,7 @@ pub mod audit_log;
 mod backoff;
 mod blocking;
 mod consent;
+mod disk_room;
 pub mod gateway;
 mod imported_files;
 mod importer;

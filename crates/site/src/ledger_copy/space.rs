@@ -8,10 +8,6 @@ use cofit_protocol::keeping::Space;
 /// The default quota. Derived: 1,000 genome-wide scans take 70 to 170 GB at each of 14 sites.
 pub const DEFAULT_QUOTA_BYTES: u64 = 200_000_000_000;
 
-/// The room on the disk that rows never take, or a tenth of a smaller disk. It is left for the
-/// audit log, the history and the ledger's log, without which the site could do no work.
-const RESERVED_BYTES: u64 = 2_000_000_000;
-
 /// Returns the size of the copy under `history_dir`, and the room that its quota and its disk leave.
 /// Files that were set aside do not count towards the quota.
 ///
@@ -27,7 +23,6 @@ pub fn space_in(history_dir: &Path, quota_bytes: u64) -> io::Result<Space> {
     }
     let existing = folder.ancestors().find(|folder| folder.exists());
     let disk = rustix::fs::statvfs(existing.unwrap_or(Path::new(".")))?;
-    let [size, available] = [disk.f_blocks, disk.f_bavail].map(|n| n.saturating_mul(disk.f_frsize));
-    let on_disk = available.saturating_sub(RESERVED_BYTES.min(size / 10));
+    let on_disk = crate::disk_room::spare_bytes(&disk);
     Ok(Space { used_bytes, free_bytes: quota_bytes.saturating_sub(used_bytes).min(on_disk) })
 }

@@ -47,11 +47,9 @@ impl SpillFile {
         Ok(Arc::new(Self { file: tempfile::tempfile_in(folder)?, blocks: Mutex::default() }))
     }
 
-    /// Returns whether the values take less than `max_bytes`, and less than the disk still has free
-    /// beyond a twentieth of its size.
+    /// Returns whether the values take less than `max_bytes`, and less than the disk can still spare.
     pub(super) fn has_room(&self, max_bytes: u64) -> io::Result<bool> {
-        let disk = rustix::fs::fstatvfs(&self.file)?;
-        let spare = disk.f_bavail.saturating_sub(disk.f_blocks / 20).saturating_mul(disk.f_frsize);
+        let spare = crate::disk_room::spare_bytes(&rustix::fs::fstatvfs(&self.file)?);
         let blocks = self.blocks.lock();
         let used = (u64::from(blocks.count) - blocks.free.len() as u64) * BLOCK_BYTES as u64;
         Ok(used < max_bytes.min(spare))
