@@ -16,6 +16,7 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent / "consortium"))
@@ -50,20 +51,29 @@ def lay_out(options: argparse.Namespace) -> Bundle:
 
 
 class Throttle(threading.Thread):
-    """Lets a process run for one part in `factor` of the time, and adds that time up."""
+    """Lets a process run for one part in `factor` of the time, and counts the turns that it fills."""
 
     def __init__(self, pid: int, factor: float) -> None:
         super().__init__(daemon=True)
-        self.pid, self.factor, self.allowed_s, self.is_over = pid, factor, 0.0, False
+        self.pid, self.factor, self.is_over = pid, factor, False
+        self.turns = self.busy_turns = 0
 
     def run(self) -> None:
         while not self.is_over:
             os.kill(self.pid, signal.SIGSTOP)
             time.sleep(TURN_S * (self.factor - 1))
-            began = time.monotonic()
             os.kill(self.pid, signal.SIGCONT)
             time.sleep(TURN_S)
-            self.allowed_s += time.monotonic() - began
+            self.turns += 1
+            self.busy_turns += self.is_busy()
+
+    def is_busy(self) -> bool:
+        """A thread that waits for a core counts too, so other load does not look like idleness."""
+        for task in Path(f"/proc/{self.pid}/task").iterdir():
+            with suppress(OSError):  # The thread has ended.
+                if (task / "stat").read_text().rpartition(")")[2].split()[0] == "R":
+                    return True
+        return False
 
     def cpu_s(self) -> float:
         fields = Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()
@@ -93,8 +103,8 @@ def measure(bundle: Bundle, throttles: list[Throttle], options: argparse.Namespa
     def reach(share: float) -> list[float]:
         while (done := count_rows(bundle)) < share * rows:
             time.sleep(0.2)
-        used, allowed = sum(it.cpu_s() for it in throttles), sum(it.allowed_s for it in throttles)
-        return [time.monotonic() - began, done, used, allowed]
+        busy, turns = sum(it.busy_turns for it in throttles), sum(it.turns for it in throttles)
+        return [time.monotonic() - began, done, busy, turns]
 
     def submit(trait: str) -> str:
         model = load.week("own")[trait]
@@ -109,10 +119,10 @@ def measure(bundle: Bundle, throttles: list[Throttle], options: argparse.Namespa
         restart(bundle, "site01", 0.1)
     if options.away_s:
         restart(bundle, "site02", options.away_s)
-    seconds, done, used, allowed = (b - a for a, b in zip(first, reach(0.5)))
-    last, _, cpu_s, _ = reach(1)
+    seconds, done, busy, turns = (b - a for a, b in zip(first, reach(0.5)))
+    last, cpu_s = reach(1)[0], sum(it.cpu_s() for it in throttles)
     print(f"first rows after {first[0]:.0f} s, then {done / seconds:.0f} a second;", end=" ")
-    print(f"{len(throttles)} workers used {used / allowed:.0%} of their time, {cpu_s:.0f} s in all")
+    print(f"{len(throttles)} workers filled {busy / turns:.0%} of their turns, {cpu_s:.0f} CPU s")
     print(f"the last row after {last:.1f} s")
     checks.sample(bundle.folder, "week", "disease", options.folder, REFITTED_ROWS)
 
