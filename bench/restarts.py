@@ -20,6 +20,7 @@ import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import replace
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
@@ -110,6 +111,7 @@ def measure(options: argparse.Namespace, scratch: Path) -> list[str]:
         register = ",".join(COVARIATES)
         cluster = Cluster(data, scratch / name, program=options.cofit, register=register)
         with cluster, behind_relay(cluster) as network:
+            scans = [replace(scan, groups=cluster.status()["groups"]) for scan in SCANS]
             ids = submit(cluster, SCANS)
             network.round_trip_s = options.round_trip_ms / 1000
             with restarting(cluster, every_s) as restarted:
@@ -119,7 +121,7 @@ def measure(options: argparse.Namespace, scratch: Path) -> list[str]:
             network.round_trip_s = 0
             if published == rows:
                 results.append([cluster.results(scan_id) for scan_id in ids])
-    finished = [(data, scan, path) for paths in results[-1:] for scan, path in zip(SCANS, paths)]
+    finished = [(data, scan, path) for paths in results[-1:] for scan, path in zip(scans, paths)]
     problems = refit({"last": finished}, REFITTED_ROWS)["last"].problems
     if len(results) == 2:
         for scan, calm, disturbed in zip(SCANS, *results):
