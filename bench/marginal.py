@@ -25,6 +25,7 @@ from typing import NamedTuple
 from unittest.mock import patch
 
 from e2e.cluster import Cluster
+from e2e.settings import amend
 from meter import Meter, cpu_seconds, with_children
 from oracle import Scan
 
@@ -127,8 +128,17 @@ def _split_list(cluster: Cluster) -> tuple[Path, Path]:
     return most, last
 
 
+def _stop_reading_ahead(cluster: Cluster) -> None:
+    """Leaves the workers no room for that, since it would move the rest's work into the start."""
+    for node in cluster.nodes(role="worker"):
+        amend(cluster.config(node["name"]), scratch=cluster.state / "absent")
+        cluster.kill(node["name"])
+        cluster.start(node["name"])
+
+
 def measure(cluster: Cluster, scans: list[Scan]) -> Cost:
     """Runs the scans together. The variant list must be longer than one job."""
+    _stop_reading_ahead(cluster)
     most, last = _split_list(cluster)
     cluster.wait(*submit(cluster, scans[:1], "--extract", last))
     nodes, point = cluster.nodes(), cluster.state / "pause-points" / "batch"

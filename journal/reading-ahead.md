@@ -27,3 +27,21 @@ or the workers with the most spare time would have looked slow and stopped borro
 
 A part's id is now a digest of its contents. A worker keeps its parts for 15 minutes after a link ends, and for one minute after a scan's end, which covers a scan that runs again after a decline.
 The restarted gateway repeats every check and builds its models as before, and the worker recognises them. It still sends them again. Listing them in the worker's hello would save that traffic, but the gateway would then own parts that no model names.
+
+## Measurements
+
+`bench/slow_site.py` ran 30 scans of 60,000 variants, with nine workers at a third of their speed and 57,000 people at that site. The two programs alternated, twice each, at a load average near 200 on 32 cores.
+The newer one also had a faster kernel for sparse records, so the seconds do not isolate this change.
+
+| | turns filled | CPU seconds there | last row, seconds |
+|---|---|---|---|
+| calm, `cb68241b` | 96%, 96% | 116, 114 | 58, 60 |
+| calm, reading ahead | 100%, 100% | 118, 117 | 60, 59 |
+| its gateway restarts, and another is away for 20 s, `cb68241b` | 60%, 56% | 157, 156 | 96, 84 |
+| the same, reading ahead | 55%, 53% | 138, 143 | 80, 80 |
+
+So this rehearsal does not reproduce the full size's idleness, and shows no gain in calm. Its window has 4.8 jobs a worker, against 3. Its list is also so short that the workers had read nearly all of it ahead within the outage.
+In one run, 26,740 of 29,040 reads had been used shortly before the end. A larger run on a quiet machine was cut short by our own time limit, and gave nothing.
+
+**Two mistakes.** Workers with one store first got their shares in the order of joining, so a gateway's restart could swap them and waste every read. And `bench/marginal.py` pauses between its phases, which moved first reads into its start
+and flattered its rate. It now runs without reading ahead.
