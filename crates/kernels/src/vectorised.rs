@@ -1,5 +1,6 @@
 //! Holds a design in the layouts of the vectorised kernels, and hands each task to the right one.
 
+use std::ptr;
 use std::sync::Arc;
 
 use cofit_genotypes::{Chunk, SimdLevel};
@@ -65,18 +66,7 @@ pub(crate) fn answer(
     for &(chunk, design, task) in tasks {
         let (variants, scan) = (task.variants(), design.columns.as_ref());
         match task.work() {
-            &Work::Count { group, enough } => {
-                let samples = &design.counted[match group {
-                    SampleGroup::All => 0,
-                    SampleGroup::Males => 1,
-                    SampleGroup::Females => 2,
-                }];
-                let scan = match scan {
-                    Some(FirstReadColumns::Logistic(scan)) => Some(scan),
-                    _ => None,
-                };
-                counts.push(CountTask { chunk, variants, samples, enough, scan });
-            }
+            &Work::Count { group, enough } => counts.push((chunk, design, variants, group, enough)),
             Work::Expand(points) => {
                 let columns = design.rows.columns();
                 first_reads.push(FirstReadTask { chunk, scan: scan?, columns, variants, points })
@@ -86,8 +76,40 @@ pub(crate) fn answer(
         }
     }
     let buffers = &mut scratch.first_read;
+    let first_replies = with_registers(level, FirstReads(&first_reads, buffers))?;
+    let counts =
+        Vec::from_iter(counts.into_iter().map(|(chunk, design, variants, group, enough)| {
+            let samples = &design.counted[match group {
+                SampleGroup::All => 0,
+                SampleGroup::Males => 1,
+                SampleGroup::Females => 2,
+            }];
+            let (mut scan, mut beside) = (None, None);
+            match &design.columns {
+                Some(FirstReadColumns::Logistic(columns)) => scan = Some(columns),
+                Some(columns) => {
+                    let mut reads = first_reads.iter().zip(&first_replies);
+                    beside =
+                        reads.find(|(it, _)| ptr::eq(it.chunk, chunk) && ptr::eq(it.scan, columns));
+                }
+                None => {}
+            }
+            let known = |variant| {
+                beside.and_then(|(read, reply)| {
+                    reply.calls[read.variants.binary_search(variant).ok()?]
+                })
+            };
+            CountTask {
+                chunk,
+                variants,
+                samples,
+                enough,
+                scan,
+                known: variants.iter().map(known).collect(),
+            }
+        }));
     let mut counts = with_registers(level, Counting(&counts, buffers))?.into_iter();
-    let mut first_reads = with_registers(level, FirstReads(&first_reads, buffers))?.into_iter();
+    let mut first_reads = first_replies.into_iter();
     let mut others = match others.is_empty() {
         true => Vec::new().into_iter(),
         false => tiled::answer(level, &others, &mut scratch.blocks)?.into_iter(),

@@ -9,7 +9,7 @@ use super::Buffers;
 use super::columns::Columns;
 use super::group::{Request, group};
 use super::scan::ScanColumns;
-use super::survey::Survey;
+use super::survey::{Extent, Survey};
 use crate::simd::register::{OnRegisters, Register};
 
 /// A set of samples that can be counted over.
@@ -35,6 +35,8 @@ pub(crate) struct CountTask<'a> {
     pub enough: u32,
     /// The scan's columns, if a logistic first read will follow. Its regressions are then computed on the way.
     pub scan: Option<&'a ScanColumns>,
+    /// Each variant's calls and dosage, if a first read has counted them already.
+    pub known: Vec<Option<DosageCounts>>,
 }
 
 /// The work of counting, which gives `None` if a record does not decode.
@@ -45,17 +47,23 @@ impl OnRegisters for Counting<'_> {
 
     fn run<V: Register>(self) -> Self::Output {
         let Self(tasks, buffers) = self;
-        let requests = Vec::from_iter(tasks.iter().map(|task| Request {
-            chunk: task.chunk,
-            key: task.scan.map_or(Digest::default(), |scan| scan.ancestry.key),
-            scan: std::ptr::from_ref(task.samples).addr(),
-            variants: task.variants.iter().copied().enumerate().collect(),
-        }));
+        // A record whose calls are known is read only until it has shown enough carriers.
+        let [(known, _), (others, sparse)] = [true, false].map(|is_known| {
+            let requests = Vec::from_iter(tasks.iter().map(|task| {
+                let rows = task.variants.iter().copied().enumerate();
+                Request {
+                    chunk: task.chunk,
+                    key: task.scan.map_or(Digest::default(), |scan| scan.ancestry.key),
+                    scan: std::ptr::from_ref(task.samples).addr(),
+                    variants: rows.filter(|row| task.known[row.0].is_some() == is_known).collect(),
+                }
+            }));
+            group(&requests, |_| true)
+        });
         let mut replies = Vec::from_iter(
             tasks.iter().map(|task| vec![DosageCounts::default(); task.variants.len()]),
         );
-        let (groups, sparse) = group(&requests, |_| true);
-        for group in groups {
+        for (number, group) in known.iter().chain(&others).enumerate() {
             let readers =
                 Vec::from_iter(group.readers.iter().map(|rows| &tasks[rows[0].0.request]));
             let sets = Vec::from_iter(readers.iter().map(|task| task.samples));
@@ -65,15 +73,19 @@ impl OnRegisters for Counting<'_> {
             let ancestry = ancestry
                 .filter(|it| group.records.iter().any(|one| it.recall(one.checksum).is_none()));
             let samples = readers[0].chunk.sample_count() as usize;
+            let extent = Extent { enough, only_carriers: number < known.len() };
             let survey =
-                Survey::of::<V>(&group.records, samples, (&sets, enough), ancestry, buffers)?;
+                Survey::of::<V>(&group.records, samples, (&sets, extent), ancestry, buffers)?;
             for (record, fit) in group.records.iter().zip(survey.fits()) {
                 ancestry?.remember(record.checksum, fit);
             }
             for (set, rows) in group.readers.iter().enumerate() {
-                rows.iter().for_each(|&(row, lane)| {
-                    replies[row.request][row.row] = survey.counts(set, lane)
-                });
+                for &(row, lane) in rows {
+                    let counts = survey.counts(set, lane);
+                    let DosageCounts { called, dosage, .. } =
+                        tasks[row.request].known[row.row].unwrap_or(counts);
+                    replies[row.request][row.row] = DosageCounts { called, dosage, ..counts };
+                }
             }
             survey.finish(buffers);
         }

@@ -29,6 +29,15 @@ const FRACTIONS: [PlaneSlot; 2] = [slot(4, Precision::Double), slot(6, Precision
 /// The number of registers that hold all planes of one register of variants.
 const PLANE_REGISTERS: usize = FRACTIONS[1].offset + BLOCK + 1;
 
+/// How much a survey has to count.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Extent {
+    /// It stops counting carriers once every set has this many of each allele.
+    pub enough: u32,
+    /// Whether it then stops altogether, because only the carriers are wanted.
+    pub only_carriers: bool,
+}
+
 /// The sums of some records with each set of samples, and then with the ancestry's columns.
 pub(super) struct Survey<'a> {
     sets: &'a [&'a CountedSamples],
@@ -41,12 +50,11 @@ pub(super) struct Survey<'a> {
 }
 
 impl<'a> Survey<'a> {
-    /// Reads the records of a group, which have this many `samples`. It stops counting carriers once every set has
-    /// `enough` of each allele. Returns `None` if a record is malformed.
+    /// Reads the records of a group, which have this many `samples`. Returns `None` if a record is malformed.
     pub(super) fn of<V: Register>(
         records: &[DenseRecord],
         samples: usize,
-        (sets, enough): (&'a [&'a CountedSamples], u32),
+        (sets, Extent { enough, only_carriers }): (&'a [&'a CountedSamples], Extent),
         ancestry: Option<&'a PreparedAncestry>,
         buffers: &mut Buffers,
     ) -> Option<Self> {
@@ -78,11 +86,14 @@ impl<'a> Survey<'a> {
             let end = samples.min(start + SPAN);
             for (sweep, lanes) in sweeps::<V>(records.len(), 1) {
                 let records = &mut records[lanes.clone()];
-                span.decode::<V>(records, end - start)?;
                 let lacks_carriers = (0..2 * sets.len()).any(|column| {
                     let counts = &survey.carries.sums(column)[lanes.clone()];
                     counts.iter().any(|count| -count < f64::from(enough))
                 });
+                if only_carriers && !lacks_carriers {
+                    continue;
+                }
+                span.decode::<V>(records, end - start)?;
                 let has_fractions = records.iter().any(DenseRecord::has_fractions);
                 for block in start / BLOCK..end.div_ceil(BLOCK) {
                     let buffers = buffer.view_mut().chunks_exact_mut(PLANE_REGISTERS);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cofit_core::{Digest, Family, VariantIndex};
 use cofit_genotypes::Chunk;
-use cofit_regression::{Design, Expansions, NullPoint, SiteBasis};
+use cofit_regression::{Design, DosageCounts, Expansions, NullPoint, SiteBasis};
 
 use super::centring::Centring;
 use super::group::{Group, Request, Row, group};
@@ -78,6 +78,8 @@ pub(crate) struct FirstReply {
     pub expansions: Expansions,
     /// The rows that are still zeros, in ascending order, because the planes cannot serve them.
     pub unread: Vec<usize>,
+    /// Each row's calls and dosage, without its carriers, if the read has counted them on its way.
+    pub calls: Vec<Option<DosageCounts>>,
 }
 
 /// The work of some first reads, which gives `None` if a record does not decode.
@@ -145,6 +147,7 @@ fn plan<'a, S>(
     }
     let reply = |(task, is_read): (&FirstReadTask<S>, Vec<bool>)| FirstReply {
         expansions: Expansions::zeros(is_read.len(), task.columns),
+        calls: vec![None; is_read.len()],
         unread: (0..is_read.len()).filter(|&row| !is_read[row]).collect(),
     };
     (groups, tasks.iter().zip(is_read).map(reply).collect())

@@ -203,6 +203,13 @@ fn an_early_read_changes_no_bit() {
         let beside = EarlyRead::task_beside(&ChunkTask { chunk, design, task: &count }).unwrap();
         let early = EarlyRead::new(design, &beside, answer(chunk, design, &beside)).unwrap();
         assert!(early.rest_of(&count).is_none());
+        let both = cofit_kernels::run(
+            chunk,
+            &[(design, &count), (design, &beside)],
+            &mut Scratch::default(),
+        );
+        let counts = [both.unwrap().remove(0), answer(chunk, design, &count)];
+        assert_eq!(postcard::to_stdvec(&counts[0]), postcard::to_stdvec(&counts[1]));
         let some = Vec::from_iter(count.variants().iter().copied().filter(|it| it % 7 != 0));
         let points = some.iter().map(|&it| NullPoint { mean: mean_of(it), exact: it % 5 == 0 });
         let mixed = Task::new(some.clone(), Work::Expand(points.collect()));

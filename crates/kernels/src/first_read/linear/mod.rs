@@ -90,6 +90,7 @@ pub(super) fn read<V: Register>(
             let (mean, reply) = (tasks[request].points[row].mean, &mut replies[request].expansions);
             sums.expand(scan, &records[lane], mean, reply.row_mut(row));
             scan.centring.apply(mean, reply.row_mut(row));
+            replies[request].calls[row] = sums.calls(scan, &records[lane]);
         }
     }
     uncalled.finish(spare);
