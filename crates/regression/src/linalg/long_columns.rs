@@ -3,7 +3,7 @@
 //! Together they are far larger than a cache, so each function goes through them once, a block at a time.
 //! They use the widest vectors, without fused operations, and so give the same bits on any CPU.
 
-use super::{BLOCK, PackedTriangle, add_scaled, block_dot};
+use super::{BLOCK, PackedTriangle, add_scaled, block_dot, vectorised};
 
 /// A column is made orthonormal through the Gram matrix only if the terms of the result have at most this
 /// sum of squares. Derived: the first pass then leaves errors of about 1e-11, which the second removes.
@@ -14,7 +14,7 @@ const MAX_SQUARED_TERMS_OF_LAST_PASS: f64 = 2.0;
 /// Runs `work` for each block of the samples, with the widest vectors as far as it is inlined.
 #[inline(always)]
 fn for_each_block(samples: usize, mut work: impl FnMut(std::ops::Range<usize>)) {
-    pulp::Arch::new().dispatch(
+    vectorised(
         #[inline(always)]
         || {
             for start in (0..samples).step_by(BLOCK) {
@@ -54,7 +54,7 @@ pub(super) fn products(
         #[inline(always)]
         |block| {
             let (weighted, weights) = (&mut weighted[..block.len()], &weights[block.clone()]);
-            for (row, sums) in rows.iter().zip(&mut all) {
+            for (row, sums) in rows.iter().zip(&mut all).filter(|(_, sums)| !sums.is_empty()) {
                 for ((product, x), w) in weighted.iter_mut().zip(&row[block.clone()]).zip(weights) {
                     *product = x * w;
                 }

@@ -20,6 +20,12 @@ pub const BLOCK: usize = 256;
 /// A vector with one number for each column of a design. A usual design's needs no allocation.
 pub type ShortVector = smallvec::SmallVec<[f64; 16]>;
 
+/// Runs `work` with the processor's widest vectors, as far as its code is inlined.
+#[inline(always)]
+pub(crate) fn vectorised<T>(work: impl FnOnce() -> T) -> T {
+    pulp::Arch::new().dispatch(work)
+}
+
 /// Returns the inner product of two vectors. If one is longer, its extra entries are ignored.
 #[inline]
 pub fn dot(a: &[f64], b: &[f64]) -> f64 {

@@ -59,8 +59,7 @@ impl<'a> AnalysedData<'a> {
 
     /// Replaces each of `columns` by its least-squares residual on the own columns.
     pub(crate) fn remove_own_columns(&self, columns: &mut [Vec<f64>]) {
-        let regression = self.own.unweighted();
-        columns.iter_mut().for_each(|column| regression.residualise(column));
+        self.own.unweighted().residualise_all(columns);
     }
 
     /// Returns a linear combination of `columns`.

@@ -32,7 +32,7 @@ impl NullColumns {
                 let predictor = data.logistic_predictor(data.combine(&shared, &null.coefficients));
                 let regression =
                     data.own.weighted(LogisticTerms::of_all(&predictor, &data.outcome).2);
-                shared.iter_mut().for_each(|column| regression.residualise(column));
+                regression.residualise_all(&mut shared);
                 (data.outcome.clone(), predictor, regression)
             }
             Family::Linear => {

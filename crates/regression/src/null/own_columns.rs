@@ -10,7 +10,8 @@ use cofit_core::{Columns, SiteValues};
 use crate::MIN_INDEPENDENT_SHARE;
 use crate::elimination::Elimination;
 use crate::linalg::{
-    PackedTriangle, add_combinations, add_scaled, dot, dots, orthonormalise_leading, total,
+    PackedTriangle, add_combinations, add_scaled, cross_products, dot, dots,
+    orthonormalise_leading, total,
 };
 use crate::logistic::LogisticTerms;
 
@@ -300,17 +301,33 @@ impl OwnRegression<'_> {
     }
 
     /// Replaces `values` by their residuals.
-    pub(crate) fn residualise(&self, values: &mut [f64]) {
+    pub(crate) fn residualise(&self, values: &mut Vec<f64>) {
+        self.residualise_all(std::slice::from_mut(values));
+    }
+
+    /// Does that to several columns, which share the passes over the own ones.
+    pub(crate) fn residualise_all(&self, all: &mut [Vec<f64>]) {
         // The second pass removes the rounding error of the first, which grows with the values.
         for _ in 0..if self.own.rank() == 0 { 0 } else { 2 } {
-            let products = self.own.products(values, &self.weights);
-            let coefficients = self.gram.solve(&self.gram.split(&products).0, &[]);
-            match coefficients[..] {
-                [intercept] => values.iter_mut().for_each(|value| *value -= intercept),
-                _ => add_scaled(values, -1.0, &self.own.times(&coefficients)),
+            let with_numeric = cross_products(all, &self.own.numeric, &self.weights);
+            let solve = |(values, with_numeric): (&Vec<f64>, Vec<f64>)| {
+                let products = [self.own.indicator_products(values, &self.weights), with_numeric];
+                self.gram.solve(&self.gram.split(&products.concat()).0, &[])
+            };
+            let coefficients = Vec::from_iter(all.iter().zip(with_numeric).map(solve));
+            if self.own.rank() == 1 {
+                for (values, intercept) in all.iter_mut().zip(coefficients.concat()) {
+                    values.iter_mut().for_each(|value| *value -= intercept);
+                }
+            } else {
+                for (values, fitted) in all.iter_mut().zip(self.own.combinations(&coefficients)) {
+                    add_scaled(values, -1.0, &fitted);
+                }
             }
             for column in &self.weak {
-                add_scaled(values, -self.product(column, values), column);
+                for values in all.iter_mut().map(Vec::as_mut_slice) {
+                    add_scaled(values, -self.product(column, values), column);
+                }
             }
         }
     }

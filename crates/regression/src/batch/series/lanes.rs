@@ -9,12 +9,6 @@ use std::ops::{Add, AddAssign, Div, Mul, Neg, Sub, SubAssign};
 /// The number of rows that are computed together. Tuned for speed.
 pub(super) const LANES: usize = 8;
 
-/// Runs `work` with the processor's widest vectors, as far as its code is inlined.
-#[inline(always)]
-pub(super) fn vectorised<T>(work: impl FnOnce() -> T) -> T {
-    pulp::Arch::new().dispatch(work)
-}
-
 /// Is [`std::array::from_fn`], but is always inlined. `N` must not be zero.
 #[inline(always)]
 pub(super) fn from_fn<T: Copy, const N: usize>(mut entry: impl FnMut(usize) -> T) -> [T; N] {

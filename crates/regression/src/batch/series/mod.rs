@@ -24,13 +24,13 @@ mod verdict;
 use cofit_core::{CHUNK_VARIANTS, Estimate, Outcome, Row, SecureSum};
 
 use self::fit::{FitBuffers, SeriesFit};
-use self::lanes::vectorised;
 use self::round::Finding;
 use self::scan::Scan;
 use super::IterationBudget;
 use super::calls::GenotypeColumn;
 use super::context::{BatchContext, BatchError};
 use super::newton::NewtonFit;
+use crate::linalg::vectorised;
 use crate::p_value::{normal_estimate, student_log10p};
 use crate::{NullPoint, Partials, SeriesPoint, Task, Work, Workers};
 
