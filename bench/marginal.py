@@ -31,6 +31,8 @@ from oracle import Scan
 
 # A cluster is idle if its gateways and workers use less than this many cores for a second.
 MAX_IDLE_CORES = 0.2
+# Rows beyond this |Z| are mostly read twice, and a short variant list has more than a genome.
+MIN_ASSOCIATED_Z = 4
 
 
 class Cost(NamedTuple):
@@ -57,6 +59,10 @@ class Cost(NamedTuple):
     def gateway_microseconds(self) -> float:
         """Returns the mean gateway's CPU for each row."""
         return 1e6 * self.cpu["gateway"] / self.sites / self.counts["rows"]
+
+    def associated_percent(self) -> float:
+        """Returns the share of the estimates whose |Z| exceeds `MIN_ASSOCIATED_Z`."""
+        return 100 * self.counts["associated"] / self.counts["fitted"]
 
     def bytes_up(self) -> float:
         """Returns the mean site's upload for each row."""
@@ -97,8 +103,10 @@ def _count(cluster: Cluster, ids: list[str]) -> tuple[Counter[str], list[Path]]:
         status = cluster.scan_status(scan_id)
         counts.update(rows=status["published"], bytes=sum(status["bytes_up"].values()))
         with open(path, newline="") as file:
-            rows = csv.DictReader(file, delimiter="\t")
-            counts["dosages"] += sum(int(row["N"]) for row in rows if row["STATUS"] == "OK")
+            for row in csv.DictReader(file, delimiter="\t"):
+                if row["STATUS"] == "OK":
+                    is_associated = abs(float(row["BETA"])) > MIN_ASSOCIATED_Z * float(row["SE"])
+                    counts.update(dosages=int(row["N"]), fitted=1, associated=int(is_associated))
     return counts, results
 
 

@@ -12,6 +12,7 @@ is one analysed person at one variant that got an estimate. The columns are medi
     B            bytes that the mean site uploads for each row
     plan, start  CPU seconds of admission and null fits, and of the first job
     MB           the peak memory of any worker, gateway and coordinator
+    Z>4          the percentage of estimates with |Z| over 4, which cost more than the others
     refit        rows that were compared with the pooled fit
 
 With `--old`, two programs take turns, and all their rows are compared too. Exits 1 if a row is wrong.
@@ -56,6 +57,7 @@ COLUMNS = {
     "w MB": lambda cost: cost.peak["worker"] / 1e6,
     "g MB": lambda cost: cost.peak["gateway"] / 1e6,
     "c MB": lambda cost: cost.peak["coordinator"] / 1e6,
+    "Z>4": Cost.associated_percent,
 }
 
 

@@ -49,3 +49,18 @@ Float dosages take the projection.
 
 The time went to Gram-Schmidt, which streamed all earlier columns four times for each new one, in SSE2. Well-conditioned leading columns now go through Cholesky QR, and the rest as before.
 The loops over long columns use the widest vectors. Replaying the gateway's coefficients at the workers would have spared only them, whereas this also serves null fits and look-ups.
+Our first version still ran in SSE2, because its closure was not inlined. It gained 1.4 times.
+
+## The result
+
+These are ten of the week's scans at the largest site of `borealis`, replayed side by side in three turns on a heavily loaded Zen 5. The new figures include [the work on second reads](less-second-reading.md), sparse rows among it.
+
+| | before | after |
+|---|---|---|
+| first reads, in ns a dosage | 0.39, 0.39, 0.43 | 0.29, 0.30, 0.53 |
+| all the kernels | 0.67, 0.67, 0.73 | 0.54, 0.56, 0.99 |
+| building the designs, in seconds | 4.2, 3.5, 3.1 | 2.0, 1.8, 2.1 |
+| their memory, in MB | 327 | 303 |
+
+In the third turn even the unchanged counts took twice as long. A lone logistic scan gained nothing, since it now cuts two more planes. A one-thread worker still peaks at 1.19 GB for the week.
+Over half of a design is its rows of floats, which were left alone. What remains of building is mostly waiting for memory, in passes such as those of refitting the site's own coefficients.
