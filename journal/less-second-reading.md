@@ -1,7 +1,7 @@
 # Less work in second reads
 
 The largest site's workers set the week's pace, and the loops of [their second reads](second-reads.md) had little left. The aim was to cut that time to a third by doing less.
-**We reached about two thirds on `borealis`, and five sixths on `diverse`.**
+**That was missed.** In replays we reached about 70% on `borealis` and 85% on `diverse`, and a whole week on a quiet machine with AVX2 showed no gain.
 
 ## How it was measured
 
@@ -37,6 +37,20 @@ It serves about half of the reads by a site's own choice. Our first version gave
 Allowing the estimate 2.6 or 3.2 times a worker's slack, instead of 2, failed 18 and 61 more verdicts, so it gets 1.8. In 1,087 estimates on hostile cohorts, the true error was at most 0.28 of the slack.
 
 **The roofline.** A C loop that only fetches carriers' rows of 30 scans took 4 to 5 ns a row on that machine, with any prefetch hint or distance. So a carrier now mostly waits for memory, and the next gain is a shorter row.
+
+**With AVX2** the replay's sparse expansions fell from 0.073 to 0.040 ns. Its second reads fell only from 0.133 to 0.125 ns on `borealis`, and from 0.88 to 0.80 on `diverse`.
+The smallest site's rose from 0.42 to 0.49 ns on `borealis`, although its total did not.
+
+`bench/week.py` then ran with and without all four changes, in turn, on a quiet AMD EPYC with AVX2 only. It had 30 scans, own PCs and 4,096 variants, or 8,192 for the small cohort.
+The three workloads ran at once, and their noise exceeds the gain of about 5% that the replays predict.
+
+| all workers' ns a dosage | without | with |
+|---|---|---|
+| `borealis` | 1.10, 1.02, 1.18 | 1.14, 1.23, 1.11 |
+| `diverse` | 2.99, 2.50, 2.59 | 2.75, 3.03, 2.73 |
+| `borealis`, 40,000 people | 12.1, 11.7, 11.3 | 13.3, 11.3, 11.5 |
+
+Bytes a row changed by about 1% at most.
 
 ## Why not more
 
