@@ -108,6 +108,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [copying-the-log](copying-the-log.md) | How does the coordinator copy its log, and whom does it believe? |
 | [keepers](keepers.md) | Which sites keep a scan's rows, and what does that cost? |
 | [refilling-the-database](refilling-the-database.md) | How does a coordinator's database heal, and what replaced the code that served damaged copies? |
+| [review-of-caches](review-of-caches.md) | Do reading ahead, stored null fits, merged rounds and hundreds of scans keep the promises? |
 | [promises-under-change](promises-under-change.md) | Do the promises hold while nodes fail and the data and members change? |
 | [outside-check-of-the-ledger](outside-check-of-the-ledger.md) | Does the ledger that the sites keep survive lost disks, as seen from outside? |
 | [the charter's history](charter-history.md) | Who may amend the charter, and how do results outlive its members? |

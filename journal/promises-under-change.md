@@ -10,7 +10,7 @@ Nine sites with two workers each hold 80,000 variants, since a job takes several
 Seven threads submit scans, lists of traits, studies and look-ups, and another approves. Some requests are sent twice, while the link to one coordinator stalls.
 Two faults run at a time: the usual ones, and lost databases, lost histories, dead shards and sites that restart in turn.
 
-The inputs change eight times. The first three changes have no faults, because a restart forgets the null fits that must not be reused. Each change leaves a copy of
+The inputs change eight times. The first three changes have no faults, because a lost disk takes the null fits that must not be reused. Each change leaves a copy of
 the inputs. All refitted rows of a scan must match **one** copy that was in force between its submission and its first row. The run ends by emptying the databases and exporting every scan.
 
 | promise | where | check |

@@ -1,6 +1,6 @@
 """Records analysts at work while nodes fail and the consortium changes, and checks the promises.
 
-    .venv/bin/python bench/promises FOLDER [--seed 1] [--standby]     about five minutes
+    .venv/bin/python bench/promises FOLDER [--seed 1] [--standby]     about six minutes
     .venv/bin/python bench/promises FOLDER --check-only [--stride 1]  judges that record again
 
 It exits with 0 only if every promise held and every planted error was caught. It builds on
@@ -29,12 +29,13 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--faults", type=int, default=7, help="how many accompany each change")
     parser.add_argument("--standby", action="store_true", help="a database for each coordinator")
+    parser.add_argument("--fill-disks", action="store_true", help="needs the right to mount")
     parser.add_argument("--stride", type=int, default=16, help="refit one variant in so many")
     parser.add_argument("--check-only", action="store_true")
     options = parser.parse_args()
     folder = options.folder.resolve()
     if not options.check_only:
-        season.run(folder, options.seed, options.faults, options.standby)
+        season.run(folder, options.seed, options.faults, options.standby, options.fill_disks)
 
     judge = Judge(folder, options.stride)
     problems = judge.problems()

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from e2e.cluster import until
 from faults.client import UNDER_WAY
 from faults.rig import Rig
 
@@ -19,6 +20,10 @@ TRAITS = ["disease", "height", "rare_disease"]
 HELD_TRAIT = "bmi"
 REGIONS = ["21,22", "22", "20,21"]
 ON_LOSS = [[], *(["--site-timeout", "3s", "--on-site-loss", what] for what in ("reduce", "refuse"))]
+CODINGS = [[], [], ["--coding", "dominant"], ["--coding", "recessive"]]
+# The traits of a data freeze, which are all submitted at once.
+CROWD = [f"trait{number}" for number in range(200)]
+CROWD_REGION = "21"
 PATIENCE_S = 60
 
 
@@ -27,6 +32,10 @@ def can_go_on(status: dict) -> bool:
     if status["state"] == "incomplete":
         return not re.search("submit (it|the scan) again", status["reason"])
     return status["state"] in (*UNDER_WAY, "held")
+
+
+def has_ended(status: dict) -> bool:
+    return not can_go_on(status)
 
 
 class Analysts:
@@ -72,7 +81,10 @@ class Analysts:
             list(pool.map(export, self._list() or []))
 
     def request(self, draw: random.Random, traits: int = 1) -> list:
-        what = ["--pheno", *draw.sample(TRAITS, traits), *draw.choice(MODELS + MODELS[:1])]
+        chosen = draw.sample(TRAITS, traits)
+        what = ["--pheno", *chosen, *draw.choice(MODELS + MODELS[:1])]
+        what += draw.choice(CODINGS) if traits == 1 else []
+        what += ["--case-freq"] if chosen == ["disease"] else []
         return [*what, "--region", draw.choice(REGIONS), *draw.choice(ON_LOSS), *self._key()]
 
     def submit(self, *words: object) -> list[str]:
@@ -83,6 +95,20 @@ class Analysts:
                 return call.accepted
             time.sleep(1)
         return []
+
+    def submit_long_scans(self) -> list[str]:
+        """A logistic and a linear scan of every variant, which workers can read ahead."""
+        requests = (["disease", "--case-freq"], ["height", "--heterogeneity"])
+        asked = (self.submit("--pheno", *words, *MODELS[0], *self._key()) for words in requests)
+        return [scan for scans in asked for scan in scans]
+
+    def wait_for(self, scans: list[str], holds: Callable[[dict], bool], count: int) -> None:
+        """Waits until `holds` is true of the status of so many of these scans."""
+
+        def are_enough() -> bool:
+            return sum(holds(scan) for scan in self._list() or [] if scan["id"] in scans) >= count
+
+        until(are_enough, f"{count} scans", 5 * PATIENCE_S, interval_s=0.5)
 
     def follow(self, scan: str, draw: random.Random, pace_s: float = 0.5) -> None:
         """Watches a scan until it ends or patience does, and exports it on the way."""

@@ -2,6 +2,7 @@
 
 import copy
 import math
+import multiprocessing
 import re
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -9,12 +10,13 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
-from analysts import HELD_TRAIT, can_go_on
+import analyses
+from analysts import CROWD, HELD_TRAIT, can_go_on
 from faults import audit, checker
-from faults.history import Export, History, ScanHistory
-from faults.record import Call
-from oracle import Derived, compare
-from scans import Inputs, SeasonRecord, read_inputs
+from faults.history import Export, ScanHistory
+from faults.record import Call, Record
+from oracle import Derived, Model
+from scans import Inputs, SeasonHistory, SeasonRecord, read_inputs
 
 # The usual checks that hold whatever changes, for the whole record and for each scan's own inputs.
 OF_THE_RECORD = [
@@ -36,18 +38,20 @@ OF_EACH_SCAN = [
 ]
 # How long a coordinator may take to read its amended charter.
 AMENDMENT_DELAY_S = 3
-# A scan of every variant has its rows refitted this much more sparsely.
+# A scan of every variant, or one of the crowd, has its rows refitted this much more sparsely.
 LONG_SCAN_THINNING = 8
+REFITTING_PROCESSES = 4
 
 
 class Judge:
     def __init__(self, folder: Path, stride: int) -> None:
         self.record, self.stride = SeasonRecord(folder / "record"), stride
-        self.history, self.inputs = History(self.record), read_inputs(folder)
+        self.history, self.inputs = SeasonHistory(self.record), read_inputs(folder)
         self.attempts = self.record.attempts()
         self._matched: dict[tuple, set[str]] = {}
         # For each scan, the inputs that its rows fit best, and how they differ from that fit.
-        self.fits = {scan.id: self.best_fit(scan) for scan in self.history.scans}
+        self.fits = dict(self._fit_all())
+        self.leads = list(self.tested_leads())
 
     def problems(self) -> dict[str, list[str]]:
         data = self.inputs[0].data()
@@ -58,6 +62,7 @@ class Judge:
         for check in (
             self.rows_match_the_pooled_fit_of_their_time,
             self.scans_of_the_same_inputs_agree,
+            self.leads_have_the_right_tests,
             self.a_request_gives_one_set_of_scans,
             self.look_ups_give_the_published_rows,
             self.held_scans_wait_for_an_approver,
@@ -92,6 +97,16 @@ class Judge:
             alone.sites = {site for group in inputs.groups for site in group}
             yield from check(alone, inputs.data(scan.submit.option("--region")))
 
+    def _fit_all(self) -> Iterator[tuple[str, tuple[Inputs, list[str]]]]:
+        """Forked processes inherit the judge and its data. Each takes all scans of one analysis."""
+        _forked[:] = [self, *(inputs.data() for inputs in self.inputs)]
+        models = dict.fromkeys(scan.analysis for scan in self.history.scans)
+        with multiprocessing.get_context("fork").Pool(REFITTING_PROCESSES) as pool:
+            for fits, refitted, worst in pool.imap(_fit_scans_of, models):
+                self.history.refitted += refitted
+                self.history.worst_error = max(self.history.worst_error, worst)
+                yield from ((scan, (self.inputs[at], problems)) for scan, at, problems in fits)
+
     def best_fit(self, scan: ScanHistory) -> tuple[Inputs, list[str]]:
         fits = []
         for inputs in reversed([inputs for inputs in self.inputs if inputs.may_be_those_of(scan)]):
@@ -105,7 +120,8 @@ class Judge:
         if not scan.exports:
             return []
         export = scan.exports[-1][1]
-        stride = self.stride * (1 if scan.submit.option("--region") else LONG_SCAN_THINNING)
+        is_thinned = scan.analysis.pheno in CROWD or not scan.submit.option("--region")
+        stride = self.stride * (LONG_SCAN_THINNING if is_thinned else 1)
         analysis = replace(scan.analysis, groups=tuple(map(tuple, inputs.groups)))
         matched = self._matched.setdefault((inputs, analysis), set())
 
@@ -117,7 +133,7 @@ class Judge:
         if not (rows := [export.row(line) for line in lines if line not in matched]):
             return []
         data = Derived(inputs.data(), analysis, withdrawn=inputs.withdrawn)
-        report = compare(data, analysis, rows, site_sets="any", partial=True, jobs=1)
+        report = analyses.refit(data, analysis, rows)
         if not report.problems:
             matched.update(lines)
             self.history.refitted += len(rows)
@@ -132,15 +148,34 @@ class Judge:
 
     def scans_of_the_same_inputs_agree(self) -> Iterator[str]:
         """This covers the rows that are not refitted: each estimate is within 1e-6 of one truth."""
-        first: dict[tuple, tuple[str, float, float]] = {}
+        by_model: dict[tuple, dict[tuple, tuple[str, float, float]]] = {}
         for scan in (scan for scan in self.history.scans if scan.exports):
             export, inputs = scan.exports[-1][1], self.fits[scan.id][0]
+            first = by_model.setdefault((inputs, replace(scan.analysis, case_freq=False)), {})
             for row in (export.row(line) for line in export.published if "\tOK\t" in line):
-                key = (inputs, scan.analysis, row["ID"], row["SITES"])
+                key = (row["ID"], row["SITES"])
                 beta, se = float(row["BETA"]), float(row["SE"])
                 other, other_beta, other_se = first.setdefault(key, (scan.id, beta, se))
                 if max(abs(beta - other_beta), abs(se - other_se)) > 2e-6:
                     yield f"{scan.id} and {other} differ at {row['ID']}"
+
+    def tested_leads(self) -> Iterator[tuple[ScanHistory, list[dict]]]:
+        """Each export that has tests of heterogeneity, as its significant and its tested rows."""
+        for scan in (scan for scan in self.history.scans if "--heterogeneity" in scan.submit.words):
+            for name in {call.export for call, _ in scan.exports}:
+                export = Export(Record.export(self.record, name))
+                if "HET_Q" in export.columns:
+                    rows = (export.row(line) for line in export.lines if "\tOK\t" in line)
+                    yield scan, [r for r in rows if r["HET_Q"] != "NA" or float(r["LOG10P"]) > 7]
+
+    def wrong_tests(self, scan: ScanHistory, rows: list[dict]) -> Iterator[str]:
+        inputs = self.fits[scan.id][0]
+        data = Derived(inputs.data(), scan.analysis, withdrawn=inputs.withdrawn)
+        return analyses.heterogeneity_problems(data, scan.analysis, rows)
+
+    def leads_have_the_right_tests(self) -> Iterator[str]:
+        for scan, rows in self.leads:
+            yield from (f"{scan.id}: {problem}" for problem in self.wrong_tests(scan, rows))
 
     def a_request_gives_one_set_of_scans(self) -> Iterator[str]:
         for key, calls in self.attempts.items():
@@ -159,7 +194,10 @@ class Judge:
             found, wanted = set(), set(call.option("--variants").split(","))
             for scan, _, _, line in (line.split("\t", 3) for line in table.published):
                 found.add((scan, line.split("\t", 3)[2]))
-                if scan in scans and line not in scans[scan].exports[-1][1].published:
+                if scan not in scans:
+                    continue
+                last, row = scans[scan].exports[-1][1], table.row(f"\t\t\t{line}")
+                if "\t".join(row[name] for name in last.columns) not in last.published:
                     yield f"the look-up at {call.start:.1f} has a row that {scan} lacks: {line}"
             for scan in scans.values():
                 for export in [e for c, e in scan.exports if c.end < call.start][-1:]:
@@ -225,6 +263,18 @@ class Judge:
                     yield f"{scan.id} was never exported whole"
             elif can_go_on(last) or not (stopped if last["state"] == "cancelled" else changed):
                 yield f"{scan.id} ended as {last['state']}: {last.get('reason')}"
+
+
+_forked: list = []
+
+
+def _fit_scans_of(model: Model) -> tuple[list[tuple[str, int, list[str]]], int, float]:
+    judge, history, fits = _forked[0], _forked[0].history, []
+    history.refitted = 0
+    for scan in (scan for scan in history.scans if scan.analysis == model):
+        inputs, problems = judge.best_fit(scan)
+        fits.append((scan.id, judge.inputs.index(inputs), problems))
+    return fits, history.refitted, history.worst_error
 
 
 def _is_bens(call: Call) -> bool:

@@ -41,13 +41,35 @@ def caught(judge: Judge) -> dict[str, bool]:
         late = replace(scan, submit=replace(scan.submit, start=start), statuses=[])
         return bool(judge.best_fit(late)[1])
 
+    tests = ((one, row) for one, rows in judge.leads for row in rows if row["HET_Q"] != "NA")
+    tested, lead = next(tests)
+    lead = {**lead, "HET_Q": str(float(lead["HET_Q"]) + 1)}
+
+    def is_refuted(option: str, change: Callable[[ScanHistory], ScanHistory]) -> bool:
+        scans = (one for one in judge.history.scans if option in one.submit.words and one.exports)
+        return any(judge.best_fit(change(one))[1] for one in scans if not judge.fits[one.id][1])
+
     return {
+        "a HET_Q that is 1 off": any(judge.wrong_tests(tested, [lead])),
+        "recessive rows for dominant ones": is_refuted("recessive", _as_dominant),
+        "the frequency of controls for that of cases": is_refuted("--case-freq", _swap_frequencies),
         "a lost row": is_seen(checker.published_rows_are_never_lost, lost),
         "a changed row": is_seen(checker.published_rows_never_change, changed),
         "a lost scan": is_seen(checker.accepted_scans_are_kept_once, replace(scan, id="lost")),
         "a BETA that is 3e-6 off": bool(judge.best_fit(changed)[1]),
         "rows of the inputs before new genotypes": moved("new genotypes"),
     }
+
+
+def _as_dominant(scan: ScanHistory) -> ScanHistory:
+    return replace(scan, analysis=replace(scan.analysis, coding="dominant"))
+
+
+def _swap_frequencies(scan: ScanHistory) -> ScanHistory:
+    call, export = scan.exports[-1]
+    lines = ("{0}\t{2}\t{1}".format(*line.rsplit("\t", 2)) for line in export.lines)
+    edited = Export("\n".join(["\t".join(export.columns), *lines]).encode())
+    return replace(scan, exports=[(call, edited)])
 
 
 def _with_last_export(scan: ScanHistory, line: str, instead: str | None) -> ScanHistory:

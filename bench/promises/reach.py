@@ -1,7 +1,9 @@
 """How often a season reached each mechanism, by the nodes' logs. A zero means it went untested."""
 
+import json
 from collections import defaultdict
 
+from analysts import CROWD
 from faults.audit import read_jobs
 from faults.history import Export
 from judge import Judge
@@ -29,7 +31,20 @@ def counts(judge: Judge) -> dict[str, int]:
     def is_reduced(export: Export) -> bool:
         return any(len(sites.split(",")) < len(history.sites) for sites in export.site_sets)
 
+    def estimates(option: str) -> list[str]:
+        asked = (scan for scan in history.scans if option in scan.submit.words and scan.exports)
+        return [line for scan in asked for line in scan.exports[-1][1].lines if "\tOK\t" in line]
+
+    reads = json.loads((history.folder / "reads-ahead.json").read_text())
+    lists = [call.answer["scans"] for call in history.calls if call.verb == "list" and call.ok]
+    crowd = [scan for scan in history.scans if scan.analysis.pheno in CROWD]
     return {
+        **{f"reads ahead {stage}, at two sites": reads.get(stage, 0) for stage in ("made", "used")},
+        "scans running at once": max(sum(s["state"] == "running" for s in x) for x in lists),
+        "scans of the crowd with rows": sum(bool(scan.exports) for scan in crowd),
+        "estimates under a coding": len(estimates("--coding")),
+        "frequencies in cases": sum(not line.endswith("NA") for line in estimates("--case-freq")),
+        "leads tested": sum(row["HET_Q"] != "NA" for _, rows in judge.leads for row in rows),
         **{what: sum(phrase in line for line in lines) for what, phrase in PHRASES.items()},
         "jobs resumed from saved rounds": sum(min(j[0].rounds, default=0) > 0 for j in distinct),
         "jobs of several scans": sum(len(set(members)) > 1 for members in scans),

@@ -5,12 +5,14 @@ import json
 import math
 import zlib
 from dataclasses import dataclass, replace
-from functools import cache
+from functools import cache, partial
 from pathlib import Path
 
-from faults.history import ScanHistory
+import pandas as pd
+from faults.history import History, ScanHistory
 from faults.record import Call, Record
-from oracle import Data
+from oracle import Data, Model
+from oracle.data import Site
 
 
 class SeasonRecord(Record):
@@ -25,6 +27,13 @@ class SeasonRecord(Record):
             others.append(replace(first, start=min(call.start for call in calls)))
         return others
 
+    def export(self, name: str) -> bytes:
+        """Leaves out the last three columns if they are the tests that follow a scan's rows."""
+        content = super().export(name)
+        if not content.partition(b"\n")[0].endswith(b"\tHET_Q\tHET_DF\tHET_P"):
+            return content
+        return b"\n".join(line.rsplit(b"\t", 3)[0] for line in content.splitlines())
+
     def attempts(self) -> dict[str, list[Call]]:
         found: dict[str, list[Call]] = {}
         for call in super().calls():
@@ -32,6 +41,12 @@ class SeasonRecord(Record):
                 key = call.option("--request-key") or call.option("--name")
                 found.setdefault(key, []).append(_as_scans(call))
         return found
+
+
+class SeasonHistory(History):
+    def _analysis(self, submit: Call, trait: str) -> Model:
+        options = {"coding": submit.option("--coding"), "case_freq": "--case-freq" in submit.words}
+        return Model(**vars(super()._analysis(submit, trait)), **options)
 
 
 def _as_scans(call: Call) -> Call:
@@ -74,6 +89,16 @@ def _genotypes(folder: Path) -> tuple:
 
 
 @cache
+def _table(site: Site) -> pd.DataFrame:
+    header = (site.folder / "phenotypes.tsv").read_text().partition("\n")[0]
+    return Site.phenotypes(site, header.split("\t")[1:])
+
+
+def _phenotypes(site: Site, names: list[str]) -> pd.DataFrame:
+    return _table(site)[names]
+
+
+@cache
 def _data(folder: Path, region: str | None) -> Data:
     if region is None:
         key = _genotypes(folder)
@@ -83,6 +108,7 @@ def _data(folder: Path, region: str | None) -> Data:
         data.sites = {name: copy.copy(site) for name, site in data.sites.items()}
         for name, site in data.sites.items():
             site.folder = folder / "sites" / name
+            site.phenotypes = partial(_phenotypes, site)
         return data
     part, chromosomes = copy.copy(_data(folder, None)), region.split(",")
     listed = _data(folder, None).listed.items()

@@ -15,17 +15,21 @@ from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 
-from analysts import HELD_TRAIT, MODELS, PATIENCE_S, Analysts
+import numpy as np
+import pandas as pd
+from analysts import CROWD, CROWD_REGION, HELD_TRAIT, MODELS, PATIENCE_S, Analysts, has_ended
 from e2e.cluster import cofit, until
 from e2e.cohorts import plink2, read_phenotypes, write_phenotypes
 from faults.cohorts import draw_cohorts
-from faults.nemesis import DISKS, Nemesis, Step
-from faults.rig import Rig
+from faults.nemesis import DISKS, LINK_BYTES_PER_S, Nemesis, Step
+from faults.rig import Rig, repeating
 from faults.shards import WatchedSite
+from idle_workers import IdleWorkers
 
 # A job takes several batches only while a scan has 65,536 variants left.
 SITES, PEOPLE, VARIANTS = 10, 3000, 80_000
 SHARDED, WITHDRAWING, EDITING, LEAVING, JOINING = "site01", "site02", "site03", "site09", "site10"
+ABSENT = "site05"
 
 
 class AuditedRig(Rig):
@@ -59,6 +63,10 @@ class Faults(Nemesis):
             self._steps += self.draw.sample(deck, len(deck))
         steps, self._steps = self._steps[:count], self._steps[count:]
         return steps
+
+    def deal(self, *steps: Step) -> None:
+        """These faults come next."""
+        self._steps[:0] = steps
 
     @contextmanager
     def holding(self, *names: str) -> Iterator[None]:
@@ -102,9 +110,10 @@ class Faults(Nemesis):
 
 
 class Season:
-    def __init__(self, rig: Rig, seed: int, standby: bool) -> None:
-        self.rig, self.draw, self.standby = rig, random.Random(seed), standby
+    def __init__(self, rig: Rig, seed: int, standby: bool, idle: IdleWorkers) -> None:
+        self.rig, self.draw, self.standby, self.idle = rig, random.Random(seed), standby, idle
         self.faults, self.withdrawn = Faults(rig, seed, standby), []
+        self.long_scans: list[str] = []
         self._people = (f"s2p{number}" for number in itertools.count(2))
         self.faults.back_up().fault()
         with self.changing("the start"):
@@ -130,7 +139,7 @@ class Season:
             striking.result()
 
     def play_calmly(self, *changes: Callable[[], None]) -> None:
-        """With no restart in between, the sites still have a null fit from before each change."""
+        """With no disk lost, the sites still have a null fit from before each change."""
         self._scan_to_its_end()
         for change in changes:
             print(time.strftime("%X"), change.__name__, "without faults", flush=True)
@@ -153,6 +162,60 @@ class Season:
         draft = self._folder(WITHDRAWING) / "draft"
         draft.write_text("".join(f"{person}\n" for person in people))
         draft.replace(draft.with_name("withdrawn.txt"))
+
+    @contextmanager
+    def _narrow_link(self) -> Iterator[None]:
+        """Keeps scans from ending too soon on a fast machine."""
+        link = self.rig.network.links[ABSENT]
+        usual, link.bytes_per_s = link.bytes_per_s, LINK_BYTES_PER_S
+        yield
+        link.bytes_per_s = usual
+
+    @contextmanager
+    def _read_ahead(self) -> Iterator[list[str]]:
+        """Yields long scans that wait for an absent site, once workers have read some ahead."""
+        scans = self.analysts.submit_long_scans()
+
+        def have_reads() -> bool:
+            return all(any(self.idle.stored_bytes(site)) for site in (SHARDED, WITHDRAWING))
+
+        with self._narrow_link():
+            self.analysts.wait_for(scans, lambda scan: scan["published"] > 0, len(scans))
+        with self.rig.dead(f"{ABSENT}-gateway"):
+            until(have_reads, "reads ahead", PATIENCE_S, interval_s=0.2)
+            yield scans
+
+    def withdraw_after_reading_ahead(self) -> None:
+        with self._read_ahead():
+            self.withdraw()
+            are_dropped = lambda: not any(self.idle.stored_bytes(WITHDRAWING))
+            until(are_dropped, "the withdrawal to drop the reads", PATIENCE_S, interval_s=0.1)
+
+    def edit_after_reading_ahead(self) -> None:
+        """The scans go on with what was read, while the edited values get designs of their own."""
+        with self._read_ahead() as scans:
+            self.rig.restart(f"{SHARDED}-gateway", f"{WITHDRAWING}-gateway")
+            self.correct_phenotypes()
+            self.rig.client.run("scan", "cancel", scans[0], timeout_s=PATIENCE_S)
+            self.rig.client.resume(scans[0])
+        self.long_scans = scans
+
+    def play_with_a_crowd(self) -> None:
+        """The faults begin once half of the crowd has been planned."""
+        print(time.strftime("%X"), len(CROWD), "scans at once", flush=True)
+        words = ["--pheno", *CROWD, *MODELS[1], "--region", CROWD_REGION, "--request-key", "crowd"]
+        scans = self.analysts.submit(*words)
+        with self._narrow_link():
+            self.analysts.wait_for(scans, lambda scan: scan["state"] != "queued", len(scans) // 2)
+        self.rig.restart(self.rig.holder(scans[0]))
+        self.faults.deal(self.faults.restart_sites(), self.faults.lose_database())
+        with ThreadPoolExecutor(1) as pool:
+            striking = pool.submit(self.faults.run, 2)
+            for scan in self.draw.sample(scans, 5):
+                self.rig.client.run("scan", "cancel", scan, timeout_s=PATIENCE_S)
+            striking.result()
+        self.analysts.stop()
+        self.analysts.wait_for(scans, has_ended, len(scans))
 
     def withdraw(self) -> None:
         with self.changing("a withdrawal"):
@@ -214,7 +277,7 @@ class Season:
         """A site stays away until a scan has rows without its group."""
         client, words = self.rig.client, ["--pheno", "height", *MODELS[0], "--region", "22"]
         words += ["--site-timeout", "3s", "--on-site-loss", "reduce", "--request-key", "reduced"]
-        with self.rig.dead("site05-gateway"):
+        with self.rig.dead(f"{ABSENT}-gateway"):
             (scan,) = self.analysts.submit(*words)
             has_rows = lambda: (client.status(scan) or {}).get("published")
             until(has_rows, "rows on fewer sites", 2 * PATIENCE_S, interval_s=0.5)
@@ -264,6 +327,12 @@ class Season:
 
 def draw_data(folder: Path, seed: int) -> Path:
     data = draw_cohorts(folder / "data", seed, SITES, PEOPLE, VARIANTS)
+    draw = np.random.default_rng(seed)
+    for site in sorted((data / "sites").iterdir()):
+        table = read_phenotypes(site)
+        crowd = pd.DataFrame(draw.normal(size=(len(table), len(CROWD))).round(3), columns=CROWD)
+        crowd[CROWD[::2]] = (crowd[CROWD[::2]] > 0.5).astype(int)
+        write_phenotypes(site, table.join(crowd))
     (data / "sites" / JOINING).rename(folder / JOINING)
     table = read_phenotypes(data / "sites/site04")
     table.loc[3, HELD_TRAIT] = 300
@@ -271,21 +340,27 @@ def draw_data(folder: Path, seed: int) -> Path:
     return data
 
 
-def run(folder: Path, seed: int, faults: int, standby: bool) -> None:
+def run(folder: Path, seed: int, faults: int, standby: bool, fill_disks: bool) -> None:
     options = {"standby": True} if standby else {"coordinators": 2}
+    options |= {"small_disks": [f"{WITHDRAWING}-gateway"]} if fill_disks else {}
     with AuditedRig(draw_data(folder, seed), folder, workers=2, **options) as rig:
         WatchedSite(rig.cluster, SHARDED, [[0, 2], [1, 2]])
-        season = Season(rig, seed, standby)
-        try:
-            season.play_calmly(season.withdraw, season.correct_phenotypes, season.forget)
+        idle = IdleWorkers(rig, [SHARDED, WITHDRAWING])
+        season = Season(rig, seed, standby, idle)
+        with repeating(idle.poll), ExitStack() as ending:
+            ending.callback(season.analysts.stop)
+            changes = [season.withdraw_after_reading_ahead, season.edit_after_reading_ahead]
+            season.play_calmly(*changes, season.forget)
             season.lose_a_site()
-            changes = [season.withdraw_and_lose_the_list, season.correct_phenotypes, season.revoke]
+            season.play(season.revoke, faults)
+            season.analysts.wait_for(season.long_scans, has_ended, len(season.long_scans))
+            changes = [season.withdraw_and_lose_the_list, season.correct_phenotypes]
             for change in [*changes, season.forget, season.replace_genotypes]:
                 season.play(change, faults)
             season.exchange_members()
             season.play(season.freeze, faults)
-        finally:
-            season.analysts.stop()
+            season.play_with_a_crowd()
+        (rig.record.folder / "reads-ahead.json").write_text(json.dumps(idle.reads))
         print(time.strftime("%X"), "the faults have ended", flush=True)
         season.analysts.finish()
         dead = [node["name"] for node in rig.cluster.nodes(pid=None)]

@@ -6,9 +6,11 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
-from e2e.cluster import NO_ADMISSION, Cluster, pause, synth, until
+from e2e.cluster import NO_ADMISSION, Cluster, cofit, pause, synth, until
+from e2e.cohorts import plink2
 from e2e.ports import free_port
 from e2e.settings import amend
+from oracle import Data, Scan, compare
 
 from .shards import WatchedSite, metrics_at
 
@@ -100,3 +102,24 @@ def test_a_withdrawal_while_the_gateway_is_down_drops_the_reads(cluster, workers
             "the reads to be dropped",
         )
     assert cluster.outcome(scan)["state"] == "failed"
+
+
+def test_reads_of_replaced_genotypes_are_not_used_for_the_same_design(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=1500, variants=20_000)
+    stem, new = data / "sites/site01/genotypes", tmp_path / "reordered"
+    header, *people = stem.with_suffix(".psam").read_text().splitlines(keepends=True)
+    new.write_text("".join([header, *people[:40][::-1], *people[40:]]))
+    plink2("--pfile", stem, "--indiv-sort", "file", new, "--make-pgen", "--out", new)
+    with Cluster(data, tmp_path / "state", NO_ADMISSION, workers=1, threads=1) as cluster:
+        worker = WatchedWorker(cluster, "site01-worker-1")
+        WatchedSite(cluster, "site01")
+        with read_ahead(cluster, [worker]):
+            cluster.kill("site01-gateway")
+            new.with_suffix(".pgen").replace(stem.with_suffix(".pgen"))
+            cofit("import", "--gateway", cluster.config("site01-gateway"))
+            assert worker.metric("cofit_worker_read_ahead_bytes")
+            cluster.start("site01-gateway")
+        freeze = ("freeze", "--variants", cluster.state / "variants.tsv")
+        cofit(*freeze, "--profile", cluster.state / "approver.toml")
+        rows = cluster.scan(*MODEL)
+    compare(Data(data), Scan("disease", ["age", "sex"]), rows, sample=200, jobs=1).require()

@@ -6,6 +6,7 @@ import shutil
 import pytest
 from e2e.cluster import cofit
 from e2e.same_fit import assert_same_fit
+from oracle import read_results
 
 from .consortia import ARCHIVES, name_of, stored_consortium
 from .fixture import files_under
@@ -31,6 +32,16 @@ def check_exports(cluster):
             cluster.run("verify", export)
 
 
+def check_look_up(cluster):
+    """No earlier release had the index with which a look-up finds its batches."""
+    expected = read_results(cluster.fixture / "expected/linear.tsv")
+    names, out = cluster.state / "names.txt", cluster.state / "found.tsv"
+    names.write_text("".join("{CHROM}:{POS}:{REF}:{ALT}\n".format(**row) for row in expected))
+    cluster.run("lookup", names, "--out", out)
+    found = [row for row in read_results(out) if row["SCAN"] == cluster.scans["linear"]["id"]]
+    assert [{name: row[name] for name in expected[0]} for row in found] == expected
+
+
 def stored_chunks(cluster):
     paths = list(cluster.state.glob("state/*-gateway/store/chunks.*"))
     assert paths
@@ -42,6 +53,7 @@ def test_exports_are_unchanged_and_the_stores_give_the_same_rows_again(cluster):
     before = stored_chunks(cluster)
     with cluster:
         check_exports(cluster)
+        check_look_up(cluster)
         rows = cluster.scan(*cluster.scans["linear"]["arguments"]).read_text()
     assert stored_chunks(cluster) == before
     assert_same_fit(rows, (cluster.fixture / "expected/linear.tsv").read_text())
@@ -65,6 +77,7 @@ def test_its_backup_restores(cluster):
     cluster.run("ledger", "restore", "--ledger", ledger, cluster.fixture / "backup")
     with cluster:
         check_exports(cluster)
+        check_look_up(cluster)
 
 
 @only("standard", "strict")
