@@ -64,3 +64,6 @@ These are ten of the week's scans at the largest site of `borealis`, replayed si
 
 In the third turn even the unchanged counts took twice as long. A lone logistic scan gained nothing, since it now cuts two more planes. A one-thread worker still peaks at 1.19 GB for the week.
 Over half of a design is its rows of floats, which were left alone. What remains of building is mostly waiting for memory, in passes such as those of refitting the site's own coefficients.
+
+Against `8e607596` on the same machine, over all processes, a lone quantitative scan took 1.02, 1.07 and 0.87 times less CPU, and one with 10% cases 1.04, 1.07 and 0.82.
+An earlier run had shown 1.8 and 2.2, but only because the workers read ahead before the benchmark's clock started.
