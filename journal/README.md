@@ -61,6 +61,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [counting-every-site](counting-every-site.md) | When does a site add nothing to a total, and how is that prevented? |
 | [parts-of-variants](parts-of-variants.md) | How are codings and case frequencies computed, and what may they reveal? |
 | [review-of-optional-analyses](review-of-optional-analyses.md) | What did a second reader get out of codings, case frequencies and heterogeneity? |
+| [review-of-offsets-and-pcs](review-of-offsets-and-pcs.md) | What did a second reader get out of polygenic offsets and site PCs? |
 | [model-options](model-options.md) | How do offsets, strata and conditioning avoid new leaks? |
 | [founder-variants](founder-variants.md) | How is a variant withheld when one site has nearly all its alleles, and what does imputation noise hide? |
 | **Fitting** | |

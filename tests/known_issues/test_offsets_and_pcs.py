@@ -1,0 +1,51 @@
+"""What `--polygenic` and `--site-pcs` show in differences of scans."""
+
+import numpy as np
+from e2e.genetic_cohort import GeneticCohort
+
+from .marker import known_issue, require
+
+UNTOUCHED = slice(100, 1000)
+
+
+def correlation_with_first_person(cohort, difference):
+    dosages = cohort.dosages[0] - cohort.dosages.mean(0)
+    return abs(np.corrcoef(dosages[UNTOUCHED], difference[UNTOUCHED])[0, 1])
+
+
+@known_issue("a corrected person's offset moves most, and weighs all their genotypes")
+def test_a_correction_does_not_show_the_persons_other_genotypes(tmp_path):
+    cohort = GeneticCohort(tmp_path, a=1000, b=900, c=840, d=300, e=260)
+    with cohort.start() as cluster:
+        before = cohort.scan("height --polygenic")
+        cohort.dosages[0, 10:30] = 2 - cohort.dosages[0, 10:30]
+        cluster.down()
+        cohort.write("a")
+        cluster.up()
+        difference = cohort.scan("height --polygenic").BETA - before.BETA
+    found = correlation_with_first_person(cohort, difference)
+    require(found < 0.2, f"the correlation is {found:.2f}")
+
+
+@known_issue("no rule limits one site's share of the offsets")
+def test_a_site_of_twins_does_not_supply_nearly_all_of_the_offsets(tmp_path):
+    cohort = GeneticCohort(tmp_path, **dict.fromkeys("abcde", 1000))
+    height = cohort.random.normal(size=5000)
+    cohort.dosages[500:1000], height[500:1000] = cohort.dosages[:500], height[:500]
+    cohort.people["height"] = height
+    with cohort.start():
+        squares = cohort.rows_and_offsets("height")[1][1] ** 2
+    share = squares[cohort.site == "a"].sum() / squares.sum()
+    require(share < 0.9, f"its share is {share:.2f}")
+
+
+@known_issue("the outlier check takes each component alone")
+def test_several_components_together_do_not_mark_one_pair_of_twins(tmp_path):
+    cohort = GeneticCohort(tmp_path, **dict.fromkeys("abcde", 300))
+    cohort.dosages[2:24:4] = cohort.dosages[0:24:4]
+    cohort.people.loc[[0, 2], "height"] = 10
+    with cohort.start() as cluster:
+        before = cohort.scan("height --site-pcs 2")
+        if cluster.outcome(scan := cohort.submit("height --site-pcs 10"))["state"] != "held":
+            found = correlation_with_first_person(cohort, cohort.rows(scan).BETA - before.BETA)
+            require(found**2 < 0.25, f"the correlation is {found:.2f}")
