@@ -158,6 +158,18 @@ def test_too_many_components_and_the_strict_policy_are_refused(tmp_path):
     assert status["state"] == "refused" and "strict policy" in status["reason"]
 
 
+def test_another_scans_admission_does_not_wait_for_the_components(tmp_path):
+    data = synth(tmp_path / "data", sites=5, people=3000, variants=400)
+    with Cluster(data, tmp_path / "state") as cluster:
+        (point := cluster.state / "pause-points/site-pcs").mkdir(parents=True)
+        scan = cluster.submit("--pheno", "height", *MODEL)
+        cluster.scan("--pheno", "height", "--site-intercepts", "--region", "22")
+        assert not files_of(cluster, "site01")
+        point.rmdir()
+        cluster.wait(scan)
+        assert files_of(cluster, "site01")
+
+
 @contextmanager
 def planned_scan(cluster, trait):
     """Gives a scan that has its plan, and starts no batch until the block ends."""

@@ -81,6 +81,7 @@ impl ScanDriver {
         let (scan, freeze, uploaded) = (&self.scan.id, &*self.freeze.context, &self.uploaded);
         let applicant = Applicant { coordinator, scan, sites, freeze, uploaded };
         if self.request().analysis.options.site_pcs > 0 {
+            crate::pause::point("site-pcs", scan).await;
             let job = Job::SitePcs { scan: self.context.id };
             let mut attempts = JobAttempts::new(sites, job, Some(&*self.context), uploaded);
             while coordinator.epochs.attempt::<SitePcsReady>(&mut attempts).await?.is_none() {}
