@@ -37,3 +37,40 @@ longer copied, which hardly showed. Both would be far above 2 GB at 50 million. 
 **A second attempt at 250 sites** gave 320, 335 and 388 µs a row, against 960, 1,014 and 1,050 at `e75d93ed`, in alternating runs on an idle AMD EPYC of 32 cores. That is 0.33,
 so a fifth is still missed. The only change for it was that a site's task no longer polls its rare duties for every message, and no gain showed. At 100 sites the profile is flat: the
 kernel 37%, tasks and links 16%, TLS 9%, the coordinator's own code 9%, signatures 6% and adding 5%. Fewer and larger jobs at many sites, or delaying writes to join them, were not tried.
+
+## Where a gateway's memory went
+
+At full size a gateway's peak crept from 3 to 5.1 GB. We expected a leak of 8 bytes a row. There is none: over 14 million rows of 1,200 people, the resident size stayed between 400 and 475 MB.
+But a counting allocator showed only 70 MB in use, and 9 MB at the end, when 450 were still resident. The process had 47 to 70 threads. Each `block_in_place` hands the runtime's work to another thread of the blocking
+pool, so batches passed through all of them, and mimalloc keeps free pages for each thread. Batches now have a runtime of their own, which also replaced their semaphore.
+
+| single runs | peak, MB |
+|---|---|
+| 1,200 people and a window of 16 jobs, before and after that change alone | 410 to 480, and 250 to 320 |
+| 12,000 people, 2.9 million rows and a window of about 108 jobs, at `cb68241b` and with all changes below | 2,920 to 2,960, and 1,380 to 1,500 |
+
+That this also explains the creep at full size is an inference. A shorter delay before mimalloc returns pages saved nothing, and cost 8% more CPU.
+
+The largest site had a second peak of 1.9 GB without a full window. Its quality control loaded many scans' columns at once, and a digest encoded each of them whole. Both are changed, and that peak was not measured again.
+
+## Fewer bytes and fewer copies
+
+These are single runs on a busy Zen 5, where the same program varied by a tenth.
+
+| change | gain |
+|---|---|
+| Γ's later terms travel as integers, in units of the root of Σ w h². Its constant is sent once for a task. Own columns' tangents and the points of second reads are cut short, since they only say where to read. | a first read from 350 to 228 bytes a row; all of a site's traffic from 756 to 555 |
+| Eight rows at a time are unpacked into lanes, and a point is computed only for a row that is read again. | no CPU at first, and a fifth of the memory. Most of the time had been cache misses, which only moved. |
+| Rows of one reply are read together, a waiting sum keeps 21 bytes a field instead of 37, and batches have their own threads. | a gateway from 10.4 to 8.3 µs a row |
+| The scans' fields are merged without a copy, and a block's cache lines are touched before they are read. | with shared PCs, from 20.8 to 19.1 µs |
+| The carrier filter bounds a rare variant's sum of squares with the first prefix's factor, and factors by columns otherwise. | counts from 0.81 to 0.51 µs a row at 4,500 people |
+| [Vectors without allocation in the second read, a few tasks at a time, and wider small products](../experiments/row-cost/inline-vectors.patch) | 1%: copying took what allocating had |
+
+**A wrong guess.** The 1.3 KB a row were from before expansions were packed. A small site's worker sent 470 bytes, so eliminating columns there could not save much, and the gateway needs the vectors for the next point anyway.
+
+**The smallest site.** Replayed alone, with the best of many turns, its kernels took 5.2 µs a row: 0.8 for counts, 2.2 for first reads, 1.6 for second reads, 0.4 for Newton-Raphson and 0.2 for packing. Its process took 11.5 among 28 others.
+About an eighth of that was the link and the runtime, and a tenth was done once for each scan. No function had more than a tenth, so we put the rest down to shared cores and cold caches.
+
+**A gateway's roofline** is about 1.5 µs a row with own PCs, by estimate: 0.3 to receive and decrypt 550 bytes, 0.4 for four passes over a kilobyte of state in memory, 0.2 for the series, 0.25 for masks, tags and hashes of
+27 fields, 0.15 for the p-value and the published digits, and 0.2 for the rounds' system calls. In the profile the series has 30%, the sums 12%, the link 8%, other waking of threads 10% and the allocator 7%.
+Signatures, saved rounds and keepers have 1 to 2% each.

@@ -52,7 +52,7 @@ slow site's rate is steady and projects well, whereas memory, the ledger and the
 
 - The rate did not fall as the ledger grew, and the last scan ended 8 s after the first.
 - The ledger ended at 6.7 GB, with 18 million rows of earlier stretches. The sites' copies took 0.8 to 3.8 GB.
-- A gateway's peak crept from about 3 GB after three minutes to between 4.3 and 5.1 GB. We did not find out why. At `590c301e` it was 2.5 GB after five minutes.
+- A gateway's peak crept from about 3 GB after three minutes to between 4.3 and 5.1 GB. [The likely cause](row-cost.md#where-a-gateways-memory-went) was found later. At `590c301e` it was 2.5 GB after five minutes.
 - The refit covers rows with an estimate. Withheld rows were only counted.
 
 **A wrong guess.** An early refill of the coordinator's log ran at 3,300 entries a second, from which we expected 80 s in mid-week. It took 31 s for 268,275 entries, so we changed nothing. Rows came back in the background.
