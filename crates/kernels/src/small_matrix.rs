@@ -1,5 +1,7 @@
 //! Multiplies vectors of about a dozen numbers by a fixed matrix, which each row needs several times.
 
+use cofit_regression::linalg::vectorised;
+
 /// The number of outputs whose sums stay in registers together.
 const WIDTH: usize = 16;
 
@@ -28,20 +30,44 @@ impl SmallMatrix {
     #[inline]
     pub(crate) fn add_product(&self, inputs: impl Iterator<Item = f64> + Clone, sums: &mut [f64]) {
         for (run, sums) in self.runs.iter().zip(sums.chunks_mut(WIDTH)) {
-            let mut parts = [0.0; WIDTH];
-            for (column, input) in run.iter().zip(inputs.clone()) {
-                for i in 0..WIDTH {
-                    parts[i] += input * column[i];
-                }
-            }
-            sums.iter_mut().zip(&parts).for_each(|(sum, part)| *sum += part);
+            sums.iter_mut().zip(&product(run, inputs.clone())).for_each(|(sum, part)| *sum += part);
         }
     }
 
     /// Returns the product with `inputs`.
     pub(crate) fn times(&self, inputs: &[f64]) -> Vec<f64> {
-        let mut sums = vec![0.0; self.outputs];
-        self.add_product(inputs.iter().copied(), &mut sums);
+        let runs = Vec::from_iter(self.runs.iter().map(|run| product(run, inputs.iter().copied())));
+        let mut sums = runs.into_flattened();
+        sums.truncate(self.outputs);
         sums
     }
+
+    /// Replaces `vector` by its product. A usual design's needs no allocation.
+    #[inline]
+    pub(crate) fn apply(&self, vector: &mut Vec<f64>) {
+        match &self.runs[..] {
+            [run] if vector.len() == self.outputs => {
+                let sums = product(run, vector.iter().copied());
+                vector.copy_from_slice(&sums[..self.outputs]);
+            }
+            _ => *vector = self.times(vector),
+        }
+    }
+}
+
+/// Returns one run of outputs. No operation is fused, so every instruction set gives the same bits.
+#[inline]
+fn product(run: &[[f64; WIDTH]], inputs: impl Iterator<Item = f64>) -> [f64; WIDTH] {
+    vectorised(
+        #[inline(always)]
+        || {
+            let mut parts = [0.0; WIDTH];
+            for (column, input) in run.iter().zip(inputs) {
+                for i in 0..WIDTH {
+                    parts[i] += input * column[i];
+                }
+            }
+            parts
+        },
+    )
 }

@@ -100,7 +100,7 @@ impl NarrowSum {
         if self.is_in_words {
             return Contribution::Words(self.in_order(false));
         }
-        Contribution::Residues(pulp::Arch::new().dispatch(
+        Contribution::Residues(vectorised(
             #[inline(always)]
             || self.residues(),
         ))
@@ -173,7 +173,7 @@ impl NarrowSum {
         }
         let checksum = *self.checksum.get_or_insert(checksum);
         let mut next = std::mem::take(&mut self.held_back);
-        let (mut sample, arch) = (Vec::new(), pulp::Arch::new());
+        let mut sample = Vec::new();
         let learns = !next.is_empty();
         for block in std::mem::take(&mut self.sent) {
             let place = start..start + block.range.len();
@@ -181,7 +181,7 @@ impl NarrowSum {
             let (residues, range) = (&mut values[place.clone()], block.range.clone());
             let part = &mut self.parts[block.part];
             let candidates = &mut part.totals[range.clone()];
-            if !arch.dispatch(
+            if !vectorised(
                 #[inline(always)]
                 || decode(residues, &widths[place], candidates),
             ) {
@@ -210,6 +210,12 @@ impl NarrowSum {
         }
         None
     }
+}
+
+/// Runs `work` with the processor's widest vectors. The bound `FnOnce` lets the closure be inlined.
+#[inline(always)]
+fn vectorised<T>(work: impl FnOnce() -> T) -> T {
+    pulp::Arch::new().dispatch(work)
 }
 
 /// Replaces a block's residues by the candidates nearest to their `centres`, and returns whether those

@@ -28,8 +28,8 @@ pub(super) struct MissingCalls<'a> {
     tasks: &'a [FirstReadTask<'a, ScanColumns>],
     group: &'a Group<'a>,
     fits: &'a [DosageFit],
-    /// The sums of each reader's rows. They are empty if no record has a missing dosage.
-    sums: Vec<Vec<SumValues>>,
+    /// The sums of each reader's rows that have any. They are empty if no record has a missing dosage.
+    sums: Vec<Vec<Option<Box<SumValues>>>>,
     uncalled: UncalledSamples,
     /// The numbers of the records that `uncalled` holds.
     lanes: Range<usize>,
@@ -46,11 +46,7 @@ impl<'a> MissingCalls<'a> {
         let (mut sums, mut factors) = (Vec::new(), Vec::new());
         if group.records.iter().any(|record| record.has_missing) {
             factors.resize(SPAN / BATCH, [[0.0; BATCH]; POWERS]);
-            for rows in &group.readers {
-                let mut zeros = SumValues::default();
-                zeros.clear(tasks[rows[0].0.request].scan.rows.columns());
-                sums.push(vec![zeros; rows.len()]);
-            }
+            sums.extend(group.readers.iter().map(|rows| vec![None; rows.len()]));
         }
         Self {
             tasks,
@@ -80,12 +76,12 @@ impl<'a> MissingCalls<'a> {
     }
 
     /// Adds the sums of one reader's row number `place` to those over the samples with a call.
-    pub(super) fn complete(&self, reader: usize, place: usize, called: &mut RowSums) {
-        if let Some(sums) = self.sums.get(reader) {
+    pub(super) fn complete(&mut self, reader: usize, place: usize, called: &mut RowSums) {
+        if let Some(mut sums) = self.sums.get_mut(reader).and_then(|rows| rows[place].take()) {
             // The sums so far are products with the scan's sources.
             let scan = self.tasks[self.group.readers[reader][0].0.request].scan;
-            let gamma = sums[place].gamma.each_ref().map(|sums| scan.rows.basis_products(sums));
-            called.values.add(&SumValues { gamma, ..sums[place] });
+            sums.gamma.iter_mut().for_each(|sums| scan.rows.to_basis_products(sums));
+            called.values.add(&sums);
         }
     }
 }
@@ -119,7 +115,12 @@ impl Vectorised for &mut MissingCalls<'_> {
                     batches: &uncalled.batches[batches],
                 };
                 if !row.batches.is_empty() {
-                    row.add::<V::Wide>(factors, sums);
+                    let zeros = || {
+                        let mut zeros = Box::<SumValues>::default();
+                        zeros.clear(scan.rows.columns());
+                        zeros
+                    };
+                    row.add::<V::Wide>(factors, sums.get_or_insert_with(zeros));
                 }
             }
         }

@@ -253,4 +253,10 @@ impl DesignRows {
     pub(crate) fn basis_products(&self, with_sources: &[f64]) -> Vec<f64> {
         self.sources.products(with_sources)
     }
+
+    /// Does the same in place.
+    #[inline]
+    pub(crate) fn to_basis_products(&self, sums: &mut Vec<f64>) {
+        self.sources.to_products(sums);
+    }
 }

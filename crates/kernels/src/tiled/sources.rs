@@ -187,6 +187,12 @@ impl Sources {
         self.transposed_basis.times(with_sources)
     }
 
+    /// Does the same in place.
+    #[inline]
+    pub(super) fn to_products(&self, sums: &mut Vec<f64>) {
+        self.transposed_basis.apply(sums);
+    }
+
     /// Returns the weighted sum of squares of a combination of the basis, or that of its terms in the
     /// sources if it is greater. Its rounding error is in proportion to the root of this.
     pub(super) fn squared_terms(&self, of_basis: &[f64], of_sources: &[f64]) -> f64 {

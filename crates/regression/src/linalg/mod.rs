@@ -21,8 +21,10 @@ pub const BLOCK: usize = 256;
 pub type ShortVector = smallvec::SmallVec<[f64; 16]>;
 
 /// Runs `work` with the processor's widest vectors, as far as its code is inlined.
+///
+/// A closure that is given straight to `pulp` is called through a shim, which is not inlined.
 #[inline(always)]
-pub(crate) fn vectorised<T>(work: impl FnOnce() -> T) -> T {
+pub fn vectorised<T>(work: impl FnOnce() -> T) -> T {
     pulp::Arch::new().dispatch(work)
 }
 

@@ -18,6 +18,7 @@ use serde_bytes::ByteBuf;
 
 use super::expansion::VECTORS;
 use super::{Expansion, ExpansionVectors, Expansions, GAMMA_TERMS, PHI_TERMS, Task, Work};
+use crate::linalg::vectorised;
 use crate::{DesignShape, raw};
 
 /// The leading bytes that a bound keeps, which raises it by at most 2^-12 of itself.
@@ -325,7 +326,7 @@ impl PackedExpansions {
         };
         let count = numbers_per_row(columns);
         let (mut words, mut used) = (vec![0; rows * count], vec![0u64; count]);
-        pulp::Arch::new().dispatch(
+        vectorised(
             #[inline(always)]
             || {
                 for (row, words) in words.chunks_mut(count).enumerate() {

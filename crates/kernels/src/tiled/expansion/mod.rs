@@ -12,7 +12,7 @@ mod projection;
 mod row;
 mod sparse;
 
-use cofit_core::Family;
+use cofit_core::{Family, VariantIndex};
 use cofit_genotypes::{Chunk, SimdLevel};
 use cofit_regression::linalg::dot;
 use cofit_regression::{Expansions, GAMMA_TERMS, NullPoint, PHI_TERMS, Task, Work};
@@ -90,7 +90,8 @@ impl<'a> Vectorised for Expander<'a, '_> {
         let higher = &mut HigherTerms::<V>::new();
         let (mut to_project, mut in_singles, mut in_doubles) = (Vec::new(), Vec::new(), Vec::new());
         let (gathered, mut alike) = (&mut CarrierColumns::new(), Vec::new());
-        for row in self.rows() {
+        for (_, task, place) in self.places() {
+            let row = self.row(task as usize, place as usize)?;
             let Genotype { rows, carrier_count, .. } = row.genotype;
             if row.max_slack.is_some() && rows.family == Family::Logistic {
                 let degree = choose_degree(&row);
@@ -126,34 +127,32 @@ impl<'a> Vectorised for Expander<'a, '_> {
 }
 
 impl<'a> Expander<'a, '_> {
-    /// Returns the rows to compute. Those of a variant are adjacent, because they read the same shared rows.
-    fn rows(&self) -> Vec<Row<'a>> {
-        let mut all = Vec::new();
-        for (index, &ExpansionTask { chunk, rows, task, ref wanted, .. }) in
-            self.tasks.iter().enumerate()
-        {
-            for &place in wanted {
-                let genotype = |mean| Genotype::new(rows, chunk, task.variants()[place], mean);
-                match task.work() {
-                    Work::Expand(points) => {
-                        let NullPoint { mean, exact } = points[place];
-                        all.push(Row::at_null(genotype(mean), (index, place), exact));
-                    }
-                    Work::ExpandAt(points) => {
-                        let (point, estimate) = (points.row(place), points.estimate(place));
-                        all.push(Row::at_point(
-                            genotype(point.0.mean),
-                            (index, place),
-                            point,
-                            estimate,
-                        ));
-                    }
-                    _ => {}
-                }
-            }
+    /// Returns the variant, the task and the place of each row to compute. Those of a variant are adjacent,
+    /// because they read the same shared rows.
+    fn places(&self) -> Vec<(VariantIndex, u32, u32)> {
+        let mut all = Vec::with_capacity(self.tasks.iter().map(|task| task.wanted.len()).sum());
+        for (index, ExpansionTask { task, wanted, .. }) in (0..).zip(&*self.tasks) {
+            all.extend(wanted.iter().map(|&place| (task.variants()[place], index, place as u32)));
         }
-        all.sort_by_key(|row| row.genotype.variant);
+        all.sort_by_key(|place| place.0);
         all
+    }
+
+    /// Returns one row of a task that asks for expansions.
+    fn row(&self, index: usize, place: usize) -> Option<Row<'a>> {
+        let ExpansionTask { chunk, rows, task, .. } = self.tasks[index];
+        let genotype = |mean| Genotype::new(rows, chunk, task.variants()[place], mean);
+        match task.work() {
+            Work::Expand(points) => {
+                let NullPoint { mean, exact } = points[place];
+                Some(Row::at_null(genotype(mean), (index, place), exact))
+            }
+            Work::ExpandAt(points) => {
+                let (point, estimate) = (points.row(place), points.estimate(place));
+                Some(Row::at_point(genotype(point.0.mean), (index, place), point, estimate))
+            }
+            _ => None,
+        }
     }
 
     /// Takes the first expansions of one sparse record out of `alike` and computes them. Those for which
@@ -177,7 +176,7 @@ impl<'a> Expander<'a, '_> {
             if let Some((row, degree, rounding, powers)) = &mut last {
                 let (basis, (mut taylor, mut sizes)) = (row.genotype.rows, powers.finish());
                 higher.add_at_null(basis, *degree, &row.source_line[1], &mut taylor);
-                taylor.gradient[2..].iter_mut().for_each(|term| *term = basis.basis_products(term));
+                taylor.gradient[2..].iter_mut().for_each(|term| basis.to_basis_products(term));
                 taylor.loss[2] += 0.5 * dot(&row.slope, &row.slope);
                 sizes.second = 2.0 * taylor.loss[2].abs();
                 let non_carriers = NonCarriers::new(basis, row.line());
@@ -258,7 +257,7 @@ impl<'a> Expander<'a, '_> {
             if let Some(degree) = degree {
                 higher.add(basis, degree, &row.source_line, &mut taylor);
             }
-            taylor.gradient[..3].iter_mut().for_each(|term| *term = basis.basis_products(term));
+            taylor.gradient[..3].iter_mut().for_each(|term| basis.to_basis_products(term));
             let (mut slack, mut others) = (Slack::default(), None);
             if let Some(degree) = degree {
                 add_quadratic(row.line(), &mut taylor);
