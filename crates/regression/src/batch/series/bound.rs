@@ -191,7 +191,7 @@ pub(super) fn errors(
 
     // The second-order terms are there because the true path differs from the model's.
     let factors = [0, 1, 2].each(|derivative| powers::<GAMMA_TERMS>(t, derivative));
-    let sigmas = [SIGMAS, ((scan.columns - 1) as f64).sqrt() + 5.0];
+    let sigmas = [SIGMAS, (scan.columns.saturating_sub(1) as f64).sqrt() + 5.0];
     let noise: [Lengths; 3] = factors.each(
         #[inline(always)]
         |factors| {
