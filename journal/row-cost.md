@@ -65,11 +65,16 @@ These are single runs on a busy Zen 5, where the same program varied by a tenth.
 | The scans' fields are merged without a copy, and a block's cache lines are touched before they are read. | with shared PCs, from 20.8 to 19.1 µs |
 | The carrier filter bounds a rare variant's sum of squares with the first prefix's factor, and factors by columns otherwise. | counts from 0.81 to 0.51 µs a row at 4,500 people |
 | [Vectors without allocation in the second read, a few tasks at a time, and wider small products](../experiments/row-cost/inline-vectors.patch) | 1%: copying took what allocating had |
+| A row without missing calls gets no sums for them, rows are made one at a time, and small products work in place. The packer is vectorised: its closure had gone through a shim that was not inlined. | the smallest site's kernels from 4.7 to 4.4 µs a row, with the same bits |
 
 **A wrong guess.** The 1.3 KB a row were from before expansions were packed. A small site's worker sent 470 bytes, so eliminating columns there could not save much, and the gateway needs the vectors for the next point anyway.
 
 **The smallest site.** Replayed alone, with the best of many turns, its kernels took 5.2 µs a row: 0.8 for counts, 2.2 for first reads, 1.6 for second reads, 0.4 for Newton-Raphson and 0.2 for packing. Its process took 11.5 among 28 others.
 About an eighth of that was the link and the runtime, and a tenth was done once for each scan. No function had more than a tenth, so we put the rest down to shared cores and cold caches.
+
+Over half of what is left is in vector loops, and second reads with Newton-Raphson take 47%. So only fewer such reads, or a second core, would bring that worker to the week's rate.
+
+**Small cohorts** have no such gain at the gateways. Without site intercepts, a quarter of a gateway's time is waking threads for rounds and requests, and a sixth is the narrow sums.
 
 **A gateway's roofline** is about 1.5 µs a row with own PCs, by estimate: 0.3 to receive and decrypt 550 bytes, 0.4 for four passes over a kilobyte of state in memory, 0.2 for the series, 0.25 for masks, tags and hashes of
 27 fields, 0.15 for the p-value and the published digits, and 0.2 for the rounds' system calls. In the profile the series has 30%, the sums 12%, the link 8%, other waking of threads 10% and the allocator 7%.
