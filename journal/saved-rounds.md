@@ -41,3 +41,15 @@ A restart of any site ends the epoch, and every unfinished job used to start aga
 
 A list of traits sums heartbeats, and quality control asks which sites still hold the scan's digest in memory. A job on the history has also
 changed its own input once it has stored a record. Their plaintexts then differ, and they start afresh.
+
+## Measured
+
+`bench/restarts.py` ran four scans of 2,000 variants with 80 ms of round trip, on a quiet AMD EPYC with 32 cores and AVX2. Each figure is one run.
+
+| sites, and time between restarts | commit | calm | with restarts | rows |
+|---|---|---|---|---|
+| 100, 3 s | `e75d93ed` | 7,988 of 8,000 rows in 45 s | none in 45 s | |
+| 100, 3 s | `b484ca66` | 18.4 s | 28.7 s | both runs agree, and no refitted row is wrong |
+| 250, 10 s | `b484ca66` | 41.4 s | 59.5 s | all published, but our time limit cut their check short |
+
+The benchmark first reported withheld rows as wrong at 20 sites, because it had not told the oracle the privacy groups.
