@@ -32,6 +32,8 @@ Each also filled a gateway's disk. Every promise held, and all eight planted err
 | commit | seed | coordinators | faults | scans | at once | reads ahead used | exports | rows refitted | worst error |
 |---|---|---|---|---|---|---|---|---|---|
 | `eee80161` | 1 | one database | 71 | 304 | 204 | 1,275 | 408 | 15,247 | 1.0e-7 |
+| `21cea692` | 2 | standby | 70 | 289 | 203 | 658 | 366 | 13,130 | 1.2e-7 |
+| `dd7f99d4` | 3 | one database | 72 | 302 | 170 | 596 | 401 | 14,457 | 1.0e-7 |
 
 The tester was wrong three times. Pausing a site's workers was meant to keep the crowd running, but kept it from being admitted. The new checks also crashed on a site of one sex, and on a site that had left.
 
