@@ -47,7 +47,10 @@ def words_sent(cluster):
 
 
 def jobs_of(cluster, scan):
-    """Returns the scan's batch jobs in order, each as the first variant of every member."""
+    """Returns the scan's batch jobs, each as the first variant of every member.
+
+    Jobs that start together can reach the log in any order.
+    """
     jobs = (dict(MEMBER.findall(line)) for line in audit_log(cluster).splitlines())
     return [{member: int(first) for member, first in job.items()} for job in jobs if scan in job]
 
@@ -100,9 +103,10 @@ def test_a_late_scan_joins_the_pass_where_it_is_and_wraps_around(cluster, alone)
     cluster.wait(early)
 
     jobs = jobs_of(cluster, late)
-    firsts = [job[late] for job in jobs]
-    assert firsts[0] > 0 and sorted(firsts) == EVERY_BATCH
-    assert all(job.get(early) == job[late] for job in jobs if job[late] >= firsts[0])
+    assert sorted(job[late] for job in jobs) == EVERY_BATCH
+    joined_at = min(job[late] for job in jobs if early in job)
+    assert joined_at >= 16 * BATCH
+    assert all(job.get(early) == job[late] for job in jobs if job[late] >= joined_at)
     assert sorted(job[early] for job in jobs_of(cluster, early)) == EVERY_BATCH
 
     shares = [cluster.scan_status(scan)["bytes_up"]["site01"] for scan in (early, late)]
