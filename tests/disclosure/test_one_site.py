@@ -142,6 +142,20 @@ def test_all_sites_less_two_groups_are_not_one_site(tmp_path):
         assert cluster.outcome(status["id"])["state"] == "complete"
 
 
+@pytest.mark.parametrize("option", [(), ("--case-freq",)])
+def test_two_scans_do_not_differ_by_nearly_one_sites_cases(tmp_path, option):
+    study = Study(tmp_path, sites=8, people=600)
+    table, cases = study.table, np.repeat([200] * 6 + [2, 2], 600)
+    table["case"], table["kept"] = 1 * (table.index % 600 < cases), 1 * ~study.at("fgh")
+    with Cluster(study.write(), tmp_path / "state", {}) as cluster:
+        assert fitted(cluster, "case", *OWN, *option)
+        status = outcome(cluster, "case", *OWN, *option, "--keep-if", "kept=1")
+        assert (status["state"], status["published"]) == ("held", 0)
+        assert "the trait case has been scanned on other sets of sites" in status["reason"]
+        cluster.approve(status["id"])
+        assert cluster.outcome(status["id"])["state"] == "complete"
+
+
 def test_a_row_is_not_one_sites_own_where_the_other_large_sites_lack_it(tmp_path):
     study = Study(tmp_path, VARIANTS, sites=6, people=1000)
     row = study.table.groupby(study.home).cumcount()

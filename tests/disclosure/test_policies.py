@@ -113,7 +113,11 @@ def test_a_difference_padded_with_one_sites_own_people_is_held(strict):
     for site, rows in [("a", range(5000, 20_000)), ("b", [900]), ("c", [900]), ("d", [900])]:
         edit(strict, site, lambda t: t.insert(1, "padded", t.y13.mask(t.row.isin(rows))))
     edit(strict, "ef", lambda table: table.insert(1, "padded", table.y13))
-    runs_once_approved(strict, is_held(strict, "distance check", "padded"))
+    scan_id = is_held(strict, "distance check", "padded")
+    strict.approve(scan_id)
+    status = strict.outcome(scan_id)
+    assert status["state"] == "held" and "pair check: the trait padded" in status["reason"], status
+    runs_once_approved(strict, scan_id)
 
 
 def test_a_site_covariate_must_be_registered(strict):

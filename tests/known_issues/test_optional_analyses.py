@@ -56,7 +56,7 @@ def test_a_stratum_does_not_show_the_one_other_case_who_is_a_carrier(start, tmp_
 @known_issue("sites that abstain count among the three by which two scans must differ")
 def test_two_tests_of_heterogeneity_do_not_differ_by_one_sites_term(start, tmp_path):
     leads = [Variant("1", 10**6 * (1 + k), "A", "G") for k in range(20)]
-    study = Study(tmp_path, leads, sites=11, people=[1500] * 8 + [200, 19, 19])
+    study = Study(tmp_path, leads, sites=11, people=[1500] * 8 + [60, 19, 19])
     study.table["kept"] = 1 * ~study.at("ijk")
     for dosages in study.dosages.values():
         study.table["y"] += dosages * (0.3 + study.random.normal(0, 0.5) * study.at("i"))
@@ -66,20 +66,6 @@ def test_two_tests_of_heterogeneity_do_not_differ_by_one_sites_term(start, tmp_p
     terms = []
     for dosages, beta in zip(study.dosages.values(), whole.BETA):
         own, trait = dosages[study.at("i")], study.table.y[study.at("i")]
-        terms.append(min(9, round(199 * np.corrcoef(own, trait - beta * own)[0, 1] ** 2)))
+        terms.append(min(9, round(59 * np.corrcoef(own, trait - beta * own)[0, 1] ** 2)))
     shown = (abs(whole.HET_Q - most.HET_Q - terms) <= 1).sum()
     require(shown < 15, f"{shown} of site i's 20 terms are shown to within 1")
-
-
-@known_issue("the cases of sites that analyse nobody are not weighed")
-def test_two_scans_frequencies_do_not_differ_by_nearly_one_sites_cases(start, tmp_path):
-    study = Study(tmp_path, sites=8, people=600)
-    table, cases = study.table, np.repeat([200] * 6 + [2, 2], 600)
-    table["case"], table["kept"] = 1 * (table.index % 600 < cases), 1 * ~study.at("fgh")
-    cluster = start(study.write(), STANDARD)
-    model = "case --site-intercepts --case-freq"
-    rows = scan(cluster, model), scan(cluster, f"{model} --keep-if kept=1")
-    whole, most = (2 * it.N_CASES * it.ALT_FREQ_CASES for it in rows)
-    own = [dosages[study.at("f") & (table.case == 1)].sum() for dosages in study.dosages.values()]
-    match = (whole - most).corr(pd.Series(own))
-    require(not match > 0.9, f"the difference has a correlation of {match:.3f} with site f's cases")

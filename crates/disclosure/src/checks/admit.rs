@@ -21,6 +21,7 @@ use super::messages::gather_within;
 use super::outlier::find_outliers;
 use super::pair::{Comparer, Pairs};
 use super::share::{Shares, SiteSizes, find_exposures};
+use super::trait_versions;
 use super::verdict::{Cause, CheckResult, CheckVerdict, Hold};
 use crate::Consortium;
 
@@ -75,7 +76,7 @@ pub async fn admit(
 
     // Each check is run only on the scans that have passed those before it.
     let outside = former_sites::outside_job(&job, sum).await?;
-    let pairs = Pairs::sum(&job, &outside, sum).await;
+    let mut pairs = Pairs::sum(&job, &outside, sum).await;
     let approved_distances = &approved_distances(&job, &pairs, sum).await;
     let mut evidence = CheckTotals {
         pairs: &pairs,
@@ -104,9 +105,29 @@ pub async fn admit(
         .await
     };
     evidence.outliers = Some(&outliers);
-    let shares =
-        find_exposures(&job, &pairs, columns_to_weigh(&job, evidence), &sizes, source, sum).await;
-    let mut outcome = decide(&job, CheckTotals { shares: Some(&shares), ..evidence });
+    let (shares, unequal) = {
+        let (job, pairs, sizes, weighed) =
+            (&job, &pairs, &sizes, &columns_to_weigh(&job, evidence));
+        side_by_side(
+            sum,
+            |mut sum| async move {
+                find_exposures(job, pairs, weighed.clone(), sizes, source, &mut sum).await
+            },
+            |mut sum| async move {
+                trait_versions::isolating(job, pairs, weighed, sizes, source, &mut sum).await
+            },
+        )
+        .await
+    };
+    pairs.note_isolating(unequal);
+    let evidence = CheckTotals {
+        pairs: &pairs,
+        approved_distances,
+        distances: distances.as_ref(),
+        outliers: Some(&outliers),
+        shares: Some(&shares),
+    };
+    let mut outcome = decide(&job, evidence);
     add_voters(&job, &pairs, &mut outcome, sum).await?;
 
     let mut body = Body::new(consortium, history.next_number(), Event::Admission);

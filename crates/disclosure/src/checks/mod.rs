@@ -22,6 +22,7 @@ mod rebuild;
 mod screen;
 mod share;
 mod site_sets;
+mod trait_versions;
 mod verdict;
 
 pub use admit::{Admissions, admit};

@@ -12,7 +12,8 @@
 //! pair fail, and a lost consent never makes one pass.
 //!
 //! [`site_sets`] adds the rule for scans on different sites, [`empty_groups`] that for a group in which
-//! a scan analyses nobody, and [`super::differences`] that for each variant.
+//! a scan analyses nobody, [`trait_versions`] that for sites of unequal weight, and
+//! [`super::differences`] that for each variant.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,6 +28,7 @@ use super::job::{CheckJob, NewColumn, Target};
 use super::screen::likeness;
 use super::share::dominates_its_group;
 use super::site_sets::{self, SiteSets, sites_among};
+use super::trait_versions;
 use crate::counts::Counts;
 use crate::{Consortium, MIN_SITES};
 
@@ -34,6 +36,7 @@ use crate::{Consortium, MIN_SITES};
 pub(crate) struct Pairs {
     totals: Counts,
     /// Where each column's totals start. Its own [`ColumnTotals`] come first, and then its pairs.
+    /// The totals of [`trait_versions::candidates`] follow the last column's.
     starts: Vec<usize>,
     groups: usize,
     site_count: usize,
@@ -53,6 +56,8 @@ pub(crate) struct Pairs {
     excuses_former_sites: Vec<bool>,
     /// For each column, the latest entry that has its definition.
     same_definition: Vec<Option<usize>>,
+    /// The pairs of traits that are [versions of one](trait_versions).
+    pub(crate) versions: Vec<(usize, Target)>,
     pub(crate) site_sets: SiteSets,
     pub(crate) changes: Changes,
 }
@@ -200,6 +205,8 @@ impl Pairs {
             }
             starts.push(starts[index] + 2 + 3 * groups.len() + 3 * (1 + similar_count + index));
         }
+        let traits = trait_versions::candidates(job);
+        traits.iter().for_each(|&(_, is_version)| mine.push(is_version.into()));
         let has_all_sites = !job.consortium.is_reduced();
         let outside_of =
             |known: &Known| outside_totals(known, &outside[&known.record], has_all_sites);
@@ -232,6 +239,7 @@ impl Pairs {
             has_all_sites,
             excuses_former_sites: vec![false; job.columns.len()],
             same_definition,
+            versions: Vec::new(),
             site_sets: SiteSets::default(),
         };
         pairs.notable = pairs.not_plainly_different(job);
@@ -244,12 +252,20 @@ impl Pairs {
         }
         let mut site_sets = site_sets::compare(job, &pairs, sum).await;
         site_sets.isolating.extend(empty_groups::isolating(job, &pairs, sum).await);
-        for &(column, target) in &site_sets.isolating {
-            if let Err(place) = pairs.notable[column].binary_search(&target) {
-                pairs.notable[column].insert(place, target);
+        let traits = traits.into_iter().zip(pairs.starts[job.columns.len()]..);
+        pairs.versions = traits.filter(|it| pairs.totals.get(it.1) > 0).map(|it| it.0.0).collect();
+        pairs.note_isolating(site_sets.isolating.iter().copied());
+        Self { site_sets, ..pairs }
+    }
+
+    /// Notes pairs that give a sum over just one or two sites.
+    pub(crate) fn note_isolating(&mut self, pairs: impl IntoIterator<Item = (usize, Target)>) {
+        for (column, target) in pairs {
+            self.site_sets.isolating.insert((column, target));
+            if let Err(place) = self.notable[column].binary_search(&target) {
+                self.notable[column].insert(place, target);
             }
         }
-        Self { site_sets, ..pairs }
     }
 
     /// Returns, for each column, the targets that are not [plainly different](super::screen) from it.
@@ -258,7 +274,8 @@ impl Pairs {
             return (0..job.columns.len()).map(|it| job.similar_targets(it).collect()).collect();
         }
         let mut targets = vec![Vec::new(); job.columns.len()];
-        for index in self.totals.unusual(self.site_count) {
+        let end = self.starts[job.columns.len()];
+        for index in self.totals.unusual(self.site_count).take_while(|&index| index < end) {
             let column = self.starts.partition_point(|&start| start <= index) - 1;
             let field = index.checked_sub(self.starts[column] + 2 + 3 * self.groups);
             targets[column].extend(field.map(|field| match field / 3 {
@@ -308,6 +325,11 @@ impl Pairs {
         let outside =
             if let Target::Entry(index) = target { self.outside[index].differs } else { 0 };
         self.pair(column, target).differs - outside
+    }
+
+    /// Returns at how many sites outside the job a pair with `target` counts.
+    pub(crate) fn counting_outside_job(&self, target: Target) -> usize {
+        if let Target::Entry(index) = target { self.outside[index].counts } else { 0 }
     }
 
     pub(crate) fn column(&self, column: usize) -> ColumnTotals {

@@ -222,6 +222,29 @@ pub(crate) async fn dominates_its_group(
     dominates
 }
 
+/// Says whether one or two sites have nearly all of each weight, in two rounds like the first two of
+/// [`find_exposures`]. Each of `weights` names the column whose scan it belongs to.
+pub(crate) async fn are_dominated(
+    weights: &[(usize, f64)],
+    sizes: &SiteSizes,
+    sum: &mut impl SecureSum,
+) -> Vec<bool> {
+    if !Defence::MinSampleCount.is_enabled() {
+        return vec![false; weights.len()];
+    }
+    let shares = pool(weights.iter().map(|it| on_grid(it.1)).collect(), sum).await;
+    let votes = weights.iter().zip(&shares).flat_map(|((column, _), &share)| {
+        let (genotyped, is_balanced) = sizes.0[column];
+        let part = Part { share, genotyped, has_people: true };
+        [part.dominates().into(), vote(share.unwrap_or(0.0), part.full_share(is_balanced))]
+    });
+    let votes = sum.sum_i64(votes.collect()).await;
+    let fails = |(&[dominating, capped], share): (&[i64; 2], Option<f64>)| {
+        share.is_some() && (dominating > 0 || !are_enough(capped))
+    };
+    votes.as_chunks().0.iter().zip(shares).map(fails).collect()
+}
+
 fn is_weighed(NewColumn { scan, spec, .. }: &NewColumn) -> bool {
     scan.is_some() && matches!(spec.role, Role::Analysed | Role::Outcome)
 }

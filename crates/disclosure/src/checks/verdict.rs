@@ -247,7 +247,7 @@ impl fmt::Display for Hold {
             Cause::SiteSets { column, role } => write!(
                 f,
                 "{}{} has been scanned on other sets of sites, and subtracting the scans could \
-                 expose one or two sites, which supply nearly all of it in their privacy group or \
+                 expose one or two sites, which supply nearly all of the difference or \
                  have changed groups. Use the same --sites and filters as before, or {APPROVE}, and \
                  the sites that differ must then consent",
                 Check::Pair.heading(),

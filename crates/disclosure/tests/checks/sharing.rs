@@ -182,6 +182,67 @@ fn a_filter_does_not_leave_out_a_group_that_one_site_dominates() {
     }
 }
 
+/// Returns a scan of a trait with these `cases` at the last three of eight sites, and one without them.
+fn with_and_without(policy: Policy, cases: [usize; 3]) -> (Network, [Model; 2]) {
+    let mut network = Network::new(policy, &[2000; 8], 1);
+    let cases = [&[500; 5][..], &cases].concat();
+    network.add("y", |_, site, person| f64::from(person < cases[site]));
+    network.add("site", |_, site, _| site as f64);
+    (network, [Model::of("y"), Model::of("y").keep("site", 0.0..5.0)])
+}
+
+#[test]
+fn a_filter_does_not_leave_out_sites_of_which_one_or_two_have_nearly_all_the_cases() {
+    for (cases, first) in [([200, 2, 2], 0), ([200, 2, 2], 1), ([500, 500, 1], 0)] {
+        let (mut network, mut models) = with_and_without(Standard, cases);
+        models.rotate_left(first);
+        assert_eq!(network.check_all(&models), ["admitted", "site sets y"]);
+        network.sites.iter_mut().for_each(|site| site.restart());
+        assert_eq!(network.check(&models[1]), "site sets y");
+    }
+    let (mut network, models) = with_and_without(Strict, [200, 2, 2]);
+    assert_eq!(network.check_all(&models), ["admitted", "distance who is analysed"]);
+}
+
+#[test]
+fn a_difference_that_one_site_dominates_needs_its_consent_once() {
+    let (mut network, models) = with_and_without(Standard, [200, 2, 2]);
+    assert_eq!(network.check(&models[0]), "admitted");
+    network.sites[5].consents = false;
+    assert_eq!(network.approve(&models[1]), "consent f; absent ");
+    network.sites[5].consents = true;
+    assert_eq!(network.approve(&models[1]), "admitted");
+    assert_eq!(network.check_all(&models.map(|model| model.and("age"))), ["admitted"; 2]);
+}
+
+#[test]
+fn a_filter_that_keeps_some_people_of_those_sites_is_weighed_too() {
+    let (mut network, [all, _]) = with_and_without(Standard, [200, 2, 2]);
+    network.add("kept", |_, site, person| f64::from(site < 5 || person % 100 == 0));
+    assert_eq!(network.check(&all), "admitted");
+    assert_eq!(network.check(&all.keep("kept", 1.0..2.0)), "site sets y");
+}
+
+#[test]
+fn shared_differences_and_a_stratum_of_a_rare_trait_are_not_held() {
+    for cases in [[200, 30, 30], [2, 2, 2], [1, 1, 5]] {
+        let (mut network, models) = with_and_without(Standard, cases);
+        assert_eq!(models.map(|model| network.check(&model)), ["admitted"; 2]);
+        assert_eq!(network.check(&Model::of("y").of_sex(0)), "admitted");
+    }
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the two scans differ by nearly one site")]
+fn a_difference_is_weighed_although_every_site_has_a_part_in_it() {
+    let (mut network, [all, _]) = with_and_without(Standard, [500, 2, 2]);
+    network.add("kept", |_, site, person| f64::from(site < 5 && person > 0));
+    assert_eq!(network.check(&all), "admitted");
+    let verdict = network.check(&all.keep("kept", 1.0..2.0));
+    assert_ne!(verdict, "admitted", "the two scans differ by nearly one site");
+}
+
 #[test]
 fn a_rebuild_notes_the_dominated_group_of_a_scan_that_it_enters() {
     let mut network = dominated_group();

@@ -1,0 +1,107 @@
+//! The part of the pair check that weighs the sites at which two versions of a trait differ.
+//!
+//! Two traits are *versions* of one if they are equal, and not zero, at some site. Such sites cancel when
+//! the scans are subtracted, so the others must pass the [share check](super::share) among themselves.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cofit_core::SecureSum;
+
+use super::column::{ColumnSource, Role};
+use super::digest::{ColumnDigest, analysed_of};
+use super::history::Known;
+use super::job::{CheckJob, Target};
+use super::outlier::Spread;
+use super::pair::{Comparer, Pairs};
+use super::share::{SiteSizes, are_dominated};
+use crate::MIN_SITES;
+
+/// Returns the pairs of traits that may be versions, each with whether this site shows that they are.
+pub(crate) fn candidates(job: &CheckJob) -> Vec<((usize, Target), bool)> {
+    let is_lost = |target| match target {
+        Target::Entry(index) => job.view.entries[index].versions().next().is_none(),
+        _ => false,
+    };
+    let mut candidates = Vec::new();
+    for column in (0..job.columns.len()).filter(|&column| is_trait(job, Target::Column(column))) {
+        let comparer = Comparer::new(job, column);
+        let is_here = job.columns[column].summary.digests.used != ColumnDigest::ZERO;
+        let traits = job.similar_targets(column).filter(|&target| is_trait(job, target));
+        let agrees = |target| is_here && !is_lost(target) && !comparer.compare(target)[1];
+        candidates.extend(traits.map(|target| ((column, target), agrees(target))));
+    }
+    candidates
+}
+
+/// Returns the pairs of one of the sorted `columns` and a version of it whose difference is nearly one
+/// or two sites' own. It takes no round if there is no new difference to weigh.
+pub(crate) async fn isolating(
+    job: &CheckJob<'_>,
+    pairs: &Pairs,
+    columns: &[usize],
+    sizes: &SiteSizes,
+    source: &impl ColumnSource,
+    sum: &mut impl SecureSum,
+) -> Vec<(usize, Target)> {
+    let mut versions = pairs.versions.clone();
+    let repeats = versions.iter().filter(|&&(column, target)| {
+        matches!(target, Target::Entry(_)) && pairs.pair(column, target).differs == 0
+    });
+    let repeats = BTreeSet::from_iter(repeats.map(|&(column, _)| column));
+    // Sites outside the job cannot be weighed. They are whole groups, which have their own rule.
+    versions.retain(|&(column, target)| {
+        columns.binary_search(&column).is_ok()
+            && !repeats.contains(&column)
+            && pairs.pair(column, target).counts >= MIN_SITES
+            && pairs.counting_outside_job(target) < MIN_SITES
+    });
+    if versions.is_empty() {
+        return versions;
+    }
+    let mut recomputed = BTreeMap::new();
+    let weigh = |&(column, target): &(usize, Target)| {
+        if !Comparer::new(job, column).compare(target)[1] {
+            return (column, 0.0);
+        }
+        let other = match target {
+            Target::Zero => Spread::default(),
+            Target::Column(index) => job.columns[index].summary.spread,
+            Target::Entry(index) => *recomputed
+                .entry(index)
+                .or_insert_with(|| spread_of(&job.view.entries[index], source).unwrap_or_default()),
+        };
+        (column, weight_of_difference(job.columns[column].summary.spread, other))
+    };
+    let weights = Vec::from_iter(versions.iter().map(weigh));
+    let dominated = are_dominated(&weights, sizes, sum).await;
+    versions.into_iter().zip(dominated).filter(|it| it.1).map(|it| it.0).collect()
+}
+
+fn is_trait(job: &CheckJob, target: Target) -> bool {
+    match target {
+        Target::Zero => false,
+        Target::Entry(index) => job.view.entries[index].entry.spec.role == Role::Outcome,
+        Target::Column(index) => job.columns[index].spec.role == Role::Outcome,
+    }
+}
+
+/// Returns an entry's spread in today's files, unless it was zero here or they no longer yield it.
+fn spread_of(known: &Known, source: &impl ColumnSource) -> Option<Spread> {
+    known.versions().find(|&version| version != ColumnDigest::ZERO)?;
+    let columns = source.scan(&known.scan()?.recipe, source.withdrawn()).ok()?;
+    let mut with_people = columns.iter().zip(analysed_of(&columns));
+    let (column, analysed) = with_people.find(|(column, _)| column.spec() == known.entry.spec)?;
+    Some(Spread::of(column.role, &column.values, analysed))
+}
+
+/// Estimates the sum of squares of the people whom the smaller version leaves out. A quantitative
+/// trait's is the expected one, so that a verdict does not turn on those people's own values.
+fn weight_of_difference(one: Spread, other: Spread) -> f64 {
+    let (small, large) = if one.people < other.people { (one, other) } else { (other, one) };
+    let squares = |spread: Spread| spread.people as f64 * spread.deviation.powi(2);
+    match large.people - small.people {
+        0 => 0.0,
+        left_out if large.has_three_values => left_out as f64 * large.deviation.powi(2),
+        _ => (squares(large) - squares(small)).abs(),
+    }
+}
