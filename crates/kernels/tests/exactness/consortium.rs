@@ -94,6 +94,11 @@ impl Consortium {
         )
     }
 
+    /// Returns workers that round every scan's columns most finely.
+    pub(crate) fn fine_workers(&self, engine: Engine, threads: usize) -> Workers {
+        self.workers_after(|design| design.pooled.unit_se = 1e9, engine, threads)
+    }
+
     fn workers_after(&self, edit: fn(&mut Design), engine: Engine, threads: usize) -> Workers {
         let prepare = |model: &SiteModel| {
             let sent = postcard::to_stdvec(model.design()).unwrap();

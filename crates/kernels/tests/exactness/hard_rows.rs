@@ -16,13 +16,14 @@ use std::env;
 use std::ops::Range;
 
 use cofit_core::{Estimate, Family, Method, Outcome, Row};
+use cofit_genotypes::SimdLevel;
 use cofit_kernels::Engine;
 use cofit_regression::{IterationBudget, Work, normal_log10p, student_log10p};
 use fastrand::Rng;
 use rayon::prelude::*;
 
 use crate::cohort::{Cohort, Variant};
-use crate::consortium::Consortium;
+use crate::consortium::{Batch, Consortium};
 use crate::hostile::{RECIPES, Recipe};
 use crate::oracle::{Expected, Oracle};
 use crate::rounding;
@@ -36,6 +37,8 @@ const MIN_SIZE_WITHOUT_ESTIMATE: f64 = 100.0;
 /// Each kind of `rounding`, with its people and variants. Only the first has Firth's fit.
 const ROUNDING: [(&str, usize, usize); 2] =
     [("rounding, small", 1200, 21), ("rounding", 20_000, 16)];
+/// The kind whose features depend on the seed.
+const COMBINED: &str = "combined";
 
 #[derive(Clone, Default)]
 struct Tally {
@@ -183,7 +186,7 @@ fn draw(kind: &str, seed: u64) -> Cohort {
             rng,
         );
     }
-    let mut recipe = Recipe::named(kind);
+    let mut recipe = if kind == COMBINED { Recipe::combined(rng) } else { Recipe::named(kind) };
     recipe.people = people.unwrap_or(recipe.people);
     recipe.variants = variants.unwrap_or(recipe.variants);
     recipe.draw(rng)
@@ -192,7 +195,8 @@ fn draw(kind: &str, seed: u64) -> Cohort {
 #[test]
 fn every_row_of_every_kind_is_the_pooled_fit() {
     let wanted = env::var("COFIT_KINDS").unwrap_or_default();
-    let kinds = ROUNDING.iter().map(|it| it.0).chain(RECIPES.iter().map(|it| it.0));
+    let kinds =
+        ROUNDING.iter().map(|it| it.0).chain(RECIPES.iter().map(|it| it.0)).chain([COMBINED]);
     let kinds =
         Vec::from_iter(kinds.filter(|kind| wanted.split('|').any(|text| kind.contains(text))));
     let jobs = kinds.iter().flat_map(|&kind| seeds().map(move |seed| (kind, seed)));
@@ -211,6 +215,31 @@ fn every_row_of_every_kind_is_the_pooled_fit() {
     assert!(all.wrong.is_empty(), "{} rows are wrong", all.wrong.len());
     assert!(all.rows > 0 && 50 * all.unknown <= all.rows, "too few rows were judged");
     assert!(20 * all.scans_without_model <= tallies.len(), "too many null fits failed");
+}
+
+/// Two workers give the same first read only if they chose the same recipe.
+#[test]
+fn the_kinds_reach_every_logistic_recipe_by_their_size() {
+    let is_finest_and_coarsest = |kind: &str| {
+        let consortium = Consortium::new(&Recipe::named(kind).draw(&mut Rng::with_seed(1)), false);
+        let all = [Consortium::workers, Consortium::fine_workers, Consortium::coarse_workers];
+        let [chosen, others @ ..] = all.map(|workers| {
+            let mut workers = workers(&consortium, Engine::Tiled(SimdLevel::Portable), 1);
+            consortium.fit(&[(0, &[0, 1, 2, 3, 4, 5])], IterationBudget::FirstPass, &mut workers)
+        });
+        [0, 4].map(|site| {
+            let first_read = |batch: &Batch| {
+                batch.tasks[site]
+                    .iter()
+                    .find(|it| matches!(it.1.work(), Work::Expand(_)))
+                    .unwrap()
+                    .2
+            };
+            others.each_ref().map(|other| first_read(other) == first_read(&chosen))
+        })
+    };
+    assert_eq!(is_finest_and_coarsest("strong effects"), [[true, false]; 2]);
+    assert_eq!(is_finest_and_coarsest("just large enough"), [[false, true], [false, false]]);
 }
 
 #[test]

@@ -30,7 +30,20 @@ pub(crate) struct Recipe {
     outlier: f64,
     /// The share of people whom each scan analyses.
     analysed: f64,
+    /// What the covariates' effects are multiplied by.
+    steepness: f64,
+    shape: Shape,
     oddity: Option<Oddity>,
+}
+
+/// How the covariates are distributed.
+#[derive(Clone, Copy, PartialEq)]
+enum Shape {
+    Normal,
+    HeavyTails,
+    NearlyCollinear,
+    /// Every eighth person has the second ancestry, which is the worst for a draw of one in eight.
+    Periodic,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -99,6 +112,8 @@ const USUAL: Recipe = Recipe {
     effect: 0.02,
     outlier: 0.0,
     analysed: 0.8,
+    steepness: 1.0,
+    shape: Shape::Normal,
     oddity: None,
 };
 const BARE: Recipe = Recipe { own: Own::Nothing, components: 0, plain: 0, ..USUAL };
@@ -149,6 +164,10 @@ pub(crate) const RECIPES: &[(&str, Recipe)] = &[
     ("tiny sites, own PCs", Recipe { shares: &[0.6, 0.39, 0.008, 0.0015, 0.0002], ..USUAL }),
     ("100 sites", Recipe { shares: &[0.01; 100], variants: 12, traits: NO_RARE_TRAIT, ..SHARED }),
     ("outliers", Recipe { outlier: 300.0, ..SHARED }),
+    ("heavy tails", Recipe { shape: Shape::HeavyTails, steepness: 3.0, ..COMMON }),
+    ("nearly collinear", Recipe { shape: Shape::NearlyCollinear, traits: NO_RARE_TRAIT, ..USUAL }),
+    ("periodic", Recipe { shape: Shape::Periodic, steepness: 3.0, drift: 1.5, ..COMMON }),
+    ("just large enough", Recipe { people: 145_000, variants: 6, ..COMMON }),
     ("mixed units", odd(Oddity::MixedUnits, SHARED)),
     ("far origin", odd(Oddity::FarOrigin, USUAL)),
     ("fewer PCs than the planes", Recipe { components: 1, ..USUAL }),
@@ -182,10 +201,53 @@ impl Recipe {
         RECIPES.iter().find(|it| it.0 == name).expect("a kind of cohort").1
     }
 
+    /// Combines the other kinds' features at random.
+    pub(crate) fn combined(rng: &mut Rng) -> Self {
+        use Oddity::*;
+        let proxies = [Proxy::CallsDiffer, Proxy::Faint, Proxy::ShrunkAtOneSite];
+        let oddities =
+            [ConstantAtSite, MixedUnits, FarOrigin, SitesLackTrait, MalesHalved, MalesHalved];
+        Self {
+            shares: rng.one_of(&[USUAL.shares, &[0.9, 0.06, 0.04], &[0.34, 0.33, 0.33]]),
+            traits: rng.one_of(&[
+                &[Trait::LogOdds(-0.5), Trait::Unit(30.0)],
+                &[Trait::LogOdds(-1.0), Trait::Unit(3e3)],
+                &[Trait::LogOdds(-1.0), Trait::Unit(1e6)],
+            ]),
+            own: rng.one_of(&[Own::Nothing, Own::Intercept, Own::Components, Own::Components]),
+            components: rng.one_of(&[0, 3, 3, 6]),
+            dosages: rng.one_of(&[
+                Kind::Hard,
+                USUAL.dosages,
+                Kind::Mixed,
+                Kind::Mixed,
+                Kind::Residues,
+            ]),
+            drift: rng.one_of(&[0.2, 0.5, 2.0]),
+            proxy: rng.chance(0.25).then(|| rng.one_of(&proxies)),
+            offset: rng.one_of(&[0.0, 0.0, 1.0]),
+            effect: rng.one_of(&[0.01, 0.04, 0.1]),
+            outlier: rng.one_of(&[0.0, 0.0, 30.0]),
+            analysed: rng.one_of(&[1.0, 0.9, 0.9, 0.15]),
+            steepness: rng.one_of(&[0.1, 1.0, 3.0]),
+            shape: rng.one_of(&[
+                Shape::Normal,
+                Shape::HeavyTails,
+                Shape::NearlyCollinear,
+                Shape::Periodic,
+            ]),
+            oddity: rng.chance(0.6).then(|| rng.one_of(&oddities)),
+            ..USUAL
+        }
+    }
+
     pub(crate) fn draw(&self, rng: &mut Rng) -> Cohort {
         let (sites, site) = divide(self.people, self.shares);
         // This product is a draw from a beta distribution.
-        let origin = Vec::from_iter(site.iter().map(|site| {
+        let origin = Vec::from_iter(site.iter().enumerate().map(|(i, site)| {
+            if self.shape == Shape::Periodic {
+                return f64::from(i % 8 == 0);
+            }
             let shape = 0.3 + (site % 5) as f64 / 2.0;
             rng.f64().powf(shape.recip()) * rng.f64().powf((shape + 1.0).recip())
         }));
@@ -198,9 +260,25 @@ impl Recipe {
         let mut age = each(&|_, rng| 55.0 + rng.normal(10.0));
         let mut sex = each(&|_, rng| rng.bool().into());
         let offset = each(&|_, rng| rng.normal(self.offset));
+        if self.shape == Shape::HeavyTails {
+            for (column, mean) in
+                components[1..].iter_mut().map(|it| (it, 0.0)).chain([(&mut age, 55.0)])
+            {
+                column
+                    .iter_mut()
+                    .for_each(|it| *it = mean + (*it - mean) / rng.uniform(4.0, 0.0).sqrt());
+            }
+        } else if self.shape == Shape::NearlyCollinear {
+            let [first, second] = [(); 2].map(|()| rng.power_of_ten(-3.5, -0.5));
+            for i in everybody.clone() {
+                components[2][i] = components[0][i] + first * components[2][i];
+                age[i] = 55.0 + 300.0 * components[1][i] + second * (age[i] - 55.0);
+            }
+        }
         let shifts = Vec::from_iter(sites.iter().map(|_| rng.normal(0.1)));
         let mut risk = Vec::from_iter(everybody.clone().map(|i| {
-            (age[i] - 55.0) / 20.0 + 0.3 * sex[i] + 0.8 * people.origin[i] + shifts[people.site[i]]
+            self.steepness * ((age[i] - 55.0) / 20.0 + 0.3 * sex[i] + 0.8 * people.origin[i])
+                + shifts[people.site[i]]
         }));
 
         let lead = self.independent(-0.7, self.dosages, &people, rng);

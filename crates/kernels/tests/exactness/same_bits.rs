@@ -17,25 +17,30 @@ use crate::consortium::{Batch, Consortium, Workers};
 use crate::hostile::Recipe;
 
 const VARIANTS: u32 = CHUNK_VARIANTS + 7;
+/// Chooses the recipes of the first read.
+type Hire = fn(&Consortium, Engine, usize) -> Workers;
 /// Each kind of cohort, with its people. Its scans share a group with those of the other models here.
-const COHORTS: [(&str, usize); 4] = [
-    ("ordinary, own PCs", 30_000),
-    ("sites lack the trait", 3000),
-    ("males halved", 3000),
-    ("faint", 3000),
+const COHORTS: [(&str, usize, Hire); 6] = [
+    ("ordinary, own PCs", 30_000, Consortium::workers),
+    ("ordinary, own PCs", 10_000, Consortium::coarse_workers),
+    ("sites lack the trait", 3000, Consortium::workers),
+    ("males halved", 3000, Consortium::workers),
+    ("males halved", 3000, Consortium::coarse_workers),
+    ("faint", 3000, Consortium::workers),
 ];
 
 /// A consortium, with what all of its scans gave as one group and batch on one thread.
 struct Case {
     name: &'static str,
     consortium: Consortium,
+    hire: Hire,
     whole: Batch,
 }
 
 static CASES: LazyLock<Vec<Case>> = LazyLock::new(|| COHORTS.map(Case::new).into());
 
 impl Case {
-    fn new((name, people): (&'static str, usize)) -> Self {
+    fn new((name, people, hire): (&'static str, usize, Hire)) -> Self {
         let mut recipe = Recipe::named(name);
         (recipe.people, recipe.variants) = (people, VARIANTS as usize);
         let mut cohort = recipe.draw(&mut Rng::with_seed(crate::hard_rows::seeds().start));
@@ -47,7 +52,7 @@ impl Case {
         other.ancestry.truncate(1);
         cohort.scans.extend([fewer, other]);
         let consortium = Consortium::new(&cohort, name != "faint");
-        let mut case = Self { name, consortium, whole: Batch::default() };
+        let mut case = Self { name, consortium, hire, whole: Batch::default() };
         case.whole = case.fit(&case.scans(), |_, _| true, &mut case.workers());
         let is_fitted = |row: &&cofit_core::Row| matches!(row.outcome, Outcome::Fitted(..));
         assert!(case.whole.rows.iter().all(|rows| rows.iter().filter(is_fitted).count() > 5));
@@ -59,7 +64,7 @@ impl Case {
     }
 
     fn workers(&self) -> Workers {
-        self.consortium.workers(Engine::from_env(), 1)
+        (self.hire)(&self.consortium, Engine::from_env(), 1)
     }
 
     /// Fits the variants that `is_asked` takes for each of `scans`, and checks their rows' bits.
@@ -188,7 +193,10 @@ fn in_a_retry_after_a_batch_that_was_cut_short() {
 #[test]
 fn on_any_number_of_threads() {
     CASES.par_iter().for_each(|case| {
-        case.assert_repeats(&mut case.consortium.workers(Engine::from_env(), 5), "on five threads");
+        case.assert_repeats(
+            &mut (case.hire)(&case.consortium, Engine::from_env(), 5),
+            "on five threads",
+        );
     });
 }
 
@@ -197,7 +205,7 @@ fn on_any_instruction_set() {
     CASES.par_iter().for_each(|case| {
         for level in [SimdLevel::Portable, SimdLevel::Avx2, SimdLevel::Avx512] {
             case.assert_repeats(
-                &mut case.consortium.workers(Engine::Tiled(level), 1),
+                &mut (case.hire)(&case.consortium, Engine::Tiled(level), 1),
                 &format!("{level:?}"),
             );
         }
