@@ -26,7 +26,7 @@ from threadpoolctl import threadpool_limits  # noqa: E402
 
 # The cohorts take these numbers of people and variants in turn.
 SIZES = [(4_000, 1_800), (12_000, 700), (1_500, 2_400), (120_000, 120), (6_000, 1_200)]
-SIZES += [(40_000, 300), (2_500, 2_400), (300_000, 60)]
+SIZES += [(40_000, 300), (2_500, 2_400), (300_000, 100)]
 # The clusters start side by side, so each chooses from ports of its own.
 PORTS_PER_CLUSTER = 200
 RULES = {**NO_ADMISSION, "min_carriers": 3}
@@ -57,7 +57,7 @@ def scan(cluster: Cluster, cohort: Cohort, models: list[Model]) -> list[Path | s
 def check(options: argparse.Namespace, number: int) -> Report:
     people, variants = SIZES[number % len(SIZES)]
     cohort, whole = Cohort(people, [options.seed, number]), Report()
-    models = [cohort.draw_scan() for _ in range(options.scans)]
+    models = cohort.draw_scans(options.scans)
     ports = FOR_LOCAL_UP[PORTS_PER_CLUSTER * number % len(FOR_LOCAL_UP) :][:PORTS_PER_CLUSTER]
     os.environ.update(COFIT_SIMD=cohort.simd, COFIT_PORTS=f"{ports[0]}-{ports[-1]}")
     with tempfile.TemporaryDirectory(prefix="cofit-rows-") as scratch, threadpool_limits(1):

@@ -23,6 +23,8 @@ MAX_SITES = 16
 FIRST_POSITION = 5_000_000
 # A larger cohort has no offsets and fewer sites and PCs, or its pooled fits would take too long.
 MAX_SMALL_COHORT = 20_000
+# From this size on, a trait with half cases gets the first read's thinner recipes.
+MIN_LARGE_COHORT = 200_000
 
 
 class Cohort:
@@ -48,6 +50,7 @@ class Cohort:
         for name, values in self.traits.items():
             is_missing = rng.random(count) < self._one_of([0, 0.03, 0.03, 0.6])
             is_missing |= self.people.site == rng.integers(20)
+            is_missing &= name != "half" or count < MIN_LARGE_COHORT
             is_missing[self.leavers] = True
             self.table[name] = np.where(is_missing, np.nan, values)
 
@@ -117,7 +120,16 @@ class Cohort:
         traits["explained"] = self.lead + people.x[0] + 0.01 * noise
         return traits
 
-    def draw_scan(self) -> Model:
+    def draw_scans(self, count: int) -> list[Model]:
+        """A large cohort's first two get the thinner recipes, which random scans seldom do."""
+        scans = [self._draw_scan() for _ in range(count)]
+        if self.count >= MIN_LARGE_COHORT:
+            plain = ["age", "seconds", "skewed"]
+            own = Model("half", plain, site_covar=self.pcs, site_intercepts=True)
+            scans[:2] = own, Model("half", [*plain, *self.pcs])
+        return scans
+
+    def _draw_scan(self) -> Model:
         binary = [*CASE_RATES, "steep"]
         trait = self._one_of([*binary, *binary, *UNITS, "lognormal", "mistyped", "explained"])
         plain = [[], ["age", "sex"], ["age", "sex"], ["year", "sex"], ["age", "seconds", "skewed"]]

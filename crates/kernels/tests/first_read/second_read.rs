@@ -12,6 +12,9 @@ use fastrand::Rng;
 use crate::site::normal;
 use crate::{LEVELS, PEOPLE, answer, first_read, genotype, hard_site, mean_of, variants_of};
 
+/// A linear scan with this unit gets so many digits that its sums need no allowance for their rounding.
+const HUGE_UNIT_SE: f64 = 1e9;
+
 /// Returns the hard site's dosages, chunks and designs. Many variants are sparse, and two are absent.
 fn site(rng: &mut Rng) -> (Vec<Dosages>, Vec<Chunk>, Vec<Design>) {
     let (mut site, designs) = hard_site(0.0005, rng);
@@ -74,7 +77,8 @@ fn check_row(
 
     let residuals = dot(&basis.residuals, &basis.residuals).sqrt();
     let tiny = 1e-12 * (basis.summary.weight + residuals);
-    assert!((found.score - exact.score).abs() < tiny);
+    let sigmas = if design.pooled.unit_se == HUGE_UNIT_SE { 0.0 } else { 6.0 };
+    assert!((found.score - exact.score).abs() < tiny + sigmas * found.phi_sd[1]);
     let shifted = sum(each(&|i| w[i].max(basis.weights[i]) * delta[i] * delta[i]));
     let linear = sum(each(&|i| basis.weights[i] * delta[i].abs()));
     let second = sum(moment(2));
@@ -82,6 +86,7 @@ fn check_row(
         [shifted + linear, (shifted * second).sqrt(), second, second, second + sum(moment(4))];
     for (j, size) in sizes.into_iter().enumerate() {
         let (error, slack) = ((found.phi[j] - exact.phi[j]).abs(), found.phi_slack[j]);
+        let slack = slack + sigmas * found.phi_sd[j];
         assert!(
             error <= slack + rounding * size + tiny,
             "φ{j} is off by {error:e}: {size:e} {found:?}"
@@ -91,6 +96,7 @@ fn check_row(
         let mut errors = vectors.gamma[j].to_vec();
         add_scaled(&mut errors, -1.0, exact_vectors.gamma[j]);
         let (error, slack) = (dot(&errors, &errors).sqrt(), found.gamma_slack[j]);
+        let slack = slack + sigmas * found.gamma_sd[1][j];
         let size = size.sqrt() + dot(vectors.tangent, vectors.tangent).sqrt();
         assert!(error <= slack + rounding * size + tiny, "Γ{j} is off by {error:e}: {found:?}");
     }
@@ -170,7 +176,11 @@ fn a_second_read_is_within_its_slack_and_every_bound_holds() {
 
 #[test]
 fn a_first_expansion_without_planes_is_within_its_slack_and_every_bound_holds() {
-    let ((dosages, chunks, designs), mut checked) = (site(&mut Rng::with_seed(5)), [0; 2]);
+    let ((dosages, chunks, mut designs), mut checked) = (site(&mut Rng::with_seed(5)), [0; 2]);
+    for mut design in designs.clone().into_iter().filter(|it| it.family == Family::Linear) {
+        design.pooled.unit_se = HUGE_UNIT_SE;
+        designs.push(design);
+    }
     for (design, exact) in designs.iter().flat_map(|design| [(design, false), (design, true)]) {
         let (basis, fast) = (SiteBasis::new(design), PreparedDesign::new(design.clone()));
         let plain = PreparedDesign::with_engine(Engine::Reference, design.clone());
@@ -192,10 +202,8 @@ fn a_first_expansion_without_planes_is_within_its_slack_and_every_bound_holds() 
             let truth =
                 expansions(chunk, &plain, &Task::new(variants.clone(), Work::ExpandAt(points)));
             for (row, &variant) in variants.iter().enumerate() {
-                // A linear scan's planes also serve exact rows, and those are checked with the first read.
-                if found.row(row).0.phi_sd[1] > 0.0 && design.family == Family::Linear {
-                    checked[1] += usize::from(exact);
-                } else if found.row(row).0.gamma_sd[0][1] == 0.0 {
+                // That includes all linear rows, whose planes are exact.
+                if found.row(row).0.gamma_sd[0][1] == 0.0 {
                     let g = genotype(design, &dosages[variant as usize], mean_of(variant));
                     let rounding =
                         if exact || design.family == Family::Linear { 1e-12 } else { 3e-7 };
