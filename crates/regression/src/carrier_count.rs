@@ -352,4 +352,28 @@ mod tests {
         }
         assert!(limited > 500 && full > 500, "{limited} and {full}");
     }
+
+    #[test]
+    fn a_barely_regular_prefix_counts_no_carrier_that_the_covariates_explain() {
+        let (mut rng, mut regular) = (fastrand::Rng::with_seed(2), 0);
+        for _ in 0..3000 {
+            // The second covariate is nearly the first, except for a few later samples, who are the carriers.
+            let (gap, kept) = (10f64.powf(-7.0 * rng.f64()), 0.1 + rng.f64());
+            let analysed = Vec::from_iter((0..200).map(|i| i >= 100 || rng.f64() < kept));
+            let people = Vec::from_iter((0..200).filter(|&i| analysed[i]));
+            let dosage = |&i: &usize| (i, f64::from(i >= 190) + gap * rng.f64());
+            let dosages = Vec::from_iter(people.iter().map(dosage));
+            let mut covariates = vec![Vec::new(); rng.usize(2..10)];
+            for column in &mut covariates {
+                column.extend(people.iter().map(|_| (1.0 - rng.f64()).powf(-0.5)));
+            }
+            covariates[1] = covariates[0].iter().zip(&dosages).map(|(x, g)| x + g.1).collect();
+
+            let limit = CarrierLimit::new(&analysed, &covariates);
+            regular += usize::from(limit.prefix(FIRST_PREFIX_SAMPLES).factor.has_full_rank);
+            let all = || dosages.iter().copied();
+            assert_eq!(limit.apply(1, all(), all().filter(|it| it.1 >= 0.5)), 0);
+        }
+        assert!((1000..2500).contains(&regular), "{regular}");
+    }
 }

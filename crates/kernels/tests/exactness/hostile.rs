@@ -208,7 +208,11 @@ impl Recipe {
         let oddities =
             [ConstantAtSite, MixedUnits, FarOrigin, SitesLackTrait, MalesHalved, MalesHalved];
         Self {
-            shares: rng.one_of(&[USUAL.shares, &[0.9, 0.06, 0.04], &[0.34, 0.33, 0.33]]),
+            shares: rng.one_of(&[
+                USUAL.shares,
+                &[0.9, 0.06, 0.03, 0.01],
+                &[0.33, 0.33, 0.33, 0.01],
+            ]),
             traits: rng.one_of(&[
                 &[Trait::LogOdds(-0.5), Trait::Unit(30.0)],
                 &[Trait::LogOdds(-1.0), Trait::Unit(3e3)],
