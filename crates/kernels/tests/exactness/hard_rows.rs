@@ -172,11 +172,10 @@ pub(crate) fn seeds() -> Range<u64> {
     ends[0]..ends.get(1).copied().unwrap_or(ends[0] + 1)
 }
 
-fn draw(kind: &str, seed: u64) -> Cohort {
+fn draw(kind: &str, seed: u64, [people, variants]: [Option<usize>; 2]) -> Cohort {
     let rng = &mut Rng::with_seed(
         kind.bytes().fold(seed, |seed, byte| seed.rotate_left(7) ^ u64::from(byte)),
     );
-    let (people, variants) = (setting("COFIT_PEOPLE"), setting("COFIT_VARIANTS"));
     if let Some(place) = ROUNDING.iter().position(|(name, ..)| *name == kind) {
         let usual = ROUNDING[place];
         return rounding::draw(
@@ -200,7 +199,9 @@ fn every_row_of_every_kind_is_the_pooled_fit() {
     let kinds =
         Vec::from_iter(kinds.filter(|kind| wanted.split('|').any(|text| kind.contains(text))));
     let jobs = kinds.iter().flat_map(|&kind| seeds().map(move |seed| (kind, seed)));
-    let run = |(kind, seed)| (kind, check(&draw(kind, seed), &format!("{kind}, seed {seed}")));
+    let size = ["COFIT_PEOPLE", "COFIT_VARIANTS"].map(setting);
+    let run =
+        |(kind, seed)| (kind, check(&draw(kind, seed, size), &format!("{kind}, seed {seed}")));
     let tallies: Vec<(&str, Tally)> = jobs.par_bridge().map(run).collect();
     let of = |is_wanted: &dyn Fn(&str) -> bool| {
         let some = tallies.iter().filter(|(kind, _)| is_wanted(kind));
@@ -215,6 +216,22 @@ fn every_row_of_every_kind_is_the_pooled_fit() {
     assert!(all.wrong.is_empty(), "{} rows are wrong", all.wrong.len());
     assert!(all.rows > 0 && 50 * all.unknown <= all.rows, "too few rows were judged");
     assert!(20 * all.scans_without_model <= tallies.len(), "too many null fits failed");
+}
+
+fn assert_right(seed: u64, min_fitted: usize) {
+    let tally = check(&draw(COMBINED, seed, [Some(6000), Some(64)]), COMBINED);
+    assert!(tally.wrong.is_empty(), "{:?}", tally.wrong);
+    assert!(tally.fitted >= min_fitted, "only {} rows have an estimate", tally.fitted);
+}
+
+#[test]
+fn nearly_collinear_site_covariates_keep_their_span() {
+    assert_right(1013, 256);
+}
+
+#[test]
+fn a_faint_proxy_at_the_limit_of_float64_is_right_or_absent() {
+    assert_right(1394, 190);
 }
 
 /// Two workers give the same first read only if they chose the same recipe.

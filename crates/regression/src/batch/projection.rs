@@ -35,6 +35,9 @@ const MAX_PLAIN_SUM_ERROR: f64 = 1e-7;
 /// The relative error of β and SE from compensated sums and from the rounding of their terms, in units
 /// of float64's precision. It is an estimate, which `bench/rounding.py` checks.
 const COMPENSATED_SUM_ROUNDINGS: f64 = 6.0;
+/// The error to allow for in the terms that cancel, in the same units. It is random, with a deviation of
+/// up to about one. Tuned to twice the most seen: see `journal/review-of-recipes.md`.
+const CANCELLED_ROUNDINGS: f64 = 5.0;
 
 // These are the positions of the numbers that a site sends. The products with the shared columns
 // start at `WITH_COLUMNS`.
@@ -206,8 +209,7 @@ impl Projected {
         let freedom = f64::from(null.residual_freedom());
         let beta = null.trait_unit() * slope;
         let se = null.trait_unit() * (left / freedom / self.unexplained).sqrt();
-        // This is a typical error and not a bound, because a bound would reject many correct
-        // estimates.
+        // This is an allowance and not a bound, which would reject many correct estimates.
         let in_trait = null.outcome_scale.spread * null.basis.terms_along(&null.coefficients);
         // The fill for missing dosages, and a covariate that nearly copies the variant, are rounded
         // before they are centred.
@@ -218,7 +220,8 @@ impl Projected {
         let uncentred = self.column.genotype.mean * (4.0 * filled + 0.25 * copied).sqrt();
         let cancelled = libm::hypot(self.cancelled, uncentred);
         let magnified = libm::hypot(se * cancelled, in_trait) / self.unexplained.sqrt();
-        let rounding = self.sum_error * (beta.abs() + se) + f64::EPSILON * magnified;
+        let rounding =
+            self.sum_error * (beta.abs() + se) + CANCELLED_ROUNDINGS * f64::EPSILON * magnified;
         (left > 1e-12 && rounding < MAX_PUBLISHED_ERROR).then(|| {
             let log10p = student_log10p(beta / se, freedom);
             let (chisq, method) = ((beta / se) * (beta / se), Method::LeastSquares);

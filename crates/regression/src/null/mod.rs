@@ -13,6 +13,7 @@ mod leverage;
 mod newton;
 mod null_columns;
 mod own_columns;
+mod precise_column;
 mod residuals;
 mod search;
 mod segments;

@@ -4,9 +4,11 @@
 //! hardly depends on the number of levels. Nothing in this module leaves the site.
 
 use std::collections::BTreeMap;
+use std::iter::repeat;
 
 use cofit_core::{Columns, SiteValues};
 
+use super::precise_column::{PreciseColumn, times};
 use crate::MIN_INDEPENDENT_SHARE;
 use crate::elimination::Elimination;
 use crate::linalg::{
@@ -25,6 +27,9 @@ const MAX_FIRST_CHANGE: f64 = 4.0;
 const MIN_STRONG_SHARE: f64 = 1e-6;
 /// If they leave less than this share, the rest is rounding error. Derived: it leaves three digits.
 const MIN_WEAK_SHARE: f64 = 1e-26;
+/// Plain float64 serves the covariates if those before each leave this share of its variation. Derived:
+/// rounding is then magnified less than the six times that a row's sums are allowed.
+const MIN_PLAIN_SHARE: f64 = 0.03;
 
 /// The own columns at the analysed samples. There are none without site intercepts.
 ///
@@ -72,24 +77,35 @@ impl OwnColumns {
             }
         }
         own.drop_aliased_levels();
-        let (mut numeric, mut sizes) = (Vec::new(), Vec::new());
-        for (place, covariate) in columns.site_covariates.iter().enumerate() {
-            if let SiteValues::Numbers(values) = &covariate.values {
-                let mut values = columns.of_analysed(values);
-                let raw_size = largest(&values) / farthest_from(values[0], &values);
-                sizes.push((place, raw_size, standardise(&mut values)));
-                numeric.push(values);
-            }
-        }
+        let numeric = || {
+            let all = columns.site_covariates.iter().enumerate();
+            all.filter_map(|(place, covariate)| match &covariate.values {
+                SiteValues::Numbers(values) => Some((place, columns.of_analysed(values))),
+                _ => None,
+            })
+        };
         // Centred columns are orthogonal to the intercept already, but not to other indicators.
-        if own.factors.is_empty() {
-            let factor = orthonormalise_leading(&mut numeric, &vec![1.0; own.samples]);
-            own.numeric.extend(numeric.drain(..factor.dimension()));
-            let done = sizes.drain(..factor.dimension()).enumerate();
-            own.raw_sizes.extend(done.map(|(i, (_, raw_size, _))| raw_size / factor[(i, i)]));
+        if !(own.factors.is_empty() && own.set_well_conditioned(numeric().map(|it| it.1).collect()))
+        {
+            let mut lows = Vec::new();
+            numeric().for_each(|(place, values)| own.add_numeric(place, values, &mut lows));
         }
-        numeric.into_iter().zip(sizes).for_each(|(values, sizes)| own.add_numeric(values, sizes));
         own
+    }
+
+    /// Makes all numeric covariates orthonormal in plain float64, or returns false if too much would cancel.
+    fn set_well_conditioned(&mut self, mut numeric: Vec<Vec<f64>>) -> bool {
+        let sizes = Vec::from_iter(numeric.iter_mut().map(|it| (raw_size(it), standardise(it))));
+        let factor = orthonormalise_leading(&mut numeric, &vec![1.0; self.samples]);
+        let is_clear = |i: usize| {
+            i < factor.dimension() && factor[(i, i)] * factor[(i, i)] > MIN_PLAIN_SHARE * sizes[i].1
+        };
+        let are_clear = (0..numeric.len()).all(is_clear);
+        if are_clear {
+            self.raw_sizes = (0..numeric.len()).map(|i| sizes[i].0 / factor[(i, i)]).collect();
+            self.numeric = numeric;
+        }
+        are_clear
     }
 
     fn add_factor(&mut self, levels: impl Iterator<Item = u32>) {
@@ -116,18 +132,33 @@ impl OwnColumns {
         self.indicators = kept.start as usize;
     }
 
-    /// Adds a standardised covariate, given its place, its largest raw value and its sum of squares.
-    fn add_numeric(
-        &mut self,
-        mut values: Vec<f64>,
-        (place, raw_size, variation): (usize, f64, f64),
-    ) {
-        self.unweighted().residualise(&mut values);
-        let left = dot(&values, &values);
+    /// Adds a covariate, with twice float64's digits. Rounding would otherwise tilt the span of nearly
+    /// collinear ones, which no rule on a row's accuracy can see. `lows` has the columns' further digits.
+    fn add_numeric(&mut self, place: usize, raw: Vec<f64>, lows: &mut Vec<Vec<f64>>) {
+        let (raw_size, variation) = (raw_size(&raw), standardise(&mut raw.clone()));
+        let (first, spread) = (raw[0], farthest_from(raw[0], &raw).max(1e-300));
+        let (mut column, regression) = (PreciseColumn::new(raw), self.unweighted());
+        column.add(repeat((-first, 0.0)));
+        column.scale(spread.recip());
+        for _ in 0..2 {
+            let products = self.products(&column.high, &regression.weights);
+            let parts = regression.gram.solve(&regression.gram.split(&products).0, &[]);
+            column.add(repeat((-parts[0], 0.0)));
+            for factor in &self.factors {
+                column.add(factor.iter().map(|it| (it.map_or(0.0, |it| -parts[it as usize]), 0.0)));
+            }
+            for ((high, low), part) in
+                self.numeric.iter().zip(&*lows).zip(&parts[self.indicators..])
+            {
+                column.add(high.iter().zip(low).map(|value| times(-part, value)));
+            }
+        }
+        let left = dot(&column.high, &column.high);
         if left > MIN_INDEPENDENT_SHARE * variation {
             let scale = left.sqrt().recip();
-            values.iter_mut().for_each(|value| *value *= scale);
-            self.numeric.push(values);
+            column.scale(scale);
+            self.numeric.push(column.high);
+            lows.push(column.low);
             self.raw_sizes.push(raw_size * scale);
         } else {
             self.dropped.push(place);
@@ -356,6 +387,11 @@ pub(super) fn standardise(values: &mut [f64]) -> f64 {
     let (mean, unit) = (total(values) / values.len() as f64, largest(values).max(1e-300));
     values.iter_mut().for_each(|value| *value = (*value - mean) / unit);
     dot(values, values)
+}
+
+/// Returns the largest absolute value, in the unit that [`standardise`] chooses.
+fn raw_size(values: &[f64]) -> f64 {
+    largest(values) / farthest_from(values[0], values)
 }
 
 /// Returns the largest absolute value.
