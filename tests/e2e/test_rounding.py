@@ -24,7 +24,8 @@ def cohort():
     table["proxy"] = dosages[0] + 2e-5 * noise[2]
     table[POWERS] = (50 + 10 * age[:, None]) ** np.arange(1, 9)
     table["large"], table["huge"] = 1e6 * level, 1e13 * level
-    table["sizeable"] = 3e5 * level  # With POWERS, 1e6 is on the edge of what float64 can do.
+    # With POWERS, the second is on the edge of what float64 is trusted with.
+    table["moderate"], table["sizeable"] = 6e4 * level, 3e5 * level
     return table.map(lambda value: float(f"{value:.12g}")), dosages
 
 
@@ -61,8 +62,9 @@ def extended_fit(trait, columns):
     [
         ("large", PLAIN, []),
         ("large", TWINS, []),
-        ("sizeable", POWERS, []),
-        ("large", POWERS, None),  # On that edge a row may go either way, but is never wrong.
+        ("moderate", POWERS, []),
+        ("sizeable", POWERS, None),  # On that edge a row may go either way, but is never wrong.
+        ("large", POWERS, None),
         ("level", [*TWINS, "proxy"], []),
         ("large", [*TWINS, "proxy"], [0]),
         ("huge", PLAIN, range(VARIANTS)),

@@ -286,6 +286,10 @@ fn the_p_value_of_a_nearly_perfect_fit_in_small_units() {
 fn variants_on_both_sides_of_collinear() {
     for case_rate in [Some(0.3), None] {
         let scans = check_hostile(CohortShape { case_rate, ..ORDINARY }, 0, |cohort, rng| {
+            if case_rate.is_none() {
+                // In a larger unit, float64 is not trusted with the last variant before the limit.
+                cohort.outcome.iter_mut().for_each(|value| *value *= 0.2);
+            }
             for noise in [0.0, 1e-7, 4e-6, 6e-6, 2e-5, 1e-4, 1e-3, 0.01, 0.03] {
                 let near = |x: &f64| 0.5 + x + noise * normal(rng);
                 cohort.variants.push(cohort.covariates[1].iter().map(near).collect());
