@@ -44,6 +44,8 @@ pub(super) struct WorkerContext {
     read_ahead: Arc<ReadAhead>,
     /// When a long scan last asked for sums.
     last_request: watch::Sender<Instant>,
+    /// When the gateway last took a chunk for another worker.
+    last_loan: watch::Sender<Option<Instant>>,
     /// Whether a thread has read ahead since the last response.
     is_timing_disturbed: AtomicBool,
 }
@@ -93,6 +95,7 @@ impl WorkerContext {
             read_locks: (0..READ_LOCK_STRIPES).map(|_| Default::default()).collect(),
             read_ahead,
             last_request: watch::Sender::new(Instant::now()),
+            last_loan: watch::Sender::default(),
             is_timing_disturbed: AtomicBool::default(),
         }
     }
@@ -189,6 +192,9 @@ impl WorkerContext {
         chunk: PinnedChunk,
         query: ChunkQuery,
     ) -> Result<Vec<TaskOutput>, BoxError> {
+        if matches!(query, ChunkQuery::Copy) {
+            self.last_loan.send_replace(Some(Instant::now()));
+        }
         let _permit = self.bulk.thread_permits.acquire_many(query.computes().into()).await?;
         let context = self.clone();
         Ok(vec![run_blocking(move || query.answer(&context.source, chunk)).await?])

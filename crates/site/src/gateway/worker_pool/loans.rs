@@ -24,6 +24,9 @@ use crate::worker_link::WorkerId;
 /// A worker lends only once a task has waited this long for it, which is several times what a copy
 /// takes.
 const MIN_WAIT: Duration = Duration::from_millis(100);
+/// The task must also have waited for as long as this many of the borrower's requests take. Shorter
+/// queues come and go by chance. Chosen at full size, in `journal/the-whole-week.md`.
+const MIN_WAIT_REQUESTS: u32 = 3;
 /// Tasks on fewer variants are quicker to compute than their chunk is to copy.
 const MIN_LOAN_VARIANTS: usize = 32;
 /// The most copies that are on their way at once, which limits the gateway's memory.
@@ -60,20 +63,15 @@ impl Loans {
         now: Instant,
     ) -> Vec<PendingTask> {
         let mut tasks = Vec::new();
+        let mut queues = None;
         for (&id, borrower) in workers {
             let expected = self.in_transit.values().filter(|(to, _)| *to == id).count();
             if self.in_transit.len() >= MAX_COPIES_IN_TRANSIT || !borrower.needs_work(expected) {
                 continue;
             }
-            let mut queues = BTreeMap::<_, Vec<_>>::new();
-            for entry @ (group, _) in queue.fits() {
-                let holder =
-                    workers.iter().find(|(_, one)| group.chunk.is_in(&one.store.inventory));
-                let is_on_its_way = self.in_transit.contains_key(&group.chunk);
-                if let Some((holder, _)) = holder.filter(|_| !is_on_its_way) {
-                    queues.entry(holder).or_default().push(entry);
-                }
-            }
+            let queues = queues.get_or_insert_with(|| self.queues_by_holder(workers, queue));
+            let min_wait =
+                MIN_WAIT.max(MIN_WAIT_REQUESTS * borrower.mean_latency.unwrap_or_default());
             let is_suitable = |group: &&TaskGroup| {
                 !borrower.can_fit(group.chunk)
                     && !borrower.failures.contains_key(&group.chunk)
@@ -82,17 +80,37 @@ impl Loans {
             // The newest task is taken: the holder will not reach it before the copy arrives, and its
             // chunk has the most visits left.
             let offers = queues.values().filter_map(|waiting| {
-                waiting.iter().find(|(_, due)| *due + MIN_WAIT <= now)?;
+                waiting.iter().find(|(_, due)| *due + min_wait <= now)?;
                 let newest = waiting.iter().map(|(group, _)| group).rfind(is_suitable)?;
                 Some((waiting.len(), newest.chunk))
             });
             let Some((_, chunk)) = offers.max() else { continue };
+            queues.values_mut().for_each(|it| it.retain(|(group, _)| group.chunk != chunk));
             let (reply, copy) = oneshot::channel();
             self.in_transit.insert(chunk, (id, copy));
             let kind = TaskKind::Describe(ChunkQuery::Copy);
             tasks.push(PendingTask { priority: u64::MAX, chunk, kind, reply });
         }
         tasks
+    }
+
+    /// Returns the queued fits that wait for each holder. A chunk that has been lent waits for its
+    /// borrower instead, unless that one is stuck.
+    fn queues_by_holder<'a>(
+        &self,
+        workers: &BTreeMap<WorkerId, WorkerState>,
+        queue: &'a TaskQueue,
+    ) -> BTreeMap<WorkerId, Vec<&'a (TaskGroup, Instant)>> {
+        let mut queues = BTreeMap::<_, Vec<_>>::new();
+        for entry @ (TaskGroup { chunk, .. }, _) in queue.fits() {
+            let is_lent = self.in_transit.contains_key(chunk)
+                || workers.values().any(|one| one.borrowed.contains(*chunk) && !one.is_stuck());
+            let holder = workers.iter().find(|(_, one)| chunk.is_in(&one.store.inventory));
+            if let Some((&holder, _)) = holder.filter(|_| !is_lent) {
+                queues.entry(holder).or_default().push(entry);
+            }
+        }
+        queues
     }
 
     /// Passes on the copies that have arrived, and gives up those that nobody can send or receive.

@@ -21,6 +21,9 @@ use crate::worker::read_ahead::Claim;
 const MIN_SAMPLES_FOR_SHORT_GAPS: usize = 50_000;
 /// A smaller site waits until it has had no request for this long.
 const MIN_LONG_GAP: Duration = Duration::from_secs(2);
+/// How long a worker does without reading ahead after it has lent a chunk. It is behind, and reading
+/// ahead would slow the copies for which the others wait.
+const LOAN_PAUSE: Duration = Duration::from_secs(3);
 /// How long a worker does without reading ahead after that has failed.
 const FAILURE_PAUSE: Duration = Duration::from_secs(60);
 
@@ -36,8 +39,11 @@ impl WorkerContext {
         let is_small = self.source.store.inventory().sample_ids.len() < MIN_SAMPLES_FOR_SHORT_GAPS;
         loop {
             let gap_is_long = *last_request.borrow_and_update() + MIN_LONG_GAP;
-            if is_small && Instant::now() < gap_is_long {
-                sleep_until(gap_is_long).await;
+            let loan_is_old = self.last_loan.borrow().map(|at| at + LOAN_PAUSE);
+            if let Some(resume) = is_small.then_some(gap_is_long).max(loan_is_old)
+                && Instant::now() < resume
+            {
+                sleep_until(resume).await;
                 continue;
             }
             match self.read_next_chunk().await {
