@@ -56,12 +56,13 @@ def process_counters(pid: int) -> dict[str, float]:
 
 
 def metrics(settings: Path) -> dict[str, float]:
-    """Returns a node's own metrics, without the prefix that they share."""
+    """Returns a node's own metrics, without their prefix and those for each site or worker."""
     address = tomllib.loads(settings.read_text())["metrics"]
     with closing(HTTPConnection(address, timeout=5)) as connection:
         connection.request("GET", "/metrics")
         text = connection.getresponse().read().decode()
-    return {name: float(value) for name, value in re.findall(r"(?m)^cofit_(.+) (\S+)$", text)}
+    found = re.findall(r"(?m)^cofit_(?!.*\{(?:site|worker)=)(.+) (\S+)$", text)
+    return {name: float(value) for name, value in found}
 
 
 def watch(bundle: str, address: str, every: float) -> None:

@@ -363,7 +363,7 @@ impl Scheduler {
         let tasks = Vec::from_iter(fits().map(|task| task.map(|model| model.id)));
         let variants = tasks.iter().map(|task| task.variants().len()).sum();
         let work = tasks.first().map(|one| (std::mem::discriminant(one.task.work()), variants));
-        let scans = tasks.len().max(1);
+        let scans = tasks.len().max(state.scans_ahead_of(group.lane)).max(1);
         let slots = if tasks.is_empty() { 1.0 } else { messages::share_of_slot(variants) };
         state.sender.send(&match &self.pending[&group.tasks[0]].kind {
             TaskKind::Describe(query) => ToWorker::Describe(request_id, group.chunk, query.clone()),

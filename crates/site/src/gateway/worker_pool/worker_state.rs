@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use cofit_protocol::room::Room;
+use cofit_protocol::site::MAX_GROUP_MEMBERS;
 use cofit_transport::Sender;
 use tokio::time::Instant;
 
@@ -64,7 +65,8 @@ pub(super) struct InFlightRequest {
     pub group: TaskGroup,
     /// The fraction of one of the worker's slots that the request takes.
     pub slots: f64,
-    /// The number of scans that its tasks serve, where a scan counts once for each task.
+    /// The number of scans that its tasks serve, where a scan counts once for each task, or that of
+    /// the work that it may have to wait for.
     pub scans: usize,
     /// The kind of its first task and the rows of all, unless it is a query.
     pub work: Option<(WorkKind, usize)>,
@@ -128,6 +130,15 @@ impl WorkerState {
             && self.share.and_then(first) == Some(chunk)
             && !self.is_stuck()
             && !self.failures.contains_key(&chunk)
+    }
+
+    /// Returns how many scans' work on a chunk a request in `lane` may have to wait for, however small
+    /// it is itself. Look-ups have threads of their own.
+    pub(super) fn scans_ahead_of(&self, lane: Lane) -> usize {
+        match lane {
+            Lane::Fits(Urgency::LookUp) => 0,
+            _ => self.expected.len().min(MAX_GROUP_MEMBERS),
+        }
     }
 
     /// Names the variants of a long scan to a worker that has its model.
