@@ -18,13 +18,13 @@ impl Activity {
         Busy(self.0.clone())
     }
 
-    pub(super) fn is_idle(&self) -> bool {
-        *self.0.borrow() == 0
+    pub(super) fn count(&self) -> usize {
+        *self.0.borrow()
     }
 
-    /// Returns once no request is counted.
-    pub(super) async fn idle(&self) {
-        self.0.subscribe().wait_for(|&running| running == 0).await.expect("`self` has a sender");
+    /// Returns once fewer than `limit` requests are counted.
+    pub(super) async fn fewer_than(&self, limit: usize) {
+        self.0.subscribe().wait_for(|&running| running < limit).await.expect("`self` has a sender");
     }
 
     /// Returns once no request has been running for `limit`.

@@ -42,7 +42,9 @@ pub(super) struct WorkerContext {
     /// Locks striped by chunk number, so that concurrent requests for one chunk wait for one read.
     read_locks: Vec<tokio::sync::Mutex<()>>,
     read_ahead: Arc<ReadAhead>,
-    /// When a long scan last asked for sums.
+    /// Counts the long scans' requests, from their arrival to their response.
+    bulk_requests: Activity,
+    /// When a long scan last asked for sums, or was given them.
     last_request: watch::Sender<Instant>,
     /// When the gateway last took a chunk for another worker.
     last_loan: watch::Sender<Option<Instant>>,
@@ -94,6 +96,7 @@ impl WorkerContext {
             chunk_cache: Mutex::default(),
             read_locks: (0..READ_LOCK_STRIPES).map(|_| Default::default()).collect(),
             read_ahead,
+            bulk_requests: Activity::default(),
             last_request: watch::Sender::new(Instant::now()),
             last_loan: watch::Sender::default(),
             is_timing_disturbed: AtomicBool::default(),
@@ -179,11 +182,13 @@ impl WorkerContext {
         borrowed: Option<Arc<Chunk>>,
         mut tasks: Vec<ResolvedTask>,
     ) -> Result<Vec<TaskOutput>, BoxError> {
+        let _busy = self.bulk_requests.begin();
         let known = self.take_up_reads(chunk, &mut tasks).await;
         let mut rest = match tasks.is_empty() {
             true => Vec::new().into_iter(),
             false => self.fit(chunk, borrowed, Urgency::Bulk, tasks).await?.into_iter(),
         };
+        self.last_request.send_replace(Instant::now());
         Ok(known.into_iter().filter_map(|output| output.or_else(|| rest.next())).collect())
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::sync::SemaphorePermit;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::WorkerContext;
 use crate::BoxError;
@@ -21,6 +21,9 @@ use crate::worker::read_ahead::Claim;
 const MIN_SAMPLES_FOR_SHORT_GAPS: usize = 50_000;
 /// A smaller site waits until it has had no request for this long.
 const MIN_LONG_GAP: Duration = Duration::from_secs(2);
+/// In shorter gaps, a worker gets at most this many of the list's chunks ahead of its scans. Every read
+/// delays the requests that arrive during it, so a worker that kept adding to its stock would never use it up.
+const MAX_SHORT_GAP_LEAD_CHUNKS: u32 = 256;
 /// How long a worker does without reading ahead after it has lent a chunk. It is behind, and reading
 /// ahead would slow the copies for which the others wait.
 const LOAN_PAUSE: Duration = Duration::from_secs(3);
@@ -46,8 +49,13 @@ impl WorkerContext {
                 sleep_until(resume).await;
                 continue;
             }
-            match self.read_next_chunk().await {
+            let is_short_gap = Instant::now() < gap_is_long;
+            let max_lead = if is_short_gap { MAX_SHORT_GAP_LEAD_CHUNKS } else { u32::MAX };
+            match self.read_next_chunk(max_lead).await {
                 Ok(true) => {}
+                Ok(false) if is_short_gap => {
+                    drop(timeout_at(gap_is_long, last_request.changed()).await)
+                }
                 Ok(false) => drop(last_request.changed().await),
                 Err(error) => {
                     if std::mem::take(&mut logs_failure) {
@@ -60,9 +68,10 @@ impl WorkerContext {
     }
 
     /// Reads one chunk ahead. Returns `false` if none is wanted, or there is no room.
-    async fn read_next_chunk(self: &Arc<Self>) -> Result<bool, BoxError> {
+    async fn read_next_chunk(self: &Arc<Self>, max_lead: u32) -> Result<bool, BoxError> {
         let this = self.clone();
-        let claim = move || this.read_ahead.claim(this.source.store.inventory(), this.threads);
+        let claim =
+            move || this.read_ahead.claim(this.source.store.inventory(), this.threads, max_lead);
         let Some(mut claim @ Claim { chunk, .. }) = run_blocking(claim).await? else {
             return Ok(false);
         };
@@ -84,12 +93,13 @@ impl WorkerContext {
         Ok(true)
     }
 
-    /// Waits for a thread that no request wants.
+    /// Waits for a thread that no request wants, not even one that is still reading its chunk.
     async fn idle_thread(&self) -> Result<SemaphorePermit<'_>, BoxError> {
         loop {
-            self.bulk.waiting.idle().await;
+            self.bulk_requests.fewer_than(self.threads).await;
+            self.bulk.waiting.fewer_than(1).await;
             let permit = self.bulk.thread_permits.acquire().await?;
-            if self.bulk.waiting.is_idle() {
+            if self.bulk.waiting.count() == 0 && self.bulk_requests.count() < self.threads {
                 return Ok(permit);
             }
         }

@@ -123,12 +123,13 @@ impl ReadAhead {
         Some(reads.keys().next()?.number..reads.keys().next_back()?.number + 1)
     }
 
-    /// Chooses the chunk that will be needed soonest, if there is one and the budget has room. This
-    /// blocks the thread.
+    /// Chooses the chunk that will be needed soonest, if it is within `max_lead` chunks of its scan and the
+    /// budget has room. This blocks the thread.
     pub(super) fn claim(
         &self,
         store: &Inventory,
         threads: usize,
+        max_lead: u32,
     ) -> Result<Option<Claim>, BoxError> {
         let share = *self.share.lock();
         if !self.scans.lock().values_mut().any(|scan| scan.next(store, share).is_some()) {
@@ -141,7 +142,9 @@ impl ReadAhead {
         }
         let mut scans = self.scans.lock();
         let soonest = scans.values_mut().filter_map(|scan| scan.next(store, share)).min();
-        let Some((_, chunk)) = soonest else { return Ok(None) };
+        let Some((_, chunk)) = soonest.filter(|&(lead, _)| lead <= max_lead) else {
+            return Ok(None);
+        };
         let tasks = scans.values_mut().filter_map(|scan| {
             scan.next(store, share).filter(|&(_, next)| next == chunk)?;
             scan.reads.insert(chunk, None);
