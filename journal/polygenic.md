@@ -63,3 +63,8 @@ A wrong guess: the thinned variants were first those that every privacy group ma
 - The share of one site in the offsets is not limited. A large site's own ridge has more variance than a small one's.
 - Two models that differ a little have offsets that differ a little, at all sites. That difference is a combination of dosages, and nothing checks it for outliers.
 - A dishonest analyst's first scan can fix wrong chromosome ends, until the sites delete them.
+
+## A test that failed by chance
+
+The comparison with a dense solve once failed for the binary trait, by 1.8e-3. It had rounded the source scores itself, from printed rows. A score near the middle of a step can go either way,
+with the sites' secret dithers, and we take that for the cause. The test now reads the rounded scores from the plan, checks them against the rows to 0.52 of a step, and keeps its limit of 1e-5 for the offsets.

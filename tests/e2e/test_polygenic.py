@@ -75,14 +75,22 @@ def before_any_batch(cluster):
         point.rmdir()
 
 
-def planned(cluster, scan):
-    def has_plan():
-        location = f"file:{cluster.state}/ledger/ledger.sqlite?mode=ro"
-        with closing(sqlite3.connect(location, uri=True, timeout=cluster.timeout)) as ledger:
-            query = "SELECT count(*) FROM entries WHERE name LIKE ?"
-            return ledger.execute(query, [f"plan/{scan}/%"]).fetchone()[0]
+def stored_plans(cluster, scan):
+    location = f"file:{cluster.state}/ledger/ledger.sqlite?mode=ro"
+    with closing(sqlite3.connect(location, uri=True, timeout=cluster.timeout)) as ledger:
+        query = "SELECT body FROM entries WHERE name LIKE ?"
+        return [plan for (plan,) in ledger.execute(query, [f"plan/{scan}/%"])]
 
-    until(has_plan, "the plan")
+
+def planned(cluster, scan):
+    until(lambda: stored_plans(cluster, scan), "the plan")
+
+
+def recorded_scores(cluster, scan):
+    """The source scan's rounded scores, which its plan holds in a CBOR byte string."""
+    (plan,), count = stored_plans(cluster, scan), int((CHROMOSOMES < 23).sum())
+    _, _, scores = plan.partition(b"\x59" + (3 * count).to_bytes(2, "big"))
+    return np.frombuffer(scores, [("score", "<i2"), ("spread", "u1")], count)["score"]
 
 
 def kept_offsets(cluster, scan, site):
@@ -137,17 +145,20 @@ def dense_offsets(cluster, trait, site):
     filled = np.where(np.isnan(dosages), np.nanmean(dosages, 0), dosages)
     scores = (rows.BETA / rows.SE**2).to_numpy() if trait == "disease" else residuals @ filled
     spreads = np.sqrt(2 * rows.ALT_FREQ * (1 - rows.ALT_FREQ)).to_numpy()
-    in_steps = (128 * scores / spreads / weights.sum() ** 0.5).round()
-    spreads = (256 * spreads).round() / 256
-    scores = in_steps / 128 * spreads * weights.sum() ** 0.5
     used = np.setdiff1d(np.flatnonzero(CHROMOSOMES < 23), [RARE] + [LACKED] * (site == "c"))
+    # The sites' secret dithers decide which way a score near the middle of a step is rounded.
+    in_steps = recorded_scores(cluster, cluster.ids[trait])
+    exact = (128 * scores / spreads / weights.sum() ** 0.5)[used]
+    np.testing.assert_allclose(in_steps[used], exact, rtol=0, atol=0.52)
+    spreads = (256 * spreads).round() / 256
+    scores = in_steps[used] / 128 * spreads[used] * weights.sum() ** 0.5
     found = predictions(
         people.IID[is_here].tolist(),
         dosages[is_here][:, used],
         CHROMOSOMES[used],
         sm.add_constant(people[["age", "PC1"]].to_numpy()[is_here]),
         residuals[is_here],
-        (scores[used], spreads[used], len(people)),
+        (scores, spreads[used], len(people)),
         min(0.25, people[trait].mean()),
     )
     return {number: values / weights[is_here].mean() for number, values in found.items()}
