@@ -7,6 +7,8 @@
 #   ./test.sh -k firth -x     build, then only pytest, with these arguments
 set -euo pipefail
 cd "$(dirname "$0")"
+# With a thread for each core, the oracles spin while other tests run, and take minutes for seconds.
+export OPENBLAS_NUM_THREADS=2
 
 install_debian_packages() {
   local missing=() package as_root=()
