@@ -12,6 +12,7 @@ from week_data import OFFSETS, Cohort
 LONE_TRAITS = {"10% cases": "disease", "0.2% cases": "rare_disease", "quantitative": "height"}
 # With four others beside it, the rare trait shares their jobs, as in the week.
 OPTION_TRAITS = (*LONE_TRAITS.values(), "common01", "common02")
+QUANTITATIVE_TRAITS = ("height", "quant01", "quant02", "quant03", "quant04")
 # So many carriers leave a trait with 0.2% cases few separated rows.
 MANY_CARRIERS = 1000
 
@@ -79,6 +80,8 @@ def _options(cohort: Cohort) -> Iterator[tuple[str, Cohort, list[Scan]]]:
     yield "X", on_x, scans(males="sex=1")
     yield "BGEN", cohort._replace(format="bgen"), scans()
     yield "floats", cohort._replace(format="bcf"), scans()
+    yield "linear floats", cohort._replace(format="bcf"), scans(QUANTITATIVE_TRAITS)
+    yield "linear", cohort, scans(QUANTITATIVE_TRAITS)
     yield "hard calls", cohort._replace(format="bed"), scans()
     yield "offsets", on_x, scans(offsets=OFFSETS)
     # `week.py` puts a common variant in this one's place.
