@@ -45,7 +45,8 @@ def refit(workloads: dict[str, list[tuple[Path, Scan, Path]]], rows: int) -> dic
     with ProcessPoolExecutor(min(len(os.sched_getaffinity(0)), MAX_REFITS_AT_ONCE), fork) as pool:
         scans = [(name, scan) for name, scans in workloads.items() for scan in scans]
         for name, job in [(name, pool.submit(_refit, *scan, rows)) for name, scan in scans]:
-            reports[name].add(job.result())
+            error = job.exception()
+            reports[name].add(Report([f"{name}, no refit: {error!r}"]) if error else job.result())
     return reports
 
 
