@@ -117,3 +117,51 @@ This is the week at 620,000 people, `34de905` over `8e60759` on AVX2, in three t
 
 In the second run a worker held up to 2.3 GB and a gateway 2.1 GB, and planning and the first job took 180 to 290 CPU seconds.
 With VNNI, on a busy machine, the second row had taken 1.9 ns and the third 3.4.
+
+## Figures from between the runs
+
+All are from a busy machine with VNNI. A lone scan with 10% cases on `borealis` with shared PCs took 4.3 ns, and plink2 254 ns on 34 variants.
+At 40,000 people, `a61ddef` took 11.7 ns against 15.2 for that preset's week, and 24.9 against 20.8 for five scans without site intercepts. That week's first job, with any reading ahead, took 12 CPU seconds against 10.
+The earlier `1393d53` had taken 30, 27, 36 and 36 ns on AVX2 for the four small weeks, against 35, 22, 42 and 30.
+
+## The fifth run
+
+This is `eb1e85d` over `8e60759` on AVX2, after [the recipes](recipes.md) and [the cheaper second reads](less-second-reading.md). It has the fourth run's method and a new seed, 604417. The three lone scans ran together after the weeks.
+Only the new program's rows were refitted: 110 in each turn, all within 1.3e-7. The two programs' rows were not compared. The old program's first turn waited 76 CPU seconds for its host, and no other over 6.
+
+| ns, now and before | turn 1 | turn 2 | turn 3 | a gateway's median µs a row |
+|---|---|---|---|---|
+| `borealis`, own PCs | 2.80, 6.08 | 2.55, 5.89 | 2.67, 5.64 | 26, 33 |
+| `borealis`, shared | 3.15, 4.62 | 2.81, 4.09 | 2.94, 3.95 | 32, 32 |
+| `diverse`, own PCs | 4.98, 10.6 | 4.84, 10.2 | 4.85, 9.43 | 27, 37 |
+| `diverse`, shared | 5.76, 8.45 | 4.94, 7.67 | 5.41, 7.42 | 35, 36 |
+| lone, 0.2% cases | 24.8, 47.4 | 24.4, 48.1 | 23.8, 49.2 | 100, 110 |
+| lone, 10% cases | 12.7, 12.2 | 12.1, 12.6 | 12.4, 12.8 | 84, 82 |
+| lone, quantitative | 6.32, 5.27 | 5.86, 5.11 | 5.78, 5.34 | 44, 39 |
+| plink2 | 207 | 220 | 208 | |
+
+**The lone rare trait's gain fell from the third run's 2.4 to 1.97.** The seed, the threads and the program all differ, and we did not find out which is the cause.
+
+## The options again
+
+These are five scans of 200,000 people on a busy machine with VNNI. The later runs have seed 12425660, and no row differed between the programs.
+
+| ns, now and before | earlier | `c6c98be` |
+|---|---|---|
+| none | 9.5, 14.6 | 9.7, 13.8 |
+| X | 15.7, 28.5 | 14.3, 26.9 |
+| BGEN | 10.2, 14.7 | 10.2, 13.6 |
+| floats | 12.0, 15.0 | 10.4, 14.6 |
+| hard calls | 8.8, 12.7 | 7.0, 10.2 |
+| offsets | 12.3, 19.8 | 11.5, 21.1 |
+| conditioning | 10.6, 15.5 | 8.8, 13.6 |
+| stratum | 23.3, 28.8 | 18.6, 22.7 |
+| batches | 12.7, 18.4 | 10.6, 16.9 |
+| no PCs | 7.1, 7.7 | 5.8, 7.1 |
+| no site intercepts | 10.0, 8.8 | 8.2, 8.7 |
+| rare traits that sites lack | 17.8, 31.4 | 15.4, 29.2 |
+| all linear, two turns | | 2.40, 3.63; 3.68, 3.30 |
+| all linear, of floats | | 4.06, 4.33; 3.96, 3.88 |
+
+We suspected that linear scans of floats had become slower than `8e60759`, since they now take the float64 projection. They are level with it, so we changed nothing. A lone one was not timed.
+At 40,000 people, the loss without site intercepts is still the gateways': 32 µs a row against 23, while the workers take 10.0 ns against 11.3.
