@@ -20,6 +20,8 @@ The results go to one unlinked file, with checksums in memory, so no crash leave
 
 A stored row takes about 1 kB. At a site of a few thousand people, loading it is no quicker than computing it. So the budget is in proportion to the people, and a site under 50,000 reads ahead only in gaps of two seconds.
 
+At full size this rule first cost more than it gained. [The second visit](the-whole-week.md#the-second-visit) has the limits that it needed.
+
 Two things had to follow. A chunk that has been read ahead is not lent or given to another worker for its first visits. And the gateway ignores the times of responses that reading ahead has shortened or delayed,
 or the workers with the most spare time would have looked slow and stopped borrowing.
 

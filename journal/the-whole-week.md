@@ -73,3 +73,37 @@ A power loss dropped the unsynced writes of a gateway. A worker's store was not 
 
 **The question.** Since `590c301e`, both reads and a row's fixed cost have become cheaper, idle workers read ahead, and designs outlive a gateway's restart. What is the rate now under all the stated conditions,
 what is full, and does reading ahead win back an outage? One machine cannot hold the 18 GB shards beside their stocks, nor show how 37 unequal machines share a stock. The set-up is the same as before.
+
+It held 186 core-hours. Each line is one stretch with own PCs and the slow site. They were not alternated, and the hosts were busier than before: about five of the 37 slow workers lost half of their time
+at any moment, and which ones kept changing. **Differences of a tenth are within that noise.** The last four changes were built before a rebase, the very last on `7870a75e`, and are named by the commits that they became.
+
+| commit | what changed | rows a second | what we saw |
+|---|---|---|---|
+| `6cf2c0cf` | cheaper reads | 60,000 | 0.71 ns a dosage. The slow site never read ahead: it kept a twentieth of a 252 GB disk free, and had 7 GB. |
+| `2ae8a91b` | the ledger's reserve of 2 GB instead | 58,000 | Its workers were always busy, and no faster. A quarter of the chunks were lent. |
+| `7381051d` | lend once, and only after a longer wait | 55,000 | No gain by itself. About 80 requests a second went overdue. |
+| `59a43dac` | small requests get the time of the large ones before them | 52,000 | None went overdue. This was after an outage, with 1.5 GB in stock at each worker. |
+| `99fa3837` | in short gaps, read at most 256 chunks ahead, and never beside a request | 63,000 | Measured over 94 s. The stock stays small, and a large one is used up. |
+
+So in calm, reading ahead has **no gain that we could show.**
+
+**Why a stock did not help.** A chunk read ahead takes a slow worker over a second, and cannot be interrupted. With a stock, requests are short, so gaps are many, and each gap began another read.
+Workers made 16 reads a second and used 11, while every visit of every job waited behind one. The window then set the rate. Our first guess had been the loans.
+
+**Outages.** The long one was a five-minute partition, during which the slow site's gateway also lost power. A minute after it, another gateway's machine vanished for four minutes, and returned empty.
+The slow workers read ahead at 120,000 rows a second throughout and kept their stock, but won nothing back, for the reason above. After the fix there was time only for 60 s. The rate was then 70,000 for 139 s, by when the median
+stock was back to 21 MB, so 45 s were lost. While the stock lasted, the median slow worker used under half of its time. The stragglers had the least stock, and the smallest site's machine was 81% busy.
+We did not separate those two causes. **A ten-minute outage has not been run with the fix.**
+
+**A start still costs 100 s.** Planning ends at 18 s, and a worker builds its designs in 25 s, a quarter of it in page faults. In the last stretch two stragglers took 80 and 130 s for that. They had overdue requests, so the gateway
+sent them nothing more, not even a request to lend a chunk, and the rate stayed near 30,000 until they were done. Exempting copies from that limit is the next thing to try.
+
+**The smallest site's worker** has a flat profile: 37% in vector kernels, 16% in allocating, copying and clearing, and 10% in the system. Its stock is capped at 135 MB. The 1,000 traits are now projected from its limit.
+
+**The lone scan** ran for 100 s, and waited for a site of two workers, one of which lost 57% of its time and lent 25 chunks a second. It ran before the last fix, so we cannot rule out that the code has a part in its fall.
+
+**Memory.** The slow site's gateway peaked at 2.6 GB after eight minutes at `6cf2c0cf`. In the last stretch it went from 2.1 GB after three minutes to 2.3 after nine, and its workers from 1.3 to 1.4. That is too short to show whether the creep is gone.
+
+**Checks.** 1.7 million rows were exported before faults, and all were unchanged after them. Refits from the second, fourth and fifth lines and the lone scan covered 1,303 rows, with no problem and a worst error of 1.3e-7.
+
+Two machines vanished in the hour. A worker's cost under four minutes, 100 s of them for its shard. They took the time meant for shared columns, which were not run. The unattended week was rehearsed only on one machine, with 20,000 people.
