@@ -16,7 +16,7 @@ It does not check the carrier filter, Firth's fit, or rows whose `BETA` or `SE` 
 
 ## The runs
 
-The script grew between the runs, so only the last two seeds draw the same cohorts again.
+The script grew between the runs, so a seed draws the same cohorts only at its own commit.
 
 | program | seed | rows | wrong | worst other error in `BETA` or `SE` | in `LOG10P`, over 1 + `LOG10P` |
 |---|---|---|---|---|---|
@@ -24,9 +24,10 @@ The script grew between the runs, so only the last two seeds draw the same cohor
 | `166dfb6` with three kernel changes that were about to land | 9383846, 26 cohorts | 604,537 | 0 | 3.4e-7 | 2.1e-5 |
 | `beec379` | 3876087, 24 cohorts | 543,013 | 1 | 5.9e-7 | not kept for the wrong row's scan; 1.2e-5 in other cohorts |
 | `590c301`, with the fixes below | 7572139 | 584,790 | 0 | 7.0e-7 | 1.3e-5 |
+| `60b4911`, with cohorts of up to 300,000 | 8684253 | 594,903 | 0, but [150 lacked their estimate](bugs/nearly-separated-site-stalls.md) | 3.1e-7 | 1.5e-5 |
 
 Only 1% to 2% of the rows were of 120,000 people or more. The error of 5.9e-7 was in a row whose `SE` was 52,000.
-In the first three runs 48 rows, and in the last 12, were `NO_CONVERGENCE`, all with an `SE` above 40,000, as [the known issue](bugs/cautious-no-convergence.md) allows.
+In the first three runs 48 rows, in the fourth 12, and in the last 30 others were `NO_CONVERGENCE`, all with an `SE` above 40,000, as [the known issue](bugs/cautious-no-convergence.md) allows.
 
 ## The wrong row
 

@@ -66,3 +66,14 @@ The fault and attack tests that changed since `8e607596` were compared with thei
 
 Comparisons of two consortia's exports allow 1e-6 in `BETA` and `SE` and 1e-4 in the statistics, where they were exact. Dithers depend on each site's secret, so no exact test
 is possible. Repeats within one consortium are still compared to the letter.
+
+## With reading ahead and the optional analyses
+
+Two runs at `60b49111` had `--fill-disks`, on a machine that was four times overloaded.
+
+| seed | coordinators | faults | scans | exports | rows refitted | worst error | outcome |
+|---|---|---|---|---|---|---|---|
+| 81532 | standby | 67 | 287 | 373 | 14,860 | 1.0e-7 | all 22 checks held |
+| 81531 | one database | 31 | 209 | 289 | 11,979 | 9.4e-8 | the load stopped early, [waiting for a resumed scan](bugs/resumed-after-edit-waits.md) |
+
+The second was not run again. Its partial record passed 20 checks. The other two need every scan to have ended and been exported: some were still running, and two look-ups were newer than their scan's last export.

@@ -26,6 +26,8 @@ They also list some that have no page.
 - [A site on an old disk may not recover its charter](old-disk-cannot-connect.md)
 - [One variant can keep a scan running for minutes](one-variant-takes-minutes.md)
 - [A scan can fail as "cannot be fitted accurately" if a site's only case has a code for missing values](only-case-has-a-code.md)
+- [A site that its own covariates nearly separate can cost a scan many estimates](nearly-separated-site-stalls.md)
+- [A cancelled scan that is resumed after an edit waits for its site timeout](resumed-after-edit-waits.md)
 - [The week's scans may no longer return overnight on the same machines](overnight-not-measured-again.md)
 - [An exact total shows a part that only one site has](part-of-total-from-one-site.md)
 - [A coordinator that restarts while PostgreSQL's disk is full serves nothing](postgres-restart-on-full-disk.md)
