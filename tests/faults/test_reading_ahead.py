@@ -57,6 +57,8 @@ def workers(cluster, expected):
 @contextmanager
 def read_ahead(cluster, workers):
     """Yields a scan that waits for another site, once every worker has read some of it ahead."""
+    # A site that has just restarted needs the others before its copy of the ledger counts.
+    cluster.run("scan", "submit", *MODEL, "--dry-run")
     pause(cluster.node(name="site02-gateway")["pid"])
     try:
         scan = cluster.submit(*MODEL)
