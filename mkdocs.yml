@@ -43,10 +43,8 @@ nav:
       - Python: python.md
   - For a site's operator:
       - Joining a consortium: joining.md
-      - Connecting through a proxy: proxy.md
       - Preparing data: preparing-data.md
       - Withdrawals: withdrawals.md
-      - Keeping results: keepers.md
       - Quality control: quality-control.md
       - Imputation: imputation.md
   - For the organiser:
@@ -59,6 +57,7 @@ nav:
       - Threat model: threat-model.md
       - Limits: limits.md
       - Known issues: known-issues.md
+      - How each promise is checked: promises.md
   - Reference:
       - Commands: commands.md
       - Settings: settings.md
@@ -67,17 +66,3 @@ nav:
   - For developers:
       - The protocol: protocol.md
       - The shared pass: shared-pass.md
-      - Hostile input: hostile-input.md
-      - The fits in detail: developers/numerics.md
-      - The disclosure rules in full: developers/disclosure-rules.md
-      - How the sites are compared: developers/site-checks.md
-      - The imputation model: developers/imputation-model.md
-      - Lost sites and repeated submissions: developers/scheduling.md
-      - Amendments, keys and the audit log: developers/membership.md
-      - Inside the ledger: developers/ledger.md
-      - Exports and verification: developers/exports.md
-      - The web page: developers/web-page.md
-      - Stored formats: developers/stored-formats.md
-      - How each promise is checked: developers/promises.md
-      - Fault tests: developers/faults.md
-      - Simulation: developers/simulation.md

@@ -170,7 +170,7 @@ Everything here is **projected** from the measurements above. With `N` people at
 | the coordinators' links together | S times that | |
 | coordinator cores | 0.9e-6 S V W / T | |
 | ledger | 53 bytes a variant a scan at 14 sites, 64 at 100 | 475 MB for the whole scan |
-| a site's [copy of it](../docs/keepers.md#disk-space) | 5 / S of the ledger, and the log | five sites keep each row |
+| a site's [copy of it](../docs/ledger.md#disk-space) | 5 / S of the ledger, and the log | five sites keep each row |
 
 | | Borealis: 30 scans in 12 hours | growth: 43 scans in each 10-hour night |
 |---|---|---|

@@ -1,6 +1,6 @@
 # How long has each target been fuzzed?
 
-[The manual](../docs/hostile-input.md#fuzzing) says what counts as a finding.
+A finding is a panic, an overflow, a hang, or over 600 MiB allocated for an input of at most 4 KiB.
 
 These are the last runs, each process on a core of its own. They were made on release 0.1.0, and the code added since has had only the short runs below.
 **None had a finding.** [Earlier runs had several](attacks-and-fuzzing.md#fuzzing), all fixed.
@@ -40,3 +40,10 @@ After release 0.2.0, eleven targets ran for under a minute of processor time eac
 in `settings`, `options`, `messages`, `exports`, `responses` and `tables`, and 190 to 400 in `links`, `entries`, `history`, `requests` and `commands`.
 The last is new: it edits and then signs an analyst's cancels, resumes, rebuilds and other requests, and models with expressions, filters and site covariates.
 At `3b1895d`, all 26 targets ran for five minutes each on a busy machine, which gave each one to five processor minutes, again without a finding.
+
+## What the runs do not show
+
+The targets that run whole nodes try few inputs: the last fault in `history` took about an hour of processor time to find, so ten clean minutes show little there.
+Their consortium has three sites in one group, so no reduced set is fuzzed. The following are not fuzzed either: what libraries alone decode (TLS, PEM, PostgreSQL's protocol), the
+pipe between a coordinator and its embedded ledger's helper process, the request line of the metrics port, the custodian's chunk numbers, the requests to an imputing worker, and the lists
+that `cofit synth` and `cofit local` read.

@@ -43,6 +43,15 @@ An operator has the site's key, and often no analyst's key. `cofit history conse
 Writing the tests showed a case that we had not expected. After a scan without site e, a scan of only a, b and c is held, since the two differ by d and f.
 Neither is in that scan, so an approved scan is checked by all sites whenever all are ready.
 
+## Holds that surprise people
+
+With three sites, a rare trait with no case at one of them needs that site's consent. A value that is
+corrected to `NA` in a complete trait needs one approval even after a rebuild. Under `strict`, `rint` ranks men, women and everyone
+differently, so they are not exact combinations.
+
+A site that has lost its history cannot recompute a column whose data have changed. Until a rebuild, it then helps no scan past the distance check under `strict`, and
+that check skips the column under `standard`. With three sites, each new column then needs one approval.
+
 ## Measurements
 
 `bench/admission.py` times thirty scans of 11 covariates at 14 sites, with 80 ms round trips and an empty history. All sites shared one machine of 32 cores

@@ -51,7 +51,7 @@ induction on *u* that the winner of every later term *u* has the commit.
 
 **A former primary is fenced by its replicas.** An election that it takes no part in needs both of them, and each has left it for good.
 It may outlive its lease for any time, paused or cut off, and commits nothing. The coordinators show nothing that such a commit has not
-confirmed ([data model](../docs/developers/ledger.md#data-model)). Its guard stops it as soon as it hears of the new term.
+confirmed ([data model](../crates/ledger/src/lib.rs)). Its guard stops it as soon as it hears of the new term.
 
 ## What the rule assumes
 

@@ -5,7 +5,7 @@ The largest site's workers set the week's pace, and the loops of [their second r
 
 ## How it was measured
 
-[`record.py`](../experiments/second-reads/record.py) saves ten of the week's models at all 14 sites, and [`replay.rs`](../crates/kernels/examples/replay.rs) fits them on one thread, gateways included.
+[`record.py`](../experiments/second-reads/record.py) saves ten of the week's models at all 14 sites, and [`replay.rs`](../experiments/recipes/replay.rs) fits them on one thread, gateways included.
 There were 620,000 people and 1,024 variants. Counts of rows are exact. Times are single runs on a Zen 5 at a load of 10 to 180 on 32 cores, where differences under 20% are noise.
 
 **A short variant list misleads.** Each trait has eight causal variants however long the list is, so 8% of these rows had a |Z| over 4, and they made two thirds of the second reads' time on `borealis`.

@@ -15,7 +15,7 @@ the information, even at 620,000 people, so the rows [had no single right answer
 | Publish no estimate | It would lose the variants that only cases carry. |
 | log-F(1,1) on `BETA` alone | It is strictly concave, needs no second fit for its test, and opens no new kind of total. Chosen. |
 
-The price is that analysis plans name Firth, and that large effects in few carriers are shrunk. [The models](../docs/models.md#separated-variants) has the comparison.
+The price is that analysis plans name Firth, and that large effects in few carriers are shrunk. [The last section](#beside-firth) has the comparison.
 `Firth::Off` was appended to the request's enum, so signed requests keep their meaning. A command that is repeated with its request key, and without
 `--firth`, still finds a scan from before the change.
 
@@ -86,3 +86,21 @@ variants and `diverse` 2,500. The table has medians and ranges. One run of `dive
 
 The aims were 600 bytes, 1.5 times and 3 times. **`diverse` with shared PCs misses the second, and is on the edge of the first.** Each round of its separated rows computes a full information matrix
 from every person. Taking the rounds before the last from O(k) sums should close both gaps, and has not been tried.
+
+## Beside Firth
+
+These figures are by exact enumeration, at 620,000 people with 0.2% cases.
+
+| | log-F | Firth |
+|---|---|---|
+| false positives at p < 5e-8, as a multiple of nominal | 0.48 | 0.46 |
+| power, with 300 carriers and β = 3 | 0.823 | 0.823 |
+| bias, with 30 carriers and β = 0 | -0.02 | +2.15 |
+| bias, with 30 carriers and β = 3 | -0.79 | -0.09 |
+
+Five cases among 20 carriers give a `CHISQ` of 36, and 44 by Firth's fit. With log-F, [the table of false positives](likelihood-ratio.md#calibration) became:
+
+| cases | test | p < 1e-3 | p < 1e-5 | p < 5e-8 |
+|---|---|---|---|---|
+| 0.2% | likelihood ratio | 0.57 (1.6) | 0.49 (2.4) | 0.48 (2.9) |
+| 1% | likelihood ratio | 0.89 (2.3) | 0.78 (2.1) | 0.78 (2.2) |

@@ -1,6 +1,6 @@
 # An outside check of the ledger that the sites keep
 
-A tester who had written none of it listed what [the ledger's page](../docs/ledger.md) and [the keepers' page](../docs/keepers.md) promise,
+A tester who had written none of it listed what [the ledger's page](../docs/ledger.md) and the keepers' page (now a part of it) promise,
 recorded what clients sent and got while disks were lost, and checked the record. The load and its checker share no code with cofit or its tests.
 
 ## Method

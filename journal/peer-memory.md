@@ -43,3 +43,8 @@ Four scans together at three sites of 30,000 people in all, with the gateways' l
 
 The gateways' resident memory was about 60 MB in the first row, so an honest coordinator is counted at a small part of what a gateway takes anyway.
 Nothing was run at the growth case. There a census counts 150 MB and its packed form, and 24 scans' models at a site of a million people 2.5 GB.
+
+## How exact the count is
+
+A node's count of this memory is approximate. `testing/attacks/tests/protocol/memory.rs` runs six attacks under an allocator that measures the true peak. With a limit of
+16 MiB they reach 19 to 34 MiB, including the attacker and all other nodes. Without a limit they reach 103 to 139 MiB before the attacks end. The requests that one analyst has ever submitted count against a second allowance of the same size, after which submitting is refused. `peer_memory_mb` must also exceed the largest entry of the ledger's log.

@@ -1,7 +1,7 @@
 # What did the checks of the promises find before 0.3.0?
 
 All of these ran before the sites kept the ledger. "The replicated ledger" is PostgreSQL under Patroni, which [is gone](refilling-the-database.md).
-[The manual](../docs/developers/promises.md) says how the promises are checked now.
+[The manual](../docs/promises.md) says how the promises are checked now.
 
 ## Since 0.2.0
 
@@ -171,12 +171,12 @@ These are all the runs. The first two had a like schedule of 20 faults, four sca
 
 These rest only on the project's own tests or benchmarks.
 
-- **The cryptography:** masks, tags, and all that a lying coordinator or a curious site cannot do ([protocol](../docs/protocol.md#how-it-is-checked)).
+- **The cryptography:** masks, tags, and all that a lying coordinator or a curious site cannot do ([protocol](../docs/promises.md)).
   That includes the test that searches real processes' traffic for ids, covariates and plain sums, also in compressed and fixed-point forms.
-- **The other attacks** in the [threat model](../docs/threat-model.md), [hostile input](../docs/hostile-input.md), how much ordinary work is refused, and the rules at their
+- **The other attacks** in the [threat model](../docs/threat-model.md), [hostile input](../docs/threat-model.md#hostile-input), how much ordinary work is refused, and the rules at their
   real thresholds: these runs had `min_carriers=20`, and did not require site intercepts.
 - **Every figure of speed, memory, traffic and scale**, the README's comparison with plink2 included ([performance](../docs/performance.md),
-  [scale](../docs/scale.md), [the cost of faults](../docs/developers/faults.md#what-a-fault-costs)). Many are single runs, and all are on synthetic data.
+  [scale](../docs/scale.md), [the cost of faults](fault-runs.md#what-a-fault-costs)). Many are single runs, and all are on synthetic data.
 - **Accuracy** on real genotypes, at full size, and with strata, offsets, conditioning or chromosome X.
 - **Imputation's accuracy and privacy.** The panel here had no linkage.
 - **That a site was lost for the whole timeout.** The checker sees only that a fault struck it during the scan.

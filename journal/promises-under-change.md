@@ -17,7 +17,7 @@ the inputs. All refitted rows of a scan must match **one** copy that was in forc
 |---|---|---|
 | Published rows and confirmed scans stay | brief | Every export against every other, and every list |
 | A row is the pooled fit on its declared sites | brief | One variant in 16 is refitted, and one in 128 of a long scan. Every estimate is compared with other scans of the same inputs |
-| No sum mixes rounds or inputs | brief, [protocol](../docs/protocol.md#saved-rounds) | The refit, and one site's audit log |
+| No sum mixes rounds or inputs | brief, [protocol](../docs/protocol.md#jobs-and-records) | The refit, and one site's audit log |
 | Only whole groups are opened, and nobody is named | brief | Site sets, clients' output, coordinators' logs and the ledger |
 | A lost site is refused or declared | brief | Only after a fault and the timeout, and only if asked for |
 | A withdrawal holds for good, and a confirmed `forget` holds | [withdrawals](../docs/withdrawals.md) | The refit, after the list was emptied and both of the site's disks were lost |
@@ -26,7 +26,7 @@ the inputs. All refitted rows of a scan must match **one** copy that was in forc
 | A hold waits for an approver; approvals and cancels stay | [disclosure](../docs/disclosure.md) | Every status |
 | A look-up gives the published rows | [results](../docs/results.md#loci-and-look-ups) | Against earlier and final exports |
 | A revoked key submits nothing | [operating](../docs/operating.md#revoking-keys) | Submissions from three seconds after the revocation |
-| Faults cost only time | [promises](../docs/developers/promises.md) | Only a change, a cancel or a revocation ends a scan early |
+| Faults cost only time | [promises](../docs/promises.md) | Only a change, a cancel or a revocation ends a scan early |
 
 Every run plants a lost row, a changed row, a lost scan, a `BETA` that is 3e-6 off and rows of stale inputs in its record, and fails unless it catches all five.
 It also counts how often each mechanism was reached.

@@ -307,7 +307,7 @@ This release only fixes bugs. [The journal](bugs/README.md) has a page for each.
   under 0.2.0, the signatures were never made: use the newest charter.
 - A freeze that names the wrong parts of its variant list is rejected. Scans on such a freeze export once that list is frozen again.
 - A consortium that changed its members under 0.1.0 can rebuild its history, and one of two sites loads its charter,
-  but scans only once it has [agreed to have no checks](../docs/upgrading.md#what-changes).
+  but scans only once it has [agreed to have no checks](../docs/upgrading.md#what-changes-for-010).
 - A rebuild no longer leaves a scan of 0.1.0 out of the history in silence. **If you rebuilt under 0.2.0, rebuild again with all sites
   present.** A gateway's log said "not carried over" of each such scan, and no scan since then was compared with it.
 - Revoking a key no longer revives the one before it. **If you revoked a site's key after its second rotation,** compare that site's
@@ -334,7 +334,7 @@ This release only fixes bugs. [The journal](bugs/README.md) has a page for each.
   `cofit_worker_groups_prepared_total` is gone.
 - Firth's penalised null model is fitted without the Taylor series, which could have led it to another maximum and so changed `P`. We know of
   no such row from 0.2.0; `--full-newton` gives a row that does not depend on it.
-- **Firth's fit, and the penalised null model behind its `P`, end at the maximum that [the model](../docs/models.md#which-maximum) defines.**
+- **Firth's fit, and the penalised null model behind its `P`, end at the maximum that [the model](../docs/models.md#firths-fit) defines.**
   In 0.1.0 and 0.2.0 a `FIRTH` row could be at another maximum, usually by under 0.2 in `BETA`, but by over 3 for a variant that all but
   decides the trait. Scan again if you use `FIRTH` rows of a model with site covariates and few cases, or with a heavy-tailed covariate,
   or rows with a `BETA` above 5. Such rows now take several times as long. A row is `NO_CONVERGENCE` if its climb has no single end,

@@ -1,6 +1,6 @@
 # What the long runs of the simulation found
 
-[The simulation](../docs/developers/simulation.md) runs a small fixed share of its schedules in every test run. These were the longer runs.
+[The simulation](../testing/simulation/src/lib.rs) runs a small fixed share of its schedules in every test run. These were the longer runs.
 
 ## Before the sites kept the ledger
 

@@ -12,7 +12,7 @@ rewrote the model and the numpy reference to say so. But short steps of differen
 
 **Fix.** The model says "short steps" again. A fit that follows the climb closely now [climbs again](../firth.md#steps-of-different-lengths)
 in the reference's steps, and so does its penalised null model. If the ends differ, the row is `NO_CONVERGENCE`. brglm2's default steps are
-longer, and can still end at another maximum than an `OK` row. [The model](../../docs/models.md#which-maximum) says so.
+longer, and can still end at another maximum than an `OK` row. [The model](../../docs/models.md#firths-fit) says so.
 
 **Cost.** On six cohorts of `bench/firth.py` (seed 1, 50 variants), 7 of 1,058 Firth rows have no estimate, where an earlier run had lost none.
 The numpy reference finds two ends for each. In the cohort that showed the bug it is 1 of 30.

@@ -8,7 +8,7 @@
 rows, by up to 0.04.
 
 **Cause.** The penalised likelihood has several maxima there, and long steps reach another one. [The
-documents](../../docs/models.md#which-maximum) have always named short steps.
+documents](../../docs/models.md#firths-fit) have always named short steps.
 
 **Fix.** None is known, since no row can match both. We tried withholding the rows on which they differ, and that left 1 of 30.
 

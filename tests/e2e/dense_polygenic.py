@@ -1,4 +1,4 @@
-"""One site's polygenic offsets by dense solves, as `docs/models.md` defines them."""
+"""One site's polygenic offsets by dense solves, as `gateway/polygenic/mod.rs` defines them."""
 
 import numpy as np
 from blake3 import blake3

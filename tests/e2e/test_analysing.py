@@ -5,7 +5,6 @@ import json
 import os
 import re
 import subprocess
-import sys
 from pathlib import Path
 
 import pandas as pd
@@ -16,8 +15,12 @@ from .cluster import COFIT, HANG_TIMEOUT_S, NO_ADMISSION, Cluster, synth
 ROOT = Path(__file__).parents[2]
 
 
-def follow(page, tmp_path):
-    script = "".join(re.findall(r"(?ms)^```sh\n(.*?)^```", (ROOT / "docs" / page).read_text()))
+def blocks(page, language="sh"):
+    return re.findall(rf"(?ms)^```{language}\n(.*?)^```", (ROOT / "docs" / page).read_text())
+
+
+def follow(steps, tmp_path):
+    script = "".join(steps)
     try:
         done = subprocess.run(
             ["bash", "-euxo", "pipefail", "-c", script],
@@ -35,14 +38,14 @@ def follow(page, tmp_path):
 
 
 def test_the_guide_ends_in_a_manhattan_plot(tmp_path):
-    done = follow("analysing.md", tmp_path)
+    done = follow(blocks("analysing.md"), tmp_path)
     assert (tmp_path / "manhattan.png").read_bytes().startswith(b"\x89PNG")
     assert gzip.decompress((tmp_path / "disease.tsv.gz").read_bytes()).count(b"\n") == 5001
     assert done.stdout.count("is complete: 5000 of 5000") == 3 and "/#ticket=" in done.stdout
 
 
 def test_the_worked_example_ends_in_a_papers_tables(tmp_path):
-    follow("studies.md", tmp_path)
+    follow(blocks("studies.md"), tmp_path)
     names = {"disease", "disease-women", "height"}
     assert {file.name for file in tmp_path.glob("catalog/*.gz")} == {f"{n}.tsv.gz" for n in names}
     rows, loci, known = (
@@ -52,12 +55,6 @@ def test_the_worked_example_ends_in_a_papers_tables(tmp_path):
     assert rows.ID[rows.LOG10P.idxmax()] in set(loci.ID)
     assert len(known) == 9 and set(known.NAME) == names
     assert (tmp_path / "figure1-qq.png").read_bytes().startswith(b"\x89PNG")
-
-
-def test_the_reference_of_commands_is_current():
-    command = [sys.executable, ROOT / "docs/build/commands.py", COFIT]
-    page = (ROOT / "docs/commands.md").read_text()
-    assert subprocess.check_output(command, text=True) == page, "see docs/build/commands.py"
 
 
 @pytest.fixture(scope="module")

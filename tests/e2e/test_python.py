@@ -18,6 +18,7 @@ import pytest
 from .cluster import COFIT, HANG_TIMEOUT_S, Cluster, synth, until
 from .cohorts import read_phenotypes, write_phenotypes
 from .consumers import programs
+from .test_analysing import blocks
 
 PYTHON = Path(__file__).parents[2] / "python"
 PRELUDE = "import json, cofit\nconsortium = cofit.connect()\n"
@@ -170,6 +171,11 @@ def test_the_workflow_rejects_a_study_that_was_read_as_a_number(analyst):
     words = ["--snakefile", PYTHON / "examples/Snakefile", "--cores", "1", "--config", "study=1.10"]
     with pytest.raises(AssertionError, match="start it with a letter"):
         analyst.run("snakemake", *words)
+
+
+def test_the_manuals_example_prints_the_top_hits(analyst):
+    (code,) = blocks("python.md", "python")
+    assert "[5 rows x" in analyst.run("python", "-c", code)
 
 
 def test_the_notebook_draws_a_manhattan_plot(analyst):

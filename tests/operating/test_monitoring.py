@@ -101,6 +101,8 @@ def test_the_metrics_count_the_work(run):
     assert not {
         name for port in run.ports.values() for name, *_ in samples(port) if f"`{name}`" not in page
     }
+    for port in run.ports.values():
+        assert all(family.documentation for family in text_string_to_metric_families(scrape(port)))
 
 
 def test_no_planted_id_or_value_is_in_logs_or_metrics(run):

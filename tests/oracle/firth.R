@@ -19,7 +19,7 @@ damped_fit <- function(design, from, damping, rounds, epsilon) {
 
 # Full steps from the null fit can leap over the nearest peak, so the first ones are short.
 # Near the peak they can oscillate, and then need damping too. cofit and fast.py check their own
-# climbs against these same steps: see docs/developers/numerics.md, "Which maximum".
+# climbs against these same steps: see journal/firth.md, "Steps of different lengths".
 firth <- function(g) {
   design <- cbind(x, g)
   colnames(design) <- paste0("x", seq_len(ncol(design)))

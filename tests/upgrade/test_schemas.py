@@ -5,7 +5,7 @@ import pytest
 from .schemas import SNAPSHOT, describe, read_sources
 
 ADVICE = """A stored or signed type has changed. If a release has written it, raise its FORMAT, and
-keep reading the old one (see docs/developers/stored-formats.md). Then run `python tests/upgrade/schemas.py`."""
+keep reading the old one (see CONTRIBUTING.md). Then run `python tests/upgrade/schemas.py`."""
 
 
 def test_the_stored_types_are_those_of_the_snapshot():

@@ -1,7 +1,7 @@
 //! The settings of each role, which are read from a small TOML file.
 //!
 //! Relative paths start from the directory of that file. Unknown settings are errors, so that a
-//! misspelt one is not ignored. `docs/settings.md` describes the settings for operators.
+//! misspelt one is not ignored. `docs/settings.md` is generated from the fields' doc comments.
 
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
@@ -38,10 +38,9 @@ pub(crate) const RENAMED_SETTINGS: [(&str, &str); 4] = [
 pub struct AnalystConfig {
     /// The consortium's charter.
     pub charter: PathBuf,
-    /// The file that holds the analyst's secret key.
+    /// The analyst's secret key file.
     pub key: PathBuf,
-    /// The HTTP proxy through which to reach the coordinators, as `http://[user:password@]host:port`,
-    /// or `none` to connect directly. By default, `HTTPS_PROXY` and `NO_PROXY` decide.
+    /// An HTTP proxy's URL, or `none`. By default, `HTTPS_PROXY` and `NO_PROXY` decide.
     pub proxy: Option<String>,
 }
 
@@ -51,24 +50,23 @@ pub struct AnalystConfig {
 pub struct CoordinatorConfig {
     /// The consortium's charter.
     pub charter: PathBuf,
-    /// The file that holds the coordinator's secret key.
+    /// This coordinator's secret key file.
     pub key: PathBuf,
-    /// The address at which gateways and analysts connect, as `host:port`.
+    /// The `host:port` to which its address in the charter leads.
     pub listen: String,
-    /// The directory of the embedded ledger, or a `postgres://` URL.
+    /// A directory on a local disk, or a `postgres://` URL.
     pub ledger: String,
-    /// The number of runtime threads. The default is the number of cores, from 2 to 8.
+    /// The number of threads. The default is the cores, from 2 to 8.
     pub threads: Option<NonZeroUsize>,
-    /// The most memory that one site or analyst can make the coordinator use, in megabytes. The
-    /// default is half of what the process may use.
+    /// The most memory that one site or analyst can make it hold. The default is half of what it
+    /// may use.
     pub peer_memory_mb: Option<NonZeroU32>,
-    /// The address at which to serve Prometheus metrics, as `host:port`.
+    /// The `host:port` at which to serve metrics.
     pub metrics: Option<String>,
-    /// The sites whose confirmation of the ledger's position is not awaited after the whole
-    /// consortium has restarted. If only they have seen the newest entries, a ledger that was
-    /// rolled back goes unnoticed.
+    /// The sites to wait only 30 seconds for after everything has restarted. Such a start is
+    /// recorded as a possible loss.
     pub skip_witnesses: Option<cofit_core::SiteSet>,
-    /// The address at which to serve the analysts' web page, as `host:port`.
+    /// The `host:port` at which to serve the web page.
     pub web: Option<String>,
     /// The page's URL as browsers know it, if that differs from `web`.
     pub web_url: Option<String>,
@@ -76,9 +74,10 @@ pub struct CoordinatorConfig {
     pub web_certificate: Option<PathBuf>,
     /// The private key of `web_certificate`, as PEM.
     pub web_key: Option<PathBuf>,
-    /// A GTF file of the genes that the page draws and searches.
+    /// A GTF file of genes, on the variants' build.
     pub web_genes: Option<PathBuf>,
-    /// The folder for the page's indexes of scans. The default is `web-index`, beside the settings.
+    /// The folder for the page's indexes, by default `web-index`. Each scan of 9 million variants
+    /// takes 80 MB, and may be deleted.
     pub web_index: Option<PathBuf>,
 }
 
@@ -86,54 +85,52 @@ pub struct CoordinatorConfig {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GatewayConfig {
-    /// The consortium's charter.
+    /// The consortium's charter, which the gateway enforces and must be able to write.
     pub charter: PathBuf,
-    /// The file that holds the site's secret key.
+    /// The site's secret key file.
     pub key: PathBuf,
-    /// Whether the gateway accepts every amendment of the charter that an approver has signed. By
-    /// default, it accepts only what its operator does.
+    /// Whether to accept every amendment that an approver has signed.
     #[serde(default)]
     pub accept_approved_amendments: bool,
-    /// The directory for the audit log, the witnessed ledger position and, by default, the store.
+    /// The directory for the audit log, running scans' columns and, by default, the store.
     pub state_dir: PathBuf,
-    /// The address at which the site's own workers connect, as `host:port`.
+    /// The `host:port` at which the site's own workers connect.
     pub listen: String,
-    /// The public keys with which workers may connect.
+    /// The workers' public keys. Many workers may share one.
     pub worker_keys: Vec<PublicKey>,
-    /// The HTTP proxy through which to reach other institutions, as `http://[user:password@]host:port`,
-    /// or `none` to connect directly. By default, `HTTPS_PROXY` and `NO_PROXY` decide.
+    /// An HTTP proxy's URL, or `none`. By default, `HTTPS_PROXY` and `NO_PROXY` decide.
     pub proxy: Option<String>,
-    /// The site's phenotype file. A `covariates.tsv` or `recode.txt` beside it is read too.
+    /// The site's phenotype file.
     pub phenotypes: PathBuf,
-    /// The only phenotype columns that scans may use. By default, all may be used.
+    /// The only columns that scans may use. By default, all may be used.
     pub allowed_columns: Option<Vec<String>>,
-    /// The directory for the history of scans and the operator's consents. Keep it outside
-    /// `state_dir`.
+    /// The directory for the ledger's copy, the history, consents and remembered withdrawals. Keep
+    /// it outside `state_dir`.
     pub history_dir: PathBuf,
-    /// The size in megabytes at which the site's copy of the ledger takes no more rows.
+    /// The size at which the ledger's copy takes no more rows, by default 200,000. Rows also leave
+    /// the last 2 GB of the disk, or a tenth of a small one.
     pub ledger_quota_mb: Option<NonZeroU32>,
-    /// Whether the site consents to whatever an approver signs. By default its operator is asked.
+    /// Whether the site consents to whatever an approver signs.
     #[serde(default)]
     pub delegate_consent: bool,
     /// Whether the site consents to rows for which it has nearly all the minor alleles.
     #[serde(default)]
     pub allow_founder_variants: bool,
-    /// The list of participants who have withdrawn their consent, with an IID or an FID and an IID on
-    /// each line. The default is `withdrawn.txt` beside the phenotype file, if there is one.
+    /// The withdrawal list, by default `withdrawn.txt` beside the phenotypes. Once it is named or
+    /// has been seen, it must exist.
     pub withdrawn: Option<PathBuf>,
-    /// The directory of the genotype store. The default is `state_dir/store`.
+    /// The shared store's directory, by default `state_dir/store`.
     pub store: Option<PathBuf>,
-    /// The number of threads, both for the gateway itself and for importing.
+    /// The number of threads. The default is the cores, from 2 to 4, and all of them for importing.
     pub threads: Option<NonZeroUsize>,
-    /// The most memory that one coordinator can make the gateway use, in megabytes. The default is
-    /// half of what the process may use.
+    /// The most memory that one coordinator can make it hold. The default is half of what it may
+    /// use.
     pub peer_memory_mb: Option<NonZeroU32>,
-    /// The address at which to serve Prometheus metrics, as `host:port`.
+    /// The `host:port` at which to serve metrics.
     pub metrics: Option<String>,
-    /// If this is set, the gateway imports and repairs a store that its workers read through a
-    /// shared file system.
+    /// A table with which the gateway imports a store that its workers share.
     pub genotypes: Option<GenotypesConfig>,
-    /// If this is set instead of `genotypes`, the gateway has its workers impute that store.
+    /// A table with which it has its workers impute that store instead.
     pub imputation: Option<ImputationConfig>,
 }
 
@@ -149,26 +146,27 @@ impl GatewayConfig {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct WorkerConfig {
-    /// The file that holds the worker's secret key.
+    /// The worker's secret key file.
     pub key: PathBuf,
-    /// The gateway's address, as `host:port`.
+    /// The gateway's `host:port`.
     pub gateway: String,
-    /// The site's public key, with which the worker authenticates the gateway.
+    /// The site's public key.
     pub gateway_key: PublicKey,
-    /// The directory of the genotype store.
+    /// The gateway's store as this machine sees it, or the directory for this worker's shard.
     pub store: PathBuf,
-    /// The number of compute threads. The default is every core that the process may use.
+    /// The number of threads. The default is every core that it may use.
     pub threads: Option<NonZeroUsize>,
-    /// The address at which to serve Prometheus metrics, as `host:port`.
+    /// The `host:port` at which to serve metrics.
     pub metrics: Option<String>,
-    /// If this is set, the worker imports and repairs a store on its own disk.
+    /// A table with which the worker imports a store of its own.
     pub genotypes: Option<GenotypesConfig>,
-    /// If this is set, the worker also imputes. Its gateway must have the same table.
+    /// A table with which the worker imputes, for a gateway that has the same one.
     pub imputation: Option<ImputationConfig>,
     /// The directory for working files. By default, imputation uses the system's temporary one, and
-    /// sums that are computed ahead go in the store's.
+    /// reading ahead the store's.
     pub scratch: Option<PathBuf>,
-    /// The memory within which the worker stays. The default is all that the process may use.
+    /// The memory within which the worker stays, which limits how many scans run at once. The
+    /// default is its threads' share of the machine, or 4 GB if that is more.
     pub memory_mb: Option<NonZeroU32>,
 }
 
@@ -176,23 +174,23 @@ pub struct WorkerConfig {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct CustodianConfig {
-    /// The consortium's charter.
+    /// The consortium's charter, which pins the model.
     pub charter: PathBuf,
-    /// The file that holds the custodian's secret key.
+    /// The custodian's secret key file.
     pub key: PathBuf,
-    /// The address at which gateways connect, as `host:port`.
+    /// The `host:port` at which gateways connect.
     pub listen: String,
-    /// The directory in which the custodian keeps the model that it serves.
+    /// The directory for the model, which is built again if it is lost.
     pub state_dir: PathBuf,
-    /// The log of released models, as given to `cofit panel build --release-log`.
+    /// The release log, as given to `cofit panel build`.
     pub release_log: PathBuf,
-    /// The reference panel's phased haplotypes, as VCF or BCF.
+    /// The reference panel.
     pub panel: PathBuf,
     /// The genetic map.
     pub map: PathBuf,
-    /// The smallest pool that the model may have, as given to `cofit panel build --min-pool`.
+    /// The smallest pool, as given to `cofit panel build`.
     pub min_pool: u32,
-    /// The number of compute threads. The default is every core that the process may use.
+    /// The number of threads. The default is every core that it may use.
     pub threads: Option<NonZeroUsize>,
 }
 
@@ -204,10 +202,10 @@ pub struct ImputationConfig {
     pub file: PathBuf,
     /// The consortium's variant list.
     pub variants: PathBuf,
-    /// The address at which the gateway listens for imputing workers, as `host:port`.
+    /// A second `host:port`, at which the gateway listens and its workers connect.
     pub address: String,
-    /// A file that names variants to leave out, as in `[genotypes]`. Only a gateway may have it,
-    /// or any of the declarations that follow.
+    /// A file that names listed variants to leave out. Only a gateway may have this setting, or the
+    /// declarations that follow.
     pub exclude: Option<PathBuf>,
     /// Which of a record's alleles is the reference genome's.
     #[serde(rename = "ref")]
@@ -216,7 +214,7 @@ pub struct ImputationConfig {
     pub strand: Option<Strand>,
     /// Where each person's sex comes from.
     pub sex: Option<SexSource>,
-    /// The tests that the site waives.
+    /// The tests that the site waives, of `ploidy` and `exclude`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub accept: Vec<ImportTest>,
 }

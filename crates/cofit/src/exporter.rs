@@ -1,7 +1,7 @@
 //! Serves a node's metrics to Prometheus.
 //!
 //! Labels are constants or names from the charter, and values count work, never participants.
-//! `docs/monitoring.md` lists the metrics.
+//! `metric_help` lists the metrics.
 
 use std::io;
 use std::sync::Arc;
@@ -35,6 +35,7 @@ impl MetricsExporter {
             .await
             .with_context(|| format!("cannot listen on {address}; change the `metrics` setting"))?;
         let recorded = PrometheusBuilder::new().install_recorder()?;
+        crate::metric_help::describe_all();
         let (version, protocol) = (env!("CARGO_PKG_VERSION"), PROTOCOL_VERSION.to_string());
         metrics::gauge!("cofit_info", "role" => role, "version" => version, "protocol" => protocol)
             .set(1);

@@ -14,24 +14,34 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GenotypesConfig {
-    /// The site's genotype files.
+    /// The genotype files, or patterns such as `chr*.pgen`. A change to them or to a declaration
+    /// means a new import when the node next starts.
     pub files: Vec<FilePattern>,
     /// The consortium's variant list.
     pub variants: PathBuf,
-    /// The part of the chunks to import: `[i, n]` takes every nth chunk, starting with chunk i and
-    /// counting from 0. By default, all are imported.
+    /// `[i, n]` keeps every nth chunk from the ith, counting from 0. By default, all are kept.
     pub shard: Option<(u32, u32)>,
-    /// A file that names variants to leave out, each by the list's ID or as `CHROM:POS:REF:ALT`.
+    /// A file that names variants and chromosomes to leave out.
     pub exclude: Option<PathBuf>,
-    /// Whether to leave out all A/T and C/G SNPs, whose strand cannot be checked.
+    /// Whether to leave out all A/T and C/G SNPs.
     pub exclude_palindromic: Option<bool>,
     // These are the fields of `Declarations`. If that were flattened into this table, the error for
     // a misspelt setting would no longer list the known ones.
+    /// The place of the genome's allele: `first`, `last` or `unknown`, or `listed` if it has either
+    /// place but is always the list's REF. The default is what a file states, which for BED and
+    /// BGEN is `unknown`.
     #[serde(rename = "ref")]
     reference: Option<RefAllele>,
+    /// `forward` or `unknown`. The default is `forward` where REF is known.
     strand: Option<Strand>,
+    /// Where sexes come from: `samples` for the `.psam`, `.fam` or `.sample`, `ploidy` for haploid
+    /// calls on X, or a table of `IID` and `SEX` (1 or M, 2 or F). The default is `samples`, or
+    /// else `ploidy`.
     sex: Option<SexSource>,
+    /// The range of a haploid person's `DS`: `0-1` or `0-2`. The default is `0-1` if each has a
+    /// haploid call.
     haploid_ds: Option<HaploidScale>,
+    /// The import's tests that the site waives.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     accept: Vec<ImportTest>,
 }

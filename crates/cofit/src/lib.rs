@@ -27,6 +27,7 @@ mod history;
 mod ledger;
 mod local;
 mod lookup;
+mod metric_help;
 pub mod node;
 mod outgoing_key;
 mod output;

@@ -6,7 +6,18 @@
 //! bytes to this crate.
 //!
 //! [`Ledger`] has three back ends: [`SqliteLedger`], [`PostgresLedger`], and [`MemoryLedger`] for
-//! simulations. `docs/ledger.md` describes the data model.
+//! simulations. Both databases have these tables:
+//!
+//! - `entries` is one log, numbered from 1, of events, documents such as freezes and plans, and
+//!   batches of one scan's rows. An entry's hash is SHA-256 of the hash before it and a BLAKE3
+//!   digest of its content. Triggers refuse every change but the filling of missing rows.
+//! - `body_digests` has the digest of each batch's rows, so that the chain verifies without them.
+//! - `claims` has the variants that each scan has published. A trigger refuses a batch that repeats
+//!   one.
+//! - `leases` says who may write for a scan, with a fencing token. Clocks decide only when a lease
+//!   may be taken. An append's token and term are checked in its own transaction.
+//! - `watermark` has the newest published entry, beyond which no row is served, and the leader's
+//!   term.
 //!
 //! ```
 //! use cofit_ledger::{Entry, Ledger, MemoryLedger};

@@ -3,6 +3,10 @@
 //!
 //! A charter file holds the newest edition at its top level, followed by the `earlier` editions and
 //! the `endorsements`. A file with neither, such as one of release 0.1.0, is a chain of one edition.
+//!
+//! A rotated key carries its predecessor's signature, which a node publishes as an endorsement with
+//! index 0. Readers then count the new key's endorsements as the old key's, and so can follow a
+//! rotation that was made while the node was stopped.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -6,6 +6,12 @@
 //! and C/G SNPs, however closely those are linked. Only a wrong strand tells the two kinds apart.
 //!
 //! Each site has one vote whatever its size, so a large site cannot make the others look wrong.
+//!
+//! A site abstains above a secret limit for each variant, so that no vote turns on one person at a
+//! known point. The limits come from its key and its genotypes. A repeated freeze therefore opens
+//! the same counts, and after a change of genotypes the votes that change do not mark one person's
+//! variants. Outside the autosomes the limit applies to the share of carriers, which is at least
+//! the frequency whatever the share of males.
 
 use cofit_core::{Digest, SecureSum, VariantIndex};
 use cofit_genotypes::RoughFrequency;

@@ -2,7 +2,7 @@
 //!
 //! No target may panic, hang or allocate without bound, whatever its input. `fuzz/run.sh` drives
 //! them with libFuzzer, and `tests/corpus.rs` replays the inputs in `fuzz/corpus`.
-//! `docs/hostile-input.md` says which reader or decoder each target reaches.
+//! `journal/fuzzing-runs.md` says which reader or decoder each target reaches.
 //!
 //! # Example
 //!

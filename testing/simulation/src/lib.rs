@@ -5,6 +5,13 @@
 //! saw is then checked against each [`Promise`]. Only the network and the ledger's server are
 //! simulated. Every schedule ends with a phase without faults, in which every scan must finish.
 //!
+//! `cargo run --release -p cofit-simulation` runs 10,000 schedules, in about 3.5 hours of CPU. A
+//! seed fixes the faults and the timing, but not the keys and masks.
+//!
+//! The `strict` policy, refused consents and accepted losses are not simulated, and an earlier
+//! release's code never runs. A paused process is only isolated. `tests/faults` and `tests/upgrade`
+//! cover real pauses, the two real databases, and earlier stores and histories.
+//!
 //! # Example
 //!
 //! ```

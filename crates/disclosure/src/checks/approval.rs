@@ -1,4 +1,12 @@
 //! What an approval names: the checks that its scan failed, and that scan's variants.
+//!
+//! An approval lifts only those checks, so a later one can hold the scan again. There are three
+//! exceptions:
+//!
+//! - A hold by the size check stands for all the checks.
+//! - A column whose outliers are approved, or which is approved although it is zero at nearly every
+//!   site, needs no approval of its shares, but only the exposed sites' consent.
+//! - A column that sites consent to in the pair check needs no approval of its distance.
 
 use std::ops::Range;
 

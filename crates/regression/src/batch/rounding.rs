@@ -8,6 +8,10 @@
 //!
 //! That sum of residuals may be one site's own number, and a row's status is published. So the
 //! decision never looks at the sum, and takes it at its largest.
+//!
+//! In a well-conditioned model, the digits run out at a β or SE of about 5e8 in least squares, and
+//! 5e5 in Firth's fit. The errors are estimated, not bounded, and `bench/rounding.py` checks the
+//! estimate against fits in extended precision.
 
 use cofit_core::{CallStats, Estimate, Outcome, Row, SecureSum, VariantIndex};
 

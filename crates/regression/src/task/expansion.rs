@@ -12,7 +12,7 @@
 //!
 //! for polynomials φ and Γ. Below, h is `g + z·tangent`, w a sample's weight at the expansion's
 //! point, and w' the derivative of w in the linear predictor. `docs/shared-pass.md` has the
-//! derivation.
+//! steps.
 
 use serde::{Deserialize, Serialize};
 

@@ -2,9 +2,28 @@
 //!
 //! A job is a deterministic function of the site's inputs and of the totals. A later attempt runs it
 //! from the start, and takes the saved total for as long as its own plaintext is the saved one. No key
-//! or mask is saved. `docs/protocol.md` has the rules, and the attack that each one stops.
+//! or mask is saved.
 //!
 //! Nothing is synced. A file that is lost, short or damaged only makes its job start again.
+//!
+//! These rules keep a coordinator from learning anything by a replay:
+//!
+//! 1. When a site uploads a round, it appends the one before to the job's file: a digest of its own
+//!    plaintext, the checked total and the transcript.
+//! 2. Each record is chained to the one before, and each attempt writes a new file. Two attempts
+//!    could otherwise mix their records.
+//! 3. `Start` names the first attempt, and the number `k` of the last round that every site
+//!    uploaded. If a site's first `k` records are short or differ, it replies `CannotResume`.
+//! 4. The site then sets its transcript to `H("cofit 1 resumed job"; transcript, k, the saved
+//!    transcript)`. So the masks cancel only if all sites replayed the same rounds of one attempt.
+//!    Nothing is signed before such a round.
+//! 5. The chain starts from a keyed digest of the subject, the site set, the charter and the state
+//!    of the site's files. A coordinator could otherwise vary `k` to find the first round that an
+//!    edit affects. It does learn that a site's files have changed, or that its rounds are lost.
+//!
+//! A job that replays waits only briefly for the history, since it skips the rounds that prevent a
+//! deadlock. One coordinator's files take at most `peer_memory_mb`, and each is deleted when its
+//! job ends, or after an hour.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};

@@ -1,7 +1,11 @@
 //! Bounds what one site's model leaves out of the profile log-likelihood and its derivatives.
 //!
 //! The notation is that of [`Expansion`]. In the comments, x and y stand for the columns z·x and z·y,
-//! and W for a weight anywhere along the step. `docs/shared-pass.md` has the argument.
+//! and W for a weight anywhere along the step.
+//!
+//! Lagrange's remainders bound what the polynomials φ and Γ leave out. Norms of Σ w'h zz' and of
+//! the change in Σ w zz' bound the rest. Errors in Γ enter only at second order, so many second
+//! reads keep the first one's Γ.
 
 use super::fit::Block;
 use super::lanes::{Each, LANES, Lanes, at, from_fn, inlined, powers};

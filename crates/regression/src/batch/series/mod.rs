@@ -5,7 +5,7 @@
 //! at the null fit, to *aim*. The *series* opens them finely at the aimed point, and a *verdict* says whether
 //! every site's error bound holds at their maximum. If not, all sites read the variant again there.
 //!
-//! `docs/shared-pass.md` has the derivation.
+//! `docs/shared-pass.md` says what the pass reveals.
 
 mod bound;
 mod dither;

@@ -1,7 +1,20 @@
-//! Fits one site's leave-one-chromosome-out offsets, as `docs/models.md` defines them.
+//! Fits one site's leave-one-chromosome-out offsets.
 //!
 //! The offsets are a function of the site's columns, its genotypes and the plan's [`SourceScan`], with
 //! the same bits on any processors. The fit takes no round.
+//!
+//! 1. The sites scan up to 300,000 evenly spaced autosomal variants without offsets. The signed
+//!    plan keeps the rounded scores of this source scan. A site uses the M with a frequency over
+//!    1%, both pooled and its own.
+//! 2. Z is a site's dosages, rounded to 1/127, less their fit on the covariates, over √(2p(1 − p)).
+//!    The penalty λ is M(1 − h²)/h², where h² is 0.25, or the share of cases or controls if less.
+//! 3. The *own* predictor is ridge regression of the null residuals on Z, out of five folds.
+//! 4. The *borrowed* predictor is Zb. In each block of 1,000 variants, b = (cZ'Z + λI)⁻¹u, with up
+//!    to 8,192 rows of Z. Here u is the other sites' score, and c their number of people over that
+//!    of the rows.
+//! 5. Non-negative least squares weighs the two, with a penalty of 16 residual variances times
+//!    (weight − 1)². A binary trait's offsets are divided by the site's mean weight, and all are
+//!    limited to 7.5 median deviations.
 
 mod conjugate_gradients;
 mod predictors;
