@@ -461,3 +461,6 @@ impl GroupWorkers for GroupSession<'_> {
         session.pool.submit(session.priority, tasks).await.into_iter().map(partials).collect()
     }
 }
+
+#[cfg(test)]
+mod tests;

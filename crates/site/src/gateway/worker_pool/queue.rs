@@ -14,18 +14,25 @@ pub(super) struct TaskId(pub u64);
 /// another kind.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Lane {
+    /// Copies of chunks for other workers, which take none of the holder's threads.
+    Copies,
     Queries,
     Fits(Urgency),
 }
 
 impl Lane {
     /// All lanes, in the order in which they are served.
-    pub(super) const ALL: [Self; 4] = [
+    pub(super) const ALL: [Self; 5] = [
+        Self::Copies,
         Self::Queries,
         Self::Fits(Urgency::LookUp),
         Self::Fits(Urgency::Deferred),
         Self::Fits(Urgency::Bulk),
     ];
+
+    pub(super) fn is_for_fits(self) -> bool {
+        matches!(self, Self::Fits(_))
+    }
 }
 
 /// Tasks on one chunk that are sent to a worker as one request, so that the chunk is read once.
@@ -34,7 +41,7 @@ pub(super) struct TaskGroup {
     /// The lowest priority value among the tasks.
     priority: u64,
     pub chunk: PinnedChunk,
-    /// A group in the lane of queries has only one task.
+    /// Only a group of fits has several tasks.
     pub lane: Lane,
     pub tasks: Vec<TaskId>,
 }
@@ -78,7 +85,7 @@ impl TaskQueue {
             (group.priority, not_before) =
                 (group.priority.min(queued.priority), not_before.min(queued_not_before));
         }
-        if group.lane != Lane::Queries {
+        if group.lane.is_for_fits() {
             self.fit_priorities.insert((group.lane, group.chunk), group.priority);
         }
         groups.insert((group.priority, group.chunk), (group, not_before));
@@ -102,7 +109,7 @@ impl TaskQueue {
 
     /// Returns the groups of fits, each with the time from which it has been due.
     pub(super) fn fits(&self) -> impl Iterator<Item = &(TaskGroup, Instant)> {
-        let lanes = self.groups.iter().filter(|(lane, _)| **lane != Lane::Queries);
+        let lanes = self.groups.iter().filter(|(lane, _)| lane.is_for_fits());
         lanes.flat_map(|(_, groups)| groups.values())
     }
 

@@ -32,6 +32,7 @@ pub(super) enum TaskKind {
 impl TaskKind {
     pub(super) fn lane(&self) -> Lane {
         match *self {
+            Self::Describe(ChunkQuery::Copy) => Lane::Copies,
             Self::Describe(_) => Lane::Queries,
             Self::Fit { urgency, .. } => Lane::Fits(urgency),
         }

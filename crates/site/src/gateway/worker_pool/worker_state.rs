@@ -100,13 +100,14 @@ impl WorkerState {
 
     /// Returns whether the worker may be sent another request in `lane`.
     ///
-    /// A worker with an overdue request is limited to one request a thread, over all lanes.
+    /// A worker with an overdue request is limited to one request a thread, over all lanes. It can
+    /// always be asked for copies, which are how it gets rid of work.
     pub(super) fn has_free_slot(&self, lane: Lane) -> bool {
-        if self.is_stuck() {
+        if self.is_stuck() && lane != Lane::Copies {
             return self.requests.len() < self.threads as usize;
         }
         // Whatever waits at a slow worker cannot be taken by another.
-        let slots = if self.is_slow && lane != Lane::Queries {
+        let slots = if self.is_slow && lane.is_for_fits() {
             self.threads as usize + 1
         } else {
             messages::slots(self.threads)
@@ -117,7 +118,7 @@ impl WorkerState {
     /// Returns whether the worker has nothing to follow what its threads are computing, although it
     /// expects this many borrowed chunks.
     pub(super) fn needs_work(&self, expected: usize) -> bool {
-        let work = self.slots_taken(|lane| lane != Lane::Queries) + expected as f64;
+        let work = self.slots_taken(Lane::is_for_fits) + expected as f64;
         !self.is_stuck() && !self.is_slow && work <= f64::from(self.threads)
     }
 

@@ -1,0 +1,30 @@
+//! Shows in virtual time that a slow worker with a shard of its own costs its site only its share.
+
+mod model_site;
+
+use model_site::{ModelSite, Speeds, job_cost};
+
+const WORKERS: u32 = 8;
+const JOBS: u32 = 300;
+
+/// Checks that all jobs end within a tenth more than the time that `capacity` usual workers compute for.
+async fn assert_runs_like(capacity: f64, speeds: Speeds) {
+    let site = ModelSite::start(WORKERS, JOBS, speeds).await;
+    let limit = (JOBS * job_cost()).mul_f64(1.1 / capacity);
+    let ends = tokio::time::timeout(limit, site.run(4 * WORKERS as usize)).await;
+    assert_eq!(ends.map(|ends| ends.len()), Ok(JOBS as usize), "within {limit:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_whose_requests_are_overdue_still_lends_its_chunks() {
+    assert_runs_like(7.0, |worker, _| if worker == 0 { 0.0 } else { 1.0 }).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn workers_that_are_slow_in_turn_cost_only_their_share() {
+    let speeds: Speeds = |worker, time| match time.as_secs() / 30 % 4 {
+        turn if turn == u64::from(worker % 4) => 0.5,
+        _ => 1.0,
+    };
+    assert_runs_like(7.0, speeds).await;
+}
