@@ -26,6 +26,36 @@ load average of about 200 on 32 cores, so only the large differences mean anythi
 The benchmark's first form stopped and resumed each worker every 30 ms. On a busy machine the signals came too
 late for that, all three workers ran alike, and the result looked better than the lost share. It now uses 300 ms.
 
+## Stragglers at full size
+
+In [the second visit](the-whole-week.md#the-second-visit), two workers that were slow to build their designs halved the week's rate, and the slow site was only 82% busy afterwards.
+We ran the real scheduler in virtual time with 37 model workers, which only wait and read ahead ([the patch](../experiments/lending-model/knobs.patch)). A job visits four chunks six times, for 1.85 s each.
+We do not know how long its rounds take at full size. At 0.7 s after each visit, only the stall cost anything. The table has 2.8 s, the least that we tried at which the workers were clearly idle.
+Each figure is the percentage of the workers' remaining capacity that became rows. Every line after the second adds one change to the second.
+
+| | even | five at half speed, changing | the same at a quarter | two stalled for 190 s | chunks lent, at half speed |
+|---|---|---|---|---|---|
+| before, with 110 jobs in flight | 97 | 91 | 86 | 69 | 4% |
+| **copies have a lane of their own, which an overdue request does not close** | 97 | 91 | 86 | 97 | 4% |
+| lend after the time of one request, not three | 96 | 92 | 87 | 96 | 9% |
+| lend after 100 ms | 94 | 91 | 86 | 94 | 15% |
+| two requests at every worker, not three | 97 | 93 | 89 | 96 | 9% |
+| slow workers may borrow | 97 | 91 | 87 | 97 | 4% |
+| 32 copies in transit, not 8 | 97 | 91 | 86 | 97 | 4% |
+| no pause in reading ahead after a loan | 97 | 91 | 86 | 97 | 4% |
+| small requests are overdue sooner, as before `59a43dac` | 97 | 91 | 89 | 97 | 4% |
+| 127 jobs | 100 | 98 | 97 | 100 | 6% |
+| **165 jobs, which is four a thread** | 99 | 100 | 100 | 100 | 17% |
+
+So the stall was lending's fault, and our guess that the idle time was too is wrong in the model. Workers idle when too few jobs are at their site, and then no queue is long enough to borrow from.
+The window's allowance went from three jobs a thread to four. Its limit in bytes is unchanged, and still bounds the gateways' memory. **The model's gain from that is a prediction,** since its rounds were fitted and not measured.
+
+Reading `59a43dac` and `99fa3837` again found nothing that changes a row. We left three small things:
+
+- A request that takes over 2 s looks like a long gap, so its worker may claim two chunks beyond the lead of 256.
+- A chunk that has only been claimed counts as read ahead, so its first read is not lent until its worker is overdue.
+- A holder whose disk hangs can occupy all eight copies in transit. Nothing more is then lent, while others stand in for it.
+
 ## Naming the slow worker
 
 A mean latency is misleading, because a worker's queue and its kind of task both change it. The gateway instead

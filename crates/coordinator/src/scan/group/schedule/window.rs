@@ -149,9 +149,9 @@ impl BatchWindow {
 
     /// Returns the jobs that keep the largest site's threads busy. A batch is at the workers for only
     /// a part of its time, and waits for the slowest shard of any site for the rest. Tuned at
-    /// full size, in `journal/the-whole-week.md`.
+    /// full size in `journal/the-whole-week.md`, and for uneven workers in `journal/worker-pool.md`.
     fn thread_allowance(&self) -> usize {
-        self.worker_threads * 3
+        self.worker_threads * 4
     }
 
     fn recently_finished(&mut self, now: Instant) -> usize {
