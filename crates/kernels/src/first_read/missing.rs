@@ -18,8 +18,11 @@ use crate::simd::register::Register;
 use crate::simd::{SimdVector, Vectorised, dispatch};
 use crate::tiled::{DesignRows, NullSamples};
 
-/// A sample's row is prefetched this many batches before it is used. Tuned with 2% of the calls missing.
-const PREFETCH_BATCHES: usize = 6;
+/// A sample's row is prefetched this many batches before it is used. Tuned with 30 scans, whose rows are in no cache.
+const PREFETCH_BATCHES: usize = 32;
+/// The number of samples whose missing calls are added together. With 1% missing, a span alone would spend
+/// most of its time in starting and finishing each row's loops.
+const STRETCH: usize = 16 * SPAN;
 /// The number of powers of h in Γ.
 const POWERS: usize = 3;
 
@@ -31,8 +34,6 @@ pub(super) struct MissingCalls<'a> {
     /// The sums of each reader's rows that have any. They are empty if no record has a missing dosage.
     sums: Vec<Vec<Option<Box<SumValues>>>>,
     uncalled: UncalledSamples,
-    /// The numbers of the records that `uncalled` holds.
-    lanes: Range<usize>,
     /// What one row's samples add to each power's part of Γ, for each unit of their z.
     factors: Vec<[[f64; BATCH]; POWERS]>,
 }
@@ -45,32 +46,30 @@ impl<'a> MissingCalls<'a> {
     ) -> Self {
         let (mut sums, mut factors) = (Vec::new(), Vec::new());
         if group.records.iter().any(|record| record.has_missing) {
-            factors.resize(SPAN / BATCH, [[0.0; BATCH]; POWERS]);
+            factors.resize(STRETCH / BATCH, [[0.0; BATCH]; POWERS]);
             sums.extend(group.readers.iter().map(|rows| vec![None; rows.len()]));
         }
-        Self {
-            tasks,
-            group,
-            fits,
-            sums,
-            uncalled: UncalledSamples::default(),
-            lanes: 0..0,
-            factors,
-        }
+        Self { tasks, group, fits, sums, uncalled: UncalledSamples::default(), factors }
     }
 
-    /// Adds the `samples` that `span` holds, for the records numbered `lanes`.
+    /// Adds the `samples` that `span` holds, for the records numbered `lanes`. Spans must come in order, and
+    /// each one's lanes too.
     pub(super) fn add<V: Register>(
         &mut self,
         span: &DecodedSpan,
         lanes: Range<usize>,
         samples: Range<usize>,
     ) {
-        let records = &self.group.records[lanes.clone()];
-        if records.iter().any(|record| record.has_missing) {
-            let ancestry = &self.tasks[self.group.readers[0][0].0.request].scan.ancestry;
-            self.uncalled.list::<V>(ancestry, (records, &self.fits[lanes.clone()]), span, samples);
-            self.lanes = lanes;
+        if self.sums.is_empty() {
+            return;
+        }
+        let ancestry = &self.tasks[self.group.readers[0][0].0.request].scan.ancestry;
+        let ends_stretch = lanes.end == self.group.records.len()
+            && (samples.end.is_multiple_of(STRETCH) || samples.end == ancestry.samples);
+        let records = (&self.group.records[..], self.fits);
+        self.uncalled.extend::<V>(ancestry, records, (span, lanes), samples);
+        if ends_stretch {
+            self.uncalled.collect();
             dispatch(V::LEVEL, self);
         }
     }
@@ -91,7 +90,7 @@ impl Vectorised for &mut MissingCalls<'_> {
 
     /// Adds the listed samples to every row.
     fn run<V: SimdVector<Real = f32>>(self) {
-        let MissingCalls { tasks, group, fits, sums, uncalled, lanes, factors } = self;
+        let MissingCalls { tasks, group, fits, sums, uncalled, factors } = self;
         for (rows, sums) in group.readers.iter().zip(sums) {
             let scan = tasks[rows[0].0.request].scan;
             uncalled
@@ -99,10 +98,8 @@ impl Vectorised for &mut MissingCalls<'_> {
                 .iter()
                 .take(PREFETCH_BATCHES)
                 .for_each(|batch| scan.rows.prefetch(&batch.samples));
-            for (&(row, lane), sums) in
-                rows.iter().zip(sums).filter(|(row, _)| lanes.contains(&row.1))
-            {
-                let batches = uncalled.of(lane - lanes.start);
+            for (&(row, lane), sums) in rows.iter().zip(sums) {
+                let batches = uncalled.of(lane);
                 let row = UncalledRow {
                     rows: &scan.rows,
                     mean: tasks[row.request].points[row.row].mean,
@@ -127,7 +124,7 @@ impl Vectorised for &mut MissingCalls<'_> {
     }
 }
 
-/// One row's samples without a call, in one span.
+/// One row's samples without a call, in one stretch.
 struct UncalledRow<'a> {
     rows: &'a DesignRows,
     mean: f64,

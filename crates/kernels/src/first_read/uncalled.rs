@@ -1,4 +1,4 @@
-//! Lists the samples without a call in one span of some records, once for all scans.
+//! Lists the samples without a call in a stretch of some records, once for all scans.
 
 use std::ops::Range;
 
@@ -20,51 +20,61 @@ pub(super) struct Uncalled {
     pub fitted: [f64; BATCH],
 }
 
+impl Uncalled {
+    const NOBODY: Self =
+        Self { samples: [u32::MAX; BATCH], factors: [0.0; BATCH], fitted: [0.0; BATCH] };
+}
+
 /// The samples without a call, record after record.
 #[derive(Default)]
 pub(super) struct UncalledSamples {
+    /// Each record's batches that are still growing, and the number of samples in them.
+    growing: Vec<(Vec<Uncalled>, usize)>,
     pub batches: Vec<Uncalled>,
     /// Where each record's batches start, and where the last one's end.
     starts: Vec<usize>,
 }
 
 impl UncalledSamples {
-    /// Replaces the list by that of `span`, which holds these `samples` of the `records`.
-    pub(super) fn list<V: Register>(
+    /// Notes the samples without a call in `span`, which holds these `samples` of the records numbered `lanes`.
+    pub(super) fn extend<V: Register>(
         &mut self,
         ancestry: &PreparedAncestry,
         (records, fits): (&[DenseRecord], &[DosageFit]),
-        span: &DecodedSpan,
+        (span, lanes): (&DecodedSpan, Range<usize>),
         samples: Range<usize>,
     ) {
-        self.batches.clear();
-        self.starts = vec![0];
+        self.growing.resize_with(records.len(), Default::default);
         V::enabled(
             #[inline(always)]
             || {
                 let mut places = [0; SPAN + 64];
-                for (row, (record, fit)) in records.iter().zip(fits).enumerate() {
-                    let unit = 1.0 / f64::from(record.denominator);
-                    for places in find_uncalled::<V>(span.codes(row), samples.len(), &mut places)
-                        .chunks(BATCH)
-                    {
-                        let mut batch = Uncalled {
-                            samples: [u32::MAX; BATCH],
-                            factors: [0.0; BATCH],
-                            fitted: [0.0; BATCH],
-                        };
-                        for (i, &place) in places.iter().enumerate() {
-                            let sample = samples.start + usize::from(place);
-                            let (factor, fitted) = ancestry.factor_and_fitted(sample, fit);
-                            (batch.samples[i], batch.factors[i], batch.fitted[i]) =
-                                (sample as u32, factor.into(), fitted * unit);
-                        }
-                        self.batches.push(batch);
+                for (row, lane) in lanes.enumerate().filter(|it| records[it.1].has_missing) {
+                    let (batches, count) = &mut self.growing[lane];
+                    let unit = 1.0 / f64::from(records[lane].denominator);
+                    for &place in find_uncalled::<V>(span.codes(row), samples.len(), &mut places) {
+                        let (sample, i) = (samples.start + usize::from(place), *count % BATCH);
+                        batches.extend((i == 0).then_some(Uncalled::NOBODY));
+                        let (factor, fitted) = ancestry.factor_and_fitted(sample, &fits[lane]);
+                        let batch = &mut batches[*count / BATCH];
+                        (batch.samples[i], batch.factors[i], batch.fitted[i]) =
+                            (sample as u32, factor.into(), fitted * unit);
+                        *count += 1;
                     }
-                    self.starts.push(self.batches.len());
                 }
             },
         );
+    }
+
+    /// Replaces `batches` by the samples that have been noted since the last call.
+    pub(super) fn collect(&mut self) {
+        self.batches.clear();
+        self.starts = vec![0];
+        for (batches, count) in &mut self.growing {
+            self.batches.append(batches);
+            self.starts.push(self.batches.len());
+            *count = 0;
+        }
     }
 
     /// Returns the numbers of one record's batches.
