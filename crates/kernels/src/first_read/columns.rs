@@ -18,8 +18,8 @@ pub(super) const RUN: usize = 8;
 pub(super) const RUNS: usize = BLOCK / RUN;
 /// The most steps in a byte, which leaves room for the dither.
 const MAX_BYTE_STEPS: f64 = 126.0;
-/// The most steps in a word, which leaves room for the dither.
-const MAX_WORD_STEPS: f64 = 32766.0;
+/// The most steps in a word, which leaves room for the dither and for subtracting a plane's word.
+const MAX_WORD_STEPS: f64 = 16382.0;
 /// Adding this to a small float64 rounds it to an integer, which is left in the lowest bits.
 const ROUNDER: f64 = 1.5 * (1u64 << 52) as f64;
 
@@ -100,8 +100,9 @@ impl Columns {
         let mut stride = first;
         let layout = Vec::from_iter(formats.map(|format| match format {
             Format::Values(precision) => {
-                stride += precision.block_bytes();
-                (format, stride - precision.block_bytes())
+                let start = stride.next_multiple_of(precision.block_bytes().min(64));
+                stride = start + precision.block_bytes();
+                (format, start)
             }
             Format::Weights => (format, first),
         }));
@@ -120,12 +121,6 @@ impl Columns {
 
     pub(super) fn count(&self) -> usize {
         self.layout.len()
-    }
-
-    /// Returns one sample's value in the first column, which must be of bytes.
-    #[inline(always)]
-    pub(super) fn byte(&self, sample: usize) -> u8 {
-        self.blocks[sample / BLOCK * self.stride + self.layout[0].1 + sample % BLOCK]
     }
 
     /// Is like [`set`](Self::set), for a column that is the sum of several *digits*. Each is rounded to what

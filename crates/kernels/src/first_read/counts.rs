@@ -16,13 +16,17 @@ use crate::simd::register::{OnRegisters, Register};
 pub(crate) struct CountedSamples {
     pub(super) indicator: Columns,
     pub(super) count: u32,
+    /// The indicator in bits, of which the cache holds many scans'.
+    bits: Vec<u64>,
 }
 
 impl CountedSamples {
     /// Takes one flag for each sample in the store.
     pub(crate) fn new(chosen: &[bool]) -> Self {
         let count = chosen.iter().filter(|&&is_chosen| is_chosen).count() as u32;
-        Self { indicator: Columns::indicator(chosen), count }
+        let word = |flags: &[bool]| flags.iter().rfold(0, |word, &is| word << 1 | u64::from(is));
+        let bits = chosen.chunks(64).map(word).collect();
+        Self { indicator: Columns::indicator(chosen), count, bits }
     }
 }
 
@@ -153,7 +157,8 @@ impl ListedSamples {
         for (indices, changes) in self.indices.chunks(BLOCK).zip(self.changes.chunks(BLOCK)) {
             let mut part = [0.0; 4];
             for (&sample, change) in indices.iter().zip(changes) {
-                let factor = f64::from(samples.indicator.byte(sample as usize));
+                let bit = samples.bits[sample as usize / 64] >> (sample % 64) & 1;
+                let factor = [0.0, 1.0][bit as usize];
                 part = std::array::from_fn(|i| part[i] + factor * change[i]);
             }
             sums = std::array::from_fn(|i| sums[i] + part[i]);

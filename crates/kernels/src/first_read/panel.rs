@@ -66,21 +66,112 @@ impl<O: Operand, const C: usize> Panel<'_, O, C> {
                         unrolled!(k < K, partial[c][k] = O::add(partial[c][k], loaded[k], value));
                     });
                 }
-                let sums = &mut sums[..(C - 1) * column_stride + 2 * K];
-                unrolled!(c < C, {
-                    let (step, sums) =
-                        (V::splat_f64(*self.steps[c]), &mut sums[c * column_stride..][..2 * K]);
-                    unrolled!(k < K, {
-                        let halves = O::finish(partial[c][k]);
-                        unrolled!(
-                            half < 2,
-                            sums[2 * k + half] = halves[half].fma_f64(step, sums[2 * k + half])
-                        );
-                    });
-                });
+                self.finish::<V, K>(partial, sums, column_stride);
             },
         );
     }
+
+    /// Adds a block's sums to the running ones.
+    #[inline(always)]
+    fn finish<V: Register, const K: usize>(
+        &self,
+        partial: [[[V; 2]; K]; C],
+        sums: &mut [V],
+        column_stride: usize,
+    ) {
+        let sums = &mut sums[..(C - 1) * column_stride + 2 * K];
+        unrolled!(c < C, {
+            let (step, sums) =
+                (V::splat_f64(*self.steps[c]), &mut sums[c * column_stride..][..2 * K]);
+            unrolled!(k < K, {
+                let halves = O::finish(partial[c][k]);
+                unrolled!(
+                    half < 2,
+                    sums[2 * k + half] = halves[half].fma_f64(step, sums[2 * k + half])
+                );
+            });
+        });
+    }
+
+    /// Returns each column's product of its block's two halves. They must be words.
+    #[inline(always)]
+    pub(super) fn halves_products<V: Register>(&self) -> [i32; C] {
+        V::enabled(
+            #[inline(always)]
+            || {
+                let mut products = [0; C];
+                unrolled!(c < winograd_columns(C), {
+                    let words: &[u8] = cast_slice(self.values[c]);
+                    let lanes = [halves_product::<V>(cast_slice(&words[..2 * BLOCK]))];
+                    products[c] = cast_slice(&lanes).iter().copied().fold(0, i32::wrapping_add);
+                });
+                products
+            },
+        )
+    }
+
+    /// Gives the bits of [`multiply`](Self::multiply) for words, with a third fewer multiplications.
+    ///
+    /// This is Winograd's inner product (1968). For a plane's halves a and a', and a column's b and b',
+    /// `a b + a' b'` is `(a - b') (b - a') + a a' + b b'`. The last two are the [`halves_product`]s, which
+    /// serve many products. The differences must fit in words.
+    #[inline(always)]
+    pub(super) fn multiply_halves<V: Register, const K: usize>(
+        &self,
+        strip: Strip<V>,
+        (of_planes, of_columns): (&[V], &[i32; C]),
+    ) {
+        V::enabled(
+            #[inline(always)]
+            || {
+                let Strip { plane, stride, sums, column_stride } = strip;
+                let (mut planes, mut values) = ([plane; K], self.values);
+                unrolled!(k < K, planes[k] = &plane[k * stride..][..O::STEPS]);
+                unrolled!(c < C, values[c] = &values[c][..O::STEPS]);
+                let mut partial = [[[V::zeroed(); 2]; K]; C];
+                unrolled!(c < winograd_columns(C), {
+                    let of_column = V::splat(of_columns[c] as u32);
+                    unrolled!(k < K, partial[c][k][0] = of_planes[k].add_i32(of_column));
+                });
+                for step in 0..O::STEPS / 2 {
+                    let (stream, later) =
+                        (self.upcoming[step % PREFETCH_STREAMS], step + O::STEPS / 2);
+                    prefetch_line(stream, 2 * step * size_of::<O::Item>());
+                    let mut loaded = [[V::zeroed(); 2]; K];
+                    unrolled!(k < K, loaded[k] = [planes[k][step], planes[k][later]]);
+                    unrolled!(c < C, {
+                        let b: [V; 2] = [O::splat(values[c][step]), O::splat(values[c][later])];
+                        unrolled!(k < K, {
+                            let (sum, a) = (&mut partial[c][k][0], loaded[k]);
+                            *sum = match c < winograd_columns(C) {
+                                true => sum.dot_words(a[0].sub_i16(b[1]), b[0].sub_i16(a[1])),
+                                false => sum.dot_words(a[0], b[0]).dot_words(a[1], b[1]),
+                            };
+                        });
+                    });
+                }
+                self.finish::<V, K>(partial, sums, column_stride);
+            },
+        );
+    }
+}
+
+/// Returns how many of a panel's columns use Winograd's product. With two thirds, the adders and the
+/// multipliers are equally busy.
+const fn winograd_columns(columns: usize) -> usize {
+    (2 * columns + 1) / 3
+}
+
+/// Multiplies the first half of some registers of words by the second.
+#[inline(always)]
+pub(super) fn halves_product<V: Register>(words: &[V]) -> V {
+    let ((first, second), mut sums) = (words.split_at(words.len() / 2), [V::zeroed(); 4]);
+    for (a, b) in first.as_chunks::<4>().0.iter().zip(second.as_chunks::<4>().0) {
+        for i in 0..4 {
+            sums[i] = sums[i].dot_words(a[i], b[i]);
+        }
+    }
+    sums[0].add_i32(sums[1]).add_i32(sums[2].add_i32(sums[3]))
 }
 
 /// The way in which one precision is multiplied. Integers use the first of each two registers.

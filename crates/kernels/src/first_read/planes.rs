@@ -11,7 +11,7 @@ use cofit_genotypes::MISSING;
 
 use super::ancestry::{DosageFit, PreparedAncestry, SampleRun};
 use super::columns::{BLOCK, Precision, RUN, RUNS};
-use super::product::PlaneSlot;
+use super::product::{MAX_SHORT_WORD, PlaneSlot};
 use super::records::{DecodedSpan, DenseRecord};
 use super::sums::ENERGIES;
 use crate::simd::register::{Aligned, Register, prefetch_line};
@@ -86,7 +86,7 @@ impl RoundedPlane {
         match (self.precision.is_byte(), self.is_signed) {
             (true, true) => 127.0,
             (true, false) => 255.0,
-            _ => 16384.0,
+            _ => MAX_SHORT_WORD as f64,
         }
     }
 
@@ -125,7 +125,7 @@ impl Plane {
             Self::Squares => (2 * float, Precision::Double),
             Self::Rounded(number) => (3 * float + number * word, ROUNDED_PLANES[number].precision),
         };
-        PlaneSlot { offset, precision }
+        PlaneSlot { offset, precision, has_short_words: matches!(precision, Precision::Word) }
     }
 }
 

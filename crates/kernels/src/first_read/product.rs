@@ -12,13 +12,19 @@ use bytemuck::{cast_slice, cast_slice_mut};
 use super::columns::{BLOCK, Columns, Format, Precision, RUNS};
 use super::panel::{
     Bytes, Doubles, MAX_PANEL_COLUMNS, MAX_STRIP_REGISTERS, Operand, PREFETCH_STREAMS, Panel,
-    Strip, Words,
+    Strip, Words, halves_product,
 };
 use super::records::DenseRecord;
 use crate::simd::register::{Aligned, Register, prefetch_line};
 
 /// A panel prefetches the columns and the sums of the one that comes this many later.
 const PREFETCH_PANELS: usize = 2;
+/// The largest word of a plane from which any column's can be subtracted.
+pub(super) const MAX_SHORT_WORD: u16 = 1 << 14;
+/// The narrowest panel that gains by Winograd's product. Tuned.
+const MIN_WINOGRAD_COLUMNS: usize = 4;
+/// That product has so many operands that it takes at most this many registers of variants at once.
+const MAX_WINOGRAD_REGISTERS: usize = 3;
 
 /// Where a plane lies in the buffer of one register of variants, and what it holds.
 #[derive(Clone, Copy)]
@@ -26,6 +32,8 @@ pub(super) struct PlaneSlot {
     /// The number of registers before it.
     pub offset: usize,
     pub precision: Precision,
+    /// Whether it holds words of at most [`MAX_SHORT_WORD`] in size, up to the last sample.
+    pub has_short_words: bool,
 }
 
 /// One block's planes, for some consecutive registers of variants.
@@ -59,6 +67,9 @@ pub(super) struct Product<'a> {
     /// The sums in float64, by column and variant. After them is room for a panel's columns, if they must
     /// be converted before they are multiplied.
     sums: Aligned,
+    /// Each register of variants' [`halves_product`], for the plane at `halves_offset` in this block.
+    halves: Aligned,
+    halves_offset: Option<usize>,
 }
 
 /// One of a set of [`Columns`].
@@ -75,7 +86,8 @@ struct Column<'a> {
 impl<'a> Product<'a> {
     /// Returns a product without any plane. `lanes` must be a multiple of the registers' width.
     pub(super) fn new(lanes: usize) -> Self {
-        Self { columns: Vec::new(), panels: Vec::new(), lanes, sums: Aligned::default() }
+        let (columns, panels, sums, halves, halves_offset) = Default::default();
+        Self { columns, panels, lanes, sums, halves, halves_offset }
     }
 
     /// Adds a plane and the columns that multiply it, which are some of each set. Returns the number that
@@ -131,6 +143,7 @@ impl<'a> Product<'a> {
         if planes.registers.is_empty() {
             return;
         }
+        self.halves_offset = None;
         for number in 0..self.panels.len() {
             match self.panels[number].0.precision {
                 Precision::SampledByte if V::MULTIPLIES_BYTES => {
@@ -176,6 +189,23 @@ impl<'a> Product<'a> {
         streams
     }
 
+    /// Sets `halves` for a plane of words, unless an earlier panel has.
+    fn multiply_halves<V: Register>(&mut self, slot: PlaneSlot, planes: &Planes<V>) {
+        if self.halves_offset.replace(slot.offset) == Some(slot.offset) {
+            return;
+        }
+        self.halves.grow::<V>(planes.registers.len());
+        V::enabled(
+            #[inline(always)]
+            || {
+                for register in 0..planes.registers.len() {
+                    let words = &planes.buffers[register * planes.stride + slot.offset..];
+                    self.halves.view_mut()[register] = halves_product(&words[..BLOCK / 2]);
+                }
+            },
+        );
+    }
+
     fn add_panel<V: Register, O: Operand, const C: usize>(
         &mut self,
         number: usize,
@@ -183,6 +213,15 @@ impl<'a> Product<'a> {
     ) {
         let upcoming = self.upcoming(number, planes.block);
         let (slot, first) = (self.panels[number].0, self.panels[number].1.start);
+        let Column { blocks, stride, .. } = self.columns[first];
+        let is_last_block = (planes.block + 1) * stride == blocks.len();
+        let by_winograd = const { C >= MIN_WINOGRAD_COLUMNS && O::STEPS == BLOCK / 2 }
+            && slot.has_short_words
+            && !is_last_block
+            && V::has_idle_adders();
+        if by_winograd {
+            self.multiply_halves(slot, planes);
+        }
         let column_stride = 2 * self.lanes / V::LANES;
         let (sums, room) =
             self.sums.view_mut::<V>().split_at_mut(self.columns.len() * column_stride);
@@ -204,6 +243,7 @@ impl<'a> Product<'a> {
         }
         let (mut done, count) = (0, planes.registers.len());
         let most = const { V::SUMS / (C * O::SUMS) }.min(MAX_STRIP_REGISTERS);
+        let of_columns = by_winograd.then(|| panel.halves_products::<V>());
         while done < count {
             let strip = Strip {
                 plane: &planes.buffers[done * planes.stride + slot.offset..],
@@ -213,11 +253,14 @@ impl<'a> Product<'a> {
             };
             // The last two strips share what is left, because a narrow one is slow.
             let left = count - done;
-            let width = if left <= most { left } else { most.min(left.div_ceil(2)) };
-            match width {
-                4 if most >= 4 => panel.multiply::<V, 4>(strip),
-                3 if most >= 3 => panel.multiply::<V, 3>(strip),
-                2 if most >= 2 => panel.multiply::<V, 2>(strip),
+            let widest = if by_winograd { MAX_WINOGRAD_REGISTERS } else { most };
+            let width = if left <= widest { left } else { widest.min(left.div_ceil(2)) };
+            match (width, of_columns.as_ref().map(|it| (&self.halves.view()[done..], it))) {
+                (3, Some(halves)) => panel.multiply_halves::<V, 3>(strip, halves),
+                (2, Some(halves)) => panel.multiply_halves::<V, 2>(strip, halves),
+                (4, _) if most >= 4 => panel.multiply::<V, 4>(strip),
+                (3, _) if most >= 3 => panel.multiply::<V, 3>(strip),
+                (2, _) if most >= 2 => panel.multiply::<V, 2>(strip),
                 _ => panel.multiply::<V, 1>(strip),
             }
             done += width;

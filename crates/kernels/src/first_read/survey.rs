@@ -9,13 +9,13 @@ use cofit_regression::DosageCounts;
 use super::ancestry::{DosageFit, PreparedAncestry};
 use super::columns::{BLOCK, Columns, Precision};
 use super::counts::CountedSamples;
-use super::product::{PlaneSlot, Planes, Product};
+use super::product::{MAX_SHORT_WORD, PlaneSlot, Planes, Product};
 use super::records::{DecodedSpan, DenseRecord, SPAN};
 use super::{Buffers, sweeps};
 use crate::simd::register::Register;
 
 pub(super) const fn slot(number: usize, precision: Precision) -> PlaneSlot {
-    PlaneSlot { offset: number * (BLOCK / 2 + 1), precision }
+    PlaneSlot { offset: number * (BLOCK / 2 + 1), precision, has_short_words: false }
 }
 
 /// The code less the denominator, or 0 if it is missing.
@@ -70,11 +70,12 @@ impl<'a> Survey<'a> {
             });
             product.start(spare)
         };
+        let has_short_words = records.iter().all(|record| record.denominator <= MAX_SHORT_WORD);
         let mut survey = Self {
             sets,
             ancestry,
             denominators: records.iter().map(|record| record.denominator).collect(),
-            centred: product(&[CENTRED], &all),
+            centred: product(&[PlaneSlot { has_short_words, ..CENTRED }], &all),
             uncalled: product(&[UNCALLED], &all),
             carries: product(&CARRIES, &counted),
             fractions: product(&FRACTIONS, &counted),

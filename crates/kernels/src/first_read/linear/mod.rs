@@ -12,7 +12,7 @@ use self::columns::SQUARED_FACTORS;
 use self::row::RowSums;
 use super::columns::{BLOCK, Precision};
 use super::group::{Group, Row};
-use super::product::{PlaneSlot, Planes, Product};
+use super::product::{MAX_SHORT_WORD, PlaneSlot, Planes, Product};
 use super::records::{DenseRecord, SPAN};
 use super::survey::{CENTRED, Thresholds, UNCALLED, slot};
 use super::task::{FirstReadTask, FirstReply};
@@ -20,7 +20,7 @@ use super::{Buffers, sweeps};
 use crate::simd::register::Register;
 
 /// The largest denominator of a record that is read here. A larger one would cost every digit a bit.
-const MAX_DENOMINATOR: u16 = 1 << 14;
+const MAX_DENOMINATOR: u16 = MAX_SHORT_WORD;
 /// The upper word of a centred code's square, and the lower word less [`LOW_WORD_OFFSET`].
 const SQUARES: [PlaneSlot; 2] = [slot(2, Precision::Word), slot(3, Precision::Word)];
 const LOW_WORD_OFFSET: u32 = 1 << 15;
@@ -45,7 +45,7 @@ pub(super) fn read<V: Register>(
     let lanes = registers.len() * V::LANES;
     let [mut called, mut uncalled] = [(); 2].map(|()| Product::new(lanes));
     let all = || scans.iter().map(|scan| (&scan.columns, 0..scan.columns.count()));
-    let firsts = called.push(CENTRED, all());
+    let firsts = called.push(PlaneSlot { has_short_words: true, ..CENTRED }, all());
     uncalled.push(UNCALLED, all());
     let squares = SQUARES.map(|plane| {
         let column = || SQUARED_FACTORS..SQUARED_FACTORS + 1;

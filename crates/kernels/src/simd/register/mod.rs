@@ -29,6 +29,11 @@ pub(crate) trait Register: Pod {
     /// Compiles `body`, which must be `#[inline(always)]`, for this instruction set.
     fn enabled<R>(body: impl FnOnce() -> R) -> R;
 
+    /// Returns whether a loop of [`dot_words`](Self::dot_words) leaves this processor's adders idle.
+    fn has_idle_adders() -> bool {
+        false
+    }
+
     fn splat(bits: u32) -> Self;
     fn splat_f64(value: f64) -> Self;
     /// Transposes the first `LANES` registers, as a matrix of 32-bit lanes.
@@ -38,6 +43,7 @@ pub(crate) trait Register: Pod {
     /// Returns the bits of `other` that are not set in `self`.
     fn clear_in(self, other: Self) -> Self;
 
+    fn add_i32(self, other: Self) -> Self;
     fn sub_i16(self, other: Self) -> Self;
     /// Returns the lower half of each 16-bit lane's product.
     fn mul_low_i16(self, other: Self) -> Self;

@@ -29,12 +29,6 @@ macro_rules! lanewise {
     )*};
 }
 
-impl Portable {
-    lanewise! {
-        add_i32: [i32; 4], |a, b| a.wrapping_add(b);
-    }
-}
-
 impl Register for Portable {
     const LEVEL: SimdLevel = SimdLevel::Portable;
     const LANES: usize = 4;
@@ -63,6 +57,7 @@ impl Register for Portable {
     lanewise! {
         and: [u32; 4], |a, b| a & b;
         clear_in: [u32; 4], |a, b| !a & b;
+        add_i32: [i32; 4], |a, b| a.wrapping_add(b);
         sub_i16: [i16; 8], |a, b| a.wrapping_sub(b);
         mul_low_i16: [i16; 8], |a, b| a.wrapping_mul(b);
         mul_high_i16: [i16; 8], |a, b| ((i32::from(a) * i32::from(b)) >> 16) as i16;

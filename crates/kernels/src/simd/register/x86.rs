@@ -111,6 +111,12 @@ impl Register for Vnni {
         unsafe { with_vnni(body) }
     }
 
+    /// AMD's cores have four vector pipes, of which two multiply. Intel's have two at this width.
+    fn has_idle_adders() -> bool {
+        // No other maker has this old extension.
+        is_x86_feature_detected!("sse4a")
+    }
+
     #[inline(always)]
     fn splat(bits: u32) -> Self {
         Self(unsafe { _mm512_set1_epi32(bits as i32) })
@@ -138,6 +144,7 @@ impl Register for Vnni {
     instructions! {
         and(other) _mm512_and_si512;
         clear_in(other) _mm512_andnot_si512;
+        add_i32(other) _mm512_add_epi32;
         sub_i16(other) _mm512_sub_epi16;
         mul_low_i16(other) _mm512_mullo_epi16;
         mul_high_i16(other) _mm512_mulhi_epi16;
@@ -263,6 +270,7 @@ impl Register for Avx2 {
     instructions! {
         and(other) _mm256_and_si256;
         clear_in(other) _mm256_andnot_si256;
+        add_i32(other) _mm256_add_epi32;
         sub_i16(other) _mm256_sub_epi16;
         mul_low_i16(other) _mm256_mullo_epi16;
         mul_high_i16(other) _mm256_mulhi_epi16;
