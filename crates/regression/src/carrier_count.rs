@@ -228,8 +228,8 @@ impl<'a> DosageSums<'a> {
 
 /// The factorisation L D L' of a Gram matrix, which leaves out any aliased column.
 struct Factor {
-    /// For each column, the reciprocal of its pivot or else zero, and then L below the diagonal.
-    columns: Vec<f64>,
+    /// For each row, L left of the diagonal, and then the reciprocal of its pivot or else zero.
+    rows: PackedTriangle,
     has_full_rank: bool,
 }
 
@@ -254,17 +254,18 @@ impl Factor {
                 (column[i], start) = (multiplier, start + column.len() - i);
             }
         }
-        Self { columns, has_full_rank }
+        let entry = |i: usize, j: usize| columns[j * count - j * (j + 1) / 2 + i];
+        Self { rows: PackedTriangle::from_fn(count, entry), has_full_rank }
     }
 
     /// Returns the sum of squares that the regression explains, by forward substitution.
     fn explained(&self, products: &[f64]) -> f64 {
-        let (rests, mut start, mut sum) = (&mut ShortVector::from_slice(products)[..], 0, 0.0);
-        for j in 0..rests.len() {
-            let rest = rests[j];
-            sum += rest * rest * self.columns[start];
-            add_scaled(&mut rests[j + 1..], -rest, &self.columns[start + 1..]);
-            start += rests.len() - j;
+        let (rests, mut sum) = (&mut ShortVector::from_slice(products)[..], 0.0);
+        for i in 0..rests.len() {
+            let row = self.rows.row(i);
+            let known = rests[..i].iter().zip(row);
+            rests[i] = known.fold(rests[i], |rest, (earlier, factor)| rest - earlier * factor);
+            sum += rests[i] * rests[i] * row[i];
         }
         sum
     }

@@ -13,6 +13,10 @@ use super::chunk::{Chunk, EncodedChunk, SpareBuffers, TableEntry, VariantSummary
 use super::index::{DataLayout, INDEX_FILE, Inventory, StoreIndex, data_path};
 use crate::StoreError;
 
+/// Adjacent records are read by one system call until they reach this size. They are then still in the
+/// L2 cache when their checksums are computed.
+const MAX_JOINED_READ_BYTES: usize = 128 << 10;
+
 /// A finished store, open for reading.
 ///
 /// All data that it returns has been verified against the inventory that it was opened with. It
@@ -165,16 +169,24 @@ impl Store {
         }
         let mut bytes = self.spare_buffers.take(length as usize);
         let mut spans = vec![None; entries.len()];
-        let mut filled = 0;
+        let (mut checked, mut filled) = (0, 0);
         for (slot, entry) in entries.iter().enumerate() {
             if is_wanted[slot] {
-                let span = filled..filled + entry.length as usize;
-                let record = &mut bytes[span.clone()];
-                file.read_exact_at(record, offset).map_err(|e| self.unreadable(chunk, e))?;
-                if !entry.matches(record) {
+                let span = checked..checked + entry.length as usize;
+                if span.end > filled {
+                    for later in (slot..entries.len()).take_while(|&later| is_wanted[later]) {
+                        filled += entries[later].length as usize;
+                        if filled - checked >= MAX_JOINED_READ_BYTES {
+                            break;
+                        }
+                    }
+                    let read = file.read_exact_at(&mut bytes[checked..filled], offset);
+                    read.map_err(|error| self.unreadable(chunk, error))?;
+                }
+                if !entry.matches(&bytes[span.clone()]) {
                     return Err(self.corrupt(chunk, format!("record {slot} fails its checksum")));
                 }
-                filled = span.end;
+                checked = span.end;
                 spans[slot] = Some(span);
             }
             offset += u64::from(entry.length);

@@ -100,14 +100,15 @@ impl<'a> Group<'a> {
         let (chunk, mut places) = (requests[numbers[0]].chunk, [None; CHUNK_VARIANTS as usize]);
         let mut group = Self { records: Vec::new(), readers: Vec::new() };
         for &request in numbers {
-            let mut rows = Vec::new();
+            let mut rows = Vec::with_capacity(requests[request].variants.len());
             for &(row, variant) in &requests[request].variants {
                 let mut place_it = || {
                     if let Some(record) = DenseRecord::of(chunk, variant).filter(can_read) {
                         group.records.push(record);
                         return Place::Dense(group.records.len() - 1);
                     }
-                    sparse.push(SparseRecord { chunk, variant, rows: Vec::new() });
+                    let rows = Vec::with_capacity(numbers.len());
+                    sparse.push(SparseRecord { chunk, variant, rows });
                     Place::Sparse(sparse.len() - 1)
                 };
                 // A variant that the chunk lacks is listed as sparse, and then fails to decode.

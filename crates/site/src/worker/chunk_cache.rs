@@ -26,6 +26,8 @@ const MAX_CHUNKS: usize = 1024;
 #[derive(Default)]
 pub(super) struct ChunkCache {
     max_bytes: usize,
+    /// The memory that the cached chunks take.
+    bytes: usize,
     /// The cached chunks, with the least recently used first.
     chunks: VecDeque<(PinnedChunk, Arc<Chunk>)>,
 }
@@ -73,16 +75,16 @@ impl ChunkCache {
         if variants < CHUNK_VARIANTS as usize / 4 {
             return;
         }
+        self.bytes += chunk.memory_bytes();
         self.chunks.push_back((pinned, chunk.clone()));
         self.evict();
     }
 
     fn evict(&mut self) {
-        let mut bytes: usize = self.chunks.iter().map(|(_, chunk)| chunk.memory_bytes()).sum();
-        while (bytes > self.max_bytes || self.chunks.len() > MAX_CHUNKS)
+        while (self.bytes > self.max_bytes || self.chunks.len() > MAX_CHUNKS)
             && let Some((_, oldest)) = self.chunks.pop_front()
         {
-            bytes -= oldest.memory_bytes();
+            self.bytes -= oldest.memory_bytes();
         }
     }
 }

@@ -127,7 +127,8 @@ impl<V: SimdVector> PointSums<V> {
         });
         let gradient = std::array::from_fn(|j| {
             let (terms, factor) = (sums[GRADIENT..].as_chunks::<3>().0, 1.0 / super::FACTORIALS[j]);
-            terms.iter().filter_map(|terms| Some(factor * terms.get(j)?)).collect()
+            let terms = if j < 3 { terms } else { &[] };
+            terms.iter().map(|terms| factor * terms[j]).collect()
         });
         let [drift, largest] = self.greatest.map(|squares| {
             reals(&[squares]).iter().map(|square| square.wide()).fold(0.0, f64::max).sqrt()
