@@ -185,6 +185,7 @@ impl<'a, const BLOCK: usize> MinorDosages<'a, BLOCK> {
             _ => self.chunk.sample_count() as usize,
         };
         let block = self.decoded..length.min(self.decoded + BLOCK);
+        self.entries.reserve(BLOCK_SAMPLES);
         let mut add = |sample: usize, dosage: f64| {
             let minor = dosage - f64::from(homozygote);
             if if self.has_only_carriers { minor.abs() >= 0.5 } else { minor != 0.0 } {
@@ -200,7 +201,10 @@ impl<'a, const BLOCK: usize> MinorDosages<'a, BLOCK> {
                 for (first, codes) in block.clone().step_by(32).zip(codes.chunks(32)) {
                     // This test is vectorised, and few of a rare variant's samples pass it.
                     if codes.iter().fold(false, |any, code| any | (code.abs_diff(base) >= least)) {
-                        (first..).zip(codes).for_each(|(i, &code)| add(i, dosage(code, one)));
+                        (first..)
+                            .zip(codes)
+                            .filter(|(_, code)| code.abs_diff(base) >= least)
+                            .for_each(|(i, &code)| add(i, dosage(code, one)));
                     }
                 }
             }

@@ -17,7 +17,9 @@ use super::chunk_cache::ChunkCache;
 use super::chunk_source::ChunkSource;
 use super::designs::{Designs, ResolvedTask};
 use super::fused_run::{QueuedFit, run_fused};
-use super::messages::{ChunkQuery, PinnedChunk, RequestId, TaskOutput, Urgency, WorkerResponse};
+use super::messages::{
+    ChunkQuery, PinnedChunk, RequestId, TaskOutput, Urgency, WorkerResponse, weighted_rows,
+};
 use super::read_ahead::ReadAhead;
 use super::run_queue::RunQueue;
 use crate::blocking::run_blocking;
@@ -28,6 +30,8 @@ const READ_LOCK_STRIPES: usize = 1024;
 /// Up to this many variants are read by the thread that computes them, because waking another
 /// thread costs more than the read. Tuned by the workers' CPU time, which it lowered by 3 to 7%.
 const MAX_INLINE_READ_VARIANTS: usize = 8;
+/// So are up to this many dosages of a chunk that has been counted, which is then in the page cache.
+const MAX_INLINE_READ_DOSAGES: usize = 1 << 21;
 
 /// The state that all requests on one link to the gateway share.
 pub(super) struct WorkerContext {
@@ -216,17 +220,21 @@ impl WorkerContext {
         let (reply, answer) = oneshot::channel();
         let request = QueuedFit::new(chunk, tasks, reply);
         let wanted = request.wanted();
-        let variants = wanted.len();
+        let (variants, samples) = (wanted.len(), self.source.store.inventory().sample_ids.len());
+        let is_quick = variants <= MAX_INLINE_READ_VARIANTS
+            || variants * samples <= MAX_INLINE_READ_DOSAGES && !request.counts();
         let records = if let Some(borrowed) = borrowed {
             ChunkRecords::Read(borrowed)
-        } else if variants > MAX_INLINE_READ_VARIANTS || !self.source.stores(chunk) {
+        } else if !is_quick || !self.source.stores(chunk) {
             ChunkRecords::Read(self.fetch(chunk, wanted).await?)
         } else {
             let cached = self.chunk_cache().get(chunk, &wanted);
             cached.map_or(ChunkRecords::Unread(chunk, wanted), ChunkRecords::Read)
         };
         let lane = if urgency == Urgency::LookUp { &self.look_ups } else { &self.bulk };
-        lane.run_queue().push(variants, (records, request));
+        // A run takes at most half of the requests in flight, so that the next need not wait for more.
+        let size = variants.min(2 * weighted_rows(request.rows(), samples));
+        lane.run_queue().push(size, (records, request));
         self.run_next(lane).await?;
         Ok(answer.await??)
     }

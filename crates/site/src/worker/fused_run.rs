@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cofit_core::{CHUNK_VARIANTS, VariantIndex};
 use cofit_genotypes::Chunk;
 use cofit_kernels::{ChunkTask, EarlyRead, KernelError, PreparedDesign, Scratch};
-use cofit_regression::{Partials, Task};
+use cofit_regression::{Partials, Task, Work};
 use tokio::sync::oneshot;
 
 use super::designs::ResolvedTask;
@@ -42,6 +42,16 @@ impl QueuedFit {
             asked,
         };
         Self { chunk, tasks: tasks.into_iter().map(queued).collect(), reply }
+    }
+
+    /// Returns the number of rows that the tasks ask for.
+    pub(super) fn rows(&self) -> usize {
+        self.tasks.iter().map(|task| task.asked.variants().len()).sum()
+    }
+
+    /// Returns whether a task asks for counts, which is a batch's first visit to the chunk.
+    pub(super) fn counts(&self) -> bool {
+        self.tasks.iter().any(|task| matches!(task.rest().work(), Work::Count { .. }))
     }
 
     /// Returns the variants whose records must be read, in ascending order.

@@ -22,6 +22,12 @@ use super::model_inputs::ModelInputs;
 /// the chunk again costs each scan little, and the results would take much memory.
 pub(crate) const MAX_SCANS_READ_EARLY: usize = 4;
 
+/// The number of samples at which a row counts in full towards a request's size. Derived: a lone scan's
+/// first read of a chunk then takes about thirty times what the request itself costs.
+const FULL_ROW_SAMPLES: usize = 40_000;
+/// The most rows of a small store that count as one, since much of a row's cost is fixed.
+const MAX_ROWS_PER_FULL_ROW: usize = 8;
+
 /// Identifies a [`ModelPart`] by a digest of its contents, so that a gateway that has restarted gives it
 /// the same id.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -234,9 +240,15 @@ pub(crate) fn slots(threads: u32) -> usize {
     2 * threads as usize + 1
 }
 
-/// Returns the fraction of a slot that a request for this many variants takes.
+/// Returns the fraction of a slot that a request for this many rows takes, in a store of `samples`.
 ///
 /// Small requests share a slot, so that enough of them wait at the worker to be fused into one run.
-pub(crate) fn share_of_slot(variants: usize) -> f64 {
-    variants.clamp(4, 64) as f64 / 64.0
+pub(crate) fn share_of_slot(rows: usize, samples: usize) -> f64 {
+    weighted_rows(rows, samples).clamp(4, 64) as f64 / 64.0
+}
+
+/// Returns the size of a request for this many rows. A small store's rows count less, because waking
+/// threads and sending packets for each chunk would cost as much as a lone scan's arithmetic.
+pub(super) fn weighted_rows(rows: usize, samples: usize) -> usize {
+    rows.div_ceil((FULL_ROW_SAMPLES / samples.max(1)).clamp(1, MAX_ROWS_PER_FULL_ROW))
 }

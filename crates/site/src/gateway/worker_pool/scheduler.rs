@@ -364,7 +364,8 @@ impl Scheduler {
         let variants = tasks.iter().map(|task| task.variants().len()).sum();
         let work = tasks.first().map(|one| (std::mem::discriminant(one.task.work()), variants));
         let scans = tasks.len().max(state.scans_ahead_of(group.lane)).max(1);
-        let slots = if tasks.is_empty() { 1.0 } else { messages::share_of_slot(variants) };
+        let samples = state.store.inventory.sample_ids.len();
+        let slots = if tasks.is_empty() { 1.0 } else { messages::share_of_slot(variants, samples) };
         state.sender.send(&match &self.pending[&group.tasks[0]].kind {
             TaskKind::Describe(query) => ToWorker::Describe(request_id, group.chunk, query.clone()),
             &TaskKind::Fit { urgency, .. } => {
