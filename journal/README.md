@@ -42,6 +42,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [bounds-review](bounds-review.md) | Do the bounds and the word widths hold, for a reader who wrote none of them? |
 | [fresh-rows](fresh-rows.md) | Does the shared pass publish wrong rows for awkward cohorts and scans? |
 | [first-read-kernel](first-read-kernel.md) | Where does the week's CPU go, after the shared pass? |
+| [lone-scans](lone-scans.md) | What limits a lone scan, and a small site's worker? |
 | [less-second-reading](less-second-reading.md) | Which rows are read again, and can that work be left out? |
 | [second-reads](second-reads.md) | What does a second read cost, and a separated row? |
 | [earlier-figures](earlier-figures.md) | What did earlier releases measure? |

@@ -6,13 +6,14 @@
 
 use std::cell::Cell;
 use std::future::poll_fn;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::pin::pin;
-use std::sync::OnceLock;
+use std::sync::{OnceLock, mpsc};
 use std::task::Poll;
 
 use cofit_transport::{AbortOnDrop, spawn};
 use tokio::runtime::{Builder, Handle, Runtime, RuntimeFlavor};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 
 thread_local! {
     static IS_FOR_BATCHES: Cell<bool> = const { Cell::new(false) };
@@ -58,8 +59,36 @@ pub(crate) async fn run_blocking<T: Send + 'static>(
     }
     match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
         Ok(result) => result,
-        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        Err(Ok(panic)) => resume_unwind(panic),
         Err(Err(_shutting_down)) => std::future::pending().await,
+    }
+}
+
+/// A thread that does one piece of work at a time, and ends when this is dropped.
+///
+/// The blocking pool takes its threads in turn, and the allocator keeps free memory for each. Work that
+/// allocates much would find that memory cold, or not yet mapped: see `journal/lone-scans.md`.
+#[derive(Default)]
+pub(crate) struct DedicatedThread(Option<mpsc::Sender<Box<dyn FnOnce() + Send>>>);
+
+impl DedicatedThread {
+    /// Does what [`run_blocking`] does, on this thread.
+    pub(crate) async fn run<T: Send + 'static>(
+        &mut self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if may_block() {
+            return work();
+        }
+        let sender = self.0.get_or_insert_with(|| {
+            let (sender, queue) = mpsc::channel::<Box<dyn FnOnce() + Send>>();
+            std::thread::spawn(|| queue.into_iter().for_each(|work| work()));
+            sender
+        });
+        let (reply, result) = oneshot::channel();
+        let work = move || drop(reply.send(catch_unwind(AssertUnwindSafe(work))));
+        sender.send(Box::new(work)).expect("the thread outlives its sender");
+        result.await.expect("the thread replies").unwrap_or_else(|panic| resume_unwind(panic))
     }
 }
 
@@ -95,6 +124,15 @@ pub(crate) async fn poll_with_permit<F: Future>(permits: &Semaphore, future: F) 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn a_dedicated_thread_does_all_its_work_and_passes_on_a_panic() {
+        let (mut thread, id) = (DedicatedThread::default(), || std::thread::current().id());
+        let first = thread.run(id).await;
+        assert!(first != id() && first == thread.run(id).await);
+        let failing = tokio::spawn(async move { thread.run(|| panic!("on purpose")).await });
+        assert!(failing.await.is_err_and(|error| error.is_panic()));
+    }
 
     #[tokio::test]
     async fn a_future_holds_a_permit_while_it_computes_but_not_while_it_waits() {

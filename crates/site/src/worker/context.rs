@@ -22,7 +22,7 @@ use super::messages::{
 };
 use super::read_ahead::ReadAhead;
 use super::run_queue::RunQueue;
-use crate::blocking::run_blocking;
+use crate::blocking::{DedicatedThread, run_blocking};
 use crate::{BoxError, StoreImporter};
 
 /// The number of locks over which the chunk numbers are spread.
@@ -40,8 +40,8 @@ pub(super) struct WorkerContext {
     bulk: Lane,
     /// Look-ups run beside the long scans, so that they never wait for a whole chunk's arithmetic.
     look_ups: Lane,
-    /// The kernels' working memory that is not in use, kept to avoid allocating it for each run.
-    scratches: Mutex<Vec<Scratch>>,
+    /// The idle threads for the kernels, each with its working memory. The last is the most recently used.
+    idle_threads: Mutex<Vec<(DedicatedThread, Scratch)>>,
     chunk_cache: Mutex<ChunkCache>,
     /// Locks striped by chunk number, so that concurrent requests for one chunk wait for one read.
     read_locks: Vec<tokio::sync::Mutex<()>>,
@@ -96,7 +96,7 @@ impl WorkerContext {
             threads: threads as usize,
             bulk: Lane::new(threads),
             look_ups: Lane::new(threads),
-            scratches: Mutex::default(),
+            idle_threads: Mutex::default(),
             chunk_cache: Mutex::default(),
             read_locks: (0..READ_LOCK_STRIPES).map(|_| Default::default()).collect(),
             read_ahead,
@@ -111,11 +111,15 @@ impl WorkerContext {
         self.read_locks[chunk.number as usize % READ_LOCK_STRIPES].lock().await
     }
 
-    fn with_scratch<T>(&self, compute: impl FnOnce(&mut Scratch) -> T) -> T {
-        let scratches = || self.scratches.lock().expect("no kernel panicked");
-        let mut scratch = scratches().pop().unwrap_or_default();
-        let result = compute(&mut scratch);
-        scratches().push(scratch);
+    /// Runs kernels on the most recently used idle thread, or on a new one. The caller must hold a permit.
+    async fn compute<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Scratch) -> T + Send + 'static,
+    ) -> T {
+        let idle_threads = || self.idle_threads.lock().expect("no holder panicked");
+        let (mut thread, mut scratch) = idle_threads().pop().unwrap_or_default();
+        let (result, scratch) = thread.run(move || (work(&mut scratch), scratch)).await;
+        idle_threads().push((thread, scratch));
         result
     }
 
@@ -249,9 +253,9 @@ impl WorkerContext {
         drop(waiting);
         let (context, group) = (self.clone(), lane.run_queue().pop_group(self.threads));
         if !group.is_empty() {
-            run_blocking(move || {
+            self.compute(move |scratch| {
                 let group = group.into_iter().filter_map(|request| context.read(request));
-                context.with_scratch(|scratch| run_fused(group.collect(), scratch));
+                run_fused(group.collect(), scratch);
             })
             .await;
         }

@@ -82,10 +82,9 @@ impl WorkerContext {
         // A request for this chunk now waits for the results, instead of computing them too.
         let _guard = self.read_lock(chunk).await;
         let this = self.clone();
-        let (results, claim) = run_blocking(move || {
-            (this.with_scratch(|it| this.read_ahead.compute(&mut claim, &records, it)), claim)
-        })
-        .await;
+        let (results, claim) = self
+            .compute(move |scratch| (this.read_ahead.compute(&mut claim, &records, scratch), claim))
+            .await;
         self.is_timing_disturbed.store(true, Relaxed);
         drop(permit);
         let (this, results) = (self.clone(), results?);
