@@ -47,6 +47,7 @@ mod labels;
 pub mod log;
 pub mod lookup;
 mod membership;
+pub mod near_duplicate;
 mod outline;
 pub mod peer;
 mod pins;

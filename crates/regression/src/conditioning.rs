@@ -6,8 +6,8 @@
 use cofit_core::{Columns, DisclosureThresholds, SecureSum};
 
 use crate::batch::{DominanceTests, MaxOdds};
-use crate::null::{MIN_VOTERS, OwnColumns, add, offset_votes};
-use crate::{CarrierLimit, DosageCounts};
+use crate::null::{MIN_VOTERS, OwnColumns, add, offset_votes, votes_for_partly_shared};
+use crate::{CarrierLimit, DosageCounts, NullModel};
 
 /// Returns the dosage, 0 or 2, that every analysed sample with a call has, if there is one.
 ///
@@ -84,6 +84,32 @@ pub async fn mean_if_enough_carriers(
 async fn pooled_mean(counts: &DosageCounts, sum: &mut impl SecureSum) -> f64 {
     let totals = add(sum, vec![counts.dosage, counts.called.into()]).await;
     totals[0] / totals[1].max(1.0)
+}
+
+/// Returns the place of the first variant that has carriers, but at too few of the sites that supply the
+/// trait or a covariate. `carries` says for each variant whether this site has a carrier. `null` and
+/// `columns` are those of the model without the variants, whose batches would withhold that one.
+///
+/// # Cancel safety
+///
+/// Dropping the future leaves `sum` out of step with the other sites, so it must not be used again.
+pub async fn first_with_few_suppliers(
+    carries: &[bool],
+    null: &NullModel,
+    columns: &Columns,
+    sum: &mut impl SecureSum,
+) -> Option<usize> {
+    let votes = votes_for_partly_shared(null, columns);
+    if votes.is_empty() {
+        return None;
+    }
+    let (sets, mut mine) = ([&[true], &votes[..]].concat(), Vec::new());
+    for &carries in carries {
+        mine.extend(sets.iter().map(|&is_member| i64::from(is_member && carries)));
+    }
+    let totals = sum.sum_i64(mine).await;
+    let is_too_few = |&sites: &i64| sites < MIN_VOTERS.into();
+    totals.chunks(sets.len()).position(|sites| sites[0] > 0 && sites[1..].iter().any(is_too_few))
 }
 
 /// Returns whether only some sites supply one of the offsets, and too few of them carry the variant.

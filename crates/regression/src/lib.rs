@@ -56,7 +56,7 @@ pub use batch::{
     fit_batch,
 };
 pub use carrier_count::{CarrierLimit, CovariateRows};
-pub use conditioning::{dosage_if_no_carriers, mean_if_enough_carriers};
+pub use conditioning::{dosage_if_no_carriers, first_with_few_suppliers, mean_if_enough_carriers};
 pub use design::{Design, DesignShape, MaleSamples, PooledSize, raw};
 pub use group::{GroupError, GroupMember, GroupWorkers, fit_group};
 pub use heterogeneity::{

@@ -35,6 +35,7 @@ mod paged;
 mod plot;
 mod provenance;
 mod results;
+pub mod signals;
 pub mod summary;
 
 pub use export::{

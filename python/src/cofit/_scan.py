@@ -107,14 +107,18 @@ class Scan:
         self._program.run("scan", "results", self.id, f"--out={os.fspath(path)}", *options)
         return Path(path)
 
-    def loci(self, *, genes: StrPath | None = None, partial: bool = False) -> pandas.DataFrame:
+    def loci(
+        self, *, genes: StrPath | None = None, partial: bool = False, stepwise: bool = False
+    ) -> pandas.DataFrame:
         """Returns the lead of each significant locus, with its nearest gene in a GTF file.
 
-        `partial` is as in `export`.
+        With `stepwise` it runs conditional scans, and returns each independent signal with its
+        credible set. `partial` is as in `export`.
         """
         if not partial and (status := self.status()).state != "complete":
             raise ScanNotComplete(status)
         options = [f"--genes={os.fspath(genes)}"] if genes else []
+        options += ["--stepwise"] if stepwise else []
         return self._program.table("scan", "loci", self.id, *options)
 
     def to_arrow(self, *, partial: bool = False) -> pyarrow.Table:

@@ -2,11 +2,14 @@
 
 import os
 from pathlib import Path
-from typing import Literal
+from typing import TYPE_CHECKING, Literal
 
 from ._program import CofitError, Program, StrPath, warn
 from ._records import ScanStatus, parse
 from ._scan import Scan
+
+if TYPE_CHECKING:
+    import pandas
 
 
 class StudyNotComplete(CofitError):
@@ -62,6 +65,14 @@ class Study:
         """
         reply = self._program.run("study", "approve", f"--reason={reason}", "--", self.name)
         return list(reply["approved"])
+
+    def loci(self, *, genes: StrPath | None = None, stepwise: bool = False) -> "pandas.DataFrame":
+        """Returns the rows of `Scan.loci` for each scan in turn, after a column `NAME`."""
+        import pandas
+
+        scans = self.scans().items()
+        tables = {name: scan.loci(genes=genes, stepwise=stepwise) for name, scan in scans}
+        return pandas.concat(tables, names=["NAME"]).reset_index("NAME").reset_index(drop=True)
 
     def export(
         self, folder: StrPath, *, format: Literal["tsv", "ssf", "parquet"] = "tsv"

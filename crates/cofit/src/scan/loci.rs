@@ -4,12 +4,14 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use cofit_client::Analyst;
+use cofit_report::signals::Signal;
 use cofit_report::summary::{GENOME_WIDE_LOG10P, loci};
-use cofit_report::{Genes, TableRow, write_table};
+use cofit_report::{Genes, Results, TableRow, write_table};
 use serde_json::json;
 
 use super::export::{check_table_name, print_notices, require_rows};
-use super::{ScanIdArg, full_id};
+use super::selection::positional_id;
+use super::{ScanIdArg, full_id, stepwise};
 use crate::output::Printer;
 
 /// The options of `cofit scan loci`.
@@ -23,6 +25,10 @@ pub(crate) struct LociArgs {
     /// Genes on the genome build of the variants, as GENCODE and Ensembl publish them (.gtf or .gtf.gz)
     #[arg(long, value_name = "GTF")]
     genes: Option<PathBuf>,
+    /// Find each locus's independent signals and their 95% credible sets, by conditional scans.
+    /// Repeating the command reuses those that have run
+    #[arg(long)]
+    stepwise: bool,
 }
 
 /// Writes the loci in genome order.
@@ -35,26 +41,56 @@ pub(super) async fn run(analyst: &mut Analyst, args: LociArgs, output: &Printer)
     require_rows(analyst, &id).await?;
     let results = analyst.results(&id).await?;
     print_notices(&results, &id);
-    let mut leads = Vec::from_iter(loci(&results, GENOME_WIDE_LOG10P).iter().map(|it| it.lead));
-    leads.sort_unstable();
-    let describe = |(number, lead): (u32, u32)| {
-        let variant = results.list.get(lead);
-        let gene = genes.as_ref().and_then(|it| it.nearest(variant.chromosome, variant.position));
-        (number.to_string(), lead, gene)
+    let loci = match args.stepwise {
+        true => stepwise::signals(analyst, &id, &results).await?,
+        false => leads(&results),
     };
-    let loci = Vec::from_iter((1..).zip(leads).map(describe));
+    let mut lines = Vec::new();
+    for (locus, signals) in (1_u32..).zip(&loci) {
+        for (number, signal) in (1_u32..).zip(signals) {
+            let lead = results.list.get(signal.lead);
+            let gene = genes.as_ref().and_then(|it| it.nearest(lead.chromosome, lead.position));
+            let numbers = [locus, number].map(|it| it.to_string());
+            lines.push((numbers, signal.lead, set_cells(&results, signal), gene));
+        }
+    }
     ensure!(
-        genes.is_none() || loci.is_empty() || loci.iter().any(|(.., gene)| gene.is_some()),
+        genes.is_none() || lines.is_empty() || lines.iter().any(|(.., gene)| gene.is_some()),
         "--genes has no gene on the chromosome of any locus; it must name them like 1 or chr1"
     );
-    let rows = loci.iter().map(|(number, lead, gene)| TableRow {
-        before: vec![Some(number), Some("1")],
+    let mut after = vec!["GENE", "HET_Q", "HET_DF", "HET_P"];
+    if args.stepwise {
+        after.extend(["CREDIBLE_SET", "PIP"]);
+    }
+    let rows = lines.iter().map(|([locus, signal], lead, [ids, pips], gene)| TableRow {
+        before: vec![Some(locus), Some(signal)],
         results: &results,
         variant: *lead,
-        after: vec![gene.as_deref()],
+        after: [gene.as_deref(), None, None, None, ids.as_deref(), pips.as_deref()][..after.len()]
+            .into(),
     });
-    let headings = (&["LOCUS", "SIGNAL"][..], &["GENE", "HET_Q", "HET_DF", "HET_P"][..]);
-    write_table(&args.out, headings, &[&results], rows)?;
-    let text = format!("significant loci: {}; see {}", loci.len(), args.out.display());
-    output.print(&text, &json!({ "out": args.out, "loci": loci.len() }))
+    write_table(&args.out, (&["LOCUS", "SIGNAL"], &after), &[&results], rows)?;
+    let signals = if args.stepwise { format!("; signals: {}", lines.len()) } else { String::new() };
+    let text = format!("significant loci: {}{signals}; see {}", loci.len(), args.out.display());
+    output.print(&text, &json!({ "out": args.out, "loci": loci.len(), "signals": lines.len() }))
+}
+
+/// Returns each locus's lead as its only signal, in genome order.
+fn leads(results: &Results) -> Vec<Vec<Signal>> {
+    let mut leads = Vec::from_iter(loci(results, GENOME_WIDE_LOG10P).iter().map(|it| it.lead));
+    leads.sort_unstable();
+    leads.into_iter().map(|lead| vec![Signal { lead, credible_set: Vec::new() }]).collect()
+}
+
+/// Returns a signal's `CREDIBLE_SET` and `PIP`. A variant whose ID would be ambiguous in a list is
+/// written as `CHR:POS:REF:ALT`.
+fn set_cells(results: &Results, signal: &Signal) -> [Option<String>; 2] {
+    let cells = signal.credible_set.iter().map(|&(variant, probability)| {
+        let variant = results.list.get(variant);
+        let has_id = !matches!(variant.id, "" | ".") && !variant.id.contains(',');
+        let id = if has_id { variant.id.into() } else { positional_id(&variant) };
+        (id, format!("{probability:.6}"))
+    });
+    let (ids, probabilities): (Vec<String>, Vec<String>) = cells.unzip();
+    [ids, probabilities].map(|cells| (!cells.is_empty()).then(|| cells.join(",")))
 }

@@ -8,6 +8,7 @@ mod model;
 mod recorded_options;
 pub(crate) mod selection;
 mod status;
+mod stepwise;
 mod submit;
 mod unconfirmed;
 

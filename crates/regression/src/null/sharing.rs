@@ -129,7 +129,7 @@ fn refuse(
 }
 
 /// Returns this site's vote for each of the columns that only some sites vote for.
-pub(super) fn votes_for_partly_shared(null: &NullModel, columns: &Columns) -> Vec<bool> {
+pub(crate) fn votes_for_partly_shared(null: &NullModel, columns: &Columns) -> Vec<bool> {
     if null.partly_shared.is_empty() {
         return Vec::new();
     }

@@ -54,8 +54,9 @@ pub fn write_table<'a>(
             let cells = (row.before.iter().map(own))
                 .chain(usual.drain(..).take(fixed.len()))
                 .chain(extra.iter().map(of_scan))
-                .chain(row.after.iter().map(own))
-                .chain(after.iter().skip(row.after.len()).map(of_scan));
+                .chain(after.iter().enumerate().map(|(place, name)| {
+                    row.after.get(place).copied().flatten().map_or_else(|| of_scan(name), as_text)
+                }));
             line.clear();
             for cell in cells {
                 text::print::<NativeLayout>(&cell, &mut line);

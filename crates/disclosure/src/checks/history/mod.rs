@@ -154,9 +154,11 @@ impl History {
     }
 
     /// Returns the recipe of every scan in the history, which a [`ColumnSource`](super::ColumnSource)
-    /// may be asked for again.
+    /// may be asked for again. The oldest comes first.
     pub fn recipes(&self) -> impl Iterator<Item = &[u8]> {
-        self.bodies().flat_map(|body| &body.scans).map(|scan| &scan.recipe[..])
+        let mut bodies = Vec::from_iter(self.bodies());
+        bodies.sort_by_key(|body| body.number);
+        bodies.into_iter().flat_map(|body| &body.scans).map(|scan| &scan.recipe[..])
     }
 
     /// Stores a record from the ledger, whose signatures the caller has checked. A record that is

@@ -8,11 +8,13 @@ use std::sync::Arc;
 
 use cofit_core::defence::Defence;
 use cofit_core::sum::Forecast;
-use cofit_core::{CHUNK_VARIANTS, Coding, Genotype, SecureSum, SiteSet, VariantIndex};
+use cofit_core::{CHUNK_VARIANTS, Coding, Columns, Genotype, SecureSum, SiteSet, VariantIndex};
 use cofit_disclosure::MIN_SITES;
-use cofit_regression::{DominanceTests, PrivacyGroups};
+use cofit_disclosure::checks::Voters;
+use cofit_regression::{DominanceTests, DosageCounts, PrivacyGroups};
 
-use super::{DeclineReason, GatewayState, VerifiedPlan, frozen_genotypes};
+use super::columns::SiteData;
+use super::{DeclineReason, GatewayState, VerifiedPlan, VerifiedScan, frozen_genotypes, gather};
 
 /// Returns the groups whose carrying sites a scan must count, among its analysed people.
 ///
@@ -100,8 +102,55 @@ async fn rare_at_absent_sites(
     Ok(counts.filter(|(_, counts)| counts.iter().any(is_too_few)).map(|it| *it.0).collect())
 }
 
+/// Returns the place of the first conditioning variant whose row the rules above would withhold. It takes
+/// up to two rounds, and none if the scan has no set of sites that could be told apart.
+pub(super) async fn first_withheld_conditioning(
+    site: &GatewayState,
+    scan: &VerifiedScan,
+    (data, columns): (&SiteData, &Columns),
+    voters: &Voters,
+    sites: &SiteSet,
+    sum: &mut impl SecureSum,
+) -> Result<Option<usize>, DeclineReason> {
+    let (groups, conditioning) = (&site.charter().groups, &scan.request.analysis.conditioning);
+    let has_sets = groups.len() > 1 || voters.sets().iter().any(|set| set != sites);
+    if conditioning.is_empty() || !has_sets || !applies(site) {
+        return Ok(None);
+    }
+    let analyses = gather(columns.analysed_count() > 0, sum).await;
+    let contributing: SiteSet =
+        sites.iter().zip(analyses).filter(|it| it.1).map(|it| it.0.clone()).collect();
+    let (mut counts, mut mine) = (Vec::new(), Vec::new());
+    for (place, named) in conditioning.iter().enumerate() {
+        let is_reducible = scan.freeze.record.eligibility.reducible(named.variant);
+        if !is_reducible && groups.iter().any(|group| group.is_disjoint(&contributing)) {
+            return Ok(Some(place));
+        }
+        let dosages = data.dosages(named)?;
+        let [in_analysed, in_anyone] = [columns.of_analysed(dosages), dosages.to_vec()]
+            .map(|mut dosages| DosageCounts::of(&mut dosages).carriers() > 0);
+        let is_counted = |group: &&SiteSet| {
+            is_reducible
+                && groups.len() > 1
+                && group.intersection(&contributing).count() >= MIN_SITES
+        };
+        let is_apart = |set: &&SiteSet| {
+            set.is_subset(&contributing) && **set != contributing
+                || set.is_disjoint(&contributing) && set.is_subset(sites)
+        };
+        for set in groups.iter().filter(is_counted).chain(voters.sets().iter().filter(is_apart)) {
+            let carries = if set.is_disjoint(&contributing) { in_anyone } else { in_analysed };
+            counts.push(place);
+            mine.push(i64::from(carries && set.contains(&site.name)));
+        }
+    }
+    let totals = if mine.is_empty() { mine } else { sum.sum_i64(mine).await };
+    let mut counts = counts.into_iter().zip(totals);
+    Ok(counts.find(|(_, sites)| (1..MIN_SITES as i64).contains(sites)).map(|(place, _)| place))
+}
+
 /// Returns whether the rules for each variant's sites are in force.
-fn applies(site: &GatewayState) -> bool {
+pub(super) fn applies(site: &GatewayState) -> bool {
     let rules = &site.charter().rules;
     rules.policy.has_checks() && rules.min_carriers > 0 && Defence::VariantEligibility.is_enabled()
 }

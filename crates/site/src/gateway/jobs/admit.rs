@@ -1,13 +1,13 @@
 //! The admission job, which applies the disclosure checks to several scans at once.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cofit_core::defence::Defence;
 use cofit_core::format::Stored;
 use cofit_core::{Digest, SecureSum, SiteSet, in_lockstep};
 use cofit_disclosure::checks::{
-    self, Cause, CheckVerdict, History, Hold, ScanDefinition, Submission,
+    self, Cause, CheckVerdict, ColumnSource, History, Hold, ScanDefinition, Submission,
 };
 use cofit_protocol::history::{Basis, Candidate, CheckedScan, Decision, HistoryOutcome, Ruling};
 
@@ -15,7 +15,7 @@ use super::columns::SiteData;
 use super::earlier_plans::EarlierPlans;
 use super::history::{HistoryJobResult, HistoryRun, Interruption, unusable};
 use super::recipe::{self, ColumnPermission, Rejection};
-use super::{DeclineReason, VerifiedScan, frozen_genotypes, registered};
+use super::{DeclineReason, VerifiedScan, frozen_genotypes, near_duplicates, registered};
 use crate::ConsentRequest;
 
 const NEEDS_CARRYING_OVER: &str = "the history of scans is from an earlier release of cofit, and \
@@ -84,11 +84,11 @@ pub(super) async fn decide(
     })
     .await;
     let _reservation = data.reserve_columns(&run.sender.link, columns_held(&prepared))?;
-    let mut submissions = Vec::new();
-    for (applicant, checked) in applicants.iter().zip(&prepared).filter(|(a, _)| !a.has_lapsed) {
-        let Ok(checked) = checked else { continue };
+    let mut submissions = BTreeMap::new();
+    for (place, (applicant, checked)) in applicants.iter().zip(&prepared).enumerate() {
+        let (Ok(checked), false) = (checked, applicant.has_lapsed) else { continue };
         data.fetch_genotypes(site, &checked.recipe).await?;
-        submissions.push(submission(run, applicant, checked));
+        submissions.insert(place, submission(run, applicant, checked));
     }
     // The lock is taken only once every site has read its files. The rounds so far show that for all
     // but dosages and consents.
@@ -103,17 +103,44 @@ pub(super) async fn decide(
     let has_earlier_scans = run.job.has_earlier_scans || site.has_earlier_history();
     let lacks_earlier_scans = |history: &History| has_earlier_scans && !history.carried_over();
     let (mut history, must_wait) = run.history_and_vote(lacks_earlier_scans, sum).await?;
-    let (mut verdicts, mut record) = (Vec::new().into_iter(), None);
+    let requests =
+        Vec::from_iter(submissions.keys().map(|&place| (place, &applicants[place].scan.request)));
+    let has_conditioning = requests.iter().any(|(_, it)| !it.analysis.conditioning.is_empty());
+    let mut pairs = Vec::new();
+    if !must_wait && has_conditioning && near_duplicates::applies(site) {
+        pairs = near_duplicates::pairs(&history, &data, requests.into_iter());
+    }
+    // Who is analysed has not been checked yet, so the variants are first compared among everyone.
+    let everyone = Vec::from_iter(data.withdrawn().iter().map(|has_withdrawn| !has_withdrawn));
+    let paired = BTreeSet::from_iter(pairs.iter().map(|pair| pair.scan));
+    let people = paired.iter().map(|&place| (place, everyone.clone())).collect();
+    let mut refusals = near_duplicates::refusals(site, &data, &pairs, &people, sum).await?;
+    submissions.retain(|place, _| !refusals.contains_key(place));
+
+    let (places, submissions): (Vec<_>, Vec<_>) = submissions.into_iter().unzip();
+    let (mut verdicts, mut record) = (BTreeMap::new(), None);
     if !must_wait && !submissions.is_empty() {
         let consortium = site.consortium(run.sites);
         let admissions = checks::admit(&consortium, &mut history, &data, &submissions, sum).await;
         let admissions = admissions.map_err(unusable)?;
-        (verdicts, record) = (admissions.decisions.into_iter(), admissions.record);
+        verdicts.extend(places.into_iter().zip(admissions.decisions));
+        record = admissions.record;
     }
 
+    // Dry runs leave no history, so two of them could ask about people who differ by one.
+    let mut people = BTreeMap::new();
+    for place in paired.into_iter().filter(|&place| !applicants[place].scan.request.dry_run) {
+        let verdict = verdicts.get(&place).map(|it| &it.verdict);
+        if let (Some(CheckVerdict::Admitted(_)), Ok(checked)) = (verdict, &prepared[place]) {
+            people.insert(place, data.columns_without(&checked.recipe, data.withdrawn())?.analysed);
+        }
+    }
+    refusals.extend(near_duplicates::refusals(site, &data, &pairs, &people, sum).await?);
+
     let mut decisions = Vec::new();
-    for (applicant, checked) in applicants.into_iter().zip(prepared) {
-        let verdict = (checked.is_ok() && !applicant.has_lapsed).then(|| verdicts.next()).flatten();
+    for (place, (applicant, checked)) in applicants.into_iter().zip(prepared).enumerate() {
+        let verdict = verdicts.remove(&place);
+        let checked = refusals.remove(&place).map(Rejection::Refused).map_or(checked, Err);
         let ruling = match checked.map(|checked| (checked, verdict)) {
             _ if applicant.has_lapsed => Ruling::ApprovalLapsed,
             Err(Rejection::Refused(reason)) => Ruling::Refused(reason),

@@ -16,6 +16,7 @@ mod freeze;
 mod heterogeneity;
 mod history;
 mod model;
+mod near_duplicates;
 mod notices;
 mod plan;
 mod planes;

@@ -11,10 +11,11 @@ use cofit_disclosure::checks::{ColumnSource, fingerprint};
 use cofit_protocol::history::{CheckedScan, Decision, HistoryUpdate, Ruling};
 use cofit_protocol::{Admitted, Certified, InputPin, Plan, SeparatedFit, Verdict};
 use cofit_regression::{
-    NullFitError, NullModel, dosage_if_no_carriers, fit_null, fit_null_if_shared,
-    mean_if_enough_carriers,
+    DosageCounts, NullFitError, NullModel, dosage_if_no_carriers, first_with_few_suppliers,
+    fit_null, fit_null_if_shared, mean_if_enough_carriers,
 };
 
+use super::absent_sites::{self, first_withheld_conditioning};
 use super::columns::SiteData;
 use super::earlier_plans::{EarlierPlans, INPUTS_CHANGED, input_pin};
 use super::recipe::{self, ColumnPermission, Rejection};
@@ -199,18 +200,38 @@ async fn fit(
         if pinned.is_some_and(|pinned| pinned != pin) {
             return Err(INPUTS_CHANGED.into());
         }
-        let conditioning_means = match pool_means(site, scan, data, &checked, &fitted, sum).await? {
-            Ok(means) => means,
-            Err(refusal) => return Ok(Verdict::Refused(refusal)),
+        let refuse = |place: usize| {
+            Verdict::Refused(recipe::unusable_for_conditioning(&analysis.conditioning[place]))
         };
+        let withheld =
+            first_withheld_conditioning(site, scan, (data, &fitted), &checked.voters, sites, sum);
+        if let Some(place) = withheld.await? {
+            return Ok(refuse(place));
+        }
+        let mut conditioning_means =
+            match pool_means(site, scan, data, &checked, &fitted, sum).await? {
+                Ok(means) => means,
+                Err(refusal) => return Ok(Verdict::Refused(refusal)),
+            };
+        let earlier = earlier_fit.take().filter(|it| it.conditioning_means == conditioning_means);
+        let mut unconditioned = Ok(None);
+        if earlier.is_none() {
+            let test = first_undersupplied(site, analysis, data, &fitted, sum);
+            unconditioned = poll_with_permit(&site.planning_permits, test).await?;
+        }
         data.add_conditioning(analysis, &conditioning_means, &mut fitted)?;
-        let fits = match earlier_fit.take().filter(|it| it.conditioning_means == conditioning_means)
-        {
-            Some(earlier) => {
+        let fits = match (unconditioned, earlier) {
+            (Ok(Some(place)), _) => return Ok(refuse(place)),
+            (Err(error), _) => {
+                // A separation that this fit found has no conditioning variant in it.
+                conditioning_means.clear();
+                Err(error)
+            }
+            (Ok(None), Some(earlier)) => {
                 tracing::info!(scan = %scan.request.id(), "reuses the null fit of an earlier scan");
                 Ok(earlier.models)
             }
-            None => {
+            (Ok(None), None) => {
                 let fits = fit_nulls(site, analysis, &fitted, sum);
                 poll_with_permit(&site.planning_permits, fits).await
             }
@@ -326,7 +347,7 @@ async fn pool_means(
         let mut mean = None;
         if checked.voters.allow(rules.policy, &freeze.eligibility, &freeze.sites, named.variant) {
             let (dosages, tests) =
-                (data.dosages(named)?, super::absent_sites::dominance_tests(site, true));
+                (data.dosages(named)?, absent_sites::dominance_tests(site, true));
             mean = mean_if_enough_carriers(dosages, halved, tests, columns, rules, sum).await;
         }
         // The variant passed the filter before the separated people were left out.
@@ -342,6 +363,30 @@ async fn pool_means(
         means.push(mean);
     }
     Ok(Ok(means))
+}
+
+/// Returns the place of the first conditioning variant that too few suppliers of the trait or of a
+/// covariate carry. Those sites are known only from a null fit, and the scan's own would open the
+/// variant's totals, so this fits the `columns` without the variants. The inner error is that fit's.
+async fn first_undersupplied(
+    site: &GatewayState,
+    analysis: &Analysis,
+    data: &SiteData,
+    columns: &Columns,
+    sum: &mut impl SecureSum,
+) -> Result<Result<Option<usize>, NullFitError>, DeclineReason> {
+    if analysis.conditioning.is_empty() || !absent_sites::applies(site) {
+        return Ok(Ok(None));
+    }
+    let mut carries = Vec::new();
+    for named in &analysis.conditioning {
+        let mut dosages = columns.of_analysed(data.dosages(named)?);
+        carries.push(DosageCounts::of(&mut dosages).carriers() > 0);
+    }
+    Ok(match fit_null_if_shared(columns, &site.charter().rules, sum).await {
+        Ok(null) => Ok(first_with_few_suppliers(&carries, &null, columns, sum).await),
+        Err(error) => Err(error),
+    })
 }
 
 /// Fits the genome-wide null model, and one for each of the analysis's segments. If the policy has

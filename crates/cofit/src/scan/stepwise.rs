@@ -1,0 +1,232 @@
+//! Runs the conditional scans of `cofit scan loci --stepwise`.
+//!
+//! All regions take each step together. A scan's request key follows from what it asks, so a repeated
+//! command finds the scans that it has submitted, and keeps no state of its own.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, bail, ensure};
+use cofit_client::{Analyst, fresh_nonce, snapshot};
+use cofit_core::{Coding, Digest, NamedVariant, Policy, VariantIndex};
+use cofit_protocol::analyst::{ScanState, Snapshot};
+use cofit_protocol::{OnSiteLoss, ScanId, ScanLabels, ScanRequest, Selection, near_duplicate};
+use cofit_report::Results;
+use cofit_report::signals::{Conditioning, MAX_SIGNALS, Region, Signal, regions};
+
+use super::follow;
+use super::selection::positional_id;
+
+/// The search for the signals of one complete scan.
+struct Search<'a> {
+    id: &'a ScanId,
+    request: ScanRequest,
+    results: &'a Results,
+    regions: Vec<Region>,
+    notices: BTreeSet<String>,
+}
+
+/// A conditional scan that a region needs.
+struct Step {
+    region: usize,
+    given: Conditioning,
+    /// How many scans of this step failed or were refused under earlier commands.
+    attempt: u32,
+}
+
+/// Returns the signals of each region of the scan `id`, whose rows are `results`, in genome order.
+pub(super) async fn signals(
+    analyst: &mut Analyst,
+    id: &ScanId,
+    results: &Results,
+) -> Result<Vec<Vec<Signal>>> {
+    let source = snapshot(analyst, id).await?;
+    if let Some(obstacle) = obstacle(analyst.charter.rules.policy, &source, results) {
+        bail!("--stepwise {obstacle}");
+    }
+    let (request, regions) = (source.request.body, regions(results));
+    let mut search = Search { id, request, results, regions, notices: BTreeSet::new() };
+    loop {
+        let (mut found, mut steps) = (Vec::new(), Vec::new());
+        for (region, outcome) in search.regions.iter().map(Region::signals).enumerate() {
+            match outcome {
+                Ok(signals) => found.push(signals),
+                Err(needed) => {
+                    steps.extend(needed.into_iter().map(|given| Step {
+                        region,
+                        given,
+                        attempt: 0,
+                    }));
+                }
+            }
+        }
+        if steps.is_empty() {
+            search.print_notices(&found);
+            return Ok(found);
+        }
+        if std::io::IsTerminal::is_terminal(&std::io::stderr()) {
+            eprintln!("{} of {} loci are done", found.len(), search.regions.len());
+        }
+        while !steps.is_empty() {
+            steps = search.run(analyst, steps).await?;
+        }
+    }
+}
+
+/// Says why a scan's model cannot be fitted again with conditioning variants, if it cannot.
+fn obstacle(policy: Policy, source: &Snapshot, results: &Results) -> Option<&'static str> {
+    let request = &source.request.body;
+    Some(if policy == Policy::Strict {
+        "is not offered under the strict policy, whose history would store every lead's dosages"
+    } else if source.status.state != ScanState::Complete
+        || results.published() < request.variants.count()
+    {
+        "needs a complete scan; see `cofit scan status`"
+    } else if request.analysis.options.polygenic {
+        "cannot follow a scan with --polygenic, which allows no --condition; scan without it"
+    } else if request.analysis.options.coding != Coding::Additive {
+        "cannot follow a scan with --coding, since conditioning is additive; scan without it"
+    } else if results.site_sets().iter().any(|it| it.rows > 0 && results.is_reduced(it)) {
+        "cannot follow a scan that lost a site, whose rows are of different people; scan again"
+    } else {
+        return None;
+    })
+}
+
+impl Search<'_> {
+    /// Submits the `steps` together, and gives their regions the outcomes. Returns those to try again.
+    async fn run(&mut self, analyst: &mut Analyst, steps: Vec<Step>) -> Result<Vec<Step>> {
+        let requests = Vec::from_iter(steps.iter().map(|step| self.request_for(step)));
+        let used = analyst.used_keys(steps.iter().map(|step| self.key(step)).collect()).await?;
+        ensure!(
+            used.len() == steps.len()
+                || analyst.current_freeze().await?.digest == self.request.freeze,
+            "--stepwise needs the genotypes of scan {}, and there is a newer freeze; scan again",
+            self.id
+        );
+        let mut ids = Vec::new();
+        while ids.len() < requests.len() {
+            ids.extend(analyst.submit_some(&requests[ids.len()..]).await?);
+        }
+        let (mut again, mut stopped) = (Vec::new(), String::new());
+        for ((step, request), id) in steps.into_iter().zip(&requests).zip(&ids) {
+            let status = follow(analyst, id).await?;
+            let (locus, reason) = (step.region + 1, status.reason.unwrap_or_default());
+            let pair = near_duplicate::variants_in(&reason).filter(|it| step.given.contains(&it.0));
+            match status.state {
+                ScanState::Complete => self.read(analyst, step, request, id).await?,
+                ScanState::Refused | ScanState::Failed
+                    if pair.is_none() && used.contains(&self.key(&step)) =>
+                {
+                    again.push(Step { attempt: step.attempt + 1, ..step });
+                }
+                ScanState::Refused => {
+                    let region = &mut self.regions[step.region];
+                    if !pair.is_some_and(|(lead, earlier)| region.substitute(lead, earlier)) {
+                        region.scans.insert(step.given, None);
+                        self.notices.insert(format!(
+                            "locus {locus} is unfinished, because scan {id} was refused: {reason}"
+                        ));
+                    }
+                }
+                state => stopped += &format!("scan {id} of locus {locus} is {state}: {reason}\n"),
+            }
+        }
+        ensure!(
+            stopped.is_empty(),
+            "{stopped}Once that is settled, the same command goes on from here"
+        );
+        Ok(again)
+    }
+
+    fn key(&self, step: &Step) -> String {
+        let asked = (&self.regions[step.region].variants, &step.given, step.attempt);
+        format!("stepwise-{}/{:.24}", self.id, Digest::of("cofit stepwise scan", &asked))
+    }
+
+    fn name(&self, variant: VariantIndex) -> String {
+        match variant < self.results.list.len() {
+            true => positional_id(&self.results.list.get(variant)),
+            false => format!("number {variant}"),
+        }
+    }
+
+    fn request_for(&self, step: &Step) -> ScanRequest {
+        let variants = Selection::from_iter(self.regions[step.region].variants.iter().copied());
+        let mut analysis = self.request.analysis.clone();
+        let named = |&variant: &VariantIndex| NamedVariant { variant, name: self.name(variant) };
+        analysis.conditioning.extend(step.given.iter().map(named));
+        (analysis.options.heterogeneity, analysis.options.case_frequencies) = (false, false);
+        analysis.segments.retain(|segment| {
+            segment.hemizygous
+                || variants.overlaps(&segment.variants)
+                || analysis.conditioning.iter().any(|it| segment.variants.contains(&it.variant))
+        });
+        let labels = ScanLabels {
+            name: Some(format!("locus {} of {}", step.region + 1, self.id)),
+            request_key: Some(self.key(step)),
+            selection_options: None,
+        };
+        let (nonce, on_site_loss) = (fresh_nonce(), OnSiteLoss::Refuse);
+        ScanRequest { nonce, analysis, variants, on_site_loss, labels, ..self.request.clone() }
+    }
+
+    /// Gives a region the verified rows of the complete scan `id`, which must answer `request`.
+    async fn read(
+        &mut self,
+        analyst: &mut Analyst,
+        step: Step,
+        request: &ScanRequest,
+        id: &ScanId,
+    ) -> Result<()> {
+        let scan = snapshot(analyst, id).await?;
+        ensure!(
+            scan.request.body.asks_the_same_as(request),
+            "the coordinator answered with scan {id}, which is not the one that was asked for"
+        );
+        let (rows, ..) = analyst.results_as_of(scan).await?;
+        ensure!(rows.published() == request.variants.count(), cofit_client::Error::MissingRows);
+        let people = |results: &Results| results.full_site_set().map(|it| (it.people, it.cases));
+        if people(&rows) != people(self.results) {
+            self.notices.insert(format!(
+                "locus {} was conditioned in other people than scan {} analysed",
+                step.region + 1,
+                self.id
+            ));
+        }
+        let region = &mut self.regions[step.region];
+        let estimates = (0..).zip(&region.variants).map(|(place, &variant)| {
+            rows.estimate(if rows.whole_list.is_some() { place } else { variant })
+        });
+        region.scans.insert(step.given, Some(estimates.collect()));
+        Ok(())
+    }
+
+    fn print_notices(&self, found: &[Vec<Signal>]) {
+        self.notices.iter().for_each(|notice| eprintln!("notice: {notice}"));
+        for ((locus, region), signals) in (1..).zip(&self.regions).zip(found) {
+            let caveats = [
+                (region.is_mhc, "is in the MHC, so it has only its lead"),
+                (
+                    signals.len() == MAX_SIGNALS,
+                    "may have more signals than the ten that are sought",
+                ),
+                (
+                    region.has_low_call_rate,
+                    "has a significant variant that is called in under 90% of the people, so its \
+                     signals and sets may mislead",
+                ),
+            ];
+            for (_, caveat) in caveats.iter().filter(|(applies, _)| *applies) {
+                eprintln!("notice: locus {locus} {caveat}");
+            }
+            for (&lead, &earlier) in &region.substitutes {
+                eprintln!(
+                    "notice: locus {locus} is conditioned on {} in place of {}, which differs from \
+                     that earlier conditioning variant in too few people",
+                    self.name(earlier),
+                    self.name(lead)
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,23 @@
+//! The refusal of a conditioning variant that is nearly identical to an earlier one.
+
+use cofit_core::{NamedVariant, VariantIndex};
+
+const BEFORE_NUMBERS: &str = "; condition on that one instead (they are numbers ";
+const AFTER_NUMBERS: &str = " of the variant list)";
+
+/// Returns the reason for which the sites refuse to condition on `variant`.
+pub fn refusal(variant: &NamedVariant, earlier: &NamedVariant) -> String {
+    format!(
+        "variant {} differs in too few people from {}, which was conditioned on first, so the two \
+         could expose those people's genotypes{BEFORE_NUMBERS}{} and {}{AFTER_NUMBERS}",
+        variant.name, earlier.name, variant.variant, earlier.variant
+    )
+}
+
+/// Returns the refused and the earlier variant, if `reason` holds a [`refusal`]. It goes by their numbers,
+/// since analysts choose the names.
+pub fn variants_in(reason: &str) -> Option<(VariantIndex, VariantIndex)> {
+    let numbers = reason.rsplit_once(BEFORE_NUMBERS)?.1.split_once(AFTER_NUMBERS)?.0;
+    let (variant, earlier) = numbers.split_once(" and ")?;
+    Some((variant.parse().ok()?, earlier.parse().ok()?))
+}

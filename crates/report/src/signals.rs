@@ -1,0 +1,243 @@
+//! Finds a locus's independent signals by forward stepwise conditioning, and gives each a credible set
+//! from approximate Bayes factors (Wakefield 2009; Maller et al. 2012).
+//!
+//! Nothing here runs a scan. [`Region::signals`] names the conditional scans that it lacks, and its caller
+//! adds them and asks again.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use cofit_core::{Estimate, VariantIndex};
+use cofit_genotypes::{ChromosomeKey, chromosome_key};
+
+use crate::Results;
+use crate::summary::{GENOME_WIDE_LOG10P, loci};
+
+/// How far a region reaches beyond its significant variants.
+const FLANK_BASES: u32 = 500_000;
+/// The extended MHC on chromosome 6, in GRCh37 and GRCh38. Its linkage reaches too far for this method.
+const MHC_POSITIONS: RangeInclusive<u32> = 25_000_000..=35_000_000;
+/// A further signal needs a conditional p-value below 1e-6, as in FinnGen.
+const MIN_SIGNAL_LOG10P: f64 = 6.0;
+/// The most signals in a region.
+pub const MAX_SIGNALS: usize = 10;
+/// A variant whose squared standard error has grown by this factor is a proxy of earlier signals.
+const MAX_VARIANCE_INFLATION: f64 = 10.0;
+/// The prior variance of a causal variant's unconditioned Z score, which is susieR's default.
+const PRIOR_Z_VARIANCE: f64 = 50.0;
+/// The posterior probability that a credible set reaches.
+const COVERAGE: f64 = 0.95;
+/// A variant that is called in a smaller share of the people can lose to a proxy that has more calls.
+const MIN_CALL_RATE: f64 = 0.9;
+
+/// The variants that a scan conditions on, in ascending order.
+pub type Conditioning = Vec<VariantIndex>;
+
+/// One or more neighbouring loci with their flanks, and the scans of them so far.
+pub struct Region {
+    /// The variants that have an estimate in the unconditioned scan, in ascending order.
+    pub variants: Vec<VariantIndex>,
+    /// Whether the region is in the MHC, and so gets only its lead.
+    pub is_mhc: bool,
+    /// Whether a significant variant is called in under 90% of the people.
+    pub has_low_call_rate: bool,
+    /// Each scan's estimates of `variants`, or `None` if the sites refused the scan.
+    pub scans: BTreeMap<Conditioning, Option<Vec<Option<Estimate>>>>,
+    /// The variant to condition on in place of a lead that is nearly identical to it.
+    pub substitutes: BTreeMap<VariantIndex, VariantIndex>,
+}
+
+/// An association that remains when conditioning on the earlier ones of its region.
+#[derive(Debug, PartialEq)]
+pub struct Signal {
+    /// The variant with the highest chi-square at the step that found the signal.
+    pub lead: VariantIndex,
+    /// The variants of the 95% credible set with their posterior probabilities, the likeliest first. It
+    /// is empty in the MHC, and if a scan that it needs was refused.
+    pub credible_set: Vec<(VariantIndex, f64)>,
+}
+
+/// Returns the regions around a scan's significant loci, in genome order.
+pub fn regions(results: &Results) -> Vec<Region> {
+    let (list, mut regions) = (&results.list, Vec::new());
+    let mut loci = loci(results, GENOME_WIDE_LOG10P);
+    loci.sort_by_key(|locus| locus.lead);
+    for (name, all) in list.chromosomes() {
+        let mhc = (chromosome_key(&name) == ChromosomeKey::Autosome(6)).then_some(MHC_POSITIONS);
+        let mut spans = Vec::<(u32, u32, bool)>::new();
+        for locus in loci.iter().filter(|locus| all.contains(&locus.lead)) {
+            let start = locus.start.saturating_sub(FLANK_BASES);
+            let end = locus.end.saturating_add(FLANK_BASES);
+            let (start, end, is_mhc) = match mhc.clone().map(RangeInclusive::into_inner) {
+                None => (start, end, false),
+                Some((first, _)) if locus.end < first => (start, end.min(first - 1), false),
+                Some((_, last)) if locus.start > last => (start.max(last + 1), end, false),
+                Some(_) => (locus.start, locus.end, true),
+            };
+            match spans.last_mut().filter(|last| start <= last.1) {
+                Some(last) => last.1 = end,
+                None => spans.push((start, end, is_mhc)),
+            }
+        }
+        regions.extend(spans.into_iter().map(|(start, end, is_mhc)| {
+            let first = list.partition_point(&all, |at| at < start);
+            Region::new(results, first..list.partition_point(&all, |at| at <= end), is_mhc)
+        }));
+    }
+    regions
+}
+
+impl Region {
+    fn new(results: &Results, span: std::ops::Range<VariantIndex>, is_mhc: bool) -> Self {
+        let variants = Vec::from_iter(span.filter(|&it| results.estimate(it).is_some()));
+        let has_low_call_rate = variants.iter().map(|&it| results.get(it)).any(|row| {
+            row.estimate().is_some_and(|it| it.log10p >= GENOME_WIDE_LOG10P)
+                && row.calls().zip(row.site_set()).is_some_and(|(calls, sites)| {
+                    f64::from(calls.samples) < MIN_CALL_RATE * f64::from(sites.people)
+                })
+        });
+        let estimates = variants.iter().map(|&it| results.estimate(it)).collect();
+        let scans = BTreeMap::from([(Vec::new(), Some(estimates))]);
+        Self { variants, is_mhc, has_low_call_rate, scans, substitutes: BTreeMap::new() }
+    }
+
+    /// Returns the region's signals, in the order in which they were found.
+    ///
+    /// # Errors
+    ///
+    /// Returns the scans that must first be added to [`Self::scans`].
+    pub fn signals(&self) -> Result<Vec<Signal>, Vec<Conditioning>> {
+        let without_set = |lead| Signal { lead, credible_set: Vec::new() };
+        let mut leads = Vec::new();
+        while leads.len() < MAX_SIGNALS {
+            let given = self.conditioning(leads.iter());
+            match self.scans.get(&given) {
+                None if !self.is_mhc => return Err(vec![given]),
+                None | Some(None) => return Ok(leads.into_iter().map(without_set).collect()),
+                Some(Some(scan)) => match self.next_lead(scan, &given) {
+                    Some(lead) => leads.push(lead),
+                    None => break,
+                },
+            }
+        }
+        let others = |lead| self.conditioning(leads.iter().filter(|&&other| other != lead));
+        let needed = leads.iter().map(|&lead| others(lead));
+        let missing = Vec::from_iter(needed.filter(|given| !self.scans.contains_key(given)));
+        let signal = |&lead: &VariantIndex| match &self.scans[&others(lead)] {
+            Some(scan) => Signal { lead, credible_set: self.credible_set(scan) },
+            None => without_set(lead),
+        };
+        if missing.is_empty() { Ok(leads.iter().map(signal).collect()) } else { Err(missing) }
+    }
+
+    /// Has later scans condition on `earlier` wherever they would have on `refused`. Returns false, and
+    /// changes nothing, if `earlier` has itself been replaced, so that replacements cannot go in a circle.
+    pub fn substitute(&mut self, refused: VariantIndex, earlier: VariantIndex) -> bool {
+        if refused == earlier || self.substitutes.contains_key(&earlier) {
+            return false;
+        }
+        self.substitutes.values_mut().filter(|it| **it == refused).for_each(|it| *it = earlier);
+        self.substitutes.insert(refused, earlier);
+        true
+    }
+
+    fn covariate_for(&self, lead: VariantIndex) -> VariantIndex {
+        self.substitutes.get(&lead).copied().unwrap_or(lead)
+    }
+
+    fn conditioning<'a>(&self, leads: impl Iterator<Item = &'a VariantIndex>) -> Conditioning {
+        let mut given = Vec::from_iter(leads.map(|&lead| self.covariate_for(lead)));
+        given.sort_unstable();
+        given
+    }
+
+    /// Iterates over the variants that `scan` fitted, each with its estimate and its variance inflation.
+    fn fitted(
+        &self,
+        scan: &[Option<Estimate>],
+    ) -> impl Iterator<Item = (VariantIndex, Estimate, f64)> {
+        let unconditioned = self.scans[&Vec::new()].iter().flatten();
+        let rows = self.variants.iter().zip(scan).zip(unconditioned);
+        rows.filter_map(|((&variant, &now), &before)| {
+            Some((variant, now?, (now?.se / before?.se).powi(2)))
+        })
+    }
+
+    fn next_lead(&self, scan: &[Option<Estimate>], given: &Conditioning) -> Option<VariantIndex> {
+        let candidates = self.fitted(scan).filter(|&(variant, _, inflation)| {
+            inflation < MAX_VARIANCE_INFLATION && !given.contains(&self.covariate_for(variant))
+        });
+        // Of several that are equal, `min_by` returns the first.
+        let (lead, best, _) = candidates.min_by(|a, b| b.1.chisq.total_cmp(&a.1.chisq))?;
+        (best.log10p > MIN_SIGNAL_LOG10P).then_some(lead)
+    }
+
+    fn credible_set(&self, scan: &[Option<Estimate>]) -> Vec<(VariantIndex, f64)> {
+        let mut set = Vec::from_iter(self.fitted(scan).map(|(variant, estimate, inflation)| {
+            let ratio = PRIOR_Z_VARIANCE / inflation;
+            (variant, 0.5 * (estimate.chisq * ratio / (1.0 + ratio) - libm::log1p(ratio)))
+        }));
+        set.sort_by(|a, b| b.1.total_cmp(&a.1));
+        let largest = set.first().map_or(0.0, |it| it.1);
+        set.iter_mut().for_each(|it| it.1 = libm::exp(it.1 - largest));
+        let total: f64 = set.iter().map(|it| it.1).sum();
+        set.iter_mut().for_each(|it| it.1 /= total);
+        let (mut covered, mut last) = (0.0, 0.0);
+        set.retain(|&(_, probability)| {
+            let is_needed = covered < COVERAGE || probability >= last;
+            if is_needed {
+                (covered, last) = (covered + probability, probability);
+            }
+            is_needed
+        });
+        set
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Builds a scan from each variant's chi-square and standard error.
+    fn scan(rows: &[(f64, f64)]) -> Vec<Option<Estimate>> {
+        let method = cofit_core::Method::Firth;
+        let estimate =
+            |&(chisq, se)| Estimate { beta: 0.0, se, chisq, log10p: chisq / 4.0, method };
+        rows.iter().map(estimate).map(Some).collect()
+    }
+
+    fn region(rows: &[(f64, f64)]) -> Region {
+        Region {
+            variants: (0..rows.len() as u32).collect(),
+            is_mhc: false,
+            has_low_call_rate: false,
+            scans: BTreeMap::from([(Vec::new(), Some(scan(rows)))]),
+            substitutes: BTreeMap::new(),
+        }
+    }
+
+    #[test]
+    fn the_first_of_tied_variants_leads_and_all_are_in_the_set() {
+        let mut region = region(&[(5000.0, 1.0); 32]);
+        assert_eq!(region.signals(), Err(vec![vec![0]]));
+        region.scans.insert(vec![0], Some(vec![None; 32]));
+        let credible_set = (0..32).map(|variant| (variant, 1.0 / 32.0)).collect();
+        assert_eq!(region.signals(), Ok(vec![Signal { lead: 0, credible_set }]));
+    }
+
+    #[test]
+    fn a_proxy_of_an_earlier_signal_is_passed_over() {
+        let mut region = region(&[(90.0, 1.0), (80.0, 1.0), (30.0, 1.0)]);
+        region.scans.insert(vec![0], Some(scan(&[(0.0, 99.0), (60.0, 3.2), (30.0, 3.1)])));
+        assert_eq!(region.signals(), Err(vec![vec![0, 2]]));
+    }
+
+    #[test]
+    fn a_refused_step_leaves_its_lead_without_a_set() {
+        let mut region = region(&[(90.0, 1.0), (80.0, 1.0)]);
+        assert!(region.substitute(0, 1) && !region.substitute(1, 0));
+        assert_eq!(region.signals(), Err(vec![vec![1]]));
+        region.scans.insert(vec![1], None);
+        assert_eq!(region.signals(), Ok(vec![Signal { lead: 0, credible_set: Vec::new() }]));
+    }
+}

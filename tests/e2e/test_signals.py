@@ -1,0 +1,127 @@
+"""`cofit scan loci --stepwise` gives the signals and sets of the same steps on the pooled data."""
+
+import json
+
+import numpy as np
+import pandas as pd
+import pytest
+import statsmodels.api as sm
+from known_issues.study import Study, snps, variant_id
+from scipy import special, stats
+from threadpoolctl import threadpool_limits
+
+from .cluster import Cluster, Failed
+
+# The first region is two loci whose flanks overlap.
+REGIONS = [snps(20) + snps(10, first=1_800_000), snps(20, "2")]
+MHC, UNLINKED = snps(3, "6", 30_000_000), snps(60, "3")
+EARLIER, TWIN = UNLINKED[:2]
+
+
+def draw(folder):
+    study = Study(folder, [*REGIONS[0], *REGIONS[1], *MHC, *UNLINKED], people=800)
+    random, dosages, shape = study.random, study.dosages, (2, len(study.home))
+    for region in REGIONS:
+        alleles = random.random(shape) < 0.3
+        for place, variant in enumerate(region):
+            is_redrawn = random.random(shape) < (0.015 if place % 5 else 0.6)
+            alleles = np.where(is_redrawn, random.random(shape) < 0.3, alleles)
+            dosages[variant] = alleles.sum(axis=0) * 1.0
+    is_changed = np.arange(shape[1]) == 7
+    dosages[TWIN] = np.where(is_changed, (dosages[EARLIER] + 1) % 3, dosages[EARLIER])
+    causal = [REGIONS[0][2], REGIONS[0][7], REGIONS[0][26], REGIONS[1][11]]
+    score = np.array([0.35, 0.25, -0.25, 0.25]) @ [dosages[variant] for variant in causal]
+    study.table["y"] = (score + study.normal()).round(4)
+    study.table["ill"] = (random.random(shape[1]) < special.expit(2 * score - 1)) * 1
+    other = 0.4 * dosages[TWIN] + 0.4 * dosages[MHC[1]] + study.normal()
+    other[7] = 3 * np.sign(dosages[TWIN][7] - dosages[EARLIER][7])
+    study.table["other"] = other.round(4)
+    return study
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("signals")
+    study = draw(folder)
+    with Cluster(study.write(), folder / "state") as cluster:
+        cluster.study = study
+        yield cluster
+
+
+def stepwise(cluster, scan, folder):
+    done = cluster.run("scan", "loci", scan, "--stepwise", "--out", folder / "signals.tsv")
+    return pd.read_csv(folder / "signals.tsv", sep="\t", dtype=str), done.stderr
+
+
+def pooled_scan(study, trait, region, given):
+    model = sm.Logit if trait == "ill" else sm.OLS
+    y = study.table[trait].to_numpy()
+    x = np.column_stack([np.ones(len(y)), study.table.age, *(study.dosages[v] for v in given)])
+    null, rows = model(y, x).fit(disp=0), {}
+    for place, variant in enumerate(region):
+        if variant not in given:
+            fit = model(y, np.c_[x, study.dosages[variant]]).fit(disp=0)
+            chisq = 2 * (fit.llf - null.llf) if trait == "ill" else fit.tvalues[-1] ** 2
+            p = stats.chi2.sf(chisq, 1) if trait == "ill" else fit.pvalues[-1]
+            rows[place] = {"chisq": chisq, "p": p, "variance": fit.bse[-1] ** 2}
+    return pd.DataFrame(rows).T
+
+
+def pooled_signals(study, trait, region):
+    leads, first = [], pooled_scan(study, trait, region, [])
+    while True:
+        scan = pooled_scan(study, trait, region, leads)
+        best = scan.chisq[scan.variance < 10 * first.variance[scan.index]].idxmax()
+        if scan.p[best] >= 1e-6:
+            break
+        leads.append(region[best])
+    for lead in leads:
+        scan = pooled_scan(study, trait, region, [other for other in leads if other != lead])
+        ratio = 50 * first.variance[scan.index] / scan.variance
+        logs = (scan.chisq * ratio / (1 + ratio) - np.log1p(ratio)) / 2
+        pips = np.exp(logs - special.logsumexp(logs)).sort_values(ascending=False)
+        pips = pips[pips.cumsum() - pips < 0.95]
+        yield variant_id(lead), [variant_id(region[place]) for place in pips.index], list(pips)
+
+
+@pytest.mark.parametrize("trait", ["y", "ill"])
+def test_signals_and_sets_are_those_of_the_pooled_fits(cluster, tmp_path, trait):
+    scan = cluster.submit("--pheno", trait, "--covar", "age")
+    cluster.wait(scan)
+    table, _ = stepwise(cluster, scan, tmp_path)
+    with threadpool_limits(1):
+        expected = [it for region in REGIONS for it in pooled_signals(cluster.study, trait, region)]
+    assert list(table.LOCUS + "." + table.SIGNAL) == ["1.1", "1.2", "1.3", "2.1"]
+    assert len(expected) == 4 and any(len(members) > 1 for _, members, _ in expected)
+    for row, (lead, members, pips) in zip(table.itertuples(), expected):
+        assert (row.ID, row.CREDIBLE_SET.split(",")) == (lead, members)
+        assert list(map(float, row.PIP.split(","))) == pytest.approx(pips, abs=1e-4)
+    export = pd.read_csv(cluster.results(scan), sep="\t", dtype=str).set_index("ID", drop=False)
+    assert table[list(export)].equals(export.loc[table.ID].reset_index(drop=True))
+
+    def count_scans():
+        return len(json.loads(cluster.run("scan", "list", "--json").stdout)["scans"])
+
+    before = count_scans()
+    assert stepwise(cluster, scan, tmp_path)[0].equals(table)
+    assert count_scans() == before
+
+
+def test_an_earlier_variant_stands_in_for_its_twin_and_the_mhc_is_skipped(cluster, tmp_path):
+    cluster.wait(cluster.submit("--pheno", "y", "--condition", variant_id(EARLIER)))
+    scan = cluster.submit("--pheno", "other")
+    cluster.wait(scan)
+    for _ in range(2):
+        table, notices = stepwise(cluster, scan, tmp_path)
+        assert list(table.ID) == [variant_id(TWIN), variant_id(MHC[1])]
+        assert table.CREDIBLE_SET[0] == f"{variant_id(TWIN)},{variant_id(EARLIER)}"
+        assert f"on {variant_id(EARLIER)} in place of {variant_id(TWIN)}" in notices
+        assert pd.isna(table.CREDIBLE_SET[1]) and "locus 2 is in the MHC" in notices
+
+
+def test_another_coding_is_refused(cluster, tmp_path):
+    scan = cluster.submit("--pheno", "y", "--coding", "dominant")
+    cluster.wait(scan)
+    with pytest.raises(Failed, match="cannot follow a scan with --coding"):
+        stepwise(cluster, scan, tmp_path)
+    assert not list(tmp_path.iterdir())
