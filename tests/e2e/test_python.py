@@ -226,6 +226,9 @@ def test_a_study_is_checked_approved_and_exported(cluster, tmp_path):
         found = consortium.lookup(rows.ID[:3], study="py")
         assert found[found.NAME == "plain"].BETA.equals(rows.BETA[:3]), found
         assert study.scans()["plain"].loci().LOG10P.max() == rows.LOG10P.max()
+        signals = study.loci(stepwise=True).query("NAME == 'plain'")
+        best = signals.loc[signals.CHISQ.idxmax()]
+        assert best.CREDIBLE_SET.split(",")[0] == best.ID == rows.ID[rows.CHISQ.idxmax()], signals
     """
     Analyst(cluster, tmp_path).run("python", "-c", PRELUDE + textwrap.dedent(script))
     assert "INFO" in pd.read_csv(tmp_path / "out" / "held.tsv", sep="\t")

@@ -10,6 +10,7 @@ from known_issues.study import Study, snps, variant_id
 from scipy import special, stats
 from threadpoolctl import threadpool_limits
 
+from .browser import Browser, login_link
 from .cluster import Cluster, Failed
 
 # The first region is two loci whose flanks overlap.
@@ -117,6 +118,24 @@ def test_an_earlier_variant_stands_in_for_its_twin_and_the_mhc_is_skipped(cluste
         assert table.CREDIBLE_SET[0] == f"{variant_id(TWIN)},{variant_id(EARLIER)}"
         assert f"on {variant_id(EARLIER)} in place of {variant_id(TWIN)}" in notices
         assert pd.isna(table.CREDIBLE_SET[1]) and "locus 2 is in the MHC" in notices
+
+
+def test_the_page_shows_the_chosen_locus_once_its_scans_have_run(cluster, tmp_path):
+    scan = cluster.submit("--pheno", "y")
+    cluster.wait(scan)
+    with Browser(tmp_path) as page:
+        page.driver.get(login_link(cluster, scan))
+        page.wait_for_plot()
+        table, _ = stepwise(cluster, scan, tmp_path)
+        for _, signals in table.groupby("LOCUS"):
+            page.find("#query").clear()
+            page.find("#query").send_keys(signals.ID.iloc[0] + "\n")
+            for row in signals.itertuples():
+                line = page.wait_for(f"#signals tr:nth-child({int(row.SIGNAL) + 1})", row.ID)
+                members = zip(row.CREDIBLE_SET.split(","), map(float, row.PIP.split(",")))
+                expected = " ".join(f"{name} {pip:.2f}" for name, pip in members)
+                assert line.split("\t")[-1].strip() == expected
+        assert page.complaints() == []
 
 
 def test_another_coding_is_refused(cluster, tmp_path):

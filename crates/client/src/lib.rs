@@ -28,6 +28,7 @@ mod provenance;
 mod reader;
 mod results;
 mod spool;
+pub mod stepwise;
 mod study;
 
 use std::path::PathBuf;

@@ -5,13 +5,13 @@
 //! adds them and asks again.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use cofit_core::{Estimate, VariantIndex};
-use cofit_genotypes::{ChromosomeKey, chromosome_key};
+use cofit_genotypes::{ChromosomeKey, Locus, VariantList, chromosome_key};
 
-use crate::Results;
 use crate::summary::{GENOME_WIDE_LOG10P, loci};
+use crate::{Results, VariantStatus};
 
 /// How far a region reaches beyond its significant variants.
 const FLANK_BASES: u32 = 500_000;
@@ -20,7 +20,7 @@ const MHC_POSITIONS: RangeInclusive<u32> = 25_000_000..=35_000_000;
 /// A further signal needs a conditional p-value below 1e-6, as in FinnGen.
 const MIN_SIGNAL_LOG10P: f64 = 6.0;
 /// The most signals in a region.
-pub const MAX_SIGNALS: usize = 10;
+const MAX_SIGNALS: usize = 10;
 /// A variant whose squared standard error has grown by this factor is a proxy of earlier signals.
 const MAX_VARIANCE_INFLATION: f64 = 10.0;
 /// The prior variance of a causal variant's unconditioned Z score, which is susieR's default.
@@ -38,13 +38,13 @@ pub struct Region {
     /// The variants that have an estimate in the unconditioned scan, in ascending order.
     pub variants: Vec<VariantIndex>,
     /// Whether the region is in the MHC, and so gets only its lead.
-    pub is_mhc: bool,
+    is_mhc: bool,
     /// Whether a significant variant is called in under 90% of the people.
-    pub has_low_call_rate: bool,
+    has_low_call_rate: bool,
     /// Each scan's estimates of `variants`, or `None` if the sites refused the scan.
     pub scans: BTreeMap<Conditioning, Option<Vec<Option<Estimate>>>>,
     /// The variant to condition on in place of a lead that is nearly identical to it.
-    pub substitutes: BTreeMap<VariantIndex, VariantIndex>,
+    substitutes: BTreeMap<VariantIndex, VariantIndex>,
 }
 
 /// An association that remains when conditioning on the earlier ones of its region.
@@ -57,10 +57,24 @@ pub struct Signal {
     pub credible_set: Vec<(VariantIndex, f64)>,
 }
 
+/// Where a [`Region`] lies.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct RegionSpan {
+    /// The region's part of the variant list.
+    pub variants: Range<VariantIndex>,
+    /// Whether the region is in the MHC.
+    pub is_mhc: bool,
+}
+
 /// Returns the regions around a scan's significant loci, in genome order.
 pub fn regions(results: &Results) -> Vec<Region> {
-    let (list, mut regions) = (&results.list, Vec::new());
-    let mut loci = loci(results, GENOME_WIDE_LOG10P);
+    let spans = region_spans(&results.list, loci(results, GENOME_WIDE_LOG10P));
+    spans.iter().map(|span| Region::new(span, |variant| results.get(variant))).collect()
+}
+
+/// Widens the `loci` and merges those that then overlap. The result is in genome order.
+pub fn region_spans(list: &VariantList, mut loci: Vec<Locus>) -> Vec<RegionSpan> {
+    let mut regions = Vec::new();
     loci.sort_by_key(|locus| locus.lead);
     for (name, all) in list.chromosomes() {
         let mhc = (chromosome_key(&name) == ChromosomeKey::Autosome(6)).then_some(MHC_POSITIONS);
@@ -81,22 +95,24 @@ pub fn regions(results: &Results) -> Vec<Region> {
         }
         regions.extend(spans.into_iter().map(|(start, end, is_mhc)| {
             let first = list.partition_point(&all, |at| at < start);
-            Region::new(results, first..list.partition_point(&all, |at| at <= end), is_mhc)
+            RegionSpan { variants: first..list.partition_point(&all, |at| at <= end), is_mhc }
         }));
     }
     regions
 }
 
 impl Region {
-    fn new(results: &Results, span: std::ops::Range<VariantIndex>, is_mhc: bool) -> Self {
-        let variants = Vec::from_iter(span.filter(|&it| results.estimate(it).is_some()));
-        let has_low_call_rate = variants.iter().map(|&it| results.get(it)).any(|row| {
+    /// Creates a region from the unconditioned scan, whose `row` of each variant is given.
+    pub fn new<'a>(span: &RegionSpan, row: impl Fn(VariantIndex) -> VariantStatus<'a>) -> Self {
+        let (all, is_mhc) = (span.variants.clone(), span.is_mhc);
+        let variants = Vec::from_iter(all.filter(|&it| row(it).estimate().is_some()));
+        let has_low_call_rate = variants.iter().map(|&it| row(it)).any(|row| {
             row.estimate().is_some_and(|it| it.log10p >= GENOME_WIDE_LOG10P)
                 && row.calls().zip(row.site_set()).is_some_and(|(calls, sites)| {
                     f64::from(calls.samples) < MIN_CALL_RATE * f64::from(sites.people)
                 })
         });
-        let estimates = variants.iter().map(|&it| results.estimate(it)).collect();
+        let estimates = variants.iter().map(|&it| row(it).estimate()).collect();
         let scans = BTreeMap::from([(Vec::new(), Some(estimates))]);
         Self { variants, is_mhc, has_low_call_rate, scans, substitutes: BTreeMap::new() }
     }
@@ -139,6 +155,30 @@ impl Region {
         self.substitutes.values_mut().filter(|it| **it == refused).for_each(|it| *it = earlier);
         self.substitutes.insert(refused, earlier);
         true
+    }
+
+    /// Says what a reader of the region's `signals` should know, in phrases that follow "locus 3".
+    pub fn caveats(
+        &self,
+        signals: &[Signal],
+        name: impl Fn(VariantIndex) -> String,
+    ) -> Vec<String> {
+        let lacks_a_set = signals.iter().any(|signal| signal.credible_set.is_empty());
+        let caveats = [
+            (self.is_mhc, "is in the MHC, so it has only its lead"),
+            (lacks_a_set && !self.is_mhc, "is unfinished, because the sites refused a scan"),
+            (signals.len() == MAX_SIGNALS, "may have more signals than the ten that are sought"),
+            (
+                self.has_low_call_rate,
+                "has a significant variant that is called in under 90% of the people, so its \
+                 signals and sets may mislead",
+            ),
+        ];
+        let substitutes = self.substitutes.iter().map(|(&lead, &earlier)| {
+            let (lead, earlier) = (name(lead), name(earlier));
+            format!("is conditioned on {earlier} in place of {lead}, as too few people differ")
+        });
+        caveats.iter().filter(|it| it.0).map(|it| it.1.into()).chain(substitutes).collect()
     }
 
     fn covariate_for(&self, lead: VariantIndex) -> VariantIndex {

@@ -36,6 +36,7 @@ export const searchAll = async (query) => (await request(`search?${new URLSearch
 export const scan = async (id) => (await ofScan(id)).json();
 export const variant = async (id, number) => (await ofScan(id, "/variant", { number })).json();
 export const search = async (id, query) => (await ofScan(id, "/search", { query })).json();
+export const signals = async (id, locus) => (await ofScan(id, "/signals", { locus })).json();
 export const points = async (id, view) => (await ofScan(id, "/points", view)).arrayBuffer();
 
 /** Starts a download, with a one-time token because a navigation cannot carry the session token. */

@@ -5,6 +5,7 @@ import { bottleneck, isOpen } from "./consortium.js";
 import { showGenes } from "./genes.js";
 import { acrossLink, geneLinks } from "./links.js";
 import { Plot } from "./plot.js";
+import { hideSignals, showSignals } from "./signals.js";
 import { badge, byId, count, duration, element, fill, pValue, real, table } from "./text.js";
 
 const CAVEATS = { FewerSites: "Run on fewer sites", Refused: "Refused", Pending: "Not in yet" };
@@ -37,6 +38,7 @@ export async function showScan(status, at) {
   if (status.id !== shown.id) {
     shown = { id: status.id, at: null };
     plot.clear();
+    hideSignals();
     ["chosen", "miss", "loci", "legend", "genes"].forEach((id) => fill(id));
   }
   const scan = shown;
@@ -154,6 +156,7 @@ function showResults(status, results) {
 function choose(row) {
   shown.chosen = row;
   plot.mark(row);
+  showSignals(shown, row, (number) => lookUp(number, choose));
   fill("chosen", row && table(withGenes(withCases(WHOLE_ROW, [row]), [row]), [row]));
 }
 

@@ -40,6 +40,7 @@ pub(crate) fn routes() -> Router<Arc<AppState>> {
         .route("/api/scans/{id}/points", get(points))
         .route("/api/scans/{id}/variant", get(variant))
         .route("/api/scans/{id}/search", get(search_one))
+        .route("/api/scans/{id}/signals", get(signals))
         .route("/download/{id}/{file}", get(download::send))
 }
 
@@ -155,6 +156,15 @@ async fn annotated_row(scan: &ScanView, number: VariantIndex) -> ApiResult<Value
     let mut row = scan.row(number).await?;
     scan.state.genes.annotate(&mut row);
     Ok(row)
+}
+
+#[derive(Deserialize)]
+struct LocusQuery {
+    locus: usize,
+}
+
+async fn signals(scan: ScanView, Query(LocusQuery { locus }): Query<LocusQuery>) -> ApiResult {
+    Ok(Json(scan.signals(locus).await?))
 }
 
 #[derive(Deserialize)]

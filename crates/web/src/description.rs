@@ -3,6 +3,7 @@
 use cofit_core::{ExtraColumn, VariantIndex};
 use cofit_genotypes::VariantList;
 use cofit_report::VariantStatus;
+use cofit_report::signals::region_spans;
 use cofit_report::summary::Locus;
 use serde_json::{Value, json};
 
@@ -33,6 +34,7 @@ impl ReplicaContents {
             "tally": summary.status_counts,
             "inflation": summary.inflation,
             "locus_count": summary.loci.len(),
+            "regions": region_spans(&results.list, summary.loci.clone()),
             "loci": Vec::from_iter(summary.loci.iter().take(MAX_LOCI).map(locus)),
         })
     }

@@ -42,6 +42,7 @@ mod scan_cache;
 mod scan_index;
 mod scan_view;
 mod search;
+mod signals;
 
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -98,6 +98,15 @@ impl ScanView {
         Ok(self.state.cache.list(self.status.freeze, self.client.clone()).await?)
     }
 
+    /// Describes the signals of a locus, which is counted from one in genome order.
+    pub(crate) async fn signals(&self, locus: usize) -> Result<Value, HttpError> {
+        let span = self.description().await["results"]["regions"][locus.wrapping_sub(1)].clone();
+        let span = serde_json::from_value(span);
+        let span = span.map_err(|_| HttpError::not_found("there is no such locus"))?;
+        let list = self.list().await?;
+        crate::signals::describe(self.client.clone(), (&self.status.id, locus), span, &list).await
+    }
+
     /// Returns a variant's row.
     pub(crate) async fn row(&self, number: VariantIndex) -> Result<Value, HttpError> {
         let list = self.list().await?;

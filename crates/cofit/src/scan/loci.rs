@@ -10,7 +10,6 @@ use cofit_report::{Genes, Results, TableRow, write_table};
 use serde_json::json;
 
 use super::export::{check_table_name, print_notices, require_rows};
-use super::selection::positional_id;
 use super::{ScanIdArg, full_id, stepwise};
 use crate::output::Printer;
 
@@ -82,14 +81,10 @@ fn leads(results: &Results) -> Vec<Vec<Signal>> {
     leads.into_iter().map(|lead| vec![Signal { lead, credible_set: Vec::new() }]).collect()
 }
 
-/// Returns a signal's `CREDIBLE_SET` and `PIP`. A variant whose ID would be ambiguous in a list is
-/// written as `CHR:POS:REF:ALT`.
+/// Returns a signal's `CREDIBLE_SET` and `PIP`.
 fn set_cells(results: &Results, signal: &Signal) -> [Option<String>; 2] {
     let cells = signal.credible_set.iter().map(|&(variant, probability)| {
-        let variant = results.list.get(variant);
-        let has_id = !matches!(variant.id, "" | ".") && !variant.id.contains(',');
-        let id = if has_id { variant.id.into() } else { positional_id(&variant) };
-        (id, format!("{probability:.6}"))
+        (results.list.get(variant).id_or_position(), format!("{probability:.6}"))
     });
     let (ids, probabilities): (Vec<String>, Vec<String>) = cells.unzip();
     [ids, probabilities].map(|cells| (!cells.is_empty()).then(|| cells.join(",")))

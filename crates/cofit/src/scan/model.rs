@@ -12,8 +12,6 @@ use cofit_core::{
 use cofit_genotypes::{ChromosomeKey, VariantList, VariantNames, chromosome_key};
 use cofit_protocol::Selection;
 
-use super::selection::positional_id;
-
 /// How long the sites may take to say whether a column is named like a range. It was not tuned.
 const COLUMN_LOOK_UP_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -305,7 +303,7 @@ fn find(FoundVariants { list, indices }: &FoundVariants, name: &str) -> Result<N
     let mut matches =
         indices.iter().copied().zip(list.iter()).filter(|(_, v)| names.naming(v).next().is_some());
     match (matches.next(), matches.next()) {
-        (Some((variant, found)), None) => Ok(NamedVariant { variant, name: positional_id(&found) }),
+        (Some((variant, found)), None) => Ok(NamedVariant { variant, name: found.positional_id() }),
         (None, _) => {
             bail!("--condition: the freeze has no variant {name}; name one as in the results")
         }

@@ -103,14 +103,6 @@ pub(crate) fn query_for_names(text: &str) -> VariantQuery {
     VariantNames::from_iter(readings.concat().concat()).query()
 }
 
-/// Formats a variant as `CHR:POS:REF:ALT`.
-pub(crate) fn positional_id(variant: &Variant) -> String {
-    format!(
-        "{}:{}:{}:{}",
-        variant.chromosome, variant.position, variant.reference, variant.alternate
-    )
-}
-
 impl SelectionArgs {
     /// Returns a digest of what the options ask for on any freeze, whatever the order of their values.
     pub(crate) fn digest(&self) -> Result<Digest> {

@@ -6,15 +6,15 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail, ensure};
-use cofit_client::{Analyst, fresh_nonce, snapshot};
-use cofit_core::{Coding, Digest, NamedVariant, Policy, VariantIndex};
+use cofit_client::stepwise::{conditional_request, note_refusal, scan_name, variant_name};
+use cofit_client::{Analyst, snapshot};
+use cofit_core::{Coding, Digest, Policy};
 use cofit_protocol::analyst::{ScanState, Snapshot};
-use cofit_protocol::{OnSiteLoss, ScanId, ScanLabels, ScanRequest, Selection, near_duplicate};
+use cofit_protocol::{ScanId, ScanLabels, ScanRequest, near_duplicate};
 use cofit_report::Results;
-use cofit_report::signals::{Conditioning, MAX_SIGNALS, Region, Signal, regions};
+use cofit_report::signals::{Conditioning, Region, Signal, regions};
 
 use super::follow;
-use super::selection::positional_id;
 
 /// The search for the signals of one complete scan.
 struct Search<'a> {
@@ -111,21 +111,18 @@ impl Search<'_> {
         for ((step, request), id) in steps.into_iter().zip(&requests).zip(&ids) {
             let status = follow(analyst, id).await?;
             let (locus, reason) = (step.region + 1, status.reason.unwrap_or_default());
-            let pair = near_duplicate::variants_in(&reason).filter(|it| step.given.contains(&it.0));
+            let is_final = near_duplicate::variants_in(&reason).is_some();
             match status.state {
                 ScanState::Complete => self.read(analyst, step, request, id).await?,
                 ScanState::Refused | ScanState::Failed
-                    if pair.is_none() && used.contains(&self.key(&step)) =>
+                    if !is_final && used.contains(&self.key(&step)) =>
                 {
                     again.push(Step { attempt: step.attempt + 1, ..step });
                 }
                 ScanState::Refused => {
-                    let region = &mut self.regions[step.region];
-                    if !pair.is_some_and(|(lead, earlier)| region.substitute(lead, earlier)) {
-                        region.scans.insert(step.given, None);
-                        self.notices.insert(format!(
-                            "locus {locus} is unfinished, because scan {id} was refused: {reason}"
-                        ));
+                    if !note_refusal(&mut self.regions[step.region], step.given, &reason) {
+                        self.notices
+                            .insert(format!("scan {id} of locus {locus} was refused: {reason}"));
                     }
                 }
                 state => stopped += &format!("scan {id} of locus {locus} is {state}: {reason}\n"),
@@ -143,31 +140,14 @@ impl Search<'_> {
         format!("stepwise-{}/{:.24}", self.id, Digest::of("cofit stepwise scan", &asked))
     }
 
-    fn name(&self, variant: VariantIndex) -> String {
-        match variant < self.results.list.len() {
-            true => positional_id(&self.results.list.get(variant)),
-            false => format!("number {variant}"),
-        }
-    }
-
     fn request_for(&self, step: &Step) -> ScanRequest {
-        let variants = Selection::from_iter(self.regions[step.region].variants.iter().copied());
-        let mut analysis = self.request.analysis.clone();
-        let named = |&variant: &VariantIndex| NamedVariant { variant, name: self.name(variant) };
-        analysis.conditioning.extend(step.given.iter().map(named));
-        (analysis.options.heterogeneity, analysis.options.case_frequencies) = (false, false);
-        analysis.segments.retain(|segment| {
-            segment.hemizygous
-                || variants.overlaps(&segment.variants)
-                || analysis.conditioning.iter().any(|it| segment.variants.contains(&it.variant))
-        });
         let labels = ScanLabels {
-            name: Some(format!("locus {} of {}", step.region + 1, self.id)),
+            name: Some(scan_name(self.id, step.region + 1)),
             request_key: Some(self.key(step)),
             selection_options: None,
         };
-        let (nonce, on_site_loss) = (fresh_nonce(), OnSiteLoss::Refuse);
-        ScanRequest { nonce, analysis, variants, on_site_loss, labels, ..self.request.clone() }
+        let (list, region) = (&self.results.list, &self.regions[step.region]);
+        ScanRequest { labels, ..conditional_request(&self.request, list, region, &step.given) }
     }
 
     /// Gives a region the verified rows of the complete scan `id`, which must answer `request`.
@@ -204,28 +184,8 @@ impl Search<'_> {
     fn print_notices(&self, found: &[Vec<Signal>]) {
         self.notices.iter().for_each(|notice| eprintln!("notice: {notice}"));
         for ((locus, region), signals) in (1..).zip(&self.regions).zip(found) {
-            let caveats = [
-                (region.is_mhc, "is in the MHC, so it has only its lead"),
-                (
-                    signals.len() == MAX_SIGNALS,
-                    "may have more signals than the ten that are sought",
-                ),
-                (
-                    region.has_low_call_rate,
-                    "has a significant variant that is called in under 90% of the people, so its \
-                     signals and sets may mislead",
-                ),
-            ];
-            for (_, caveat) in caveats.iter().filter(|(applies, _)| *applies) {
+            for caveat in region.caveats(signals, |it| variant_name(&self.results.list, it)) {
                 eprintln!("notice: locus {locus} {caveat}");
-            }
-            for (&lead, &earlier) in &region.substitutes {
-                eprintln!(
-                    "notice: locus {locus} is conditioned on {} in place of {}, which differs from \
-                     that earlier conditioning variant in too few people",
-                    self.name(earlier),
-                    self.name(lead)
-                );
             }
         }
     }

@@ -72,6 +72,19 @@ pub struct VariantList {
     digest: OnceLock<Digest>,
 }
 
+impl Variant<'_> {
+    /// Formats the variant as `CHR:POS:REF:ALT`.
+    pub fn positional_id(&self) -> String {
+        format!("{}:{}:{}:{}", self.chromosome, self.position, self.reference, self.alternate)
+    }
+
+    /// Returns the ID, or [`Self::positional_id`] if the ID is missing or would be ambiguous in a list.
+    pub fn id_or_position(&self) -> String {
+        let has_id = !matches!(self.id, "" | ".") && !self.id.contains(',');
+        if has_id { self.id.into() } else { self.positional_id() }
+    }
+}
+
 impl VariantList {
     /// Returns the number of variants.
     pub fn len(&self) -> u32 {
