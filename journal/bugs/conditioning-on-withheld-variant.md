@@ -11,7 +11,7 @@ dosage. A variant that too few suppliers of an offset carry was accepted too.
 **Cause.** Planning applied only the carrier filter to a conditioning variant, and the two new rules were in the batches alone.
 
 **Fix.** Planning applies both rules before it opens the variant's mean, and refuses the scan if either fails. Every segment's offset counts, since each
-segment's null fit uses the variant. [Other sets of sites](variant-counts-miss-combinations.md) are still not counted for such a variant.
+segment's null fit uses the variant. [Other sets of sites](../signals.md#the-conditioning-gap) were added later.
 
 **Cost.** Planning takes up to three more rounds for each conditioning variant. A variant with complete calls is never refused for this, unless only
 some sites supply an offset. The remedy is to condition on a linked variant.

@@ -17,8 +17,7 @@ A set of [one or two sites](offset-varies-at-one-site.md) refuses the scan.
 Combinations are open. A full test needs a matrix of the carrying sites' shares for each variant, which is a new total to open and a new cost for every
 row. So is an offset that most sites have in a far smaller unit, since judging that would open its pooled variance.
 
-A conditioning variant's carrying sites are [counted for offsets](conditioning-on-withheld-variant.md), but not for the trait, the covariates or the privacy groups.
-That is open too, and has no test. Most of those sets are known only after the null fit that opens the variant's totals.
+A conditioning variant's carrying sites are [counted for offsets](conditioning-on-withheld-variant.md), and also [for the trait, the covariates and the privacy groups](../signals.md#the-conditioning-gap).
 
 **Cost.** Planning takes one more round for each segment with an offset. An offset that varies at every site withholds nothing. In the test, one that
 half the sites set to zero withholds the 3 of 30 variants that only one of the others carries, against none before.

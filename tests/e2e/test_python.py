@@ -207,6 +207,7 @@ def test_waiting_outlasts_a_killed_coordinator(cluster, analyst):
 
 
 def test_a_study_is_checked_approved_and_exported(cluster, tmp_path):
+    (tmp_path / "sound.csv").write_text("name,pheno\nplain,height\n")
     (tmp_path / "plan.csv").write_text(
         'name,pheno,covar\nplain,height,\nheld,height,"age,lacked"\n'
     )
@@ -226,7 +227,9 @@ def test_a_study_is_checked_approved_and_exported(cluster, tmp_path):
         found = consortium.lookup(rows.ID[:3], study="py")
         assert found[found.NAME == "plain"].BETA.equals(rows.BETA[:3]), found
         assert study.scans()["plain"].loci().LOG10P.max() == rows.LOG10P.max()
-        signals = study.loci(stepwise=True).query("NAME == 'plain'")
+        sound = consortium.submit_study("sound.csv", name="sound", covar=["age", "sex"])
+        sound.wait()
+        signals = sound.loci(stepwise=True).query("NAME == 'plain'")
         best = signals.loc[signals.CHISQ.idxmax()]
         assert best.CREDIBLE_SET.split(",")[0] == best.ID == rows.ID[rows.CHISQ.idxmax()], signals
     """

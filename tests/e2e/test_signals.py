@@ -1,6 +1,7 @@
 """`cofit scan loci --stepwise` gives the signals and sets of the same steps on the pooled data."""
 
 import json
+import re
 
 import numpy as np
 import pandas as pd
@@ -37,6 +38,7 @@ def draw(folder):
     other = 0.4 * dosages[TWIN] + 0.4 * dosages[MHC[1]] + study.normal()
     other[7] = 3 * np.sign(dosages[TWIN][7] - dosages[EARLIER][7])
     study.table["other"] = other.round(4)
+    study.table["lacked"] = np.where(study.table.index < 40, np.nan, study.normal())
     return study
 
 
@@ -136,6 +138,20 @@ def test_the_page_shows_the_chosen_locus_once_its_scans_have_run(cluster, tmp_pa
                 expected = " ".join(f"{name} {pip:.2f}" for name, pip in members)
                 assert line.split("\t")[-1].strip() == expected
         assert page.complaints() == []
+
+
+def test_a_held_step_stops_the_search_until_it_is_approved(cluster, tmp_path):
+    whole = cluster.submit("--pheno", "y", "--region", "2")
+    cluster.wait(whole)
+    (lead,) = stepwise(cluster, whole, tmp_path)[0].ID
+    part = cluster.submit("--pheno", "y", "--region", "2", "--covar", "lacked")
+    assert cluster.outcome(part)["state"] == "held"
+    cluster.approve(part)
+    cluster.wait(part)
+    with pytest.raises(Failed, match="of locus 1 is held") as stop:
+        stepwise(cluster, part, tmp_path)
+    cluster.approve(re.search(r"scan (\w+) of locus", str(stop.value))[1])
+    assert list(stepwise(cluster, part, tmp_path)[0].ID) == [lead]
 
 
 def test_another_coding_is_refused(cluster, tmp_path):

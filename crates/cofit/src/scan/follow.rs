@@ -44,6 +44,15 @@ pub(super) async fn wait_for_ids(
 /// Waits for a scan to end, and returns its final status. It prints each notice once, and shows a
 /// progress bar if standard error is a terminal.
 pub(crate) async fn follow(analyst: &mut Analyst, id: &ScanId) -> Result<ScanStatus> {
+    follow_printing(analyst, id, true).await
+}
+
+/// Does what [`follow`] does. Unless `with_notices`, it prints only what the scan is waiting for.
+pub(super) async fn follow_printing(
+    analyst: &mut Analyst,
+    id: &ScanId,
+    with_notices: bool,
+) -> Result<ScanStatus> {
     let template = "{bar:30} {human_pos}/{human_len} variants{msg}";
     let bar = ProgressBar::new(0).with_style(ProgressStyle::with_template(template)?);
     let mut printed = BTreeSet::new();
@@ -58,7 +67,13 @@ pub(crate) async fn follow(analyst: &mut Analyst, id: &ScanId) -> Result<ScanSta
         Err(_) => {}
         Ok(status) => {
             let reason = status.reason.iter().filter(|_| !status.state.has_ended());
-            status.notices.iter().chain(reason).cloned().for_each(&mut print_once);
+            status
+                .notices
+                .iter()
+                .filter(|_| with_notices)
+                .chain(reason)
+                .cloned()
+                .for_each(&mut print_once);
             bar.set_length(status.variants);
             bar.set_position(status.published);
             let left = time_left(status).map_or(String::new(), |left| format!(", {left} left"));

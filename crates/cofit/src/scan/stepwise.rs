@@ -14,7 +14,7 @@ use cofit_protocol::{ScanId, ScanLabels, ScanRequest, near_duplicate};
 use cofit_report::Results;
 use cofit_report::signals::{Conditioning, Region, Signal, regions};
 
-use super::follow;
+use super::follow::follow_printing;
 
 /// The search for the signals of one complete scan.
 struct Search<'a> {
@@ -109,7 +109,7 @@ impl Search<'_> {
         }
         let (mut again, mut stopped) = (Vec::new(), String::new());
         for ((step, request), id) in steps.into_iter().zip(&requests).zip(&ids) {
-            let status = follow(analyst, id).await?;
+            let status = follow_printing(analyst, id, false).await?;
             let (locus, reason) = (step.region + 1, status.reason.unwrap_or_default());
             let is_final = near_duplicate::variants_in(&reason).is_some();
             match status.state {
