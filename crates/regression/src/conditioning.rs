@@ -6,8 +6,8 @@
 use cofit_core::{Columns, DisclosureThresholds, SecureSum};
 
 use crate::batch::{DominanceTests, MaxOdds};
-use crate::null::{MIN_VOTERS, OwnColumns, add, offset_votes, votes_for_partly_shared};
-use crate::{CarrierLimit, DosageCounts, NullModel};
+use crate::null::{MIN_VOTERS, OwnColumns, add, offset_votes};
+use crate::{CarrierLimit, DosageCounts};
 
 /// Returns the dosage, 0 or 2, that every analysed sample with a call has, if there is one.
 ///
@@ -87,23 +87,21 @@ async fn pooled_mean(counts: &DosageCounts, sum: &mut impl SecureSum) -> f64 {
 }
 
 /// Returns the place of the first variant that has carriers, but at too few of the sites that supply the
-/// trait or a covariate. `carries` says for each variant whether this site has a carrier. `null` and
-/// `columns` are those of the model without the variants, whose batches would withhold that one.
+/// trait or a covariate. `carries` says for each variant whether this site has a carrier. `votes` are
+/// the result of [`supplier_sets`](crate::supplier_sets) for the model without the variants.
 ///
 /// # Cancel safety
 ///
 /// Dropping the future leaves `sum` out of step with the other sites, so it must not be used again.
 pub async fn first_with_few_suppliers(
     carries: &[bool],
-    null: &NullModel,
-    columns: &Columns,
+    votes: &[bool],
     sum: &mut impl SecureSum,
 ) -> Option<usize> {
-    let votes = votes_for_partly_shared(null, columns);
     if votes.is_empty() {
         return None;
     }
-    let (sets, mut mine) = ([&[true], &votes[..]].concat(), Vec::new());
+    let (sets, mut mine) = ([&[true], votes].concat(), Vec::new());
     for &carries in carries {
         mine.extend(sets.iter().map(|&is_member| i64::from(is_member && carries)));
     }

@@ -64,7 +64,7 @@ pub use heterogeneity::{
 };
 pub use null::{
     DesignChoices, NullFitError, NullModel, Separation, SiteModel, SiteResiduals, fit_null,
-    fit_null_if_shared, leave_out_separated,
+    fit_null_if_shared, leave_out_separated, supplier_sets,
 };
 pub use p_value::{normal_log10p, student_log10p};
 pub use scan_options::{PartRules, ScanOptions, VariantPart};

@@ -32,8 +32,8 @@ pub(crate) use self::own_columns::OwnColumns;
 pub use self::residuals::SiteResiduals;
 use self::segments::ChromosomeOffset;
 pub use self::separation::{Separation, leave_out_separated};
-pub use self::sharing::fit_null_if_shared;
-pub(crate) use self::sharing::{MIN_VOTERS, offset_votes, votes_for_partly_shared};
+pub(crate) use self::sharing::{MIN_VOTERS, offset_votes};
+pub use self::sharing::{fit_null_if_shared, supplier_sets};
 pub use self::site_model::{DesignChoices, SiteModel};
 use crate::linalg::{PackedTriangle, add_scaled, dot};
 

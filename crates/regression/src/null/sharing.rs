@@ -75,13 +75,66 @@ pub async fn fit_null_if_shared(
     let covariates = voters.len();
     let further = further_votes(&null, columns).into_iter().map(f64::from);
     voters.extend(add(sum, further.collect()).await);
+    null.partly_shared = places_to_count(&voters, covariates, sites, thresholds);
+    Ok(null)
+}
+
+/// Returns the places of the sets in which a variant's carrying sites must be counted. `voters` has the
+/// size of each set, beginning with those of the `covariates`.
+fn places_to_count(
+    voters: &[f64],
+    covariates: usize,
+    sites: f64,
+    thresholds: &DisclosureThresholds,
+) -> Vec<usize> {
     // Where every site votes, the gate alone usually asks for carriers at enough of them.
     let gate_suffices = |place: usize| {
         voters[place] == sites && (thresholds.filter_needs_three_sites() || place >= covariates)
     };
     let needs_count = |&place: &usize| voters[place] >= MIN_VOTERS.into() && !gate_suffices(place);
-    null.partly_shared = (0..voters.len()).filter(needs_count).collect();
-    Ok(null)
+    (0..voters.len()).filter(needs_count).collect()
+}
+
+/// Says whether this site is in each set of only some sites that supply the trait or a covariate.
+///
+/// A conditioning variant needs these sets before the null fit, which opens its totals. So a material part
+/// is measured against a column's unweighted variance, and no model is fitted. It takes five rounds.
+///
+/// # Cancel safety
+///
+/// Dropping the future leaves `sum` out of step with the other sites, so it must not be used again.
+pub async fn supplier_sets(
+    columns: &Columns,
+    thresholds: &DisclosureThresholds,
+    sum: &mut impl SecureSum,
+) -> Vec<bool> {
+    let mut votes = votes(columns, &with_reference_levels(columns));
+    let (covariates, own) = (votes.len(), columns.analysed_count() as f64);
+    let mine = votes.iter().copied().map(f64::from).chain([own.min(1.0), own]);
+    let mut voters = add(sum, mine.collect()).await;
+    let (sites, samples) = (voters[covariates], voters[covariates + 1]);
+    voters.truncate(covariates);
+    // The null fit refuses these before it opens any total.
+    if samples < 1.0 || voters.iter().copied().any(are_too_few) {
+        return Vec::new();
+    }
+    let data = AnalysedData::of(columns, None);
+    let all = [&columns.outcome].into_iter().chain(columns.covariates.iter().map(|it| &it.values));
+    let scaled = all.zip(ColumnScale::pooled(&data, samples, sum).await).enumerate();
+    let (mut varying, mut squares, regression) = (Vec::new(), Vec::new(), data.own.unweighted());
+    for (place, (values, scale)) in scaled {
+        let Some(scale) = scale else { continue };
+        let mut left = scale.apply(&columns.of_analysed(values));
+        regression.residualise(&mut left);
+        let is_case_status = place == 0 && columns.family == Family::Logistic;
+        squares.push(if is_case_status { 0.0 } else { dot(&left, &left) });
+        varying.push((&values[..], scale));
+    }
+    let varying = varying.into_iter().zip(add(sum, squares).await);
+    let varying = varying.map(|((values, scale), squares)| (values, scale, squares / samples));
+    votes.extend(votes_at_scales(varying, columns));
+    voters.extend(add(sum, votes[covariates..].iter().copied().map(f64::from).collect()).await);
+    places_to_count(&voters, covariates, sites, thresholds).iter().map(|&it| votes[it]).collect()
 }
 
 /// Returns the places, among the votes of `null`, of the sets of only some sites that supply the offset
@@ -129,7 +182,7 @@ fn refuse(
 }
 
 /// Returns this site's vote for each of the columns that only some sites vote for.
-pub(crate) fn votes_for_partly_shared(null: &NullModel, columns: &Columns) -> Vec<bool> {
+pub(super) fn votes_for_partly_shared(null: &NullModel, columns: &Columns) -> Vec<bool> {
     if null.partly_shared.is_empty() {
         return Vec::new();
     }
@@ -147,25 +200,31 @@ pub(crate) fn votes_for_partly_shared(null: &NullModel, columns: &Columns) -> Ve
 /// sites that have a material part of it. And without site intercepts, subtracting a constant removes
 /// the sites at which the column has only that value, which is either above its mean or below.
 fn further_votes(null: &NullModel, columns: &Columns) -> Vec<bool> {
+    let variance = match null.family {
+        Family::Linear => null.loss / f64::from(null.samples),
+        Family::Logistic => 0.0,
+    };
+    let covariates = null.basis.sources_as_combinations().filter_map(|(source, combination)| {
+        let ((place, scale), variance) = (source?, dot(&combination, &combination) / null.weight());
+        Some((&columns.covariates[place].values[..], scale, variance))
+    });
+    let outcome = (&columns.outcome[..], null.outcome_scale, variance);
+    votes_at_scales([outcome].into_iter().chain(covariates), columns)
+}
+
+/// Computes [`further_votes`] from the values, the scale and the pooled variance of each `varying` column.
+fn votes_at_scales<'a>(
+    varying: impl Iterator<Item = (&'a [f64], ColumnScale, f64)>,
+    columns: &Columns,
+) -> Vec<bool> {
     let outcome = Covariate { name: String::new(), values: columns.outcome.clone() };
     let mut votes = votes(columns, &[Cow::Owned(outcome)]);
-    let mut add_column = |values: &[f64], scale: ColumnScale, variance: f64| {
+    for (values, scale, variance) in varying {
         let values = scale.apply(&columns.of_analysed(values));
         let (squares, side) = (squares_about_mean(&values), total(&values));
         votes.push(squares > MIN_MATERIAL_VARIANCE * variance * values.len() as f64);
         if !columns.site_intercepts {
             votes.extend([squares > 0.0 || side > 0.0, squares > 0.0 || side < 0.0]);
-        }
-    };
-    let variance = match null.family {
-        Family::Linear => null.loss / f64::from(null.samples),
-        Family::Logistic => 0.0,
-    };
-    add_column(&columns.outcome, null.outcome_scale, variance);
-    for (source, combination) in null.basis.sources_as_combinations() {
-        if let Some((place, scale)) = source {
-            let variance = dot(&combination, &combination) / null.weight();
-            add_column(&columns.covariates[place].values, scale, variance);
         }
     }
     votes

@@ -7,15 +7,16 @@ use cofit_core::defence::Defence;
 use cofit_core::format::Stored;
 use cofit_core::{Digest, SecureSum, SiteSet, in_lockstep};
 use cofit_disclosure::checks::{
-    self, Cause, CheckVerdict, ColumnSource, History, Hold, ScanDefinition, Submission,
+    self, Cause, CheckVerdict, History, Hold, ScanDefinition, Submission,
 };
 use cofit_protocol::history::{Basis, Candidate, CheckedScan, Decision, HistoryOutcome, Ruling};
 
 use super::columns::SiteData;
 use super::earlier_plans::EarlierPlans;
 use super::history::{HistoryJobResult, HistoryRun, Interruption, unusable};
+use super::near_duplicates::{self, Among, Comparisons};
 use super::recipe::{self, ColumnPermission, Rejection};
-use super::{DeclineReason, VerifiedScan, frozen_genotypes, near_duplicates, registered};
+use super::{DeclineReason, VerifiedScan, frozen_genotypes, registered};
 use crate::ConsentRequest;
 
 const NEEDS_CARRYING_OVER: &str = "the history of scans is from an earlier release of cofit, and \
@@ -102,19 +103,29 @@ pub(super) async fn decide(
 
     let has_earlier_scans = run.job.has_earlier_scans || site.has_earlier_history();
     let lacks_earlier_scans = |history: &History| has_earlier_scans && !history.carried_over();
-    let (mut history, must_wait) = run.history_and_vote(lacks_earlier_scans, sum).await?;
-    let requests =
-        Vec::from_iter(submissions.keys().map(|&place| (place, &applicants[place].scan.request)));
-    let has_conditioning = requests.iter().any(|(_, it)| !it.analysis.conditioning.is_empty());
-    let mut pairs = Vec::new();
-    if !must_wait && has_conditioning && near_duplicates::applies(site) {
-        pairs = near_duplicates::pairs(&history, &data, requests.into_iter());
-    }
+    let requests = || submissions.keys().map(|&place| (place, &applicants[place].scan.request));
+    let compares_variants = near_duplicates::applies(site)
+        && requests().any(|(_, it)| !it.analysis.conditioning.is_empty());
+    // Only the history says which earlier variants are needed, and it is released while they are read.
+    let mut comparisons = Comparisons::default();
+    let (mut history, must_wait) = loop {
+        let (history, must_wait) = run.history_and_vote(lacks_earlier_scans, sum).await?;
+        let pairs = (compares_variants && !must_wait)
+            .then(|| near_duplicates::pairs(&history, &data, requests()))
+            .unwrap_or_default();
+        if pairs == comparisons.pairs {
+            break (history, must_wait);
+        }
+        drop(history);
+        let recipe = |place: usize| {
+            let takes_part = applicants[place].sites.contains(&site.name);
+            prepared[place].as_ref().ok().filter(|_| takes_part).map(|checked| &checked.recipe)
+        };
+        comparisons = Comparisons::count(site, &data, pairs, recipe).await?;
+        sum.sum_i64(vec![0]).await;
+    };
     // Who is analysed has not been checked yet, so the variants are first compared among everyone.
-    let everyone = Vec::from_iter(data.withdrawn().iter().map(|has_withdrawn| !has_withdrawn));
-    let paired = BTreeSet::from_iter(pairs.iter().map(|pair| pair.scan));
-    let people = paired.iter().map(|&place| (place, everyone.clone())).collect();
-    let mut refusals = near_duplicates::refusals(site, &data, &pairs, &people, sum).await?;
+    let mut refusals = comparisons.refusals(site, Among::Everyone, |_| true, sum).await;
     submissions.retain(|place, _| !refusals.contains_key(place));
 
     let (places, submissions): (Vec<_>, Vec<_>) = submissions.into_iter().unzip();
@@ -128,14 +139,12 @@ pub(super) async fn decide(
     }
 
     // Dry runs leave no history, so two of them could ask about people who differ by one.
-    let mut people = BTreeMap::new();
-    for place in paired.into_iter().filter(|&place| !applicants[place].scan.request.dry_run) {
+    let will_run = |place: usize| {
         let verdict = verdicts.get(&place).map(|it| &it.verdict);
-        if let (Some(CheckVerdict::Admitted(_)), Ok(checked)) = (verdict, &prepared[place]) {
-            people.insert(place, data.columns_without(&checked.recipe, data.withdrawn())?.analysed);
-        }
-    }
-    refusals.extend(near_duplicates::refusals(site, &data, &pairs, &people, sum).await?);
+        matches!(verdict, Some(CheckVerdict::Admitted(_)))
+            && !applicants[place].scan.request.dry_run
+    };
+    refusals.extend(comparisons.refusals(site, Among::Analysed, will_run, sum).await);
 
     let mut decisions = Vec::new();
     for (place, (applicant, checked)) in applicants.into_iter().zip(prepared).enumerate() {

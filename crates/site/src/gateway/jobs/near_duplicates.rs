@@ -7,12 +7,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cofit_core::format::Stored;
-use cofit_core::{NamedVariant, Policy, SecureSum, VariantIndex};
-use cofit_disclosure::checks::History;
+use cofit_core::{CHUNK_VARIANTS, NamedVariant, Policy, SecureSum, VariantIndex};
+use cofit_disclosure::checks::{ColumnSource, History};
 use cofit_protocol::history::Recipe;
 use cofit_protocol::{ScanRequest, near_duplicate};
 
 use super::columns::SiteData;
+use super::site_job::unreadable;
 use super::{DeclineReason, GatewayState};
 
 /// The least difference between two dosages by which a person counts.
@@ -24,8 +25,9 @@ const MIN_WINDOW_VARIANTS: u32 = 20_000;
 const MAX_WINDOW_COUNT: u32 = 500;
 
 /// A conditioning variant of the job's scan number `scan`, and an earlier one nearby.
+#[derive(PartialEq)]
 pub(super) struct VariantPair {
-    pub scan: usize,
+    scan: usize,
     variant: NamedVariant,
     earlier: NamedVariant,
 }
@@ -64,46 +66,90 @@ pub(super) fn pairs<'a>(
     pairs
 }
 
-/// Returns the refusal of each scan with a pair that differs in some of the scan's `people`, but too few.
-/// A scan without an entry in `people` is not tested. It takes one round, if any pair is tested.
-pub(super) async fn refusals(
-    site: &GatewayState,
-    data: &SiteData,
-    pairs: &[VariantPair],
-    people: &BTreeMap<usize, Vec<bool>>,
-    sum: &mut impl SecureSum,
-) -> Result<BTreeMap<usize, String>, DeclineReason> {
-    let pairs = Vec::from_iter(pairs.iter().filter(|pair| people.contains_key(&pair.scan)));
-    let (rules, mut refusals) = (&site.charter().rules, BTreeMap::new());
-    if pairs.is_empty() {
-        return Ok(refusals);
-    }
-    let mut by_earlier = BTreeMap::<VariantIndex, Vec<usize>>::new();
-    for (place, pair) in pairs.iter().enumerate() {
-        by_earlier.entry(pair.earlier.variant).or_default().push(place);
-    }
-    let mut mine = vec![[[0; 2]; 2]; pairs.len()];
-    for (earlier, places) in by_earlier {
-        let earlier = site.pool.dosages(&data.manifest, earlier).await;
-        let flipped = Vec::from_iter(earlier.iter().map(|dosage| 2.0 - dosage));
-        for place in places {
-            let VariantPair { scan, variant, .. } = pairs[place];
-            let dosages = data.dosages(variant)?;
-            mine[place] = [&earlier, &flipped].map(|other| {
-                let count = count_differing(dosages, other, &people[scan]);
-                let capped = count.unwrap_or(0).min(rules.carriers_counted_per_site());
-                [i64::from(count.is_some()), i64::from(capped)]
+/// The people among whom two variants are compared.
+#[derive(Clone, Copy)]
+pub(super) enum Among {
+    Everyone,
+    Analysed,
+}
+
+/// This site's part in the comparison of some pairs, which no round has opened yet.
+#[derive(Default)]
+pub(super) struct Comparisons {
+    pub pairs: Vec<VariantPair>,
+    /// For each pair, each [`Among`] and each order of the alleles: whether anybody differs, and a capped count.
+    counts: Vec<[[[i64; 2]; 2]; 2]>,
+}
+
+impl Comparisons {
+    /// Has the workers read the earlier variants, one at a time. `recipe` gives that of a numbered scan,
+    /// if it would run at this site.
+    pub(super) async fn count<'a>(
+        site: &GatewayState,
+        data: &SiteData,
+        pairs: Vec<VariantPair>,
+        recipe: impl Fn(usize) -> Option<&'a Recipe>,
+    ) -> Result<Self, DeclineReason> {
+        let everyone = Vec::from_iter(data.withdrawn().iter().map(|has_withdrawn| !has_withdrawn));
+        let mut by_earlier = BTreeMap::<VariantIndex, Vec<usize>>::new();
+        let mut analysed = BTreeMap::new();
+        for (place, pair) in pairs.iter().enumerate() {
+            by_earlier.entry(pair.earlier.variant).or_default().push(place);
+            // The checks fail a scan whose columns cannot be computed, so its counts are never used.
+            analysed.entry(pair.scan).or_insert_with(|| {
+                let columns = data.columns_without(recipe(pair.scan)?, data.withdrawn());
+                columns.map(|it| it.analysed).ok()
             });
         }
-    }
-    let totals = sum.sum_i64(mine.concat().concat()).await;
-    for (pair, totals) in pairs.iter().zip(totals.chunks(4)) {
-        if totals.chunks(2).any(|order| order[0] > 0 && order[1] < rules.min_carriers.into()) {
-            let refusal = || near_duplicate::refusal(&pair.variant, &pair.earlier);
-            refusals.entry(pair.scan).or_insert_with(refusal);
+        let cap = site.charter().rules.carriers_counted_per_site();
+        let mut counts = vec![Default::default(); pairs.len()];
+        for (earlier, places) in by_earlier {
+            let earlier = tokio::select! {
+                biased;
+                dosages = site.pool.dosages(&data.manifest, earlier) => dosages,
+                chunk = site.pool.unreadable_chunk(|chunk| chunk == earlier / CHUNK_VARIANTS) => {
+                    return Err(unreadable(chunk));
+                }
+            };
+            let flipped = Vec::from_iter(earlier.iter().map(|dosage| 2.0 - dosage));
+            for place in places {
+                let VariantPair { scan, variant, .. } = &pairs[place];
+                let dosages = data.dosages(variant)?;
+                counts[place] = [Some(&everyone), analysed[scan].as_ref()].map(|people| {
+                    [&earlier, &flipped].map(|other| {
+                        let count = people.and_then(|it| count_differing(dosages, other, it));
+                        [i64::from(count.is_some()), i64::from(count.unwrap_or(0).min(cap))]
+                    })
+                });
+            }
         }
+        Ok(Self { pairs, counts })
     }
-    Ok(refusals)
+
+    /// Returns the refusal of each scan that `is_tested`, and has a pair that differs in some people but
+    /// too few. It takes one round, if any pair is tested.
+    pub(super) async fn refusals(
+        &self,
+        site: &GatewayState,
+        among: Among,
+        is_tested: impl Fn(usize) -> bool,
+        sum: &mut impl SecureSum,
+    ) -> BTreeMap<usize, String> {
+        let tested = self.pairs.iter().zip(&self.counts).filter(|(pair, _)| is_tested(pair.scan));
+        let (pairs, mine): (Vec<_>, Vec<_>) = tested.map(|it| (it.0, it.1[among as usize])).unzip();
+        let (rules, mut refusals) = (&site.charter().rules, BTreeMap::new());
+        if pairs.is_empty() {
+            return refusals;
+        }
+        let totals = sum.sum_i64(mine.concat().concat()).await;
+        for (pair, totals) in pairs.iter().zip(totals.chunks(4)) {
+            if totals.chunks(2).any(|order| order[0] > 0 && order[1] < rules.min_carriers.into()) {
+                let refusal = || near_duplicate::refusal(&pair.variant, &pair.earlier);
+                refusals.entry(pair.scan).or_insert_with(refusal);
+            }
+        }
+        refusals
+    }
 }
 
 /// Counts the `people` whose two dosages are far apart, or returns `None` if all are the same.

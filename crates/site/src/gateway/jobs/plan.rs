@@ -12,7 +12,7 @@ use cofit_protocol::history::{CheckedScan, Decision, HistoryUpdate, Ruling};
 use cofit_protocol::{Admitted, Certified, InputPin, Plan, SeparatedFit, Verdict};
 use cofit_regression::{
     DosageCounts, NullFitError, NullModel, dosage_if_no_carriers, first_with_few_suppliers,
-    fit_null, fit_null_if_shared, mean_if_enough_carriers,
+    fit_null, fit_null_if_shared, mean_if_enough_carriers, supplier_sets,
 };
 
 use super::absent_sites::{self, first_withheld_conditioning};
@@ -208,30 +208,38 @@ async fn fit(
         if let Some(place) = withheld.await? {
             return Ok(refuse(place));
         }
-        let mut conditioning_means =
-            match pool_means(site, scan, data, &checked, &fitted, sum).await? {
-                Ok(means) => means,
-                Err(refusal) => return Ok(Verdict::Refused(refusal)),
-            };
-        let earlier = earlier_fit.take().filter(|it| it.conditioning_means == conditioning_means);
-        let mut unconditioned = Ok(None);
-        if earlier.is_none() {
-            let test = first_undersupplied(site, analysis, data, &fitted, sum);
-            unconditioned = poll_with_permit(&site.planning_permits, test).await?;
+        // A fit that is reused has passed the test of suppliers on the same inputs.
+        let needs_suppliers = !analysis.conditioning.is_empty()
+            && absent_sites::applies(site)
+            && earlier_fit.is_none();
+        let (shared, admitted, unconditioned) = (&*data, &checked, &fitted);
+        let pool = |mut sum| async move {
+            pool_means(site, scan, shared, admitted, unconditioned, &mut sum).await
+        };
+        let find_suppliers = |mut sum| async move {
+            let sets = supplier_sets(unconditioned, &site.charter().rules, &mut sum);
+            poll_with_permit(&site.planning_permits, sets).await
+        };
+        let (means, suppliers) = match needs_suppliers {
+            true => side_by_side(sum, pool, find_suppliers).await,
+            false => (pool_means(site, scan, data, &checked, &fitted, sum).await, Vec::new()),
+        };
+        let conditioning_means = match means? {
+            Ok(means) => means,
+            Err(refusal) => return Ok(Verdict::Refused(refusal)),
+        };
+        let carries = has_carriers(analysis, data, &fitted)?;
+        if let Some(place) = first_with_few_suppliers(&carries, &suppliers, sum).await {
+            return Ok(refuse(place));
         }
         data.add_conditioning(analysis, &conditioning_means, &mut fitted)?;
-        let fits = match (unconditioned, earlier) {
-            (Ok(Some(place)), _) => return Ok(refuse(place)),
-            (Err(error), _) => {
-                // A separation that this fit found has no conditioning variant in it.
-                conditioning_means.clear();
-                Err(error)
-            }
-            (Ok(None), Some(earlier)) => {
+        let fits = match earlier_fit.take().filter(|it| it.conditioning_means == conditioning_means)
+        {
+            Some(earlier) => {
                 tracing::info!(scan = %scan.request.id(), "reuses the null fit of an earlier scan");
                 Ok(earlier.models)
             }
-            (Ok(None), None) => {
+            None => {
                 let fits = fit_nulls(site, analysis, &fitted, sum);
                 poll_with_permit(&site.planning_permits, fits).await
             }
@@ -365,28 +373,14 @@ async fn pool_means(
     Ok(Ok(means))
 }
 
-/// Returns the place of the first conditioning variant that too few suppliers of the trait or of a
-/// covariate carry. Those sites are known only from a null fit, and the scan's own would open the
-/// variant's totals, so this fits the `columns` without the variants. The inner error is that fit's.
-async fn first_undersupplied(
-    site: &GatewayState,
+/// Says for each conditioning variant whether this site analyses a carrier.
+fn has_carriers(
     analysis: &Analysis,
     data: &SiteData,
     columns: &Columns,
-    sum: &mut impl SecureSum,
-) -> Result<Result<Option<usize>, NullFitError>, DeclineReason> {
-    if analysis.conditioning.is_empty() || !absent_sites::applies(site) {
-        return Ok(Ok(None));
-    }
-    let mut carries = Vec::new();
-    for named in &analysis.conditioning {
-        let mut dosages = columns.of_analysed(data.dosages(named)?);
-        carries.push(DosageCounts::of(&mut dosages).carriers() > 0);
-    }
-    Ok(match fit_null_if_shared(columns, &site.charter().rules, sum).await {
-        Ok(null) => Ok(first_with_few_suppliers(&carries, &null, columns, sum).await),
-        Err(error) => Err(error),
-    })
+) -> Result<Vec<bool>, String> {
+    let count = |dosages| DosageCounts::of(&mut columns.of_analysed(dosages)).carriers();
+    analysis.conditioning.iter().map(|named| Ok(count(data.dosages(named)?) > 0)).collect()
 }
 
 /// Fits the genome-wide null model, and one for each of the analysis's segments. If the policy has

@@ -113,15 +113,20 @@ async fn supervise(job: impl SiteJob, subject: Digest, sites: SiteSet, sum: Remo
             sender.reply(id, Reply::Declined(reason));
         }
         chunk = sender.site.pool.unreadable_chunk(|chunk| job.reads(chunk)) => {
-            let reason = DeclineReason::from(format!(
-                "chunk {chunk} of its genotype store is damaged or unreadable, and could not be \
-                 repaired; its operator should restore the store or the genotype files"
-            ));
+            let reason = unreadable(chunk);
             tracing::error!("declined a job: {reason}");
             sender.reply(id, job.decline_for_chunk(chunk, reason));
         }
         () = run_to_end(&job, subject, sites, sum) => {}
     }
+}
+
+/// Returns the reason to decline a job that needs a chunk that no worker can read.
+pub(super) fn unreadable(chunk: u32) -> DeclineReason {
+    DeclineReason::from(format!(
+        "chunk {chunk} of its genotype store is damaged or unreadable, and could not be \
+         repaired; its operator should restore the store or the genotype files"
+    ))
 }
 
 /// Puts the genotypes of the job's freeze in use, and declines if the workers have only others.
