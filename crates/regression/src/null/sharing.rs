@@ -16,7 +16,7 @@ use cofit_core::{Columns, Covariate, DisclosureThresholds, Family, SecureSum};
 use super::basis::ColumnScale;
 use super::combinations::{CountingShares, negative_direction, squares_about_mean};
 use super::own_columns::{OwnColumns, standardise};
-use super::{NullFitError, NullModel, add, fit_with};
+use super::{AnalysedData, NullFitError, NullModel, add, fit_with};
 use crate::MIN_INDEPENDENT_SHARE;
 use crate::linalg::{PackedTriangle, add_scaled, dot, total};
 
