@@ -152,6 +152,14 @@ def test_each_lead_equals_statsmodels_by_site(cluster, sites, scan):
         assert leads.METHOD["penetrant"] == "LOGF" and np.isnan(leads.HET_Q["penetrant"])
 
 
+def test_signals_keep_their_leads_tests_also_with_offsets(cluster):
+    scan, out = cluster.ids["offsets"], cluster.folder / "signals.tsv"
+    cluster.run("scan", "loci", scan, "--stepwise", "--out", out)
+    leads, signals = loci(cluster, scan), read(out).set_index("ID")
+    assert signals[COLUMNS].equals(leads[COLUMNS])
+    assert list(signals.CREDIBLE_SET) == list(leads.ID)
+
+
 def test_an_export_has_the_signed_tests_and_the_usual_rows(cluster):
     path = cluster.folder / "height.tsv"
     export, leads = read(path), loci(cluster, cluster.ids["height"]).dropna(subset="HET_Q")

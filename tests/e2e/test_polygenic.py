@@ -230,6 +230,11 @@ def test_what_cannot_go_with_it_is_refused(cluster, options, words):
     assert (status["state"], status["published"]) == ("refused", 0) and words in status["reason"]
 
 
+def test_no_stepwise_search_follows_it(cluster, tmp_path):
+    search = ("scan", "loci", cluster.ids["height"], "--stepwise", "--out", tmp_path / "loci.tsv")
+    assert "cannot follow a scan with --polygenic" in cluster.run(*search, check=False).stderr
+
+
 def test_one_site_that_has_seen_other_chromosome_ends_refuses(cluster):
     (pin,) = (cluster.state / "archive/d").rglob("chromosomes/*")
     pin.write_bytes(bytes(32))

@@ -1,5 +1,6 @@
 """`cofit scan loci --stepwise` gives the signals and sets of the same steps on the pooled data."""
 
+import copy
 import json
 import re
 
@@ -18,16 +19,22 @@ from .cluster import Cluster, Failed
 REGIONS = [snps(20) + snps(10, first=1_800_000), snps(20, "2")]
 MHC, UNLINKED = snps(3, "6", 30_000_000), snps(60, "3")
 EARLIER, TWIN = UNLINKED[:2]
+ON_X = snps(15, "X", 10_000_000)
+
+
+def linked_alleles(random, region, shape):
+    alleles = random.random(shape) < 0.3
+    for place, variant in enumerate(region):
+        is_redrawn = random.random(shape) < (0.015 if place % 5 else 0.6)
+        alleles = np.where(is_redrawn, random.random(shape) < 0.3, alleles)
+        yield variant, alleles
 
 
 def draw(folder):
     study = Study(folder, [*REGIONS[0], *REGIONS[1], *MHC, *UNLINKED], people=800)
     random, dosages, shape = study.random, study.dosages, (2, len(study.home))
     for region in REGIONS:
-        alleles = random.random(shape) < 0.3
-        for place, variant in enumerate(region):
-            is_redrawn = random.random(shape) < (0.015 if place % 5 else 0.6)
-            alleles = np.where(is_redrawn, random.random(shape) < 0.3, alleles)
+        for variant, alleles in linked_alleles(random, region, shape):
             dosages[variant] = alleles.sum(axis=0) * 1.0
     is_changed = np.arange(shape[1]) == 7
     dosages[TWIN] = np.where(is_changed, (dosages[EARLIER] + 1) % 3, dosages[EARLIER])
@@ -39,6 +46,12 @@ def draw(folder):
     other[7] = 3 * np.sign(dosages[TWIN][7] - dosages[EARLIER][7])
     study.table["other"] = other.round(4)
     study.table["lacked"] = np.where(study.table.index < 40, np.nan, study.normal())
+    is_male = study.table.index % 2 == 0
+    study.table["sex"] = np.where(is_male, 1, 2)
+    for variant, alleles in linked_alleles(random, ON_X, shape):
+        dosages[variant] = np.where(is_male, 2.0 * alleles[0], alleles.sum(axis=0))
+    score = 0.4 * dosages[ON_X[2]] - 0.3 * dosages[ON_X[12]] + 0.4 * dosages[REGIONS[1][11]]
+    study.table["on_x"] = (score + study.normal()).round(4)
     return study
 
 
@@ -87,6 +100,12 @@ def pooled_signals(study, trait, region):
         yield variant_id(lead), [variant_id(region[place]) for place in pips.index], list(pips)
 
 
+def assert_same_signals(table, expected):
+    for row, (lead, members, pips) in zip(table.itertuples(), expected, strict=True):
+        assert (row.ID, row.CREDIBLE_SET.split(",")) == (lead, members)
+        assert list(map(float, row.PIP.split(","))) == pytest.approx(pips, abs=1e-4)
+
+
 @pytest.mark.parametrize("trait", ["y", "ill"])
 def test_signals_and_sets_are_those_of_the_pooled_fits(cluster, tmp_path, trait):
     scan = cluster.submit("--pheno", trait, "--covar", "age")
@@ -95,10 +114,8 @@ def test_signals_and_sets_are_those_of_the_pooled_fits(cluster, tmp_path, trait)
     with threadpool_limits(1):
         expected = [it for region in REGIONS for it in pooled_signals(cluster.study, trait, region)]
     assert list(table.LOCUS + "." + table.SIGNAL) == ["1.1", "1.2", "1.3", "2.1"]
-    assert len(expected) == 4 and any(len(members) > 1 for _, members, _ in expected)
-    for row, (lead, members, pips) in zip(table.itertuples(), expected):
-        assert (row.ID, row.CREDIBLE_SET.split(",")) == (lead, members)
-        assert list(map(float, row.PIP.split(","))) == pytest.approx(pips, abs=1e-4)
+    assert any(len(members) > 1 for _, members, _ in expected)
+    assert_same_signals(table, expected)
     export = pd.read_csv(cluster.results(scan), sep="\t", dtype=str).set_index("ID", drop=False)
     assert table[list(export)].equals(export.loc[table.ID].reset_index(drop=True))
 
@@ -108,6 +125,49 @@ def test_signals_and_sets_are_those_of_the_pooled_fits(cluster, tmp_path, trait)
     before = count_scans()
     assert stepwise(cluster, scan, tmp_path)[0].equals(table)
     assert count_scans() == before
+
+
+@pytest.mark.parametrize("male_scale", [1, 0.5])
+def test_signals_on_x_are_those_of_the_pooled_fits(cluster, tmp_path, male_scale):
+    halving = ["--x-males", "0/1", "--males", "sex=1", "--build", "b38"] if male_scale < 1 else []
+    cluster.wait(scan := cluster.submit("--pheno", "on_x", "--covar", "age", *halving))
+    table, _ = stepwise(cluster, scan, tmp_path)
+    assert list(table.CHROM) == ["2", "X", "X"]
+    coded = copy.copy(cluster.study)
+    scale = np.where(coded.table.sex == 1, male_scale, 1)
+    coded.dosages = coded.dosages | {variant: scale * coded.dosages[variant] for variant in ON_X}
+    with threadpool_limits(1):
+        found = [pooled_signals(coded, "on_x", region) for region in (REGIONS[1], ON_X)]
+        assert_same_signals(table, [*found[0], *found[1]])
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        "--pheno ill --case-freq --firth all",
+        "--pheno ill --test wald --info --stratum sex=2",
+        "--pheno y --site-intercepts --site-pcs 1",
+        "--pheno y --covar age --rint-residuals",
+        f"--pheno y --condition {variant_id(REGIONS[0][2])}",
+    ],
+)
+def test_a_step_is_the_scans_own_model_with_one_more_variant(cluster, tmp_path, options):
+    model = [*options.split(), "--region", "2"]
+    cluster.wait(scan := cluster.submit(*model))
+    (lead,) = stepwise(cluster, scan, tmp_path)[0].ID
+    listed = json.loads(cluster.run("scan", "list", "--json").stdout)["scans"]
+    (step,) = [it["id"] for it in listed if it["name"] == f"locus 1 of {scan}"]
+    cluster.run("verify", export := cluster.results(step))
+    by_hand = pd.read_csv(cluster.scan(*model, "--condition", lead), sep="\t")
+    assert pd.read_csv(export, sep="\t").CHISQ.equals(by_hand.CHISQ)
+
+
+def test_the_strict_policy_is_refused(tmp_path):
+    study = Study(tmp_path, people=800)
+    with Cluster(study.write(), tmp_path / "state", rules={"policy": "strict"}) as cluster:
+        cluster.wait(scan := cluster.submit("--pheno", "y", "--site-intercepts"))
+        with pytest.raises(Failed, match="is not offered under the strict policy"):
+            stepwise(cluster, scan, tmp_path)
 
 
 def test_an_earlier_variant_stands_in_for_its_twin_and_the_mhc_is_skipped(cluster, tmp_path):

@@ -7,13 +7,13 @@ use std::time::Duration;
 use cofit_client::{Analyst, Error, prove};
 use cofit_core::{Analysis, Digest, Family, Segment, SiteSet};
 use cofit_protocol::analyst::{ScanControl, ScanState};
-use cofit_protocol::{OnSiteLoss, ScanId, ScanRequest, Selection};
+use cofit_protocol::{OnSiteLoss, ScanId, ScanRequest, Selection, near_duplicate};
 use cofit_report::{Results, Sidecar, VariantStatus};
 use fastrand::Rng;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::Cluster;
-use crate::dataset::{JOINING_SITE, NEW_ANALYST, UNSCANNED_VARIANT, scanned_variants};
+use crate::dataset::{JOINING_SITE, NEW_ANALYST, TWINS, UNSCANNED_VARIANT, scanned_variants};
 use crate::faults::{FLAPPING_SITE_TIMEOUT, LOST_SITE_TIMEOUT};
 use crate::trace::{ClientObservation, ObservedRow, ObservedScan};
 use crate::{InjectedBug, Scenario, lock};
@@ -153,6 +153,9 @@ pub(crate) fn draw_request(
         dry_run: false,
         labels: Default::default(),
     };
+    if let Some(given) = cluster.dataset.conditioning(nonce) {
+        (request.analysis.covariates, request.analysis.conditioning) = (Vec::new(), vec![given]);
+    }
     if cluster.dataset.has_site_pcs() {
         request.analysis.phenotype = "height".into();
         request.analysis.family = Some(Family::Linear);
@@ -190,6 +193,10 @@ async fn follow(cluster: &Cluster, name: &str, id: &ScanId, mut rng: Rng) {
         match observe(cluster, id).await {
             Some(state) if state.has_ended() && is_outdated(cluster, id) => break,
             Some(ScanState::Complete) if had_ended => break,
+            Some(ScanState::Refused) if had_ended && is_refused_for_its_twin(cluster, id) => {
+                lock(&cluster.trace).count("twins refused");
+                break;
+            }
             Some(ScanState::Incomplete) if had_ended || rng.u8(..4) == 0 => {
                 lock(&cluster.trace).count("scans resumed");
                 cluster.analyst(name).control(id, ScanControl::Resume).await.ok();
@@ -231,6 +238,14 @@ fn is_held_for_the_new_site(cluster: &Cluster, id: &ScanId) -> bool {
     let is_named = |earlier: &ScanId| reason.contains(&format!("in scan {earlier}"));
     has_new_site(&scans[id])
         && scans.iter().any(|(earlier, scan)| is_named(earlier) && !has_new_site(scan))
+}
+
+/// Returns whether a scan was refused because it conditions on the second of the [`TWINS`] to be asked for.
+fn is_refused_for_its_twin(cluster: &Cluster, id: &ScanId) -> bool {
+    let scans = &lock(&cluster.trace).scans;
+    let reason = scans[id].observations.last().and_then(|last| last.status.reason.as_deref());
+    let pair = reason.and_then(near_duplicate::variants_in);
+    pair.is_some_and(|(one, other)| [one.min(other), one.max(other)] == TWINS)
 }
 
 fn has_new_members(cluster: &Cluster) -> bool {

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use cofit_core::{
-    CHUNK_VARIANTS, Coding, Digest, DisclosureThresholds, Family, ModelOptions, SiteName, SiteSet,
-    VariantIndex,
+    CHUNK_VARIANTS, Coding, Digest, DisclosureThresholds, Family, ModelOptions, NamedVariant,
+    SiteName, SiteSet, VariantIndex,
 };
 use cofit_genotypes::{Dosages, Shard, StoreWriter, Variant, VariantList};
 use cofit_masking::Identity;
@@ -28,6 +28,10 @@ pub(crate) const NEW_ANALYST: &str = "newcomer";
 pub(crate) const MIN_CARRIERS: u32 = 6;
 pub(crate) const COORDINATORS: [&str; 2] = ["east", "west"];
 pub(crate) const UNSCANNED_VARIANT: VariantIndex = 2;
+/// Two variants that differ in only two people, where scans are conditional.
+pub(crate) const TWINS: [VariantIndex; 2] = [0, 200];
+/// The variants that conditional scans choose from.
+const CONDITIONING: [VariantIndex; 4] = [TWINS[0], TWINS[1], 1, 3 * BATCH_VARIANTS];
 const BATCHES: u32 = 24;
 const DENOMINATOR: u16 = 1000;
 
@@ -51,6 +55,8 @@ pub struct Dataset {
     pub(crate) samples: BTreeMap<SiteName, Vec<Sample>>,
     /// Whether scans have dominant and recessive codings, and frequencies in cases.
     has_model_options: bool,
+    /// Whether every scan conditions on a variant, in place of age.
+    is_conditional: bool,
     /// What each site's first PC leaves of its samples, with and without its first person. If this is not
     /// empty, every scan is of height and has that PC.
     adjusted: BTreeMap<SiteName, [Vec<Sample>; 2]>,
@@ -58,13 +64,15 @@ pub struct Dataset {
     expected_fits: Mutex<BTreeMap<Fit, Option<(f64, f64)>>>,
 }
 
-/// A cohort, whether the model is logistic, the number of a coding, and a variant.
-type Fit = (Cohort, bool, u8, VariantIndex);
+/// A cohort, whether the model is logistic, the number of a coding, any conditioning variant, and a variant.
+type Fit = (Cohort, bool, u8, Option<VariantIndex>, VariantIndex);
 
 /// Says which variants affect height.
 #[derive(PartialEq)]
 enum Genetics {
     None,
+    /// None do, and there are [`TWINS`].
+    Twins,
     Loci,
     Polygenic,
 }
@@ -114,6 +122,18 @@ impl Dataset {
             (site.clone(), [0, 1].map(|withdrawn| site_pcs::adjusted(&all[withdrawn..])))
         };
         Arc::new(Self { adjusted: dataset.samples.iter().map(adjust).collect(), ..dataset })
+    }
+
+    /// Is like [`Self::new`], for scans that condition on a variant.
+    pub fn with_conditioning() -> Arc<Self> {
+        Self::generate(Genetics::Twins).into()
+    }
+
+    /// Returns any conditioning variant of a scan, given a random number.
+    pub(crate) fn conditioning(&self, random: u128) -> Option<NamedVariant> {
+        let variant = CONDITIONING[random as usize % CONDITIONING.len()];
+        let name = self.list.get(variant).positional_id();
+        self.is_conditional.then_some(NamedVariant { variant, name })
     }
 
     pub(crate) fn has_site_pcs(&self) -> bool {
@@ -176,6 +196,12 @@ impl Dataset {
             for sample in samples.iter_mut().filter(|_| is_polygenic) {
                 sample.height += 0.1 * sample.dosages.values().sum::<f64>();
             }
+            if genetics == Genetics::Twins {
+                let differing = usize::from(matches!(site, "b" | "e"));
+                for sample in &mut samples[differing..] {
+                    sample.dosages.insert(TWINS[1], sample.dosages[&TWINS[0]]);
+                }
+            }
             (SiteName::from(site), samples)
         };
         let dataset = Self {
@@ -186,6 +212,7 @@ impl Dataset {
             earlier_release: EarlierRelease::load(),
             samples: SITES.iter().enumerate().map(cohort).collect(),
             has_model_options: false,
+            is_conditional: genetics == Genetics::Twins,
             adjusted: BTreeMap::new(),
             expected_fits: Mutex::default(),
         };
@@ -211,23 +238,33 @@ impl Dataset {
         cohort: &Cohort,
         family: Family,
         coding: Coding,
+        given: Option<VariantIndex>,
         variant: VariantIndex,
     ) -> Option<(f64, f64)> {
         let is_logistic = family == Family::Logistic;
         let adjusted = |(index, site): (usize, &SiteName)| {
             &self.adjusted[site][usize::from(index == 0 && cohort.has_withdrawal)][..]
         };
-        let fit = || match self.has_site_pcs() {
-            true => site_pcs::fit(
+        let fit = || match (self.has_site_pcs(), given) {
+            (false, Some(given)) => {
+                let conditioned = |it: &Sample| Sample {
+                    age: it.dosages[&given],
+                    dosages: [(variant, it.dosages[&variant])].into(),
+                    ..*it
+                };
+                let people = Vec::from_iter(self.people(cohort).map(conditioned));
+                pooled::fit(&Vec::from_iter(&people), variant, coding, is_logistic)
+            }
+            (true, _) => site_pcs::fit(
                 &Vec::from_iter(cohort.sites.iter().enumerate().map(adjusted)),
                 variant,
             ),
-            false => {
+            (false, None) => {
                 pooled::fit(&Vec::from_iter(self.people(cohort)), variant, coding, is_logistic)
             }
         };
         *lock(&self.expected_fits)
-            .entry((cohort.clone(), is_logistic, coding as u8, variant))
+            .entry((cohort.clone(), is_logistic, coding as u8, given, variant))
             .or_insert_with(fit)
     }
 
@@ -237,7 +274,7 @@ impl Dataset {
         (cohort, family, variant): (&Cohort, Family, VariantIndex),
         observed: (f64, f64),
     ) -> Option<(f64, f64)> {
-        let fit = (cohort.clone(), family == Family::Logistic, 0, variant);
+        let fit = (cohort.clone(), family == Family::Logistic, 0, None, variant);
         *lock(&self.expected_fits).entry(fit).or_insert(Some(observed))
     }
 

@@ -33,6 +33,9 @@ struct Args {
     /// Run genome-wide scans with polygenic offsets
     #[arg(long, conflicts_with = "loci")]
     polygenic: bool,
+    /// Run scans that condition on a variant
+    #[arg(long, conflicts_with_all = ["loci", "polygenic"])]
+    conditional: bool,
     /// Start no more schedules once one has failed
     #[arg(long)]
     fail_fast: bool,
@@ -56,6 +59,8 @@ fn main() -> ExitCode {
         Dataset::with_loci()
     } else if args.polygenic {
         Dataset::polygenic()
+    } else if args.conditional {
+        Dataset::with_conditioning()
     } else {
         Dataset::new()
     };

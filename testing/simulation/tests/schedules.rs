@@ -52,6 +52,20 @@ fn site_pcs_keep_every_promise() {
 }
 
 #[test]
+fn conditional_scans_keep_every_promise() {
+    let dataset = &Dataset::with_conditioning();
+    std::thread::scope(|scope| {
+        scope.spawn(|| keeps_what_disks_lose(dataset, 0..8));
+        for first in (0..45).step_by(15) {
+            scope.spawn(move || keeps_every_promise(dataset, first..first + 15));
+        }
+        let refuses =
+            |seed| simulate_faults(dataset, seed, None).counts.contains_key("twins refused");
+        assert!((0..64).any(refuses));
+    });
+}
+
+#[test]
 fn the_first_schedules_of_lost_disks_keep_every_promise() {
     let dataset = &Dataset::new();
     std::thread::scope(|scope| {

@@ -72,7 +72,7 @@ pub(crate) fn check(dataset: &Dataset, trace: &Trace) -> Vec<Violation> {
             Promise::Exact,
             results::exact(dataset, trace).and_then(|()| heterogeneity::exact(dataset, trace)),
         ),
-        (Promise::Private, wire::private(trace)),
+        (Promise::Private, wire::private(trace).and_then(|()| results::one_twin(trace))),
         (Promise::Declared, results::declared(trace)),
         (Promise::Patient, timeouts::only_lost_sites_time_out(trace)),
         (Promise::TimesOut, timeouts::lost_sites_time_out(trace)),

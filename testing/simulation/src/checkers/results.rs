@@ -5,7 +5,7 @@ use cofit_protocol::OnSiteLoss;
 use cofit_protocol::analyst::ScanState;
 
 use super::{CheckResult, require};
-use crate::dataset::{Cohort, Dataset};
+use crate::dataset::{Cohort, Dataset, TWINS};
 use crate::trace::{Commit, Trace};
 
 pub(super) fn durable(trace: &Trace) -> CheckResult {
@@ -101,6 +101,7 @@ pub(super) fn lasting(dataset: &Dataset, trace: &Trace) -> CheckResult {
 pub(super) fn exact(dataset: &Dataset, trace: &Trace) -> CheckResult {
     for scan in trace.scans.values() {
         let family = scan.request.analysis.family.expect("the client names it");
+        let given = scan.request.analysis.conditioning.first().map(|named| named.variant);
         for (&variant, row) in scan.observations.iter().flat_map(|observation| &observation.rows) {
             let cohort = Cohort { sites: row.sites.clone(), has_withdrawal: scan.has_withdrawal };
             require!(
@@ -119,7 +120,7 @@ pub(super) fn exact(dataset: &Dataset, trace: &Trace) -> CheckResult {
                     dataset.first_observed((&cohort, family, variant), (fit.beta, fit.se))
                 }
                 _ if options.polygenic => None,
-                _ => dataset.expected_fit(&cohort, family, options.coding, variant),
+                _ => dataset.expected_fit(&cohort, family, options.coding, given, variant),
             };
             if options.polygenic && family == cofit_core::Family::Linear && variant == 0 {
                 let people = Vec::from_iter(dataset.people(&cohort));
@@ -128,6 +129,7 @@ pub(super) fn exact(dataset: &Dataset, trace: &Trace) -> CheckResult {
                 require!(has_gained, "the offsets did not shrink the standard error: {both:?}");
             }
             let is_right = match (row.outcome, pooled) {
+                _ if given == Some(variant) => matches!(row.outcome, Outcome::Collinear(_)),
                 _ if options.coding != Coding::Additive && !is_common(dataset, variant) => {
                     matches!(row.outcome, Outcome::Withheld(_))
                 }
@@ -143,6 +145,17 @@ pub(super) fn exact(dataset: &Dataset, trace: &Trace) -> CheckResult {
             require!(is_right, "variant {variant} is {row:?}, and pooled {pooled:?}");
         }
     }
+    Ok(())
+}
+
+pub(super) fn one_twin(trace: &Trace) -> CheckResult {
+    let has_rows = |twin| {
+        trace.scans.values().any(|scan| {
+            scan.request.analysis.conditioning.iter().any(|named| named.variant == twin)
+                && scan.observations.iter().any(|observation| observation.served > 0)
+        })
+    };
+    require!(!TWINS.into_iter().all(has_rows), "scans ran on two nearly identical variants");
     Ok(())
 }
 
