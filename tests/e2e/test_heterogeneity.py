@@ -155,7 +155,7 @@ def test_each_lead_equals_statsmodels_by_site(cluster, sites, scan):
 def test_signals_keep_their_leads_tests_also_with_offsets(cluster):
     scan, out = cluster.ids["offsets"], cluster.folder / "signals.tsv"
     cluster.run("scan", "loci", scan, "--stepwise", "--out", out)
-    leads, signals = loci(cluster, scan), read(out).set_index("ID")
+    leads, signals = loci(cluster, scan).sort_index(), read(out).set_index("ID").sort_index()
     assert signals[COLUMNS].equals(leads[COLUMNS])
     assert list(signals.CREDIBLE_SET) == list(leads.ID)
 

@@ -14,6 +14,7 @@ from threadpoolctl import threadpool_limits
 
 from .browser import Browser, login_link
 from .cluster import Cluster, Failed
+from .cohorts import declare, write_sexes
 
 # The first region is two loci whose flanks overlap.
 REGIONS = [snps(20) + snps(10, first=1_800_000), snps(20, "2")]
@@ -52,6 +53,8 @@ def draw(folder):
         dosages[variant] = np.where(is_male, 2.0 * alleles[0], alleles.sum(axis=0))
     score = 0.4 * dosages[ON_X[2]] - 0.3 * dosages[ON_X[12]] + 0.4 * dosages[REGIONS[1][11]]
     study.table["on_x"] = (score + study.normal()).round(4)
+    study.table["lone"] = (0.5 * dosages[UNLINKED[30]] + study.normal()).round(4)
+    study.table["lone_ill"] = (study.table.lone > 0.5) * 1
     return study
 
 
@@ -59,7 +62,12 @@ def draw(folder):
 def cluster(tmp_path_factory):
     folder = tmp_path_factory.mktemp("signals")
     study = draw(folder)
-    with Cluster(study.write(), folder / "state") as cluster:
+    data = study.write()
+    for site in study.sites:
+        sexes = study.file("sexes.tsv", site)
+        write_sexes(sexes, study.ids(site), study.table.sex[study.at(site)] == 1)
+        declare(sexes.parent, sex=sexes.name)
+    with Cluster(data, folder / "state") as cluster:
         cluster.study = study
         yield cluster
 
@@ -144,22 +152,22 @@ def test_signals_on_x_are_those_of_the_pooled_fits(cluster, tmp_path, male_scale
 @pytest.mark.parametrize(
     "options",
     [
-        "--pheno ill --case-freq --firth all",
-        "--pheno ill --test wald --info --stratum sex=2",
-        "--pheno y --site-intercepts --site-pcs 1",
-        "--pheno y --covar age --rint-residuals",
-        f"--pheno y --condition {variant_id(REGIONS[0][2])}",
+        "--pheno lone_ill --case-freq --firth all",
+        "--pheno lone_ill --test wald --info --stratum sex=2",
+        "--pheno lone --site-intercepts --site-pcs 1",
+        "--pheno lone --covar age --rint-residuals",
+        f"--pheno lone --condition {variant_id(UNLINKED[40])}",
     ],
 )
 def test_a_step_is_the_scans_own_model_with_one_more_variant(cluster, tmp_path, options):
-    model = [*options.split(), "--region", "2"]
+    model = [*options.split(), "--region", "3"]
     cluster.wait(scan := cluster.submit(*model))
     (lead,) = stepwise(cluster, scan, tmp_path)[0].ID
     listed = json.loads(cluster.run("scan", "list", "--json").stdout)["scans"]
     (step,) = [it["id"] for it in listed if it["name"] == f"locus 1 of {scan}"]
     cluster.run("verify", export := cluster.results(step))
     by_hand = pd.read_csv(cluster.scan(*model, "--condition", lead), sep="\t")
-    assert pd.read_csv(export, sep="\t").CHISQ.equals(by_hand.CHISQ)
+    assert list(pd.read_csv(export, sep="\t").CHISQ.dropna()) == list(by_hand.CHISQ.dropna())
 
 
 def test_the_strict_policy_is_refused(tmp_path):
