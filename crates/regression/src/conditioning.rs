@@ -46,21 +46,43 @@ pub async fn mean_if_enough_carriers(
     thresholds: &DisclosureThresholds,
     sum: &mut impl SecureSum,
 ) -> Option<f64> {
-    let site_covariates = OwnColumns::of(columns).unweighted().whitened_covariates();
-    let all = CarrierLimit::new(&columns.analysed, &site_covariates);
-    let analysed = columns.of_analysed(dosages);
-    let counts = DosageCounts::of(&mut analysed.clone());
+    let (counts, groups) = count_carriers(dosages, halved, columns, thresholds);
     if dominance_tests.is_some()
         && too_few_suppliers_carry(counts.carriers() > 0, columns, sum).await
     {
         return None;
     }
+    for mine in groups {
+        let totals = add(sum, mine.into()).await;
+        if totals[0] < f64::from(thresholds.min_carriers) && totals[1] > 0.0 {
+            return None;
+        }
+    }
+    match dominance_tests {
+        Some(tests) => {
+            mean_unless_dominated(&counts, columns.analysed_count() as f64, tests, sum).await
+        }
+        None => Some(pooled_mean(&counts, sum).await),
+    }
+}
+
+/// Returns the counts of the analysed samples, and the counted carriers and the size of each group that
+/// must pass the filter. No column outlives this, since many variants wait for their rounds together.
+fn count_carriers(
+    dosages: &[f64],
+    halved: bool,
+    columns: &Columns,
+    thresholds: &DisclosureThresholds,
+) -> (DosageCounts, Vec<[f64; 2]>) {
+    let site_covariates = OwnColumns::of(columns).unweighted().whitened_covariates();
+    let all = CarrierLimit::new(&columns.analysed, &site_covariates);
+    let mut analysed = columns.of_analysed(dosages);
     let mut groups = vec![vec![true; analysed.len()]];
     if let Some(male) = columns.male.as_ref().filter(|_| halved) {
         let male = columns.of_analysed(male);
         groups.extend([0.0, 1.0].map(|sex| male.iter().map(|&male| male == sex).collect()));
     }
-    for chosen in groups {
+    let groups = Vec::from_iter(groups.into_iter().map(|chosen| {
         let mut part: Vec<f64> =
             analysed.iter().zip(&chosen).filter_map(|(&d, &is_in)| is_in.then_some(d)).collect();
         let carriers =
@@ -70,15 +92,9 @@ pub async fn mean_if_enough_carriers(
             dosages.iter().copied().enumerate(),
             std::iter::empty(),
         );
-        let totals = add(sum, vec![counted.into(), part.len() as f64]).await;
-        if totals[0] < f64::from(thresholds.min_carriers) && totals[1] > 0.0 {
-            return None;
-        }
-    }
-    match dominance_tests {
-        Some(tests) => mean_unless_dominated(&counts, analysed.len() as f64, tests, sum).await,
-        None => Some(pooled_mean(&counts, sum).await),
-    }
+        [counted.into(), part.len() as f64]
+    }));
+    (DosageCounts::of(&mut analysed), groups)
 }
 
 async fn pooled_mean(counts: &DosageCounts, sum: &mut impl SecureSum) -> f64 {
@@ -129,7 +145,8 @@ async fn too_few_suppliers_carry(
 }
 
 /// Returns the pooled mean dosage, unless some site has nearly all the variant's calls or minor alleles.
-/// This one has these `counts` among its `own` people.
+/// This one has these `counts` among its `own` people. The votes are reals, so that they share their
+/// rounds with [`supplier_sets`](crate::supplier_sets).
 async fn mean_unless_dominated(
     counts: &DosageCounts,
     own: f64,
@@ -138,11 +155,11 @@ async fn mean_unless_dominated(
 ) -> Option<f64> {
     let totals = add(sum, vec![counts.called.into(), own]).await;
     let (called, max_odds) = (totals[0], MaxOdds::new(own, totals[1]));
-    if sum.sum_i64(vec![max_odds.is_exceeded(counts.called.into(), called).into()]).await != [0] {
+    if add(sum, vec![max_odds.is_exceeded(counts.called.into(), called).into()]).await != [0.0] {
         return None;
     }
     let mean = pooled_mean(counts, sum).await;
     let objects =
         !tests.allows_founder_variants && max_odds.is_exceeded_by_alleles(counts, called, mean);
-    (sum.sum_i64(vec![objects.into()]).await == [0]).then_some(mean)
+    (add(sum, vec![objects.into()]).await == [0.0]).then_some(mean)
 }

@@ -6,7 +6,7 @@
 use cofit_core::defence::Defence;
 use cofit_core::format::Stored;
 use cofit_core::sum::SharedSum;
-use cofit_core::{Analysis, Columns, Digest, SecureSum, SiteSet, side_by_side};
+use cofit_core::{Analysis, Columns, Digest, SecureSum, SiteSet, in_lockstep, side_by_side};
 use cofit_disclosure::checks::{ColumnSource, fingerprint};
 use cofit_protocol::history::{CheckedScan, Decision, HistoryUpdate, Ruling};
 use cofit_protocol::{Admitted, Certified, InputPin, Plan, SeparatedFit, Verdict};
@@ -349,8 +349,8 @@ async fn pool_means(
     sum: &mut impl SecureSum,
 ) -> Result<Result<Vec<f64>, String>, DeclineReason> {
     let (analysis, freeze) = (&scan.request.analysis, &scan.freeze.record);
-    let mut means = Vec::new();
-    for named in &analysis.conditioning {
+    let means = in_lockstep(&analysis.conditioning, sum, |named, mut sum| async move {
+        let sum = &mut sum;
         let (halved, rules) = (analysis.is_hemizygous(named.variant), &site.charter().rules);
         let mut mean = None;
         if checked.voters.allow(rules.policy, &freeze.eligibility, &freeze.sites, named.variant) {
@@ -367,10 +367,9 @@ async fn pool_means(
                 return Ok(Err(format!("{among}, {reason}")));
             }
         }
-        let Some(mean) = mean else { return Ok(Err(recipe::unusable_for_conditioning(named))) };
-        means.push(mean);
-    }
-    Ok(Ok(means))
+        Ok::<_, DeclineReason>(mean.ok_or_else(|| recipe::unusable_for_conditioning(named)))
+    });
+    means.await.into_iter().collect()
 }
 
 /// Says for each conditioning variant whether this site analyses a carrier.
