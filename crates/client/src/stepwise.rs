@@ -44,10 +44,11 @@ pub fn conditional_request(
 /// Tells `region` that the scan on `given` was refused. Returns whether an earlier conditioning variant
 /// can stand in, so that the search goes on.
 pub fn note_refusal(region: &mut Region, given: Conditioning, reason: &str) -> bool {
-    let pair = near_duplicate::variants_in(reason).filter(|(refused, _)| given.contains(refused));
+    let pair = near_duplicate::variants_in(reason)
+        .filter(|(refused, earlier)| given.contains(refused) && !given.contains(earlier));
     let goes_on = pair.is_some_and(|(refused, earlier)| region.substitute(refused, earlier));
     if !goes_on {
-        region.scans.insert(given, None);
+        region.add_refusal(given);
     }
     goes_on
 }

@@ -4,10 +4,10 @@
 //! Nothing here runs a scan. [`Region::signals`] names the conditional scans that it lacks, and its caller
 //! adds them and asks again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
-use cofit_core::{Estimate, VariantIndex};
+use cofit_core::{Estimate, Outcome, VariantIndex};
 use cofit_genotypes::{ChromosomeKey, Locus, VariantList, chromosome_key};
 
 use crate::summary::{GENOME_WIDE_LOG10P, loci};
@@ -41,8 +41,10 @@ pub struct Region {
     is_mhc: bool,
     /// Whether a significant variant is called in under 90% of the people.
     has_low_call_rate: bool,
-    /// Each scan's estimates of `variants`, or `None` if the sites refused the scan.
-    pub scans: BTreeMap<Conditioning, Option<Vec<Option<Estimate>>>>,
+    /// Each scan's estimates of `variants`, or why the search cannot go on from that scan.
+    scans: BTreeMap<Conditioning, Result<Vec<Option<Estimate>>, &'static str>>,
+    /// Whether a conditional scan has withheld a row.
+    lacks_rows: bool,
     /// The variant to condition on in place of a lead that is nearly identical to it.
     substitutes: BTreeMap<VariantIndex, VariantIndex>,
 }
@@ -53,7 +55,7 @@ pub struct Signal {
     /// The variant with the highest chi-square at the step that found the signal.
     pub lead: VariantIndex,
     /// The variants of the 95% credible set with their posterior probabilities, the likeliest first. It
-    /// is empty in the MHC, and if a scan that it needs was refused.
+    /// is empty in the MHC, and if a scan that it needs was refused or is of no use.
     pub credible_set: Vec<(VariantIndex, f64)>,
 }
 
@@ -113,15 +115,50 @@ impl Region {
                 })
         });
         let estimates = variants.iter().map(|&it| row(it).estimate()).collect();
-        let scans = BTreeMap::from([(Vec::new(), Some(estimates))]);
-        Self { variants, is_mhc, has_low_call_rate, scans, substitutes: BTreeMap::new() }
+        let scans = BTreeMap::from([(Vec::new(), Ok(estimates))]);
+        let substitutes = BTreeMap::new();
+        Self { variants, is_mhc, has_low_call_rate, scans, lacks_rows: false, substitutes }
+    }
+
+    /// Adds the scan that conditions on `given`. `row` is asked for each of [`Self::variants`], by its
+    /// place among those and its number.
+    ///
+    /// The search stops here if a proxy would take the place of a better variant. That happens if an
+    /// associated variant is withheld, or if a substitute leaves its lead associated.
+    pub fn add_scan<'a>(
+        &mut self,
+        given: Conditioning,
+        row: impl Fn(u32, VariantIndex) -> VariantStatus<'a>,
+    ) {
+        let is_associated =
+            |it: Option<Estimate>| it.is_some_and(|it| it.log10p > MIN_SIGNAL_LOG10P);
+        let unconditioned = self.scans[&Vec::new()].iter().flatten();
+        let (mut estimates, mut obstacle) = (Vec::new(), None);
+        for ((place, &variant), &before) in (0..).zip(&self.variants).zip(unconditioned) {
+            let row = row(place, variant);
+            let is_withheld = matches!(row, VariantStatus::Published(_, Outcome::Withheld(_)));
+            let is_replaced = self.substitutes.get(&variant).is_some_and(|it| given.contains(it));
+            if is_withheld && is_associated(before) {
+                obstacle = Some("a conditional scan withheld an associated variant");
+            } else if is_replaced && is_associated(row.estimate()) {
+                obstacle = Some("a lead is still associated given the variant in its place");
+            }
+            self.lacks_rows |= is_withheld;
+            estimates.push(row.estimate());
+        }
+        self.scans.insert(given, obstacle.map_or(Ok(estimates), Err));
+    }
+
+    /// Notes that the sites refused the scan that conditions on `given`.
+    pub fn add_refusal(&mut self, given: Conditioning) {
+        self.scans.insert(given, Err("the sites refused a scan"));
     }
 
     /// Returns the region's signals, in the order in which they were found.
     ///
     /// # Errors
     ///
-    /// Returns the scans that must first be added to [`Self::scans`].
+    /// Returns the scans that [`Self::add_scan`] must be given first.
     pub fn signals(&self) -> Result<Vec<Signal>, Vec<Conditioning>> {
         let without_set = |lead| Signal { lead, credible_set: Vec::new() };
         let mut leads = Vec::new();
@@ -129,8 +166,8 @@ impl Region {
             let given = self.conditioning(leads.iter());
             match self.scans.get(&given) {
                 None if !self.is_mhc => return Err(vec![given]),
-                None | Some(None) => return Ok(leads.into_iter().map(without_set).collect()),
-                Some(Some(scan)) => match self.next_lead(scan, &given) {
+                None | Some(Err(_)) => return Ok(leads.into_iter().map(without_set).collect()),
+                Some(Ok(scan)) => match self.next_lead(scan, &given) {
                     Some(lead) => leads.push(lead),
                     None => break,
                 },
@@ -140,8 +177,8 @@ impl Region {
         let needed = leads.iter().map(|&lead| others(lead));
         let missing = Vec::from_iter(needed.filter(|given| !self.scans.contains_key(given)));
         let signal = |&lead: &VariantIndex| match &self.scans[&others(lead)] {
-            Some(scan) => Signal { lead, credible_set: self.credible_set(scan) },
-            None => without_set(lead),
+            Ok(scan) => Signal { lead, credible_set: self.credible_set(scan) },
+            Err(_) => without_set(lead),
         };
         if missing.is_empty() { Ok(leads.iter().map(signal).collect()) } else { Err(missing) }
     }
@@ -163,10 +200,13 @@ impl Region {
         signals: &[Signal],
         name: impl Fn(VariantIndex) -> String,
     ) -> Vec<String> {
-        let lacks_a_set = signals.iter().any(|signal| signal.credible_set.is_empty());
+        let obstacles = BTreeSet::from_iter(self.scans.values().filter_map(|it| it.as_ref().err()));
         let caveats = [
             (self.is_mhc, "is in the MHC, so it has only its lead"),
-            (lacks_a_set && !self.is_mhc, "is unfinished, because the sites refused a scan"),
+            (
+                self.lacks_rows && obstacles.is_empty(),
+                "was searched without some variants, which a conditional scan withheld",
+            ),
             (signals.len() == MAX_SIGNALS, "may have more signals than the ten that are sought"),
             (
                 self.has_low_call_rate,
@@ -178,7 +218,9 @@ impl Region {
             let (lead, earlier) = (name(lead), name(earlier));
             format!("is conditioned on {earlier} in place of {lead}, as too few people differ")
         });
-        caveats.iter().filter(|it| it.0).map(|it| it.1.into()).chain(substitutes).collect()
+        let unfinished = obstacles.iter().map(|why| format!("is unfinished, because {why}"));
+        let others = caveats.iter().filter(|it| it.0).map(|it| it.1.into());
+        unfinished.chain(others).chain(substitutes).collect()
     }
 
     fn covariate_for(&self, lead: VariantIndex) -> VariantIndex {
@@ -251,7 +293,8 @@ mod tests {
             variants: (0..rows.len() as u32).collect(),
             is_mhc: false,
             has_low_call_rate: false,
-            scans: BTreeMap::from([(Vec::new(), Some(scan(rows)))]),
+            scans: BTreeMap::from([(Vec::new(), Ok(scan(rows)))]),
+            lacks_rows: false,
             substitutes: BTreeMap::new(),
         }
     }
@@ -260,7 +303,7 @@ mod tests {
     fn the_first_of_tied_variants_leads_and_all_are_in_the_set() {
         let mut region = region(&[(5000.0, 1.0); 32]);
         assert_eq!(region.signals(), Err(vec![vec![0]]));
-        region.scans.insert(vec![0], Some(vec![None; 32]));
+        region.scans.insert(vec![0], Ok(vec![None; 32]));
         let credible_set = (0..32).map(|variant| (variant, 1.0 / 32.0)).collect();
         assert_eq!(region.signals(), Ok(vec![Signal { lead: 0, credible_set }]));
     }
@@ -268,7 +311,7 @@ mod tests {
     #[test]
     fn a_proxy_of_an_earlier_signal_is_passed_over() {
         let mut region = region(&[(90.0, 1.0), (80.0, 1.0), (30.0, 1.0)]);
-        region.scans.insert(vec![0], Some(scan(&[(0.0, 99.0), (60.0, 3.2), (30.0, 3.1)])));
+        region.scans.insert(vec![0], Ok(scan(&[(0.0, 99.0), (60.0, 3.2), (30.0, 3.1)])));
         assert_eq!(region.signals(), Err(vec![vec![0, 2]]));
     }
 
@@ -277,7 +320,7 @@ mod tests {
         let mut region = region(&[(90.0, 1.0), (80.0, 1.0)]);
         assert!(region.substitute(0, 1) && !region.substitute(1, 0));
         assert_eq!(region.signals(), Err(vec![vec![1]]));
-        region.scans.insert(vec![1], None);
+        region.add_refusal(vec![1]);
         assert_eq!(region.signals(), Ok(vec![Signal { lead: 0, credible_set: Vec::new() }]));
     }
 }

@@ -55,8 +55,7 @@ pub(crate) async fn describe(
                 continue;
             }
             let found = rows(&mut client, &scan.id, list, &region.variants).await?;
-            let estimates = (0..found.list.len()).map(|place| found.estimate(place));
-            region.scans.insert(given, Some(estimates.collect()));
+            region.add_scan(given, |place, _| found.get(place));
         }
     };
     let member = |&(number, pip): &(VariantIndex, f64)| json!({ "number": number, "id": list.get(number).id_or_position(), "pip": pip });

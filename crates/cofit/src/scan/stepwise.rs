@@ -173,11 +173,9 @@ impl Search<'_> {
                 self.id
             ));
         }
-        let region = &mut self.regions[step.region];
-        let estimates = (0..).zip(&region.variants).map(|(place, &variant)| {
-            rows.estimate(if rows.whole_list.is_some() { place } else { variant })
+        self.regions[step.region].add_scan(step.given, |place, variant| {
+            rows.get(if rows.whole_list.is_some() { place } else { variant })
         });
-        region.scans.insert(step.given, Some(estimates.collect()));
         Ok(())
     }
 

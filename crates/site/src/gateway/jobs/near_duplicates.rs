@@ -2,7 +2,8 @@
 //!
 //! A conditional scan opens each variant's product with the conditioning one. The difference of two such
 //! scans is a sum over the people in whom their conditioning variants differ, so those people must pass
-//! the carrier filter. Of two variants, the one that entered the history first stays usable.
+//! the carrier filter. Of two variants, the one that entered the history first stays usable. One that fails the
+//! filter itself was refused before any product was opened, so it stands in nobody's way.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,6 +12,7 @@ use cofit_core::{CHUNK_VARIANTS, NamedVariant, Policy, SecureSum, VariantIndex};
 use cofit_disclosure::checks::{ColumnSource, History};
 use cofit_protocol::history::Recipe;
 use cofit_protocol::{ScanRequest, near_duplicate};
+use cofit_regression::DosageCounts;
 
 use super::columns::SiteData;
 use super::site_job::unreadable;
@@ -77,8 +79,8 @@ pub(super) enum Among {
 #[derive(Default)]
 pub(super) struct Comparisons {
     pub pairs: Vec<VariantPair>,
-    /// For each pair, each [`Among`] and each order of the alleles: whether anybody differs, and a capped count.
-    counts: Vec<[[[i64; 2]; 2]; 2]>,
+    /// The [`capped_counts`] of each pair, for each [`Among`].
+    counts: Vec<[[i64; 5]; 2]>,
 }
 
 impl Comparisons {
@@ -111,15 +113,11 @@ impl Comparisons {
                     return Err(unreadable(chunk));
                 }
             };
-            let flipped = Vec::from_iter(earlier.iter().map(|dosage| 2.0 - dosage));
             for place in places {
                 let VariantPair { scan, variant, .. } = &pairs[place];
                 let dosages = data.dosages(variant)?;
                 counts[place] = [Some(&everyone), analysed[scan].as_ref()].map(|people| {
-                    [&earlier, &flipped].map(|other| {
-                        let count = people.and_then(|it| count_differing(dosages, other, it));
-                        [i64::from(count.is_some()), i64::from(count.unwrap_or(0).min(cap))]
-                    })
+                    people.map_or([0; 5], |people| capped_counts(dosages, &earlier, people, cap))
                 });
             }
         }
@@ -141,15 +139,29 @@ impl Comparisons {
         if pairs.is_empty() {
             return refusals;
         }
-        let totals = sum.sum_i64(mine.concat().concat()).await;
-        for (pair, totals) in pairs.iter().zip(totals.chunks(4)) {
-            if totals.chunks(2).any(|order| order[0] > 0 && order[1] < rules.min_carriers.into()) {
+        let totals = sum.sum_i64(mine.concat()).await;
+        let enough = i64::from(rules.min_carriers);
+        for (pair, [carriers, orders @ ..]) in pairs.iter().zip(totals.as_chunks::<5>().0) {
+            if *carriers >= enough && orders.chunks(2).any(|it| it[0] > 0 && it[1] < enough) {
                 let refusal = || near_duplicate::refusal(&pair.variant, &pair.earlier);
                 refusals.entry(pair.scan).or_insert_with(refusal);
             }
         }
         refusals
     }
+}
+
+/// Counts the `earlier` variant's carriers among these `people`, up to `cap`. Then it says for each order
+/// of the alleles whether anybody differs, and how many do, also up to `cap`.
+fn capped_counts(dosages: &[f64], earlier: &[f64], people: &[bool], cap: u32) -> [i64; 5] {
+    let mut theirs = Vec::from_iter(earlier.iter().zip(people).filter(|it| *it.1).map(|it| *it.0));
+    let carriers = DosageCounts::of(&mut theirs).carriers();
+    let flipped = Vec::from_iter(earlier.iter().map(|dosage| 2.0 - dosage));
+    let [same, reversed] = [earlier, &flipped].map(|other| {
+        let count = count_differing(dosages, other, people);
+        [count.is_some().into(), count.unwrap_or(0)]
+    });
+    [carriers, same[0], same[1], reversed[0], reversed[1]].map(|count| count.min(cap).into())
 }
 
 /// Counts the `people` whose two dosages are far apart, or returns `None` if all are the same.

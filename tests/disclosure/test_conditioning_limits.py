@@ -1,0 +1,57 @@
+"""Who counts in the rules for conditioning variants, and which sets of sites are counted."""
+
+import numpy as np
+import pytest
+from e2e.cluster import Cluster
+from known_issues.study import Study, snps, variant_id
+
+from .test_conditioning import WOMEN, assert_refused, outcome
+
+VARIANTS = snps(30)
+FIRST, AT_TWO_SITES, FEW_MISSING, MANY_MISSING, TWIN_IN_WOMEN = VARIANTS[:5]
+NOT_AT_BC, NOT_IN_WOMEN, COMMON = VARIANTS[5:8]
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("conditioning")
+    study = Study(folder, VARIANTS, sites=8)
+    table, at, dosages = study.table, study.at, study.dosages
+    row, first = table.groupby(study.home).cumcount(), dosages[FIRST]
+    table["sex"], table["kept"] = row % 2 + 1, 1 * ~at("abc")
+    table["edited"] = np.where(at("abc"), study.normal(), table.y)
+    three_women = at("abc") & (row == 1)
+    dosages[AT_TWO_SITES] = np.where(at("ab") | three_women, (first + 1) % 3, first)
+    dosages[FEW_MISSING] = np.where(three_women, np.nan, first)
+    dosages[MANY_MISSING] = np.where(row % 25 == 3, np.nan, first)
+    dosages[TWIN_IN_WOMEN] = np.where(three_women | (row % 10 == 0), (first + 1) % 3, first)
+    dosages[NOT_AT_BC] = 1.0 * (~at("bc") & (row % 30 == 5)).to_numpy()
+    dosages[NOT_IN_WOMEN][at("bc") & (table.sex == 2)] = 0
+    with Cluster(study.write(), folder / "state") as cluster:
+        assert outcome(cluster, [FIRST])["state"] == "complete"
+        assert outcome(cluster, [FIRST], *WOMEN)["state"] == "complete"
+        yield cluster
+
+
+def test_the_people_who_differ_may_not_be_nearly_all_at_two_sites(cluster):
+    assert_refused(outcome(cluster, [AT_TWO_SITES]), "too few people")
+
+
+def test_a_missing_call_differs_as_its_mean_fill_would(cluster):
+    assert_refused(outcome(cluster, [FEW_MISSING]), "too few people")
+    assert outcome(cluster, [MANY_MISSING])["state"] == "complete"
+
+
+def test_a_dry_run_does_not_compare_variants_among_the_people_that_it_chooses(cluster):
+    condition = ("--condition", variant_id(TWIN_IN_WOMEN))
+    cluster.run("scan", "submit", "--pheno", "y", *condition, *WOMEN, "--dry-run")
+    assert_refused(outcome(cluster, [TWIN_IN_WOMEN], *WOMEN), "too few people")
+
+
+@pytest.mark.parametrize(
+    "variant, trait, words",
+    [(NOT_IN_WOMEN, "edited", WOMEN), (NOT_AT_BC, "y", ["--keep-if", "kept=1"])],
+)
+def test_three_of_the_sites_that_set_a_scan_apart_must_carry(cluster, variant, trait, words):
+    assert_refused(outcome(cluster, [variant], *words, trait=trait), "too few sites")
+    assert outcome(cluster, [COMMON], *words, trait=trait)["state"] == "complete"

@@ -1,0 +1,71 @@
+"""Where the disclosure rules change a step of the search, no proxy passes for a signal."""
+
+import numpy as np
+import pytest
+from known_issues.study import Study, snps, variant_id
+
+from .cluster import Cluster
+from .test_signals import stepwise
+
+LOCI = [snps(3, chromosome) for chromosome in "1234"]
+
+
+def draw(folder):
+    study = Study(folder, sum(LOCI, snps(60, "9")), people=800)
+    dosages, row, y = study.dosages, np.arange(4000), study.normal()
+
+    lead, second, proxy = LOCI[0]
+    dosages[lead] = 1.0 * (study.at("abc") & (row % 20 == 0))
+    dosages[second] = 1.0 * (study.at("bcde") & (row % 20 == 1))
+    dosages[proxy] = dosages[second] + (row % 60 == 2)
+    y += 1.8 * dosages[lead] + 1.2 * dosages[second]
+
+    lead, earlier, proxy = LOCI[1]
+    dosages[earlier] = np.where(study.at("de"), np.nan, dosages[lead])
+    dosages[proxy] = np.where(row % 10 == 0, dosages[proxy], dosages[lead])
+    y += 0.7 * dosages[lead]
+
+    lead, second, _ = LOCI[2]
+    dosages[lead] = 1.0 * (row % 100 == 3)
+    dosages[second] = dosages[lead] + (row % 250 == 4)
+    y += 4 * dosages[lead] - 2.5 * (row % 250 == 4)
+
+    lead, too_rare, _ = LOCI[3]
+    dosages[lead], dosages[too_rare] = 1.0 * (row % 160 == 5), 1.0 * (row % 320 == 5)
+    y += 3 * dosages[lead]
+
+    study.table["trait"] = y.round(4)
+    return study
+
+
+@pytest.fixture(scope="module")
+def search(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("unfinished")
+    with Cluster(draw(folder).write(), folder / "state") as cluster:
+        for earlier, state in (LOCI[1][1], "complete"), (LOCI[3][1], "refused"):
+            scan = cluster.submit("--pheno", "y", "--condition", variant_id(earlier))
+            assert cluster.outcome(scan)["state"] == state
+        cluster.wait(scan := cluster.submit("--pheno", "trait"))
+        return stepwise(cluster, scan, folder)
+
+
+@pytest.mark.parametrize(
+    "locus, leads, reason",
+    [
+        (1, 1, "a conditional scan withheld an associated variant"),
+        (2, 1, "a lead is still associated given the variant in its place"),
+        (3, 2, "the sites refused a scan"),
+    ],
+)
+def test_the_locus_keeps_only_its_true_leads(search, locus, leads, reason):
+    table, notices = search
+    signals = table[table.LOCUS == str(locus)]
+    assert list(signals.ID) == list(map(variant_id, LOCI[locus - 1][:leads]))
+    assert signals.CREDIBLE_SET.isna().all()
+    assert f"locus {locus} is unfinished, because {reason}" in notices
+
+
+def test_a_variant_that_was_refused_as_too_rare_does_not_block_its_neighbour(search):
+    table, notices = search
+    assert list(table.CREDIBLE_SET[table.LOCUS == "4"]) == [variant_id(LOCI[3][0])]
+    assert "locus 4" not in notices

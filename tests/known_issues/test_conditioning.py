@@ -1,0 +1,103 @@
+"""What the rules for conditioning variants miss, and what they refuse without need."""
+
+import numpy as np
+import pandas as pd
+from e2e.test_signals import stepwise
+
+from .marker import known_issue, require
+from .study import Study, snps, variant_id
+from .test_disclosure import STANDARD
+
+VARIANTS = snps(30)
+ONE, OTHER, THIRD = VARIANTS[:3]
+ROW, PERSON = np.arange(1500), 10
+
+
+def products_with(cluster, variant, traits, *words):
+    """Returns each variant's sum of products with `variant`. It uses only the published rows, and
+    the variance of the analysed people's `traits`, which the null model has."""
+    plain, conditioned = (
+        pd.read_csv(cluster.scan("--pheno", "y", *words, *more), sep="\t", index_col="ID")
+        for more in ([], ["--condition", variant_id(variant)])
+    )
+
+    def score(rows, squares, columns):
+        return rows.BETA * squares / ((rows.N - columns) * rows.SE**2 + rows.BETA**2)
+
+    lead, squares = plain.loc[variant_id(variant)], traits.var() * (len(traits) - 1)
+    left = squares - lead.BETA * score(lead, squares, 2)
+    centred = (score(plain, squares, 2) - score(conditioned, left, 3)) / lead.BETA
+    return (centred + 4 * lead.N * lead.ALT_FREQ * plain.ALT_FREQ).to_numpy()
+
+
+def require_hidden(study, guesses, people):
+    truth = [study.dosages[variant][people].sum() for variant in VARIANTS]
+    shown = (abs(guesses - truth) < 0.05).sum()
+    require(shown < 25, f"{shown} of 30 genotypes are shown")
+
+
+def state(cluster, variant, *words, trait="y"):
+    scan = cluster.submit("--pheno", trait, "--condition", variant_id(variant), *words)
+    return cluster.outcome(scan)["state"]
+
+
+@known_issue("no scan counts the carriers of a conditioning variant by whom two scans differ")
+def test_a_stratum_does_not_show_the_genotypes_of_three_other_carriers(start, tmp_path):
+    study = Study(tmp_path, VARIANTS)
+    study.table["sex"] = ROW % 2 + 1
+    study.dosages[ONE] = 1.0 * ((ROW % 50 == 1) | (ROW % 600 == 0))
+    study.table["y"] += study.dosages[ONE]
+    cluster, y = start(study.write(), STANDARD), study.table.y
+    women = products_with(cluster, ONE, y[1::2], "--stratum", "sex=2")
+    require_hidden(study, products_with(cluster, ONE, y) - women, ROW % 600 == 0)
+
+
+@known_issue("conditioning variants are compared only in pairs")
+def test_three_conditioning_variants_do_not_show_one_persons_genotypes(start, tmp_path):
+    study = Study(tmp_path, VARIANTS)
+    dosages = study.dosages
+    dosages[ONE], dosages[OTHER] = 1.0 * (ROW % 10 == 1), 1.0 * (ROW % 10 == 2)
+    dosages[THIRD] = dosages[ONE] + dosages[OTHER] + (ROW == PERSON)
+    study.table["y"] += dosages[THIRD]
+    cluster = start(study.write(), STANDARD)
+    one, other, both = (products_with(cluster, it, study.table.y) for it in VARIANTS[:3])
+    require_hidden(study, both - one - other, ROW == PERSON)
+
+
+@known_issue("tested variants are not compared with each other")
+def test_two_conditioned_rows_do_not_show_one_persons_genotype_at_the_lead(start, tmp_path):
+    study = Study(tmp_path, VARIANTS)
+    dosages, leads = study.dosages, VARIANTS[2:8]
+    dosages[ONE][PERSON] = 0
+    dosages[OTHER] = dosages[ONE] + (ROW == PERSON)
+    study.table["y"] += sum(dosages[lead] for lead in leads) / 2
+    cluster = start(study.write(), STANDARD)
+    guesses = [np.diff(products_with(cluster, lead, study.table.y))[0] for lead in leads]
+    truth = [dosages[lead][PERSON] for lead in leads]
+    require(not np.allclose(guesses, truth, atol=0.05), "six genotypes of one person are shown")
+
+
+@known_issue("a variant counts as earlier once it is admitted, although its plan refuses it")
+def test_a_variant_that_was_refused_for_its_sites_does_not_block_its_neighbour(start, tmp_path):
+    study = Study(tmp_path, VARIANTS)
+    study.table["centre"] = np.where(study.at("abc"), 7, 5)
+    study.dosages[ONE] = 1.0 * (~study.at("a") & (ROW % 20 == 1))
+    study.dosages[OTHER] = study.dosages[ONE] + (ROW % 300 < 1)
+    cluster = start(study.write(), STANDARD)
+    assert state(cluster, ONE, "--covar", "centre") == "refused"
+    require(state(cluster, OTHER, "--covar", "centre") == "complete", "both variants are refused")
+
+
+@known_issue("a withheld variant stops the search only if it is associated without conditioning")
+def test_a_set_is_not_given_without_a_withheld_variant_that_the_lead_masks(start, tmp_path):
+    study = Study(tmp_path, VARIANTS, people=800)
+    dosages, row = study.dosages, np.arange(4000)
+    dosages[OTHER] = 1.0 * (study.at("bcde") & (row % 10 == 0))
+    dosages[ONE] = 1.0 * (study.at("abc") & (row % 5 == 0))
+    dosages[THIRD] = dosages[OTHER] + (row % 50 == 1)
+    study.table["y"] += 2 * dosages[ONE] - 0.8 * dosages[OTHER]
+    cluster = start(study.write(), STANDARD)
+    cluster.wait(scan := cluster.submit("--pheno", "y"))
+    table, notices = stepwise(cluster, scan, tmp_path)
+    assert "withheld" in notices
+    require(variant_id(THIRD) not in list(table.CREDIBLE_SET), "a proxy is alone in its set")
