@@ -9,7 +9,7 @@ from .test_conditioning import WOMEN, assert_refused, outcome
 
 VARIANTS = snps(30)
 FIRST, AT_TWO_SITES, FEW_MISSING, MANY_MISSING, TWIN_IN_WOMEN = VARIANTS[:5]
-NOT_AT_BC, NOT_IN_WOMEN, COMMON = VARIANTS[5:8]
+NOT_AT_BC, NOT_IN_WOMEN, COMMON, ONE, OTHER = VARIANTS[5:10]
 
 
 @pytest.fixture(scope="module")
@@ -27,6 +27,8 @@ def cluster(tmp_path_factory):
     dosages[TWIN_IN_WOMEN] = np.where(three_women | (row % 10 == 0), (first + 1) % 3, first)
     dosages[NOT_AT_BC] = 1.0 * (~at("bc") & (row % 30 == 5)).to_numpy()
     dosages[NOT_IN_WOMEN][at("bc") & (table.sex == 2)] = 0
+    dosages[OTHER] = np.where(three_women | (row % 10 == 0), (dosages[ONE] + 1) % 3, dosages[ONE])
+    table["lacked"] = np.where(table.index < 40, np.nan, study.normal())
     with Cluster(study.write(), folder / "state") as cluster:
         assert outcome(cluster, [FIRST])["state"] == "complete"
         assert outcome(cluster, [FIRST], *WOMEN)["state"] == "complete"
@@ -46,6 +48,17 @@ def test_a_dry_run_does_not_compare_variants_among_the_people_that_it_chooses(cl
     condition = ("--condition", variant_id(TWIN_IN_WOMEN))
     cluster.run("scan", "submit", "--pheno", "y", *condition, *WOMEN, "--dry-run")
     assert_refused(outcome(cluster, [TWIN_IN_WOMEN], *WOMEN), "too few people")
+
+
+def test_a_held_scan_does_not_let_two_variants_both_come_first(cluster, tmp_path):
+    one, other = variant_id(ONE), variant_id(OTHER)
+    lines = [f"held,lacked,{one},", f"everyone,y,{other},", f"women,y,{one},sex=2"]
+    (tmp_path / "scans.csv").write_text("\n".join(["name,pheno,condition,stratum", *lines]))
+    listed = cluster.run("study", "submit", tmp_path / "scans.csv", "--name", "order").stdout
+    held, everyone, women = (cluster.outcome(line.split()[0]) for line in listed.splitlines())
+    assert (held["state"], everyone["state"]) == ("held", "complete")
+    assert_refused(women, f"too few people from {other}")
+    assert outcome(cluster, [OTHER], *WOMEN)["state"] == "complete"
 
 
 @pytest.mark.parametrize(

@@ -144,7 +144,8 @@ pub(super) async fn decide(
         matches!(verdict, Some(CheckVerdict::Admitted(_)))
             && !applicants[place].scan.request.dry_run
     };
-    refusals.extend(comparisons.refusals(site, Among::Analysed, will_run, sum).await);
+    refusals
+        .extend(comparisons.refusals(site, Among::Analysed(&history, &data), will_run, sum).await);
 
     let mut decisions = Vec::new();
     for (place, (applicant, checked)) in applicants.into_iter().zip(prepared).enumerate() {

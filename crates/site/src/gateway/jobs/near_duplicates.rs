@@ -32,6 +32,8 @@ pub(super) struct VariantPair {
     scan: usize,
     variant: NamedVariant,
     earlier: NamedVariant,
+    /// Whether the job names `variant` before `earlier`, which then comes first only if that scan is not admitted.
+    is_reversed: bool,
 }
 
 /// Returns whether the rule is in force. The strict policy has the distance check instead.
@@ -40,26 +42,37 @@ pub(super) fn applies(site: &GatewayState) -> bool {
     rules.policy == Policy::Standard && rules.min_carriers > 0
 }
 
+/// Lists the conditioning variants of the `history`, in the order in which they entered it.
+fn conditioning_variants(history: &History, data: &SiteData) -> Vec<NamedVariant> {
+    let recipes = history.recipes().filter_map(|recipe| Recipe::from_stored(recipe).ok());
+    let recipes = recipes.filter(|recipe| recipe.list == Some(data.manifest.list));
+    let known = recipes.flat_map(|recipe| recipe.model.analysis().conditioning.clone());
+    let mut seen = BTreeSet::new();
+    Vec::from_iter(known.filter(|named| seen.insert(named.variant)))
+}
+
 /// Lists the pairs to compare for these numbered `scans`. The sites must have agreed on the `history`.
 pub(super) fn pairs<'a>(
     history: &History,
     data: &SiteData,
     scans: impl Iterator<Item = (usize, &'a ScanRequest)>,
 ) -> Vec<VariantPair> {
-    let recipes = history.recipes().filter_map(|recipe| Recipe::from_stored(recipe).ok());
-    let recipes = recipes.filter(|recipe| recipe.list == Some(data.manifest.list));
-    let known = recipes.flat_map(|recipe| recipe.model.analysis().conditioning.clone());
-    let mut seen = BTreeSet::new();
-    let mut known = Vec::from_iter(known.filter(|named| seen.insert(named.variant)));
+    let mut known = conditioning_variants(history, data);
+    let recorded = known.len();
     let window = MIN_WINDOW_VARIANTS.max(data.manifest.variants / MAX_WINDOW_COUNT);
     let mut pairs = Vec::new();
     for (scan, request) in scans {
         let known_before = known.len();
         for named in &request.analysis.conditioning {
-            let earlier = known.iter().take_while(|it| it.variant != named.variant);
-            let near = earlier.filter(|it| it.variant.abs_diff(named.variant) <= window).cloned();
-            pairs.extend(near.map(|earlier| VariantPair { scan, variant: named.clone(), earlier }));
-            known.extend(known.iter().all(|it| it.variant != named.variant).then(|| named.clone()));
+            let own = place_in(&known, named);
+            for (place, earlier) in known.iter().enumerate() {
+                let may_be_earlier = place < own || place > own && own >= recorded;
+                if may_be_earlier && earlier.variant.abs_diff(named.variant) <= window {
+                    let (variant, earlier) = (named.clone(), earlier.clone());
+                    pairs.push(VariantPair { scan, variant, earlier, is_reversed: place > own });
+                }
+            }
+            known.extend((own == known.len()).then(|| named.clone()));
         }
         if request.dry_run {
             known.truncate(known_before);
@@ -68,11 +81,16 @@ pub(super) fn pairs<'a>(
     pairs
 }
 
+/// Returns the place of `named` among `variants`, or their number if it is not one of them.
+fn place_in(variants: &[NamedVariant], named: &NamedVariant) -> usize {
+    variants.iter().take_while(|it| it.variant != named.variant).count()
+}
+
 /// The people among whom two variants are compared.
-#[derive(Clone, Copy)]
-pub(super) enum Among {
+pub(super) enum Among<'a> {
     Everyone,
-    Analysed,
+    /// Those whom a scan analyses. The history must have the job's admitted scans by now.
+    Analysed(&'a History, &'a SiteData),
 }
 
 /// This site's part in the comparison of some pairs, which no round has opened yet.
@@ -129,12 +147,20 @@ impl Comparisons {
     pub(super) async fn refusals(
         &self,
         site: &GatewayState,
-        among: Among,
+        among: Among<'_>,
         is_tested: impl Fn(usize) -> bool,
         sum: &mut impl SecureSum,
     ) -> BTreeMap<usize, String> {
-        let tested = self.pairs.iter().zip(&self.counts).filter(|(pair, _)| is_tested(pair.scan));
-        let (pairs, mine): (Vec<_>, Vec<_>) = tested.map(|it| (it.0, it.1[among as usize])).unzip();
+        let (among, order) = match among {
+            Among::Everyone => (0, Vec::new()),
+            Among::Analysed(..) if self.pairs.is_empty() => return BTreeMap::new(),
+            Among::Analysed(history, data) => (1, conditioning_variants(history, data)),
+        };
+        let tested = self.pairs.iter().zip(&self.counts).filter(|(pair, _)| {
+            let came_first = || place_in(&order, &pair.earlier) < place_in(&order, &pair.variant);
+            is_tested(pair.scan) && (!pair.is_reversed || came_first())
+        });
+        let (pairs, mine): (Vec<_>, Vec<_>) = tested.map(|it| (it.0, it.1[among])).unzip();
         let (rules, mut refusals) = (&site.charter().rules, BTreeMap::new());
         if pairs.is_empty() {
             return refusals;
