@@ -7,6 +7,7 @@ from known_issues.study import Study, snps, variant_id
 
 VARIANTS = snps(30)
 FIRST, TWIN, FLIPPED, COPY, TWIN_IN_WOMEN, ONE, OTHER, NOT_IN_FIRST, NOT_IN_WOMEN = VARIANTS[:9]
+RARE_IN_SECOND = VARIANTS[9]
 WOMEN = ("--stratum", "sex=2")
 
 
@@ -29,6 +30,8 @@ def cluster(tmp_path_factory):
     dosages[TWIN_IN_WOMEN] = changed(FIRST, three_women | (row % 10 == 0))
     dosages[NOT_IN_FIRST][at("bc")] = 0
     dosages[NOT_IN_WOMEN][at("ghij") & (table.sex == 2)] = 0
+    dosages[RARE_IN_SECOND][at("ghij")] = 0
+    table["in_first"] = 1 * at("abcde")
     with Cluster(study.write(), folder / "state") as cluster:
         assert cluster.status()["groups"] == [list("abcde"), list("fghij")]
         assert outcome(cluster, [FIRST])["state"] == "complete"
@@ -76,3 +79,9 @@ def test_a_variant_needs_carriers_at_three_sites_of_each_set(cluster, variant, t
     assert_refused(outcome(cluster, [variant], *words, trait=trait), "too few sites")
     assert outcome(cluster, [VARIANTS[20]], *words, trait=trait)["state"] == "complete"
     assert outcome(cluster, [variant])["state"] == "complete"
+
+
+def test_a_variant_needs_carriers_at_three_sites_of_a_group_that_is_left_out(cluster):
+    first_group = ("--keep-if", "in_first=1")
+    assert_refused(outcome(cluster, [RARE_IN_SECOND], *first_group), "too few sites")
+    assert outcome(cluster, [VARIANTS[20]], *first_group)["state"] == "complete"

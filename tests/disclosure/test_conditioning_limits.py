@@ -3,13 +3,13 @@
 import numpy as np
 import pytest
 from e2e.cluster import Cluster
-from known_issues.study import Study, snps, variant_id
+from known_issues.study import FIELDS, Study, snps, variant_id, write_records
 
 from .test_conditioning import WOMEN, assert_refused, outcome
 
 VARIANTS = snps(30)
 FIRST, AT_TWO_SITES, FEW_MISSING, MANY_MISSING, TWIN_IN_WOMEN = VARIANTS[:5]
-NOT_AT_BC, NOT_IN_WOMEN, COMMON, ONE, OTHER = VARIANTS[5:10]
+NOT_AT_BC, NOT_IN_WOMEN, COMMON, ONE, OTHER, BLURRED = VARIANTS[5:11]
 
 
 @pytest.fixture(scope="module")
@@ -29,7 +29,15 @@ def cluster(tmp_path_factory):
     dosages[NOT_IN_WOMEN][at("bc") & (table.sex == 2)] = 0
     dosages[OTHER] = np.where(three_women | (row % 10 == 0), (dosages[ONE] + 1) % 3, dosages[ONE])
     table["lacked"] = np.where(table.index < 40, np.nan, study.normal())
-    with Cluster(study.write(), folder / "state") as cluster:
+    dosages[BLURRED] = np.where(three_women, (first + 1) % 3, abs(first - 0.01))
+    for site in study.sites:
+        cells = {
+            variant: ["." if np.isnan(dosage) else f"{dosage:g}" for dosage in values[at(site)]]
+            for variant, values in dosages.items()
+        }
+        path = study.file("genotypes.vcf.gz", site)
+        write_records(path, study.ids(site), cells, {"DS": FIELDS["DS"]})
+    with Cluster(study.write(own_genotypes=study.sites), folder / "state") as cluster:
         assert outcome(cluster, [FIRST])["state"] == "complete"
         assert outcome(cluster, [FIRST], *WOMEN)["state"] == "complete"
         yield cluster
@@ -37,6 +45,10 @@ def cluster(tmp_path_factory):
 
 def test_the_people_who_differ_may_not_be_nearly_all_at_two_sites(cluster):
     assert_refused(outcome(cluster, [AT_TWO_SITES]), "too few people")
+
+
+def test_small_differences_of_dosage_do_not_count(cluster):
+    assert_refused(outcome(cluster, [BLURRED]), "too few people")
 
 
 def test_a_missing_call_differs_as_its_mean_fill_would(cluster):
