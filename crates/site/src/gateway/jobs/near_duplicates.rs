@@ -112,19 +112,27 @@ impl Comparisons {
     ) -> Result<Self, DeclineReason> {
         let everyone = Vec::from_iter(data.withdrawn().iter().map(|has_withdrawn| !has_withdrawn));
         let mut by_earlier = BTreeMap::<VariantIndex, Vec<usize>>::new();
-        let mut analysed = BTreeMap::new();
+        // The steps of a search all analyse the same people, so each set is kept and summarised once.
+        let (mut sets, mut analysed) = (vec![everyone], BTreeMap::new());
         for (place, pair) in pairs.iter().enumerate() {
             by_earlier.entry(pair.earlier.variant).or_default().push(place);
             // The checks fail a scan whose columns cannot be computed, so its counts are never used.
             analysed.entry(pair.scan).or_insert_with(|| {
-                let columns = data.columns_without(recipe(pair.scan)?, data.withdrawn());
-                columns.map(|it| it.analysed).ok()
+                let people =
+                    data.columns_without(recipe(pair.scan)?, data.withdrawn()).ok()?.analysed;
+                let set = sets.iter().take_while(|known| **known != people).count();
+                sets.extend((set == sets.len()).then_some(people));
+                Some(set)
             });
         }
         let cap = site.charter().rules.carriers_counted_per_site();
         let mut counts = vec![Default::default(); pairs.len()];
+        let mut summaries = BTreeMap::new();
+        let mut summary = |variant: VariantIndex, dosages: &[f64], set: usize| {
+            *summaries.entry((variant, set)).or_insert_with(|| Summary::of(dosages, &sets[set]))
+        };
         for (earlier, places) in by_earlier {
-            let earlier = tokio::select! {
+            let theirs = tokio::select! {
                 biased;
                 dosages = site.pool.dosages(&data.manifest, earlier) => dosages,
                 chunk = site.pool.unreadable_chunk(|chunk| chunk == earlier / CHUNK_VARIANTS) => {
@@ -134,8 +142,11 @@ impl Comparisons {
             for place in places {
                 let VariantPair { scan, variant, .. } = &pairs[place];
                 let dosages = data.dosages(variant)?;
-                counts[place] = [Some(&everyone), analysed[scan].as_ref()].map(|people| {
-                    people.map_or([0; 5], |people| capped_counts(dosages, &earlier, people, cap))
+                counts[place] = [Some(0), analysed[scan]].map(|set| {
+                    let Some(set) = set else { return [0; 5] };
+                    let both =
+                        [summary(variant.variant, dosages, set), summary(earlier, &theirs, set)];
+                    capped_counts([dosages, &theirs], both, &sets[set], cap)
                 });
             }
         }
@@ -177,38 +188,45 @@ impl Comparisons {
     }
 }
 
-/// Counts the `earlier` variant's carriers among these `people`, up to `cap`. Then it says for each order
-/// of the alleles whether anybody differs, and how many do, also up to `cap`.
-fn capped_counts(dosages: &[f64], earlier: &[f64], people: &[bool], cap: u32) -> [i64; 5] {
-    let mut theirs = Vec::from_iter(earlier.iter().zip(people).filter(|it| *it.1).map(|it| *it.0));
-    let carriers = DosageCounts::of(&mut theirs).carriers();
-    let flipped = Vec::from_iter(earlier.iter().map(|dosage| 2.0 - dosage));
-    let [same, reversed] = [earlier, &flipped].map(|other| {
-        let count = count_differing(dosages, other, people);
-        [count.is_some().into(), count.unwrap_or(0)]
-    });
-    [carriers, same[0], same[1], reversed[0], reversed[1]].map(|count| count.min(cap).into())
+/// A variant's mean dosage and number of carriers, among some of this site's people.
+#[derive(Clone, Copy)]
+struct Summary {
+    mean: f64,
+    carriers: u32,
 }
 
-/// Counts the `people` whose two dosages are far apart, or returns `None` if all are the same.
+impl Summary {
+    fn of(dosages: &[f64], people: &[bool]) -> Self {
+        let mut theirs =
+            Vec::from_iter(dosages.iter().zip(people).filter(|it| *it.1).map(|it| *it.0));
+        let counts = DosageCounts::of(&mut theirs);
+        Self { mean: counts.dosage / f64::from(counts.called), carriers: counts.carriers() }
+    }
+}
+
+/// Counts the second variant's carriers among these `people`, up to `cap`. Then it says for each order
+/// of its alleles whether anybody differs, and in how many the two dosages are far apart, also up to `cap`.
 ///
 /// A missing dosage is taken as the other variant's mean at this site. If the two are nearly identical,
 /// that is close to the pooled mean that will replace it, which is not known yet.
-fn count_differing(one: &[f64], other: &[f64], people: &[bool]) -> Option<u32> {
-    let pairs = || one.iter().zip(other).zip(people).filter(|it| *it.1).map(|((&a, &b), _)| [a, b]);
-    if pairs().all(|[a, b]| a == b || a.is_nan() && b.is_nan()) {
-        return None;
-    }
-    let means = [0, 1].map(|side| {
-        let called = pairs().map(|pair| pair[side]).filter(|dosage| !dosage.is_nan());
-        let (total, count) =
-            called.fold((0.0, 0.0), |(total, count), it| (total + it, count + 1.0));
-        total / count
+fn capped_counts(
+    dosages: [&[f64]; 2],
+    [one, other]: [Summary; 2],
+    people: &[bool],
+    cap: u32,
+) -> [i64; 5] {
+    let [same, reversed] = [false, true].map(|is_reversed| {
+        let orient = |dosage: f64| if is_reversed { 2.0 - dosage } else { dosage };
+        let pairs = dosages[0].iter().zip(dosages[1]).zip(people).filter(|it| *it.1);
+        let pairs = pairs.map(|((&a, &b), _)| (a, orient(b)));
+        let are_equal = pairs.clone().all(|(a, b)| a == b || a.is_nan() && b.is_nan());
+        let differences = pairs.map(|(a, b)| match (a.is_nan(), b.is_nan()) {
+            (true, _) => b - orient(other.mean),
+            (_, true) => a - one.mean,
+            _ => a - b,
+        });
+        let far_apart = differences.filter(|it| it.abs() >= MIN_DOSAGE_DIFFERENCE);
+        [i64::from(!are_equal), far_apart.take(cap as usize).count() as i64]
     });
-    let differences = pairs().map(|[a, b]| match (a.is_nan(), b.is_nan()) {
-        (true, _) => b - means[1],
-        (_, true) => a - means[0],
-        _ => a - b,
-    });
-    Some(differences.filter(|it| it.abs() >= MIN_DOSAGE_DIFFERENCE).count() as u32)
+    [other.carriers.min(cap).into(), same[0], same[1], reversed[0], reversed[1]]
 }
