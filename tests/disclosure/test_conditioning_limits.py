@@ -56,6 +56,11 @@ def test_a_missing_call_differs_as_its_mean_fill_would(cluster):
     assert outcome(cluster, [MANY_MISSING])["state"] == "complete"
 
 
+def test_a_dry_run_compares_variants_among_everyone(cluster):
+    words = ("--pheno", "y", "--condition", variant_id(BLURRED), "--dry-run")
+    assert "too few people" in cluster.run("scan", "submit", *words, check=False).stderr
+
+
 def test_a_dry_run_does_not_compare_variants_among_the_people_that_it_chooses(cluster):
     condition = ("--condition", variant_id(TWIN_IN_WOMEN))
     cluster.run("scan", "submit", "--pheno", "y", *condition, *WOMEN, "--dry-run")
