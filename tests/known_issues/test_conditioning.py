@@ -101,3 +101,15 @@ def test_a_set_is_not_given_without_a_withheld_variant_that_the_lead_masks(start
     table, notices = stepwise(cluster, scan, tmp_path)
     assert "withheld" in notices
     require(variant_id(THIRD) not in list(table.CREDIBLE_SET), "a proxy is alone in its set")
+
+
+@known_issue("the search takes a difference in the last digit of CHISQ as real", strict=False)
+def test_exact_copies_of_a_variant_are_tied_in_a_logistic_scan(start, tmp_path):
+    copies = snps(100)
+    study = Study(tmp_path, copies + snps(30, "2"), people=2000)
+    study.dosages.update(dict.fromkeys(copies, study.dosages[ONE]))
+    study.table["ill"] = 1 * (study.table.y + 0.25 * study.dosages[ONE] > 0.5)
+    cluster = start(study.write(), STANDARD)
+    cluster.wait(scan := cluster.submit("--pheno", "ill", "--covar", "age"))
+    (probabilities,) = stepwise(cluster, scan, tmp_path)[0].PIP.str.split(",")
+    require(probabilities == ["0.010000"] * 100, f"the copies have {sorted(set(probabilities))}")
