@@ -111,7 +111,9 @@ def pooled_signals(study, trait, region):
 def assert_same_signals(table, expected):
     for row, (lead, members, pips) in zip(table.itertuples(), expected, strict=True):
         assert (row.ID, row.CREDIBLE_SET.split(",")) == (lead, members)
-        assert list(map(float, row.PIP.split(","))) == pytest.approx(pips, abs=1e-4)
+        # A logistic CHISQ is promised only to 1e-4 of its size, and half its error enters the odds.
+        tolerance = 1e-4 if row.METHOD == "OLS" else 1e-3
+        assert list(map(float, row.PIP.split(","))) == pytest.approx(pips, abs=tolerance)
 
 
 @pytest.mark.parametrize("trait", ["y", "ill"])
