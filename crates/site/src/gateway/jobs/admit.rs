@@ -110,9 +110,10 @@ pub(super) async fn decide(
     let mut comparisons = Comparisons::default();
     let (mut history, must_wait) = loop {
         let (history, must_wait) = run.history_and_vote(lacks_earlier_scans, sum).await?;
-        let pairs = (compares_variants && !must_wait)
-            .then(|| near_duplicates::pairs(&history, &data, requests()))
-            .unwrap_or_default();
+        let pairs = match compares_variants && !must_wait {
+            true => near_duplicates::pairs(&history, &data, requests()),
+            false => Vec::new(),
+        };
         if pairs == comparisons.pairs {
             break (history, must_wait);
         }
