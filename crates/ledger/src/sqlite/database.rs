@@ -155,9 +155,11 @@ pub(super) fn connect(path: &Path) -> Result<Connection> {
     // another ledger.
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
     wait_for_locks(&mut connection)?;
+    // Without `temp_store`, each statement that fires a trigger copies its pages to a file in /tmp.
     connection.execute_batch(
         "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA recursive_triggers = ON;
-         PRAGMA cell_size_check = ON; PRAGMA journal_size_limit = 67108864",
+         PRAGMA cell_size_check = ON; PRAGMA journal_size_limit = 67108864;
+         PRAGMA temp_store = MEMORY",
     )?;
     if check_version(&connection)? < SCHEMA_VERSION {
         let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
