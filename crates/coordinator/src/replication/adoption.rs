@@ -1,15 +1,14 @@
 //! Makes the database contain the log that an election has chosen.
 //!
 //! An empty or old database gets the entries that it lacks. A forked or damaged one is set aside
-//! first. Nothing is written before the entries are known to lead to a position that a coordinator
-//! signed, so a site cannot add any of its own.
+//! first.
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use cofit_core::{LedgerPosition, LogEntry, SiteName, SiteSet};
+use cofit_core::{LedgerPosition, SiteSet};
 use cofit_ledger::LedgerError;
-use cofit_protocol::log::{MAX_PIECE_BYTES, Piece};
+use cofit_protocol::log::MAX_PIECE_BYTES;
 use cofit_protocol::{LedgerGeneration, WitnessedPosition};
 use cofit_replication::{Status, Term};
 use tokio::time::{Instant, sleep};
@@ -27,12 +26,6 @@ const FAULT_MEMORY: Duration = Duration::from_secs(60);
 /// How long a replaced leader can go on answering from its own database. Its links may look alive for
 /// [`MAX_SILENCE`], and its last look at them holds for as long again.
 const HAND_OVER_TIME: Duration = MAX_SILENCE.saturating_mul(2);
-/// How long a site may take over one piece: first briefly, and then for long enough to send the
-/// largest entry at 1 Mbit/s.
-const FETCH_LIMITS: [Duration; 2] = [Duration::from_secs(15), Duration::from_secs(300)];
-/// The most bytes of fetched entries that wait in memory until the whole log has been checked. The
-/// rest is fetched again afterwards.
-const MAX_BUFFERED_BYTES: usize = 256 << 20;
 
 /// What is known about damage to the database.
 #[derive(Default)]
@@ -46,14 +39,6 @@ impl Damage {
     pub(super) fn is_found(&self) -> bool {
         self.error.is_some()
     }
-}
-
-/// A part of a site's log that has been checked.
-struct CheckedPiece {
-    after: LedgerPosition,
-    end: LedgerPosition,
-    /// The entries, if there was room to keep them.
-    entries: Option<Vec<LogEntry>>,
 }
 
 impl Replicator<'_> {
@@ -135,7 +120,7 @@ impl Replicator<'_> {
         Ok(())
     }
 
-    async fn set_aside(&mut self, reason: &str) -> Result<(), LedgerError> {
+    pub(super) async fn set_aside(&mut self, reason: &str) -> Result<(), LedgerError> {
         let view = &self.coordinator.view;
         view.set_status(LedgerStatus::Unverified);
         let place = view.ledger.set_aside().await?;
@@ -272,88 +257,5 @@ impl Replicator<'_> {
         view.catch_up().await?;
         view.registry.borrow().accepted_losses.last().inspect(|loss| tracing::error!("{loss}"));
         Ok(approved.is_none())
-    }
-
-    /// Makes the database end at `target`, and returns whether one of `sites` had the entries. The
-    /// database's first `keep` entries must be among them.
-    async fn refill(
-        &mut self,
-        target: LedgerPosition,
-        sites: &SiteSet,
-        keep: u64,
-    ) -> Result<bool, LedgerError> {
-        let (view, began) = (&self.coordinator.view, Instant::now());
-        let obstacle =
-            format!("is fetching the ledger's {} entries from the sites", target.sequence);
-        self.coordinator.replication.set_obstacle(obstacle);
-        for limit in FETCH_LIMITS {
-            for site in sites.iter() {
-                if self.refill_from(site, target, keep, limit).await? {
-                    let (entries, seconds) = (target.sequence, began.elapsed().as_secs_f64());
-                    tracing::warn!(%site, entries, seconds, "refilled the ledger's log");
-                    return view.catch_up().await.map(|()| true);
-                }
-            }
-        }
-        Ok(false)
-    }
-
-    async fn refill_from(
-        &mut self,
-        site: &SiteName,
-        target: LedgerPosition,
-        keep: u64,
-        limit: Duration,
-    ) -> Result<bool, LedgerError> {
-        let ledger = &self.coordinator.view.ledger;
-        // A replaced database primary would also lack entries, but cannot commit a write.
-        let own = ledger.confirm(0).await?.head;
-        let shared = own.sequence.min(target.sequence);
-        let Some(theirs) = self.fetch(site, (shared, shared), limit).await else {
-            return Ok(false);
-        };
-        let base = if theirs.after == own { own } else { LedgerPosition::default() };
-        let kept = ledger.position_at(keep).await?.unwrap_or_default();
-        let Some(pieces) = self.check_log(site, [base, kept, target], limit).await else {
-            return Ok(false);
-        };
-        if base != own {
-            self.set_aside("the ledger has entries that the sites' log does not have").await?;
-        }
-        for CheckedPiece { after, end, entries } in pieces {
-            let entries = match entries {
-                Some(entries) => entries,
-                None => match self.fetch(site, (after.sequence, end.sequence), limit).await {
-                    Some(piece) if piece.after == after && piece.end() == end => piece.entries,
-                    _ => return Ok(false),
-                },
-            };
-            ledger.import(after, entries).await?;
-            self.coordinator.view.set_status(LedgerStatus::Unverified);
-        }
-        Ok(true)
-    }
-
-    /// Fetches a site's log after `base`, and returns it if it leads through `kept` to `target`.
-    async fn check_log(
-        &self,
-        site: &SiteName,
-        [base, kept, target]: [LedgerPosition; 3],
-        limit: Duration,
-    ) -> Option<Vec<CheckedPiece>> {
-        let (mut pieces, mut after, mut bytes) = (Vec::new(), base, 0);
-        while after.sequence < target.sequence {
-            let piece: Piece = self.fetch(site, (after.sequence, target.sequence), limit).await?;
-            let positions = piece.positions();
-            let end = *positions.last().filter(|&&end| piece.after == after && end != after)?;
-            if positions.iter().any(|at| at.sequence == kept.sequence && *at != kept) {
-                return None;
-            }
-            bytes += piece.entries.iter().map(LogEntry::size_bytes).sum::<usize>();
-            let entries = (bytes <= MAX_BUFFERED_BYTES).then_some(piece.entries);
-            pieces.push(CheckedPiece { after, end, entries });
-            after = end;
-        }
-        (after == target && kept.sequence < target.sequence).then_some(pieces)
     }
 }

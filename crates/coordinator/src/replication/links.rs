@@ -27,8 +27,8 @@ pub(super) const MAX_SILENCE: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub(super) struct Inbox {
     events: Mutex<Vec<(u64, LinkEvent)>>,
-    /// The link and id of the fetch that is waiting for its piece.
-    fetch: Mutex<Option<((u64, u64), PieceSender)>>,
+    /// The fetches that are waiting for their pieces, by link and id.
+    fetches: Mutex<BTreeMap<(u64, u64), PieceSender>>,
     id_counter: AtomicU64,
 }
 
@@ -65,8 +65,8 @@ impl<'a> LogLink<'a> {
             FromFollower::Changed => self.push(LinkEvent::Changed { _reservation }),
             FromFollower::Lost(position) => self.push(LinkEvent::Lost { position, _reservation }),
             FromFollower::Fetched(id, piece) => {
-                let mut fetch = lock(&self.replication.inbox.fetch);
-                if let Some((_, waiting)) = fetch.take_if(|(asked, _)| *asked == (self.id, id)) {
+                if let Some(waiting) = lock(&self.replication.inbox.fetches).remove(&(self.id, id))
+                {
                     waiting.send(piece).ok();
                 }
             }
@@ -367,7 +367,8 @@ impl Replicator<'_> {
         let (inbox, deadline) = (&self.coordinator.replication.inbox, Instant::now() + limit);
         let (link, id) = (*self.links.names.get(site)?, inbox.id_counter.fetch_add(1, Relaxed));
         let (sender, (waiting, mut piece)) = (&self.links.get(site)?.sender, oneshot::channel());
-        *lock(&inbox.fetch) = Some(((link, id), waiting));
+        lock(&inbox.fetches).retain(|_, earlier| !earlier.is_closed());
+        lock(&inbox.fetches).insert((link, id), waiting);
         sender.send(&ToSite::Log(ToFollower::Fetch { id, after, upto }));
         while is_alive(sender) && Instant::now() < deadline {
             if let Ok(piece) = timeout(POLL_INTERVAL, &mut piece).await {

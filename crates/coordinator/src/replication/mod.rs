@@ -6,13 +6,15 @@
 //!
 //! - `links` connects the leader to the sites, and signs and checks its messages;
 //! - `roles` acts on the outcome of an election, and decides whether the ledger may be served;
-//! - `adoption` fetches a log, and sets aside a database that is forked or damaged;
+//! - `adoption` takes up the elected log, and sets aside a database that is forked or damaged;
+//! - `refilling` fetches the entries that the database lacks;
 //! - `sharing` finds the coordinators that use the same database;
 //! - `evidence` keeps the published positions that the database must have.
 
 mod adoption;
 mod evidence;
 mod links;
+mod refilling;
 mod roles;
 mod sharing;
 

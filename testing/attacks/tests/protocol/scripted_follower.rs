@@ -24,6 +24,8 @@ pub(crate) struct ScriptedFollower {
     pub follower: Follower,
     /// The whole log, which a test may falsify.
     pub log: Piece,
+    /// An entry that the site hands out in place of the one at this index, with the true positions.
+    pub substitute: Option<(usize, LogEntry)>,
     pub proofs: Vec<Proof>,
     /// Whether the site says that it is steady, whatever it has stored.
     pub is_steady: bool,
@@ -32,7 +34,13 @@ pub(crate) struct ScriptedFollower {
 /// Returns a site that has just started, and has stored nothing.
 pub(crate) fn restarted() -> ScriptedFollower {
     let follower = Follower::new(SiteState::default());
-    ScriptedFollower { follower, log: Piece::default(), proofs: Vec::new(), is_steady: false }
+    ScriptedFollower {
+        follower,
+        log: Piece::default(),
+        substitute: None,
+        proofs: Vec::new(),
+        is_steady: false,
+    }
 }
 
 /// Returns a site that has stayed up, and has stored nothing.
@@ -68,8 +76,12 @@ impl ScriptedFollower {
         let held = self.log.positions();
         match message {
             ToFollower::Fetch { id, after, upto } => {
-                let entries = self.log.entries.iter().take(upto as usize).skip(after as usize);
-                let entries = entries.cloned().collect();
+                let mut entries = self.log.entries.clone();
+                if let Some((index, entry)) = self.substitute.clone() {
+                    entries[index] = entry;
+                }
+                let entries =
+                    entries.into_iter().take(upto as usize).skip(after as usize).collect();
                 let piece = held.get(after as usize).map(|&after| Piece { after, entries });
                 Some(FromFollower::Fetched(id, piece))
             }

@@ -259,6 +259,45 @@ fn a_site_cannot_add_an_entry_to_the_log_that_refills_an_empty_database() {
     }
 }
 
+/// The log is long enough to be fetched in several parts at once.
+#[test]
+fn a_site_cannot_replace_an_entry_in_the_middle_of_a_long_log() {
+    run(None, async {
+        let mut first = Witnessing::new();
+        let site = first.connect(&SITES, caught_up(), Disk::Saves).await;
+        let entries =
+            (0..7000).map(|key: u32| Entry::Document { key: key.to_string(), body: vec![] });
+        let head = first.ledger.append(None, entries.collect()).await.unwrap();
+        sleep(SETTLING_TIME).await;
+
+        let (honest, mut second) = (site.lock().unwrap().clone(), Witnessing::new());
+        let substitute = Some((3000, LogEntry::Document { key: "false".into(), body: vec![] }));
+        let liar = ScriptedFollower { substitute, ..honest.clone() };
+        second.connect(&SITES[..1], liar, Disk::Hangs).await;
+        second.connect(&SITES[1..], honest, Disk::Saves).await;
+        assert!(second.serves().await.is_ok());
+        assert_eq!(second.ledger.contains(head).await, Ok(true));
+    });
+}
+
+/// An open bug. See "What remains" in `journal/copying-the-log.md`.
+#[test]
+#[should_panic(expected = "the unreadable entry stops the ledger")]
+fn the_ledger_outlives_an_unreadable_entry_that_a_coordinator_gave_the_sites() {
+    let is_served_with = |entry| {
+        run(None, async {
+            let (mut site, mut witnessing) = (site_with_a_document().await, Witnessing::new());
+            site.forge(entry, "coordinator", &witnessing.testbed.charter);
+            witnessing.connect(&SITES, site, Disk::Saves).await;
+            witnessing.serves().await.is_ok()
+        })
+    };
+    let harmless = LogEntry::Document { key: "unused".into(), body: vec![0] };
+    assert!(is_served_with(harmless), "a sound log is not served");
+    let unreadable = LogEntry::Event { key: None, body: vec![0] };
+    assert!(is_served_with(unreadable), "the unreadable entry stops the ledger");
+}
+
 #[test]
 fn the_last_copy_refills_the_ledger_even_if_it_comes_after_the_election() {
     run(None, async {

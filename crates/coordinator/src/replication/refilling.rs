@@ -1,0 +1,167 @@
+//! Fetches the entries that the database lacks from one site's copy of the log.
+//!
+//! Nothing is written before the entries are known to lead to a position that a coordinator signed,
+//! so a site cannot add any of its own.
+
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use cofit_core::{LedgerPosition, LogEntry, SiteName, SiteSet};
+use cofit_ledger::LedgerError;
+use cofit_protocol::log::Piece;
+use futures::{StreamExt, stream};
+use tokio::time::Instant;
+
+use super::Replicator;
+use crate::ledger_view::LedgerStatus;
+
+/// How long a site may take over one piece: first briefly, and then for long enough to send the
+/// largest entry at 1 Mbit/s.
+const FETCH_LIMITS: [Duration; 2] = [Duration::from_secs(15), Duration::from_secs(300)];
+/// The most bytes of fetched entries that wait in memory until the whole log has been checked. The
+/// rest is fetched again afterwards.
+const MAX_BUFFERED_BYTES: usize = 256 << 20;
+/// The number of entries in a *span*, whose pieces are fetched one after the other. Derived: that
+/// many batches take half a megabyte at 14 sites, and so fit in one piece.
+const SPAN_ENTRIES: u64 = 2048;
+/// The most pieces that are fetched at once. Derived: they fill a link of 200 Mbit/s whose round trip
+/// takes 160 ms.
+const MAX_PARALLEL_FETCHES: usize = 8;
+
+/// A part of a site's log that has been checked.
+struct CheckedPiece {
+    after: LedgerPosition,
+    end: LedgerPosition,
+    /// The entries, if there was room to keep them.
+    entries: Option<Vec<LogEntry>>,
+}
+
+impl Replicator<'_> {
+    /// Makes the database end at `target`, and returns whether one of `sites` had the entries. The
+    /// database's first `keep` entries must be among them.
+    pub(super) async fn refill(
+        &mut self,
+        target: LedgerPosition,
+        sites: &SiteSet,
+        keep: u64,
+    ) -> Result<bool, LedgerError> {
+        let (view, began) = (&self.coordinator.view, Instant::now());
+        let obstacle =
+            format!("is fetching the ledger's {} entries from the sites", target.sequence);
+        self.coordinator.replication.set_obstacle(obstacle);
+        for limit in FETCH_LIMITS {
+            for site in sites.iter() {
+                if self.refill_from(site, target, keep, limit).await? {
+                    let (entries, seconds) = (target.sequence, began.elapsed().as_secs_f64());
+                    tracing::warn!(%site, entries, seconds, "refilled the ledger's log");
+                    return view.catch_up().await.map(|()| true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    async fn refill_from(
+        &mut self,
+        site: &SiteName,
+        target: LedgerPosition,
+        keep: u64,
+        limit: Duration,
+    ) -> Result<bool, LedgerError> {
+        let ledger = &self.coordinator.view.ledger;
+        // A replaced database primary would also lack entries, but cannot commit a write.
+        let own = ledger.confirm(0).await?.head;
+        let shared = own.sequence.min(target.sequence);
+        let Some(theirs) = self.fetch(site, (shared, shared), limit).await else {
+            return Ok(false);
+        };
+        let base = if theirs.after == own { own } else { LedgerPosition::default() };
+        let kept = ledger.position_at(keep).await?.unwrap_or_default();
+        let Some(pieces) = self.check_log(site, [base, kept, target], limit).await else {
+            return Ok(false);
+        };
+        if base != own {
+            self.set_aside("the ledger has entries that the sites' log does not have").await?;
+        }
+        let pieces = pieces.into_iter().map(|piece| self.with_entries(site, piece, limit));
+        let mut pieces = stream::iter(pieces).buffered(MAX_PARALLEL_FETCHES);
+        while let Some(piece) = pieces.next().await {
+            let Some(Piece { after, entries }) = piece else { return Ok(false) };
+            ledger.import(after, entries).await?;
+            self.coordinator.view.set_status(LedgerStatus::Unverified);
+        }
+        Ok(true)
+    }
+
+    /// Returns a checked piece with its entries, which it fetches again if they were not kept.
+    async fn with_entries(
+        &self,
+        site: &SiteName,
+        CheckedPiece { after, end, entries }: CheckedPiece,
+        limit: Duration,
+    ) -> Option<Piece> {
+        if let Some(entries) = entries {
+            return Some(Piece { after, entries });
+        }
+        let piece = self.fetch(site, (after.sequence, end.sequence), limit).await?;
+        (piece.after == after && piece.end() == end).then_some(piece)
+    }
+
+    /// Fetches a site's log after `base`, and returns it if it leads through `kept` to `target`.
+    async fn check_log(
+        &self,
+        site: &SiteName,
+        [base, kept, target]: [LedgerPosition; 3],
+        limit: Duration,
+    ) -> Option<Vec<CheckedPiece>> {
+        let bytes = AtomicUsize::new(0);
+        let spans = (base.sequence..target.sequence).step_by(SPAN_ENTRIES as usize).map(|after| {
+            let upto = after.saturating_add(SPAN_ENTRIES).min(target.sequence);
+            self.fetch_span(site, (after, upto), kept, limit, &bytes)
+        });
+        let (mut spans, mut pieces) =
+            (stream::iter(spans).buffered(MAX_PARALLEL_FETCHES), Vec::new());
+        let mut reached = base;
+        while let Some(span) = spans.next().await {
+            for piece in span? {
+                if piece.after != reached {
+                    return None;
+                }
+                reached = piece.end;
+                pieces.push(piece);
+            }
+        }
+        (reached == target && kept.sequence < target.sequence).then_some(pieces)
+    }
+
+    /// Fetches the entries with `after < sequence <= upto`, unless they contradict `kept`. It adds
+    /// their size to `bytes`. The caller must check that each piece continues the one before.
+    async fn fetch_span(
+        &self,
+        site: &SiteName,
+        (mut after, upto): (u64, u64),
+        kept: LedgerPosition,
+        limit: Duration,
+        bytes: &AtomicUsize,
+    ) -> Option<Vec<CheckedPiece>> {
+        let mut pieces = Vec::new();
+        while after < upto {
+            let piece = self.fetch(site, (after, upto), limit).await?;
+            let positions = piece.positions();
+            let end = *positions.last().filter(|end| end.sequence > after)?;
+            if positions.iter().any(|at| at.sequence == kept.sequence && *at != kept) {
+                return None;
+            }
+            let size = piece.entries.iter().map(LogEntry::size_bytes).sum::<usize>();
+            let has_room = bytes.fetch_add(size, Relaxed) + size <= MAX_BUFFERED_BYTES;
+            pieces.push(CheckedPiece {
+                after: piece.after,
+                end,
+                entries: has_room.then_some(piece.entries),
+            });
+            after = end.sequence;
+        }
+        Some(pieces)
+    }
+}
