@@ -11,6 +11,8 @@ from e2e.cluster import NO_ADMISSION, Cluster, synth, until
 from e2e.settings import amend
 from operating.support import doctor, restart
 
+from .test_ledger_damage import batch_of, damage
+
 
 def consortium(tmp_path, sites):
     data = synth(tmp_path / "data", sites=sites, people=400 * sites, variants=3000)
@@ -219,6 +221,35 @@ def test_a_removal_waits_for_leaving_sites_that_have_the_only_copies(tmp_path):
         wait_for_upload(cluster)
         lose_coordinators_disk(cluster)
         assert cluster.results(scan).read_bytes() == export
+
+
+def hold_up_a_removal(cluster, scan):
+    """Removes the last of four sites, while it is away with the only copy of one of a scan's batches."""
+    *staying, _ = sites = ["site01", "site02", "site03", "site04"]
+    for site in sites:
+        cluster.kill(f"{site}-gateway")
+    damage(cluster.state / "ledger", batch_of(scan))
+    for site in staying:
+        for file in copy_of(cluster, site).glob("rows.sqlite*"):
+            file.unlink()
+        cluster.start(f"{site}-gateway")
+    until(lambda: "not complete" in doctor(cluster.profile).get("keepers", ""), "too few copies")
+    cluster.as_approver("charter", "remove", cluster.state / "charter.toml", "--site", "site04")
+
+
+def is_removal_recorded(cluster):
+    with closing(sqlite3.connect(cluster.state / "ledger/ledger.sqlite", timeout=60)) as ledger:
+        return ledger.execute("SELECT 1 FROM entries WHERE name = 'charter/1'").fetchall()
+
+
+def test_a_scan_can_be_cancelled_while_a_removal_waits(tmp_path):
+    with consortium(tmp_path, 4) as cluster:
+        earlier = finished_scan(cluster)
+        with cluster.only_one("batch"):
+            scan = cluster.submit("--pheno", "disease")
+            hold_up_a_removal(cluster, earlier)
+            cluster.run("scan", "cancel", scan)
+        assert not is_removal_recorded(cluster)
 
 
 def test_a_site_hands_back_the_last_copy_even_after_its_removal_is_published(tmp_path):

@@ -181,6 +181,18 @@ impl Coordinator {
         Ok(())
     }
 
+    /// Does what [`Self::record_charter`] does, for a request that depends only on who the analysts and
+    /// approvers are. If the ledger knows those, it does not wait for leaving sites to hand over their rows.
+    pub(crate) async fn record_analysts(&self) -> Result<(), LedgerError> {
+        let (charter, recorded) =
+            (self.charter(), lock(&self.view.recorded_charter).editions.len());
+        let newest = recorded.checked_sub(1).and_then(|index| charter.editions().get(index));
+        let are_recorded = newest.is_some_and(|it| {
+            it.charter.analysts == charter.analysts && it.charter.approvers == charter.approvers
+        });
+        if are_recorded { Ok(()) } else { self.record_charter().await }
+    }
+
     /// Takes a site's endorsements, and any edition that enough sites have now reported.
     pub(crate) fn hear_charter(&self, site: &SiteName, charter: CharterChain) {
         let mut reported = lock(&self.site_charters);
