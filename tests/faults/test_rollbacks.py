@@ -297,6 +297,22 @@ def test_the_web_page_drops_its_rows_when_their_loss_is_accepted(start):
     assert after["loaded"] == 0 and "a fire" in dict(after["provenance"])["ledger_loss"]
 
 
+def test_the_web_page_deletes_the_index_of_a_lost_scan(start):
+    cluster = start()
+    kept, old, lost = cluster.finish(*HEIGHT), cluster.backup(), cluster.finish(*DISEASE)
+    sign_in(cluster)
+    folder = cluster.state / f"state/{HUB}/web-index"
+    indexed = lambda: {file.stem for file in folder.glob("*.index")}
+    until(lambda: indexed() == {kept, lost}, "both indexes")
+    (folder / "notes.index").touch()
+    cluster.stop(HUB, *GATEWAYS)
+    cluster.roll_back(old)
+    cluster.forget(*GATEWAYS)
+    cluster.launch(HUB, *GATEWAYS)
+    until(lambda: lost not in indexed(), "the index to be deleted")
+    assert indexed() == {kept, "notes"}
+
+
 def test_a_restored_ledger_gives_out_no_earlier_lease_token(start):
     def token():
         return cluster.value(f"SELECT token FROM leases WHERE name = 'scan/{scan}'")

@@ -1,6 +1,6 @@
 //! Finds, saves and discards the scans' indexes, and keeps the plots that are in use in memory.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -63,6 +63,21 @@ impl IndexFolder {
         std::fs::remove_file(&index.path).ok();
         self.opened.lock().retain(|_, opened| opened.key != index.key);
         HttpError::unavailable("the scan's index is being made again")
+    }
+
+    /// Deletes the indexes of all but these scans. The ledger has lost the others.
+    pub(crate) fn keep_only(&self, scans: &BTreeSet<ScanId>) {
+        self.opened.lock().retain(|id, _| scans.contains(id));
+        for file in std::fs::read_dir(&self.path).into_iter().flatten().flatten() {
+            let name = file.file_name();
+            if let Some(id) = name.to_str().and_then(|name| name.strip_suffix(".index"))
+                && id.len() == ScanId::DIGITS
+                && id.bytes().all(|byte| byte.is_ascii_hexdigit())
+                && !scans.contains(&ScanId(id.into()))
+            {
+                std::fs::remove_file(file.path()).ok();
+            }
+        }
     }
 
     pub(crate) fn plot(&self, index: &ScanIndex) -> io::Result<Arc<PlotIndex>> {

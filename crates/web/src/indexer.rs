@@ -38,6 +38,9 @@ async fn index_newest_first(
     failures: &mut BTreeMap<IndexKey, Instant>,
 ) -> Result<(), HttpError> {
     let scans = state.with_indexes(client.list().await?).await?;
+    let ids = scans.iter().map(|(status, _)| status.id.clone()).collect();
+    let indexes = state.cache.indexes.clone();
+    state.compute(move || indexes.keep_only(&ids)).await?;
     for (status, _) in scans.into_iter().rev().filter(|(_, index)| index.is_none()) {
         let key = IndexKey::of(&status, &state.coordinator.recorded_losses());
         if let Some(key) = key.filter(|key| !failures.contains_key(key))
