@@ -14,3 +14,4 @@ since their operators would have to accept it. Waiting for the rotation's own ed
 A revoked key is still dropped at once, and the leaving sites must then be given the newest charter.
 
 **Test.** `test_a_coordinator_keeps_its_key_until_a_removal_of_sites_is_published` in `tests/operating/test_doctor_of_editions.py`, and the seed.
+For a revoked key, `test_publishing_goes_on_if_the_coordinators_key_is_revoked_during_a_removal` in `tests/known_issues` is expected to fail.

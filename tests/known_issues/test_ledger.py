@@ -1,0 +1,140 @@
+"""The ledger heals with no operator, and takes no more room than it must."""
+
+import shutil
+import sqlite3
+from contextlib import closing
+
+from disclosure.cohort import wait_for_sites
+from e2e.cluster import NO_ADMISSION, synth, until
+from e2e.settings import amend
+from faults.test_keepers import (
+    copy_of,
+    fill,
+    hold_up_a_removal,
+    keepers,
+    wait_for_upload,
+)
+from faults.test_ledger_damage import damage, stop_coordinator, wait_until_sound
+from faults.test_rollbacks import GATEWAYS, Consortium, revoke_the_coordinators_key
+from operating.support import restart
+from upgrade.consortia import ARCHIVES, stored_consortium
+
+from .marker import known_issue, require
+from .support import COORDINATOR, DISEASE, HEIGHT, answers_soon, finish, soon
+from .test_serving import require_served
+
+
+def consortium(undo, folder, sites):
+    data = synth(folder / "data", sites=sites, people=400 * sites, variants=200)
+    return undo.enter_context(Consortium(data, folder / "state", NO_ADMISSION))
+
+
+def freezes_soon(cluster):
+    return answers_soon(cluster, "freeze", "--variants", cluster.state / "variants.tsv")
+
+
+@known_issue("a leaving site is shown no later edition, so it refuses the coordinator's new key")
+def test_publishing_goes_on_if_the_coordinators_key_is_revoked_during_a_removal(undo, tmp_path):
+    cluster, leaving = consortium(undo, tmp_path, 7), ["site04", "site05", "site06", "site07"]
+    cluster.finish(*HEIGHT)
+    cluster.kill(COORDINATOR)
+    for site in leaving:
+        own = shutil.copy(cluster.state / "charter.toml", tmp_path / f"{site}.toml")
+        amend(cluster.config(f"{site}-gateway"), charter=own)
+        restart(cluster, f"{site}-gateway")
+    cluster.amend_charter("remove", "--site", ",".join(leaving))
+    revoke_the_coordinators_key(cluster)
+    cluster.start(COORDINATOR)
+    require(freezes_soon(cluster), "nothing is published")
+
+
+@known_issue("an election adopts the log of the newest term, which is the second history")
+def test_a_newer_backup_brings_back_what_a_second_history_has_replaced(undo, tmp_path):
+    cluster = consortium(undo, tmp_path, 3)
+    old, lost = cluster.backup("old"), cluster.finish(*DISEASE)
+    newer = cluster.backup("newer")
+    cluster.stop(COORDINATOR, *GATEWAYS)
+    cluster.roll_back(old)
+    cluster.forget(*GATEWAYS)
+    cluster.forget_position()
+    cluster.launch(COORDINATOR, *GATEWAYS)
+    cluster.finish(*HEIGHT)
+    stop_coordinator(cluster)
+    shutil.rmtree(cluster.state / "ledger")
+    cluster.ledger("restore", newer, check=True)
+    cluster.start(COORDINATOR)
+    require_served(cluster, lost)
+
+
+@known_issue("a database is refilled only from the sites, and a log is uploaded only whole")
+def test_one_damaged_entry_of_an_earlier_ledger_costs_no_earlier_scan(undo, tmp_path):
+    archive = next(it for it in ARCHIVES if it.match("e75d93ed/standard*"))
+    cluster = undo.enter_context(stored_consortium(archive, tmp_path))
+    damage(cluster.state / "ledger", "kind = 'event'")
+    for node in cluster.nodes():
+        cluster.start(node["name"])
+    require_served(cluster, cluster.scans["linear"]["id"])
+
+
+@known_issue("a damaged version looks like that of a later release")
+def test_a_database_with_a_damaged_version_is_refilled(start):
+    cluster = start()
+    scan = finish(cluster, *HEIGHT)
+    stop_coordinator(cluster)
+    with closing(sqlite3.connect(cluster.state / "ledger/ledger.sqlite")) as database:
+        (version,) = database.execute("PRAGMA user_version").fetchone()
+        database.execute(f"PRAGMA user_version = {version ^ 64}")
+    cluster.run("local", "start", "--state", cluster.state, COORDINATOR, check=False)
+    require_served(cluster, scan)
+
+
+@known_issue("a freeze follows its edition in the ledger, and that waits for the rows")
+def test_the_remaining_sites_can_freeze_while_a_removal_waits(start):
+    cluster = start(sites=4)
+    hold_up_a_removal(cluster, finish(cluster, *HEIGHT))
+    require(freezes_soon(cluster), "the freeze, and so every new scan, waits")
+
+
+@known_issue("requests are refused only once most sites are full")
+def test_the_log_does_not_grow_at_a_site_that_is_full(start):
+    cluster = start()
+    fill(cluster, "site01")
+    size = lambda: sum(file.stat().st_size for file in copy_of(cluster, "site01").glob("log.*"))
+    before = size()
+    for _ in range(40):
+        cluster.run("scan", "submit", *HEIGHT, check=False)
+    require(not soon(lambda: size() > before + 200_000), "the log grows past the quota")
+
+
+@known_issue("nothing tells a keeper that it has been replaced")
+def test_a_keeper_that_returns_after_it_was_replaced_leaves_five_copies(start, tmp_path):
+    cluster = start(sites=6)
+    site, *_ = keepers(cluster, scan := finish(cluster, *HEIGHT))
+    cluster.kill(gateway := f"{site}-gateway")
+    disk = copy_of(cluster, site).rename(tmp_path / "disk")
+    copy_of(cluster, site).mkdir()
+    (copy_of(cluster, site) / "ballast").write_bytes(bytes(1_000_000))
+    amend(cluster.config(gateway), ledger_quota_mb=1)
+    cluster.start(gateway)
+    wait_for_sites(cluster)
+    until(lambda: len(keepers(cluster, scan)) == 5, "another keeper")
+    cluster.kill(gateway)
+    shutil.rmtree(copy_of(cluster, site))
+    disk.rename(copy_of(cluster, site))
+    amend(cluster.config(gateway), ledger_quota_mb=100)
+    cluster.start(gateway)
+    wait_for_upload(cluster)
+    require(soon(lambda: len(keepers(cluster, scan)) == 5), "six sites keep the rows")
+
+
+@known_issue("only an operator deletes a database that was set aside")
+def test_repeated_damage_does_not_pile_up_databases(start):
+    cluster = start()
+    finish(cluster, *HEIGHT)
+    for _ in range(3):
+        stop_coordinator(cluster)
+        damage(folder := cluster.state / "ledger", "name LIKE 'submission/%'")
+        cluster.start(COORDINATOR)
+        cluster.run("scan", "list")
+        wait_until_sound(folder)
+    require(soon(lambda: len(list(folder.glob("set-aside/*"))) < 3), "all three are kept")
