@@ -11,7 +11,6 @@ The standby's log goes to standard error.
 
 import argparse
 import json
-import shutil
 import subprocess
 import sys
 import tempfile
