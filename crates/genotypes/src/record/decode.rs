@@ -62,6 +62,7 @@ pub(crate) fn quantised_decoder(bytes: &[u8], sample_count: u32) -> Option<Quant
     let record =
         ParsedRecord::parse(bytes).filter(|r| r.form == form::DENSE && !r.is_all_missing())?;
     Some(QuantisedDecoder {
+        last_literal_bytes: 0,
         denominator: record.denominator,
         state: record.start(sample_count as usize)?,
     })

@@ -1,7 +1,7 @@
 //! Decodes a record's quantised dosages from front to back, any number of samples at a time.
 
 use super::literal_form;
-use super::simd::{InstructionSet, prefetch_after, with_avx2};
+use super::simd::{InstructionSet, prefetch, prefetch_after, with_avx2};
 use super::state::{BitmapCursor, DecoderState, Literals};
 use crate::MISSING;
 
@@ -80,6 +80,8 @@ impl BitmapCursor<'_> {
 pub struct QuantisedDecoder<'a> {
     pub(super) state: DecoderState<'a>,
     pub(super) denominator: u16,
+    /// How many bytes of literals the last call read.
+    pub(super) last_literal_bytes: usize,
 }
 
 impl QuantisedDecoder<'_> {
@@ -94,7 +96,24 @@ impl QuantisedDecoder<'_> {
     /// is malformed.
     #[must_use]
     pub fn next_codes(&mut self, codes: &mut [u16]) -> Option<()> {
-        self.state.next_codes(InstructionSet::best(), codes)
+        let before = self.literals().len();
+        self.state.next_codes(InstructionSet::best(), codes)?;
+        self.last_literal_bytes = before - self.literals().len();
+        Some(())
+    }
+
+    /// Prefetches about what decoding `samples` more will read, if the last call decoded as many.
+    pub fn prefetch(&self, samples: usize) {
+        for bitmap in &self.state.bitmaps[..self.state.depth] {
+            prefetch(bitmap.bits.as_ptr().wrapping_add(bitmap.position / 8), samples / 8);
+        }
+        if self.last_literal_bytes > 0 {
+            prefetch(self.literals().as_ptr(), self.last_literal_bytes + 64);
+        }
+    }
+
+    fn literals(&self) -> &[u8] {
+        if let Literals::Stored(_, bytes) = self.state.literals { bytes } else { &[] }
     }
 }
 

@@ -15,6 +15,9 @@ use crate::simd::register::{Aligned, MAX_REGISTER_LANES, Register};
 pub(super) const SPAN: usize = 4 * BLOCK;
 /// The distance between two variants' decoded values. The padding spreads them over the cache's sets.
 const ROW: usize = SPAN + 32;
+/// A record's bytes are prefetched this many records ahead. Those that its decoder fetched during the last
+/// span have been evicted by the product since. Tuned.
+const PREFETCH_RECORDS: usize = 4;
 /// The code of a dosage of 1 in a record of floats.
 const FLOAT_DENOMINATOR: u16 = 16384;
 
@@ -50,6 +53,12 @@ impl<'a> DenseRecord<'a> {
     pub(super) fn has_fractions(&self) -> bool {
         matches!(self.decoder, Decoder::Floats(_))
     }
+
+    fn prefetch(&self, samples: usize) {
+        if let Decoder::Codes(decoder) = &self.decoder {
+            decoder.prefetch(samples);
+        }
+    }
 }
 
 /// One span of some variants' dosages, with a row for each variant.
@@ -77,14 +86,16 @@ impl DecodedSpan {
         self.codes.grow::<u16>(size);
         self.fractions.grow::<f32>(if has_fractions { size } else { 0 });
         self.remainders.grow::<f32>(if has_fractions { size } else { 0 });
-        for (row, record) in records.iter_mut().enumerate() {
+        records.iter().take(PREFETCH_RECORDS).for_each(|record| record.prefetch(count));
+        for row in 0..records.len() {
+            records.get(row + PREFETCH_RECORDS).inspect(|later| later.prefetch(count));
             let codes = &mut self.codes.view_mut()[row * ROW..][..count];
             let [fractions, remainders] = [&mut self.fractions, &mut self.remainders].map(|all| {
                 all.view_mut::<f32>()
                     .get_mut(row * ROW..row * ROW + count)
                     .filter(|_| has_fractions)
             });
-            match &mut record.decoder {
+            match &mut records[row].decoder {
                 Decoder::Codes(decoder) => {
                     decoder.next_codes(codes)?;
                     fractions.into_iter().chain(remainders).for_each(|all| all.fill(0.0));

@@ -147,11 +147,18 @@ impl InstructionSet {
 /// prefetcher can follow.
 #[inline]
 pub(super) fn prefetch_after(used: &[u8]) {
+    prefetch(used.as_ptr_range().end, used.len().min(1024));
+}
+
+/// Prefetches this many `bytes`, whatever lies at `start`.
+#[inline]
+pub(super) fn prefetch(start: *const u8, bytes: usize) {
+    let _ = (start, bytes);
     #[cfg(target_arch = "x86_64")]
-    for ahead in (0..used.len().min(1024) + 64).step_by(64) {
+    for ahead in (0..bytes + 64).step_by(64) {
         use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
         // SAFETY: every x86-64 has SSE, and a prefetch may name any address.
-        unsafe { _mm_prefetch::<_MM_HINT_T1>(used.as_ptr_range().end.wrapping_add(ahead).cast()) };
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(start.wrapping_add(ahead).cast()) };
     }
 }
 
