@@ -42,6 +42,8 @@ mod small_matrix;
 mod tiled;
 mod vectorised;
 
+use std::sync::{Arc, Mutex, Weak};
+
 use cofit_core::Family;
 use cofit_genotypes::{Chunk, Dosages, SimdLevel, StoreError};
 use cofit_regression::{Design, DesignShape, Partials, SampleGroup, ScanOptions, Task, Work};
@@ -272,6 +274,22 @@ impl ChunkTask<'_> {
             Ok(())
         }
     }
+}
+
+/// Returns the wanted one of the things that designs share, and makes it if no design holds it.
+fn find_or_add<T>(
+    in_use: &Mutex<Vec<Weak<T>>>,
+    is_wanted: impl Fn(&Arc<T>) -> bool,
+    make: impl FnOnce() -> T,
+) -> Arc<T> {
+    let mut in_use = in_use.lock().expect("no holder panicked");
+    in_use.retain(|one| one.strong_count() > 0);
+    let known = in_use.iter().filter_map(Weak::upgrade).find(is_wanted);
+    known.unwrap_or_else(|| {
+        let new = Arc::new(make());
+        in_use.push(Arc::downgrade(&new));
+        new
+    })
 }
 
 /// Finds out why the tiled kernels failed. They report no cause, so this decodes each variant again

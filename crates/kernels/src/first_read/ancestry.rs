@@ -71,14 +71,7 @@ impl PreparedAncestry {
     /// entry for each sample.
     pub(super) fn shared(ancestry: &Ancestry) -> Arc<Self> {
         static PREPARED: Mutex<Vec<Weak<PreparedAncestry>>> = Mutex::new(Vec::new());
-        let mut prepared = PREPARED.lock().expect("no holder panicked");
-        prepared.retain(|one| one.strong_count() > 0);
-        let known = prepared.iter().filter_map(Weak::upgrade).find(|one| one.key == ancestry.key);
-        known.unwrap_or_else(|| {
-            let new = Arc::new(Self::new(ancestry));
-            prepared.push(Arc::downgrade(&new));
-            new
-        })
+        crate::find_or_add(&PREPARED, |one| one.key == ancestry.key, || Self::new(ancestry))
     }
 
     fn new(ancestry: &Ancestry) -> Self {

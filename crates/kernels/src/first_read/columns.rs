@@ -4,8 +4,6 @@
 //! the errors independent and unbiased, so by Hoeffding's lemma each has tails like those of a normal
 //! variable with a standard deviation of half a step.
 
-use std::ops::Range;
-
 use bytemuck::{NoUninit, cast_slice, cast_slice_mut};
 use cofit_core::Digest;
 use memmap2::MmapMut;
@@ -32,6 +30,8 @@ pub(super) enum Precision {
     Byte,
     /// Signed 16-bit integers.
     Word,
+    /// Float32, in which only a few products are added at a time.
+    Single,
     /// A column holds float64, and a plane float32. They are multiplied in float64.
     Double,
 }
@@ -43,6 +43,7 @@ impl Precision {
             Self::SampledByte => RUNS,
             Self::Byte => BLOCK,
             Self::Word => 2 * BLOCK,
+            Self::Single => 4 * BLOCK,
             Self::Double => 8 * BLOCK,
         }
     }
@@ -123,27 +124,27 @@ impl Columns {
         self.layout.len()
     }
 
-    /// Is like [`set`](Self::set), for a column that is the sum of several *digits*. Each is rounded to what
-    /// those before it left over. Returns the last one's step.
+    /// Returns one sample's value in a column of words.
+    pub(super) fn word(&self, column: usize, sample: usize) -> f64 {
+        let block = &self.blocks[sample / BLOCK * self.stride..][..self.stride];
+        let word: i16 = cast_slice(&block[self.layout[column].1..])[sample % BLOCK];
+        f64::from(word) * cast_slice::<_, f64>(block)[column]
+    }
+
+    /// Is like [`set`](Self::set), for one *digit* of an `exact` column. It rounds what the digits that are
+    /// `done` have left over, and is added to those.
     #[inline(always)]
-    pub(super) fn set_digits(
+    pub(super) fn set_digit(
         &mut self,
-        block: usize,
-        digits: Range<usize>,
-        values: &mut [f64; BLOCK],
+        place: (usize, usize),
+        (exact, done): (&[f64; BLOCK], &mut [f64; BLOCK]),
         plane_top: f64,
         dither: &mut Dither,
     ) -> f64 {
-        if digits.len() == 1 {
-            return self.set((block, digits.start), values, plane_top, dither);
-        }
-        let (exact, mut step) = (std::mem::replace(values, [0.0; BLOCK]), 0.0);
-        for digit in digits {
-            let mut rest = exact;
-            rest.iter_mut().zip(&*values).for_each(|(rest, done)| *rest -= done);
-            step = self.set((block, digit), &mut rest, plane_top, dither);
-            values.iter_mut().zip(&rest).for_each(|(done, more)| *done += more);
-        }
+        let mut rest = *exact;
+        rest.iter_mut().zip(&*done).for_each(|(rest, done)| *rest -= done);
+        let step = self.set(place, &mut rest, plane_top, dither);
+        done.iter_mut().zip(&rest).for_each(|(done, more)| *done += more);
         step
     }
 
@@ -166,8 +167,13 @@ impl Columns {
             // The second limit keeps a block's sum of products within an `i32`.
             Format::Values(Precision::Word) => (largest / MAX_WORD_STEPS)
                 .max(total / (f64::from(i32::MAX) / plane_top - (BLOCK + 1) as f64)),
+            // Each block has its own step, so that equal weights and dosages do not all round the same way.
+            Format::Weights => {
+                self.store::<u8>(place, &[], 1.5 + f64::from(dither.next_block()[0]));
+                return 0.0;
+            }
             _ => {
-                self.store(place, if format == Format::Weights { &[] } else { &values[..] }, 1.0);
+                self.store(place, values, 1.0);
                 return 0.0;
             }
         }

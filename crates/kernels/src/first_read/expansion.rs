@@ -101,7 +101,9 @@ impl RowSums {
         lane: usize,
     ) {
         self.values.clear(scan.summary.null_score.len());
-        (self.phi_sd, self.gamma_sd, self.bound_sd) = Default::default();
+        (self.phi_sd, self.gamma_sd) = Default::default();
+        // A sum that the recipe lacks bounds nothing.
+        self.bound_sd.fill(f64::INFINITY);
         let SumValues { phi, gamma, bounds, largest } = &mut self.values;
         *largest = sizes.largest;
         for (number, term) in scan.terms.iter().enumerate() {

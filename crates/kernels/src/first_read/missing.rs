@@ -18,8 +18,6 @@ use crate::simd::register::Register;
 use crate::simd::{SimdVector, Vectorised, dispatch};
 use crate::tiled::{DesignRows, NullSamples};
 
-/// A sample's row is prefetched this many batches before it is used. Tuned with 30 scans, whose rows are in no cache.
-const PREFETCH_BATCHES: usize = 32;
 /// The number of samples whose missing calls are added together. With 1% missing, a span alone would spend
 /// most of its time in starting and finishing each row's loops.
 const STRETCH: usize = 16 * SPAN;
@@ -93,11 +91,7 @@ impl Vectorised for &mut MissingCalls<'_> {
         let MissingCalls { tasks, group, fits, sums, uncalled, factors } = self;
         for (rows, sums) in group.readers.iter().zip(sums) {
             let scan = tasks[rows[0].0.request].scan;
-            uncalled
-                .batches
-                .iter()
-                .take(PREFETCH_BATCHES)
-                .for_each(|batch| scan.rows.prefetch(&batch.samples));
+            scan.rows.fetch(uncalled.batches.iter().map(|batch| &batch.samples));
             for (&(row, lane), sums) in rows.iter().zip(sums) {
                 let batches = uncalled.of(lane);
                 let row = UncalledRow {
@@ -105,10 +99,6 @@ impl Vectorised for &mut MissingCalls<'_> {
                     mean: tasks[row.request].points[row.row].mean,
                     intercept: f64::from(fits[lane].intercept)
                         / f64::from(group.records[lane].denominator),
-                    upcoming: uncalled
-                        .batches
-                        .get(batches.start + PREFETCH_BATCHES..)
-                        .unwrap_or_default(),
                     batches: &uncalled.batches[batches],
                 };
                 if !row.batches.is_empty() {
@@ -131,8 +121,6 @@ struct UncalledRow<'a> {
     /// The intercept of the variant's regression, in dosages.
     intercept: f64,
     batches: &'a [Uncalled],
-    /// The samples to prefetch, one batch for each of `batches`.
-    upcoming: &'a [Uncalled],
 }
 
 impl UncalledRow<'_> {
@@ -162,10 +150,7 @@ impl UncalledRow<'_> {
         let zero = D::zeroed();
         let (mut phi, mut bounds, mut totals, mut largest) =
             ([zero; 5], [zero; 4], [zero; POWERS], zero);
-        for (number, (batch, factors)) in self.batches.iter().zip(factors).enumerate() {
-            if let Some(later) = self.upcoming.get(number) {
-                self.rows.prefetch(&later.samples);
-            }
+        for (batch, factors) in self.batches.iter().zip(factors) {
             let NullSamples { sign, residual, weight, q_less_p, leverage } =
                 self.rows.samples::<D>(&batch.samples);
             let dosage = cast::<_, D>(batch.factors) * D::of(self.mean);

@@ -2,7 +2,7 @@
 
 use bytemuck::{Pod, cast_slice, cast_slice_mut};
 
-use super::columns::{BLOCK, Format, Precision};
+use super::columns::{BLOCK, Precision};
 use crate::simd::register::{Register, prefetch_line};
 
 /// The most columns in a panel.
@@ -31,7 +31,7 @@ pub(super) struct Panel<'a, O: Operand, const C: usize> {
     pub values: [&'a [O::Item]; C],
     pub steps: [&'a f64; C],
     /// Where the columns of a later panel start.
-    pub upcoming: [*const u8; PREFETCH_STREAMS],
+    pub upcoming: &'a [*const u8; PREFETCH_STREAMS],
 }
 
 /// One block of one plane, and a panel's sums, from some register of variants on.
@@ -55,18 +55,23 @@ impl<O: Operand, const C: usize> Panel<'_, O, C> {
                 let (mut planes, mut values) = ([plane; K], self.values);
                 unrolled!(k < K, planes[k] = &plane[k * stride..][..O::STEPS]);
                 unrolled!(c < C, values[c] = &values[c][..O::STEPS]);
-                let mut partial = [[[V::zeroed(); 2]; K]; C];
-                for step in 0..O::STEPS {
-                    let stream = self.upcoming[step % PREFETCH_STREAMS];
-                    prefetch_line(stream, step * size_of::<O::Item>());
-                    let mut loaded = [[V::zeroed(); 2]; K];
-                    unrolled!(k < K, loaded[k] = O::load(&planes[k][step]));
-                    unrolled!(c < C, {
-                        let value = O::splat(values[c][step]);
-                        unrolled!(k < K, partial[c][k] = O::add(partial[c][k], loaded[k], value));
-                    });
+                for part in 0..O::STEPS / O::STEPS_PER_SUM {
+                    let mut partial = [[[V::zeroed(); 2]; K]; C];
+                    for step in (0..O::STEPS_PER_SUM).map(|step| part * O::STEPS_PER_SUM + step) {
+                        let stream = self.upcoming[step % PREFETCH_STREAMS];
+                        prefetch_line(stream, step * size_of::<O::Item>());
+                        let mut loaded = [[V::zeroed(); 2]; K];
+                        unrolled!(k < K, loaded[k] = O::load(&planes[k][step]));
+                        unrolled!(c < C, {
+                            let value = O::splat(values[c][step]);
+                            unrolled!(
+                                k < K,
+                                partial[c][k] = O::add(partial[c][k], loaded[k], value)
+                            );
+                        });
+                    }
+                    self.finish::<V, K>(partial, sums, column_stride);
                 }
-                self.finish::<V, K>(partial, sums, column_stride);
             },
         );
     }
@@ -181,11 +186,13 @@ pub(super) trait Operand {
     type Item: Pod;
     /// The number of steps in a block.
     const STEPS: usize = Self::PRECISION.block_bytes() / size_of::<Self::Item>();
+    /// The number of steps after which the sums are added to the running ones.
+    const STEPS_PER_SUM: usize = Self::STEPS;
     /// The number of accumulators for one register of variants and one column.
     const SUMS: usize = 1;
 
     /// Converts the block of a column that starts `from`, and is stored in another format.
-    fn convert(format: Format, from: &[u8], to: &mut [u8]);
+    fn convert(from: &[u8], step: f64, to: &mut [u8]);
     fn splat<V: Register>(item: Self::Item) -> V;
     fn add<V: Register>(sums: [V; 2], plane: [V; 2], column: V) -> [V; 2];
 
@@ -209,7 +216,7 @@ impl<const COUNT: usize> Operand for Bytes<COUNT> {
         if COUNT == BLOCK { Precision::Byte } else { Precision::SampledByte };
     type Item = u32;
 
-    fn convert(_: Format, _: &[u8], _: &mut [u8]) {
+    fn convert(_: &[u8], _: f64, _: &mut [u8]) {
         unreachable!("a plane of bytes has only columns of bytes")
     }
 
@@ -233,7 +240,7 @@ impl<const COUNT: usize> Operand for Words<COUNT> {
     type Item = u32;
 
     #[inline(always)]
-    fn convert(_: Format, from: &[u8], to: &mut [u8]) {
+    fn convert(from: &[u8], _: f64, to: &mut [u8]) {
         map_block::<COUNT, _, _>(from, to, |byte: i8| i16::from(byte));
     }
 
@@ -248,6 +255,38 @@ impl<const COUNT: usize> Operand for Words<COUNT> {
     }
 }
 
+/// Float32, for columns of [weights](super::columns::Format::Weights).
+pub(super) struct Singles;
+
+impl Operand for Singles {
+    const PRECISION: Precision = Precision::Single;
+    type Item = f32;
+    /// A second read's sums in float32 have as many terms, so the verdict's allowance covers these too.
+    const STEPS_PER_SUM: usize = 32;
+
+    #[inline(always)]
+    fn convert(from: &[u8], step: f64, to: &mut [u8]) {
+        let scale = step.recip();
+        let weight = |residual: f64| (residual.abs() * (1.0 - residual.abs()) * scale) as f32;
+        map_block::<BLOCK, _, _>(from, to, weight);
+    }
+
+    #[inline(always)]
+    fn splat<V: Register>(item: f32) -> V {
+        V::splat_f32(item)
+    }
+
+    #[inline(always)]
+    fn add<V: Register>(sums: [V; 2], plane: [V; 2], column: V) -> [V; 2] {
+        [plane[0].fma_f32(column, sums[0]), sums[1]]
+    }
+
+    #[inline(always)]
+    fn finish<V: Register>(sums: [V; 2]) -> [V; 2] {
+        sums[0].f32_to_f64()
+    }
+}
+
 pub(super) struct Doubles;
 
 impl Operand for Doubles {
@@ -256,12 +295,8 @@ impl Operand for Doubles {
     const SUMS: usize = 2;
 
     #[inline(always)]
-    fn convert(format: Format, from: &[u8], to: &mut [u8]) {
-        let weight = |residual: f64| residual.abs() * (1.0 - residual.abs());
-        match format {
-            Format::Weights => map_block::<BLOCK, _, _>(from, to, weight),
-            _ => map_block::<BLOCK, _, _>(from, to, |byte: i8| f64::from(byte)),
-        }
+    fn convert(from: &[u8], _: f64, to: &mut [u8]) {
+        map_block::<BLOCK, _, _>(from, to, |byte: i8| f64::from(byte));
     }
 
     #[inline(always)]

@@ -122,7 +122,7 @@ impl Plane {
         let (offset, precision) = match self {
             Self::Codes => (0, Precision::Double),
             Self::Fractions => (float, Precision::Double),
-            Self::Squares => (2 * float, Precision::Double),
+            Self::Squares => (2 * float, Precision::Single),
             Self::Rounded(number) => (3 * float + number * word, ROUNDED_PLANES[number].precision),
         };
         PlaneSlot { offset, precision, has_short_words: matches!(precision, Precision::Word) }

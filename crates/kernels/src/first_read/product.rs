@@ -1,7 +1,7 @@
 //! Multiplies planes by the columns of any number of scans, one block of samples at a time.
 //!
 //! This is a blocked matrix product with variants in the vector lanes. A *panel* is a few columns
-//! whose sums stay in registers while a block goes by. A block's sum of integers is exact, float64
+//! whose sums stay in registers while a block goes by. A block's sum of integers is exact, other
 //! products are added in the order of the samples, and blocks are added in order. So a sum does not
 //! depend on the other columns or variants.
 
@@ -12,7 +12,7 @@ use bytemuck::{cast_slice, cast_slice_mut};
 use super::columns::{BLOCK, Columns, Format, Precision, RUNS};
 use super::panel::{
     Bytes, Doubles, MAX_PANEL_COLUMNS, MAX_STRIP_REGISTERS, Operand, PREFETCH_STREAMS, Panel,
-    Strip, Words, halves_product,
+    Singles, Strip, Words, halves_product,
 };
 use super::records::DenseRecord;
 use crate::simd::register::{Aligned, Register, prefetch_line};
@@ -156,6 +156,7 @@ impl<'a> Product<'a> {
                 Precision::Byte | Precision::Word => {
                     self.add_any::<V, Words<BLOCK>>(number, planes)
                 }
+                Precision::Single => self.add_any::<V, Singles>(number, planes),
                 Precision::Double => self.add_any::<V, Doubles>(number, planes),
             }
         }
@@ -211,7 +212,7 @@ impl<'a> Product<'a> {
         number: usize,
         planes: &Planes<V>,
     ) {
-        let upcoming = self.upcoming(number, planes.block);
+        let upcoming = &self.upcoming(number, planes.block);
         let (slot, first) = (self.panels[number].0, self.panels[number].1.start);
         let Column { blocks, stride, .. } = self.columns[first];
         let is_last_block = (planes.block + 1) * stride == blocks.len();
@@ -230,16 +231,16 @@ impl<'a> Product<'a> {
         for (place, column) in self.columns[first..][..C].iter().enumerate() {
             let block = &column.blocks[planes.block * column.stride..][..column.stride];
             let mut bytes = &block[column.start as usize..];
+            let step = &cast_slice(block)[column.number as usize];
             if column.format != Format::Values(O::PRECISION) {
                 let converted = room.next().expect("there is room for a panel");
                 V::enabled(
                     #[inline(always)]
-                    || O::convert(column.format, bytes, converted),
+                    || O::convert(bytes, *step, converted),
                 );
                 bytes = converted;
             }
-            (panel.values[place], panel.steps[place]) =
-                (cast_slice(bytes), &cast_slice(block)[column.number as usize]);
+            (panel.values[place], panel.steps[place]) = (cast_slice(bytes), step);
         }
         let (mut done, count) = (0, planes.registers.len());
         let most = const { V::SUMS / (C * O::SUMS) }.min(MAX_STRIP_REGISTERS);

@@ -58,7 +58,7 @@ const fn term(sum: Sum, plane: Plane) -> Term {
     Term { sum, plane, format: Format::Values(plane.slot().precision) }
 }
 
-/// The number of terms in a recipe.
+/// The most terms in a recipe.
 pub(super) const TERMS: usize = 15;
 /// Up to this SE, for dosages with a variance of 1, few rows' β is large enough to need fine sums. Tuned for
 /// speed, as is the next limit; they decide only how many rows are read again.
@@ -68,14 +68,14 @@ const MAX_COARSE_UNIT_SE: f64 = 0.0065;
 const MAX_UNIT_SE_PER_SAMPLE: f64 = 1.5e-7;
 
 /// Returns the sums of a logistic scan at this site. They depend on no other scan.
-pub(super) fn recipe(design: &Design) -> [Term; TERMS] {
+pub(super) fn recipe(design: &Design) -> impl Iterator<Item = Term> {
     let se = design.pooled.unit_se;
     let is_large = se <= MAX_UNIT_SE_PER_SAMPLE * design.outcome.len() as f64;
     // With shared components, Γ's errors are multiplied by the gap between the site's slopes and the pooled
     // ones, and its last coefficient is not even sent.
     let has_own_slopes =
         design.site_intercepts && design.ancestry.columns.len() <= design.site_covariate_count;
-    [
+    let all: [Term; TERMS] = [
         term(Sum::Score, Codes),
         Term { sum: Sum::Phi(2), plane: Squares, format: Format::Weights },
         term(Sum::Intercept(1), H_WORDS),
@@ -97,7 +97,10 @@ pub(super) fn recipe(design: &Design) -> [Term; TERMS] {
         term(Sum::Phi(4), H4_WORDS),
         term(Sum::Phi(5), H5_BYTES),
         term(Sum::SixthMoment, H6_BYTES),
-    ]
+    ];
+    // The trace of Σ w' h z z' tightens only a rare variant's bound, and that matters only with such a gap.
+    let is_trace = |term: &Term| matches!(term.sum, Sum::SignedSlope | Sum::SlopeSize);
+    all.into_iter().filter(move |term| !(has_own_slopes && is_trace(term)))
 }
 
 /// Returns c₁ to c₄ for samples with the weight `w`, whose two probabilities differ by `q_less_p`.

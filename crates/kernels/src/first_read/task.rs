@@ -54,7 +54,9 @@ impl OnRegisters for Preparation<'_> {
     fn run<V: Register>(self) -> FirstReadColumns {
         let Self(design, basis, rows) = self;
         match design.family {
-            Family::Linear => FirstReadColumns::Linear(LinearColumns::new::<V>(design, basis)),
+            Family::Linear => {
+                FirstReadColumns::Linear(LinearColumns::new::<V>(design, basis, rows))
+            }
             Family::Logistic => {
                 FirstReadColumns::Logistic(ScanColumns::new::<V>(design, basis, rows))
             }
@@ -99,7 +101,7 @@ impl OnRegisters for FirstReads<'_> {
                 FirstReadColumns::Logistic(scan) => logistic.push(task.of(scan)),
             }
         }
-        let requests = linear.iter().map(|task| task.request(Digest::default(), |_| true));
+        let requests = linear.iter().map(|task| task.request(task.scan.key(), |_| true));
         let (groups, mut linear_replies) = plan(&linear, requests, linear::can_read);
         for group in groups {
             linear::read::<V>(&linear, &group, &mut linear_replies, buffers)?;

@@ -153,6 +153,26 @@ impl DesignRows {
         }))
     }
 
+    /// Returns the number of sources that are the ancestry's columns. They come last.
+    pub(crate) fn shared_sources(&self) -> usize {
+        self.sources.count - 1 - self.sources.own
+    }
+
+    /// Returns an analysed sample's value of a source other than the constant.
+    #[inline(always)]
+    pub(crate) fn source(&self, source: usize, sample: usize) -> f64 {
+        match (self.matrices::<f64>(), source.checked_sub(1 + self.sources.own)) {
+            ((_, Some(shared)), Some(column)) => shared.row(sample)[column],
+            ((own, _), _) => own.row(sample)[OWN_SOURCES + source - 1],
+        }
+    }
+
+    /// Returns a weight for the error in a product with a source. The errors in the products with the basis
+    /// are at most as long as the weighted ones.
+    pub(crate) fn error_weight(&self, source: usize) -> f64 {
+        self.sources.amplification / self.sources.squares[source].sqrt()
+    }
+
     /// Returns whether the rows of float32 may be used for sums.
     pub(super) fn suits_singles(&self) -> bool {
         self.summary.weight >= MIN_SINGLE_WEIGHT && self.summary.longest * MIN_SINGLE_WEIGHT <= 1.0
@@ -174,14 +194,15 @@ impl DesignRows {
         OWN_SOURCES + self.sources.own
     }
 
-    /// Prefetches what [`Self::samples`] and [`Self::add_products`] read.
-    #[inline(always)]
-    pub(crate) fn prefetch(&self, samples: &[u32]) {
-        let (own, shared) = self.matrices::<f32>();
-        own.prefetch(samples);
-        if let Some(shared) = shared {
-            shared.prefetch(samples);
+    /// Brings the samples' own rows into the cache. It loads them, as a processor drops bursts of prefetches.
+    pub(crate) fn fetch<'a>(&self, batches: impl Iterator<Item = &'a [u32; BATCH]>) {
+        let (words, stride, mut bits) = (self.singles.words(), self.singles.stride, 0);
+        for samples in batches {
+            for &sample in samples {
+                bits ^= words[(sample as usize).min(self.samples) * stride].to_bits();
+            }
         }
+        std::hint::black_box(bits);
     }
 
     /// Returns the samples' values at the null fit. Those beyond the store count as not analysed.
@@ -220,7 +241,7 @@ impl DesignRows {
         sums: &mut [Vec<f64>],
     ) {
         let (own, shared) = self.matrices::<f32>();
-        let (mut place, later) = (1, 0..self.sources.count - 1 - self.sources.own);
+        let (mut place, later) = (1, 0..self.shared_sources());
         for (matrix, wanted) in [(Some(own), OWN_SOURCES..self.end_of_sources()), (shared, later)] {
             let Some(matrix) = matrix else { continue };
             for first in (0..wanted.end).step_by(BATCH) {

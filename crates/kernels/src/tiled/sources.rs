@@ -39,15 +39,11 @@ impl AncestryRows {
     /// Returns the rows that other scans already use, or else makes them.
     fn shared(ancestry: &Ancestry) -> Arc<Self> {
         static IN_USE: Mutex<Vec<Weak<AncestryRows>>> = Mutex::new(Vec::new());
-        let mut in_use = IN_USE.lock().expect("no holder panicked");
-        in_use.retain(|one| one.strong_count() > 0);
-        let known = in_use.iter().filter_map(Weak::upgrade).find(|one| one.key == ancestry.key);
-        known.unwrap_or_else(|| {
+        let make = || {
             let (singles, doubles) = (transposed::<f32>(ancestry), transposed::<f64>(ancestry));
-            let new = Arc::new(Self { key: ancestry.key, singles, doubles });
-            in_use.push(Arc::downgrade(&new));
-            new
-        })
+            Self { key: ancestry.key, singles, doubles }
+        };
+        crate::find_or_add(&IN_USE, |one| one.key == ancestry.key, make)
     }
 }
 
@@ -74,7 +70,7 @@ pub(super) struct Sources {
     /// Each column of the design, likewise. This is empty if the sources are those columns.
     pub design: Vec<Vec<f64>>,
     /// Each source's sum of squares under the null weights.
-    squares: Vec<f64>,
+    pub squares: Vec<f64>,
     /// A bound on how much longer the terms of a combination of the sources are than their sum.
     pub amplification: f64,
 }

@@ -102,10 +102,11 @@ impl Site {
         (0..count.div_ceil(CHUNK_VARIANTS)).map(read).collect()
     }
 
-    /// Returns a scan of four fifths of the members. Its null fit is the true model, which no kernel
-    /// relies on being the best.
+    /// Returns a scan of most of the members. Its null fit is the true model, which no kernel relies on
+    /// being the best. With several components, it has enough members to share a linear scan's products.
     pub(crate) fn design(&self, kind: ScanKind, rng: &mut Rng) -> Design {
-        let analysed = Vec::from_iter(self.members.iter().map(|&is| is && rng.f64() < 0.8));
+        let share = if kind.components > 1 { 0.93 } else { 0.8 };
+        let analysed = Vec::from_iter(self.members.iter().map(|&is| is && rng.f64() < share));
         let among = |all: &Vec<f64>| {
             Vec::from_iter(
                 all.iter().zip(&analysed).filter(|(_, is)| **is).map(|(&value, _)| value),

@@ -1,23 +1,24 @@
-//! Rounds a linear scan's residuals and basis to as many digits as its trait's unit calls for.
+//! Rounds a linear scan's residuals and covariates to as many digits as its trait's unit calls for.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use cofit_regression::linalg::dot;
+use cofit_core::Digest;
 use cofit_regression::{BasisSummary, Design, SiteBasis};
 
 use super::MAX_DENOMINATOR;
+use super::shared::SharedColumns;
 use crate::first_read::centring::Centring;
 use crate::first_read::columns::{BLOCK, Columns, Dither, Format, Precision, block_dot, sizes};
 use crate::first_read::places::Places;
 use crate::simd::register::Register;
+use crate::tiled::DesignRows;
 
-/// The columns that hold each sample's factor, and its square, in units of the smallest factor. A factor
-/// is what a dosage is multiplied by: 1, or ½ for a male on X, or 0 for somebody who is not analysed.
-pub(super) const FACTORS: usize = 0;
-pub(super) const SQUARED_FACTORS: usize = 1;
+/// The most digits in a column.
+pub(super) const MAX_DIGITS: usize = 4;
 /// About how much of a column's typical value is lost by rounding it to one, two, three and four digits.
 /// Derived from the limit on a block's sum in [`Columns::set`].
-const DIGIT_ERRORS: [f64; 4] = [8e-4, 6e-7, 4e-10, 3e-13];
+const DIGIT_ERRORS: [f64; MAX_DIGITS] = [8e-4, 6e-7, 4e-10, 3e-13];
 /// The deviation that rounding should leave in β, in the trait's unit. Derived: a verdict allows about
 /// twice that. It chooses the digits, and so decides only how often a row needs the exact projection.
 const WANTED_BETA_SD: f64 = 1e-8;
@@ -27,19 +28,28 @@ const MIN_UNIT_SE: f64 = 2e-3;
 /// Everything that the first read needs of one linear scan.
 pub(crate) struct LinearColumns {
     pub(super) columns: Columns,
-    /// The residuals, and then the basis without its first column. Each is multiplied by the factors.
+    /// The residuals, and then the sources of `rows` that are neither constant nor `shared`. Each is
+    /// multiplied by the factors.
     pub(super) rounded: Vec<RoundedColumn>,
-    /// The smallest factor of an analysed sample.
+    pub(super) shared: Option<SharedColumns>,
+    pub(super) rows: Arc<DesignRows>,
+    /// What the sources' [`RoundedColumn::sd`] and slack amount to along any unit vector of the basis.
+    pub(super) basis_errors: [f64; 2],
+    /// The smallest factor of an analysed sample. A *factor* is what a dosage is multiplied by: 1, or ½ for a
+    /// male on X, or 0 for somebody who is not analysed.
     pub(super) factor_unit: f64,
-    /// The sums of [`FACTORS`] and [`SQUARED_FACTORS`].
+    /// The columns that hold each sample's factor in that unit, and its square. They may be the same.
+    pub(super) factor_columns: [usize; 2],
+    /// The sums of those columns.
     pub(super) factor_totals: [f64; 2],
     pub(super) summary: BasisSummary,
     pub centring: Centring,
 }
 
 /// One column that is stored as a sum of digits.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct RoundedColumn {
+    /// The digits' numbers, if they are among the scan's own columns.
     pub digits: Range<usize>,
     /// The sum of all its digits' values.
     pub total: f64,
@@ -51,14 +61,38 @@ pub(super) struct RoundedColumn {
     pub slack: f64,
 }
 
+impl RoundedColumn {
+    /// Accounts for one more block of values, whose last digit has this `step`.
+    #[inline(always)]
+    pub(super) fn add_block(&mut self, values: &[f64; BLOCK], step: f64) {
+        self.sd = self.sd.max(0.5 * step);
+        self.add(block_dot(values, &[1.0; BLOCK]), sizes(values).1);
+    }
+
+    /// Accounts for some values with this `sum`, whose absolute values add up to `size`.
+    #[inline(always)]
+    pub(super) fn add(&mut self, sum: f64, size: f64) {
+        self.total += sum;
+        self.slack += f64::EPSILON * (self.total.abs() + size);
+    }
+}
+
 impl LinearColumns {
-    /// Rounds the columns of a design that is whole. The basis must be its own, and have a column.
-    pub(in crate::first_read) fn new<V: Register>(design: &Design, basis: &SiteBasis) -> Self {
-        let exact = Vec::from_iter([&basis.residuals].into_iter().chain(&basis.columns[1..]));
-        let ([score_digits, basis_digits], mut end) = (digits(design), SQUARED_FACTORS + 1);
-        let mut rounded = Vec::from_iter((0..exact.len()).map(|number| {
+    /// Rounds the columns of a design that is whole. The basis and the rows must be its own, and have a column.
+    pub(in crate::first_read) fn new<V: Register>(
+        design: &Design,
+        basis: &SiteBasis,
+        rows: Arc<DesignRows>,
+    ) -> Self {
+        let [score_digits, source_digits] = digits(design);
+        let shared = Some(design).filter(|_| rows.shared_sources() > 0);
+        let shared = shared.and_then(|design| SharedColumns::new::<V>(design, source_digits));
+        let factor_columns = [0, design.males.is_some().into()];
+        let mut end = factor_columns[1] + 1;
+        let count = rows.columns() - shared.as_ref().map_or(0, |it| it.rounded.len());
+        let mut rounded = Vec::from_iter((0..count).map(|number| {
             let start = end;
-            end += if number == 0 { score_digits } else { basis_digits };
+            end += if number == 0 { score_digits } else { source_digits };
             RoundedColumn { digits: start..end, ..RoundedColumn::default() }
         }));
         let formats = (0..end).map(|_| Format::Values(Precision::Word));
@@ -67,8 +101,9 @@ impl LinearColumns {
             Some(males) => (0.5, males.indicator.iter().map(|male| 1.0 - 0.5 * male).collect()),
             None => (1.0, vec![1.0; basis.residuals.len()]),
         };
+        let mean_factor = all_factors.iter().sum::<f64>() / basis.summary.weight;
 
-        let (mut dither, mut places) = (Dither::new(&design.dither_key, "columns"), Places::new());
+        let (dither, mut places) = (&mut Dither::new(&design.dither_key, "columns"), Places::new());
         let (mut factor_totals, [mut factors, mut values]) = ([0.0; 2], [[0.0; BLOCK]; 2]);
         for (block, analysed) in design.analysed.chunks(BLOCK).enumerate() {
             V::enabled(
@@ -77,35 +112,62 @@ impl LinearColumns {
                     places.advance(analysed);
                     places.spread(&all_factors, &mut factors);
                     let whole = factors.map(|factor| (factor / factor_unit) as i16);
-                    for (column, whole) in [whole, whole.map(|it| it * it)].iter().enumerate() {
-                        columns.store((block, column), whole, 1.0);
-                        factor_totals[column] += f64::from(whole.iter().sum::<i16>());
+                    for (power, whole) in [whole, whole.map(|it| it * it)].iter().enumerate() {
+                        columns.store((block, factor_columns[power]), whole, 1.0);
+                        factor_totals[power] += f64::from(whole.iter().sum::<i16>());
                     }
-                    for (exact, column) in exact.iter().zip(&mut rounded) {
-                        places.spread(exact, &mut values);
+                    let centred = factors.map(|it| if it > 0.0 { it - mean_factor } else { 0.0 });
+                    for (source, column) in rounded.iter_mut().enumerate() {
+                        if source == 0 {
+                            places.spread(&basis.residuals, &mut values);
+                        } else {
+                            let samples = (block * BLOCK..).zip(&mut values[..analysed.len()]);
+                            samples
+                                .for_each(|(sample, value)| *value = rows.source(source, sample));
+                        }
+                        column.with_factors += block_dot(&values, &centred);
                         values.iter_mut().zip(&factors).for_each(|(value, by)| *value *= by);
-                        let (digits, top) = (column.digits.clone(), MAX_DENOMINATOR.into());
-                        let step = columns.set_digits(block, digits, &mut values, top, &mut dither);
-                        column.sd = column.sd.max(0.5 * step);
-                        column.total += block_dot(&values, &[1.0; BLOCK]);
-                        column.slack += f64::EPSILON * (column.total.abs() + sizes(&values).1);
+                        let (mut done, mut step, top) = ([0.0; BLOCK], 0.0, MAX_DENOMINATOR.into());
+                        for digit in column.digits.clone() {
+                            step = columns.set_digit(
+                                (block, digit),
+                                (&values, &mut done),
+                                top,
+                                dither,
+                            );
+                        }
+                        column.add_block(&done, step);
                     }
                 },
             );
         }
-        if design.males.is_some() {
-            let mean = factor_unit * factor_totals[FACTORS] / basis.summary.weight;
-            let centred = Vec::from_iter(all_factors.iter().map(|factor| factor - mean));
-            for (exact, column) in exact.iter().zip(&mut rounded) {
-                column.with_factors = dot(exact, &centred);
-            }
+        let sources = rounded[1..].iter().chain(shared.iter().flat_map(|it| &it.rounded));
+        let weights = (1..).map(|source| rows.error_weight(source));
+        let basis_errors =
+            sources.zip(weights).fold([0.0f64; 2], |[sd, slack], (column, weight)| {
+                [sd.max(weight * column.sd), slack + weight * column.slack]
+            });
+        Self {
+            basis_errors,
+            columns,
+            rounded,
+            shared,
+            rows,
+            factor_unit,
+            factor_columns,
+            factor_totals,
+            summary: basis.summary.clone(),
+            centring: Centring::new(design, &basis.summary),
         }
-        let (summary, centring) = (basis.summary.clone(), Centring::new(design, &basis.summary));
-        Self { columns, rounded, factor_unit, factor_totals, summary, centring }
+    }
+
+    /// Returns what the scans of one read must have in common.
+    pub(in crate::first_read) fn key(&self) -> Digest {
+        self.shared.as_ref().map_or(Digest::default(), |shared| shared.all.key)
     }
 
     pub(in crate::first_read) fn memory_bytes(&self) -> usize {
-        self.columns.blocks.len()
+        self.columns.blocks.len() + self.shared.as_ref().map_or(0, SharedColumns::memory_bytes)
     }
 }
 
@@ -118,6 +180,6 @@ fn digits(design: &Design) -> [usize; 2] {
     let (se, samples) = (design.pooled.unit_se.max(MIN_UNIT_SE), design.pooled.samples);
     [100.0 * se, 8.0 * se / samples.sqrt()].map(|effect| {
         let is_enough = |error: &f64| error * effect <= WANTED_BETA_SD;
-        DIGIT_ERRORS.iter().position(is_enough).map_or(DIGIT_ERRORS.len(), |last| last + 1)
+        DIGIT_ERRORS.iter().position(is_enough).map_or(MAX_DIGITS, |last| last + 1)
     })
 }

@@ -6,9 +6,11 @@
 
 mod columns;
 mod row;
+mod shared;
+
+use cofit_regression::linalg::add_scaled;
 
 pub(crate) use self::columns::LinearColumns;
-use self::columns::SQUARED_FACTORS;
 use self::row::RowSums;
 use super::columns::{BLOCK, Precision};
 use super::group::{Group, Row};
@@ -17,7 +19,7 @@ use super::records::{DenseRecord, SPAN};
 use super::survey::{CENTRED, Thresholds, UNCALLED, slot};
 use super::task::{FirstReadTask, FirstReply};
 use super::{Buffers, sweeps};
-use crate::simd::register::Register;
+use crate::simd::register::{Aligned, Register};
 
 /// The largest denominator of a record that is read here. A larger one would cost every digit a bit.
 const MAX_DENOMINATOR: u16 = MAX_SHORT_WORD;
@@ -43,15 +45,15 @@ pub(super) fn read<V: Register>(
     let mut records = group.records.clone();
     let registers = Vec::from_iter(records.chunks(V::LANES).map(Thresholds::<V>::new));
     let lanes = registers.len() * V::LANES;
-    let [mut called, mut uncalled] = [(); 2].map(|()| Product::new(lanes));
-    let all = || scans.iter().map(|scan| (&scan.columns, 0..scan.columns.count()));
-    let firsts = called.push(PlaneSlot { has_short_words: true, ..CENTRED }, all());
-    uncalled.push(UNCALLED, all());
+    let centred = PlaneSlot { has_short_words: true, ..CENTRED };
+    let [mut called, mut uncalled] =
+        [centred, UNCALLED].map(|it| PlaneSums::new(it, &scans, lanes));
     let squares = SQUARES.map(|plane| {
-        let column = || SQUARED_FACTORS..SQUARED_FACTORS + 1;
-        called.push(plane, scans.iter().map(|scan| (&scan.columns, column())))
+        let columns = scans.iter().map(|scan| (&scan.columns, scan.factor_columns[1]));
+        called.product.push(plane, columns.map(|(all, column)| (all, column..column + 1)))
     });
-    let (mut called, mut uncalled) = (called.start(spare), uncalled.start(spare));
+    called.product = called.product.start(spare);
+    uncalled.product = uncalled.product.start(spare);
     buffer.grow::<V>(registers.len() * PLANE_REGISTERS);
 
     let samples = tasks[0].chunk.sample_count() as usize;
@@ -76,26 +78,82 @@ pub(super) fn read<V: Register>(
         }
     }
 
+    let [of_called, of_uncalled, products] = &mut <[Vec<f64>; 3]>::default();
     for (reader, rows) in group.readers.iter().enumerate() {
+        called.write(reader, of_called);
+        uncalled.write(reader, of_uncalled);
         for &(Row { request, row }, lane) in rows {
-            let [high, low] = squares.each_ref().map(|firsts| called.sums(firsts[reader])[lane]);
+            let [high, low] = squares.each_ref().map(|it| called.product.sums(it[reader])[lane]);
             let scan = scans[reader];
-            let low = low + f64::from(LOW_WORD_OFFSET) * scan.factor_totals[SQUARED_FACTORS];
+            let low = low + f64::from(LOW_WORD_OFFSET) * scan.factor_totals[1];
             let sums = RowSums {
-                called: &called.sums(firsts[reader])[lane..],
-                uncalled: &uncalled.sums(firsts[reader])[lane..],
+                called: &of_called[lane..],
+                uncalled: &of_uncalled[lane..],
                 stride: lanes,
                 squares: ((high as i64) << 16) + low as i64,
             };
             let (mean, reply) = (tasks[request].points[row].mean, &mut replies[request].expansions);
-            sums.expand(scan, &records[lane], mean, reply.row_mut(row));
+            sums.expand(scan, &records[lane], (mean, products), reply.row_mut(row));
             scan.centring.apply(mean, reply.row_mut(row));
             replies[request].calls[row] = sums.calls(scan, &records[lane]);
         }
     }
-    uncalled.finish(spare);
-    called.finish(spare);
+    uncalled.product.finish(spare);
+    called.product.finish(spare);
     Some(())
+}
+
+/// One plane's running products with all the columns of some scans, which have the same key.
+struct PlaneSums<'a> {
+    plane: PlaneSlot,
+    scans: &'a [&'a LinearColumns],
+    lanes: usize,
+    product: Product<'a>,
+    /// The first column in `product` of each scan, and then of each shared digit.
+    firsts: Vec<usize>,
+    /// Each scan's products of the shared columns with the members whom it leaves out.
+    left_out: Vec<Aligned>,
+}
+
+impl<'a> PlaneSums<'a> {
+    /// The product still has to be started.
+    fn new(plane: PlaneSlot, scans: &'a [&'a LinearColumns], lanes: usize) -> Self {
+        let (mut product, shared) =
+            (Product::new(lanes), || scans.iter().flat_map(|it| &it.shared));
+        let finest = shared().max_by_key(|it| it.digits);
+        let digits = finest.into_iter().flat_map(|it| &it.all.digits[..it.digits]);
+        let sets = scans.iter().map(|scan| &scan.columns).chain(digits);
+        let firsts = product.push(plane, sets.map(|set| (set, 0..set.count())));
+        let left_out = shared().map(|it| it.zeros(lanes)).collect();
+        Self { plane, scans, lanes, product, firsts, left_out }
+    }
+
+    fn add<V: Register>(&mut self, planes: &Planes<V>) {
+        self.product.add(planes);
+        for (shared, sums) in self.scans.iter().flat_map(|it| &it.shared).zip(&mut self.left_out) {
+            shared.add_left_out((self.plane, planes), self.lanes, sums);
+        }
+    }
+
+    /// Writes one scan's products in the order of [`RowSums::called`], by column and record.
+    fn write(&self, reader: usize, to: &mut Vec<f64>) {
+        let (scan, first) = (self.scans[reader], self.firsts[reader]);
+        to.clear();
+        to.resize((scan.factor_columns.len() + scan.rows.columns()) * self.lanes, 0.0);
+        let mut to = to.chunks_mut(self.lanes);
+        let factors = scan.factor_columns.iter().map(|&column| column..column + 1);
+        let own = factors.chain(scan.rounded.iter().map(|column| column.digits.clone()));
+        for (digits, to) in own.zip(&mut to) {
+            digits.rev().for_each(|digit| add_scaled(to, 1.0, self.product.sums(first + digit)));
+        }
+        let Some(shared) = &scan.shared else { return };
+        for (column, to) in to.enumerate() {
+            for first in self.firsts[self.scans.len()..][..shared.digits].iter().rev() {
+                add_scaled(to, 1.0, self.product.sums(first + column));
+            }
+            add_scaled(to, -1.0, &self.left_out[reader].view()[column * self.lanes..]);
+        }
+    }
 }
 
 /// Writes [`SQUARES`] from [`CENTRED`].

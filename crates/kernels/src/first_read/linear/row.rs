@@ -4,18 +4,24 @@
 //! less k. The column that is projected on the basis is `f x + k (f - mean f)`. It differs from the coded
 //! dosage by a constant, and nothing cancels in it.
 
-use cofit_regression::linalg::dot;
+use cofit_regression::linalg::{add_scaled, dot};
 use cofit_regression::{DosageCounts, Expansion, ExpansionVectors};
 
-use super::columns::{FACTORS, LinearColumns, RoundedColumn, SQUARED_FACTORS};
+use super::columns::{LinearColumns, RoundedColumn};
 use crate::first_read::records::DenseRecord;
 
 /// The number of standard deviations by which a vector of rounding errors may exceed its expected length.
 const SIGMAS: f64 = 6.0;
 
+// These are the numbers of the first columns of [`RowSums`].
+const FACTORS: usize = 0;
+const SQUARED_FACTORS: usize = 1;
+const RESIDUALS: usize = 2;
+
 /// The products of one record with one scan's columns.
 pub(super) struct RowSums<'a> {
-    /// Each column's product with the called codes less their denominator.
+    /// The products of the called codes, less their denominator, with the factors, their squares, the residuals
+    /// and each source after the constant.
     pub called: &'a [f64],
     /// Each column's negated sum over the samples without a call.
     pub uncalled: &'a [f64],
@@ -26,12 +32,13 @@ pub(super) struct RowSums<'a> {
 }
 
 impl RowSums<'_> {
-    /// Fills in an expansion of zeros, for dosages that are not centred. `fill` replaces the missing ones.
+    /// Fills in an expansion of zeros, for dosages that are not centred. `fill` replaces the missing ones,
+    /// and `products` is working memory.
     pub(super) fn expand(
         &self,
         scan: &LinearColumns,
         record: &DenseRecord,
-        fill: f64,
+        (fill, products): (f64, &mut Vec<f64>),
         (expansion, vectors): (&mut Expansion, ExpansionVectors<&mut [f64]>),
     ) {
         let (one, summary) = (f64::from(record.denominator), &scan.summary);
@@ -58,32 +65,36 @@ impl RowSums<'_> {
         let unit = 1.0 / one;
         let squares = (second + centre * halved) * unit * unit;
 
-        let product = |column: &RoundedColumn| {
-            let digits = column.digits.clone().rev().map(|digit| self.of(digit));
-            let [sum, lacking] = digits.fold([0.0; 2], |[a, b], [c, d]| [a + c, b + d]);
+        let product = |source: usize, column: &RoundedColumn| {
+            let [sum, lacking] = self.of(RESIDUALS + source);
             let called = sum - shift * (column.total - lacking);
             unit * (called + filled * lacking + centre * column.with_factors)
         };
-        let (residuals, basis) = scan.rounded.split_first().expect("the residuals come first");
+        let (residuals, own) = scan.rounded.split_first().expect("the residuals come first");
+        let shared = scan.shared.iter().flat_map(|shared| &shared.rounded);
+        let [sd, slack] = scan.basis_errors;
+        products.clear();
+        products.push(unit * first);
+        for (source, column) in (1..).zip(own.iter().chain(shared)) {
+            products.push(product(source, column));
+        }
+        scan.rows.to_basis_products(products);
         let ExpansionVectors { gamma, tangent, .. } = vectors;
         let root_weight = summary.weight.sqrt();
         tangent[0] = -unit * first / root_weight;
-        let (mut sd, mut slack) = (0.0f64, 0.0);
-        for (entry, column) in tangent[1..].iter_mut().zip(basis) {
-            (*entry, sd, slack) = (-product(column), sd.max(column.sd), slack + column.slack);
-        }
+        add_scaled(&mut tangent[1..], -1.0, &products[1..]);
         let explained = dot(&tangent[1..], &tangent[1..]);
         expansion.phi[2] = -0.5 * (squares - tangent[0] * tangent[0] - explained);
         let constant = unit * centre * mean_factor * root_weight;
         tangent[0] -= constant;
-        expansion.score = product(residuals) + constant * summary.null_score[0];
+        expansion.score = product(0, residuals) + constant * summary.null_score[0];
         expansion.phi[1] = expansion.score + dot(tangent, &summary.null_score);
         gamma[0].copy_from_slice(&summary.null_score);
 
         // A column's rounding errors are multiplied by x, which is no longer than this.
         let length = unit * second.sqrt() / factor;
         let (sd, tangent_length) = (sd * length, explained.sqrt());
-        let error = (SIGMAS + (basis.len() as f64).sqrt()) * sd + slack;
+        let error = (SIGMAS + ((tangent.len() - 1) as f64).sqrt()) * sd + slack;
         (expansion.phi_sd[1], expansion.phi_slack[1]) = (residuals.sd * length, residuals.slack);
         // The same errors are in Γ and in φ, which the verdict takes to be independent.
         expansion.gamma_sd[1][1] = std::f64::consts::SQRT_2 * sd;

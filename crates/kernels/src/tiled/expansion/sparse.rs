@@ -69,7 +69,7 @@ impl<V: SimdVector<Real = f32>> CarrierColumns<V> {
 
     /// Gathers what the scans have in common with the one that has these `rows`.
     pub(super) fn gather_shared(&mut self, rows: &DesignRows, carriers: &[u32]) {
-        let (tiles, width) = (carriers.len().div_ceil(MAX_TILE_SAMPLES), shared_width(rows));
+        let (tiles, width) = (carriers.len().div_ceil(MAX_TILE_SAMPLES), rows.shared_sources());
         self.own.resize(self.own.len().max(tiles), Vec::new());
         grow(&mut self.shared, tiles * width);
         let (own, Some(shared)) = rows.matrices::<f32>() else { return };
@@ -109,7 +109,7 @@ impl<V: SimdVector<Real = f32>> CarrierColumns<V> {
         next: Option<&DesignRows>,
     ) -> Option<Projection> {
         let rows = genotype.map(|it| it.rows).or(powers.as_ref().map(|it| it.rows))?;
-        let (matrix, width) = (rows.matrices::<f32>().0, shared_width(rows));
+        let (matrix, width) = (rows.matrices::<f32>().0, rows.shared_sources());
         let wanted = if genotype.is_some() { carriers } else { &[] };
         let mut products = Accumulators::new(rows.columns() - 1);
         let mut scalars = [V::Wide::zeroed(); 3];
@@ -233,10 +233,6 @@ impl<'a, V: SimdVector<Real = f32>> Powers<'a, V> {
         };
         (Taylor { loss, gradient }, sizes)
     }
-}
-
-fn shared_width(rows: &DesignRows) -> usize {
-    rows.columns() - 1 - rows.sources.own
 }
 
 fn own_width(rows: &DesignRows) -> usize {
