@@ -18,6 +18,10 @@ use crate::tiled::visits::{Accumulators, Sums, Workspace};
 /// The number of vectors whose likelihood ratios are multiplied in the kernel's own precision.
 const VECTORS_PER_PRODUCT: usize = 8;
 
+/// The number of terms after which the score's and the information's sums start again. People with equal
+/// weights and dosages all round the same way, so a sum's error grows with its length, and not with the root.
+const TERMS_PER_LEADING_SUM: usize = 4;
+
 /// After this many tiles with only small δ, the next is first tried without range reduction. Tuned.
 const MIN_SMALL_TILES: usize = 4;
 
@@ -34,10 +38,10 @@ pub(super) const fn max_drift<V: SimdVector>() -> f64 {
 // These are the indices of the groups of accumulators.
 /// Σ p δ and Σ r g, for the null fit's probabilities and residuals.
 const LINEAR: usize = 0;
-/// The sums of [`PointSums::add_terms`].
+/// The later sums of [`Terms::add_terms`].
 const TERMS: usize = LINEAR + 2;
 /// The series of the loss, and of its derivatives along h.
-const SERIES: usize = TERMS + 9;
+const SERIES: usize = TERMS + 7;
 /// The three terms of the gradient, for each column in turn.
 const GRADIENT: usize = SERIES + 5;
 
@@ -74,6 +78,8 @@ pub(super) struct PointSums<V: SimdVector> {
     /// Whether the sums with leverages are taken. If not, the greatest |h| and |δ| must do.
     has_leverages: bool,
     sums: Accumulators<V>,
+    /// Σ Δp h and Σ w h², which give the score and the information.
+    leading: [f64; 2],
     /// The greatest δ² and h² in each lane.
     greatest: [V; 2],
     /// The sum of ln(1 + p (e^δ - 1)) is `logarithm` plus the logarithms of `products`.
@@ -97,6 +103,7 @@ impl<V: SimdVector> PointSums<V> {
             has_leverages: estimate.is_none()
                 && genotype.variance() * (rows.columns() as f64) < MAX_TRACE_BOUND,
             sums: Accumulators::new(GRADIENT + 3 * columns),
+            leading: [0.0; 2],
             greatest: [V::zeroed(); 2],
             products: [1.0; MAX_LANES],
             logarithm: 0.0,
@@ -107,20 +114,9 @@ impl<V: SimdVector> PointSums<V> {
     /// Returns the loss's polynomial in the sources, the sizes, and Σ r g if the sums are in float64.
     pub(super) fn finish(&mut self) -> (Taylor, Sizes, f64) {
         self.take_logarithms();
-        let sums = self.sums.totals();
-        let [
-            linear,
-            score,
-            first,
-            second,
-            third,
-            fourth,
-            squares,
-            by_second,
-            by_first,
-            changes,
-            change,
-        ] = std::array::from_fn(|index| sums[LINEAR + index]);
+        let (sums, [first, second]) = (self.sums.totals(), self.leading);
+        let [linear, score, third, fourth, squares, by_second, by_first, changes, change] =
+            std::array::from_fn(|index| sums[LINEAR + index]);
         let exact = [self.logarithm - linear, first, second, third, fourth - 6.0 * squares];
         let loss = std::array::from_fn(|j| {
             exact.get(j).map_or(0.0, |sum| (sum - sums[SERIES + j]) / super::FACTORIALS[j])
@@ -172,6 +168,7 @@ impl<V: SimdVector> Sums<V> for PointSums<V> {
         V::enabled(
             #[inline(always)]
             || {
+                let mut leading = [V::zeroed(); 2];
                 for part in 0..V::PARTS {
                     let steps = tile.steps.min(TILE_VECTORS);
                     let mut terms = Terms { tile, steps, part, first, second, third, prefetches };
@@ -189,22 +186,28 @@ impl<V: SimdVector> Sums<V> for PointSums<V> {
                         *most.part_mut(part) = most.part(part).max(other);
                     }
                     add_parts(&mut sums[LINEAR..], part, linear);
-                    let parts = if self.has_leverages {
+                    let (leading_parts, parts, gradient) = if self.has_leverages {
                         terms.add_terms::<true>()
                     } else {
                         terms.add_terms::<false>()
                     };
+                    add_parts(&mut leading, part, leading_parts);
                     add_parts(&mut sums[TERMS..], part, parts);
                     if let Some(degree) = self.series_degree {
                         add_parts(&mut sums[SERIES..], part, terms.subtract_series(fitted, degree));
+                    } else {
+                        add_parts(&mut sums[GRADIENT..], part, gradient);
                     }
                 }
+                self.leading.iter_mut().zip(&leading).for_each(|(sum, more)| *sum += more.total());
             },
         );
+        // Without a series, the constant's entry is done.
+        let done = usize::from(self.series_degree.is_none());
         add_products(
-            &mut sums[GRADIENT..],
+            &mut sums[GRADIENT + 3 * done..],
             [first, second, third],
-            &tile.columns()[..self.columns],
+            &tile.columns()[done..self.columns],
             tile.steps,
         );
         V::enabled(
@@ -247,6 +250,9 @@ fn add_parts<V: SimdVector, const N: usize>(sums: &mut [V], part: usize, terms: 
         *sum.part_mut(part) = sum.part(part) + term;
     }
 }
+
+/// The three groups of sums that [`Terms::add_terms`] returns.
+type TermSums<P> = ([P; 2], [P; 7], [P; 3]);
 
 /// One register's lanes of a tile. The loops are short, so that a processor can overlap their long
 /// chains of dependent operations.
@@ -302,16 +308,20 @@ impl<V: SimdVector> Terms<'_, V> {
         ([linear, score], [drift, largest])
     }
 
-    /// Writes the terms of the gradient. Returns the sums of Δp h, w h², w' h³, w h⁴, w² h⁴, w h² l,
-    /// w |h| l, |Δw| l and Δw l. Those with l stay zero unless `HAS_LEVERAGES` is true.
+    /// Writes the terms of the gradient. Returns the sums of Δp h and w h². Then come those of w' h³, w h⁴,
+    /// w² h⁴, w h² l, w |h| l, |Δw| l and Δw l, and last the constant's entry of the gradient. Those with l
+    /// stay zero unless `HAS_LEVERAGES` is true.
     #[inline(always)]
-    fn add_terms<const HAS_LEVERAGES: bool>(&mut self) -> [V::Part; 9] {
-        let (part, one, mut sums) = (self.part, V::Part::of(1.0), [V::Part::zeroed(); 9]);
+    fn add_terms<const HAS_LEVERAGES: bool>(&mut self) -> TermSums<V::Part> {
+        let (part, one, zero) = (self.part, V::Part::of(1.0), V::Part::zeroed());
+        let (mut leading, mut sums, mut gradient) = ([zero; 2], [zero; 7], [zero; 3]);
+        let (derived, [mut score, mut information]) = (self.tile.derived(), [zero; 2]);
         for step in 0..self.steps {
             self.prefetches.step();
             let (excess, h) = (self.first[step].part(part), self.second[step].part(part));
-            let null_p = self.tile.derived().probabilities[step].part(part);
-            let leverage = self.tile.derived().leverages[step].part(part);
+            let null_p = derived.probabilities[step].part(part);
+            let (leverage, sign) =
+                (derived.leverages[step].part(part), derived.signs[step].part(part));
             let q = (one - null_p) / (one + excess);
             let moved = q * excess;
             let p = null_p + moved;
@@ -323,21 +333,27 @@ impl<V: SimdVector> Terms<'_, V> {
             *self.first[step].part_mut(part) = moved;
             *self.second[step].part_mut(part) = weighted;
             *self.third[step].part_mut(part) = slope;
+            for (sum, term) in gradient.iter_mut().zip([moved, weighted, slope]) {
+                *sum = term.mul_add(sign, *sum);
+            }
             let more = [
-                moved.mul_add(h, sums[0]),
-                square + sums[1],
-                slope.mul_add(h, sums[2]),
-                square.mul_add(h * h, sums[3]),
-                square.mul_add(square, sums[4]),
-                square.mul_add(leverage, sums[5]),
-                weighted.abs().mul_add(leverage, sums[6]),
-                change.abs() + sums[7],
-                change + sums[8],
+                slope.mul_add(h, sums[0]),
+                square.mul_add(h * h, sums[1]),
+                square.mul_add(square, sums[2]),
+                square.mul_add(leverage, sums[3]),
+                weighted.abs().mul_add(leverage, sums[4]),
+                change.abs() + sums[5],
+                change + sums[6],
             ];
-            let count = if HAS_LEVERAGES { more.len() } else { 5 };
+            let count = if HAS_LEVERAGES { more.len() } else { 3 };
             sums[..count].copy_from_slice(&more[..count]);
+            (score, information) = (moved.mul_add(h, score), square + information);
+            if (step + 1) % TERMS_PER_LEADING_SUM == 0 {
+                leading = [leading[0] + score, leading[1] + information];
+                (score, information) = (zero, zero);
+            }
         }
-        sums
+        ([leading[0] + score, leading[1] + information], sums, gradient)
     }
 
     /// Takes the series of a sample that is no carrier out of the gradient's terms. Returns the
