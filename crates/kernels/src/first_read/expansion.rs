@@ -54,8 +54,8 @@ pub(super) struct SumValues {
     pub phi: [f64; PHI_TERMS],
     /// The sums of Γ for each power of h from 1, with the intercept's entry first.
     pub gamma: [Vec<f64>; GAMMA_TERMS - 1],
-    /// [`Sum::SixthMoment`], [`Sum::SlopeSize`], [`Sum::SignedSlope`] and [`Sum::WeightedSquares`].
-    pub bounds: [f64; 4],
+    /// [`Sum::SixthMoment`], [`Sum::WeightedSquares`] and [`Sum::ExcessSquares`].
+    pub bounds: [f64; 3],
     /// A bound on |h|.
     pub largest: f64,
 }
@@ -88,7 +88,7 @@ pub(super) struct RowSums {
     pub values: SumValues,
     phi_sd: [f64; PHI_TERMS],
     gamma_sd: [[f64; GAMMA_TERMS]; 2],
-    bound_sd: [f64; 4],
+    bound_sd: [f64; 3],
 }
 
 impl RowSums {
@@ -128,9 +128,8 @@ impl RowSums {
                 Sum::Intercept(j) => (&mut gamma[j - 1][..], &mut self.gamma_sd[0][j]),
                 Sum::Covariates(j) => (&mut gamma[j - 1][1..], &mut self.gamma_sd[1][j]),
                 Sum::SixthMoment => (&mut bounds[..], &mut self.bound_sd[0]),
-                Sum::SlopeSize => (&mut bounds[1..], &mut self.bound_sd[1]),
-                Sum::SignedSlope => (&mut bounds[2..], &mut self.bound_sd[2]),
-                Sum::WeightedSquares => (&mut bounds[3..], &mut self.bound_sd[3]),
+                Sum::WeightedSquares => (&mut bounds[1..], &mut self.bound_sd[1]),
+                Sum::ExcessSquares => (&mut bounds[2..], &mut self.bound_sd[2]),
             };
             *deviation = sd;
             for (entry, (value, total)) in values.iter_mut().zip(&term.totals).enumerate() {
@@ -173,16 +172,15 @@ impl RowSums {
     /// Bounds what a logistic expansion leaves out. No derivative of w, up to the fourth, exceeds w.
     fn bound_the_rest(&self, scan: &ScanColumns, gamma_slope: &[f64], expansion: &mut Expansion) {
         let SumValues { phi, bounds, largest, .. } = self.values;
-        let [sixth, slope_size, signed_slope, weighted_squares] =
+        let [sixth, trace, excess] =
             std::array::from_fn(|i| bounds[i].abs() + SIGMAS * self.bound_sd[i]);
         let (weight, skew) = (scan.summary.weight, scan.summary.skew);
         // These bound Σ w hⁿ, by the largest |h| and by the Cauchy-Schwarz inequality.
         let (second, largest_square) = (phi[2], largest * largest);
         let sixth = sixth.min(second * largest_square * largest_square);
         let fourth = (second * sixth).sqrt().min(second * largest_square);
-        let weighted_h = [(second / weight).sqrt(), weighted_squares.sqrt().min(largest)];
-        // The positive and the negative terms of Σ w' h z z' each have a norm of at most their trace.
-        let trace = slope_size.min(0.5 * (slope_size + signed_slope));
+        // The norm of Σ w h² z z' is at most its trace. The part of it with h² up to 1 is at most the identity.
+        let weighted_h = [(second / weight).sqrt(), trace.min(1.0 + excess).sqrt().min(largest)];
         let slope = weighted_h.map(|root| (skew * largest).min(skew.sqrt() * root));
         let noise = SIGMAS * self.gamma_sd[0][1]
             + (SIGMAS + (gamma_slope.len() as f64).sqrt()) * self.gamma_sd[1][1];
@@ -193,7 +191,7 @@ impl RowSums {
             gamma_degree: [3; 2],
             phi_tail: sixth,
             gamma_tail: [fourth / weight.sqrt(), sixth.sqrt() * weighted_h[1]],
-            weight_slope: [slope[0].min(first_row), slope[1].min(trace)],
+            weight_slope: [slope[0].min(first_row), slope[1]],
             weighted_h,
             ..*expansion
         };

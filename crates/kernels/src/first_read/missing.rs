@@ -149,7 +149,7 @@ impl UncalledRow<'_> {
     ) {
         let zero = D::zeroed();
         let (mut phi, mut bounds, mut totals, mut largest) =
-            ([zero; 5], [zero; 4], [zero; POWERS], zero);
+            ([zero; 5], [zero; 3], [zero; POWERS], zero);
         for (batch, factors) in self.batches.iter().zip(factors) {
             let NullSamples { sign, residual, weight, q_less_p, leverage } =
                 self.rows.samples::<D>(&batch.samples);
@@ -164,13 +164,12 @@ impl UncalledRow<'_> {
                 totals[power] = totals[power] + terms[power];
                 factors[power] = cast(terms[power]);
             }
-            let (slope, squares, h4) = (c2 * h * leverage, terms[0] * h, h2 * h2);
+            let (squares, h4) = (terms[0] * h, h2 * h2);
             phi[4] = phi[4] + c4 * h * h4;
             bounds = [
                 bounds[0] + squares * h4,
-                bounds[1] + slope.abs(),
-                bounds[2] + slope,
-                bounds[3] + squares * leverage,
+                bounds[1] + squares * leverage,
+                bounds[2] + (squares - c1).max(zero) * leverage,
             ];
         }
         for (sum, part) in sums.phi[1..].iter_mut().zip(&phi) {

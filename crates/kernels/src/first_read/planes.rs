@@ -46,7 +46,7 @@ pub(super) struct RoundedPlane {
 pub(super) const ROUNDED_PLANES: [RoundedPlane; 10] = [
     RoundedPlane { power: 1, is_signed: true, precision: Precision::Word },
     RoundedPlane { power: 1, is_signed: true, precision: Precision::Byte },
-    RoundedPlane { power: 1, is_signed: false, precision: Precision::Byte },
+    RoundedPlane { power: 2, is_signed: false, precision: Precision::Byte },
     RoundedPlane { power: 2, is_signed: false, precision: Precision::Byte },
     RoundedPlane { power: 3, is_signed: true, precision: Precision::Word },
     RoundedPlane { power: 3, is_signed: true, precision: Precision::Byte },
@@ -57,6 +57,8 @@ pub(super) const ROUNDED_PLANES: [RoundedPlane; 10] = [
 ];
 /// The plane of h in bytes, which has a [`ByteRange`] for each variant.
 pub(super) const RANGED_PLANE: usize = 1;
+/// The plane that holds only what h² has beyond the square of one dosage.
+pub(super) const EXCESS_PLANE: usize = 2;
 /// The plane that has one sample of each run.
 pub(super) const SAMPLED_PLANE: usize = 9;
 
@@ -140,6 +142,8 @@ pub(super) struct PlaneCutter<V> {
     scales: [V; ROUNDED_PLANES.len()],
     /// The shifts of [`RANGED_PLANE`].
     shifts: V,
+    /// The square of one dosage, negated.
+    negated_one: V,
     has_missing: bool,
     /// The largest h² so far.
     pub largest_square: V,
@@ -165,6 +169,7 @@ impl<V: Register> PlaneCutter<V> {
                 _ => each(&|lane| ROUNDED_PLANES[plane].scale(records[lane].denominator)),
             }),
             shifts: each(&|lane| fits[lane].range.shift),
+            negated_one: each(&|lane| -(u32::from(records[lane].denominator).pow(2) as f32)),
             has_missing: records.iter().any(|record| record.has_missing),
             largest_square: V::zeroed(),
             energies: [V::zeroed(); ENERGIES],
@@ -271,7 +276,10 @@ impl<V: Register> PlaneCutter<V> {
                                     let own = V::splat_f32(run.dithers[$plane][4 * half + i]);
                                     *dither = if $plane == RANGED_PLANE { dither.add_f32(own) } else { own };
                                 }
-                                let values = powers[ROUNDED_PLANES[$plane].power];
+                                let mut values = powers[ROUNDED_PLANES[$plane].power];
+                                for value in &mut values[..if $plane == EXCESS_PLANE { 4 } else { 0 }] {
+                                    *value = value.add_f32(self.negated_one).max_f32(V::zeroed());
+                                }
                                 round::<V, $plane>(values, self.scales[$plane], dithers, first, buffer);
                             })*};
                         }
@@ -310,9 +318,7 @@ fn round<V: Register, const PLANE: usize>(
 ) {
     let (plane, offset) = const { (ROUNDED_PLANES[PLANE], Plane::Rounded(PLANE).slot().offset) };
     for i in 0..4 {
-        let value =
-            if plane.power % 2 == 1 && !plane.is_signed { whole[i].abs_f32() } else { whole[i] };
-        whole[i] = value.fma_f32(scale, dithers[i]).f32_to_i32();
+        whole[i] = whole[i].fma_f32(scale, dithers[i]).f32_to_i32();
     }
     if V::MULTIPLIES_BYTES && plane.precision.is_byte() {
         buffer[offset + first / 4] = V::pack_bytes(whole);

@@ -9,12 +9,12 @@ use cofit_regression::Design;
 
 use super::columns::Format;
 use super::planes::Plane::{self, Codes, Rounded, Squares};
-use super::planes::{RANGED_PLANE, SAMPLED_PLANE};
+use super::planes::{EXCESS_PLANE, RANGED_PLANE, SAMPLED_PLANE};
 
 // These name the entries of [`ROUNDED_PLANES`](super::planes::ROUNDED_PLANES).
 const H_WORDS: Plane = Rounded(0);
 const H_BYTES: Plane = Rounded(RANGED_PLANE);
-const SIZE_BYTES: Plane = Rounded(2);
+const EXCESS_BYTES: Plane = Rounded(EXCESS_PLANE);
 const H2_BYTES: Plane = Rounded(3);
 const H3_WORDS: Plane = Rounded(4);
 const H3_BYTES: Plane = Rounded(5);
@@ -37,12 +37,10 @@ pub(super) enum Sum {
     Covariates(usize),
     /// Σ w h⁶.
     SixthMoment,
-    /// Σ |c₂ h| leverage.
-    SlopeSize,
-    /// Σ c₂ h leverage.
-    SignedSlope,
     /// Σ w h² leverage.
     WeightedSquares,
+    /// Σ w max(h² - 1, 0) leverage.
+    ExcessSquares,
 }
 
 /// How one sum is computed.
@@ -59,7 +57,7 @@ const fn term(sum: Sum, plane: Plane) -> Term {
 }
 
 /// The most terms in a recipe.
-pub(super) const TERMS: usize = 15;
+pub(super) const TERMS: usize = 14;
 /// Up to this SE, for dosages with a variance of 1, few rows' β is large enough to need fine sums. Tuned for
 /// speed, as is the next limit; they decide only how many rows are read again.
 const MAX_COARSE_UNIT_SE: f64 = 0.0065;
@@ -75,19 +73,19 @@ pub(super) fn recipe(design: &Design) -> impl Iterator<Item = Term> {
     // ones, and its last coefficient is not even sent.
     let has_own_slopes =
         design.site_intercepts && design.ancestry.columns.len() <= design.site_covariate_count;
+    let is_coarsest = se <= MAX_COARSE_UNIT_SE && is_large && has_own_slopes;
     let all: [Term; TERMS] = [
         term(Sum::Score, Codes),
         Term { sum: Sum::Phi(2), plane: Squares, format: Format::Weights },
         term(Sum::Intercept(1), H_WORDS),
-        match se <= MAX_COARSE_UNIT_SE && is_large && has_own_slopes {
+        match is_coarsest {
             true => term(Sum::Covariates(1), H_BYTES),
             false => term(Sum::Covariates(1), H_WORDS),
         },
-        term(Sum::SignedSlope, H_BYTES),
-        term(Sum::SlopeSize, SIZE_BYTES),
         term(Sum::Intercept(2), H2_BYTES),
         term(Sum::Covariates(2), H2_BYTES),
         term(Sum::WeightedSquares, H2_BYTES),
+        term(Sum::ExcessSquares, EXCESS_BYTES),
         term(Sum::Phi(3), H3_WORDS),
         term(Sum::Intercept(3), H3_BYTES),
         match se <= MAX_COARSE_UNIT_SE || is_large && !has_own_slopes {
@@ -98,9 +96,7 @@ pub(super) fn recipe(design: &Design) -> impl Iterator<Item = Term> {
         term(Sum::Phi(5), H5_BYTES),
         term(Sum::SixthMoment, H6_BYTES),
     ];
-    // The trace of Σ w' h z z' tightens only a rare variant's bound, and that matters only with such a gap.
-    let is_trace = |term: &Term| matches!(term.sum, Sum::SignedSlope | Sum::SlopeSize);
-    all.into_iter().filter(move |term| !(has_own_slopes && is_trace(term)))
+    all.into_iter().filter(move |term| !(is_coarsest && term.sum == Sum::ExcessSquares))
 }
 
 /// Returns c₁ to c₄ for samples with the weight `w`, whose two probabilities differ by `q_less_p`.

@@ -137,19 +137,17 @@ impl BasisBlock {
     /// Writes the exact column of one of a sum's entries.
     #[inline(always)]
     fn column(&self, sum: Sum, entry: usize, to: &mut [f64; BLOCK]) {
-        let [c1, c2, ..] = &self.derivatives;
+        let c1 = &self.derivatives[0];
         let (weights, others) = match sum {
             Sum::Score => (&self.residuals, &[1.0; BLOCK]),
             Sum::Phi(j) => (&self.derivatives[j - 2], &[1.0; BLOCK]),
             Sum::Intercept(j) => (&self.derivatives[j - 1], &self.columns[0]),
             Sum::Covariates(j) => (&self.derivatives[j - 1], &self.columns[1 + entry]),
             Sum::SixthMoment => (c1, &[1.0; BLOCK]),
-            Sum::SlopeSize | Sum::SignedSlope => (c2, &self.leverages),
-            Sum::WeightedSquares => (c1, &self.leverages),
+            Sum::WeightedSquares | Sum::ExcessSquares => (c1, &self.leverages),
         };
         for i in 0..BLOCK {
-            let product = weights[i] * others[i];
-            to[i] = if sum == Sum::SlopeSize { product.abs() } else { product };
+            to[i] = weights[i] * others[i];
         }
     }
 

@@ -95,11 +95,6 @@ pub(crate) trait Register: Pod {
     fn splat_f32(value: f32) -> Self {
         Self::splat(value.to_bits())
     }
-
-    #[inline(always)]
-    fn abs_f32(self) -> Self {
-        self.and(Self::splat(u32::MAX >> 1))
-    }
 }
 
 /// A computation that is generic in the register, so that [`with_registers`] can choose that type at
