@@ -69,6 +69,13 @@ def read_ahead(cluster, workers):
         cluster.signal("site02-gateway", signal.SIGCONT)
 
 
+def wait_for_dropped_reads(workers):
+    until(
+        lambda: not any(worker.metric("cofit_worker_read_ahead_bytes") for worker in workers),
+        "the reads to be dropped",
+    )
+
+
 def test_designs_and_reads_outlive_the_gateway_and_change_no_row(cluster, workers, expected):
     with read_ahead(cluster, workers) as scan:
         cluster.kill("site01-gateway")
@@ -99,11 +106,31 @@ def test_a_withdrawal_while_the_gateway_is_down_drops_the_reads(cluster, workers
         assert all(worker.metric("cofit_worker_read_ahead_bytes") for worker in workers)
         (site / "withdrawn.txt").write_text(f"{person}\n")
         cluster.start("site01-gateway")
-        until(
-            lambda: not any(worker.metric("cofit_worker_read_ahead_bytes") for worker in workers),
-            "the reads to be dropped",
-        )
+        wait_for_dropped_reads(workers)
     assert cluster.outcome(scan)["state"] == "failed"
+
+
+def test_a_withdrawal_drops_the_reads_before_the_gateway_has_every_shard(cluster, workers):
+    with read_ahead(cluster, workers) as scan:
+        cluster.kill("site01-gateway")
+        cluster.kill(workers[0].name)
+        (cluster.data / "sites/site01/withdrawn.txt").write_text("s1p20\n")
+        cluster.start("site01-gateway")
+        wait_for_dropped_reads(workers[1:])
+        cluster.start(workers[0].name)
+    cluster.outcome(scan)
+
+
+def test_a_withdrawal_beside_a_mistyped_one_drops_the_reads(cluster, workers):
+    listed = cluster.data / "sites/site01/withdrawn.txt"
+    with read_ahead(cluster, workers) as scan:
+        cluster.kill("site01-gateway")
+        listed.write_text("s1p30\nmistyped\n")
+        cluster.start("site01-gateway")
+        wait_for_dropped_reads(workers)
+    listed.write_text("")
+    cofit("withdrawals", "forget", "--gateway", cluster.config("site01-gateway"), "mistyped")
+    cluster.outcome(scan)
 
 
 def test_reads_of_replaced_genotypes_are_not_used_for_the_same_design(tmp_path):

@@ -49,6 +49,14 @@ struct State {
     resolved: Option<(Digest, Arc<Withdrawn>)>,
 }
 
+impl State {
+    fn digest(&self) -> Digest {
+        let entries = self.record.iter().flat_map(|record| &record.entries);
+        let obeyed = entries.filter(|(text, entry)| !self.decisions.has_forgotten(text, entry));
+        Digest::of("cofit withdrawals", &Vec::from_iter(obeyed.map(|(text, _)| text)))
+    }
+}
+
 /// A file's size and modification time.
 type Stamp = (u64, Option<SystemTime>);
 
@@ -172,9 +180,12 @@ impl WithdrawalList {
     pub fn digest(&self) -> Result<Digest, TableError> {
         let mut state = State::default();
         self.refresh_state(&mut state)?;
-        let entries = state.record.iter().flat_map(|record| &record.entries);
-        let obeyed = entries.filter(|(text, entry)| !state.decisions.has_forgotten(text, entry));
-        Ok(Digest::of("cofit withdrawals", &Vec::from_iter(obeyed.map(|(text, _)| text))))
+        Ok(state.digest())
+    }
+
+    /// Returns what [`Self::digest`] gave at the last reading, without reading any file.
+    pub fn last_digest(&self) -> Digest {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner).digest()
     }
 
     /// Reads the list, and returns who in `cohort` is on it or ever was.

@@ -242,6 +242,9 @@ pub(super) async fn read_at_start(site: Arc<GatewayState>) {
 
 /// Reads the withdrawal list again and again, for ever, and deletes the columns that it affects.
 /// It also frees a large table of phenotypes once that is idle.
+///
+/// Workers hear of every new entry, and of every doubt about the list, even before the site knows whom it
+/// concerns. They lose only time by dropping their spares.
 pub(super) async fn watch_withdrawals(site: Arc<GatewayState>) {
     let (mut last_error, mut sweeper) = (None, Sweeper::default());
     loop {
@@ -249,9 +252,11 @@ pub(super) async fn watch_withdrawals(site: Arc<GatewayState>) {
         if let Some(error) = error.as_ref().filter(|_| error != last_error) {
             tracing::warn!("scans will wait for this site, because {error}");
         }
+        let (swept, is_in_doubt) = (site.clone(), error.is_some());
         last_error = error;
-        let swept = site.clone();
         let sweep = move || {
+            let entries = swept.input_files.withdrawals.last_digest();
+            swept.pool.note_withdrawals(Digest::of("cofit list's state", &(entries, is_in_doubt)));
             sweeper.sweep(&swept);
             swept.input_files.phenotypes.free_idle_table();
             sweeper

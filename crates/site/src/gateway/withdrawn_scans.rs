@@ -87,7 +87,6 @@ impl Sweeper {
         site.site_pcs.delete_outdated(&manifest, &withdrawn.0);
         let now = (manifest.digest, withdrawn.0);
         if self.withdrawn != now {
-            site.pool.note_withdrawals(Digest::of("cofit withdrawn samples", &now));
             *self = Self { withdrawn: now, compared: BTreeSet::new() };
         }
         if self.withdrawn.1.is_empty() {

@@ -114,8 +114,8 @@ pub enum ToWorker {
     Expect(PartId, Selection),
     /// Tells the worker which of its chunks it may read ahead.
     Share(StoreShare),
-    /// Gives a digest of who has withdrawn. When that changes, the worker drops all that it keeps only in
-    /// case it is needed.
+    /// Gives a digest of the withdrawal list and of whether it is in doubt. When that changes, the worker drops
+    /// all that it keeps only in case it is needed.
     Withdrawals(Digest),
 }
 
