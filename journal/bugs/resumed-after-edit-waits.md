@@ -1,6 +1,6 @@
 # A cancelled scan that is resumed after an edit waits for its site timeout
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** `bench/promises --fill-disks --seed 81531`, at `60b49111`. It depends on timing.
 
@@ -9,6 +9,11 @@ Its message named the cause and the remedy.
 
 **Cause.** A site deletes its copy of the columns when it hears that a scan has ended. In other runs that load went on, presumably because the resumption came first.
 
-**Fix.** None yet. The scan should stop at once as `incomplete`, or the copy should outlast a cancellation.
+**Fix.** A site notes that a scan was once cancelled. If it then has neither the copy nor files that give the same columns, the scan fails at once, says why, and keeps its rows.
+An edit of other columns does not stop it. A site that has lost its copy by a fault still waits for the old files.
 
-**Test.** None but that command.
+We did not let the copy outlast a cancel. Participants' records would stay for 30 days, outside any limit on disk space, and the scan would wait as before after those.
+
+**Cost.** To resume such a scan, the site must put the old files back first.
+
+**Test.** `test_a_cancelled_scan_that_is_resumed_after_an_edit_does_not_wait` in `tests/e2e/test_edited_files.py`.

@@ -127,6 +127,37 @@ def test_an_edit_and_a_restart_do_not_disturb_an_admitted_scan(cluster):
 
 
 @pytest.mark.parametrize(
+    "edit, goes_on",
+    [
+        (lambda table: table.assign(height=table["height"] + 1), True),
+        (lambda table: table.assign(disease=1 - table["disease"]), False),
+        (lambda table: table.rename(columns={"PC9": "ninth"}), False),
+    ],
+)
+def test_a_cancelled_scan_that_is_resumed_after_an_edit_does_not_wait(cluster, edit, goes_on):
+    path, undisturbed = cluster.folder / "phenotypes.tsv", read_results(cluster.scan(*LONG))
+    whole, kept = path.read_text(), cluster.state_dir / "columns"
+    try:
+        with half_done(cluster) as scan:
+            write_phenotypes(cluster.folder, edit(read_phenotypes(cluster.folder)))
+            cluster.run("scan", "cancel", scan)
+        until(lambda: not any(kept.glob(f"{scan}*")), "the columns' deletion", 60)
+        restart(cluster)
+        cluster.run("scan", "resume", scan)
+        until(lambda: cluster.scan_status(scan)["state"] in ("complete", "failed"), "the end", 120)
+    finally:
+        path.write_text(whole)
+    status, rows = cluster.scan_status(scan), read_results(cluster.results(scan))
+    if goes_on:
+        assert rows == undisturbed
+    else:
+        assert status["state"] == "failed"
+        assert all(word in status["reason"] for word in ("site01", "have changed", "cancelled"))
+        expected = {row["ID"]: row for row in undisturbed}
+        assert rows and all(row == expected[row["ID"]] for row in rows)
+
+
+@pytest.mark.parametrize(
     "written",
     [
         lambda id_: f"# Müller\n{id_}".encode("latin-1"),

@@ -21,6 +21,8 @@ use super::audit::AuditedSender;
 use super::decline::DeclineReason;
 
 const CHECKSUM_DOMAIN: &str = "cofit noted control";
+const CHANGED_AND_CANCELLED: &str = "its phenotypes or offsets have changed since the scan began, \
+    and it deleted its copy of them when the scan was cancelled; submit the scan again";
 
 /// The cancels and resumes whose notes could not be written, as on a full disk, by their scans.
 pub(super) type UnwrittenControls = BTreeMap<Digest, ControlRequest>;
@@ -42,16 +44,19 @@ pub(super) fn accept_control(
     };
     // Each coordinator's link shows the same requests, and an earlier one must not overwrite a later.
     let mut unwritten = site.unwritten_controls.lock().unwrap_or_else(PoisonError::into_inner);
-    if site
-        .latest_control(digest, &unwritten)
-        .is_some_and(|latest| latest.number >= request.body.number)
-    {
+    let latest = site.latest_control(digest, &unwritten);
+    if latest.as_ref().is_some_and(|latest| latest.number >= request.body.number) {
         return;
     }
     // If the key is new, the coordinator shows the request again once this site has accepted it.
     let Some(signer) = request.authority(scan, site.charter()) else { return };
     let (id, note) = (&request.body.scan, site.note(digest));
     sender.audit(&format!("scan {id} was {verb} by {signer}"));
+    if latest.is_some_and(|latest| matches!(latest.control, ScanControl::Cancel))
+        && let Err(error) = durable::write(&site.note_of_past_cancel(digest), &[])
+    {
+        tracing::warn!("cannot note that scan {id} was once cancelled: {error}");
+    }
     unwritten.remove(&digest);
     if let Err(error) = durable::write(&note, &encode_note(&request.body)) {
         unwritten.insert(digest, request.body.clone());
@@ -133,6 +138,25 @@ impl GatewayState {
             .into()),
             _ => Ok(()),
         }
+    }
+
+    /// Takes the `reason` why the site's files no longer give a scan's data, and makes it final if the scan
+    /// was once cancelled.
+    ///
+    /// A site that has lost its copy of those data has a fault, and the scan waits for its operator. But a
+    /// cancel deletes the copy on purpose, so nobody is going to put the old files back.
+    pub(super) fn final_if_cancelled(&self, scan: Digest, reason: DeclineReason) -> DeclineReason {
+        match reason {
+            DeclineReason::UntilFixed(_) if self.note_of_past_cancel(scan).exists() => {
+                DeclineReason::Permanent(CHANGED_AND_CANCELLED.into())
+            }
+            _ => reason,
+        }
+    }
+
+    /// Returns the path of the empty note which says that a later request has replaced a scan's cancel.
+    fn note_of_past_cancel(&self, scan: Digest) -> PathBuf {
+        self.note(Digest::of("cofit past cancel", &scan))
     }
 
     fn latest_control(

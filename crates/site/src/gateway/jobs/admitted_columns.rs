@@ -75,11 +75,13 @@ async fn kept_or_read(
     let index = plan.sites.index_of(&site.name).ok_or("the plan lacks this site")?;
     super::planes::check_site_pcs(site, &plan.scan, &data, admitted, index)?;
     let inputs = &data.inputs;
+    let changed = |reason: &str| site.final_if_cancelled(plan.scan.digest, reason.into());
     // Trying earlier withdrawals tells a withdrawal, which ends the scan, from an edit, which can be
     // undone.
     let earlier: Vec<_> = inputs.withdrawn.earlier_flags().take(MAX_EARLIER_WITHDRAWALS).collect();
     for withdrawn in [&inputs.withdrawn.flags].into_iter().chain(&earlier) {
-        let mut columns = data.columns_without(&admitted.recipe, withdrawn)?;
+        let columns = data.columns_without(&admitted.recipe, withdrawn);
+        let mut columns = columns.map_err(|error| changed(&error))?;
         data.add_conditioning(
             &plan.scan.request.analysis,
             &admitted.conditioning_means,
@@ -91,7 +93,8 @@ async fn kept_or_read(
             return Ok(columns);
         }
     }
-    Err("its phenotypes or offsets have changed since the scan was admitted, and it has lost its \
-         copy of the scan's columns; put the old files back, or submit the scan again"
-        .into())
+    Err(changed(
+        "its phenotypes or offsets have changed since the scan was admitted, and it has lost its \
+         copy of the scan's columns; put the old files back, or submit the scan again",
+    ))
 }

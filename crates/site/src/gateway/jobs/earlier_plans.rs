@@ -86,28 +86,30 @@ impl EarlierPlans {
         sites: &SiteSet,
     ) -> Result<(SiteData, Option<InputPin>), DeclineReason> {
         let is_rerun = self.0.iter().any(|(earlier, _)| sites.is_subset(earlier));
-        let if_changed = if is_rerun { INPUTS_CHANGED } else { CHANGED_BEFORE_JOINING };
         if is_rerun {
             let mut kept = SiteData::read_for(site, manifest.clone(), scan)?;
-            match self.check(site, scan, &mut kept, if_changed).await {
+            match self.check(site, scan, &mut kept, is_rerun).await {
                 Err(DeclineReason::UntilFixed(_)) => {}
                 pin => return Ok((kept, pin?)),
             }
         }
         let mut present = SiteData::read(site, manifest)?;
-        let pin = self.check(site, scan, &mut present, if_changed).await?;
+        let pin = self.check(site, scan, &mut present, is_rerun).await?;
         Ok((present, pin))
     }
 
-    /// Checks `data` against each plan that this site took part in, and returns its pin. It declines
-    /// with the reason `if_changed`.
+    /// Checks `data` against each plan that this site took part in, and returns its pin.
     async fn check(
         &self,
         site: &GatewayState,
         scan: &VerifiedScan,
         data: &mut SiteData,
-        if_changed: &str,
+        is_rerun: bool,
     ) -> Result<Option<InputPin>, DeclineReason> {
+        let if_changed = if is_rerun { INPUTS_CHANGED } else { CHANGED_BEFORE_JOINING };
+        // Only a rerun could have used the copy that a cancel deletes.
+        let decline =
+            |reason| if is_rerun { site.final_if_cancelled(scan.digest, reason) } else { reason };
         let mut agreed = None;
         for (sites, admitted) in &self.0 {
             let Some(index) = sites.index_of(&site.name) else { continue };
@@ -116,7 +118,7 @@ impl EarlierPlans {
             }
             data.fetch_genotypes(site, &admitted.recipe).await?;
             super::planes::check_site_pcs(site, scan, data, admitted, index)?;
-            let pin = check_plan(site, scan, data, admitted, index, if_changed)?;
+            let pin = check_plan(site, scan, data, admitted, index, if_changed).map_err(decline)?;
             if *agreed.get_or_insert(pin) != pin {
                 return Err(if_changed.into());
             }
