@@ -19,7 +19,7 @@ Several changes for speed keep work for longer, or skip some. A tester who had w
 ## Findings
 
 - **A worker learns of a withdrawal only from a gateway that has read the whole list.** So it keeps its spare designs, and reads ahead with them, while its gateway is down, or has
-  restarted and finds an entry in doubt. That ends after 15 minutes, and the gateway uploads nothing. It now reports every new entry and every doubt, even before it knows the samples, so an unchanged list still costs a restart nothing.
+  restarted and finds an entry in doubt. That ends after 15 minutes, and the gateway uploads nothing. It now reports every new entry and every doubt. An unchanged list still costs a restart nothing.
   A worker without a gateway cannot be told. That is a stated limit, since a shorter time would make outages dearer.
 - **Two totals are opened a round earlier.** The vote on centred covariates now comes beside the sites' reports, and so also for a scan that those then fail. It still follows the sites' permission for
   the columns. The sites' sizes now come beside the outlier check, and depend on no column. A column's weight still waits for that check.

@@ -32,7 +32,7 @@ We then drew 76,800 rows of quantitative traits in large units, mostly proxies. 
 | without Cholesky QR | 1.03 | 2.2 | 5 |
 | without the rows of PCs that scans share | 0.80 | 1.3 | 1 |
 
-That term now counts five times. It remains an allowance, and more such rows are `NO_CONVERGENCE`. Newton-Raphson's like term was left, and gave no wrong row.
+That term now counts five times. It remains an allowance, and more such rows are `NO_CONVERGENCE`. Newton-Raphson's like term was left, and gave no wrong row here. It [did later](bugs/firth-proxy-of-own-columns.md).
 With eight powers of age and 1,200 people, a trait's deviation of 3e5 used to keep every estimate, and the test now asks that only of 6e4. The test at the limit of collinearity also has a trait five times smaller.
 
 After both fixes, other seeds of the combined features gave 179,200 rows at 6,000 people and 5,760 at 160,000. None was wrong, and the worst error was 2.9e-7.

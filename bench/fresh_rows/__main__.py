@@ -32,6 +32,7 @@ PORTS_PER_CLUSTER = 200
 RULES = {**NO_ADMISSION, "min_carriers": 3}
 # A small stratum of a rare trait can rightly end with one of these.
 FAIR_REFUSALS = ["nobody can be analysed", "has too few carriers", "so the model has no fit"]
+FAIR_REFUSALS += ["the trait is constant"]
 
 
 def scan(cluster: Cluster, cohort: Cohort, models: list[Model]) -> list[Path | str]:

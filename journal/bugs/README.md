@@ -26,8 +26,6 @@ They also list some that have no page.
 - [A site on an old disk may not recover its charter](old-disk-cannot-connect.md)
 - [One variant can keep a scan running for minutes](one-variant-takes-minutes.md)
 - [A scan can fail as "cannot be fitted accurately" if a site's only case has a code for missing values](only-case-has-a-code.md)
-- [A site that its own covariates nearly separate can cost a scan many estimates](nearly-separated-site-stalls.md)
-- [A cancelled scan that is resumed after an edit waits for its site timeout](resumed-after-edit-waits.md)
 - [The week's scans may no longer return overnight on the same machines](overnight-not-measured-again.md)
 - [An exact total shows a part that only one site has](part-of-total-from-one-site.md)
 - [A coordinator that restarts while PostgreSQL's disk is full serves nothing](postgres-restart-on-full-disk.md)
@@ -75,6 +73,9 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 
 ## Fixed
 
+- [A site that its own covariates nearly separate lost estimates, and could get wrong ones](nearly-separated-site-stalls.md)
+- [Firth's fit of a faint proxy of the sites' own columns was off by up to 1.4e-5](firth-proxy-of-own-columns.md)
+- [A cancelled scan that is resumed after an edit waits for its site timeout](resumed-after-edit-waits.md)
 - [A site's hang during another coordinator's admission goes unseen](hang-in-other-admission.md)
 - [A site that restarts often is lost instead of one that hangs](restarts-hide-hung-site.md)
 - [A short timeout does not end a scan that has no slot](short-timeout-waits-for-slot.md)

@@ -1,18 +1,39 @@
-# A site that its own covariates nearly separate can cost a scan many estimates
+# A site that its own covariates nearly separate lost estimates, and could get wrong ones
 
-**Status.** Open.
+**Status.** Fixed.
 
-**Found by.** `bench/fresh_rows --seed 8684253 --only 14`, at `60b49111`.
+**Found by.** `bench/fresh_rows --seed 8684253 --only 14`, at `60b49111`. The wrong rows were found while we fixed that.
 
-**How it showed.** 150 of one logistic scan's rows were `NO_CONVERGENCE`, although the pooled fit has an ordinary estimate. Its other 1,791 were right.
-One site had 119 people, four cases and three site covariates, and a case had the largest value of one of them.
-
-**Cause.** In the row that we traced, the decrement was 9e-6 after five rounds. That site's step in its last own column was then huge, nearly every later round had no system, and the climb gave up after 105.
-We think that this column's weights have all but vanished, so that its step is mostly rounding.
-
-We first suspected the new ways of building a site's columns, since `cb68241b` lost only one row. But rounding decides in both programs. With the six orders of the site covariates,
+**How it showed.** 150 of one logistic scan's rows were `NO_CONVERGENCE`, although the pooled fit has an ordinary estimate.
+One site had 119 people, four cases and three site covariates. With the six orders of those covariates,
 `cb68241b` lost 0, 11, 11, 0, 5 and 0 of the first 120 or so variants, and `60b49111` lost 9, 0, 6, 0, 23 and 0.
 
-**Fix.** None yet. A site could hold a direction still if its information is within rounding of zero.
+We then drew cohorts in which a numeric site covariate marks three people, whose log odds another covariate takes to between 5 and 150.
+Of 11,520 rows, 128 had no estimate, and 4 were `OK` but off by up to 0.06.
 
-**Test.** None but that command.
+**Cause.** One of the site's own columns should be zero for all but those people, but has rounding errors of 1e-16 for everybody else. If the few have a weight below that,
+those errors decide the column's score, and its step moves their log odds by up to 1e14. Halving that step also halted every other coefficient.
+
+Below a weight of 1e-26 the column was dropped as rounding error. A variant that flattens the steep covariate brings those people back, and the model then lacked a column. That gave the wrong rows.
+
+**Fix.** There are three parts, each measured on top of those before it.
+
+| | rows | no estimate | wrong | scans without a null fit |
+|---|---|---|---|---|
+| before | 11,520 | 128 | 4 | 0 |
+| Values of a weak column that are only rounding error are set to zero, and the column is kept | 68,928 | 86 | 0 | 4 |
+| People with a weight under 1e-10 do not move the others' values, which would hide those zeros | 69,120 | 21 | 0 | 0 |
+| The site covariates' information is raised by 2e-13 of itself, since two such columns can become singular | 69,120 | 0 | 0 | 0 |
+
+The worst error was 8.5e-8. With log odds of up to 10,000, none of 23,040 rows was wrong, and 2 had no estimate.
+
+We first meant to hold a direction still if its information is within rounding of zero, and did not build that. A gateway has only a column's unweighted length to judge by,
+which one person with a code such as 9999999 makes huge although the column is well determined. It would also have left the wrong rows.
+
+**Cost.** A site without a weak column builds the same design, and each Newton-Raphson round takes one more multiplication for each site covariate.
+
+**What remains.** Firth's objective has a maximum on either side of such people, and the null fit is on the ridge between them. One of 1,152 variants' rows, most of which were not by Firth's fit,
+was at the other maximum than a climb in steps of 0.02 reached, with a `BETA` that differed by 0.04. That climb ended at the published row, to 2e-10, once its start was moved by 0.1 in those people's log odds.
+We suspect that the null fit does not place them that exactly, and have not checked it.
+
+**Test.** `a_site_covariate_that_marks_only_weightless_people_is_fitted` in `crates/kernels/tests/exactness`, and the kind `far levels` there.

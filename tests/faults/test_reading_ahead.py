@@ -110,17 +110,6 @@ def test_a_withdrawal_while_the_gateway_is_down_drops_the_reads(cluster, workers
     assert cluster.outcome(scan)["state"] == "failed"
 
 
-def test_a_withdrawal_drops_the_reads_before_the_gateway_has_every_shard(cluster, workers):
-    with read_ahead(cluster, workers) as scan:
-        cluster.kill("site01-gateway")
-        cluster.kill(workers[0].name)
-        (cluster.data / "sites/site01/withdrawn.txt").write_text("s1p20\n")
-        cluster.start("site01-gateway")
-        wait_for_dropped_reads(workers[1:])
-        cluster.start(workers[0].name)
-    cluster.outcome(scan)
-
-
 def test_a_withdrawal_beside_a_mistyped_one_drops_the_reads(cluster, workers):
     listed = cluster.data / "sites/site01/withdrawn.txt"
     with read_ahead(cluster, workers) as scan:

@@ -27,6 +27,8 @@ pub(crate) struct Scan {
     pub outcome: Vec<f64>,
     pub covariates: Vec<Vec<f64>>,
     pub site_covariates: Vec<Vec<f64>>,
+    /// Columns with the same span, if the oracle must use them as they are to keep their exact zeros.
+    pub plain_site_covariates: Option<Vec<Vec<f64>>>,
     /// The levels of a categorical site covariate.
     pub batches: Option<Vec<u32>>,
     pub offset: Option<Vec<f64>>,

@@ -26,7 +26,7 @@ use crate::cohort::{Cohort, Variant};
 use crate::consortium::{Batch, Consortium};
 use crate::hostile::{RECIPES, Recipe};
 use crate::oracle::{Expected, Oracle};
-use crate::rounding;
+use crate::{faint_proxies, far_levels, rounding};
 
 /// The promised accuracy of BETA and SE.
 const TOLERANCE: f64 = 1e-6;
@@ -39,6 +39,8 @@ const ROUNDING: [(&str, usize, usize); 2] =
     [("rounding, small", 1200, 21), ("rounding", 20_000, 16)];
 /// The kind whose features depend on the seed.
 const COMBINED: &str = "combined";
+const FAR_LEVELS: &str = "far levels";
+const FAINT_PROXIES: &str = "faint proxies by Firth";
 
 #[derive(Clone, Default)]
 struct Tally {
@@ -185,6 +187,11 @@ fn draw(kind: &str, seed: u64, [people, variants]: [Option<usize>; 2]) -> Cohort
             rng,
         );
     }
+    if kind == FAR_LEVELS {
+        return far_levels::draw(people.unwrap_or(600), variants.unwrap_or(24), rng);
+    } else if kind == FAINT_PROXIES {
+        return faint_proxies::draw(people.unwrap_or(300), variants.unwrap_or(32), rng);
+    }
     let mut recipe = if kind == COMBINED { Recipe::combined(rng) } else { Recipe::named(kind) };
     recipe.people = people.unwrap_or(recipe.people);
     recipe.variants = variants.unwrap_or(recipe.variants);
@@ -194,8 +201,8 @@ fn draw(kind: &str, seed: u64, [people, variants]: [Option<usize>; 2]) -> Cohort
 #[test]
 fn every_row_of_every_kind_is_the_pooled_fit() {
     let wanted = env::var("COFIT_KINDS").unwrap_or_default();
-    let kinds =
-        ROUNDING.iter().map(|it| it.0).chain(RECIPES.iter().map(|it| it.0)).chain([COMBINED]);
+    let kinds = ROUNDING.iter().map(|it| it.0).chain(RECIPES.iter().map(|it| it.0));
+    let kinds = kinds.chain([COMBINED, FAR_LEVELS, FAINT_PROXIES]);
     let kinds =
         Vec::from_iter(kinds.filter(|kind| wanted.split('|').any(|text| kind.contains(text))));
     let jobs = kinds.iter().flat_map(|&kind| seeds().map(move |seed| (kind, seed)));
@@ -232,6 +239,25 @@ fn nearly_collinear_site_covariates_keep_their_span() {
 #[test]
 fn a_faint_proxy_at_the_limit_of_float64_is_right_or_absent() {
     assert_right(1394, 190);
+}
+
+fn assert_kind_is_right(kind: &str, seeds: &[u64], min_fitted: usize) {
+    let tallies = seeds.par_iter().map(|&seed| check(&draw(kind, seed, [None; 2]), kind));
+    let tally = tallies.reduce(Tally::default, Tally::plus);
+    assert!(tally.wrong.is_empty(), "{} rows are wrong: {}", tally.wrong.len(), tally.wrong[0]);
+    assert!(tally.fitted >= min_fitted, "only {} rows have an estimate", tally.fitted);
+}
+
+/// The first seed needs the exact zeros, the second needs them beside faint weights, and the third needs
+/// the damping.
+#[test]
+fn a_site_covariate_that_marks_only_weightless_people_is_fitted() {
+    assert_kind_is_right(FAR_LEVELS, &[7, 17, 55], 3456);
+}
+
+#[test]
+fn a_firth_fit_of_a_faint_proxy_of_own_columns_is_right_or_absent() {
+    assert_kind_is_right(FAINT_PROXIES, &[2, 3, 4], 300);
 }
 
 /// Two workers give the same first read only if they chose the same recipe.

@@ -7,6 +7,8 @@ mod cohort;
 mod consortium;
 mod estimates;
 mod extended;
+mod faint_proxies;
+mod far_levels;
 mod hard_rows;
 mod hostile;
 mod oracle;

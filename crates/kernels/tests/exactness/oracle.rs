@@ -44,7 +44,7 @@ pub(crate) struct Oracle<'a> {
 enum Null {
     /// What the model leaves of the trait.
     Linear(Column),
-    /// The columns are orthonormal under the weights.
+    /// The columns are orthonormal under the weights, unless the scan has plain ones.
     Logistic { outcome: Vec<f64>, predictor: Vec<f64>, weights: Vec<f64>, basis: Vec<Column> },
 }
 
@@ -85,6 +85,15 @@ impl<'a> Oracle<'a> {
                 left.subtract(variance.sqrt(), &offset.residual(&basis, &ones));
             }
             Null::Linear(left)
+        } else if let Some(plain) = &scan.plain_site_covariates {
+            let mut columns = Vec::new();
+            for here in &groups {
+                columns.push(Column::new(here.clone(), |_| 1.0));
+                columns.extend(plain.iter().map(|all| of(all, here)));
+            }
+            columns.extend(scan.covariates.iter().map(|all| of(all, &everybody)));
+            columns.retain(|column| column.high.iter().any(|&value| value != 0.0));
+            plain_logistic_null(columns, outcome.high)
         } else {
             let start = offset.map_or_else(|| vec![0.0; people.len()], |it| it.high);
             logistic_null(&basis, outcome.high, start)
@@ -134,7 +143,9 @@ impl<'a> Oracle<'a> {
                 Expected::Fit(Fit { beta, se, chisq, method: Method::LeastSquares })
             }
             Null::Logistic { outcome, predictor, weights, basis } => {
-                let (last, unit) = genotype.residual(basis, weights).normalised(weights);
+                let others =
+                    if self.scan.plain_site_covariates.is_some() { &[] } else { &basis[..] };
+                let (last, unit) = genotype.residual(others, weights).normalised(weights);
                 let columns = basis.iter().chain([&last]).collect();
                 let model = Logistic { columns, outcome, null: predictor, unit };
                 model.fit(self.scan.firth, near_beta).map_or(Expected::Unknown, Expected::Fit)
@@ -165,6 +176,13 @@ fn logistic_null(basis: &[Column], outcome: Vec<f64>, mut predictor: Vec<f64>) -
         }
     }
     Null::Logistic { outcome, predictor, weights, basis }
+}
+
+fn plain_logistic_null(basis: Vec<Column>, outcome: Vec<f64>) -> Null {
+    let (columns, null) = (basis.iter().collect(), &vec![0.0; outcome.len()]);
+    let model = Logistic { columns, outcome: &outcome, null, unit: 0.0 };
+    let end = model.climb(Objective::Likelihood, 0.0, 1e-11).expect("a null fit");
+    Null::Logistic { outcome, predictor: end.predictor, weights: end.weights, basis }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -313,7 +331,7 @@ fn cholesky(rows: &mut [Vec<f64>]) {
     for j in 0..rows.len() {
         let (done, [row, ..]) = rows.split_at_mut(j) else { unreachable!() };
         solve_lower(done, &mut row[..j]);
-        row[j] = (row[j] - dot(&row[..j], &row[..j])).sqrt();
+        row[j] = (row[j] - dot(&row[..j], &row[..j]) + f64::MIN_POSITIVE).sqrt();
     }
 }
 

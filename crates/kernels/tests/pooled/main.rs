@@ -294,6 +294,10 @@ fn variants_on_both_sides_of_collinear() {
                 let near = |x: &f64| 0.5 + x + noise * normal(rng);
                 cohort.variants.push(cohort.covariates[1].iter().map(near).collect());
             }
+            if case_rate.is_some() && cohort.firth != Firth::Off {
+                // Nor is it with that variant's Firth fit, whose SE is 15,000.
+                cohort.variants.remove(3);
+            }
             cohort.variants.push(cohort.site.iter().map(|&site| 0.3 * site as f64).collect());
             cohort.variants.extend([0.0, 0.7, 2.0, f64::NAN].map(|d| vec![d; cohort.site.len()]));
         });

@@ -27,6 +27,8 @@ pub(crate) struct GenotypeColumn {
     pub genotype: GenotypeCoding,
     /// An upper bound on the column's pooled, unweighted Euclidean length.
     pub length: f64,
+    /// The length of the terms that cancel to leave the column's residual, once it has been projected.
+    pub cancelled: f64,
 }
 
 impl GenotypeColumn {
@@ -119,6 +121,7 @@ pub(super) async fn pool_dosages(
             calls: CallStats { samples: one.calls, alt_frequency: 0.5 * mean, info: None },
             genotype: GenotypeCoding { mean, projection_coefficients: Vec::new() },
             length: squares.sqrt() + from_halving * mean,
+            cancelled: 0.0,
         }
     };
     Ok(passed.iter().zip(totals).map(column).collect())

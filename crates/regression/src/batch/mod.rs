@@ -173,7 +173,9 @@ async fn fit_logistic(
 ) -> Result<(), BatchError> {
     let model = context.model;
     let projected = projection::project(context, columns, rows).await?;
-    newton_fits.extend(projected.into_iter().map(|one| NewtonFit::from_null(model, one.column)));
+    newton_fits.extend(
+        projected.into_iter().map(|one| NewtonFit::from_null(model, one.into_column(&model.null))),
+    );
     newton_fits.sort_by_key(|fit| fit.column.variant);
     newton::run(context, newton_fits, budget, rows).await?;
     Ok(())

@@ -62,7 +62,7 @@ pub(super) async fn fit_by_firth(
     let model = context.model;
     let projected = projection::project(context, columns, rows).await?;
     let fit = |one: projection::Projected| {
-        let mut fit = NewtonFit::from_null(model, one.column);
+        let mut fit = NewtonFit::from_null(model, one.into_column(&model.null));
         fit.restart_firth();
         fit
     };

@@ -58,8 +58,6 @@ pub(crate) struct Projected {
     projection_coefficients: Vec<f64>,
     /// The rounding errors of `unexplained` and of `with_outcome`.
     errors: [f64; 2],
-    /// The length of the terms that cancel to leave the column's residual.
-    cancelled: f64,
     /// The relative error of β and SE from the sums.
     sum_error: f64,
 }
@@ -85,8 +83,8 @@ pub(crate) async fn project(
             // A residual is no longer than its column. Two words have enough bits for a wide
             // margin.
             one.column.length *= 1024.0;
+            originals.push((one.squares, one.column.cancelled));
             inexact.push(one.column);
-            originals.push((one.squares, one.cancelled));
         }
     }
     for (one, (variation, cancelled)) in
@@ -101,7 +99,8 @@ pub(crate) async fn project(
             let in_dosages = one.column.genotype.mean.min(1.0) * minor_total / one.unexplained;
             let roundings = COMPENSATED_SUM_ROUNDINGS + in_dosages;
             let sum_error = one.sum_error.min(roundings * f64::EPSILON);
-            accepted.push(Projected { cancelled, sum_error, ..one });
+            let column = GenotypeColumn { cancelled, ..one.column };
+            accepted.push(Projected { column, sum_error, ..one });
         }
     }
     accepted.sort_by_key(|one| one.column.variant);
@@ -148,6 +147,7 @@ async fn round(
         let terms = model.null.basis.terms_along(&projection_coefficients) * root_samples;
         let squares = totals[SQUARES];
         column.length = (squares.max(0.0) + error(SQUARES)).sqrt();
+        column.cancelled = column.length + terms;
         // Columns made from nearly collinear covariates are orthonormal only up to this error.
         let from_basis = 2.0 * f64::EPSILON * terms * column.length;
         projected.push(Projected {
@@ -162,7 +162,6 @@ async fn round(
                     + SUM_RELATIVE_ERROR * squares,
                 error(WITH_OUTCOME),
             ],
-            cancelled: column.length + terms,
             sum_error: SUM_ROUNDINGS_PER_ROOT_SAMPLE * root_samples * f64::EPSILON,
             column,
         });
@@ -181,6 +180,20 @@ fn contribution(model: &SiteModel, products: &CrossProducts) -> (Vec<f64>, Vec<f
 }
 
 impl Projected {
+    /// Returns the column for a Newton-Raphson fit.
+    pub(super) fn into_column(self, null: &NullModel) -> GenotypeColumn {
+        GenotypeColumn { cancelled: self.cancelled_with_mean(null), ..self.column }
+    }
+
+    /// Returns the length of the terms that cancel. It includes the mean if the design nearly copies the
+    /// variant, since both are rounded before they are centred.
+    fn cancelled_with_mean(&self, null: &NullModel) -> f64 {
+        let GenotypeColumn { cancelled, ref genotype, .. } = self.column;
+        let is_near_copy = self.unexplained < MIN_UNEXPLAINED_SHARE * cancelled.powi(2);
+        let copied = if is_near_copy { f64::from(null.sample_count()) } else { 0.0 };
+        libm::hypot(cancelled, 0.5 * genotype.mean * copied.sqrt())
+    }
+
     fn is_exact_enough(&self, null: &NullModel) -> bool {
         if self.unexplained < MIN_UNEXPLAINED_SHARE * self.squares + 1e6 * self.errors[0] {
             return false;
@@ -211,14 +224,11 @@ impl Projected {
         let se = null.trait_unit() * (left / freedom / self.unexplained).sqrt();
         // This is an allowance and not a bound, which would reject many correct estimates.
         let in_trait = null.outcome_scale.spread * null.basis.terms_along(&null.coefficients);
-        // The fill for missing dosages, and a covariate that nearly copies the variant, are rounded
-        // before they are centred.
+        // The fill for missing dosages is rounded before it is centred.
         let (samples, called) = (f64::from(null.sample_count()), self.column.calls.samples);
         let filled = (f64::from(called) * (1.0 - f64::from(called) / samples)).max(0.0);
-        let is_near_copy = self.unexplained < MIN_UNEXPLAINED_SHARE * self.cancelled.powi(2);
-        let copied = if is_near_copy { samples } else { 0.0 };
-        let uncentred = self.column.genotype.mean * (4.0 * filled + 0.25 * copied).sqrt();
-        let cancelled = libm::hypot(self.cancelled, uncentred);
+        let of_fill = 2.0 * self.column.genotype.mean * filled.sqrt();
+        let cancelled = libm::hypot(self.cancelled_with_mean(null), of_fill);
         let magnified = libm::hypot(se * cancelled, in_trait) / self.unexplained.sqrt();
         let rounding =
             self.sum_error * (beta.abs() + se) + CANCELLED_ROUNDINGS * f64::EPSILON * magnified;
@@ -228,7 +238,7 @@ impl Projected {
             let sensitivity = Sensitivity {
                 error: rounding,
                 information: self.unexplained,
-                cancelled: self.cancelled / samples.sqrt(),
+                cancelled: self.column.cancelled / samples.sqrt(),
             };
             (Estimate { beta, se, chisq, log10p, method }, sensitivity)
         })

@@ -25,8 +25,15 @@ const MAX_FIRST_CHANGE: f64 = 4.0;
 /// A column is *weak* if, under a regression's weights, those before it leave less than this share of
 /// its squared length. Normal equations would lose too many of its digits.
 const MIN_STRONG_SHARE: f64 = 1e-6;
-/// If they leave less than this share, the rest is rounding error. Derived: it leaves three digits.
-const MIN_WEAK_SHARE: f64 = 1e-26;
+/// If they leave less than this share of a sample's value, the rest is rounding error. Derived: it leaves
+/// three digits.
+const MIN_WEAK_VALUE_SHARE: f64 = 1e-13;
+/// People with at most this weight need not move anybody else's value in a weak column. Tuned: see
+/// `journal/bugs/nearly-separated-site-stalls.md`.
+const MAX_NEGLIGIBLE_WEIGHT: f64 = 1e-10;
+/// The most that the other columns may then explain of that column. Derived: they and the genotype meet it
+/// only at those people, so no sum changes by more than about 1e-9.
+const MAX_SQUARED_TILT: f64 = 1e-8;
 /// Plain float64 serves the covariates if those before each leave this share of its variation. Derived:
 /// rounding is then magnified less than the six times that a row's sums are allowed.
 const MIN_PLAIN_SHARE: f64 = 0.03;
@@ -262,10 +269,9 @@ impl OwnColumns {
                 continue;
             }
             let unit: Vec<f64> = (0..self.rank()).map(|k| f64::from(k == j)).collect();
-            let mut column = self.times(&unit);
-            regression.residualise(&mut column);
+            let mut column = regression.weak_residual(&self.times(&unit), square);
             let left = regression.product(&column, &column);
-            if left > (MIN_WEAK_SHARE * square).max(1e-200) {
+            if left > 1e-200 {
                 let scale = left.sqrt().recip();
                 column.iter_mut().for_each(|value| *value *= scale);
                 regression.weak.push(column);
@@ -324,11 +330,42 @@ impl OwnRegression<'_> {
             self.gram.split(&self.own.products(residuals, &vec![1.0; residuals.len()])).0;
         let mut change = self.own.times(&self.gram.solve(&score, &[]));
         for column in &self.weak {
-            let part = dot(column, residuals);
+            let part = dot(column, residuals) - self.product(column, &change);
             add_scaled(&mut change, part, column);
             score.push(part);
         }
         (change, dot(&score, &score))
+    }
+
+    /// Returns the residuals of a weak column whose weighted squared length is `square`. Those that are
+    /// only rounding error are exactly zero.
+    ///
+    /// Such a column may move only a few people, whose weights all but vanish. Any rounding error at the
+    /// other people would then outweigh them, in the column's score and in its products.
+    fn weak_residual(&self, values: &[f64], square: f64) -> Vec<f64> {
+        let (mut column, typical) = (values.to_vec(), (square / total(&self.weights)).sqrt());
+        self.residualise(&mut column);
+        self.undo_pull_of_weightless(&mut column);
+        for (left, value) in column.iter_mut().zip(values) {
+            if left.abs() < MIN_WEAK_VALUE_SHARE * (typical + value.abs()) {
+                *left = 0.0;
+            }
+        }
+        column
+    }
+
+    /// Changes a column of residuals to what it would be if the people of negligible weight had none,
+    /// provided that it stays orthogonal. A column that only those people have is then zero elsewhere.
+    fn undo_pull_of_weightless(&self, column: &mut [f64]) {
+        let if_weighty =
+            |(value, &weight): (&f64, &f64)| value * f64::from(weight > MAX_NEGLIGIBLE_WEIGHT);
+        let of_others = Vec::from_iter(column.iter().zip(&self.weights).map(if_weighty));
+        let mut change = of_others.clone();
+        self.residualise(&mut change);
+        add_scaled(&mut change, -1.0, &of_others);
+        if self.product(&change, &change) < MAX_SQUARED_TILT * self.product(column, column) {
+            add_scaled(column, 1.0, &change);
+        }
     }
 
     /// Replaces `values` by their residuals.

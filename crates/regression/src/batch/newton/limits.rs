@@ -63,6 +63,9 @@ pub(super) const MAX_ROUNDS_FROM_GUESS: u32 = 30;
 /// One from the null fit has stalled after this many rounds in a row that gained nothing. Derived: its
 /// step is then too short for float64, or has long been lost in the rounding of the sums.
 pub(super) const MAX_ROUNDS_WITHOUT_GAIN: u32 = 100;
+/// Such a climb raises each site covariate's information by this share. Derived: it is twice the share
+/// below which elimination takes a column for singular.
+pub(super) const OWN_DAMPING_SHARE: f64 = 2e-13;
 /// A smaller rise of the objective counts as nothing. Tuned to exceed the rounding of the sums.
 pub(super) const MIN_GAIN: f64 = 1e-6;
 /// A climb is reported as not converged after this many rounds.
@@ -81,6 +84,9 @@ pub(super) const MIN_FLOW_SPEED: f64 = 1e-8;
 /// From this SE on, Firth's fit takes the exact path, which measures the curvature that the estimate
 /// of its rounding error needs. Tuned.
 pub(super) const MAX_UNTRACED_SE: f64 = 100.0;
+/// That estimate allows for this error in the terms that cancel, in units of float64's precision. Tuned
+/// to twice the most seen: see `journal/bugs/firth-proxy-of-own-columns.md`.
+pub(super) const CANCELLED_ROUNDINGS: f64 = 7.0;
 /// A measured curvature counts as at least this share of the information. Derived: a flatter
 /// objective does not converge within [`MAX_CLIMB_ROUNDS`].
 pub(super) const MIN_CURVATURE_SHARE: f64 = 1e-3;

@@ -20,7 +20,7 @@ mod tests;
 use cofit_core::{Estimate, Firth, Outcome, Row, SecureSum};
 
 pub(super) use self::fit::NewtonFit;
-use self::limits::MIN_DECREMENT;
+use self::limits::{CANCELLED_ROUNDINGS, MIN_DECREMENT};
 pub(super) use self::log_f::ExponentialProfile;
 use self::system::{LocalPart, NewtonSystem};
 use super::IterationBudget;
@@ -65,7 +65,7 @@ pub(crate) async fn run(
         newton_fits
             .iter_mut()
             .zip(&mut evaluations)
-            .for_each(|(fit, one)| fit.choose_information(one));
+            .for_each(|(fit, one)| fit.choose_information(one, model.own_columns()));
         let layouts: Vec<FixedPointLayout> =
             newton_fits.iter().map(|fit| fit.layout(&model.null, site_count)).collect();
         let (locals, mine): (Vec<LocalPart>, Vec<Option<Vec<f64>>>) =
@@ -109,11 +109,15 @@ pub(crate) async fn run(
 fn candidate(null: &NullModel, fit: &NewtonFit, estimate: Estimate) -> Candidate {
     let (column, curvature) = (&fit.column, fit.curvature());
     let (Estimate { beta, se, .. }, all) = (estimate, &column.genotype.projection_coefficients);
-    let cancelled = match all.len().checked_sub(null.lengths.len()) {
+    let of_shared = match all.len().checked_sub(null.lengths.len()) {
         Some(own) => 2.0 * null.basis.terms_along(&all[own..]),
         None => 0.0,
     };
-    let magnified = se * se * cancelled * null.max_residual_length() / curvature;
+    // The sites' own columns cancel too. Their terms are no totals, so the dosages' spread stands for them.
+    let of_all = column.cancelled / f64::from(null.sample_count()).sqrt();
+    let cancelled = of_all.max(of_shared);
+    let allowed = of_shared.max(CANCELLED_ROUNDINGS * of_all);
+    let magnified = se * se * allowed * null.max_residual_length() / curvature;
     let error = f64::EPSILON * (2.0 * beta.abs() + se + magnified) + 2.0 * MIN_DECREMENT * se;
     let sensitivity = Sensitivity { error, information: curvature / (se * se), cancelled };
     Candidate::new(null, column, estimate, sensitivity)

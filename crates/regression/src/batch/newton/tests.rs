@@ -116,6 +116,7 @@ fn fit(sites: &[Site], hostile: u32) -> Vec<Outcome> {
                 calls: CallStats { samples, alt_frequency: 0.5 * mean, info: None },
                 genotype: GenotypeCoding { mean, projection_coefficients: Vec::new() },
                 length: (f64::from(samples) * mean * (2.0 - mean)).sqrt(),
+                cancelled: 0.0,
             };
             if variant == 0 {
                 return NewtonFit::from_null(model, column);

@@ -24,7 +24,8 @@ use super::likelihood_ratio::Maximum;
 use super::limits::{
     APPROXIMATE_STAGE_DECREMENT, BOUNDED_STAGE_TOLERANCE, FIRTH_TOLERANCE, MAX_CLIMB_ROUNDS,
     MAX_COARSE_ROUNDING, MAX_FINAL_DECREMENT, MAX_SE_GROWTH, MAX_UNTRACED_SE, MIN_CURVATURE_SHARE,
-    MIN_DECREMENT, MIN_GAIN, ML_TOLERANCE, PENALISED_NULL_DECREMENT, SMALL_SE_TOLERANCE,
+    MIN_DECREMENT, MIN_GAIN, ML_TOLERANCE, OWN_DAMPING_SHARE, PENALISED_NULL_DECREMENT,
+    SMALL_SE_TOLERANCE,
 };
 use super::log_f::ExponentialProfile;
 use super::precision::{Outlook, Precision};
@@ -206,13 +207,18 @@ impl NewtonFit {
         }
     }
 
-    /// During Fisher scoring, replaces the penalised round's information matrix by the Fisher
-    /// information of the round before.
+    /// Chooses the matrix that turns this site's scores into steps. The site has `own` columns of its own.
     ///
-    /// The penalised likelihood can have several maxima, and which one a fit reaches depends on the
-    /// matrix that turns scores into steps. The usual choice is the Fisher information.
-    pub(super) fn choose_information(&mut self, evaluation: &mut Evaluation) {
+    /// Firth's objective can have several maxima, and which one a fit reaches depends on that matrix. The
+    /// usual choice is the Fisher information, so Fisher scoring takes that of the round before.
+    ///
+    /// The other objectives can have their maximum where some people's weights vanish beside others'. The
+    /// site covariates are then singular in float64, unless they are damped (Marquardt 1963).
+    pub(super) fn choose_information(&mut self, evaluation: &mut Evaluation, own: usize) {
         match (&self.phase, &mut self.scoring) {
+            (NewtonPhase::Likelihood | NewtonPhase::LogF, _) => {
+                (1..own).for_each(|j| evaluation.information[(j, j)] *= 1.0 + OWN_DAMPING_SHARE)
+            }
             (NewtonPhase::Penalty, Some(fisher)) => fisher.clone_from(&evaluation.information),
             (NewtonPhase::PenalisedScore(_), Some(fisher)) => {
                 evaluation.information.clone_from(fisher)
