@@ -25,9 +25,10 @@ The script grew between the runs, so a seed draws the same cohorts only at its o
 | `beec379` | 3876087, 24 cohorts | 543,013 | 1 | 5.9e-7 | not kept for the wrong row's scan; 1.2e-5 in other cohorts |
 | `590c301`, with the fixes below | 7572139 | 584,790 | 0 | 7.0e-7 | 1.3e-5 |
 | `60b4911`, with cohorts of up to 300,000 | 8684253 | 594,903 | 0, but [150 lacked their estimate](bugs/nearly-separated-site-stalls.md) | 3.1e-7 | 1.5e-5 |
+| `1ea7560` with the fix for those | 16108645 | 601,339 | 0 | 8.7e-7, in a conditioned linear scan | 1.2e-5 |
 
 Only 1% to 2% of the rows were of 120,000 people or more. The error of 5.9e-7 was in a row whose `SE` was 52,000.
-In the first three runs 48 rows, in the fourth 12, and in the last 30 others were `NO_CONVERGENCE`, all with an `SE` above 40,000, as [the known issue](bugs/cautious-no-convergence.md) allows.
+In the first three runs 48 rows, in the fourth 12, and in the fifth 30 others were `NO_CONVERGENCE`, all with an `SE` above 40,000, as [the known issue](bugs/cautious-no-convergence.md) allows.
 
 ## The wrong row
 
@@ -60,3 +61,4 @@ A climb from the null fit that stalls beyond the limits still takes `LOGF`, with
 - One null fit had a coefficient with an information of 1e-17, and never stopped. With a ridge of 1e-14, all its 1,231 rows agreed.
 - A cap on the steps kept it from a `BETA` of 37,456 in four scans. In the one that was refitted, cofit agreed with the slow oracle to 1e-7.
 - A site took a drawn age for a missing value's code, which failed 15 scans of the last run. The cohorts now declare the ages.
+- A stratum of a rare trait had 116 controls and no case, and its scan rightly failed. That now counts as a fair refusal.
