@@ -31,9 +31,12 @@ We first meant to hold a direction still if its information is within rounding o
 which one person with a code such as 9999999 makes huge although the column is well determined. It would also have left the wrong rows.
 
 **Cost.** A site without a weak column builds the same design, and each Newton-Raphson round takes one more multiplication for each site covariate.
+The search for separation uses the same columns. On 250 fresh cohorts with codes, each scan ended as before, with as many people.
 
 **What remains.** Firth's objective has a maximum on either side of such people, and the null fit is on the ridge between them. One of 1,152 variants' rows, most of which were not by Firth's fit,
 was at the other maximum than a climb in steps of 0.02 reached, with a `BETA` that differed by 0.04. That climb ended at the published row, to 2e-10, once its start was moved by 0.1 in those people's log odds.
 We suspect that the null fit does not place them that exactly, and have not checked it.
+
+Shared columns get no such care. With the marks as shared covariates, none of 10,320 rows was wrong, but 142 had no estimate, and 25 of 240 scans had no null fit.
 
 **Test.** `a_site_covariate_that_marks_only_weightless_people_is_fitted` in `crates/kernels/tests/exactness`, and the kind `far levels` there.
