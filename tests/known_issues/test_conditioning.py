@@ -52,18 +52,6 @@ def test_a_stratum_does_not_show_the_genotypes_of_three_other_carriers(start, tm
     require_hidden(study, products_with(cluster, ONE, y) - women, ROW % 600 == 0)
 
 
-@known_issue("conditioning variants are compared only in pairs")
-def test_three_conditioning_variants_do_not_show_one_persons_genotypes(start, tmp_path):
-    study = Study(tmp_path, VARIANTS)
-    dosages = study.dosages
-    dosages[ONE], dosages[OTHER] = 1.0 * (ROW % 10 == 1), 1.0 * (ROW % 10 == 2)
-    dosages[THIRD] = dosages[ONE] + dosages[OTHER] + (ROW == PERSON)
-    study.table["y"] += dosages[THIRD]
-    cluster = start(study.write(), STANDARD)
-    one, other, both = (products_with(cluster, it, study.table.y) for it in VARIANTS[:3])
-    require_hidden(study, both - one - other, ROW == PERSON)
-
-
 @known_issue("tested variants are not compared with each other")
 def test_two_conditioned_rows_do_not_show_one_persons_genotype_at_the_lead(start, tmp_path):
     study = Study(tmp_path, VARIANTS)

@@ -1,4 +1,4 @@
-//! The refusal of a conditioning variant that is nearly identical to an earlier one.
+//! The refusal of a conditioning variant that is nearly identical to an earlier one, or to a combination.
 
 use cofit_core::{NamedVariant, VariantIndex};
 
@@ -11,6 +11,16 @@ pub fn refusal(variant: &NamedVariant, earlier: &NamedVariant) -> String {
         "variant {} differs in too few people from {}, which was conditioned on first, so the two \
          could expose those people's genotypes{BEFORE_NUMBERS}{} and {}{AFTER_NUMBERS}",
         variant.name, earlier.name, variant.variant, earlier.variant
+    )
+}
+
+/// Returns that reason if no single earlier variant could be used instead.
+pub fn refusal_of_combination(variant: &NamedVariant) -> String {
+    format!(
+        "variant {} differs in too few people from a combination of nearby variants that were \
+         conditioned on first, so together they could expose those people's genotypes; condition on \
+         those instead",
+        variant.name
     )
 }
 

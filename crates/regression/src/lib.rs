@@ -49,6 +49,7 @@ mod p_value;
 mod scan_options;
 mod site_basis;
 mod task;
+mod unexplained;
 
 pub use ancestry::Ancestry;
 pub use batch::{
@@ -74,6 +75,7 @@ pub use task::{
     GammaEstimate, GenotypeCoding, NewtonPoint, NullPoint, PHI_TERMS, PackedExpansions, Partials,
     SampleGroup, SeriesPoint, SeriesPoints, Task, Work, Workers,
 };
+pub use unexplained::{FilledDosages, unexplained_people};
 
 /// A covariate or a variant is collinear if 1 - R² on the columns before it is below this.
 ///

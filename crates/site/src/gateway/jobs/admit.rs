@@ -122,8 +122,7 @@ pub(super) async fn decide(
             let takes_part = applicants[place].sites.contains(&site.name);
             prepared[place].as_ref().ok().filter(|_| takes_part).map(|checked| &checked.recipe)
         };
-        comparisons = Comparisons::count(site, &data, pairs, recipe).await?;
-        sum.sum_i64(vec![0]).await;
+        comparisons = Comparisons::count(run, &data, pairs, recipe, sum).await?;
     };
     // Who is analysed has not been checked yet, so the variants are first compared among everyone.
     let mut refusals = comparisons.refusals(site, Among::Everyone, |_| true, sum).await;

@@ -1,9 +1,15 @@
-//! Refuses a conditioning variant that differs from an earlier one in only a few people.
+//! Refuses a conditioning variant that differs in only a few people from a combination of earlier ones.
 //!
-//! A conditional scan opens each variant's product with the conditioning one. The difference of two such
-//! scans is a sum over the people in whom their conditioning variants differ, so those people must pass
-//! the carrier filter. Of two variants, the one that entered the history first stays usable. One that fails the
-//! filter itself was refused before any product was opened, so it stands in nobody's way.
+//! A conditional scan opens each variant's product with the conditioning one. A combination of such scans
+//! is a sum over the people in whom the same combination of their conditioning variants is not zero. So the
+//! [`unexplained_people`], whom the earlier variants nearby do not predict, must pass the carrier filter.
+//! Each site fits that regression alone, since pooled coefficients would show what the rule protects.
+//!
+//! The variant is first compared with each earlier one. That finds a near copy, which the refusal offers
+//! instead, and an exact copy, whose place in the order it takes.
+//!
+//! A variant is tested only against those that entered the history before it, so it stays usable. One that fails
+//! the filter itself was refused before any product was opened, so it stands in nobody's way.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,9 +18,10 @@ use cofit_core::{CHUNK_VARIANTS, NamedVariant, Policy, SecureSum, VariantIndex};
 use cofit_disclosure::checks::{ColumnSource, History};
 use cofit_protocol::history::Recipe;
 use cofit_protocol::{ScanRequest, near_duplicate};
-use cofit_regression::DosageCounts;
+use cofit_regression::{DosageCounts, FilledDosages, unexplained_people};
 
 use super::columns::SiteData;
+use super::history::HistoryRun;
 use super::site_job::unreadable;
 use super::{DeclineReason, GatewayState};
 
@@ -34,6 +41,13 @@ pub(super) struct VariantPair {
     earlier: NamedVariant,
     /// Whether the job names `variant` before `earlier`, which then comes first only if that scan is not admitted.
     is_reversed: bool,
+}
+
+impl VariantPair {
+    /// Returns whether both pairs test the same variant of the same scan. Such pairs are neighbours.
+    fn has_same_variant(&self, other: &Self) -> bool {
+        (self.scan, &self.variant) == (other.scan, &other.variant)
+    }
 }
 
 /// Returns whether the rule is in force. The strict policy has the distance check instead.
@@ -93,29 +107,39 @@ pub(super) enum Among<'a> {
     Analysed(&'a History, &'a SiteData),
 }
 
+/// This site's counts for one pair, among one set of people.
+#[derive(Clone, Copy, Default)]
+struct PairCounts {
+    /// The result of [`capped_counts`].
+    differences: [i64; 5],
+    /// The tested variant's carriers, up to the site's cap.
+    carriers: u32,
+    /// At most that many of the [`unexplained_people`], given the earlier variants up to this pair's.
+    unexplained: u32,
+}
+
 /// This site's part in the comparison of some pairs, which no round has opened yet.
 #[derive(Default)]
 pub(super) struct Comparisons {
     pub pairs: Vec<VariantPair>,
-    /// The [`capped_counts`] of each pair, for each [`Among`].
-    counts: Vec<[[i64; 5]; 2]>,
+    /// The counts of each pair, for each [`Among`].
+    counts: Vec<[PairCounts; 2]>,
 }
 
 impl Comparisons {
-    /// Has the workers read the earlier variants, one at a time. `recipe` gives that of a numbered scan,
-    /// if it would run at this site.
+    /// Has the workers read the earlier variants, and ends with a round. `recipe` gives that of a numbered
+    /// scan, if it would run at this site.
     pub(super) async fn count<'a>(
-        site: &GatewayState,
+        run: &HistoryRun<'_>,
         data: &SiteData,
         pairs: Vec<VariantPair>,
         recipe: impl Fn(usize) -> Option<&'a Recipe>,
+        sum: &mut impl SecureSum,
     ) -> Result<Self, DeclineReason> {
         let everyone = Vec::from_iter(data.withdrawn().iter().map(|has_withdrawn| !has_withdrawn));
-        let mut by_earlier = BTreeMap::<VariantIndex, Vec<usize>>::new();
         // The steps of a search all analyse the same people, so each set is kept and summarised once.
         let (mut sets, mut analysed) = (vec![everyone], BTreeMap::new());
-        for (place, pair) in pairs.iter().enumerate() {
-            by_earlier.entry(pair.earlier.variant).or_default().push(place);
+        for pair in &pairs {
             // The checks fail a scan whose columns cannot be computed, so its counts are never used.
             analysed.entry(pair.scan).or_insert_with(|| {
                 let people =
@@ -125,36 +149,26 @@ impl Comparisons {
                 Some(set)
             });
         }
-        let cap = site.charter().rules.carriers_counted_per_site();
-        let mut counts = vec![Default::default(); pairs.len()];
-        let mut summaries = BTreeMap::new();
-        let mut summary = |variant: VariantIndex, dosages: &[f64], set: usize| {
-            *summaries.entry((variant, set)).or_insert_with(|| Summary::of(dosages, &sets[set]))
-        };
-        for (earlier, places) in by_earlier {
-            let theirs = tokio::select! {
-                biased;
-                dosages = site.pool.dosages(&data.manifest, earlier) => dosages,
-                chunk = site.pool.unreadable_chunk(|chunk| chunk == earlier / CHUNK_VARIANTS) => {
-                    return Err(unreadable(chunk));
-                }
-            };
-            for place in places {
-                let VariantPair { scan, variant, .. } = &pairs[place];
-                let dosages = data.dosages(variant)?;
-                counts[place] = [Some(0), analysed[scan]].map(|set| {
-                    let Some(set) = set else { return [0; 5] };
-                    let both =
-                        [summary(variant.variant, dosages, set), summary(earlier, &theirs, set)];
-                    capped_counts([dosages, &theirs], both, &sets[set], cap)
-                });
-            }
+        let (summaries, rare) = Default::default();
+        let mut counter = PairCounter { run, data, sets, analysed, summaries, rare };
+        let mut counts = counter.count_all(&pairs).await?;
+
+        // An earlier variant is seldom too rare, so it is cheapest to count again when one is.
+        let carriers = pairs.iter().zip(&counts);
+        let carriers = carriers.map(|(pair, it)| (pair.earlier.variant, it[0].differences[0]));
+        let (earlier, mine): (Vec<_>, _) = BTreeMap::from_iter(carriers).into_iter().unzip();
+        let enough = i64::from(run.site.charter().rules.min_carriers);
+        let totals = earlier.into_iter().zip(sum.sum_i64(mine).await);
+        counter.rare.extend(totals.filter(|it| it.1 < enough).map(|it| it.0));
+        if !counter.rare.is_empty() {
+            counts = counter.count_all(&pairs).await?;
+            sum.sum_i64(vec![0]).await;
         }
         Ok(Self { pairs, counts })
     }
 
-    /// Returns the refusal of each scan that `is_tested`, and has a pair that differs in some people but
-    /// too few. It takes one round, if any pair is tested.
+    /// Returns the refusal of each scan that `is_tested`, and has a variant that is too close to the earlier
+    /// ones. It takes up to two rounds, if any pair is tested.
     pub(super) async fn refusals(
         &self,
         site: &GatewayState,
@@ -171,20 +185,135 @@ impl Comparisons {
             let came_first = || place_in(&order, &pair.earlier) < place_in(&order, &pair.variant);
             is_tested(pair.scan) && (!pair.is_reversed || came_first())
         });
-        let (pairs, mine): (Vec<_>, Vec<_>) = tested.map(|it| (it.0, it.1[among])).unzip();
+        let tested = Vec::from_iter(tested.map(|it| (it.0, it.1[among])));
         let (rules, mut refusals) = (&site.charter().rules, BTreeMap::new());
-        if pairs.is_empty() {
+        if tested.is_empty() {
             return refusals;
         }
-        let totals = sum.sum_i64(mine.concat()).await;
+        let totals = sum.sum_i64(tested.iter().flat_map(|it| it.1.differences).collect()).await;
         let enough = i64::from(rules.min_carriers);
-        for (pair, [carriers, orders @ ..]) in pairs.iter().zip(totals.as_chunks::<5>().0) {
-            if *carriers >= enough && orders.chunks(2).any(|it| it[0] > 0 && it[1] < enough) {
+        let usable = tested.iter().zip(totals.as_chunks::<5>().0).filter(|it| it.1[0] >= enough);
+        let usable = Vec::from_iter(usable.map(|(&(pair, own), totals)| (pair, own, &totals[1..])));
+        for (pair, _, orders) in &usable {
+            if orders.chunks(2).any(|it| it[0] > 0 && it[1] < enough) {
                 let refusal = || near_duplicate::refusal(&pair.variant, &pair.earlier);
                 refusals.entry(pair.scan).or_insert_with(refusal);
             }
         }
+
+        let (mut pairs, mut mine) = (Vec::new(), Vec::new());
+        for of_variant in usable.chunk_by(|a, b| a.0.has_same_variant(b.0)) {
+            let before_copy = of_variant.iter().take_while(|it| it.2[0] > 0 && it.2[2] > 0).last();
+            if let Some(&(pair, own, _)) = before_copy
+                && !refusals.contains_key(&pair.scan)
+            {
+                pairs.push(pair);
+                mine.extend([own.carriers, own.unexplained].map(i64::from));
+            }
+        }
+        let totals = if mine.is_empty() { mine } else { sum.sum_i64(mine).await };
+        for (pair, &[carriers, unexplained]) in pairs.iter().zip(totals.as_chunks().0) {
+            // The plan refuses a variant that has too few carriers, and says so.
+            if carriers >= enough && unexplained < enough {
+                let refusal = || near_duplicate::refusal_of_combination(&pair.variant);
+                refusals.entry(pair.scan).or_insert_with(refusal);
+            }
+        }
         refusals
+    }
+}
+
+/// Computes this site's [`PairCounts`].
+struct PairCounter<'a> {
+    run: &'a HistoryRun<'a>,
+    data: &'a SiteData,
+    /// The distinct sets of people, starting with everyone.
+    sets: Vec<Vec<bool>>,
+    /// The place among `sets` of the people whom each numbered scan analyses here.
+    analysed: BTreeMap<usize, Option<usize>>,
+    summaries: BTreeMap<(VariantIndex, usize), Summary>,
+    /// The earlier variants that are known to fail the carrier filter among everyone.
+    rare: BTreeSet<VariantIndex>,
+}
+
+impl PairCounter<'_> {
+    /// Goes through the list in order, so that it holds the dosages of one window at a time.
+    async fn count_all(
+        &mut self,
+        pairs: &[VariantPair],
+    ) -> Result<Vec<[PairCounts; 2]>, DeclineReason> {
+        let mut groups = Vec::from_iter(pairs.chunk_by(VariantPair::has_same_variant).enumerate());
+        groups.sort_by_key(|(_, pairs)| pairs[0].variant.variant);
+        let widest = groups.iter().map(|it| it.1.len()).max().unwrap_or(0);
+        let _reservation = self.data.reserve_columns(&self.run.sender.link, widest)?;
+        let (pool, mut window, mut counts) =
+            (&self.run.site.pool, BTreeMap::new(), BTreeMap::new());
+        for (place, pairs) in groups {
+            let needed = BTreeSet::from_iter(pairs.iter().map(|pair| pair.earlier.variant));
+            for &earlier in &needed {
+                if window.contains_key(&earlier) {
+                    continue;
+                } else if window.len() == widest {
+                    window.extract_if(.., |held, _| !needed.contains(held)).next();
+                }
+                let dosages = tokio::select! {
+                    biased;
+                    dosages = pool.dosages(&self.data.manifest, earlier) => dosages,
+                    chunk = pool.unreadable_chunk(|chunk| chunk == earlier / CHUNK_VARIANTS) => {
+                        return Err(unreadable(chunk));
+                    }
+                };
+                window.insert(earlier, dosages);
+            }
+            let dosages = self.data.dosages(&pairs[0].variant)?;
+            let everyone = self.count_one(dosages, pairs, &window, 0);
+            let analysed = match self.analysed[&pairs[0].scan] {
+                None => vec![PairCounts::default(); pairs.len()],
+                Some(0) => everyone.clone(),
+                Some(set) => self.count_one(dosages, pairs, &window, set),
+            };
+            counts.insert(place, everyone.into_iter().zip(analysed));
+        }
+        Ok(counts.into_values().flatten().map(Into::into).collect())
+    }
+
+    /// Counts the `pairs` of the one variant that has these `dosages`, among a numbered `set`.
+    fn count_one(
+        &mut self,
+        dosages: &[f64],
+        pairs: &[VariantPair],
+        window: &BTreeMap<VariantIndex, Vec<f64>>,
+        set: usize,
+    ) -> Vec<PairCounts> {
+        let (people, cap) =
+            (&self.sets[set], self.run.site.charter().rules.carriers_counted_per_site());
+        let mut summary = |variant: VariantIndex, dosages: &[f64]| {
+            *self.summaries.entry((variant, set)).or_insert_with(|| Summary::of(dosages, people))
+        };
+        let own = summary(pairs[0].variant.variant, dosages);
+        let (carriers, mut counts) = (own.carriers.min(cap), Vec::<PairCounts>::new());
+        // One fit serves many pairs, since fewer variants explain no more. From a copy on, nobody is left.
+        let (mut others, mut before_copy) = (Vec::new(), 0);
+        for part in pairs.chunk_by(|a, b| a.is_reversed == b.is_reversed) {
+            let first = counts.len();
+            for earlier in part.iter().map(|pair| pair.earlier.variant) {
+                let (theirs, is_rare) = (&window[&earlier], self.rare.contains(&earlier));
+                let other = summary(earlier, theirs);
+                let differences = capped_counts([dosages, theirs], [own, other], people, cap);
+                let differs = differences[1] > 0 && differences[3] > 0;
+                if before_copy == counts.len() && (differs || is_rare) {
+                    others.extend((!is_rare).then(|| other.filled(theirs)));
+                    before_copy += 1;
+                }
+                counts.push(PairCounts { differences, carriers, unexplained: 0 });
+            }
+            if first < before_copy {
+                let unexplained =
+                    unexplained_people(own.filled(dosages), &others, people, carriers);
+                counts[first..before_copy].iter_mut().for_each(|it| it.unexplained = unexplained);
+            }
+        }
+        counts
     }
 }
 
@@ -201,6 +330,10 @@ impl Summary {
             Vec::from_iter(dosages.iter().zip(people).filter(|it| *it.1).map(|it| *it.0));
         let counts = DosageCounts::of(&mut theirs);
         Self { mean: counts.dosage / f64::from(counts.called), carriers: counts.carriers() }
+    }
+
+    fn filled(self, dosages: &[f64]) -> FilledDosages<'_> {
+        FilledDosages { dosages, fill: if self.mean.is_nan() { 0.0 } else { self.mean } }
     }
 }
 
