@@ -37,15 +37,3 @@ def test_a_site_of_twins_does_not_supply_nearly_all_of_the_offsets(tmp_path):
         squares = cohort.rows_and_offsets("height")[1][1] ** 2
     share = squares[cohort.site == "a"].sum() / squares.sum()
     require(share < 0.9, f"its share is {share:.2f}")
-
-
-@known_issue("the outlier check takes each component alone")
-def test_several_components_together_do_not_mark_one_pair_of_twins(tmp_path):
-    cohort = GeneticCohort(tmp_path, **dict.fromkeys("abcde", 300))
-    cohort.dosages[2:24:4] = cohort.dosages[0:24:4]
-    cohort.people.loc[[0, 2], "height"] = 10
-    with cohort.start() as cluster:
-        before = cohort.scan("height --site-pcs 2")
-        if cluster.outcome(scan := cohort.submit("height --site-pcs 10"))["state"] != "held":
-            found = correlation_with_first_person(cohort, cohort.rows(scan).BETA - before.BETA)
-            require(found**2 < 0.25, f"the correlation is {found:.2f}")

@@ -13,6 +13,7 @@ use super::column::{Column, ColumnSource, ColumnSpec, Role, ScanDefinition};
 use super::digest::{ColumnDigest, Digester, Digests, Pseudonym, analysed_of};
 use super::distance::{self, Scale, Values};
 use super::history::{History, HistoryError, Known, View};
+use super::leverage;
 use super::messages::gather_within;
 use super::outlier::Spread;
 use crate::Consortium;
@@ -28,6 +29,8 @@ pub(crate) struct Summary {
     pub(crate) spread: Spread,
     /// Whether the digested values differ among the people who have one.
     pub(crate) varies: bool,
+    /// Whether the column is a site PC that singles somebody out, together with those before it.
+    pub(crate) has_high_leverage: bool,
 }
 
 /// One scan's columns, as this site sees them.
@@ -231,7 +234,7 @@ impl<'a> Evaluator<'a> {
         };
         let columns = self.source.scan(&scan.recipe, self.source.withdrawn())?;
         let used = self.digester.digests(&columns);
-        let mut summaries = Vec::new();
+        let (mut summaries, marking) = (Vec::new(), leverage::marking_components(&columns));
         for (index, (column, analysed)) in columns.iter().zip(analysed_of(&columns)).enumerate() {
             let Column { role, values, .. } = column;
             let mut summary = if column.registered {
@@ -245,6 +248,7 @@ impl<'a> Evaluator<'a> {
             };
             summary.spread = Spread::of(*role, values, analysed);
             summary.varies |= summary.spread.min < summary.spread.max;
+            summary.has_high_leverage = marking.contains(&index);
             summaries.push((column.spec(), summary));
         }
         Ok((self.digester.fingerprint(&scan.id, &used), summaries))

@@ -15,6 +15,7 @@ mod former_sites;
 mod freeze;
 mod history;
 mod job;
+mod leverage;
 mod messages;
 mod outlier;
 mod pair;

@@ -3,6 +3,8 @@
 //! The check runs before the columns are in the history, so it must open nothing exact: the exact
 //! means of two held scans that differ by one person would give that person's value. Each site
 //! therefore rounds its moments before they are pooled.
+//!
+//! A site's own principal components are also tested together, by their [leverage](super::leverage).
 
 use std::collections::BTreeMap;
 
@@ -17,7 +19,7 @@ use super::pair::Pairs;
 use crate::counts::count_sites;
 
 /// The largest share of a column's variance that one person may contribute.
-const MAX_VARIANCE_SHARE: f64 = 0.25;
+pub(crate) const MAX_VARIANCE_SHARE: f64 = 0.25;
 /// Under the strict policy, the most standard deviations that a person may lie from the mean.
 const MAX_DEVIATIONS: f64 = 12.0;
 /// How many of their site's standard deviations a person must have lain from its mean in a column
@@ -172,8 +174,9 @@ pub(crate) async fn find_outliers(
                     && !values.is_some_and(are_approved)
         }
         None => {
-            job.columns[column].spec.role.is_local()
-                && spread(column).has_local_outlier(job.is_strict())
+            job.columns[column].summary.has_high_leverage
+                || job.columns[column].spec.role.is_local()
+                    && spread(column).has_local_outlier(job.is_strict())
         }
     };
     let candidates = columns.iter().flat_map(|&column| {
