@@ -7,7 +7,7 @@ from e2e.cluster import Cluster
 from known_issues.study import Study, snps, variant_id
 
 ONE_GROUP = {"min_group_size": 100}
-AUTOSOMAL, ON_X = snps(12), snps(2, "X", 10_000_000)
+AUTOSOMAL, ON_X = snps(12), snps(20, "X", 10_000_000)
 COMMON = AUTOSOMAL[0]
 # At each site, the people who have the rare genotype.
 GENOTYPES = {
@@ -50,9 +50,13 @@ def data(tmp_path_factory):
     for variant, status, counts in CARRIERS.values():
         study.dosages[variant][table.case == status] = 0
         study.dosages[variant][choose(study, counts, table.case == status)] = 1
-    for variant, frequency in zip(ON_X, [0.4, 0.03]):
+    for variant, frequency in zip(ON_X, [0.4, 0.03] + [0.3] * 18):
         first, second = random.random((2, size)) < frequency
         study.dosages[variant] = 1.0 * first + np.where(table.sex == 1, first, second)
+    # Artefacts of calling leave one homozygous female, whether of ALT or of REF.
+    for variant, genotype in zip(ON_X[2:4], [2, 0]):
+        females = np.flatnonzero((study.dosages[variant] == genotype) & (table.sex == 2))
+        study.dosages[variant][females[1:]] = 1
     study.write()
     for site in study.sites:
         sexes = table[study.at(site)][["IID", "sex"]].rename(columns=str.upper)
@@ -82,9 +86,9 @@ def test_a_coding_needs_every_genotype_to_be_shared(cluster, coding):
 
 
 def test_males_do_not_hide_a_few_homozygous_females(cluster):
-    common, rare = ON_X
+    common, rare = {ON_X[0], *ON_X[4:]}, set(ON_X[1:4])
     coded = published(cluster, "y --coding recessive")
-    assert common in coded and rare in published(cluster, "y") - coded
+    assert common <= coded and rare <= published(cluster, "y") - coded
     words = "--pheno y --coding recessive --x-males 0/1 --males sex=1 --build b38 --dry-run"
     assert (
         "leave out --x-males" in cluster.run("scan", "submit", *words.split(), check=False).stderr

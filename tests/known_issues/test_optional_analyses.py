@@ -13,32 +13,6 @@ def scan(cluster, words):
     return pd.read_csv(cluster.scan("--pheno", *words.split()), sep="\t")
 
 
-@known_issue("homozygous females are inferred from the heterozygotes, and not counted")
-def test_a_coding_on_x_does_not_show_the_only_homozygous_female(start, tmp_path):
-    study = Study(tmp_path, snps(10) + snps(1, "X", 10_000_000), people=800)
-    table, on_x = study.table, list(study.dosages)[-1]
-    table["sex"] = table.index % 2 + 1
-    men, carries = (table.sex == 1).to_numpy(), study.random.random(len(table)) < 0.4
-    study.dosages[on_x] = carries * (1.0 + men)
-    study.dosages[on_x][woman := 1] = 2
-    study.write()
-    for site in study.sites:
-        sexes = table[study.at(site)][["IID", "sex"]].rename(columns=str.upper)
-        sexes.to_csv(study.file("sexes.tsv", site), sep="\t", index=False)
-        study.file("declarations.toml", site).write_text('sex = "sexes.tsv"\n')
-    cluster = start(study.data, STANDARD)
-    coded = scan(cluster, "y --coding recessive").iloc[-1]
-    males = scan(cluster, "y --stratum sex=1").iloc[-1]
-
-    def sum_of_traits(row, effect, count, mean):
-        return count * (mean + effect * (1 - count / row.N))
-
-    count = round(males.ALT_FREQ * males.N)
-    hers = sum_of_traits(coded, coded.BETA, count + 1, table.y.mean())
-    hers -= sum_of_traits(males, 2 * males.BETA, count, table.y[men].mean())
-    require(not abs(hers - table.y[woman]) < 1e-3, f"one woman's trait is {hers:.4f}")
-
-
 @known_issue("no scan counts the carriers among the cases by whom two scans differ")
 def test_a_stratum_does_not_show_the_one_other_case_who_is_a_carrier(start, tmp_path):
     study = Study(tmp_path, people=600)

@@ -119,7 +119,7 @@ impl PreparedDesign {
     pub fn with_engine(engine: Engine, design: Design) -> Self {
         let (family, samples, shape) = (design.family, design.analysed.len(), design.shape());
         let halves_males = design.males.is_some();
-        let (options, part_sets) = (design.options, PartSets::new(&design));
+        let (options, part_sets) = (design.options.clone(), PartSets::new(&design));
         let (carrier_limits, layout) = match engine {
             _ if !design.is_whole() => (None, DesignLayout::Malformed),
             Engine::Reference => {

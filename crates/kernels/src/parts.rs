@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::sync::OnceLock;
 
 use cofit_core::{Coding, Genotype};
 use cofit_genotypes::{Dosages, MISSING, SimdLevel};
@@ -18,6 +19,8 @@ const SEARCH_SAMPLES: usize = 64;
 #[derive(Default)]
 pub(crate) struct PartSets {
     analysed: Option<SampleSet>,
+    /// Those of them who have two X chromosomes. Their limit is made when a variant first needs it.
+    diploid: Option<(SampleSet, OnceLock<CarrierLimit>)>,
     /// The controls and then the cases. A frequency is not adjusted, so their limits have no covariates.
     by_status: Option<[(SampleSet, CarrierLimit); 2]>,
 }
@@ -55,7 +58,12 @@ impl PartSets {
             (set, limit)
         };
         let is_coded = design.options.coding != Coding::Additive;
+        let is_diploid =
+            |(sample, &is): (usize, _)| is && design.options.diploid.get(sample) == Some(&true);
+        let diploid =
+            || SampleSet::new(design.analysed.iter().enumerate().map(is_diploid).collect());
         Self {
+            diploid: is_coded.then(|| (diploid(), OnceLock::new())),
             analysed: is_coded.then(|| SampleSet::new(design.analysed.clone())),
             by_status: design.options.case_frequencies.then(|| [0.0, 1.0].map(with_status)),
         }
@@ -64,18 +72,26 @@ impl PartSets {
     /// Estimates the memory that the sets take.
     pub(crate) fn memory_bytes(&self) -> usize {
         let sets = self.analysed.iter().chain(self.by_status.iter().flatten().map(|it| &it.0));
+        let sets = sets.chain(self.diploid.iter().map(|it| &it.0));
         sets.map(|set| 2 * set.is_member.len() + size_of_val(&set.minority[..])).sum()
     }
 }
 
 impl PreparedDesign {
     fn samples_of(&self, part: VariantPart) -> Option<(&SampleSet, &CarrierLimit)> {
-        let PartSets { analysed, by_status } = &self.part_sets;
+        let PartSets { analysed, diploid, by_status } = &self.part_sets;
         if let VariantPart::Cases | VariantPart::Controls = part {
             let (set, limit) = &by_status.as_ref()?[usize::from(part == VariantPart::Cases)];
             return Some((set, limit));
         }
-        Some((analysed.as_ref()?, self.carrier_limits.as_ref()?.of(SampleGroup::All)))
+        let (analysed, all) =
+            (analysed.as_ref()?, self.carrier_limits.as_ref()?.of(SampleGroup::All));
+        if let VariantPart::DiploidGenotype(_) = part {
+            let (set, limit) = diploid.as_ref()?;
+            let chosen = set.is_member.iter().zip(&analysed.is_member).filter(|it| *it.1);
+            return Some((set, limit.get_or_init(|| all.among(chosen.map(|it| *it.0)))));
+        }
+        Some((analysed, all))
     }
 }
 

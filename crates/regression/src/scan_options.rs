@@ -6,12 +6,15 @@ use cofit_core::{Coding, Digest, Genotype, VariantIndex};
 use serde::{Deserialize, Serialize};
 
 /// The options that a site's workers need. The default is an ordinary scan.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScanOptions {
     /// How a dosage becomes the column, before missing values are filled.
     pub coding: Coding,
     /// Whether rows give the frequencies among cases and among controls.
     pub case_frequencies: bool,
+    /// Says for each sample in the store whether it has two X chromosomes. It is empty unless the scan
+    /// has a dominant or recessive coding of X.
+    pub diploid: Vec<bool>,
 }
 
 impl ScanOptions {
@@ -49,6 +52,8 @@ pub enum VariantPart {
     Whole,
     /// The [weights](Genotype::weight) that those dosages give one genotype.
     Genotype(Genotype),
+    /// The same among those of them who are [diploid](ScanOptions::diploid).
+    DiploidGenotype(Genotype),
     /// The dosages of the cases.
     Cases,
     /// The dosages of the controls.
@@ -58,6 +63,9 @@ pub enum VariantPart {
 impl VariantPart {
     /// Returns the genotype, if the part is one.
     pub fn genotype(self) -> Option<Genotype> {
-        if let Self::Genotype(genotype) = self { Some(genotype) } else { None }
+        match self {
+            Self::Genotype(genotype) | Self::DiploidGenotype(genotype) => Some(genotype),
+            _ => None,
+        }
     }
 }

@@ -112,10 +112,10 @@ impl SiteModel {
 
     /// Sets what the scan computes beyond an additive fit. Call it before [`Self::drop_design_values`].
     pub fn with_options(mut self, options: ScanOptions, part_rules: PartRules) -> Self {
-        self.design.options = options;
         if options.case_frequencies {
             self.own_cases = self.design.outcome.iter().filter(|&&it| it == 1.0).count() as u32;
         }
+        self.design.options = options;
         Self { part_rules, ..self }
     }
 
@@ -148,7 +148,7 @@ impl SiteModel {
             basis_columns: *basis_columns,
             ancestry_key: ancestry.key,
             dither_key: *dither_key,
-            options: self.design.options,
+            options: self.design.options.clone(),
         }
     }
 
@@ -171,7 +171,7 @@ impl SiteModel {
 }
 
 /// What a [`SiteModel`] has found out about its design. Finding it again would cost more than the design.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct DesignChoices {
     basis_columns: usize,
     /// The key of the ancestry that the scan uses, which has no columns if the site's do not serve it.

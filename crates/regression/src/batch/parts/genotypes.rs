@@ -28,7 +28,13 @@ pub(in crate::batch) async fn recode(
     let mut kept = Vec::from_iter(columns.into_iter().map(|column| {
         let mut own = Genotype::ALL.map(|it| counts.of(column.variant, VariantPart::Genotype(it)));
         if !model.part_rules.autosomes.contains(&column.variant) {
-            count_only_diploids(&mut own);
+            // A male's call on X is stored as a homozygote. An additive scan of males gives those sums, so
+            // they do not hide the few homozygous females.
+            for (own, genotype) in own.iter_mut().zip(Genotype::ALL) {
+                let diploid = counts.of(column.variant, VariantPart::DiploidGenotype(genotype));
+                own.counted_carriers = diploid.counted_carriers;
+            }
+            limit_to_expected(&mut own);
         }
         (column, own)
     }));
@@ -63,9 +69,8 @@ pub(in crate::batch) async fn recode(
 
 /// Limits the counts of homozygotes by what the heterozygotes imply under Hardy-Weinberg equilibrium.
 ///
-/// A male's call on X is stored as a homozygote. An additive scan of males gives those sums, so they do
-/// not hide the few homozygous females. The scan need not know who is male.
-fn count_only_diploids([reference, heterozygous, alternate]: &mut [DosageCounts; 3]) {
+/// It covers a site that has too few females to tell them from its males.
+fn limit_to_expected([reference, heterozygous, alternate]: &mut [DosageCounts; 3]) {
     let alleles = |homozygous: &DosageCounts| 2.0 * homozygous.dosage + heterozygous.dosage;
     let odds = alleles(alternate) / alleles(reference);
     for (homozygous, odds) in [(alternate, odds), (reference, odds.recip())] {

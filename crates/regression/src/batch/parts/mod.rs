@@ -36,11 +36,14 @@ pub(super) async fn count<'a>(
     thresholds: &DisclosureThresholds,
     variants: &'a [VariantIndex],
 ) -> Result<(Vec<DosageCounts>, PartCounts<'a>), BatchError> {
-    let (options, mut parts) = (context.model.design().options, Vec::new());
+    let (options, mut parts) = (&context.model.design().options, Vec::new());
     let is_coded = options.coding != Coding::Additive;
     if is_coded {
         parts.push(VariantPart::Whole);
         parts.extend(Genotype::ALL.map(VariantPart::Genotype));
+        if variants.iter().any(|it| !context.model.part_rules.autosomes.contains(it)) {
+            parts.extend(Genotype::ALL.map(VariantPart::DiploidGenotype));
+        }
     }
     if options.case_frequencies {
         parts.extend([VariantPart::Cases, VariantPart::Controls]);

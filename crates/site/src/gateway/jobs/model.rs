@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
-use cofit_core::{Columns, Covariate, ModelOptions, VariantIndex};
+use cofit_core::{Coding, Columns, Covariate, ModelOptions, VariantIndex};
 use cofit_phenotypes::{has_level, values};
 use cofit_protocol::{ScanRequest, Selection};
 use cofit_regression::{PartRules, ScanOptions, SiteModel};
 
 use super::absent_sites::{self, counted_groups};
+use super::diploid::diploid_people;
 use super::planes::Planes;
 use super::{DeclineReason, GatewayState, VerifiedPlan, admitted_columns, frozen_genotypes};
 use crate::gateway::inputs::Inputs;
@@ -31,6 +32,13 @@ pub(super) async fn build(
     if let Some(model) = site.pool.find_model((plan.digest, choice)) {
         return Ok(reserve(model));
     }
+    let ModelOptions { coding, case_frequencies, .. } = plan.scan.request.analysis.options;
+    let variants = variants_of(&plan.scan.request, choice.segment);
+    let x = &plan.scan.layout().x;
+    let diploid = match coding != Coding::Additive && variants.overlaps(x) {
+        true => diploid_people(site, &manifest, x).await?,
+        false => Vec::new(),
+    };
     let _one_at_a_time;
     let mut columns;
     // Lost polygenic offsets take long to fit again, and other scans must not wait for that.
@@ -64,14 +72,13 @@ pub(super) async fn build(
     let (ancestry, ancestry_part) = site.pool.share_ancestry(ancestry);
     let dither_key = planes.dither_key(null)?;
     let has_consented = plan.admitted.details.0.founder_variants.contains(&site.name);
-    let ModelOptions { coding, case_frequencies, .. } = plan.scan.request.analysis.options;
     let part_rules = PartRules {
         autosomes: plan.scan.layout().autosomes.clone(),
         differing_sets: absent_sites::differing_sets(site, plan),
         rounding_key: site.identity().keyed_digest("cofit rounding of cases' alleles", &[]),
     };
     let model = SiteModel::with_ancestry(null, &columns, ancestry)
-        .with_options(ScanOptions { coding, case_frequencies }, part_rules)
+        .with_options(ScanOptions { coding, case_frequencies, diploid }, part_rules)
         .with_dither_key(dither_key)
         .with_dominance_tests(absent_sites::dominance_tests(site, has_consented))
         .with_privacy_groups(counted_groups(site, plan));
@@ -90,7 +97,6 @@ pub(super) async fn build(
     };
     parts.push(ancestry_part);
     let key = (plan.digest, choice);
-    let variants = variants_of(&plan.scan.request, choice.segment);
     Ok(reserve(site.pool.register_model(key, manifest.clone(), model, inputs, parts, variants)))
 }
 

@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cofit_core::format::Stored;
-use cofit_core::{CHUNK_VARIANTS, NamedVariant, Policy, SecureSum, VariantIndex};
+use cofit_core::{NamedVariant, Policy, SecureSum, VariantIndex};
 use cofit_disclosure::checks::{ColumnSource, History};
 use cofit_protocol::history::Recipe;
 use cofit_protocol::{ScanRequest, near_duplicate};
@@ -22,7 +22,7 @@ use cofit_regression::{DosageCounts, FilledDosages, unexplained_people};
 
 use super::columns::SiteData;
 use super::history::HistoryRun;
-use super::site_job::unreadable;
+use super::site_job::read_dosages;
 use super::{DeclineReason, GatewayState};
 
 /// The least difference between two dosages by which a person counts.
@@ -246,8 +246,7 @@ impl PairCounter<'_> {
         groups.sort_by_key(|(_, pairs)| pairs[0].variant.variant);
         let widest = groups.iter().map(|it| it.1.len()).max().unwrap_or(0);
         let _reservation = self.data.reserve_columns(&self.run.sender.link, widest)?;
-        let (pool, mut window, mut counts) =
-            (&self.run.site.pool, BTreeMap::new(), BTreeMap::new());
+        let (site, mut window, mut counts) = (self.run.site, BTreeMap::new(), BTreeMap::new());
         for (place, pairs) in groups {
             let needed = BTreeSet::from_iter(pairs.iter().map(|pair| pair.earlier.variant));
             for &earlier in &needed {
@@ -256,14 +255,7 @@ impl PairCounter<'_> {
                 } else if window.len() == widest {
                     window.extract_if(.., |held, _| !needed.contains(held)).next();
                 }
-                let dosages = tokio::select! {
-                    biased;
-                    dosages = pool.dosages(&self.data.manifest, earlier) => dosages,
-                    chunk = pool.unreadable_chunk(|chunk| chunk == earlier / CHUNK_VARIANTS) => {
-                        return Err(unreadable(chunk));
-                    }
-                };
-                window.insert(earlier, dosages);
+                window.insert(earlier, read_dosages(site, &self.data.manifest, earlier).await?);
             }
             let dosages = self.data.dosages(&pairs[0].variant)?;
             let everyone = self.count_one(dosages, pairs, &window, 0);

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use cofit_core::defence::Defence;
-use cofit_core::{CHUNK_VARIANTS, Digest, SiteSet};
+use cofit_core::{CHUNK_VARIANTS, Digest, SiteSet, VariantIndex};
 use cofit_protocol::site::Reply;
 use cofit_transport::{AbortOnDrop, spawn};
 
@@ -13,6 +13,7 @@ use crate::blocking::spawn_batch;
 use crate::gateway::context_cache::{VerifiedFreeze, VerifiedScan};
 use crate::gateway::inputs;
 use crate::gateway::rounds::RemoteSum;
+use crate::gateway::worker_pool::SiteManifest;
 
 /// One kind of job, whose contexts have been verified. It is displayed in the audit log.
 ///
@@ -168,4 +169,20 @@ async fn origin(
     let (program, charter) = (env!("CARGO_PKG_VERSION"), site.charter().fingerprint());
     let job = (subject, sites, &site.name);
     Digest::of("cofit saved rounds", &(site.history_secret(), program, charter, job, inputs))
+}
+
+/// Returns everybody's dosage of a `variant` that the job's request need not name, or declines if no worker
+/// can read it.
+pub(super) async fn read_dosages(
+    site: &GatewayState,
+    manifest: &SiteManifest,
+    variant: VariantIndex,
+) -> Result<Vec<f64>, DeclineReason> {
+    tokio::select! {
+        biased;
+        dosages = site.pool.dosages(manifest, variant) => Ok(dosages),
+        chunk = site.pool.unreadable_chunk(|chunk| chunk == variant / CHUNK_VARIANTS) => {
+            Err(unreadable(chunk))
+        }
+    }
 }
