@@ -119,7 +119,8 @@ pub async fn admit(
         )
         .await
     };
-    pairs.note_isolating(unequal);
+    pairs.note_isolating(unequal.few_sites.iter().chain(&unequal.few_people).copied());
+    pairs.close_versions = unequal.few_people;
     let evidence = CheckTotals {
         pairs: &pairs,
         approved_distances,

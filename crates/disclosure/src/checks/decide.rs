@@ -131,7 +131,8 @@ impl Decider<'_> {
                 if needs_absent { self.job.consortium.absent_sites() } else { SiteSet::default() };
             return Err(Cause::Consent { sites: SiteSet::default(), absent });
         }
-        if !pairs.pair(column, target).is_near() {
+        let is_close_version = pairs.close_versions.contains(&(column, target));
+        if !pairs.pair(column, target).is_near() && !is_close_version {
             let spec = &self.job.columns[column].spec;
             return Err(Cause::SiteSets { column: spec.name.clone(), role: spec.role });
         }
@@ -154,6 +155,9 @@ impl Decider<'_> {
             (_, None) => Earlier::Zero,
             (None, Some(_)) => Earlier::Everyone,
             (Some(_), Some(column)) if is_own => Earlier::SameScan(column),
+            (Some(scan), Some(column)) if is_close_version => {
+                Earlier::Version { scan: scan.id.clone(), column }
+            }
             (Some(scan), Some(column)) => Earlier::Scan { scan: scan.id.clone(), column },
         };
         let spec = &self.job.columns[column].spec;

@@ -58,6 +58,8 @@ pub(crate) struct Pairs {
     same_definition: Vec<Option<usize>>,
     /// The pairs of traits that are [versions of one](trait_versions).
     pub(crate) versions: Vec<(usize, Target)>,
+    /// Those of them that differ in too few people.
+    pub(crate) close_versions: BTreeSet<(usize, Target)>,
     pub(crate) site_sets: SiteSets,
     pub(crate) changes: Changes,
 }
@@ -240,6 +242,7 @@ impl Pairs {
             excuses_former_sites: vec![false; job.columns.len()],
             same_definition,
             versions: Vec::new(),
+            close_versions: BTreeSet::new(),
             site_sets: SiteSets::default(),
         };
         pairs.notable = pairs.not_plainly_different(job);
@@ -258,7 +261,7 @@ impl Pairs {
         Self { site_sets, ..pairs }
     }
 
-    /// Notes pairs that give a sum over just one or two sites.
+    /// Notes pairs that give a sum over just one or two sites, or a few people.
     pub(crate) fn note_isolating(&mut self, pairs: impl IntoIterator<Item = (usize, Target)>) {
         for (column, target) in pairs {
             self.site_sets.isolating.insert((column, target));

@@ -2,13 +2,15 @@
 //!
 //! Two traits are *versions* of one if they are equal, and not zero, at some site. Such sites cancel when
 //! the scans are subtracted, so the others must pass the [share check](super::share) among themselves.
+//! Versions of equally many people at every site must also differ in [`MIN_DIFFERING_PEOPLE`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cofit_core::SecureSum;
+use cofit_core::{SecureSum, side_by_side};
 
 use super::column::{ColumnSource, Role};
 use super::digest::{ColumnDigest, analysed_of};
+use super::distance::MIN_DIFFERING_PEOPLE;
 use super::history::Known;
 use super::job::{CheckJob, Target};
 use super::outlier::Spread;
@@ -33,8 +35,17 @@ pub(crate) fn candidates(job: &CheckJob) -> Vec<((usize, Target), bool)> {
     candidates
 }
 
-/// Returns the pairs of one of the sorted `columns` and a version of it whose difference is nearly one
-/// or two sites' own. It takes no round if there is no new difference to weigh.
+/// The pairs of a column and a version of it that pass only by consent.
+#[derive(Default)]
+pub(crate) struct IsolatingVersions {
+    /// Those whose difference is nearly one or two sites' own.
+    pub(crate) few_sites: Vec<(usize, Target)>,
+    /// Those that differ in too few people.
+    pub(crate) few_people: BTreeSet<(usize, Target)>,
+}
+
+/// Tests the sorted `columns` against their versions. It takes no round if there is no new difference
+/// to weigh.
 pub(crate) async fn isolating(
     job: &CheckJob<'_>,
     pairs: &Pairs,
@@ -42,7 +53,7 @@ pub(crate) async fn isolating(
     sizes: &SiteSizes,
     source: &impl ColumnSource,
     sum: &mut impl SecureSum,
-) -> Vec<(usize, Target)> {
+) -> IsolatingVersions {
     let mut versions = pairs.versions.clone();
     let repeats = versions.iter().filter(|&&(column, target)| {
         matches!(target, Target::Entry(_)) && pairs.pair(column, target).differs == 0
@@ -56,12 +67,12 @@ pub(crate) async fn isolating(
             && pairs.counting_outside_job(target) < MIN_SITES
     });
     if versions.is_empty() {
-        return versions;
+        return IsolatingVersions::default();
     }
     let mut recomputed = BTreeMap::new();
     let weigh = |&(column, target): &(usize, Target)| {
         if !Comparer::new(job, column).compare(target)[1] {
-            return (column, 0.0);
+            return ((column, 0.0), 0);
         }
         let other = match target {
             Target::Zero => Spread::default(),
@@ -70,11 +81,49 @@ pub(crate) async fn isolating(
                 .entry(index)
                 .or_insert_with(|| spread_of(&job.view.entries[index], source).unwrap_or_default()),
         };
-        (column, weight_of_difference(job.columns[column].summary.spread, other))
+        let own = job.columns[column].summary.spread;
+        let people =
+            (own.people == other.people).then(|| differing_people(job, column, target, source));
+        (
+            (column, weight_of_difference(own, other)),
+            people.flatten().unwrap_or(MIN_DIFFERING_PEOPLE) as i64,
+        )
     };
-    let weights = Vec::from_iter(versions.iter().map(weigh));
-    let dominated = are_dominated(&weights, sizes, sum).await;
-    versions.into_iter().zip(dominated).filter(|it| it.1).map(|it| it.0).collect()
+    let (weights, people): (Vec<_>, _) = versions.iter().map(weigh).unzip();
+    let (dominated, people) = side_by_side(
+        sum,
+        |mut sum| async move { are_dominated(&weights, sizes, &mut sum).await },
+        |mut sum| async move { sum.sum_i64(people).await },
+    )
+    .await;
+    let few_people = versions.iter().zip(people).filter(|it| it.1 < MIN_DIFFERING_PEOPLE as i64);
+    IsolatingVersions {
+        few_people: few_people.map(|it| *it.0).collect(),
+        few_sites: versions.into_iter().zip(dominated).filter(|it| it.1).map(|it| it.0).collect(),
+    }
+}
+
+/// Counts this site's people in whom two versions differ, up to the number that is enough. Returns `None`
+/// if today's files no longer yield the earlier one.
+fn differing_people(
+    job: &CheckJob,
+    column: usize,
+    target: Target,
+    source: &impl ColumnSource,
+) -> Option<usize> {
+    let values = |target| {
+        let (scan, spec) = match target {
+            Target::Zero => return None,
+            Target::Column(at) => (&job.scan_of(at)?.submission.scan, &job.columns[at].spec),
+            Target::Entry(at) => (job.view.entries[at].scan()?, &job.view.entries[at].entry.spec),
+        };
+        let columns = source.scan(&scan.recipe, source.withdrawn()).ok()?;
+        Some(columns.into_iter().find(|it| it.spec() == *spec)?.values)
+    };
+    let pairs = values(Target::Column(column))?.into_iter().zip(values(target)?);
+    // The digests differ, so equal values mean that the earlier version has been overwritten.
+    Some(pairs.filter(|(a, b)| a != b).take(MIN_DIFFERING_PEOPLE).count())
+        .filter(|&count| count > 0)
 }
 
 fn is_trait(job: &CheckJob, target: Target) -> bool {

@@ -190,6 +190,13 @@ pub enum Earlier {
     },
     /// The column of this name in the held scan itself.
     SameScan(String),
+    /// The trait of an admitted scan, which differs at enough sites but in too few people.
+    Version {
+        /// That scan's id.
+        scan: String,
+        /// That trait's name.
+        column: String,
+    },
 }
 
 const LAPSED: &str = "the approval has lapsed, because a site's data changed after the hold; ";
@@ -227,6 +234,10 @@ impl fmt::Display for Hold {
                     Earlier::Scan { scan, column } => write!(
                         f,
                         "is the same as in scan {scan} ({column}) at nearly every site, but not all"
+                    ),
+                    Earlier::Version { scan, column } => write!(
+                        f,
+                        "is the same as in scan {scan} ({column}) for all but a few people"
                     ),
                     Earlier::SameScan(other) => {
                         write!(f, "is the same as this scan's {other} at nearly every site")

@@ -183,16 +183,43 @@ fn a_repeat_without_a_site_that_has_left_needs_one_approval() {
     }
 }
 
+/// Scans `y`, and returns a model whose trait differs from it in this many people at each site.
+fn scan_and_correct(network: &mut Network, people: [usize; 6]) -> Model {
+    network.copy("y", "corrected");
+    for (site, count) in people.into_iter().enumerate() {
+        (0..count).for_each(|person| network.flip(site, "corrected", person));
+    }
+    assert_eq!(network.check(&Model::of("y")), "admitted");
+    Model::of("corrected")
+}
+
+#[test]
+fn two_versions_of_a_trait_may_not_differ_in_a_few_people() {
+    let held = [[1, 1, 1, 0, 0, 0], [2, 2, 2, 2, 1, 0]];
+    for people in held.into_iter().chain([[4, 3, 3, 0, 0, 0]]) {
+        let mut network = six_sites(Standard);
+        let corrected = scan_and_correct(&mut network, people);
+        let verdict = network.check(&corrected);
+        assert_eq!(verdict.starts_with("pair corrected"), held.contains(&people), "{verdict}");
+    }
+}
+
+#[test]
+fn two_versions_in_one_job_are_compared_too() {
+    let mut network = six_sites(Standard);
+    network.copy("height", "corrected");
+    (0..3).for_each(|site| network.column(site, "corrected").swap(0, 1));
+    let verdicts = network.check_all(&["height", "corrected"].map(Model::of));
+    assert!(verdicts[0] == "admitted" && verdicts[1].starts_with("pair corrected"), "{verdicts:?}");
+}
+
 /// A known issue.
 #[test]
-#[should_panic(expected = "the two traits differ in three people")]
-fn two_versions_of_a_trait_may_not_differ_in_a_few_people() {
+#[should_panic(expected = "the two traits differ in six people")]
+fn two_traits_may_not_differ_in_one_person_at_every_site() {
     let mut network = six_sites(Standard);
-    network.copy("y", "corrected");
-    (0..3).for_each(|site| network.flip(site, "corrected", 0));
-    assert_eq!(network.check(&Model::of("y")), "admitted");
-    let verdict = network.check(&Model::of("corrected"));
-    assert_ne!(verdict, "admitted", "the two traits differ in three people");
+    let corrected = scan_and_correct(&mut network, [1; 6]);
+    assert_ne!(network.check(&corrected), "admitted", "the two traits differ in six people");
 }
 
 /// A known issue.

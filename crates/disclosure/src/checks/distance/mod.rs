@@ -30,6 +30,7 @@ use super::pair::Pairs;
 use super::verdict::Voters;
 use crate::MIN_SITES;
 use crate::counts::count_sites;
+pub(crate) use people::MIN_DIFFERING_PEOPLE;
 
 /// The weight, in people, that must be left of a column at a site for the site's vote.
 const MIN_RESIDUAL_PEOPLE: f64 = 50.0;

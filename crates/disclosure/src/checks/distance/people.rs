@@ -29,7 +29,7 @@ use crate::checks::verdict::Voters;
 use crate::counts::Counts;
 
 /// The fewest people whom a difference of scans may isolate. The value is a policy choice.
-const MIN_DIFFERING_PEOPLE: usize = 10;
+pub(crate) const MIN_DIFFERING_PEOPLE: usize = 10;
 
 /// The most terms of a combination whose parts are all tried. It bounds the work.
 const MAX_SPLIT_TERMS: usize = 8;
