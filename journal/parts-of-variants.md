@@ -27,7 +27,7 @@ Asking for `--males` would give the true count of homozygous females, but would 
 
 ## What remains
 
-- The rule for X rests on Hardy-Weinberg equilibrium within each site, and does not ask whether one site has most of the homozygous females.
+- The rule for X [now also counts the females](closing-leaks.md#codings-on-x), but does not ask whether one site has most of the homozygous females.
 - A set of sites that all have under ten cases counts as carrying nothing. Only the distance check then limits its sum, to ten people or more.
 - Homozygotes are not counted within the difference of two scans' people, just as [carriers are not](bugs/difference-carried-at-one-site.md). Nor are the cases of sites that analyse nobody.
 - The sites have seen a part's sum by the time that one of them is found to dominate it.

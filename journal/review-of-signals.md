@@ -32,7 +32,7 @@ Each of these also works on 1ea75600, which has no search, and has a test in `te
 | Conditioning on any lead, and testing two variants that differ in one person | That person's genotype at the lead, for six of six leads. The search publishes such rows wherever a locus has such a pair. |
 
 Nothing says who the people are, but genotypes at many variants identify a person. The first two need the distance check of `strict`, which stores every column.
-The third would need every pair of tested variants to be compared.
+The first [has since been closed](closing-leaks.md) without it. The third would need every pair of tested variants to be compared.
 
 ## Smaller faults
 

@@ -64,7 +64,7 @@ cofit had four PCs at each site. BOLT-LMM 2.4.0 fitted its infinitesimal model t
 
 ## What remains
 
-- The outlier check takes each component alone. A combination of several could still mark one person, as with any site covariates.
+- The outlier check took each component alone, and [now takes them together](closing-leaks.md#site-pcs).
 - A hold shows that some site has a duplicate or a person of unusual ancestry.
 - The sites take the freeze's word for where the autosomes lie.
 - A running scan that does not analyse somebody who withdraws keeps its columns, which that person's genotypes helped to make. It ends if the site loses them, or if it needs a new plan.

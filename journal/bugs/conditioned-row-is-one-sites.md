@@ -15,4 +15,4 @@ at the site where the linkage differs.
 
 **Cost.** None so far, since nothing has changed.
 
-**Test.** None.
+**Test.** `test_a_conditioned_row_is_not_the_own_of_a_site_with_other_linkage` is expected to fail.

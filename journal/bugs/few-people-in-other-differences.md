@@ -13,11 +13,11 @@ several sets that has fractional coefficients, has a term with people outside th
 single out because it has fewer people than the history has sets. It skips a set whose bits a site has lost and whose
 files have changed since, until a rebuild.
 
-**Fix.** None under `standard`. Comparing the values of other columns is what `strict` does. Adjusting a rare trait for
+**Fix.** Only [for traits of equally many people that are equal at some site](../closing-leaks.md#versions-of-a-trait). Comparing the values of other columns is what `strict` does. Adjusting a rare trait for
 a covariate with a few missing values drops a few cases, so that holds [45% of ordinary scans at 30,000
 people](../disclosure.md#the-share-of-scans-held).
 
 **Cost.** None.
 
-**Test.** `two_versions_of_a_trait_may_not_differ_in_a_few_people` in `crates/disclosure/tests/checks/one_person.rs` is
+**Test.** `two_traits_may_not_differ_in_one_person_at_every_site` in `crates/disclosure/tests/checks/one_person.rs` is
 expected to fail.

@@ -65,7 +65,9 @@ def test_two_conditioned_rows_do_not_show_one_persons_genotype_at_the_lead(start
     require(not np.allclose(guesses, truth, atol=0.05), "six genotypes of one person are shown")
 
 
-@known_issue("sites are weighed by their alleles, and not by the variation that conditioning leaves")
+@known_issue(
+    "sites are weighed by their alleles, and not by the variation that conditioning leaves"
+)
 def test_a_conditioned_row_is_not_the_own_of_a_site_with_other_linkage(start, tmp_path):
     lead, *proxies = variants = snps(61)
     study = Study(tmp_path, variants, people=2000)

@@ -4,6 +4,8 @@ import numpy as np
 from e2e.genetic_cohort import GeneticCohort
 
 from .marker import known_issue, require
+from .study import Study
+from .test_disclosure import STANDARD
 
 UNTOUCHED = slice(100, 1000)
 
@@ -37,3 +39,14 @@ def test_a_site_of_twins_does_not_supply_nearly_all_of_the_offsets(tmp_path):
         squares = cohort.rows_and_offsets("height")[1][1] ** 2
     share = squares[cohort.site == "a"].sum() / squares.sum()
     require(share < 0.9, f"its share is {share:.2f}")
+
+
+@known_issue("the outlier check takes each site covariate from a file alone")
+def test_two_site_covariates_together_do_not_mark_one_person(start, tmp_path):
+    study = Study(tmp_path)
+    study.table["first"], study.table["second"] = study.normal(), study.normal()
+    study.table.loc[study.at("a"), "second"] = study.table["first"] + (study.table.index == 0)
+    cluster = start(study.write(), STANDARD)
+    cluster.scan("--pheno", "y", "--site-covar", "first")
+    status = cluster.outcome(cluster.submit("--pheno", "y", "--site-covar", "first,second"))
+    require(status["state"] == "held", "a combination of the covariates is one person's alone")

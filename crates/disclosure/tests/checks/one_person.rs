@@ -207,9 +207,10 @@ fn two_versions_of_a_trait_may_not_differ_in_a_few_people() {
 #[test]
 fn two_versions_in_one_job_are_compared_too() {
     let mut network = six_sites(Standard);
-    network.copy("height", "corrected");
+    network.add("ranks", |r, _, _| r.normal());
+    network.copy("ranks", "corrected");
     (0..3).for_each(|site| network.column(site, "corrected").swap(0, 1));
-    let verdicts = network.check_all(&["height", "corrected"].map(Model::of));
+    let verdicts = network.check_all(&["ranks", "corrected"].map(Model::of));
     assert!(verdicts[0] == "admitted" && verdicts[1].starts_with("pair corrected"), "{verdicts:?}");
 }
 

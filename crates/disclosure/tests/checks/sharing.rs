@@ -267,7 +267,7 @@ fn a_variant_needs_three_holders_or_none_among_the_sites_at_which_two_scans_diff
     add_trait(&mut network, "height", |_| 400);
     add_trait(&mut network, "ldl", |site| if site < 5 { 400 } else { 0 });
     network.copy("height", "corrected");
-    (5..8).for_each(|site| network.column(site, "corrected")[0] += 1.0);
+    (5..8).for_each(|site| network.column(site, "corrected")[..4].rotate_left(1));
     let census = network.run(async |consortium: &Consortium, site, sum| {
         let counts = |holders| VariantCounts { present: site.files.index < holders, carriers: 9 };
         Ok(take_census(consortium, &[5, 6, 7, 8].map(counts), sum).await)
