@@ -94,7 +94,7 @@ pub struct PreparedDesign {
 enum DesignLayout {
     /// The design's vectors disagree in length. Every task on it fails.
     Malformed,
-    Reference(Design),
+    Reference(Box<Design>),
     Tiled(Box<VectorLayouts>, SimdLevel),
 }
 
@@ -123,7 +123,7 @@ impl PreparedDesign {
         let (carrier_limits, layout) = match engine {
             _ if !design.is_whole() => (None, DesignLayout::Malformed),
             Engine::Reference => {
-                (Some(CarrierLimits::new(&design, None)), DesignLayout::Reference(design))
+                (Some(CarrierLimits::new(&design, None)), DesignLayout::Reference(design.into()))
             }
             Engine::Tiled(level) => {
                 let layouts = Box::new(VectorLayouts::new(level, &design));
