@@ -17,6 +17,7 @@ variant on all the earlier ones nearby, and the people whom that leaves unexplai
 
 `bench/conditioning_refusals.py` gave those figures. Thirty traits each have three causal variants in the same 300 kb of coalescent genotypes, at six sites, so the last meets about 70 earlier leads.
 The weights were chosen after seeing the first run, and nothing was tried on real or imputed genotypes.
+With that history at 30,000 people, a look-up given three leads took 0.70 and 0.74 CPU seconds, against 0.64 and 0.76 without the rule. Each is a median of six, on a busy machine.
 
 The count bounds a sum of squares, and not a number of people. Twenty can stand for 15 who differ by one allele, and for fewer who differ by two or through large coefficients.
 The regression has no covariates, no halved males and no variants outside the window. In a stratum it includes earlier variants that were never used there, which can only refuse more.

@@ -5,7 +5,7 @@ import pandas as pd
 from oracle import Variant
 
 from .marker import known_issue, require
-from .study import Study, snps
+from .study import Study
 from .test_disclosure import STANDARD
 
 
