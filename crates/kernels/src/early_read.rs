@@ -3,7 +3,7 @@
 //! The first read is asked for only after the counts have been pooled, because it needs the pooled mean
 //! dosage. But in a dense record without missing dosages, that mean enters only the last few operations.
 
-use cofit_core::VariantIndex;
+use cofit_core::{Family, VariantIndex};
 use cofit_regression::{Expansions, NullPoint, Partials, SampleGroup, Task, Work};
 
 use crate::first_read::{Centring, FirstReadColumns};
@@ -16,6 +16,8 @@ pub struct EarlyRead {
     /// These are for a mean of zero.
     expansions: Expansions,
     centring: Centring,
+    /// Whether they also serve rows that ask for float64, as a linear scan's do.
+    is_exact: bool,
 }
 
 impl EarlyRead {
@@ -41,6 +43,7 @@ impl EarlyRead {
             variants: task.variants().into(),
             expansions,
             centring: columns(design)?.centring(),
+            is_exact: design.family == Family::Linear,
         })
     }
 
@@ -81,7 +84,14 @@ impl EarlyRead {
     fn rows(&self, task: &Task) -> impl Iterator<Item = (VariantIndex, NullPoint, Option<usize>)> {
         let points = if let Work::Expand(points) = task.work() { &points[..] } else { &[] };
         task.variants().iter().zip(points).map(|(&variant, &point)| {
-            (variant, point, self.variants.binary_search(&variant).ok().filter(|_| !point.exact))
+            (
+                variant,
+                point,
+                self.variants
+                    .binary_search(&variant)
+                    .ok()
+                    .filter(|_| self.is_exact || !point.exact),
+            )
         })
     }
 }

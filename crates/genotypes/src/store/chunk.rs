@@ -341,6 +341,11 @@ impl Chunk {
         self.slot(variant).is_some_and(|slot| self.entries[slot].missing > 0)
     }
 
+    /// Returns the number of the variant's [carriers](VariantSummary::carriers).
+    pub fn carriers(&self, variant: VariantIndex) -> u32 {
+        self.slot(variant).map_or(0, |slot| self.entries[slot].carriers)
+    }
+
     /// Returns the checksum of the variant's record. A record's bytes depend only on its dosages, so this
     /// identifies them.
     pub fn checksum(&self, variant: VariantIndex) -> Option<u128> {

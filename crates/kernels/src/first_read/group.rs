@@ -2,6 +2,8 @@
 //!
 //! Grouping changes only the cost. A variant's sums for a scan are the same in any group.
 
+use std::cmp::Reverse;
+
 use cofit_core::{CHUNK_VARIANTS, Digest, VariantIndex};
 use cofit_genotypes::Chunk;
 
@@ -82,7 +84,7 @@ pub(super) fn group<'a>(
             }
         }
     }
-    (groups.iter().map(Group::with_missing_last).collect(), sparse)
+    (groups.iter().map(Group::sorted).collect(), sparse)
 }
 
 impl<'a> Group<'a> {
@@ -136,10 +138,13 @@ impl<'a> Group<'a> {
         self.records.extend(other.records);
     }
 
-    /// Puts the records that lack calls last, so that few registers need any work for those.
-    fn with_missing_last(&self) -> Self {
+    /// Puts the records that lack calls last, and the rarest next to each other. Few registers then need any
+    /// work for missing calls, or a long search for carriers.
+    fn sorted(&self) -> Self {
         let mut order = Vec::from_iter(0..self.records.len());
-        order.sort_by_key(|&lane| self.records[lane].has_missing);
+        order.sort_by_key(|&lane| {
+            (self.records[lane].has_missing, Reverse(self.records[lane].carriers))
+        });
         self.among(&order)
     }
 

@@ -28,6 +28,8 @@ pub(super) struct DenseRecord<'a> {
     /// The code of a dosage of 1.
     pub denominator: u16,
     pub has_missing: bool,
+    /// The number of carriers among all the store's samples.
+    pub carriers: u32,
     /// The record's checksum, which identifies its dosages.
     pub checksum: u128,
 }
@@ -47,7 +49,13 @@ impl<'a> DenseRecord<'a> {
             None => (FLOAT_DENOMINATOR, Decoder::Floats(chunk.float_decoder(variant)?)),
         };
         let (has_missing, checksum) = (chunk.has_missing(variant), chunk.checksum(variant)?);
-        Some(Self { decoder, denominator, has_missing, checksum })
+        Some(Self {
+            decoder,
+            denominator,
+            has_missing,
+            carriers: chunk.carriers(variant),
+            checksum,
+        })
     }
 
     pub(super) fn has_fractions(&self) -> bool {

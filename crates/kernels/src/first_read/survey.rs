@@ -85,15 +85,18 @@ impl<'a> Survey<'a> {
         buffer.grow::<V>(registers.len() * PLANE_REGISTERS);
         for start in (0..samples).step_by(SPAN) {
             let end = samples.min(start + SPAN);
-            for (sweep, lanes) in sweeps::<V>(records.len(), 1) {
-                let records = &mut records[lanes.clone()];
-                let lacks_carriers = (0..2 * sets.len()).any(|column| {
+            for (mut sweep, mut lanes) in sweeps::<V>(records.len(), 1) {
+                let first_lacking = (0..2 * sets.len()).filter_map(|column| {
                     let counts = &survey.carries.sums(column)[lanes.clone()];
-                    counts.iter().any(|count| -count < f64::from(enough))
+                    counts.iter().position(|count| -count < f64::from(enough))
                 });
-                if only_carriers && !lacks_carriers {
-                    continue;
+                let first_lacking = first_lacking.min();
+                if only_carriers {
+                    let Some(skipped) = first_lacking.map(|lane| lane / V::LANES) else { continue };
+                    sweep.start += skipped;
+                    lanes.start += skipped * V::LANES;
                 }
+                let (records, lacks_carriers) = (&mut records[lanes], first_lacking.is_some());
                 span.decode::<V>(records, end - start)?;
                 let has_fractions = records.iter().any(DenseRecord::has_fractions);
                 for block in start / BLOCK..end.div_ceil(BLOCK) {
