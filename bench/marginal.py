@@ -47,6 +47,8 @@ class Cost(NamedTuple):
     cpu: dict[str, float]
     counts: Counter[str]
     sites: int
+    # The time until the first scan was complete.
+    first_scan_seconds: float
 
     def ns(self, *roles: str) -> float:
         """Returns the CPU for each dosage of each scan: of these roles, or of all processes."""
@@ -161,10 +163,12 @@ def measure(cluster: Cluster, scans: list[Scan]) -> Cost:
     early, _ = _count(cluster, ids)
     with Meter(nodes) as rest:
         shutil.rmtree(point)
+        start, ends = time.monotonic(), []
         for scan_id in ids:
             cluster.wait(scan_id)
+            ends.append(time.monotonic() - start)
     counts, results = _count(cluster, ids)
     peak = {role: max(m.peak[role] for m in (planning, starting, rest)) for role in rest.peak}
     fixed = sum(planning.cpu.values()), sum(starting.cpu.values())
     sites = sum(node["role"] == "gateway" for node in nodes)
-    return Cost(*fixed, peak, results, rest.cpu, counts - early, sites)
+    return Cost(*fixed, peak, results, rest.cpu, counts - early, sites, ends[0])
