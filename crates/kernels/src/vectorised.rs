@@ -47,6 +47,10 @@ impl VectorLayouts {
         Self { rows, counted, columns }
     }
 
+    fn is_linear(&self) -> bool {
+        matches!(self.columns, Some(FirstReadColumns::Linear(_)))
+    }
+
     /// Returns the memory that the rows and columns take.
     pub(crate) fn memory_bytes(&self) -> usize {
         self.rows.memory_bytes() + self.columns.as_ref().map_or(0, FirstReadColumns::memory_bytes)
@@ -62,21 +66,25 @@ pub(crate) fn answer(
     tasks: &[VectorTask],
     scratch: &mut Scratch,
 ) -> Option<Vec<Partials>> {
-    let (mut counts, mut first_reads, mut others) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut counts, mut others) = (Vec::new(), Vec::new());
+    let (mut linear_reads, mut logistic_reads) = (Vec::new(), Vec::new());
     for &(chunk, design, task) in tasks {
         let (variants, scan) = (task.variants(), design.columns.as_ref());
         match task.work() {
             &Work::Count { group, enough } => counts.push((chunk, design, variants, group, enough)),
             Work::Expand(points) => {
                 let columns = design.rows.columns();
-                first_reads.push(FirstReadTask { chunk, scan: scan?, columns, variants, points })
+                let reads =
+                    if design.is_linear() { &mut linear_reads } else { &mut logistic_reads };
+                reads.push(FirstReadTask { chunk, scan: scan?, columns, variants, points })
             }
             Work::ExpandAt(_) => {}
             _ => others.push(TiledTask { chunk, design: &design.rows, task }),
         }
     }
     let buffers = &mut scratch.first_read;
-    let first_replies = with_registers(level, FirstReads(&first_reads, buffers))?;
+    // A linear read gives the counts their calls, and the counts give a logistic read its regressions.
+    let linear_replies = with_registers(level, FirstReads(&linear_reads, buffers))?;
     let counts =
         Vec::from_iter(counts.into_iter().map(|(chunk, design, variants, group, enough)| {
             let samples = &design.counted[match group {
@@ -88,7 +96,7 @@ pub(crate) fn answer(
             match &design.columns {
                 Some(FirstReadColumns::Logistic(columns)) => scan = Some(columns),
                 Some(columns) => {
-                    let mut reads = first_reads.iter().zip(&first_replies);
+                    let mut reads = linear_reads.iter().zip(&linear_replies);
                     beside =
                         reads.find(|(it, _)| ptr::eq(it.chunk, chunk) && ptr::eq(it.scan, columns));
                 }
@@ -109,7 +117,8 @@ pub(crate) fn answer(
             }
         }));
     let mut counts = with_registers(level, Counting(&counts, buffers))?.into_iter();
-    let mut first_reads = first_replies.into_iter();
+    let mut logistic = with_registers(level, FirstReads(&logistic_reads, buffers))?.into_iter();
+    let mut linear = linear_replies.into_iter();
     let mut others = match others.is_empty() {
         true => Vec::new().into_iter(),
         false => tiled::answer(level, &others, &mut scratch.blocks)?.into_iter(),
@@ -119,7 +128,7 @@ pub(crate) fn answer(
         replies.push(match task.work() {
             Work::Count { .. } => Partials::Counts(counts.next()?),
             Work::Expand(_) => {
-                let reply = first_reads.next()?;
+                let reply = if design.is_linear() { linear.next()? } else { logistic.next()? };
                 unread.push(reply.unread);
                 Partials::Expansions(reply.expansions)
             }
