@@ -146,7 +146,7 @@ impl WorkerPool {
         Some(workers.min(Room::of(budget_bytes / BUDGET_PARTS, scan_bytes)))
     }
 
-    /// Returns a receiver of whether a request is overdue, while no worker answers any.
+    /// Returns a receiver of whether a task is overdue, while no worker answers.
     pub(super) fn silence(&self) -> watch::Receiver<bool> {
         self.silence.clone()
     }

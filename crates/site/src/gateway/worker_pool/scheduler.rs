@@ -278,9 +278,13 @@ impl Scheduler {
         manifest.chunks().iter().all(|&chunk| self.workers.values().any(|it| it.can_read(chunk)))
     }
 
+    /// Publishes whether an overdue task has still not been done by anybody, while no worker answers.
     fn publish_silence(&self, now: Instant) {
+        let requests = self.workers.values().flat_map(|state| state.requests.values());
+        let mut overdue =
+            requests.filter(|it| it.overdue_since.is_some()).flat_map(|it| &it.group.tasks);
         let is_silent = now - self.last_answer > GRACE_PERIOD
-            && self.workers.values().any(WorkerState::is_stuck);
+            && overdue.any(|id| self.pending.contains_key(id));
         self.silence.send_if_modified(|known| std::mem::replace(known, is_silent) != is_silent);
     }
 

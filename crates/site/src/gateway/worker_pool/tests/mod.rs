@@ -28,3 +28,11 @@ async fn workers_that_are_slow_in_turn_cost_only_their_share() {
     };
     assert_runs_like(7.0, speeds).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_site_owes_nothing_once_others_have_done_a_hung_workers_tasks() {
+    let site = ModelSite::start(2, 1, |worker, _| worker.into()).await;
+    site.run(1).await;
+    tokio::time::sleep(std::time::Duration::from_secs(60)).await;
+    assert!(!site.is_silent());
+}

@@ -68,6 +68,11 @@ impl ModelSite {
         jobs.buffer_unordered(window).map(|()| start.elapsed()).collect().await
     }
 
+    /// Returns whether the gateway would tell the coordinator that its workers owe an answer.
+    pub(super) fn is_silent(&self) -> bool {
+        *self.pool.silence().borrow()
+    }
+
     async fn run_job(&self, job: u32) {
         let mut session = self.pool.start_batch(Urgency::Bulk);
         for (visit, (scans, enough)) in (0..).zip(VISITS) {
