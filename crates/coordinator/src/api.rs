@@ -25,6 +25,7 @@ use crate::recording::after_recording;
 use crate::request_limits::{SiteFault, SiteRequest};
 use crate::scan::{ProgressStats, SiteWait, WaitCause, duplicate_gateway_notice};
 use crate::sites::{CertifiedOutput, JobAttempts, UploadedBytes};
+use crate::slots::WAITS_FOR_SLOT;
 
 /// The most bytes of batches in one reply, unless a single batch is larger.
 const MAX_PAGE_BYTES: usize = 8 << 20;
@@ -426,7 +427,11 @@ impl RequestHandler<'_> {
         bytes_up.append(&mut note.bytes_up);
         let waits =
             if state.has_ended() { Vec::new() } else { self.waits(&scan, progress.published) };
+        let lacks_slot = !state.has_ended() && self.coordinator.slots.is_left_out(&scan.id);
+        // Another coordinator may have given it the slot of a scan that is finishing there.
+        let may_run = !lacks_slot || self.coordinator.charter().coordinators.len() > 1;
         let is_progressing = state == ScanState::Running
+            && may_run
             && scan.site_sets.iter().any(|sites| {
                 self.not_ready(sites).is_empty()
                     && !waits.iter().any(|wait| sites.contains(&wait.site))
@@ -443,7 +448,8 @@ impl RequestHandler<'_> {
         let why_waiting = || {
             let causes = waits.iter().map(SiteWait::to_string);
             let causes: Vec<_> = self.lack_of_witnesses().into_iter().chain(causes).collect();
-            view.write_error().or((!causes.is_empty()).then(|| causes.join("; ")))
+            let turn = (lacks_slot && variants_per_second.is_none()).then(|| WAITS_FOR_SLOT.into());
+            view.write_error().or((!causes.is_empty()).then(|| causes.join("; "))).or(turn)
         };
         let ended = scan.terminal_status.filter(|_| state.has_ended());
         let reason = ended.map_or_else(why_waiting, |terminal_status| terminal_status.reason);

@@ -1,7 +1,7 @@
 //! Counts a site's lost time for the scans that wait for a slot, and so have no driver to count it.
 //!
 //! A site that keeps a running scan waiting also keeps the scans behind it waiting. Each of those is
-//! charged what the running scan has recorded, but no more than the time that it has been queued. A
+//! owed what the running scan is owed, but no more than the time that it has been queued. A
 //! scan whose charge has reached its timeout gets a driver without a slot, which ends or reduces it.
 
 use std::collections::BTreeMap;
@@ -13,9 +13,18 @@ use tokio::time::Instant;
 
 use crate::scan::SiteWait;
 
-/// When each scan was first seen without a slot, and what its sites have cost it since.
+/// The scans without a slot.
 #[derive(Default)]
-pub(crate) struct QueuedScans(BTreeMap<ScanId, (Instant, Vec<SiteWait>)>);
+pub(crate) struct QueuedScans(BTreeMap<ScanId, QueuedScan>);
+
+struct QueuedScan {
+    /// When it was first seen without a slot.
+    since: Instant,
+    /// What its sites have cost it since.
+    waits: Vec<SiteWait>,
+    /// The waits from the time when it had a slot that are not over, once they have been looked up.
+    earlier: Option<Vec<SiteWait>>,
+}
 
 impl QueuedScans {
     /// Charges the `queued` scans with the waits that the scans with a slot now have.
@@ -33,13 +42,31 @@ impl QueuedScans {
             }
         }
         for (id, sites) in queued {
-            let (since, waits) =
-                self.0.entry(id.clone()).or_insert_with(|| (Instant::now(), Vec::new()));
+            let new = || QueuedScan { since: Instant::now(), waits: Vec::new(), earlier: None };
+            let QueuedScan { since, waits, .. } = self.0.entry(id.clone()).or_insert_with(new);
             let own = longest.values().filter(|wait| sites.contains(&wait.site));
             *waits = own
                 .map(|&wait| SiteWait { waited: wait.waited.min(since.elapsed()), ..wait.clone() })
                 .collect();
         }
+    }
+
+    /// Keeps those of the waits that a queued scan has `recorded` whose site has been at fault ever since.
+    /// Only the scan itself can find out whether a decline is over.
+    pub(crate) fn review_earlier(
+        &mut self,
+        id: &ScanId,
+        recorded: &[SiteWait],
+        is_at_fault: impl Fn(&SiteName) -> bool,
+    ) {
+        if let Some(scan) = self.0.get_mut(id) {
+            let earlier = scan.earlier.get_or_insert_with(|| recorded.to_vec());
+            earlier.retain(|wait| wait.cause.is_decline() || is_at_fault(&wait.site));
+        }
+    }
+
+    pub(crate) fn contains(&self, id: &ScanId) -> bool {
+        self.0.contains_key(id)
     }
 
     /// Forgets all scans but those that are still waiting for a driver.
@@ -49,7 +76,8 @@ impl QueuedScans {
 
     /// Returns the waits with which a scan's driver starts.
     pub(crate) fn waits(&self, id: &ScanId) -> Vec<SiteWait> {
-        self.0.get(id).map(|(_, waits)| waits.clone()).unwrap_or_default()
+        let Some(scan) = self.0.get(id) else { return Vec::new() };
+        scan.earlier.iter().flatten().chain(&scan.waits).cloned().collect()
     }
 
     /// Returns the scans that one site has cost their `timeout`.
@@ -57,21 +85,25 @@ impl QueuedScans {
         &self,
         timeout: impl Fn(&ScanId) -> Option<Duration>,
     ) -> impl Iterator<Item = &ScanId> {
-        self.0.iter().filter_map(move |(id, (_, waits))| {
+        self.0.iter().filter_map(move |(id, QueuedScan { waits, .. })| {
             (waits.iter().map(|wait| wait.waited).max()? >= timeout(id)?).then_some(id)
         })
     }
 }
 
-/// Since when each site that is not ready has been so without a break.
+/// Since when each site that is not ready, or whose workers are silent, has been so without a break.
 #[derive(Default)]
 pub(crate) struct Absences(BTreeMap<SiteName, Instant>);
 
 impl Absences {
-    /// Notes that exactly these sites are not ready now.
+    /// Notes that exactly these sites are so now.
     pub(crate) fn observe<'a>(&mut self, unready: impl IntoIterator<Item = &'a SiteName>) {
         let since = |site| self.0.get(site).copied().unwrap_or_else(Instant::now);
         self.0 = unready.into_iter().map(|site| (site.clone(), since(site))).collect();
+    }
+
+    pub(crate) fn contains(&self, site: &SiteName) -> bool {
+        self.0.contains_key(site)
     }
 
     /// Returns the part of a running scan's wait that also holds up the scans behind it.

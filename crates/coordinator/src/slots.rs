@@ -25,10 +25,15 @@ const MAX_DECLINED_SCANS: usize = 64;
 /// The most scans that have given up their slots because they have only deferred variants left.
 const MAX_FINISHING_SCANS: usize = 12;
 
+/// What the status of a scan without a slot says, if no fault holds up the scans ahead of it.
+pub(crate) const WAITS_FOR_SLOT: &str =
+    "the scan waits for its turn, since the scans ahead of it fill the sites' memory";
+
 /// What a coordinator remembers between two choices.
 #[derive(Default)]
 pub(crate) struct Slots {
-    chosen: Mutex<BTreeSet<ScanId>>,
+    /// The open scans that got no slot.
+    left_out: Mutex<BTreeSet<ScanId>>,
     /// What keeps the chosen scans waiting.
     waits: Mutex<Vec<SiteWait>>,
     /// How many more columns a plan had than its request, by its categorical covariates. Only the
@@ -58,6 +63,7 @@ impl Slots {
     ) -> Vec<ScanId> {
         let mut open: Vec<_> =
             registry.scans.values().filter(|scan| scan.terminal_status.is_none()).collect();
+        let mut left_out = BTreeSet::from_iter(open.iter().map(|scan| &scan.id));
         open.sort_by_key(|scan| (Reverse(scan.priority), scan.submitted));
         let in_use =
             BTreeSet::from_iter(open.iter().map(|it| &it.request.body.analysis.categorical));
@@ -79,7 +85,10 @@ impl Slots {
         let look_ups = look_ups.map(|(_, scan)| scan).collect();
         let chosen = [look_ups, self.fill(ranked, room), declined, finishing];
         let chosen = Vec::from_iter(chosen.into_iter().flatten().map(|scan| scan.id.clone()));
-        *lock(&self.chosen) = chosen.iter().cloned().collect();
+        for id in &chosen {
+            left_out.remove(id);
+        }
+        *lock(&self.left_out) = left_out.into_iter().cloned().collect();
         chosen
     }
 
@@ -110,6 +119,11 @@ impl Slots {
         Room::needed_by(analysis, analysis.column_count() - offsets + further.unwrap_or(0))
     }
 
+    /// Returns whether the last choice gave a scan no slot.
+    pub(crate) fn is_left_out(&self, scan: &ScanId) -> bool {
+        lock(&self.left_out).contains(scan)
+    }
+
     /// Notes what the scans with a slot wait for. Only each site's longest wait is kept.
     pub(crate) fn note_waits(&self, mut waits: Vec<SiteWait>) {
         waits.sort_by_key(|wait| (wait.site.clone(), Reverse(wait.waited)));
@@ -120,7 +134,7 @@ impl Slots {
     /// Adds to a scan's recorded `waits` those of the scans that it is queued behind, for a slot or
     /// for its turn at admission.
     pub(crate) fn inherit_waits(&self, scan: &RegisteredScan, waits: &mut Vec<SiteWait>) {
-        let has_slot = lock(&self.chosen).contains(&scan.id);
+        let has_slot = !self.is_left_out(&scan.id);
         // Only a driver renews a scan's waits, so these may name a site that has long been back.
         waits.retain(|wait| has_slot || wait.cause.is_decline());
         for ahead in lock(&self.waits).iter() {

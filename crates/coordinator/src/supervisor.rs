@@ -16,8 +16,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::ledger_view::{LedgerStatus, RegisteredScan, ScanRegistry};
 use crate::queued_scans::{Absences, QueuedScans};
-use crate::scan::SiteWait;
-use crate::{Coordinator, lease, scan};
+use crate::scan::{LiveWaits, SiteWait};
+use crate::sites::SiteState;
+use crate::{Coordinator, lease, lock, scan};
 
 /// The most drivers that start in one look at the ledger. Each takes a commit, and other coordinators
 /// must not take the rest of a pass for neglected meanwhile.
@@ -83,7 +84,7 @@ fn pass_keys(registry: &ScanRegistry, scans: &[ScanId]) -> BTreeMap<ScanId, impl
 /// The drivers that this coordinator runs, and what it needs to share scans with the others.
 struct Supervisor {
     coordinator: Arc<Coordinator>,
-    drivers: BTreeMap<ScanId, (Lease, AbortOnDrop<()>)>,
+    drivers: BTreeMap<ScanId, (Lease, LiveWaits, AbortOnDrop<()>)>,
     /// When each scan was first seen without a driver.
     unclaimed: BTreeMap<ScanId, Instant>,
     /// The scans that had slots at the last look.
@@ -103,7 +104,7 @@ struct Supervisor {
 impl Supervisor {
     /// Stops the drivers that should not run here, and starts those of `wanted` that should.
     async fn reconcile(&mut self, wanted: &[ScanId]) -> Result<(), LedgerError> {
-        self.drivers.retain(|_, (_, driver)| !driver.is_finished());
+        self.drivers.retain(|_, (.., driver)| !driver.is_finished());
         let wanted = &[wanted, &self.overdue_scans(wanted)].concat();
         // A coordinator that was removed may still run, and must see that others have the sites.
         let charter = self.coordinator.charter();
@@ -123,7 +124,7 @@ impl Supervisor {
         }
         let kept = BTreeSet::from_iter(wanted.iter().filter(|_| !must_yield));
         let unwanted = self.drivers.extract_if(.., |id, _| !kept.contains(id));
-        for lease in unwanted.map(|(_, (lease, _))| lease).collect::<Vec<_>>() {
+        for lease in unwanted.map(|(_, (lease, ..))| lease).collect::<Vec<_>>() {
             self.coordinator.view.ledger.release(&lease).await?;
         }
 
@@ -169,13 +170,12 @@ impl Supervisor {
         let wanted = BTreeSet::from_iter(wanted.iter().cloned());
         let (sites, connections) =
             (self.coordinator.charter().site_set(), &self.coordinator.site_connections);
-        self.absences.observe(sites.iter().filter(|site| !connections.health(site).is_ready()));
+        let is_absent = |state: SiteState| !state.health.is_ready() || state.are_workers_silent;
+        self.absences.observe(sites.iter().filter(|site| is_absent(connections.state(site))));
         let registry = self.coordinator.view.registry.borrow();
         let open = registry.scans.values().filter(|scan| scan.terminal_status.is_none());
-        let queued: BTreeMap<_, _> = open
-            .filter(|scan| !wanted.contains(&scan.id))
-            .map(|scan| (&scan.id, &scan.request.body.sites))
-            .collect();
+        let queued: BTreeMap<_, _> =
+            open.filter(|scan| !wanted.contains(&scan.id)).map(|scan| (&scan.id, scan)).collect();
         // A scan that has just got a slot keeps its charge until it has a driver, here or elsewhere.
         let is_starting = |id: &ScanId| {
             wanted.contains(id)
@@ -184,19 +184,17 @@ impl Supervisor {
         };
         self.queued.retain(|id| queued.contains_key(id) || is_starting(id));
         self.had_slots = wanted.iter().cloned().collect();
-        let running = wanted.iter().filter_map(|id| registry.scans.get(id));
-        let mut waits = Vec::new();
-        for scan in running {
-            let request = &scan.request.body;
-            let reduces_after =
-                (request.on_site_loss == OnSiteLoss::Reduce).then_some(request.site_timeout);
-            let lasting_part = |wait| self.absences.lasting_part(wait, reduces_after);
-            // A declined scan holds others up only while they share its admission.
-            let holds_up = |wait: &&SiteWait| !wait.cause.is_decline() || scan.awaits_admission();
-            waits.extend(scan.waits.iter().filter(holds_up).filter_map(lasting_part));
+        let running = || wanted.iter().filter_map(|id| registry.scans.get(id));
+        let waits = Vec::from_iter(running().flat_map(|it| self.passed_on(it, &self.waits_of(it))));
+        // The status shows only what is recorded, so that its text does not change at every look.
+        let recorded = running().flat_map(|scan| self.passed_on(scan, &scan.waits));
+        self.coordinator.slots.note_waits(recorded.collect());
+        self.queued.charge(queued.iter().map(|(&id, scan)| (id, &scan.request.body.sites)), &waits);
+        let awaited = BTreeSet::from_iter(waits.iter().map(|wait| &wait.site));
+        let is_at_fault = |site: &_| awaited.contains(site) || self.absences.contains(site);
+        for (id, scan) in queued {
+            self.queued.review_earlier(id, &scan.waits, is_at_fault);
         }
-        self.queued.charge(queued, &waits);
-        self.coordinator.slots.note_waits(waits);
         let timeout = |id: &ScanId| Some(registry.scans.get(id)?.request.body.site_timeout);
         let mut overdue =
             Vec::from_iter(self.queued.overdue(timeout).filter(|id| !wanted.contains(id)));
@@ -204,11 +202,32 @@ impl Supervisor {
         overdue.into_iter().take(MAX_OVERDUE_SCANS).cloned().collect()
     }
 
+    /// Returns the newest waits of a scan: those of its driver here, or of the queue, or of the ledger.
+    fn waits_of(&self, scan: &RegisteredScan) -> Vec<SiteWait> {
+        match self.drivers.get(&scan.id) {
+            Some((_, waits, _)) => lock(waits).clone(),
+            None if self.queued.contains(&scan.id) => self.queued.waits(&scan.id),
+            None => scan.waits.clone(),
+        }
+    }
+
+    /// Returns as much of a running scan's `waits` as holds up the scans behind it.
+    fn passed_on(&self, scan: &RegisteredScan, waits: &[SiteWait]) -> Vec<SiteWait> {
+        let request = &scan.request.body;
+        let reduces_after =
+            (request.on_site_loss == OnSiteLoss::Reduce).then_some(request.site_timeout);
+        // A declined scan holds others up only while they share its admission.
+        let shared = waits.iter().filter(|it| !it.cause.is_decline() || scan.awaits_admission());
+        shared.filter_map(|wait| self.absences.lasting_part(wait, reduces_after)).collect()
+    }
+
     async fn drive(&mut self, id: &ScanId) -> Result<(), LedgerError> {
         if let Some(lease) = self.coordinator.take_lease(&lease_name(id)).await? {
-            let (coordinator, waits) = (self.coordinator.clone(), self.queued.waits(id));
-            let driver = spawn(scan::drive(coordinator, id.clone(), lease.clone(), waits));
-            self.drivers.insert(id.clone(), (lease, driver));
+            let coordinator = self.coordinator.clone();
+            let waits = coordinator.view.scan(id).map(|scan| self.waits_of(&scan));
+            let waits = LiveWaits::new(waits.unwrap_or_default().into());
+            let driver = spawn(scan::drive(coordinator, id.clone(), lease.clone(), waits.clone()));
+            self.drivers.insert(id.clone(), (lease, waits, driver));
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use cofit_core::{Digest, SiteSet};
+use cofit_core::{Digest, SiteName, SiteSet};
 use cofit_ledger::{Lease, LedgerError};
 use cofit_protocol::analyst::ScanState;
 use cofit_protocol::site::{JobContext, StoppedScans, ToSite};
@@ -21,11 +21,10 @@ use super::freeze_cache::CachedFreeze;
 use super::observation::Advances;
 use super::throughput::ProgressStats;
 use super::upgrade::end_of_earlier_scan;
-use super::waits::WaitRecorder;
-use super::waits::{SiteWait, WaitCause};
-use crate::Coordinator;
+use super::waits::{LiveWaits, SiteWait, WaitCause, WaitRecorder};
 use crate::ledger_view::{LedgerEvent, RegisteredScan, TerminalStatus};
 use crate::sites::{JobFailure, SharedJobContext, TICK, UploadedBytes};
+use crate::{Coordinator, lock};
 
 const LEDGER_RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How often a scan without a plan looks whether its request has expired.
@@ -46,6 +45,10 @@ pub(super) struct ScanDriver {
     /// Whether the scan has its plan, and so waits for batches and not for admission.
     pub is_planned: AtomicBool,
     pub advances: Mutex<Advances>,
+    /// The sites that already kept the scan waiting with their silence when this driver started, for as long
+    /// as their workers answer nothing.
+    pub silent_from_before: Mutex<Vec<SiteName>>,
+    live_waits: LiveWaits,
 }
 
 /// The reason that a scan stopped running on one site set.
@@ -57,18 +60,17 @@ pub(crate) enum RunError {
     Job(#[from] JobFailure),
 }
 
-/// Runs a scan until it ends or its lease is lost. `queued_waits` are what its sites cost it while it
-/// had no slot.
+/// Runs a scan until it ends or its lease is lost.
 pub(crate) async fn drive(
     coordinator: Arc<Coordinator>,
     id: ScanId,
     lease: Lease,
-    mut queued_waits: Vec<super::SiteWait>,
+    waits: LiveWaits,
 ) {
     let work = async {
         // A failed write may or may not have happened, so every retry starts from the ledger.
         loop {
-            match drive_from_ledger(&coordinator, &id, &lease, &mut queued_waits).await {
+            match drive_from_ledger(&coordinator, &id, &lease, &waits).await {
                 Ok(()) => return,
                 Err(LedgerError::Fenced) => {
                     return tracing::warn!(scan = %id, "another coordinator took over");
@@ -90,14 +92,15 @@ async fn drive_from_ledger(
     coordinator: &Arc<Coordinator>,
     id: &ScanId,
     lease: &Lease,
-    queued_waits: &mut Vec<super::SiteWait>,
+    waits: &LiveWaits,
 ) -> Result<(), LedgerError> {
     let view = &coordinator.view;
     view.confirm(0).await?;
-    let Some(mut scan) = view.scan(id).filter(|scan| scan.terminal_status.is_none()) else {
+    let Some(scan) = view.scan(id).filter(|scan| scan.terminal_status.is_none()) else {
         return Ok(());
     };
-    scan.waits.append(queued_waits);
+    let silent = |wait: &SiteWait| wait.cause.is_silence().then(|| wait.site.clone());
+    let silent_from_before = Mutex::new(lock(waits).iter().filter_map(silent).collect());
     let digest = scan.request.digest();
     let terminal_status = if let Some(status) = end_of_earlier_scan(coordinator, &scan).await? {
         status
@@ -134,6 +137,8 @@ async fn drive_from_ledger(
                     uploaded,
                     is_planned: AtomicBool::default(),
                     advances: Mutex::default(),
+                    silent_from_before,
+                    live_waits: waits.clone(),
                 })
                 .run_while_allowed()
                 .await?
@@ -238,10 +243,10 @@ impl ScanDriver {
     }
 
     async fn run(self: Arc<Self>) -> Result<TerminalStatus, LedgerError> {
-        let (waits, timeout) = (&self.scan.waits, self.request().site_timeout);
+        let (waits, timeout) = (lock(&self.live_waits).clone(), self.request().site_timeout);
         let published = self.count_published().await?;
-        let mut detector = FailureDetector::new(&self.request().sites, timeout, waits, published);
-        let mut recorder = WaitRecorder::new(waits.clone(), timeout);
+        let mut detector = FailureDetector::new(&self.request().sites, timeout, &waits, published);
+        let mut recorder = WaitRecorder::new(self.scan.waits.clone(), timeout);
         let (mut retry_pause, mut charter) = (None, self.coordinator.charter());
         loop {
             let Some(sites) = self.site_set(&detector) else {
@@ -413,6 +418,7 @@ impl ScanDriver {
         recorder: &mut WaitRecorder,
     ) -> Result<(), LedgerError> {
         let (view, waits) = (&self.coordinator.view, detector.waits());
+        lock(&self.live_waits).clone_from(&waits);
         if !recorder.is_due(&waits, TICK) {
             return Ok(());
         }

@@ -49,8 +49,18 @@ pub(super) struct SiteActivity {
 pub(super) enum LastingDebt {
     /// Its workers have tasks, and answer none. A worker keeps its tasks when their job ends.
     Workers,
-    /// Another coordinator runs the admission that the scan waits for, and the site does not answer it.
-    Admission,
+    /// It has not answered the scans that this one waits behind: in another coordinator's admission, or
+    /// with its workers since before this scan had a driver.
+    Elsewhere,
+}
+
+impl SiteActivity {
+    pub(super) fn silence_cause(&self) -> WaitCause {
+        match self.lasting_debt {
+            Some(LastingDebt::Elsewhere) => WaitCause::NoReplyElsewhere,
+            Some(LastingDebt::Workers) | None => WaitCause::NoReply,
+        }
+    }
 }
 
 impl ScanDriver {
@@ -73,6 +83,8 @@ impl ScanDriver {
         let (requested, is_planned) = (&self.request().sites, self.is_planned.load(Relaxed));
         let is_reduced = running.len() < requested.len();
         let states = Vec::from_iter(requested.iter().map(|site| census.get(site)));
+        let mut still_silent = lock(&self.silent_from_before);
+        still_silent.retain(|site| census.get(site).is_some_and(|state| state.are_workers_silent));
         let observe = |(site, state): (&SiteName, &Option<&SiteState>)| {
             let is_in_use = !is_reduced || running.contains(site);
             let Some(state) = state else {
@@ -86,11 +98,16 @@ impl ScanDriver {
                 disconnections: state.disconnections,
                 debts: Vec::new(),
                 is_computing: state.is_computing,
-                lasting_debt: (needs_workers && state.are_workers_silent)
-                    .then_some(LastingDebt::Workers),
+                lasting_debt: match still_silent.contains(site) {
+                    true => Some(LastingDebt::Elsewhere),
+                    false => {
+                        (needs_workers && state.are_workers_silent).then_some(LastingDebt::Workers)
+                    }
+                },
             }
         };
         let mut sites = Vec::from_iter(requested.iter().zip(&states).map(observe));
+        drop(still_silent);
         let mut find_debts = |queue: Option<&Queue>| {
             for (site, state) in sites.iter_mut().zip(&states) {
                 let Some(state) = state.filter(|_| site.is_in_use) else { continue };
@@ -113,7 +130,7 @@ impl ScanDriver {
             for (site, _) in
                 sites.iter_mut().zip(requested.iter()).filter(|it| silent.contains(it.1))
             {
-                site.lasting_debt = Some(LastingDebt::Admission);
+                site.lasting_debt = Some(LastingDebt::Elsewhere);
             }
         }
         Observation { sites, is_queued: is_planned && is_behind_jobs }

@@ -4,6 +4,7 @@
 //! analyst, and a driver that takes over continues the site timeouts instead of restarting them.
 
 use std::fmt;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use cofit_core::SiteName;
@@ -25,6 +26,10 @@ pub(crate) struct SiteWait {
     pub waited: Duration,
 }
 
+/// The waits of a driven scan as they are now, of which the ledger has only some. The driver continues
+/// those that it finds here.
+pub(crate) type LiveWaits = Arc<Mutex<Vec<SiteWait>>>;
+
 /// The reason that a site keeps a scan waiting. The ledger stores variants by index, so add new ones
 /// only at the end.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,7 +50,7 @@ pub(crate) enum WaitCause {
     Declined { reason: String, published: u64 },
     /// The site declined because the request had expired by its clock.
     Expired { published: u64 },
-    /// The gateway is ready, but has not answered an admission that another coordinator runs.
+    /// The gateway is ready, but has not answered the scans that this one waits behind.
     NoReplyElsewhere,
     /// The site is making a long computation, which does not count towards its timeout.
     Computing,
@@ -65,6 +70,10 @@ impl WaitCause {
 
     pub(crate) fn is_decline(&self) -> bool {
         matches!(self, Self::Declined { .. } | Self::Expired { .. })
+    }
+
+    pub(crate) fn is_silence(&self) -> bool {
+        matches!(self, Self::NoReply | Self::NoReplyElsewhere)
     }
 
     /// Returns whether this is a decline that the scan has since got past.

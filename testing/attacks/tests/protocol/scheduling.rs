@@ -33,7 +33,10 @@ fn a_pass_does_not_wait_for_a_scan_that_has_ended_in_its_admission() {
 }
 
 /// Restarts site `d`, whose gateway then gets what `edit` makes of each of its worker's responses.
-fn edit_responses(testbed: &mut Testbed, edit: fn(WorkerResponse) -> Option<WorkerResponse>) {
+pub(crate) fn edit_responses(
+    testbed: &mut Testbed,
+    edit: fn(WorkerResponse) -> Option<WorkerResponse>,
+) {
     let ([gateway, dialer], edit) = (testbed.dialers("d"), Arc::new(edit));
     let worker =
         Tap::<WorkerHello, _, ToWorker> { dialer, pinned: None, edit, messages: PhantomData };

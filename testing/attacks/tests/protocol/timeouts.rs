@@ -1,20 +1,25 @@
-//! A site that hangs is lost after the scan's timeout, whichever coordinator awaits its reply.
+//! A site is lost after the scan's timeout, whether the scan is queued or running, and whichever
+//! coordinator awaits its reply.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use cofit_client::Analyst;
+use cofit_core::Digest;
 use cofit_ledger::MemoryLedger;
-use cofit_protocol::analyst::ScanState;
+use cofit_protocol::analyst::{ScanControl, ScanState};
 use cofit_protocol::site::{FromSite, Reply};
-use cofit_protocol::{Coordinator, OnSiteLoss, ScanRequest};
-use cofit_transport::spawn;
-use tokio::time::sleep;
+use cofit_protocol::{Coordinator, OnSiteLoss, ScanId, ScanRequest};
+use cofit_transport::{AbortOnDrop, spawn};
+use tokio::time::{Instant, sleep};
 
 use crate::run;
+use crate::scheduling::edit_responses;
 use crate::testbed::{Testbed, identity};
 
 const HOUR: Duration = Duration::from_secs(3600);
+const TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Site `a` stops uploading, and a patient scan's admission waits for it. Returns the state of a
 /// later scan after ten of its timeouts.
@@ -59,4 +64,104 @@ fn a_site_that_hangs_in_another_coordinators_admission_times_out() {
     let state = |is_other| run(None, state_behind_a_hung_admission(is_other));
     assert_eq!(state(false), ScanState::Incomplete);
     assert_eq!(state(true), ScanState::Incomplete, "the hung site never times out");
+}
+
+/// A consortium whose memory holds one scan at a time.
+struct OneSlot {
+    testbed: Testbed,
+    analyst: Analyst,
+    freeze: Digest,
+    _coordinator: AbortOnDrop<()>,
+}
+
+impl OneSlot {
+    async fn start() -> Self {
+        let mut testbed = Testbed::without_admission();
+        testbed.worker_memory_bytes = 1;
+        testbed.start_sites();
+        let (_coordinator, mut analyst) =
+            (testbed.honest_coordinator(), testbed.analyst("analyst"));
+        let freeze = analyst.freeze(&testbed.list).await.unwrap().digest;
+        Self { testbed, analyst, freeze, _coordinator }
+    }
+
+    async fn submit(&mut self, site_timeout: Duration, on_site_loss: OnSiteLoss) -> ScanId {
+        let request = self.testbed.request(self.freeze, "height");
+        self.analyst.submit(ScanRequest { site_timeout, on_site_loss, ..request }).await.unwrap()
+    }
+
+    async fn reason(&mut self, scan: &ScanId) -> String {
+        self.analyst.status(scan).await.unwrap().reason.unwrap_or_default()
+    }
+
+    /// Waits until `scan` has given up on site `d`.
+    async fn wait_for_loss(&mut self, scan: &ScanId) {
+        while !self.analyst.status(scan).await.unwrap().state.has_ended() {
+            sleep(Duration::from_secs(1)).await;
+        }
+        let reason = self.reason(scan).await;
+        assert!(reason.contains("site d did not respond"), "{reason}");
+    }
+}
+
+#[test]
+fn a_queue_of_scans_waits_one_timeout_in_all() {
+    let faults: [fn(&mut Testbed); 2] = [|it| it.stop("d"), |it| edit_responses(it, |_| None)];
+    let wait = async |fault: fn(&mut Testbed), on_site_loss| {
+        let (mut consortium, mut scans) = (OneSlot::start().await, Vec::new());
+        fault(&mut consortium.testbed);
+        let began = Instant::now();
+        for _ in 0..12 {
+            scans.push(consortium.submit(TIMEOUT, on_site_loss).await);
+        }
+        let mut waits = Vec::new();
+        for scan in scans {
+            consortium.wait_for_loss(&scan).await;
+            waits.push(began.elapsed());
+        }
+        [waits[0], waits[11]]
+    };
+    let waits = faults
+        .map(|fault| [OnSiteLoss::Refuse, OnSiteLoss::Reduce].map(|it| run(None, wait(fault, it))));
+    let is_timely = |wait| (TIMEOUT..TIMEOUT.mul_f64(1.25)).contains(wait);
+    assert!(waits.as_flattened().as_flattened().iter().all(is_timely), "{waits:.0?}");
+}
+
+#[test]
+fn a_queued_scan_is_charged_what_the_running_one_has_yet_to_record() {
+    run(None, async {
+        let mut consortium = OneSlot::start().await;
+        consortium.testbed.stop("d");
+        let began = Instant::now();
+        consortium.submit(HOUR, OnSiteLoss::Refuse).await;
+        let queued = consortium.submit(TIMEOUT, OnSiteLoss::Refuse).await;
+        consortium.wait_for_loss(&queued).await;
+        let waited = began.elapsed();
+        assert!((TIMEOUT..TIMEOUT + Duration::from_secs(10)).contains(&waited), "{waited:?}");
+    });
+}
+
+#[test]
+fn a_scan_that_regains_its_slot_has_forgotten_an_outage_that_is_over() {
+    run(None, async {
+        let mut consortium = OneSlot::start().await;
+        consortium.testbed.stop("d");
+        let scan = consortium.submit(TIMEOUT, OnSiteLoss::Refuse).await;
+        sleep(TIMEOUT.mul_f64(0.9)).await;
+        let urgent = consortium.submit(HOUR, OnSiteLoss::Refuse).await;
+        consortium.analyst.control(&urgent, ScanControl::Prioritise(1)).await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+        // The urgent scan is planned with site d, and then keeps the slot until that stops again.
+        edit_responses(&mut consortium.testbed, |_| None);
+        sleep(Duration::from_secs(5)).await;
+        let reason = consortium.reason(&scan).await;
+        consortium.testbed.stop("d");
+        sleep(Duration::from_secs(5)).await;
+        consortium.analyst.control(&urgent, ScanControl::Cancel).await.unwrap();
+        sleep(TIMEOUT / 2).await;
+        consortium.testbed.start("d");
+        let status = consortium.analyst.wait(&scan, |_| {}).await.unwrap();
+        assert_eq!(status.state, ScanState::Complete, "{:?}", status.reason);
+        assert!(reason.contains("waits for its turn"), "{reason}");
+    });
 }

@@ -1,4 +1,5 @@
 use super::*;
+use crate::sites::Receipt;
 
 /// This is 50 ticks.
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -198,6 +199,29 @@ fn a_dead_site_is_lost_in_time_although_another_hangs() {
 }
 
 #[test]
+fn a_site_whose_workers_hang_is_lost_although_its_gateway_keeps_being_restarted() {
+    let mut fixture = Fixture::new(&[]);
+    for _ in 0..3 {
+        fixture.ask_a();
+        fixture.a.lasting_debt = None;
+        fixture.wait(2);
+        fixture.a.lasting_debt = Some(LastingDebt::Workers);
+        fixture.wait(38);
+        fixture.a.disconnections += 1;
+    }
+    assert_eq!(fixture.losses(), [1, 0]);
+}
+
+#[test]
+fn a_site_that_stays_away_after_a_restart_is_not_said_to_keep_reconnecting() {
+    let mut fixture = Fixture::new(&[]);
+    fixture.detector.timeout *= 100;
+    fixture.interrupt_b(1);
+    fixture.interrupt_b(200);
+    assert_eq!(fixture.detector.waits()[0].cause, WaitCause::Unreachable);
+}
+
+#[test]
 fn only_progress_pays_while_the_workers_are_silent() {
     for (is_progress, losses) in [(true, [0, 0]), (false, [1, 0])] {
         let mut fixture = Fixture::new(&[]);
@@ -230,7 +254,7 @@ fn silent_workers_cost_nothing_until_the_scan_asks_their_site() {
 fn a_silence_in_another_coordinators_admission_counts_until_it_ends() {
     let mut fixture = Fixture::new(&[]);
     for (ticks, losses) in [(45, [0, 0]), (45, [0, 0]), (55, [1, 0])] {
-        fixture.a.lasting_debt = Some(LastingDebt::Admission);
+        fixture.a.lasting_debt = Some(LastingDebt::Elsewhere);
         fixture.wait(ticks);
         assert_eq!(fixture.losses(), losses);
         assert_eq!(fixture.detector.waits()[0].cause, WaitCause::NoReplyElsewhere);
