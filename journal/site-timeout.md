@@ -1,6 +1,6 @@
 # When a site is lost
 
-The first sections describe two rules that failed. [The last two](#lost-time) have the one in force.
+The first sections describe two rules that failed. [Lost time](#lost-time) replaced them, and [the last section](#one-rule) has its present form.
 
 ## The problem
 
@@ -142,4 +142,42 @@ The gain has not been measured.
 Scans take turns at admission, so while a site declined it, the last of many showed no cause for minutes. Nor did a scan without a slot name a hung site. A scan without a job now shows
 what the scans ahead of it wait for. Another scan's decline is marked as such, and is still not charged to it, since the site may accept this one.
 
-The detector's other cases stay. Each is pinned by a test that one clock of owed time would fail, for [the reason above](#lasting-debts).
+## One rule
+
+The detector had five states of a scan, two flags about other sites, and a condition for each pair of faults that we had met. Queued scans were charged from the ledger by other rules.
+We first wrote tests of what the one rule should promise, with the real nodes in virtual time and room for one scan. The timeout is 300 s.
+
+| | before | now |
+|---|---|---|
+| twelve scans, and a site whose workers hang: the last ends after | 3,603 s | 335 s |
+| the same with `reduce` | 3,605 s | 336 s |
+| the same with a dead site | 372 s | 334 s |
+| a scan behind a patient one, and a dead site | over 310 s | under 310 s |
+| a scan loses its slot after 270 s of an outage, and regains it in a later one of 155 s | it stops | it completes |
+
+**The rule.** At each tick a site owes one of three things: its part in the work, its return, or the end of a lasting fault. The scan waits for the sites with the gravest debt, and the tick counts against them.
+That order replaces the five states and the exception by which a hung site was lost first. A decline and a disconnection now withdraw the other sites' questions by the same code.
+
+| option | outcome |
+|---|---|
+| Count from when the site was first asked, and judge only while its workers are silent. | It would pass the tests of a hang beside restarts. But after another site's six-hour outage, a few slow seconds would lose a sound site. Ruled out on paper. |
+| Charge a quarter of the timeout after every setback, at once. | One clock fewer, but each restart of the coordinator would charge sound sites. Ruled out on paper. |
+| Rank a first absence above a repeated one. | A site that restarted once and then died would not be charged beside another dead one, and `reduce` would wait two timeouts. Ruled out on paper. |
+| **Rank an absence by its length: over 10 s, it is lasting.** | Chosen. A site that dies during another's lasting fault is lost up to 10 s late. |
+| Give every queued scan a detector. | With 1,000 scans and 250 sites, that is 2.5 million updates a second. A coordinator that runs no scan also sees no advances, and would add up absences for ever. Ruled out on paper. |
+| **A queued scan is owed what the running ones are owed now.** | Chosen. Their drivers share their waits in memory, since the ledger's can be half too low. Only another coordinator's come from the ledger. |
+
+**Why a hang cost a timeout for each scan.** The queue's charge was right, but the new driver then got an admission and a plan, which need no workers, and took those for advances. A silence that a driver inherits now goes on for as long
+as the site's workers answer nothing. Our first fix still took 3,602 s, because the plan came before the detector's first observation.
+
+**Causes that were wrong or missing.**
+
+- A site that restarted and then stayed away was said to keep reconnecting, for hours.
+- A gateway called its workers silent while one was hung, even when others had done its tasks. During another site's outage, it was then blamed and charged too.
+- A hung site's own silence was not counted as discarded work, so restarting its gateway now and then put off its loss.
+- A scan without a slot gave no reason, and kept its time left for 65 s. With several coordinators it still keeps that, since only one of them knows which scans are finishing.
+
+**What is not one clock.** A reply cancels a silence, and nothing cancels an absence. One setback costs at most a quarter of the timeout, and a site that returns has five minutes to answer. Tests pin each of these, for [the reason above](#lasting-debts).
+The detector is no shorter than it was.
+
+**What remains.** Each further set of scans that gets the slots waits 3 s. A coordinator that restarts forgets how long its scans have been queued. A scan that was queued for its whole timeout behind one hung chunk gives up, even if it would not have read that chunk.

@@ -48,7 +48,9 @@ Each figure is the percentage of the workers' remaining capacity that became row
 | **165 jobs, which is four a thread** | 99 | 100 | 100 | 100 | 17% |
 
 So the stall was lending's fault, and our guess that the idle time was too is wrong in the model. Workers idle when too few jobs are at their site, and then no queue is long enough to borrow from.
-The window's allowance went from three jobs a thread to four. Its limit in bytes is unchanged, and still bounds the gateways' memory. **The model's gain from that is a prediction,** since its rounds were fitted and not measured.
+The window's allowance went from three jobs a thread to four. Its limit in bytes is unchanged, and still bounds the gateways' memory. The model's rounds were fitted and not measured, and **the full size did not confirm its gain.**
+One stretch of four minutes each gave 60,500 rows a second with both changes and 57,900 without, which is within the noise. The slow workers used 87% of their allowed time, against 85%, and the network took the rest of it. So most of the time that looked idle was not.
+They lent 5.7 of 16 chunks a second, against 4.0, and the gateway grew no larger.
 
 Reading `59a43dac` and `99fa3837` again found nothing that changes a row. We left three small things:
 
