@@ -69,3 +69,30 @@ variants would, with notes of 100 bytes.
 | a site's copy of that log | 176 MB, or 333 bytes an entry |
 | copying it to three sites | 13 s |
 | from killing the leader until a standby with an empty database had completed a new scan | 30 s, of which the refill took 24 |
+
+## A takeover with a week's rows
+
+That run had no rows and no distance. [`bench/takeover.py`](../bench/takeover.py) adds both: the sites keep every batch, the log has 100 MB for a genome's
+freeze, and each site is 80 ms away at 200 Mbit/s. The batches are numbered copies of real ones, so only two small real scans were exported, and those were unchanged.
+A week at 14 sites needs 45 GB, and we had 30. So the whole week ran at three sites, and 18 of its 30 scans at 14.
+
+These are single runs on a RAM disk, while three to six times as many threads as cores were busy. Times are seconds since the leader was killed.
+
+| sites | rows | database | build | first answer | two old exports | new rows | all rows back |
+|---|---|---|---|---|---|---|---|
+| 3 | 9 million | 0.3 GB | `ee935665` | 16 | 17 | 20 | 26 |
+| | | | with both changes | 16 | 16 | 19 | 26 |
+| 3 | 270 million | 5.3 GB | `ee935665` | 62 | 63 | **67** | 430 |
+| | | | with both changes | 46 | 47 | **50** | 420 |
+| 14 | 27 million | 0.7 GB | `ee935665` | 22 | 24 | 29 | 63 |
+| | | | with both changes | 23 | 24 | 29 | 65 |
+| 14 | 162 million | 4.1 GB | with both changes | 37 | 39 | 44 | 284 |
+
+The week missed its minute, for two reasons.
+
+- Each megabyte of the log waited for a round trip. Eight parts are now fetched at once. We did not time this change alone.
+- SQLite wrote each insert's statement journal to a file in `/tmp`. With those in memory, importing 100,000 entries fell from 4.5 to 3.3 s, which is 6 s of a week's.
+  Appending them, with tiny bodies, fell from 6.0 to 4.5 s.
+
+The two sizes at 14 sites extrapolate to 56 s for a week, which leaves little slack. The wait also grows with the whole log, by about a second for each scan that
+was ever run. Only a standby that follows the log before it is needed would end that. Rows come back at 14 MB/s, since four fetches at a time each wait for their round trips.

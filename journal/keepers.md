@@ -69,6 +69,8 @@ Three turns each on an idle AMD EPYC with 32 cores gave these ranges, in seconds
 | until an emptied coordinator is ready | | 0.65 to 0.73 |
 | the exports; from the emptied coordinator | | 3.1; 4.0 to 4.5 |
 
+At `a620313b` the sizes were the same, but for 9.9 MB of audit logs. The coordinator took 8.8 s of CPU, and had all its rows back 1.6 s after losing them. That was one run on a busy machine.
+
 ## A quota for the log
 
 An analyst could grow the log without bound, by 16 MB with each part of a variant list. A site that refused entries at its quota would also refuse the cancel or the
@@ -79,3 +81,4 @@ full, which each site checks every ten seconds. A site with a smaller quota than
 
 Nothing deletes a surplus copy, such as that of a keeper which returns after it was replaced, or a batch that was stored and
 never appended. A dishonest coordinator can fill a site's quota, and a dishonest site can claim to have rows that it lacks.
+We left surplus copies alone because a site that deleted rows on a coordinator's word would let one stolen key destroy every copy.
