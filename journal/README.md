@@ -53,6 +53,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [admission](admission.md) | How did the first design recognise them? |
 | [heterogeneity](heterogeneity.md) | How can effects be compared between sites without showing any site's? |
 | [site-pcs](site-pcs.md) | How does a site compute its own PCs, and how do scans of families compare with BOLT-LMM? |
+| [cox](cox.md) | How can a scan fit times to an event, with no time leaving a site and at a small multiple of the cost? |
 | [polygenic](polygenic.md) | How can a site allow for relatives, and borrow power, without a new kind of total? |
 | [held-scans](held-scans.md) | How are many scans checked at once, held, approved and consented to? |
 | [planning-cost](planning-cost.md) | Why did planning thirty scans take gigabytes, and what does it take now? |

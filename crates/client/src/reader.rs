@@ -429,8 +429,8 @@ impl ScanReader {
                 note_mixture(&self.pins, results);
                 let fields = &mut results.provenance.fields;
                 if self.plans.is_empty() {
-                    let family = format!("{:?}", cohort.family()).to_lowercase();
-                    fields.push(("model".into(), family));
+                    let model = request.analysis.model_name(cohort.family());
+                    fields.push(("model".into(), model.into()));
                 }
                 let consenting = &plan.consents.founder_variants;
                 let consent = ("founder_variants_allowed_by".into(), consenting.to_string());

@@ -137,6 +137,8 @@ impl Analysis {
             polygenic: _,
             site_pcs: _,
             autosomes: _,
+            time: _,
+            entry: _,
         } = self.options;
         let labels = self.categorical.iter().chain(self.selecting_columns());
         self.shared_terms().flat_map(|text| inputs(text)).chain(labels.map(String::as_str))
@@ -188,10 +190,11 @@ impl Analysis {
             || self.expressions().any(|(_, expression)| expression.has_rint())
             || self.options.rint_residuals
             || self.options.polygenic
+            || self.is_cox()
     }
 
     fn shared_terms(&self) -> impl Iterator<Item = &String> {
-        [&self.phenotype].into_iter().chain(&self.covariates)
+        [&self.phenotype].into_iter().chain(&self.covariates).chain(self.time_columns())
     }
 
     fn selecting_columns(&self) -> impl Iterator<Item = &String> {
@@ -216,6 +219,8 @@ impl Analysis {
             polygenic: _,
             site_pcs: _,
             autosomes: _,
+            time: _,
+            entry: _,
         } = self.options;
         let selectors =
             [&self.stratum, &self.males].into_iter().flatten().map(|selector| &selector.label);
@@ -244,6 +249,15 @@ impl Analysis {
             + usize::from(self.options.site_pcs);
         let offsets = if self.has_offsets() { self.segments.len() } else { 0 };
         2 + self.covariates.len() + self.categorical.len() + self.conditioning.len() + own + offsets
+    }
+
+    /// Returns the value of `--model` that describes the analysis, given its trait's `family`.
+    pub fn model_name(&self, family: Family) -> &'static str {
+        match family {
+            Family::Logistic if self.is_cox() => "cox",
+            Family::Logistic => "logistic",
+            Family::Linear => "linear",
+        }
     }
 
     /// Returns whether each chromosome has an offset, from a file or from the sites' own fits.
@@ -284,6 +298,8 @@ impl Analysis {
         let coding = Some(self.options.coding).filter(|&coding| coding != Coding::Additive);
         let site_pcs = Some(self.options.site_pcs).filter(|&count| count > 0);
         let options = [
+            ("time", self.options.time.clone().unwrap_or_default()),
+            ("entry", self.options.entry.clone().unwrap_or_default()),
             ("coding", coding.map(|coding| coding.to_string()).unwrap_or_default()),
             ("case_freq", if self.options.case_frequencies { "yes" } else { "" }.to_owned()),
             ("rint_residuals", if self.options.rint_residuals { "yes" } else { "" }.to_owned()),
@@ -314,7 +330,7 @@ fn inputs(text: &str) -> Vec<&str> {
 impl fmt::Display for Analysis {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "trait {}", self.phenotype)?;
-        let model = self.family.map(|family| format!("{family:?}").to_lowercase());
+        let model = self.family.map(|family| self.model_name(family).to_owned());
         let basics =
             [("covariates", self.covariates.join(",")), ("model", model.unwrap_or_default())];
         for (name, value) in
@@ -332,6 +348,8 @@ impl fmt::Display for Analysis {
             polygenic: _,
             site_pcs: _,
             autosomes: _,
+            time: _,
+            entry: _,
         } = self.options;
         let flags = [
             ("site_intercepts", self.site_intercepts),

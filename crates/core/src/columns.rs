@@ -28,7 +28,8 @@ pub struct Columns {
     pub site_covariates: Vec<SiteCovariate>,
     /// Whether samples were left out because the site covariates predict their outcome exactly.
     pub has_separated_people: bool,
-    /// The offset for each chromosome that has one, by chromosome number.
+    /// The offset for each chromosome that has one, by chromosome number. A Cox model has no offsets,
+    /// and [keeps its times](Self::set_follow_up) here.
     pub offsets: BTreeMap<u8, Covariate>,
     /// One for a male and zero otherwise. It is present if the scan halves male dosages anywhere.
     pub male: Option<Vec<f64>>,

@@ -39,6 +39,13 @@ pub struct ModelOptions {
     /// They put the freeze's into the recipe, because a rebuild of the history has no freeze.
     #[cbor(n(7), with = "optional_field", has_nil)]
     pub autosomes: (VariantIndex, VariantIndex),
+    /// The column with the time of each person's event or censoring, which makes the model Cox's. The
+    /// trait is then the event, and is admitted as a logistic model's is.
+    #[cbor(n(10), with = "optional_field", has_nil)]
+    pub time: Option<String>,
+    /// The column with the time after which each person is at risk, in a Cox model with delayed entry.
+    #[cbor(n(11), with = "optional_field", has_nil)]
+    pub entry: Option<String>,
 }
 
 /// The most components of [`ModelOptions::site_pcs`].

@@ -31,6 +31,7 @@
 //! ```
 
 mod carriers;
+mod cox;
 mod dosage_rows;
 mod early_read;
 mod first_read;
@@ -50,6 +51,7 @@ use cofit_regression::{Design, DesignShape, Partials, SampleGroup, ScanOptions, 
 
 use self::carriers::CarrierLimits;
 pub use self::carriers::limit_carriers;
+use self::cox::CoxRows;
 pub use self::dosage_rows::{DosageRows, STEPS_PER_ALLELE, SampleVectors};
 pub use self::early_read::EarlyRead;
 use self::parts::PartSets;
@@ -89,6 +91,7 @@ pub struct PreparedDesign {
     carrier_limits: Option<CarrierLimits>,
     options: ScanOptions,
     part_sets: PartSets,
+    cox: Option<CoxRows>,
 }
 
 enum DesignLayout {
@@ -116,7 +119,9 @@ impl PreparedDesign {
     /// # Panics
     ///
     /// Panics if the memory for the design cannot be mapped.
-    pub fn with_engine(engine: Engine, design: Design) -> Self {
+    pub fn with_engine(engine: Engine, mut design: Design) -> Self {
+        let cox =
+            design.cox.take().filter(|_| design.is_whole()).map(|it| CoxRows::new(it, &design));
         let (family, samples, shape) = (design.family, design.analysed.len(), design.shape());
         let halves_males = design.males.is_some();
         let (options, part_sets) = (design.options.clone(), PartSets::new(&design));
@@ -131,7 +136,17 @@ impl PreparedDesign {
                 (Some(limits), DesignLayout::Tiled(layouts, level))
             }
         };
-        Self { family, samples, shape, halves_males, layout, carrier_limits, options, part_sets }
+        Self {
+            family,
+            samples,
+            shape,
+            halves_males,
+            layout,
+            carrier_limits,
+            options,
+            part_sets,
+            cox,
+        }
     }
 
     fn level(&self) -> Option<SimdLevel> {
@@ -146,6 +161,7 @@ impl PreparedDesign {
         };
         layout
             + self.part_sets.memory_bytes()
+            + self.cox.as_ref().map_or(0, CoxRows::memory_bytes)
             + self.carrier_limits.as_ref().map_or(0, |limits| limits.memory_bytes)
     }
 }
@@ -227,7 +243,9 @@ pub fn run_fused(tasks: &[ChunkTask], scratch: &mut Scratch) -> Result<Vec<Parti
 fn run_as_stored(tasks: &[ChunkTask], scratch: &mut Scratch) -> Result<Vec<Partials>, KernelError> {
     let mut results = Vec::with_capacity(tasks.len());
     let alike = |a: &ChunkTask, b: &ChunkTask| {
-        a.design.level() == b.design.level() && a.design.samples == b.design.samples
+        a.design.level() == b.design.level()
+            && a.design.samples == b.design.samples
+            && a.cox_points().is_some() == b.cox_points().is_some()
     };
     for tasks in tasks.chunk_by(alike) {
         results.extend(answer_alike(tasks, scratch)?);
@@ -240,6 +258,9 @@ fn run_as_stored(tasks: &[ChunkTask], scratch: &mut Scratch) -> Result<Vec<Parti
 
 /// Answers tasks whose designs have the same engine and the same samples.
 fn answer_alike(tasks: &[ChunkTask], scratch: &mut Scratch) -> Result<Vec<Partials>, KernelError> {
+    if tasks[0].cox_points().is_some() {
+        return tasks.iter().map(|task| cox::answer(task, &mut scratch.cox)).collect();
+    }
     let (mut replies, mut vectorised) = (Vec::new(), Vec::new());
     for &ChunkTask { chunk, design, task } in tasks {
         match &design.layout {

@@ -18,6 +18,7 @@ use crate::tiled::{self, DesignRows, ExpansionTask, SampleBlock, TiledTask};
 pub struct Scratch {
     blocks: Vec<SampleBlock>,
     first_read: Buffers,
+    pub(crate) cox: crate::cox::CoxBuffers,
 }
 
 /// A design in the layouts of the vectorised kernels.

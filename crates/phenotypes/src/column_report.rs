@@ -131,7 +131,17 @@ impl ColumnReport {
                 ));
             }
         }
-        for name in analysis.covariates.iter().chain(&analysis.site_covariates) {
+        if let (Some(time), Some(entry)) = (&analysis.options.time, &analysis.options.entry) {
+            let pairs =
+                values(table, samples, time)?.into_iter().zip(values(table, samples, entry)?);
+            if pairs.filter(|(time, entry)| time <= entry).count() >= MIN_SAMPLES {
+                notices.push(format!(
+                    "has people whose {time} is not after {entry}, and leaves them out"
+                ));
+            }
+        }
+        let covariates = analysis.covariates.iter().chain(&analysis.site_covariates);
+        for name in covariates.chain(analysis.time_columns()) {
             let is_missing = values(table, samples, name)?.into_iter().map(f64::is_nan);
             notices.extend(notice_of_gaps(name, is_missing.collect(), &outcome));
         }

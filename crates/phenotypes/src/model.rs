@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use cofit_core::{
-    Analysis, ColumnValue, Columns, Covariate, Expression, Family, SiteCovariate, SiteName,
-    SiteValues, site_pc_name,
+    Analysis, ColumnValue, Columns, Covariate, Expression, Family, RiskSets, SiteCovariate,
+    SiteName, SiteValues, site_pc_name,
 };
 use serde::{Deserialize, Serialize};
 
@@ -257,6 +257,12 @@ fn build(
         keep(&mut analysed, values.iter().map(|value| !value.is_nan()));
     }
     count("without the trait or an offset", &analysed);
+    let named = |name: &String| Ok(Covariate { name: name.clone(), values: numbers(name)? });
+    let times = analysis.time_columns().map(named).collect::<Result<Vec<_>, TableError>>()?;
+    if let Some((time, entry)) = times.split_first() {
+        RiskSets::keep_those_at_risk(&mut analysed, &outcome, time, entry.first());
+        count("without a time, or at risk at no event's time", &analysed);
+    }
 
     // Ranks can only be taken now that it is known who is analysed.
     let finish = |text: &String, unranked: Vec<f64>| match parse(table, text)? {
@@ -309,6 +315,7 @@ fn build(
         offsets: offsets.into_iter().map(offset).collect(),
         male,
     };
+    columns.set_follow_up(times);
     columns.restore_invariants();
     count(OF_ONE_CLASS, &columns.analysed);
     if analysis.options.rint_residuals {

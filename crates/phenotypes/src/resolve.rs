@@ -150,6 +150,7 @@ async fn resolve(
 /// Checks the parts of `analysis` that do not depend on any site's data.
 fn check(analysis: &Analysis) -> Result<(), ModelError> {
     analysis.check_expressions().map_err(ModelError::Unsupported)?;
+    analysis.check_cox().map_err(ModelError::Unsupported)?;
     for (text, expression) in analysis.expressions() {
         let rejection = |problem| ModelError::Unsupported(format!("cannot use {text}: {problem}"));
         expression.check_powers().map_err(rejection)?;

@@ -113,6 +113,9 @@ pub struct PlanDetails {
     /// What the polygenic offsets were fitted from, if the scan has any.
     #[n(1)]
     pub source_scan: Option<crate::SourceScan>,
+    /// The null fit of a Cox model.
+    #[n(2)]
+    pub cox: Option<cofit_regression::CoxNull>,
 }
 
 /// The sites whose settings give up a protection for every scan.

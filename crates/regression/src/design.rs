@@ -6,7 +6,7 @@ use cofit_core::{Digest, Family};
 use serde::{Deserialize, Serialize};
 
 use crate::logistic::LogisticTerms;
-use crate::{Ancestry, ScanOptions};
+use crate::{Ancestry, CoxDesign, ScanOptions};
 
 /// Everything about a scan that a worker needs besides the genotypes.
 ///
@@ -52,6 +52,9 @@ pub struct Design {
     pub dither_key: Digest,
     /// What the scan computes beyond an additive fit.
     pub options: ScanOptions,
+    /// Is set for a Cox model. The other fields are then those of the event's logistic model.
+    #[serde(skip)]
+    pub cox: Option<CoxDesign>,
 }
 
 /// How much a scan knows, over all its sites. These numbers are public, and affect only the speed.

@@ -37,6 +37,7 @@ mod ancestry;
 mod batch;
 mod carrier_count;
 mod conditioning;
+mod cox;
 mod design;
 mod elimination;
 mod fixed_point;
@@ -58,6 +59,7 @@ pub use batch::{
 };
 pub use carrier_count::{CarrierLimit, CovariateRows};
 pub use conditioning::{dosage_if_no_carriers, first_with_few_suppliers, mean_if_enough_carriers};
+pub use cox::{CoxDesign, CoxError, CoxNull};
 pub use design::{Design, DesignShape, MaleSamples, PooledSize, raw};
 pub use group::{GroupError, GroupMember, GroupWorkers, fit_group};
 pub use heterogeneity::{

@@ -51,7 +51,7 @@ class Consortium:
         condition: Names = (),
         region: Names = (),
         sites: Names = (),
-        model: Literal["logistic", "linear"] | None = None,
+        model: Literal["logistic", "linear", "cox"] | None = None,
         test: Literal["lrt", "wald"] | None = None,
         name: str | None = None,
         request_key: str | None = None,

@@ -161,6 +161,10 @@ pub(crate) fn draw_request(
         request.analysis.family = Some(Family::Linear);
         (request.analysis.site_intercepts, request.analysis.options.site_pcs) = (true, 1);
     }
+    if cluster.dataset.has_cox_models && family == Family::Logistic {
+        request.analysis.site_intercepts = true;
+        request.analysis.options.time = Some("height".into());
+    }
     if cluster.dataset.has_loci {
         request.analysis.phenotype = "height".into();
         request.analysis.family = Some(Family::Linear);

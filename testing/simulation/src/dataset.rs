@@ -51,6 +51,8 @@ pub struct Dataset {
     pub(crate) has_loci: bool,
     /// Whether all variants affect height. Every scan is then genome-wide, with polygenic offsets.
     pub(crate) is_polygenic: bool,
+    /// Whether each scan of the disease is a Cox regression, with height as the time.
+    pub(crate) has_cox_models: bool,
     pub(crate) earlier_release: EarlierRelease,
     pub(crate) samples: BTreeMap<SiteName, Vec<Sample>>,
     /// Whether scans have dominant and recessive codings, and frequencies in cases.
@@ -73,6 +75,8 @@ enum Genetics {
     None,
     /// None do, and there are [`TWINS`].
     Twins,
+    /// None do, and each site's last sample has an event before anybody leaves, so that all are analysed.
+    EarlyEvents,
     Loci,
     Polygenic,
 }
@@ -122,6 +126,11 @@ impl Dataset {
             (site.clone(), [0, 1].map(|withdrawn| site_pcs::adjusted(&all[withdrawn..])))
         };
         Arc::new(Self { adjusted: dataset.samples.iter().map(adjust).collect(), ..dataset })
+    }
+
+    /// Is like [`Self::new`], for scans of the time until the disease.
+    pub fn with_cox_models() -> Arc<Self> {
+        Arc::new(Self { has_cox_models: true, ..Self::generate(Genetics::EarlyEvents) })
     }
 
     /// Is like [`Self::new`], for scans that condition on a variant.
@@ -196,6 +205,9 @@ impl Dataset {
             for sample in samples.iter_mut().filter(|_| is_polygenic) {
                 sample.height += 0.1 * sample.dosages.values().sum::<f64>();
             }
+            if let Some(last) = samples.last_mut().filter(|_| genetics == Genetics::EarlyEvents) {
+                (last.disease, last.height) = (1.0, 0.0);
+            }
             if genetics == Genetics::Twins {
                 let differing = usize::from(matches!(site, "b" | "e"));
                 for sample in &mut samples[differing..] {
@@ -212,6 +224,7 @@ impl Dataset {
             earlier_release: EarlierRelease::load(),
             samples: SITES.iter().enumerate().map(cohort).collect(),
             has_model_options: false,
+            has_cox_models: false,
             is_conditional: genetics == Genetics::Twins,
             adjusted: BTreeMap::new(),
             expected_fits: Mutex::default(),
@@ -246,6 +259,11 @@ impl Dataset {
             &self.adjusted[site][usize::from(index == 0 && cohort.has_withdrawal)][..]
         };
         let fit = || match (self.has_site_pcs(), given) {
+            _ if self.has_cox_models && is_logistic => {
+                let mut sites = Vec::from_iter(cohort.sites.iter().map(|it| &self.samples[it][..]));
+                sites[0] = &sites[0][cohort.has_withdrawal.into()..];
+                crate::cox::fit(&sites, variant)
+            }
             (false, Some(given)) => {
                 let conditioned = |it: &Sample| Sample {
                     age: it.dosages[&given],

@@ -25,6 +25,7 @@ mod amendments;
 mod checkers;
 mod client;
 mod cluster;
+mod cox;
 mod dataset;
 mod earlier_release;
 mod faults;

@@ -36,6 +36,9 @@ struct Args {
     /// Run scans that condition on a variant
     #[arg(long, conflicts_with_all = ["loci", "polygenic"])]
     conditional: bool,
+    /// Scan the disease by Cox regression
+    #[arg(long, conflicts_with_all = ["loci", "polygenic", "conditional"])]
+    cox: bool,
     /// Start no more schedules once one has failed
     #[arg(long)]
     fail_fast: bool,
@@ -59,6 +62,8 @@ fn main() -> ExitCode {
         Dataset::with_loci()
     } else if args.polygenic {
         Dataset::polygenic()
+    } else if args.cox {
+        Dataset::with_cox_models()
     } else if args.conditional {
         Dataset::with_conditioning()
     } else {

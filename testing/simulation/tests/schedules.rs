@@ -66,6 +66,16 @@ fn conditional_scans_keep_every_promise() {
 }
 
 #[test]
+fn cox_regression_keeps_every_promise() {
+    let dataset = &Dataset::with_cox_models();
+    std::thread::scope(|scope| {
+        for first in (0..30).step_by(10) {
+            scope.spawn(move || keeps_every_promise(dataset, first..first + 10));
+        }
+    });
+}
+
+#[test]
 fn the_first_schedules_of_lost_disks_keep_every_promise() {
     let dataset = &Dataset::new();
     std::thread::scope(|scope| {

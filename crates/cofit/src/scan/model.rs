@@ -40,6 +40,12 @@ pub(crate) struct ModelArgs {
     /// By default logistic for a 0/1 trait, and linear for any other
     #[arg(long, value_enum)]
     model: Option<FamilyArg>,
+    /// For --model cox: the column with the time of the event, or of the end of follow-up
+    #[arg(long, value_name = "COLUMN")]
+    time: Option<String>,
+    /// For --model cox: the column with the time at which follow-up began, such as the age at recruitment
+    #[arg(long, value_name = "COLUMN")]
+    entry: Option<String>,
     /// How the effect depends on the number of ALT alleles
     #[arg(long, value_enum, default_value = "additive")]
     coding: CodingArg,
@@ -102,6 +108,8 @@ pub(crate) struct ModelArgs {
 enum FamilyArg {
     Logistic,
     Linear,
+    /// Proportional hazards of a 0/1 event, stratified by site. It needs --time
+    Cox,
 }
 
 /// The values of `--coding`.
@@ -185,6 +193,13 @@ impl ModelArgs {
             halves || self.males.is_none(),
             "--males is only for --x-males 0/1; for a scan of males, use --stratum"
         );
+        match matches!(self.model, Some(FamilyArg::Cox)) {
+            true => ensure!(self.time.is_some(), "--model cox needs --time COLUMN"),
+            false => ensure!(
+                self.time.is_none() && self.entry.is_none(),
+                "--time and --entry are for Cox regression; add --model cox"
+            ),
+        }
         let columns = self.columns_named_like_ranges(analyst).await;
         let expand_ranges = |names| expand_ranges_except(names, &columns);
         let mut analysis = Analysis {
@@ -195,7 +210,7 @@ impl ModelArgs {
             site_categorical: expand_ranges(&self.site_cat_covar),
             filters: self.keep_if.clone(),
             family: self.model.map(|model| match model {
-                FamilyArg::Logistic => Family::Logistic,
+                FamilyArg::Logistic | FamilyArg::Cox => Family::Logistic,
                 FamilyArg::Linear => Family::Linear,
             }),
             site_intercepts: self.site_intercepts,
@@ -223,8 +238,11 @@ impl ModelArgs {
                 },
                 heterogeneity: self.heterogeneity,
                 polygenic: self.polygenic,
+                time: self.time.clone(),
+                entry: self.entry.clone(),
             },
         };
+        analysis.check_cox().map_err(anyhow::Error::msg)?;
         if halves || analysis.has_offsets() || !self.condition.is_empty() {
             let needs_segments = halves || analysis.has_offsets();
             let query = (!needs_segments).then(|| {

@@ -1,6 +1,6 @@
 //! The columns that the checks examine, and the interface through which a site supplies them.
 
-use cofit_core::{Analysis, Columns, Covariate, SiteCovariate, SiteSet, SiteValues};
+use cofit_core::{Analysis, Columns, Covariate, RiskSets, SiteCovariate, SiteSet, SiteValues};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -115,7 +115,8 @@ pub trait ColumnSource: Sync {
 ///
 /// A scan that halves male dosages differs from one that does not by sums over the males alone, so
 /// its columns are listed a second time for the males. Frequencies in cases and controls are those of
-/// scans of each, so both are listed as sets of people.
+/// scans of each, so both are listed as sets of people. A Cox model weights the genotypes by martingale
+/// residuals, which depend on the order of the times, so they are a second trait.
 pub fn checked_columns(
     columns: Columns,
     analysis: &Analysis,
@@ -133,10 +134,15 @@ pub fn checked_columns(
             column(format!("{name} {}", analysis.phenotype), Role::Analysed, values.collect())
         })
     });
+    let residuals = RiskSets::of(&columns).map(|sets| {
+        let name = format!("{} (martingale residual)", analysis.phenotype);
+        column(name, Role::Outcome, sets.martingale_residuals(&columns))
+    });
     let mut all = vec![
         column("who is analysed".into(), Role::Analysed, analysed),
         column(analysis.phenotype.clone(), Role::Outcome, columns.outcome),
     ];
+    all.extend(residuals);
     let shared = columns.covariates.into_iter().chain(columns.offsets.into_values());
     all.extend(shared.map(|Covariate { name, values }| column(name, Role::Covariate, values)));
     let people = columns.analysed.len();

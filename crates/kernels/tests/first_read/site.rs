@@ -130,6 +130,7 @@ impl Site {
         let weight = kind.log_odds.map_or(1.0, |odds| 0.25 / (0.5 * odds).cosh().powi(2));
         Design {
             options: Default::default(),
+            cox: None,
             family: if kind.log_odds.is_some() { Family::Logistic } else { Family::Linear },
             site_intercepts: true,
             outcome: predictor.iter().map(outcome).collect(),

@@ -10,10 +10,12 @@
 //!
 //! 4. [`newton`] finishes a binary trait by Newton-Raphson, with a penalty where that is needed.
 //!
-//! [`rounding`] checks that float64 was enough for the estimates of the last two.
+//! [`rounding`] checks that float64 was enough for the estimates of the last two. A Cox model takes
+//! stages 1 and 3, and then those of [`cox`].
 
 mod calls;
 mod context;
+mod cox;
 mod dominance;
 mod gate;
 mod newton;
@@ -126,6 +128,9 @@ async fn fit_called(
     budget: IterationBudget,
     rows: &mut Vec<Row>,
 ) -> Result<(), BatchError> {
+    if let Some(null) = &context.model.cox {
+        return cox::run(context, null, called, budget, rows).await;
+    }
     let null = &context.model.null;
     let is_logistic = null.family == Family::Logistic;
     if is_logistic && null.firth == Firth::All {

@@ -32,7 +32,7 @@ pub(crate) use self::own_columns::OwnColumns;
 pub use self::residuals::SiteResiduals;
 use self::segments::ChromosomeOffset;
 pub use self::separation::{Separation, leave_out_separated};
-pub(crate) use self::sharing::{MIN_VOTERS, offset_votes};
+pub(crate) use self::sharing::{MAX_INFORMATION_SHARE, MIN_VOTERS, offset_votes};
 pub use self::sharing::{fit_null_if_shared, supplier_sets};
 pub use self::site_model::{DesignChoices, SiteModel};
 use crate::linalg::{PackedTriangle, add_scaled, dot};
@@ -167,6 +167,8 @@ impl NullModel {
             polygenic: _,
             site_pcs: _,
             autosomes: _,
+            time: _,
+            entry: _,
         } = analysis.options;
         Self {
             shortcuts: self.shortcuts && !analysis.full_newton,

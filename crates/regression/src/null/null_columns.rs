@@ -79,6 +79,7 @@ impl NullColumns {
             ancestry,
             dither_key: Digest::default(),
             options: Default::default(),
+            cox: None,
         }
     }
 

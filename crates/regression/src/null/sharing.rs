@@ -24,7 +24,7 @@ use crate::linalg::{PackedTriangle, add_scaled, dot, total};
 pub(crate) const MIN_VOTERS: u32 = 3;
 /// The largest share of the information on any combination of the shared columns that one site may
 /// hold. The value is part of the disclosure rules.
-const MAX_INFORMATION_SHARE: f64 = 0.99;
+pub(crate) const MAX_INFORMATION_SHARE: f64 = 0.99;
 /// Differences below this share of a column's values are taken for rounding error. Derived: it is
 /// a few thousand units in the last place.
 const MIN_RELATIVE_VARIATION: f64 = 1e-12;

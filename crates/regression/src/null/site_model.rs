@@ -13,7 +13,8 @@ use crate::design::{Design, DesignShape};
 use crate::elimination::Elimination;
 use crate::linalg::PackedTriangle;
 use crate::{
-    Ancestry, BasisSummary, DominanceTests, PartRules, PrivacyGroups, ScanOptions, SiteBasis,
+    Ancestry, BasisSummary, CoxNull, DominanceTests, PartRules, PrivacyGroups, ScanOptions,
+    SiteBasis,
 };
 
 /// The pooled [`NullModel`] together with the [`Design`] that it gives at this site.
@@ -42,6 +43,8 @@ pub struct SiteModel {
     pub(crate) part_rules: PartRules,
     /// The number of cases at this site, if the scan gives their frequencies.
     pub(crate) own_cases: u32,
+    /// The null fit, if the variants are fitted by Cox regression.
+    pub(crate) cox: Option<CoxNull>,
 }
 
 impl SiteModel {
@@ -100,6 +103,7 @@ impl SiteModel {
             basis: basis.summary,
             part_rules: PartRules::default(),
             own_cases: 0,
+            cox: None,
         }
     }
 
@@ -117,6 +121,15 @@ impl SiteModel {
         }
         self.design.options = options;
         Self { part_rules, ..self }
+    }
+
+    /// Makes the model's batches fit a Cox model, if there is one. Workers must then get their design from
+    /// [`Self::design_choices`].
+    pub fn with_cox(mut self, cox: Option<CoxNull>) -> Self {
+        if cox.is_some() {
+            self.design.basis_columns = 0;
+        }
+        Self { cox, ..self }
     }
 
     /// Makes the model's batches withhold a variant that a group's analysed people carry at only one
@@ -149,6 +162,7 @@ impl SiteModel {
             ancestry_key: ancestry.key,
             dither_key: *dither_key,
             options: self.design.options.clone(),
+            cox: self.cox.clone(),
         }
     }
 
@@ -178,6 +192,7 @@ pub struct DesignChoices {
     ancestry_key: Digest,
     dither_key: Digest,
     options: ScanOptions,
+    cox: Option<CoxNull>,
 }
 
 impl DesignChoices {
@@ -186,12 +201,13 @@ impl DesignChoices {
     /// # Panics
     ///
     /// May panic if `columns` has fewer covariates than `null` was fitted to.
-    pub fn design(self, null: &NullModel, columns: &Columns, ancestry: Arc<Ancestry>) -> Design {
-        let Self { basis_columns, ancestry_key, dither_key, options } = self;
+    pub fn design(&self, null: &NullModel, columns: &Columns, ancestry: Arc<Ancestry>) -> Design {
+        let Self { basis_columns, ancestry_key, dither_key, options, cox } = self.clone();
         let serves = ancestry.key == ancestry_key;
         let ancestry = if serves { ancestry } else { ancestry.without_columns().into() };
         let at_null = NullColumns::new(null, &AnalysedData::of(columns, null.offset));
         Design {
+            cox: cox.map(|fit| fit.design(columns, &at_null.columns)),
             basis_columns,
             dither_key,
             options,

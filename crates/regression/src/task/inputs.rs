@@ -32,6 +32,8 @@ pub struct NewtonPoint {
     pub hat_root: Option<PackedTriangle>,
     /// The worker may take the non-carriers' sums from a Taylor series at the null fit, if no
     /// non-carrier's linear predictor has changed by more than this. Zero forbids the series.
+    ///
+    /// In a Cox model, any other value asks for the null fit's information on the design's columns.
     pub series_radius: f64,
     /// Whether the worker may treat the dosages within [`Self::MAX_RESIDUE`] of the major homozygote as
     /// that homozygote. It does so at all points of a variant, or at none.

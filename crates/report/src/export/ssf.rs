@@ -131,6 +131,9 @@ fn metadata(results: &Results, path: &Path, md5: &str) -> String {
         format!(" {rows} variants were scanned in {people} people at sites {label}{reduced}.")
     });
     let notes = notes.chain([" n counts the people who have a dosage.".into()]);
+    let is_cox = provenance.field("model") == Some("cox");
+    let notes =
+        notes.chain(is_cox.then(|| " beta is a log hazard ratio, and cases are events.".into()));
     // The format has no key for the rest of the model, or for a scan that lacks rows.
     let is_noted = |name: &str| !["analyst", "consortium", "freeze", "version"].contains(&name);
     let fields =

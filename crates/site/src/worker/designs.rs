@@ -259,6 +259,6 @@ impl HeldDesign {
             values.clone_from(shared);
         }
         columns.restore_invariants();
-        choices.clone().design(null, &columns, self.ancestry.clone())
+        choices.design(null, &columns, self.ancestry.clone())
     }
 }

@@ -6,7 +6,7 @@
 
 /// The maximum-likelihood estimate is published if |β| and SE are at most this, and otherwise a
 /// penalised one. The value is part of the model's definition.
-pub(super) const MAX_ML_BETA_OR_SE: f64 = 5.0;
+pub(crate) const MAX_ML_BETA_OR_SE: f64 = 5.0;
 /// Beyond that limit, a maximum-likelihood step moves β outwards by at most this. Derived: it exceeds
 /// the largest step that the series' error can explain.
 pub(super) const MAX_STEP_BEYOND_LIMIT: f64 = 0.025;

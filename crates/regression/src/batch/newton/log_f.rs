@@ -21,7 +21,7 @@ pub(crate) struct LogFPenalty {
 }
 
 impl LogFPenalty {
-    pub(super) fn at(beta: f64) -> Self {
+    pub(crate) fn at(beta: f64) -> Self {
         let as_case = LogisticTerms::at(beta, 1.0);
         Self {
             loss: as_case.loss() + 0.5 * beta - std::f64::consts::LN_2,

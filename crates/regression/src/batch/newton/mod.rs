@@ -20,8 +20,9 @@ mod tests;
 use cofit_core::{Estimate, Firth, Outcome, Row, SecureSum};
 
 pub(super) use self::fit::NewtonFit;
+pub(super) use self::limits::MAX_ML_BETA_OR_SE;
 use self::limits::{CANCELLED_ROUNDINGS, MIN_DECREMENT};
-pub(super) use self::log_f::ExponentialProfile;
+pub(super) use self::log_f::{ExponentialProfile, LogFPenalty};
 use self::system::{LocalPart, NewtonSystem};
 use super::IterationBudget;
 use super::context::{BatchContext, BatchError};

@@ -10,6 +10,7 @@ mod admitted_columns;
 mod batch;
 mod carry_over;
 mod columns;
+mod cox_plan;
 mod diploid;
 mod earlier_plans;
 mod first_choice;

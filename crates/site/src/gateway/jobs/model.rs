@@ -56,7 +56,9 @@ pub(super) async fn build(
             plan.scan.request.analysis.segments.get(index),
         ),
     };
-    columns.offsets.retain(|&chromosome, _| segment.is_some_and(|it| it.chromosome == chromosome));
+    let cox = plan.admitted.details.0.cox.clone();
+    let is_needed = |key: u8| cox.is_some() || segment.is_some_and(|it| it.chromosome == key);
+    columns.offsets.retain(|&key, _| is_needed(key));
 
     // The scan goes on from its kept columns while the files are unreadable.
     let (files, samples) = (site.inputs(&manifest).ok(), &manifest.samples);
@@ -79,6 +81,7 @@ pub(super) async fn build(
     };
     let model = SiteModel::with_ancestry(null, &columns, ancestry)
         .with_options(ScanOptions { coding, case_frequencies, diploid }, part_rules)
+        .with_cox(cox)
         .with_dither_key(dither_key)
         .with_dominance_tests(absent_sites::dominance_tests(site, has_consented))
         .with_privacy_groups(counted_groups(site, plan));

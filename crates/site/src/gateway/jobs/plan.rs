@@ -257,6 +257,11 @@ async fn fit(
             Err(error) if error.is_refusal() => return Ok(Verdict::Refused(error.to_string())),
             Err(error) => return Ok(Verdict::Failed(error.to_string())),
         };
+        let cox = super::cox_plan::fit(site, data, &checked.recipe, &null_model, &fitted, sum);
+        let cox = match poll_with_permit(&site.planning_permits, cox).await? {
+            Ok(cox) => cox,
+            Err(verdict) => return Ok(verdict),
+        };
         let permit = site.planning_permits.acquire().await;
         let digest = columns_digest(site, scan, &fitted);
         let mine =
@@ -299,6 +304,7 @@ async fn fit(
             details: cofit_core::Tagged(cofit_protocol::PlanDetails {
                 founder_variants,
                 source_scan: None,
+                cox,
             }),
             planes: cofit_core::Tagged(planes),
         })));

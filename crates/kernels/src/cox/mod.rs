@@ -1,0 +1,131 @@
+//! Answers the Newton-Raphson tasks of a Cox model.
+
+mod light;
+#[cfg(test)]
+mod tests;
+
+use cofit_genotypes::{Dosages, SimdLevel};
+use cofit_regression::linalg::{PackedTriangle, add_scaled};
+use cofit_regression::{CoxDesign, Design, Evaluation, NewtonPoint, Partials, Work};
+
+use self::light::{LANES, Lanes, LightRound};
+use crate::simd::dispatch;
+use crate::{ChunkTask, KernelError};
+
+/// A Cox model's design. Each vector has an entry for each analysed sample.
+pub(crate) struct CoxRows {
+    design: CoxDesign,
+    /// The index in the store.
+    samples: Vec<u32>,
+    /// The design's columns, padded with zeros to a multiple of [`LANES`].
+    columns: Vec<Vec<f64>>,
+    outcome: Vec<f64>,
+    /// The factor of the dosage: a half for a hemizygous male, and otherwise one.
+    scales: Vec<f64>,
+    /// The relative hazard at the null fit.
+    null_risks: Vec<f64>,
+    /// The information on the columns at the null fit.
+    null_information: PackedTriangle,
+}
+
+/// One thread's buffers.
+#[derive(Default)]
+pub(crate) struct CoxBuffers {
+    decoded: [Dosages; LANES],
+    vectors: Vec<Lanes>,
+}
+
+impl CoxRows {
+    /// Prepares a design that is whole.
+    pub(crate) fn new(design: CoxDesign, logistic: &Design) -> Self {
+        let Design { analysed, outcome, columns, males, .. } = logistic;
+        Self::from_parts(
+            design,
+            analysed,
+            outcome,
+            columns,
+            males.as_ref().map(|it| &*it.indicator),
+        )
+    }
+
+    fn from_parts(
+        design: CoxDesign,
+        analysed: &[bool],
+        outcome: &[f64],
+        columns: &[Vec<f64>],
+        halved: Option<&[f64]>,
+    ) -> Self {
+        let (count, no_changes) = (outcome.len(), vec![0.0; columns.len()]);
+        let padding = vec![0.0; count.next_multiple_of(LANES) - count];
+        Self {
+            samples: (0..).zip(analysed).filter_map(|(index, is)| is.then_some(index)).collect(),
+            columns: columns.iter().map(|column| [&column[..], &padding].concat()).collect(),
+            outcome: outcome.into(),
+            scales: (0..count).map(|at| halved.map_or(1.0, |is| 1.0 - 0.5 * is[at])).collect(),
+            null_risks: design.predictor.iter().copied().map(libm::exp).collect(),
+            null_information: design.evaluate(columns, outcome, &no_changes).information,
+            design,
+        }
+    }
+
+    /// Returns roughly how much memory the design takes.
+    pub(crate) fn memory_bytes(&self) -> usize {
+        self.samples.len() * (self.columns.len() + 6) * size_of::<f64>()
+    }
+
+    /// Computes all sums from their definitions. `columns` is a copy of the design's.
+    fn full_round(
+        &self,
+        columns: &mut Vec<Vec<f64>>,
+        point: &NewtonPoint,
+        decoded: &Dosages,
+    ) -> Evaluation {
+        let (mut dosages, mean) = (Vec::new(), point.genotype.mean);
+        decoded.to_f64(&mut dosages);
+        let centred = |(&sample, scale): (&u32, &f64)| {
+            let dosage = dosages[sample as usize];
+            scale * if dosage.is_nan() { mean } else { dosage } - mean
+        };
+        let mut genotype = Vec::from_iter(self.samples.iter().zip(&self.scales).map(centred));
+        for (column, factor) in columns.iter().zip(&point.genotype.projection_coefficients).skip(1)
+        {
+            add_scaled(&mut genotype, -factor, column);
+        }
+        columns.push(genotype);
+        let sums = self.design.evaluate(columns, &self.outcome, &point.coefficients);
+        columns.pop();
+        sums
+    }
+}
+
+impl ChunkTask<'_> {
+    /// Returns the design and the points, if the task is a round of Cox regression.
+    pub(crate) fn cox_points(&self) -> Option<(&CoxRows, &[NewtonPoint])> {
+        let Work::Evaluate(points) = self.task.work() else { return None };
+        Some((self.design.cox.as_ref()?, points))
+    }
+}
+
+/// Answers a task that has been checked, and that has [points](ChunkTask::cox_points).
+pub(crate) fn answer(task: &ChunkTask, buffers: &mut CoxBuffers) -> Result<Partials, KernelError> {
+    let (rows, points) = task.cox_points().ok_or(KernelError::Malformed)?;
+    let (variants, CoxBuffers { decoded, vectors }) = (task.task.variants(), buffers);
+    let (light, full): (Vec<_>, Vec<_>) =
+        (0..points.len()).partition(|&at| points[at].series_radius > 0.0);
+    let mut replies = Vec::with_capacity(points.len());
+    for places in light.chunks(LANES) {
+        for (&at, decoded) in places.iter().zip(&mut *decoded) {
+            task.chunk.decode(variants[at], decoded)?;
+        }
+        let variants = &Vec::from_iter(places.iter().map(|&at| &points[at]).zip(&*decoded));
+        let level = task.design.level().unwrap_or(SimdLevel::Portable);
+        replies.extend(places.iter().zip(dispatch(level, LightRound { rows, variants, vectors })));
+    }
+    let mut columns = if full.is_empty() { Vec::new() } else { rows.columns.clone() };
+    for at in &full {
+        task.chunk.decode(variants[*at], &mut decoded[0])?;
+        replies.push((at, rows.full_round(&mut columns, &points[*at], &decoded[0])));
+    }
+    replies.sort_by_key(|(at, _)| **at);
+    Ok(Partials::Evaluations(replies.into_iter().map(|(_, sums)| sums).collect()))
+}
