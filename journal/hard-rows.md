@@ -39,7 +39,7 @@ That last rule gave 1.96 with shared PCs and 2.27 with own PCs, in one run like 
 probably most of its time, since a new pass waits for all its scans' null fits. It should be repeated on an idle machine with far more variants.
 
 On an idle EPYC, with `borealis`, own PCs and 6,000 variants, the delay was 2.33, 2.18 and 2.23 before that rule (`75f4d6a5`), and 2.18, 2.18 and 2.41 with it (`80a064ad`).
-**So it gained nothing there.** The common trait alone takes only 4 s at that size. The shared wait for null fits is the next thing to try.
+**So it gained nothing there.** The common trait alone takes only 4 s at that size. The rule was removed in `507f08e4`, and [the delay has been timed since](lone-scans.md#a-rare-trait).
 
 A scan with only deferred variants left gives up its slot. That could have been an event in the ledger, but only the scan's own coordinator needs to know. It starts the next scan, and
 the others leave alone a scan whose lease is held. The limit of 12 such scans comes from a gateway's 256 contexts.
