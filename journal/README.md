@@ -69,6 +69,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [weighing-differences](weighing-differences.md) | When do two scans of a trait differ by nearly one site? |
 | [signals](signals.md) | How are independent signals and credible sets found, and what may conditioning reveal? |
 | [closing-leaks](closing-leaks.md) | Which leaks of one person's data have a simple rule, and what would the others' rules cost? |
+| [review-of-cox](review-of-cox.md) | What did a second reader get out of Cox scans, and which rows were wrong? |
 | [review-of-signals](review-of-signals.md) | What did a second reader get out of conditional scans, and where were signals wrong? |
 | [model-options](model-options.md) | How do offsets, strata and conditioning avoid new leaks? |
 | [founder-variants](founder-variants.md) | How is a variant withheld when one site has nearly all its alleles, and what does imputation noise hide? |

@@ -52,5 +52,6 @@ Only 2.5 are expected at 1e-4, and nothing here reaches genome-wide levels.
 - The checks see each site's Nelson-Aalen residuals, as a second trait. The null fit's own residuals depend on pooled coefficients, which no checked column may. So a person whom the covariates give an extreme hazard
   is caught only if a covariate or that residual is an outlier.
 - Under `standard`, two pairs of time columns whose order differs for one person at each of three sites pass, as two such traits do. `--time` takes no expression, so the sites must have supplied both.
-- A Cox scan less the logistic scan of the same event gives the genotypes' sum weighted by the cumulative hazards. Those are largest for the few people in a site's smallest risk sets, and `standard` does not check that difference.
 - The rule that no two sites hold nearly all of a covariate's information uses the logistic weights. Only the rule for one site is repeated with Cox's.
+
+[The review](review-of-cox.md) has the rest.

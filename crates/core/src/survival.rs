@@ -128,15 +128,15 @@ impl RiskSets {
         self.spans.iter().map(|it| before[it.end as usize] - before[it.start as usize]).collect()
     }
 
-    /// Returns each sample's event less its Nelson-Aalen cumulative hazard, or zero if it is not analysed.
-    /// `columns` must be those that gave the risk sets.
-    pub fn martingale_residuals(&self, columns: &Columns) -> Vec<f64> {
+    /// Returns each sample's Nelson-Aalen cumulative hazard, or zero if it is not `analysed`.
+    /// Those must be the samples that gave the risk sets.
+    pub fn cumulative_hazards(&self, analysed: &[bool]) -> Vec<f64> {
         let at_risk = self.sums_at_risk(std::iter::repeat(1.0));
         let hazards = self.sums_over_time(self.events.iter().zip(at_risk).map(|(d, n)| d / n));
-        let mut residuals = columns.outcome.clone();
-        let analysed = residuals.iter_mut().zip(&columns.analysed).filter(|(_, is)| **is);
-        analysed.zip(hazards).for_each(|((residual, _), hazard)| *residual -= hazard);
-        residuals
+        let mut all = vec![0.0; analysed.len()];
+        let places = all.iter_mut().zip(analysed).filter(|(_, is)| **is);
+        places.zip(hazards).for_each(|((place, _), hazard)| *place = hazard);
+        all
     }
 }
 
@@ -161,7 +161,8 @@ mod tests {
             (&sets.events[..], &sets.spans[..]),
             (&[2.0, 1.0][..], &[0..1, 0..1, 1..2, 0..2][..])
         );
-        let sixths = sets.martingale_residuals(&columns).into_iter().map(|it| (6.0 * it).round());
-        assert_eq!(Vec::from_iter(sixths), [2.0, 2.0, 3.0, -7.0, 0.0, 0.0, 0.0]);
+        let hazards = sets.cumulative_hazards(&columns.analysed);
+        let sixths = hazards.into_iter().map(|it| (6.0 * it).round());
+        assert_eq!(Vec::from_iter(sixths), [4.0, 4.0, 3.0, 7.0, 0.0, 0.0, 0.0]);
     }
 }

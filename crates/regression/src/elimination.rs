@@ -29,6 +29,15 @@ impl Elimination {
     /// Is like [`Self::new`], but a column is singular if the columns before it leave less than
     /// `min_share` of its diagonal entry.
     pub(crate) fn with_min_pivot_share(matrix: PackedTriangle, own: usize, min_share: f64) -> Self {
+        Self::with_min_pivots(matrix, own, |_, entry| min_share * entry)
+    }
+
+    /// Is like [`Self::new`], but `min_pivot` gives each own column's limit, from its index and diagonal entry.
+    pub(crate) fn with_min_pivots(
+        matrix: PackedTriangle,
+        own: usize,
+        min_pivot: impl Fn(usize, f64) -> f64,
+    ) -> Self {
         let mut factor = matrix;
         for i in 0..if own == 0 { 0 } else { factor.dimension() } {
             for j in 0..=i {
@@ -38,7 +47,7 @@ impl Elimination {
                     rest
                 } else if j < i {
                     rest / factor[(j, j)]
-                } else if rest > (min_share * entry).max(1e-200) {
+                } else if rest > min_pivot(i, entry).max(1e-200) {
                     rest.sqrt()
                 } else {
                     f64::INFINITY

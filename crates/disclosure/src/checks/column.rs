@@ -116,7 +116,8 @@ pub trait ColumnSource: Sync {
 /// A scan that halves male dosages differs from one that does not by sums over the males alone, so
 /// its columns are listed a second time for the males. Frequencies in cases and controls are those of
 /// scans of each, so both are listed as sets of people. A Cox model weights the genotypes by martingale
-/// residuals, which depend on the order of the times, so they are a second trait.
+/// residuals, which depend on the order of the times, so they are a second trait. It differs from the event's
+/// logistic scan by the cumulative hazards, so those are a third.
 pub fn checked_columns(
     columns: Columns,
     analysis: &Analysis,
@@ -134,15 +135,20 @@ pub fn checked_columns(
             column(format!("{name} {}", analysis.phenotype), Role::Analysed, values.collect())
         })
     });
-    let residuals = RiskSets::of(&columns).map(|sets| {
-        let name = format!("{} (martingale residual)", analysis.phenotype);
-        column(name, Role::Outcome, sets.martingale_residuals(&columns))
+    let of_times = RiskSets::of(&columns).map(|sets| {
+        let hazards = sets.cumulative_hazards(&columns.analysed);
+        let residuals = columns.outcome.iter().zip(&hazards).map(|(event, sum)| event - sum);
+        [("martingale residual", residuals.collect()), ("cumulative hazard", hazards)].map(
+            |(name, values)| {
+                column(format!("{} ({name})", analysis.phenotype), Role::Outcome, values)
+            },
+        )
     });
     let mut all = vec![
         column("who is analysed".into(), Role::Analysed, analysed),
         column(analysis.phenotype.clone(), Role::Outcome, columns.outcome),
     ];
-    all.extend(residuals);
+    all.extend(of_times.into_iter().flatten());
     let shared = columns.covariates.into_iter().chain(columns.offsets.into_values());
     all.extend(shared.map(|Covariate { name, values }| column(name, Role::Covariate, values)));
     let people = columns.analysed.len();

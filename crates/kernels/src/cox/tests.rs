@@ -18,7 +18,7 @@ fn rows(rng: &mut Rng) -> CoxRows {
     data.set_follow_up(vec![exit, entry]);
     let (count, outcome) = (data.analysed_count(), data.of_analysed(&data.outcome));
     let mut column = || Vec::from_iter((0..count).map(|_| rng.f64() - 0.5));
-    let design = CoxDesign::new(RiskSets::of(&data).unwrap(), column());
+    let design = CoxDesign::new(RiskSets::of(&data).unwrap(), column(), 1);
     let columns =
         Vec::from_iter((0..COLUMNS).map(|at| if at > 0 { column() } else { vec![1.0; count] }));
     CoxRows::from_parts(design, &data.analysed, &outcome, &columns, Some(&males))

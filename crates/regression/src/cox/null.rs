@@ -65,8 +65,9 @@ impl CoxNull {
         sum: &mut impl SecureSum,
     ) -> Result<Self, CoxError> {
         let design = logistic.site_residuals(columns).covariates;
-        let site = Stratum::new(columns, &design).expect("a Cox model's columns have times");
         let shared = logistic.coefficients.len();
+        let site =
+            Stratum::new(columns, &design, shared).expect("a Cox model's columns have times");
         let mut climb = Climb::from(vec![0.0; shared]);
         for _ in 0..MAX_STEPS {
             let fitted = site.fit_own_columns(&climb.point).map(|(_, sums)| sums);
@@ -106,11 +107,12 @@ impl CoxNull {
     ///
     /// Panics if they are other columns.
     pub(crate) fn design(&self, columns: &Columns, design: &[Vec<f64>]) -> CoxDesign {
-        let site = Stratum::new(columns, design).expect("a Cox model's columns have times");
+        let shared = self.coefficients.len();
+        let site = Stratum::new(columns, design, shared).expect("a Cox model's columns have times");
         let (all, _) = site.fit_own_columns(&self.coefficients).expect("the null fit did the same");
         let CoxDesign { sets, mut predictor, .. } = site.unadjusted;
         add_combination(&mut predictor, &all, design);
-        CoxDesign::new(sets, predictor)
+        CoxDesign::new(sets, predictor, design.len() - shared)
     }
 }
 
@@ -124,9 +126,10 @@ struct Stratum<'a> {
 }
 
 impl<'a> Stratum<'a> {
-    fn new(data: &Columns, columns: &'a [Vec<f64>]) -> Option<Self> {
+    fn new(data: &Columns, columns: &'a [Vec<f64>], shared: usize) -> Option<Self> {
         let outcome = data.of_analysed(&data.outcome);
-        let unadjusted = CoxDesign::new(RiskSets::of(data)?, vec![0.0; outcome.len()]);
+        let unadjusted =
+            CoxDesign::new(RiskSets::of(data)?, vec![0.0; outcome.len()], columns.len() - shared);
         Some(Self { unadjusted, columns, outcome })
     }
 
