@@ -329,3 +329,53 @@ fn map_block<const COUNT: usize, A: Pod, B: Pod>(
     let (from, to) = (&cast_slice(from)[..COUNT], &mut cast_slice_mut(to)[..COUNT]);
     to.iter_mut().zip(from).for_each(|(to, &from)| *to = convert(from));
 }
+
+#[cfg(test)]
+mod tests {
+    use cofit_genotypes::SimdLevel;
+
+    use super::*;
+    use crate::first_read::product::MAX_SHORT_WORD;
+    use crate::simd::register::{Aligned, OnRegisters, with_registers};
+
+    /// Multiplies words, many of them at their limits, in both ways.
+    struct BothProducts;
+
+    impl OnRegisters for BothProducts {
+        type Output = [Vec<f64>; 2];
+
+        fn run<V: Register>(self) -> Self::Output {
+            let mut rng = fastrand::Rng::with_seed(1);
+            let mut draw = |count: usize, top: i16| {
+                let mut words = Aligned::zeros::<i16>(count);
+                words.view_mut().fill_with(|| rng.i16(..).clamp(-top, top));
+                words
+            };
+            let plane = draw(BLOCK * V::LANES, MAX_SHORT_WORD as i16);
+            let columns = [(); 4].map(|()| draw(BLOCK, MAX_SHORT_WORD as i16 - 1));
+            let panel = Panel::<Words<BLOCK>, 4> {
+                values: columns.each_ref().map(Aligned::view),
+                steps: [&1.0; 4],
+                upcoming: &[std::ptr::null(); PREFETCH_STREAMS],
+            };
+            let halves = (&[halves_product::<V>(plane.view())][..], &panel.halves_products::<V>());
+            [false, true].map(|by_winograd| {
+                let sums = &mut [V::zeroed(); 8];
+                let strip = Strip { plane: plane.view(), stride: 0, sums, column_stride: 2 };
+                match by_winograd {
+                    true => panel.multiply_halves::<V, 1>(strip, halves),
+                    false => panel.multiply::<V, 1>(strip),
+                }
+                cast_slice(sums).to_vec()
+            })
+        }
+    }
+
+    #[test]
+    fn winograds_product_is_the_plain_one_on_any_processor() {
+        for level in [SimdLevel::Portable, SimdLevel::Avx2, SimdLevel::Avx512] {
+            let [plain, by_winograd] = with_registers(level, BothProducts);
+            assert!(plain == by_winograd && !plain.contains(&0.0), "{level:?}");
+        }
+    }
+}
