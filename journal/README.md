@@ -58,6 +58,7 @@ Release 0.3.0 replaced three designs. Read the later entry first.
 | [held-scans](held-scans.md) | How are many scans checked at once, held, approved and consented to? |
 | [planning-cost](planning-cost.md) | Why did planning thirty scans take gigabytes, and what does it take now? |
 | [recipes](recipes.md) | Which of the first read's products can a scan do without, and why did a design take so long? |
+| [fewer-products](fewer-products.md) | What is left to gain at the largest site, and why are shared PCs dearer? |
 | [review-of-recipes](review-of-recipes.md) | Do the thinner recipes keep the promises, and where did float64 not? |
 | [reduced-scans](reduced-scans.md) | How often can a scan not go on without a lost group, and what does that cost later ones? |
 | [small-leaks](small-leaks.md) | Which of the known gaps could be closed simply? |
