@@ -97,3 +97,12 @@ Fresh seeds from 700,000, at `c50569f5`, then had these failures.
 
 Those were five of the 10,000 seeds from 700,000. Seed 703,433 has passed since a freeze waits for its list to be published. With that fix and the corrected
 checkers (`80a064ad`), all 10,000 seeds from 710,000 passed. Three quarters of each run were schedules of lost disks.
+
+## After the shared pass, saved rounds and relays
+
+**All of 20,000 fresh seeds passed:** 12,000,000 to 12,000,999, and 12,100,000 to 12,118,999. Of those, 14,800 were schedules of lost disks. They had 69,201 empty, old, forked
+or damaged databases, 63,320 old or empty disks at sites, and 3,847 leaders that never returned. The build was renewed during the run. The first 1,900 ran at `ee935665`,
+the last 10,100 at `a620313b`, and the rest on builds in between.
+
+The five wrong rules were planted again, and were caught at these seeds of lost disks: no terms at 30, replies that outlive their links at 0, a restarted site that counts at once at 17,
+one that counts once it is shown the log at 18, and a term that outlives its database at 49.

@@ -7,7 +7,8 @@
 **How it showed.** These gaps remain:
 
 - Each fuzzing target has had at most five minutes since 0.2.0.
-- The 100,000 simulated schedules were not run again after their fixes (10,000 were), and one of them did not replay.
+- The 100,000 simulated schedules were not run again after their fixes ([20,000 fresh ones were](../simulation-runs.md#after-the-shared-pass-saved-rounds-and-relays)), and one of them did not replay.
+- The planted bugs `slow-site-charged` and `stored-format-changes` no longer apply to the code.
 - The simulation's upgrades give up every scan of 0.1.0, so they cannot notice one that wrongly fails to enter the history. Only
   `test_nothing_is_admitted_until_a_rebuild_carries_the_history_over` checks that, and without faults.
 - The oracle does not know every rule that withholds a variant. It knows none that depends on an earlier scan.
