@@ -136,7 +136,9 @@ impl Region {
         let (mut estimates, mut obstacle) = (Vec::new(), None);
         for ((place, &variant), &before) in (0..).zip(&self.variants).zip(unconditioned) {
             let row = row(place, variant);
-            let is_withheld = matches!(row, VariantStatus::Published(_, Outcome::Withheld(_)));
+            // A given variant needs no row. It has none if it separates all of its carriers.
+            let is_withheld = matches!(row, VariantStatus::Published(_, Outcome::Withheld(_)))
+                && !given.contains(&variant);
             let is_replaced = self.substitutes.get(&variant).is_some_and(|it| given.contains(it));
             if is_withheld && is_associated(before) {
                 obstacle = Some("a conditional scan withheld an associated variant");
