@@ -1,6 +1,6 @@
 # A site that its own covariates nearly separate lost estimates, and could get wrong ones
 
-**Status.** Fixed.
+**Status.** Fixed, but for the two cases under "What remains", which are known issues.
 
 **Found by.** `bench/fresh_rows --seed 8684253 --only 14`, at `60b49111`. The wrong rows were found while we fixed that.
 

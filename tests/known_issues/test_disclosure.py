@@ -121,3 +121,23 @@ def test_the_plan_does_not_show_each_sites_number_of_cases(start, tmp_path):
     best = [abs(weights - x).argmin() for x in numbers if 0.9 * sum(cases) < x < sum(cases)]
     guesses = [[k.flat[at] for k in counts] for at in best]
     require(cases not in guesses, "a number in the plan gives every site's cases")
+
+
+@known_issue("sites are weighed by their sums of dosages, to which non-carriers' noise adds")
+def test_imputation_noise_does_not_hide_a_founder_variant(start, tmp_path):
+    """Two variants have the same carriers, of whom all but 14 are at site a."""
+    study = Study(tmp_path, people=1000)
+    clean, noisy = list(study.dosages)[:2]
+    others = study.at("bc") & (study.table.index % 1000 < 7)
+    calls = study.dosages[clean] = np.where(study.at("a"), study.dosages[clean], others)
+    noise = study.random.exponential(0.02, len(calls))
+    study.dosages[noisy] = np.where(calls == 0, noise, calls)
+    data = study.write(own_genotypes=study.sites)
+    for site in study.sites:
+        cells = {v: [f"{d:.3f}" for d in ds[study.at(site)]] for v, ds in study.dosages.items()}
+        path = study.file("genotypes.vcf.gz", site)
+        write_records(path, study.ids(site), cells, {"DS": FIELDS["DS"]})
+    fitted = allele_counts(start(data, STANDARD), *MODEL)
+    variances = [study.dosages[noisy][study.at(site)].var() for site in study.sites]
+    assert fitted and variant_id(clean) not in fitted and variances[0] > 0.95 * sum(variances)
+    require(variant_id(noisy) not in fitted, "site a has over 95% of a published row's variation")
