@@ -1,6 +1,6 @@
 # Closing four leaks of one person's data
 
-Three reviews had left leaks that pass `standard` with the ordinary command line. Each rule below has been tested only by its author.
+Three reviews had left leaks that pass `standard` with the ordinary command line. Only its author has attacked each rule below.
 
 ## Combinations of conditioning variants
 
@@ -62,3 +62,18 @@ Both are described in [the review](review-of-signals.md#leaks). The figures are 
 - **Two conditioned rows whose variants differ in one person.** Of the variants, 38% differ from another in 1 to 19 of 6,000 people, and 17% of 30,000. Withholding the later of each pair would cost
   22% and 9% of the rows, and a withheld associated row ends a search. Three tested variants would still combine. A plain scan shows that person's trait in the same way.
 - **A stratum and everyone.** If two traits' people differ by 30 to 300, then 18% to 30% of variants have three to nine carriers among those. Asking for ten would stop the second trait's search at as many of their shared leads.
+
+## Ordinary work on dosages
+
+Somebody who had not written the rules checked only that they admit ordinary work. All dosages were simulated.
+
+| rule | data | outcome |
+|---|---|---|
+| Combinations | `diverse`, 40,000 people: eight traits, with 168 loci | It stopped no search. |
+| | The 30 coalescent traits at 6,000 people, each mixed with a stranger by 7% on average | It stopped none. The older rule for pairs left one search unfinished. |
+| Codings on X | 400 variants in 6,000 people, half of them men | Either coding had 101 estimates, against 104 before the rule. |
+| Site PCs | `diverse`, 40,000 people, with 10 and 20 components | No scan was held. |
+| | The same with 12,000 people | All three were held, as they were before the rule. The first component to fail is now the second, and was the third. |
+| Versions | `diverse`: corrections of 1% at every site, and of twelve people at each of five sites | All ran. One person at each of four sites was held, as intended. |
+
+A hold of site PCs repeats its reason for every component after the first that fails, which was 19 times.
