@@ -37,6 +37,10 @@ The search for separation uses the same columns. On 250 fresh cohorts with codes
 was at the other maximum than a climb in steps of 0.02 reached, with a `BETA` that differed by 0.04. That climb ended at the published row, to 2e-10, once its start was moved by 0.1 in those people's log odds.
 We suspect that the null fit does not place them that exactly, and have not checked it.
 
+The Rust oracle cannot say which maximum is right, since it starts at the published `BETA`. So we fitted each scan of `far levels`, seeds 1 to 29, twice with `--firth fallback`:
+with its site covariates as drawn, and with plain ones of the same span. Of 16,704 variants, most of them not by Firth's fit, 22 in 14 of the 696 scans got two different estimates.
+Their `BETA`s differed by a median of 0.0006, and by up to 0.06. At least one of each pair is wrong, whatever the reference.
+
 Shared columns get no such care. With the marks as shared covariates, none of 10,320 rows was wrong, but 142 had no estimate, and 25 of 240 scans had no null fit.
 
 **Test.** `a_site_covariate_that_marks_only_weightless_people_is_fitted` in `crates/kernels/tests/exactness`, and the kind `far levels` there.

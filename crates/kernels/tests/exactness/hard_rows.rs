@@ -15,14 +15,14 @@
 use std::env;
 use std::ops::Range;
 
-use cofit_core::{Estimate, Family, Method, Outcome, Row};
+use cofit_core::{Estimate, Family, Firth, Method, Outcome, Row};
 use cofit_genotypes::SimdLevel;
 use cofit_kernels::Engine;
 use cofit_regression::{IterationBudget, Work, normal_log10p, student_log10p};
 use fastrand::Rng;
 use rayon::prelude::*;
 
-use crate::cohort::{Cohort, Variant};
+use crate::cohort::{Cohort, Scan, Variant};
 use crate::consortium::{Batch, Consortium};
 use crate::hostile::{RECIPES, Recipe};
 use crate::oracle::{Expected, Oracle};
@@ -253,6 +253,51 @@ fn assert_kind_is_right(kind: &str, seeds: &[u64], min_fitted: usize) {
 #[test]
 fn a_site_covariate_that_marks_only_weightless_people_is_fitted() {
     assert_kind_is_right(FAR_LEVELS, &[7, 17, 55], 3456);
+}
+
+/// Draws a cohort with far levels, and keeps one of its scans.
+fn one_scan_of_far_levels(seed: u64, scan: usize) -> Cohort {
+    let mut cohort = draw(FAR_LEVELS, seed, [None; 2]);
+    cohort.scans = vec![cohort.scans.swap_remove(scan)];
+    cohort
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the shared marks cost")]
+fn a_shared_covariate_that_marks_only_weightless_people_is_fitted() {
+    let tallies = [(0, 0), (0, 15), (1, 6), (1, 19)].map(|(seed, scan)| {
+        let mut cohort = one_scan_of_far_levels(seed, scan);
+        let scan = &mut cohort.scans[0];
+        scan.site_covariates.clear();
+        scan.covariates.append(scan.plain_site_covariates.as_mut().unwrap());
+        check(&cohort, FAR_LEVELS)
+    });
+    let Tally { absent: rows, scans_without_model: scans, wrong, .. } =
+        tallies.into_iter().fold(Tally::default(), Tally::plus);
+    assert!(wrong.iter().all(|row| row.contains("NoConvergence")), "{wrong:?}");
+    assert!(rows + scans == 0, "the shared marks cost {rows} estimates and {scans} scans");
+}
+
+/// A known issue. The promised climb depends only on the columns' span, so two estimates must agree.
+#[test]
+#[should_panic(expected = "one model has two estimates")]
+fn firths_fit_does_not_depend_on_how_site_covariates_are_written() {
+    for (seed, scan, variant) in [(8, 2, 11), (7, 5, 22), (10, 9, 9), (1, 14, 12), (4, 20, 18)] {
+        let mut cohort = one_scan_of_far_levels(seed, scan);
+        let given = Scan { firth: Firth::Fallback, ..cohort.scans.remove(0) };
+        let site_covariates = given.plain_site_covariates.clone().unwrap();
+        cohort.scans = vec![Scan { site_covariates, ..given.clone() }, given];
+        let consortium = Consortium::new(&cohort, false);
+        let mut workers = consortium.workers(Engine::from_env(), 1);
+        let group = [(0, &[variant][..]), (1, &[variant][..])];
+        let rows = consortium.fit(&group, IterationBudget::UntilConverged, &mut workers).rows;
+        if let [Outcome::Fitted(_, a), Outcome::Fitted(_, b)] = [0, 1].map(|it| rows[it][0].outcome)
+        {
+            let agree = (a.beta - b.beta).abs() <= 2.0 * TOLERANCE;
+            assert!(agree, "one model has two estimates: {a:?} and {b:?}");
+        }
+    }
 }
 
 #[test]
