@@ -70,7 +70,7 @@ none of 1,800 wrong, of which 984 were Firth's.
 
 An outside test refitted 766 `LOGF` rows of 11 scans of 4,650 people, with statsmodels and its own code. They had sites that analyse nobody, no site intercepts, own PCs, offsets, noisy dosages,
 missing calls, variants that only cases carry, and as few as 8 cases. The largest difference in `BETA` or `SE` was 5.0e-8, and no fit failed.
-GWAS-SSF has no column for the method, and [its metadata do not name the penalty](bugs/ssf-omits-penalty.md).
+GWAS-SSF has no column for the method, so [its metadata count the penalised rows](bugs/ssf-omits-penalty.md).
 
 ## Cost
 

@@ -30,7 +30,8 @@ Each passes `standard`, and has a test in `tests/known_issues/test_optional_anal
 - **A substituted lead.** The sites accept a weaker significant variant. Its test is right for that variant, and the true lead has `NA`, as if sites had abstained.
   A reader has every row, and could warn of it.
 
-By reading only: a list of over 128 MB compressed, about 20 million variants, is found to be too large for the leads only after the last row.
+By reading only: a list of over 128 MB compressed, about 20 million variants, was found to be too large for the leads only after the last row.
+A list is now loaded under the same limit as when its freeze was checked, which follows `peer_memory_mb`. No list of that size has been tried.
 
 ## The simulation's checkers
 

@@ -40,7 +40,6 @@ They also list some that have no page.
 - [A row can be nearly one site's own where the other large sites lack the variant](row-dominated-where-sites-lack-variant.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
 - [Three sites that leave are not counted at each variant](sites-that-leave-together.md)
-- [A GWAS-SSF export does not say that some rows are penalised](ssf-omits-penalty.md)
 - [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
 - [Some tests check less than they seem to](tests-that-check-too-little.md)
 - [The null fit's total weight can give each site's number of cases](total-weight-shows-cases.md)
@@ -73,6 +72,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 
 ## Fixed
 
+- [A GWAS-SSF export does not say that some rows are penalised](ssf-omits-penalty.md)
 - [A site that its own covariates nearly separate lost estimates, and could get wrong ones](nearly-separated-site-stalls.md)
 - [Firth's fit of a faint proxy of the sites' own columns was off by up to 1.4e-5](firth-proxy-of-own-columns.md)
 - [A cancelled scan that is resumed after an edit waits for its site timeout](resumed-after-edit-waits.md)

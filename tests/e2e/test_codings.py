@@ -133,6 +133,17 @@ def test_a_study_and_python_have_the_options(consortium, tmp_path):
         assert together.equals(scan(cluster, *words.split()))
 
 
+def test_a_lookup_gives_each_rows_coding(consortium, tmp_path):
+    cluster, codings = consortium[1], ["additive", "dominant", "recessive"]
+    scans = [cluster.submit("--pheno", "y", "--coding", coding) for coding in codings]
+    for scan_id in scans:
+        cluster.wait(scan_id)
+    (tmp_path / "known.txt").write_text(pd.read_csv(cluster.results(scans[0]), sep="\t").ID[0])
+    cluster.run("lookup", tmp_path / "known.txt", "--out", tmp_path / "known.tsv")
+    found = pd.read_csv(tmp_path / "known.tsv", sep="\t", dtype=str).set_index("SCAN")
+    assert list(found.CODING[scans]) == codings
+
+
 def test_exports_and_the_page_have_the_coding_and_the_frequencies(consortium, tmp_path):
     cluster = consortium[1]
     scan_id = cluster.submit("--pheno", "case", "--coding", "recessive", "--case-freq")

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use cofit_client::{FoundVariants, checked_rows};
-use cofit_core::names_by_line;
+use cofit_core::{Coding, names_by_line};
 use cofit_genotypes::VariantNames;
 use cofit_protocol::analyst::{ScanState, ScanStatus};
 use cofit_report::{TableRow, VariantStatus, write_table};
@@ -106,12 +106,20 @@ pub(crate) async fn run(
     let rows = with_rows.flat_map(|(scan, results)| {
         let is_published = |&at: &u32| matches!(results.get(at), VariantStatus::Published(..));
         let before = vec![Some(&*scan.id.0), scan.name.as_deref(), Some(&*scan.phenotype)];
-        let row =
-            move |variant| TableRow { before: before.clone(), results, variant, after: Vec::new() };
+        let row = move |variant| TableRow {
+            before: before.clone(),
+            results,
+            variant,
+            after: vec![Some(&*scan.coding)],
+        };
         (0..results.list.len()).filter(is_published).map(row)
     });
     let all = Vec::from_iter(found.values());
-    write_table(&args.out, (&["SCAN", "NAME", "TRAIT"], &[]), &all, rows)?;
+    let is_coded = |scan: &ScanStatus| {
+        found.contains_key(&scan.id) && scan.coding != Coding::Additive.to_string()
+    };
+    let coding = scans.iter().any(is_coded).then_some("CODING");
+    write_table(&args.out, (&["SCAN", "NAME", "TRAIT"], coding.as_slice()), &all, rows)?;
     let counts = all.iter().map(|results| results.published()).filter(|&count| count > 0);
     let (scans, rows) = (counts.clone().count(), counts.sum::<u64>());
     if verified < rows {

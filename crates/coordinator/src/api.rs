@@ -463,6 +463,7 @@ impl RequestHandler<'_> {
         let family = cohort.as_ref().map(|cohort| cohort.family()).or(request.analysis.family);
         Ok(ScanStatus {
             model: Analysis { family, ..request.analysis.clone() }.to_string(),
+            coding: request.analysis.options.coding.to_string(),
             study: request.study(),
             freeze: request.freeze,
             state,

@@ -14,8 +14,8 @@ use tokio::sync::Mutex;
 use crate::Coordinator;
 use crate::api::{rejected, request_error};
 
-/// A larger compressed list is not loaded. It would have over 20 million variants.
-const MAX_LIST_BYTES: usize = 128 << 20;
+/// A compressed list of this size, about 20 million variants, is loaded whatever the settings.
+const MIN_LIST_LIMIT_BYTES: usize = 128 << 20;
 
 /// The most parts of one list. The command line's parts of 16 MiB reach a reader's limit with 128.
 const MAX_LIST_PARTS: usize = 128;
@@ -53,8 +53,7 @@ impl ExcerptCache {
         request: &FreezeRequest,
     ) -> Result<(), RequestError> {
         let _guard = self.0.lock().await;
-        let limit_bytes = MAX_LIST_BYTES.max(coordinator.peer_memory_bytes() / LIST_EXPANSION);
-        let bytes = list_bytes(coordinator, &request.parts, limit_bytes).await;
+        let bytes = list_bytes(coordinator, &request.parts).await;
         let bytes = bytes.map_err(request_error)?.ok_or_else(|| {
             rejected(
                 "the variant list is too large for the memory that the coordinator allows one \
@@ -113,19 +112,19 @@ async fn load(
     let outline = Certified::<Freeze>::from_bytes(&record)
         .and_then(|certified| certified.verify_outline(&coordinator.charter()));
     let Ok(outline) = outline else { return Ok(None) };
-    let bytes = list_bytes(coordinator, &outline.parts, MAX_LIST_BYTES).await?;
+    let bytes = list_bytes(coordinator, &outline.parts).await?;
     Ok(block_in_place(|| {
         let list = VariantList::from_bytes(&bytes?).ok();
         list.filter(|list| list.digest() == outline.list).map(ExcerptSource::new)
     }))
 }
 
-/// Joins the parts of a list, or returns `None` if they have more than `limit_bytes`.
+/// Joins the parts of a list, or returns `None` if it is too large for one peer's memory.
 async fn list_bytes(
     coordinator: &Coordinator,
     parts: &[Digest],
-    limit_bytes: usize,
 ) -> Result<Option<Vec<u8>>, LedgerError> {
+    let limit_bytes = MIN_LIST_LIMIT_BYTES.max(coordinator.peer_memory_bytes() / LIST_EXPANSION);
     if parts.len() > MAX_LIST_PARTS {
         return Ok(None);
     }

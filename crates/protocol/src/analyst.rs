@@ -326,6 +326,8 @@ pub struct ScanStatus {
     pub name: Option<String>,
     /// The trait and every other part of the model, in words.
     pub model: String,
+    /// `additive`, `dominant` or `recessive`.
+    pub coding: String,
     /// The digest of the freeze whose genotypes are scanned.
     pub freeze: Digest,
     /// The scan's place in a study, if it has one.

@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 use super::layout::{Cell, Layout, ListedVariant};
 use super::output::{METADATA_SUFFIX, OutputFiles};
 use super::tabix;
+use crate::summary::StatusCounts;
 use crate::{Provenance, Results, SiteSetInfo, VariantStatus};
 
 /// Writes a bgzipped GWAS-SSF file, and returns its number of rows.
@@ -134,6 +135,12 @@ fn metadata(results: &Results, path: &Path, md5: &str) -> String {
     let is_cox = provenance.field("model") == Some("cox");
     let notes =
         notes.chain(is_cox.then(|| " beta is a log hazard ratio, and cases are events.".into()));
+    let StatusCounts { log_f, firth, .. } = StatusCounts::of(results);
+    let penalties = [(log_f, "the log-F(1,1)"), (firth, "Firth's")];
+    let penalties = penalties.into_iter().filter(|&(rows, _)| rows > 0);
+    let notes = notes.chain(
+        penalties.map(|(rows, name)| format!(" Variants fitted with {name} penalty: {rows}.")),
+    );
     // The format has no key for the rest of the model, or for a scan that lacks rows.
     let is_noted = |name: &str| !["analyst", "consortium", "freeze", "version"].contains(&name);
     let fields =

@@ -154,3 +154,25 @@ fn the_report_and_the_metadata_describe_the_rows_that_there_are() {
     let metadata = fs::read_to_string(folder.path().join("a.tsv-meta.yaml")).unwrap();
     assert!(metadata.contains("after other sites were lost") && !metadata.contains("977"));
 }
+
+#[test]
+fn ssf_metadata_count_the_penalised_rows() {
+    let metadata = |method| {
+        let variant =
+            Variant { chromosome: "1", position: 10, id: "rs1", reference: "A", alternate: "G" };
+        let mut results =
+            Results::new(Arc::new([variant].into_iter().collect()), Provenance::default());
+        let sites = ["a", "b", "c"].map(Into::into).into_iter().collect();
+        let sites = results.add_site_set(sites, 977, Some(50));
+        let calls = CallStats { samples: 977, alt_frequency: 0.02, info: None };
+        let estimate = Estimate { beta: -2.0, se: 2.0, chisq: 1.0, log10p: 0.5, method };
+        let outcome = Outcome::Fitted(calls, estimate);
+        results.insert(sites, Row { variant: 0, outcome }).unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        write_export(&results, Format::Ssf, &folder.path().join("a.tsv"), |_| Vec::new()).unwrap();
+        fs::read_to_string(folder.path().join("a.tsv-meta.yaml")).unwrap()
+    };
+    assert!(metadata(Method::LogF).contains("fitted with the log-F(1,1) penalty: 1."));
+    assert!(metadata(Method::Firth).contains("fitted with Firth's penalty: 1."));
+    assert!(!metadata(Method::MaximumLikelihood).contains("penalty"));
+}
