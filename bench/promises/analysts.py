@@ -12,6 +12,7 @@ from pathlib import Path
 
 from e2e.cluster import until
 from faults.client import UNDER_WAY
+from faults.record import Call
 from faults.rig import Rig
 
 MODELS = [["--covar", "age,sex,PC1,PC2", "--site-intercepts"], ["--covar", "age,sex"]]
@@ -47,13 +48,16 @@ class Analysts:
         self.as_approver = ["--profile", rig.cluster.state / "approver.toml"]
         listed = (rig.data / "variants.tsv").read_text().splitlines()[-4000:]
         self._names = [line.split("\t")[2] for line in listed]
-        roles = [self._scan, self._race, self._study, self._long_scan, self._look_up, self._approve]
-        roles += [self._scan, self._scan]
+        roles = self.roles()
         self._pool = ThreadPoolExecutor(len(roles))
         self._work = [
             self._pool.submit(self._repeat, role, random.Random(f"{seed}/{number}"))
             for number, role in enumerate(roles)
         ]
+
+    def roles(self) -> list[Callable[[random.Random], None]]:
+        roles = [self._scan, self._race, self._study, self._long_scan, self._look_up, self._approve]
+        return [*roles, self._scan, self._scan]
 
     def stop(self) -> None:
         self._stopped.set()
@@ -174,13 +178,17 @@ class Analysts:
             self.follow(scan, draw, pace_s=4)
         self._stopped.wait(15)
 
-    def _look_up(self, draw: random.Random) -> None:
+    def _ask_for_table(self, words: list, patience_s: float) -> Call:
         with tempfile.TemporaryDirectory() as folder:
-            names, out = Path(folder, "names.txt"), Path(folder, "rows.tsv")
-            wanted = draw.sample(self._names, 20)
-            names.write_text("\n".join(wanted))
-            call = self.client._call(["lookup", names, "--out", out], PATIENCE_S)
+            out = Path(folder, "rows.tsv")
+            call = self.client._call([*words, "--out", out], patience_s)
             call.export = self.rig.record.add_export(out.read_bytes()) if call.ok else None
+        return call
+
+    def _look_up(self, draw: random.Random) -> None:
+        names, wanted = self.rig.folder / "names.txt", draw.sample(self._names, 20)
+        names.write_text("\n".join(wanted))
+        call = self._ask_for_table(["lookup", names], PATIENCE_S)
         call.words += ["--variants", ",".join(wanted)]
         self.rig.record.add(call)
         self._stopped.wait(3)

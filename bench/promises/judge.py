@@ -15,7 +15,7 @@ from analysts import CROWD, HELD_TRAIT, can_go_on
 from faults import audit, checker
 from faults.history import Export, ScanHistory
 from faults.record import Call, Record
-from oracle import Derived, Model
+from oracle import Derived, Model, Report
 from scans import Inputs, SeasonHistory, SeasonRecord, read_inputs
 
 # The usual checks that hold whatever changes, for the whole record and for each scan's own inputs.
@@ -38,12 +38,13 @@ OF_EACH_SCAN = [
 ]
 # How long a coordinator may take to read its amended charter.
 AMENDMENT_DELAY_S = 3
-# A scan of every variant, or one of the crowd, has its rows refitted this much more sparsely.
-LONG_SCAN_THINNING = 8
 REFITTING_PROCESSES = 4
 
 
 class Judge:
+    # A scan of every variant, or one of the crowd, has its rows refitted this much more sparsely.
+    LONG_SCAN_THINNING = 8
+
     def __init__(self, folder: Path, stride: int) -> None:
         self.record, self.stride = SeasonRecord(folder / "record"), stride
         self.history, self.inputs = SeasonHistory(self.record), read_inputs(folder)
@@ -62,16 +63,22 @@ class Judge:
         for check in (
             self.rows_match_the_pooled_fit_of_their_time,
             self.scans_of_the_same_inputs_agree,
-            self.leads_have_the_right_tests,
             self.a_request_gives_one_set_of_scans,
-            self.look_ups_give_the_published_rows,
-            self.held_scans_wait_for_an_approver,
             self.confirmed_decisions_stay,
-            self.a_revoked_key_is_refused,
             self.only_changes_end_scans,
+            *self.own_checks(),
         ):
             checks[check.__name__] = check
         return {name: list(check()) for name, check in checks.items()}
+
+    def own_checks(self) -> list[Callable[[], Iterator[str]]]:
+        """The checks of what only this season's analysts do."""
+        return [
+            self.leads_have_the_right_tests,
+            self.look_ups_give_the_published_rows,
+            self.held_scans_wait_for_an_approver,
+            self.a_revoked_key_is_refused,
+        ]
 
     def summary(self) -> str:
         history = self.history
@@ -121,7 +128,7 @@ class Judge:
             return []
         export = scan.exports[-1][1]
         is_thinned = scan.analysis.pheno in CROWD or not scan.submit.option("--region")
-        stride = self.stride * (LONG_SCAN_THINNING if is_thinned else 1)
+        stride = self.stride * (self.LONG_SCAN_THINNING if is_thinned else 1)
         analysis = replace(scan.analysis, groups=tuple(map(tuple, inputs.groups)))
         matched = self._matched.setdefault((inputs, analysis), set())
 
@@ -132,13 +139,16 @@ class Judge:
         lines = [line for line in export.lines if line in export.published and is_chosen(line)]
         if not (rows := [export.row(line) for line in lines if line not in matched]):
             return []
-        data = Derived(inputs.data(), analysis, withdrawn=inputs.withdrawn)
-        report = analyses.refit(data, analysis, rows)
+        report = self.compare(scan, inputs, analysis, rows)
         if not report.problems:
             matched.update(lines)
             self.history.refitted += len(rows)
             self.history.worst_error = max(self.history.worst_error, report.worst)
         return report.problems
+
+    def compare(self, scan: ScanHistory, inputs: Inputs, model: Model, rows: list[dict]) -> Report:
+        data = Derived(inputs.data(), model, withdrawn=inputs.withdrawn)
+        return analyses.refit(data, model, rows)
 
     def rows_match_the_pooled_fit_of_their_time(self) -> Iterator[str]:
         """So a withdrawal is obeyed, no stale null fit is reused, and no scan mixes two inputs."""

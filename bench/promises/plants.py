@@ -3,9 +3,11 @@
 import copy
 from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 
 from faults import checker
 from faults.history import Export, ScanHistory
+from further_judge import FurtherJudge
 from judge import Judge
 
 
@@ -45,13 +47,10 @@ def caught(judge: Judge) -> dict[str, bool]:
     tested, lead = next(tests)
     lead = {**lead, "HET_Q": str(float(lead["HET_Q"]) + 1)}
 
-    def is_refuted(option: str, change: Callable[[ScanHistory], ScanHistory]) -> bool:
-        scans = (one for one in judge.history.scans if option in one.submit.words and one.exports)
-        return any(judge.best_fit(change(one))[1] for one in scans if not judge.fits[one.id][1])
-
+    is_refuted = partial(_is_refuted, judge)
     return {
         "a HET_Q that is 1 off": any(judge.wrong_tests(tested, [lead])),
-        "recessive rows for dominant ones": is_refuted("recessive", _as_dominant),
+        "recessive rows for dominant ones": is_refuted("recessive", _with_model(coding="dominant")),
         "the frequency of controls for that of cases": is_refuted("--case-freq", _swap_frequencies),
         "a lost row": is_seen(checker.published_rows_are_never_lost, lost),
         "a changed row": is_seen(checker.published_rows_never_change, changed),
@@ -61,8 +60,23 @@ def caught(judge: Judge) -> dict[str, bool]:
     }
 
 
-def _as_dominant(scan: ScanHistory) -> ScanHistory:
-    return replace(scan, analysis=replace(scan.analysis, coding="dominant"))
+def caught_in_further_models(judge: FurtherJudge) -> dict[str, bool]:
+    is_refuted, searches = partial(_is_refuted, judge), judge.searches()
+    return {
+        "a lost signal": any(any(judge.wrong_signals(one, rows[:-1])) for one, rows in searches),
+        "rows with PCs for plain ones": is_refuted("--site-pcs", _with_model(site_pcs=False)),
+        "rows with offsets for plain ones": is_refuted("--polygenic", _with_model(polygenic=False)),
+        "a Cox fit with a further covariate": is_refuted("cox", _with_model(covar=("age",))),
+    }
+
+
+def _is_refuted(judge: Judge, option: str, change: Callable[[ScanHistory], ScanHistory]) -> bool:
+    scans = (one for one in judge.history.scans if option in one.submit.words and one.exports)
+    return any(judge.best_fit(change(one))[1] for one in scans if not judge.fits[one.id][1])
+
+
+def _with_model(**options: object) -> Callable[[ScanHistory], ScanHistory]:
+    return lambda scan: replace(scan, analysis=replace(scan.analysis, **options))
 
 
 def _swap_frequencies(scan: ScanHistory) -> ScanHistory:

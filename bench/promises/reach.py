@@ -2,10 +2,12 @@
 
 import json
 from collections import defaultdict
+from functools import partial
 
 from analysts import CROWD
 from faults.audit import read_jobs
 from faults.history import Export
+from further_judge import FurtherJudge
 from judge import Judge
 
 PHRASES = {
@@ -13,12 +15,14 @@ PHRASES = {
     "times that workers stood in": "to stand in for an absent worker",
     "jobs that a site could not resume": "cannot go on from its saved rounds",
 }
+FURTHER_PHRASES = {
+    "times that a site computed its PCs": "has computed its principal components",
+    "times that a site fitted lost offsets again": "fits them again",
+}
 
 
 def counts(judge: Judge) -> dict[str, int]:
-    history = judge.history
-    logs = (path.read_text() for path in (history.folder / "logs").glob("*.log"))
-    lines = {line for log in logs for line in log.splitlines()}
+    history, estimates = judge.history, partial(_estimates, judge)
     jobs, coordinators = defaultdict(list), defaultdict(set)
     for job in (job for job in read_jobs(history) if job.scan):
         jobs[job.log, job.epoch.start, job.numbers].append(job)
@@ -31,10 +35,6 @@ def counts(judge: Judge) -> dict[str, int]:
     def is_reduced(export: Export) -> bool:
         return any(len(sites.split(",")) < len(history.sites) for sites in export.site_sets)
 
-    def estimates(option: str) -> list[str]:
-        asked = (scan for scan in history.scans if option in scan.submit.words and scan.exports)
-        return [line for scan in asked for line in scan.exports[-1][1].lines if "\tOK\t" in line]
-
     reads = json.loads((history.folder / "reads-ahead.json").read_text())
     lists = [call.answer["scans"] for call in history.calls if call.verb == "list" and call.ok]
     crowd = [scan for scan in history.scans if scan.analysis.pheno in CROWD]
@@ -45,7 +45,7 @@ def counts(judge: Judge) -> dict[str, int]:
         "estimates under a coding": len(estimates("--coding")),
         "frequencies in cases": sum(not line.endswith("NA") for line in estimates("--case-freq")),
         "leads tested": sum(row["HET_Q"] != "NA" for _, rows in judge.leads for row in rows),
-        **{what: sum(phrase in line for line in lines) for what, phrase in PHRASES.items()},
+        **_logged(judge, PHRASES),
         "jobs resumed from saved rounds": sum(min(j[0].rounds, default=0) > 0 for j in distinct),
         "jobs of several scans": sum(len(set(members)) > 1 for members in scans),
         "jobs of several batches": sum(len(set(members)) < len(members) for members in scans),
@@ -56,3 +56,24 @@ def counts(judge: Judge) -> dict[str, int]:
         "approved scans": sum(any(s["approvals"] for _, s in x.statuses) for x in history.scans),
         "look-ups": sum(call.verb == "lookup" and call.ok for call in history.calls),
     }
+
+
+def counts_of_further_models(judge: FurtherJudge) -> dict[str, int]:
+    options, searches = ("--site-pcs", "--polygenic", "cox"), list(judge.searches())
+    return {
+        **{f"estimates with {option}": len(_estimates(judge, option)) for option in options},
+        "searches within one set of inputs": len(searches),
+        "signals beyond a locus's first": sum(r["SIGNAL"] != "1" for _, x in searches for r in x),
+        **_logged(judge, FURTHER_PHRASES),
+    }
+
+
+def _estimates(judge: Judge, option: str) -> list[str]:
+    asked = (scan for scan in judge.history.scans if option in scan.submit.words and scan.exports)
+    return [line for scan in asked for line in scan.exports[-1][1].lines if "\tOK\t" in line]
+
+
+def _logged(judge: Judge, phrases: dict[str, str]) -> dict[str, int]:
+    logs = (path.read_text() for path in (judge.history.folder / "logs").glob("*.log"))
+    lines = {line for log in logs for line in log.splitlines()}
+    return {what: sum(phrase in line for line in lines) for what, phrase in phrases.items()}

@@ -11,17 +11,21 @@ from pathlib import Path
 import pandas as pd
 from faults.history import History, ScanHistory
 from faults.record import Call, Record
+from further_models import FurtherModel
 from oracle import Data, Model
 from oracle.data import Site
 
 
 class SeasonRecord(Record):
-    """Shows all attempts at one request, and a study too, as one `scan submit`."""
+    """Shows all attempts at one request, and a study too, as one `scan submit`.
+
+    The steps of stepwise searches, which nobody submitted, are apart from the scans in each list.
+    """
 
     def calls(self) -> list[Call]:
         others, attempts = [], self.attempts()
         for call in super().calls():
-            others += [] if call.words[1] == "submit" else [call]
+            others += [] if call.words[1] == "submit" else [_with_steps_apart(call)]
         for calls in attempts.values():
             first = min(calls, key=lambda call: (not call.ok, call.end))
             others.append(replace(first, start=min(call.start for call in calls)))
@@ -46,7 +50,18 @@ class SeasonRecord(Record):
 class SeasonHistory(History):
     def _analysis(self, submit: Call, trait: str) -> Model:
         options = {"coding": submit.option("--coding"), "case_freq": "--case-freq" in submit.words}
-        return Model(**vars(super()._analysis(submit, trait)), **options)
+        options |= {"site_pcs": "--site-pcs" in submit.words}
+        options |= {"polygenic": "--polygenic" in submit.words}
+        return FurtherModel(**vars(super()._analysis(submit, trait)), **options)
+
+
+def _with_steps_apart(call: Call) -> Call:
+    if not (call.verb == "list" and call.ok):
+        return call
+    answer: dict[str, list[dict]] = {"scans": [], "steps": []}
+    for scan in call.answer["scans"]:
+        answer["steps" if (scan.get("name") or "").startswith("locus ") else "scans"].append(scan)
+    return replace(call, stdout=json.dumps(answer))
 
 
 def _as_scans(call: Call) -> Call:

@@ -110,7 +110,9 @@ class Faults(Nemesis):
 
 
 class Season:
-    def __init__(self, rig: Rig, seed: int, standby: bool, idle: IdleWorkers) -> None:
+    ANALYSTS, CORRECTED_TRAITS = Analysts, ("disease", "rare_disease", "height", HELD_TRAIT)
+
+    def __init__(self, rig: Rig, seed: int, standby: bool, idle: IdleWorkers | None = None) -> None:
         self.rig, self.draw, self.standby, self.idle = rig, random.Random(seed), standby, idle
         self.faults, self.withdrawn = Faults(rig, seed, standby), []
         self.long_scans: list[str] = []
@@ -118,7 +120,7 @@ class Season:
         self.faults.back_up().fault()
         with self.changing("the start"):
             pass
-        self.analysts = Analysts(rig, seed)
+        self.analysts = self.ANALYSTS(rig, seed)
 
     @contextmanager
     def changing(self, what: str) -> Iterator[None]:
@@ -247,7 +249,7 @@ class Season:
         """The file keeps its size, as it would if two people's values had been mixed up."""
         path = self._folder(EDITING) / "phenotypes.tsv"
         header, *rows = (line.split("\t") for line in path.read_text().splitlines())
-        for column in map(header.index, ("disease", "rare_disease", "height", HELD_TRAIT)):
+        for column in map(header.index, self.CORRECTED_TRAITS):
             known = [row for row in rows if row[column] != "NA"]
             self.draw.shuffle(known)
             low = min(known, key=lambda row: float(row[column]))
@@ -324,6 +326,17 @@ class Season:
         for name in [*rig.named(site=JOINING), f"archive/{JOINING}"]:
             rig.keep_disk(name)
 
+    def finish(self) -> None:
+        print(time.strftime("%X"), "the faults have ended", flush=True)
+        self.analysts.finish()
+        dead = [node["name"] for node in self.rig.cluster.nodes(pid=None)]
+        assert not dead, f"{dead} died unprovoked"
+        # The last exports come from what the sites kept.
+        with self.faults.wiped(self.rig.named("coordinator"), self.faults.databases, "empty"):
+            pass
+        until(lambda: self.rig.client.run("scan", "list").ok, "the ledger to be refilled")
+        self.analysts.export_all()
+
 
 def draw_data(folder: Path, seed: int) -> Path:
     data = draw_cohorts(folder / "data", seed, SITES, PEOPLE, VARIANTS)
@@ -340,11 +353,17 @@ def draw_data(folder: Path, seed: int) -> Path:
     return data
 
 
-def run(folder: Path, seed: int, faults: int, standby: bool, fill_disks: bool) -> None:
+@contextmanager
+def consortium(data: Path, standby: bool, fill_disks: bool) -> Iterator[Rig]:
     options = {"standby": True} if standby else {"coordinators": 2}
     options |= {"small_disks": [f"{WITHDRAWING}-gateway"]} if fill_disks else {}
-    with AuditedRig(draw_data(folder, seed), folder, workers=2, **options) as rig:
+    with AuditedRig(data, data.parent, workers=2, **options) as rig:
         WatchedSite(rig.cluster, SHARDED, [[0, 2], [1, 2]])
+        yield rig
+
+
+def run(folder: Path, seed: int, faults: int, standby: bool, fill_disks: bool) -> None:
+    with consortium(draw_data(folder, seed), standby, fill_disks) as rig:
         idle = IdleWorkers(rig, [SHARDED, WITHDRAWING])
         season = Season(rig, seed, standby, idle)
         with repeating(idle.poll), ExitStack() as ending:
@@ -361,12 +380,4 @@ def run(folder: Path, seed: int, faults: int, standby: bool, fill_disks: bool) -
             season.play(season.freeze, faults)
             season.play_with_a_crowd()
         (rig.record.folder / "reads-ahead.json").write_text(json.dumps(idle.reads))
-        print(time.strftime("%X"), "the faults have ended", flush=True)
-        season.analysts.finish()
-        dead = [node["name"] for node in rig.cluster.nodes(pid=None)]
-        assert not dead, f"{dead} died unprovoked"
-        # The last exports come from what the sites kept.
-        with season.faults.wiped(rig.named("coordinator"), season.faults.databases, "empty"):
-            pass
-        until(lambda: rig.client.run("scan", "list").ok, "the ledger to be refilled")
-        season.analysts.export_all()
+        season.finish()

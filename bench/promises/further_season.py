@@ -1,0 +1,142 @@
+"""A second consortium, whose analysts use site PCs, offsets, Cox regression and stepwise searches.
+
+It has fewer variants, because a site computes its PCs and offsets again whenever it loses a disk.
+"""
+
+import random
+from collections.abc import Callable
+from contextlib import ExitStack
+from pathlib import Path
+
+import numpy as np
+from analysts import MODELS, ON_LOSS, PATIENCE_S, TRAITS, Analysts, can_go_on, has_ended
+from e2e.cluster import until
+from e2e.cohorts import read_phenotypes, write_phenotypes
+from faults.cohorts import draw_cohorts
+from faults.rig import repeating
+from offsets import KeptOffsets
+from oracle import Data
+from season import WITHDRAWING, Season, consortium
+
+# Offsets need three sites with 400 people.
+SITES, PEOPLE, VARIANTS = 6, 3400, 16_000
+# A trait that everybody has, with three independent signals close together on chromosome 22.
+SIGNALS_TRAIT = "ldl"
+COX = ["--pheno", "chd", "--model", "cox", "--time", "age_out", "--entry", "age_in"]
+
+
+class FurtherAnalysts(Analysts):
+    # The approver cancels the unfinished scans of this freeze.
+    outdated_freeze: str | None = None
+
+    def roles(self) -> list[Callable[[random.Random], None]]:
+        return [self._cox, self._site_pcs, self._polygenic, self.search, self._approve]
+
+    def submit_polygenic(self) -> list[str]:
+        return self.submit("--pheno", SIGNALS_TRAIT, *MODELS[0], "--polygenic", *self._key())
+
+    def search(self, draw: random.Random) -> None:
+        """A search is interrupted once, and then repeated until it has succeeded twice."""
+        words = ["--pheno", SIGNALS_TRAIT, *MODELS[0], "--region", "22", *self._key()]
+        for scan in self.submit(*words):
+            self.follow(scan, draw)
+            successes = 0
+            for patience_s in (draw.uniform(0.2, 2), *[PATIENCE_S] * 8):
+                if successes < 2 and not self._stopped.wait(1):
+                    call = self._ask_for_table(["scan", "loci", scan, "--stepwise"], patience_s)
+                    self.rig.record.add(call)
+                    successes += call.ok
+
+    def _release(self, scans: list[dict]) -> None:
+        for scan in filter(can_go_on, scans):
+            if scan["freeze"] == self.outdated_freeze and scan["state"] != "incomplete":
+                self.client.run("scan", "cancel", scan["id"], timeout_s=PATIENCE_S)
+            else:
+                super()._release([scan])
+
+    def _cox(self, draw: random.Random) -> None:
+        self._run(COX, draw)
+
+    def _site_pcs(self, draw: random.Random) -> None:
+        self._run(["--pheno", draw.choice(TRAITS[:2]), "--site-pcs", "2"], draw)
+
+    def _polygenic(self, draw: random.Random) -> None:
+        for scan in self.submit_polygenic():
+            self.follow(scan, draw, pace_s=2)
+        self._stopped.wait(5)
+
+    def _run(self, model: list[str], draw: random.Random) -> None:
+        words = [*model, *MODELS[1], "--site-intercepts", *draw.choice(ON_LOSS), *self._key()]
+        for scan in self.submit(*words):
+            self.follow(scan, draw, pace_s=2)
+        self._stopped.wait(5)
+
+
+class FurtherSeason(Season):
+    ANALYSTS, CORRECTED_TRAITS = FurtherAnalysts, ("disease", "height", "chd", SIGNALS_TRAIT)
+
+    def lose_offsets(self) -> None:
+        """A site loses both of its disks in the middle of a scan that has its offsets."""
+        gateway, scans = f"{WITHDRAWING}-gateway", self.analysts.submit_polygenic()
+        with self._narrow_link():
+            self.analysts.wait_for(scans, lambda scan: scan["published"] > 0, 1)
+            with self.faults.holding(gateway, "ledger"):
+                with self.faults.wiped([gateway], [f"archive/{WITHDRAWING}"], "empty"):
+                    pass
+        self.analysts.wait_for(scans, has_ended, 1)
+
+    def replace_genotypes(self) -> None:
+        """Scans of the old freeze would wait for the old genotypes until their timeout."""
+        old = until(self.analysts._list, "the scans")[0]["freeze"]
+        super().replace_genotypes()
+        self.analysts.outdated_freeze = old
+
+    def search(self) -> None:
+        """No input changes during this search, so its signals can be judged."""
+        self.analysts.search(self.draw)
+
+
+def draw_data(folder: Path, seed: int) -> Path:
+    data = draw_cohorts(folder / "data", seed, SITES, PEOPLE, VARIANTS)
+    draw = np.random.default_rng(seed)
+    for site, score in _scores(Data(data)).items():
+        table = read_phenotypes(data / "sites" / site)
+        table[SIGNALS_TRAIT] = draw.normal(0.4 * score).round(3)
+        wait, end = draw.exponential(8 * np.exp(-0.2 * score)), draw.uniform(1, 4, len(table))
+        table["age_in"], table["chd"] = draw.integers(50, 53, len(table)), 1 * (wait < end)
+        table["age_out"] = table.age_in + np.ceil(np.minimum(wait, end))
+        write_phenotypes(data / "sites" / site, table)
+    return data
+
+
+def _scores(data: Data) -> dict[str, np.ndarray]:
+    """Each site's sums of three common, nearby and weakly linked variants on chromosome 22."""
+    common, pooled = [], []
+    for variant in (variant for variant in data.listed if variant.chromosome == "22"):
+        dosages = np.concatenate([*data.dosages(variant).values()])
+        if np.isnan(dosages).mean() < 0.02 and np.nanvar(dosages) > 0.1:
+            dosages = np.nan_to_num(dosages)
+            if all(abs(np.corrcoef(dosages, other)[0, 1]) < 0.5 for other in pooled[-2:]):
+                common.append(variant)
+                pooled.append(dosages)
+    triples = zip(common, common[1:], common[2:])
+    chosen = [*map(data.dosages, min(triples, key=lambda it: it[2].position - it[0].position))]
+    return {site: np.nansum([it[site] for it in chosen], axis=0) for site in data.sites}
+
+
+def run(folder: Path, seed: int, faults: int, standby: bool, fill_disks: bool) -> None:
+    with consortium(draw_data(folder, seed), standby, fill_disks) as rig:
+        with repeating(KeptOffsets(rig).poll):
+            season = FurtherSeason(rig, seed, standby)
+            with ExitStack() as ending:
+                ending.callback(season.analysts.stop)
+                for step in (
+                    season.search,
+                    season.lose_offsets,
+                    season.withdraw_and_lose_the_list,
+                    season.correct_phenotypes,
+                    season.replace_genotypes,
+                    season.search,
+                ):
+                    season.play(step, faults)
+            season.finish()
