@@ -16,6 +16,7 @@ import pytest
 from e2e.cluster import COFIT, NO_ADMISSION, Cluster, cofit, processes_under, synth, until
 from e2e.settings import amend
 from e2e.test_models import write_predictions
+from e2e.test_polygenic import before_any_batch, planned
 from known_issues.study import Study, write_records
 
 from .failing_disk import FailingDisk
@@ -183,6 +184,26 @@ def test_no_single_failed_read_of_offsets_ends_or_holds_a_scan(small_data, disk,
                 assert rows() == expected
             if disk.calls() <= number:
                 break
+
+
+def test_a_resumed_scan_waits_while_its_offsets_cannot_be_read(small_data, disk, tmp_path):
+    for site in (small_data / "sites").iterdir():
+        write_predictions(site, "step1")
+    with Cluster(small_data, tmp_path / "state") as cluster:
+        expected = cluster.scan(*HEIGHT, "--offsets", "step1").read_text()
+        with before_any_batch(cluster):
+            planned(cluster, scan := cluster.submit(*HEIGHT, "--offsets", "step1"))
+            cluster.run("scan", "cancel", scan)
+        kept = Path(cluster.node(name=GATEWAY)["state_dir"], "columns")
+        until(lambda: not any(kept.glob(f"{scan}*")), "the columns' deletion")
+        disk.restart(cluster, GATEWAY)
+        with disk.fault("read", "step1_"):
+            cluster.run("scan", "resume", scan)
+            until(lambda: "offsets" in (cluster.scan_status(scan)["reason"] or ""), "the cause")
+            status = cluster.scan_status(scan)
+            assert status["state"] != "failed" and "os error 5" in status["reason"], status
+        cluster.wait(scan)
+        assert cluster.results(scan).read_text() == expected
 
 
 def add_ids(bgen, ids):

@@ -81,6 +81,7 @@ async fn kept_or_read(
     let earlier: Vec<_> = inputs.withdrawn.earlier_flags().take(MAX_EARLIER_WITHDRAWALS).collect();
     for withdrawn in [&inputs.withdrawn.flags].into_iter().chain(&earlier) {
         let columns = data.columns_without(&admitted.recipe, withdrawn);
+        data.failed_read.check()?;
         let mut columns = columns.map_err(|error| changed(&error))?;
         data.add_conditioning(
             &plan.scan.request.analysis,
