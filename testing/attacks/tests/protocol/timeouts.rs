@@ -14,6 +14,7 @@ use cofit_protocol::{Coordinator, OnSiteLoss, ScanId, ScanRequest};
 use cofit_transport::{AbortOnDrop, spawn};
 use tokio::time::{Instant, sleep};
 
+use crate::network::MemoryNetwork;
 use crate::run;
 use crate::scheduling::edit_responses;
 use crate::testbed::{Testbed, identity};
@@ -104,9 +105,18 @@ impl OneSlot {
     }
 }
 
+/// Restarts site `d`, whose only worker is then on another network.
+fn restart_without_workers(testbed: &mut Testbed) {
+    let [gateway, _] = testbed.dialers("d");
+    let worker = MemoryNetwork::default().dialer(identity("worker").public());
+    testbed.stop("d");
+    testbed.start_with("d", [gateway, worker]);
+}
+
 #[test]
 fn a_queue_of_scans_waits_one_timeout_in_all() {
-    let faults: [fn(&mut Testbed); 2] = [|it| it.stop("d"), |it| edit_responses(it, |_| None)];
+    let faults: [fn(&mut Testbed); 3] =
+        [|it| it.stop("d"), |it| edit_responses(it, |_| None), restart_without_workers];
     let wait = async |fault: fn(&mut Testbed), on_site_loss| {
         let (mut consortium, mut scans) = (OneSlot::start().await, Vec::new());
         fault(&mut consortium.testbed);

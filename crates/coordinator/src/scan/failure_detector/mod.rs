@@ -38,6 +38,8 @@ pub(super) struct FailureDetector {
 #[derive(Default)]
 struct SiteLiveness {
     now: SiteActivity,
+    /// Whether the site has been ready at any time since the driver started.
+    has_been_ready: bool,
     account: Account,
     loss: Option<Loss>,
     losses: u32,
@@ -88,8 +90,9 @@ impl FailureDetector {
             // Other scans' rows show that the site works, but not that it accepts this scan.
             let has_advanced = now.own != before.own || site.account.declined.is_none();
             // An admission and a plan need no workers, so they show nothing about those.
-            let owes_others = site.now.lasting_debt == Some(LastingDebt::Elsewhere);
-            if has_advanced && !owes_others && (is_ready || running.contains(name)) {
+            let still_owes =
+                !site.has_been_ready || site.now.lasting_debt == Some(LastingDebt::Elsewhere);
+            if has_advanced && !still_owes && (is_ready || running.contains(name)) {
                 site.account = Account::default();
             }
         }
@@ -153,7 +156,9 @@ impl FailureDetector {
         for (name, SiteLiveness { account, now, loss, .. }) in &self.sites {
             let (cause, waited) = match (loss, account.cause(now, self.timeout)) {
                 (Some(loss), _) => (Some(loss.cause.clone()), self.timeout),
-                (None, Some(cause)) if cause.is_silence() => (Some(cause), account.owed()),
+                (None, Some(cause)) if cause.is_silence() || now.unready.is_some() => {
+                    (Some(cause), account.owed())
+                }
                 (None, cause) => (cause, account.lost_time),
             };
             let declined = account.declined.clone().filter(|last| Some(last) != cause.as_ref());
@@ -186,6 +191,7 @@ impl SiteLiveness {
     /// it counts as away for this tick.
     fn observe(&mut self, now: SiteActivity, is_first: bool, timeout: Duration) -> bool {
         let before = std::mem::replace(&mut self.now, now);
+        self.has_been_ready |= self.now.unready.is_none();
         if is_first && self.now.lasting_debt == Some(LastingDebt::Elsewhere) {
             self.account.resume_silence();
         }

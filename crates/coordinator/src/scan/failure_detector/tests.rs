@@ -213,6 +213,16 @@ fn a_site_whose_workers_hang_is_lost_although_its_gateway_keeps_being_restarted(
 }
 
 #[test]
+fn a_silence_is_passed_on_after_the_silent_workers_have_been_dropped() {
+    let mut fixture = Fixture::new(&[]);
+    fixture.ask_a();
+    fixture.wait(31);
+    fixture.a.unready = Some(WaitCause::NoWorkers);
+    fixture.wait(10);
+    assert_eq!(fixture.detector.waits()[0].waited, 40 * TICK);
+}
+
+#[test]
 fn a_site_that_stays_away_after_a_restart_is_not_said_to_keep_reconnecting() {
     let mut fixture = Fixture::new(&[]);
     fixture.detector.timeout *= 100;
