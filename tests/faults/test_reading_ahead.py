@@ -2,11 +2,12 @@
 
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
-from e2e.cluster import NO_ADMISSION, Cluster, cofit, pause, synth, until
+from e2e.cluster import NO_ADMISSION, Cluster, cofit, pause, paused, synth, until
 from e2e.cohorts import plink2
 from e2e.ports import free_port
 from e2e.settings import amend
@@ -87,6 +88,17 @@ def test_designs_and_reads_outlive_the_gateway_and_change_no_row(cluster, worker
     assert [worker.metric("cofit_worker_designs_total") for worker in workers] == [1, 1, 1]
 
 
+def test_a_scan_is_accepted_once_a_site_that_was_paused_during_a_restart_is_back(cluster, expected):
+    """Of three sites, only one then has a copy of the ledger that counts, so the command waits."""
+    with ThreadPoolExecutor(1) as pool, paused(cluster.node(name="site02-gateway")["pid"]):
+        cluster.kill("site01-gateway")
+        cluster.start("site01-gateway")
+        submitted = pool.submit(cluster.submit, *MODEL)
+        assert not wait([submitted], timeout=3).done
+    cluster.wait(scan := submitted.result())
+    assert cluster.results(scan).read_text() == expected
+
+
 def test_damaged_reads_are_computed_again(cluster, workers, expected):
     with read_ahead(cluster, workers) as scan:
         opened = Path(f"/proc/{cluster.node(name=workers[0].name)['pid']}/fd").iterdir()
@@ -114,12 +126,13 @@ def test_a_withdrawal_beside_a_mistyped_one_drops_the_reads(cluster, workers):
     listed = cluster.data / "sites/site01/withdrawn.txt"
     with read_ahead(cluster, workers) as scan:
         cluster.kill("site01-gateway")
+        assert all(worker.metric("cofit_worker_read_ahead_bytes") for worker in workers)
         listed.write_text("s1p30\nmistyped\n")
         cluster.start("site01-gateway")
         wait_for_dropped_reads(workers)
     listed.write_text("")
     cofit("withdrawals", "forget", "--gateway", cluster.config("site01-gateway"), "mistyped")
-    cluster.outcome(scan)
+    assert "has withdrawn" in cluster.outcome(scan)["reason"]
 
 
 def test_reads_of_replaced_genotypes_are_not_used_for_the_same_design(tmp_path):
