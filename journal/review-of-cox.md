@@ -18,6 +18,19 @@ Values of 8e11 and 3e12 still drown the score too, and larger ones are refused. 
 
 After the fix, 249 of the 315 scans agreed within 1e-6, and 63 failed with a reason. Three left out a site of cases only, which moved `BETA` by up to 0.05. Those causes are [below](#smaller-faults).
 
+### The rule that ended them
+
+No limit on rounded sums tells a drowned column from an absorbed one. So `cox/resolution.rs` judges the finished null fit:
+
+- It must have information on as many site columns as the raw values vary in, within periods of linked follow-up.
+- Whitened by that information, no column's plain sum of squares may exceed 1e9.
+
+Otherwise the scan fails, and names extreme values as a cause. The price is that a site covariate whose coefficient is infinite now fails the scan too.
+A limit on the raw values' range was rejected: it misses a whole wave of recruitment that is shifted by 1e12.
+
+`tests/e2e/test_cox_extremes.py` was run at each power of ten from 1e2 to 1e15, with both signs, in six kinds of people, as a shared and as a site covariate.
+No estimate of those 336 scans was off by 1e-6. Eleven, all with a shared covariate, completed with only `NO_CONVERGENCE` rows.
+
 ## Leaks
 
 **A logistic scan and a Cox scan gave 99 of one case's 100 genotypes, under `standard`.** Any column can be the time. With a rare 0/1 column that only one case has, that case is alone in the second risk set,

@@ -95,23 +95,17 @@ def test_a_first_event_with_an_extreme_covariate_is_fitted(start, study):
     require(len(fitted) == len(names), f"{len(fitted)} of {len(names)} scans have rows")
 
 
-@known_issue("one value drowns both the information and the score of its covariate")
 def test_an_approved_value_near_1e12_does_not_drop_its_covariate(start, study):
     table = study.table
     table["x"] = (table.y + table.chd).round(4)
     table.loc[0, ["age_out", "x"]] = 40, 8.1235e11
     cluster = start(study.write(), SMALL_GROUPS)
-
-    def approved(*words):
-        status = outcome(cluster, *COX, "--site-covar", "x", *words)
-        assert status["state"] == "held"
-        while status["state"] == "held":
-            cluster.approve(status["id"])
-            status = cluster.outcome(status["id"])
-        return pd.read_csv(cluster.results(status["id"]), sep="\t").BETA
-
-    error = (approved() - approved("--keep-if", "age_out>40")).abs().max()
-    require(error < 1e-6, f"BETA is off by {error}")
+    status = outcome(cluster, *COX, "--site-covar", "x")
+    assert status["state"] == "held"
+    while status["state"] == "held":
+        cluster.approve(status["id"])
+        status = cluster.outcome(status["id"])
+    assert status["state"] == "failed" and "extreme values" in status["reason"], status
 
 
 @known_issue("a Cox scan starts from the event's logistic fit")

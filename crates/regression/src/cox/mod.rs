@@ -6,6 +6,7 @@
 
 mod likelihood;
 mod null;
+mod resolution;
 
 pub use self::likelihood::CoxDesign;
 pub use self::null::{CoxError, CoxNull};

@@ -4,6 +4,7 @@ use cofit_core::{Columns, RiskSets, SecureSum};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
+use super::resolution::is_resolved;
 use super::{CoxDesign, MAX_LOSS_RISE};
 use crate::elimination::Elimination;
 use crate::linalg::{PackedTriangle, add_combination, add_scaled, dot};
@@ -31,8 +32,9 @@ pub struct CoxNull {
 pub enum CoxError {
     /// The partial likelihood has no maximum that float64 can find.
     #[error(
-        "the Cox model has no fit even without a variant, because some covariate all but gives the order \
-         of the events, or does not vary among those at risk together. Drop any covariate that follows \
+        "the Cox model has no fit even without a variant, because some covariate has extreme values, \
+         all but gives the order of the events, or does not vary among those at risk together. Correct or \
+         transform extreme values, such as a code for a missing one, drop any covariate that follows \
          from the time, merge rare levels, or use fewer site covariates"
     )]
     NoMaximum,
@@ -86,17 +88,22 @@ impl CoxNull {
                 continue;
             }
             let pooled = PackedTriangle::try_from(information.to_vec()).expect("ours is as long");
-            let step = pooled.cholesky().ok_or(CoxError::NoMaximum)?.inverse().squared_times(score);
+            let whiten = pooled.cholesky().ok_or(CoxError::NoMaximum)?.inverse();
+            let step = whiten.squared_times(score);
             if dot(&step, score) > MAX_SQUARED_DECREMENT {
                 climb.advance(loss, step);
                 continue;
             }
             let slack = |i, j| MAX_INFORMATION_SHARE * pooled[(i, j)] - part[(i, j)];
             let dominates = PackedTriangle::from_fn(shared, slack).cholesky().is_none();
-            if must_be_shared && sum.sum_i64(vec![dominates.into()]).await != [0] {
-                return Err(CoxError::NotShared);
-            }
-            return Ok(Self { coefficients: climb.point, information: pooled.into() });
+            let has_fit =
+                is_resolved(columns, &site.unadjusted.sets, &design, &elimination, &whiten);
+            let objections = [!has_fit, must_be_shared && dominates].map(i64::from);
+            return match sum.sum_i64(objections.into()).await[..] {
+                [0, 0] => Ok(Self { coefficients: climb.point, information: pooled.into() }),
+                [0, _] => Err(CoxError::NotShared),
+                _ => Err(CoxError::NoMaximum),
+            };
         }
         Err(CoxError::NoMaximum)
     }
