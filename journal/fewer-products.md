@@ -26,7 +26,7 @@ These are shares of that first line.
 | Winograd's inner product for words, on AMD with AVX-512 | 3% | It trades a multiplication for two additions, on pipes that were idle, and gives the same bits. A bare loop gained 1.35 times, and the real one 1.2. Words lost a bit that few used. |
 | linear scans multiply the ancestry columns once, and subtract the people whom each leaves out | 2% | Six scans take 230 byte products for 366, and 38 MB less. |
 | Σ w h² in float32, 32 terms at a time | 2% | Each block scales its weights differently, so that hard calls without covariates do not all round alike. |
-| no traces of Σ w'h zz' | 1% | With own PCs they spared at most 0.3% of the large site's rows. |
+| no traces of Σ w'h zz' | 1% | With own PCs they spared about 0.5% or less of the large site's rows. |
 | a plane of max(h² − 1, 0) instead, for all but the coarsest recipe | 10% of rare traits' second reads | With shared PCs, the two changes together spare 5% of common traits' reads on `borealis`, and **add 4% on `diverse`.** |
 | people without a call are added every 16,384 samples, after a loop that only loads their rows | 3% | |
 | sparse records are counted from bits | 1% | |
@@ -41,6 +41,18 @@ These are three alternating runs of `bench/week.py --variants 2048 --seed 350771
 | `borealis`, shared | 1.82, 1.83, 1.71 | 1.51, 1.61, 1.63 |
 | `diverse`, own PCs | 3.53, 3.49, 3.35 | 3.06, 3.15, 3.05 |
 | `diverse`, shared | 3.61, 3.46, 3.41 | 3.07, 3.31, 3.24 |
+
+With VNNI, `b0c1b148` and `8e607596` took three turns on the busy Zen 5, one cluster at a time, with seed 918273. No row differed between them, and 48 refitted rows were within 7.1e-8.
+A gain of 4 on the first line would leave the workers 0.25 ns, unless the gateways became cheaper.
+
+| all processes' ns | after | `8e607596` | the workers' medians | a gateway's µs a row |
+|---|---|---|---|---|
+| `borealis`, own PCs | 1.08, 1.31, 1.69 | 3.24, 3.21, 4.08 | 0.74, 2.47 | 21, 29 |
+| `borealis`, shared | 1.54, 1.55, 1.65 | 3.15, 2.88, 2.51 | 0.84, 1.98 | 27, 33 |
+| `diverse`, own PCs | 2.53, 2.45, 2.22 | 6.25, 6.27, 5.55 | 1.66, 5.08 | 26, 41 |
+
+**The guide's rooflines.** The product is 52 byte products for the 76% of variants that are dense, at 415 a nanosecond. Decoding and planes are about 90 vector operations for 16 dosages, shared by 30 scans.
+A listed person is one fetch of 4.5 ns, and a second read 90 multiplications for 16 people, in 2.4% of the rows. Only the first is more than an estimate.
 
 `bench/fresh_rows` then refitted 127,578 rows of `b0c1b148`, with no problem and a worst error of 3.5e-7.
 

@@ -165,3 +165,14 @@ These are five scans of 200,000 people on a busy machine with VNNI. The later ru
 
 We suspected that linear scans of floats had become slower than `8e60759`, since they now take the float64 projection. They are level with it, so we changed nothing. A lone one was not timed.
 At 40,000 people, the loss without site intercepts is still the gateways': 32 µs a row against 23, while the workers take 10.0 ns against 11.3.
+
+The last table has, for `c6c98be`, three alternating runs with 40,000 people and `--small-variants 4096`. **The weeks miss the target, a gain of 2.**
+
+| scans | median ns | before | gains |
+|---|---|---|---|
+| the week on `diverse`, own PCs | 15.2 | 24.1 | 1.55 to 1.65 |
+| the week on `borealis`, shared PCs | 12.1 | 13.9 | 1.13 to 1.29 |
+| five, with no option | 26.3 | 30.4 | 1.11 to 1.35 |
+| five without PCs | 16.4 | 17.7 | 0.89 to 1.22 |
+| five linear ones of floats | 9.0 | 9.3 | 0.87 to 1.10 |
+| five without site intercepts | 23.7 | 21.6 | 0.86 to 0.91, **slower** |
