@@ -33,3 +33,22 @@ scan's status would then be told to sign all the others.
 - `variants union` took the ID that most lists have. Three sites called a variant `5:101098771` and two gave its name, so `lookup` did not find that name. A name now outranks a position.
 - Loci and figures take a command for each scan, which prints all of its notices again: over 500 lines for this study.
 - On the page, eight notices pushed the plot to the bottom of the window. The approval shows twice among them.
+
+## Again, by the shorter manual
+
+After the manual had been halved, another newcomer installed the wheel and wrote six sites' settings by hand, for 30,000 people of the `diverse` preset
+and 1,542 variants. One site and the analyst went through Tinyproxy. The three ancestries were random labels, two of them at four sites each.
+
+| study of 90 scans | held | complete after one approval | refused as "not shared" |
+|---|---|---|---|
+| `--covar age,sex,PC1-PC9`, as in the worked example | 62 | 61 | 29 |
+| then `--covar age,sex --site-covar PC1-PC9` | 3 | 87 | 3 |
+
+The second study came after the first one's approval, so its few holds say nothing about a fresh consortium. Its refusals were of rare traits.
+All 87 scans gave loci, figures and exports that verified. A Cox scan ran, and `--stepwise` ran on it, on a linear scan and on two logistic ones without another approval.
+No row was compared with a pooled fit.
+
+The dry run foresaw none of the 29 refusals. The manual had lost its warning of that, and where `proxy` goes, so an appended line again fell into `[genotypes]`.
+It also said that an approver who has listed nothing signs every hold, whereas they are refused. `doctor` failed beside a coordinator that was still starting. The pages now say these things.
+
+Two nuisances remain. A corrected study that repeats its scans' names makes them ambiguous, even where the first scan was refused. And Python's `study.loci()` raises if any scan was refused.
