@@ -33,6 +33,8 @@ def cluster(tmp_path_factory):
         # One person lacks this covariate, so the sites hold a scan that would leave them out.
         table["lacked"] = table.PC1.mask((table.index == 0) & (index == 0))
         table["height/age"], table["unused"] = table.height / table.age, 1
+        # Only two sites have this trait, so the sites refuse its shared covariates.
+        table["scarce"] = table.PC2 if index < 2 else None
         write_phenotypes(site, table)
     with Cluster(data, folder / "state") as cluster:
         yield cluster
@@ -235,3 +237,25 @@ def test_a_study_is_checked_approved_and_exported(cluster, tmp_path):
     """
     Analyst(cluster, tmp_path).run("python", "-c", PRELUDE + textwrap.dedent(script))
     assert "INFO" in pd.read_csv(tmp_path / "out" / "held.tsv", sep="\t")
+
+
+def test_a_studys_loci_come_from_the_scans_that_it_exports(cluster, tmp_path):
+    rows = {"mixed": "scarce,scarce\nwhole,height\n", "none": "scarce,scarce\n"}
+    for name, text in rows.items():
+        (tmp_path / f"{name}.csv").write_text(f"name,pheno\n{text}")
+    script = """
+        import os, unittest
+        check = unittest.TestCase()
+        studies = {}
+        for name in "mixed", "none":
+            studies[name] = consortium.submit_study(f"{name}.csv", name=name, covar=["age", "sex"])
+            check.assertRaisesRegex(cofit.StudyNotComplete, "scarce is refused", studies[name].wait)
+        with check.assertWarnsRegex(cofit.CofitWarning, "scarce: it is refused"):
+            loci = studies["mixed"].loci()
+        check.assertRaisesRegex(cofit.CofitError, "scarce", studies["mixed"].export, "out")
+        exported = {name.split(".")[0] for name in os.listdir("out")}
+        assert set(loci.NAME) == exported == {"whole"}, (loci, exported)
+        assert loci.drop(columns="NAME").equals(studies["mixed"].scans()["whole"].loci())
+        check.assertRaisesRegex(cofit.StudyNotComplete, "scarce is refused", studies["none"].loci)
+    """
+    Analyst(cluster, tmp_path).run("python", "-c", PRELUDE + textwrap.dedent(script))

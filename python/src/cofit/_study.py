@@ -67,11 +67,22 @@ class Study:
         return list(reply["approved"])
 
     def loci(self, *, genes: StrPath | None = None, stepwise: bool = False) -> "pandas.DataFrame":
-        """Returns the rows of `Scan.loci` for each scan in turn, after a column `NAME`."""
+        """Returns the rows of `Scan.loci` for each complete scan in turn, after a column `NAME`.
+
+        A warning names each other scan. Raises `StudyNotComplete` if no scan is complete.
+        """
         import pandas
 
-        scans = self.scans().items()
-        tables = {name: scan.loci(genes=genes, stepwise=stepwise) for name, scan in scans}
+        tables, others = {}, {}
+        for name, status in self.status().items():
+            if status.state == "complete":
+                tables[name] = Scan(self._program, status.id).loci(genes=genes, stepwise=stepwise)
+            else:
+                others[name] = status
+        if not tables:
+            raise StudyNotComplete(others)
+        for name, status in others.items():
+            warn(f"{name}: it is {status.state}, so its loci are left out", stacklevel=2)
         return pandas.concat(tables, names=["NAME"]).reset_index("NAME").reset_index(drop=True)
 
     def export(
