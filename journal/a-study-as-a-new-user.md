@@ -51,4 +51,4 @@ No row was compared with a pooled fit.
 The dry run foresaw none of the 29 refusals. The manual had lost its warning of that, and where `proxy` goes, so an appended line again fell into `[genotypes]`.
 It also said that an approver who has listed nothing signs every hold, whereas they are refused. `doctor` failed beside a coordinator that was still starting. The pages now say these things.
 
-Two nuisances remain. A corrected study that repeats its scans' names makes them ambiguous, even where the first scan was refused. And Python's `study.loci()` raises if any scan was refused.
+Two nuisances remain. A corrected study that repeats its scans' names makes them ambiguous, even where the first scan was refused. And Python's `study.loci()` raised if any scan was refused, which [has since changed](studies.md#loci-of-a-study-that-is-not-complete).

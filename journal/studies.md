@@ -42,6 +42,43 @@ their own, in which they count for each other.
 An approver who was never shown the holds is refused. We briefly refused a site that had never listed its requests too. That made every site run two commands
 for holds that an approver had already read and signed, so its one command covers those again, and prints them.
 
+## A review of what one approval covers
+
+A reviewer who wrote none of it used the command line on six local sites of 300 or 1,200 people, under `standard`. Existing tests already
+cover an edited study file, another analyst's rows, forged request keys and a revoked approver of single scans, so those were read and not repeated.
+
+| tried | outcome |
+|---|---|
+| One person's trait, `--time` or `--entry` edited, two people's values swapped, or one person withdrawn. Each came before the approval and before the consent, for Cox, `--coding`, `--polygenic` and `--condition` | held again every time |
+| The coordinator and two gateways killed and started at the same two points | the approved scans ran |
+| A dry run shown, then other scans submitted under its name; another analyst's dry run of that name; the name in other capitals | nothing signed |
+| A near copy of an approved trait, submitted after the study ran | held |
+| A look-up's outlier approved, then the trait scanned with `--coding`, `--condition` or `--site-pcs` | runs on the same variant, as documented; a scan of all variants is held |
+| **A scan that differs in one person, admitted before the approval or before the consent** | **both run** |
+| **Rows of one study that differ in one person, and are held for the same harmless cause** | **all run** |
+| The analyst lists the holds, and an approver whose profile is in the same folder signs | signed unseen |
+| A site lists its requests before there are any, and consents later | covers all, as if it had never listed |
+
+**The leak.** Two sites lack a trait, so its scan is held: who is analysed is the same as everyone at nearly every site. The analyst then scans it
+with `--keep-if 'age<71'`, which drops one person at a third site. That differs from everyone at three sites, and passes. Once the first scan is approved,
+the two scans' allele counts differ by that person's genotype at 30 of 30 variants. `check_pairs` asks only whether the approval names the pair check,
+not for which column or against which scan. A column that is near another then skips the distance check too.
+
+A site that does not delegate is still asked, and the scan waits for it. But its request quotes only the hold that was approved. Under `strict` the
+distance check held the filtered scan. Rows of one study were not tried there.
+
+It was not fixed. A finding would have to name both columns of each failing pair, and the hold would have to list them all, including pairs with
+other held rows. Otherwise a study whose traits are lacking at different sites would need an approval for each row.
+
+The first Cox and `--polygenic` attempts showed nothing: one was never held, and the other was refused for having one chromosome. Both were repeated on other data.
+Not tried: edits after the last consent, a new freeze in between, and a revocation in the middle of `study approve`. From the source, Python's
+`Study.scans()` and `loci()` also count as a listing, although they show no hold.
+
+## Loci of a study that is not complete
+
+`study export` writes the complete scans and then fails. A function cannot both return a table and raise, so `Study.loci()` returns the complete
+scans' loci, and warns of each other scan by name. It raises only if none is complete.
+
 ## Look-ups
 
 The sites sign batches of 512 rows. Verifying 200 variants in 1,000 whole-genome scans would take 200,000 batches, at the 9 KB each of
