@@ -5,6 +5,9 @@
 //!
 //! The row needs no risk-set means of the covariates. By summation by parts, it is their product with each
 //! sample's expected events times its genotype, less the mean genotype of its risk sets.
+//!
+//! Each of the two passes does all of its work on one tile before the next, and meanwhile prefetches a later
+//! one, so that the arithmetic hides the wait for memory. `journal/cox.md` has the roofline.
 
 use std::array::from_fn;
 use std::borrow::Cow;
@@ -16,25 +19,36 @@ use cofit_regression::linalg::PackedTriangle;
 use cofit_regression::{CoxDesign, Evaluation, NewtonPoint};
 
 use super::CoxRows;
-use crate::simd::{Doubles, SimdVector, Vectorised, reals};
+use super::tiles::{TILE, Tiles};
+use crate::simd::{Doubles, SimdVector, Vectorised, prefetch, prefetch_address, reals, reals_mut};
 
 /// The number of float64 in a vector.
 pub(super) const LANES: usize = 8;
-/// The samples of one block, whose vectors stay in the first-level cache.
-const BLOCK: usize = 128;
-/// The columns whose sums are kept in registers together.
-const COLUMNS_AT_ONCE: usize = 4;
+/// The tiles whose products are summed before they join the totals, which limits rounding error.
+const BLOCK: usize = 32;
+/// How many tiles ahead memory is prefetched. Tuned for speed.
+const AHEAD: usize = 4;
 
 /// The memory of one vector.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, align(64))]
-pub(super) struct Lanes([f64; LANES]);
+struct Lanes([f64; LANES]);
+
+/// The memory that one thread's light rounds reuse.
+#[derive(Default)]
+pub(super) struct LightBuffers {
+    codes: Vec<[u16; LANES]>,
+    pairs: Vec<[Lanes; 2]>,
+}
+
+/// The residualised genotypes of a tile's samples, and then their relative hazards.
+type Terms<W> = [[W; TILE]; 2];
 
 /// Computes the sums of one to [`LANES`] variants.
 pub(super) struct LightRound<'a> {
     pub rows: &'a CoxRows,
     pub variants: &'a [(&'a NewtonPoint, &'a Dosages)],
-    pub vectors: &'a mut Vec<Lanes>,
+    pub vectors: &'a mut LightBuffers,
 }
 
 impl Vectorised for LightRound<'_> {
@@ -51,16 +65,16 @@ impl Vectorised for LightRound<'_> {
 impl LightRound<'_> {
     #[inline(always)]
     fn evaluate<W: Doubles>(self) -> Vec<Evaluation> {
-        let Self { rows, variants, vectors } = self;
-        let (samples, times) = (rows.columns[0].len(), rows.design.at_risk.len());
-        vectors.resize(vectors.len().max(2 * (samples + times + 1)), Lanes::zeroed());
-        let (genotypes, rest) = cast_slice_mut::<_, W>(vectors).split_at_mut(samples);
-        let (risks, rest) = rest.split_at_mut(samples);
-        let by_time = &mut rest.as_chunks_mut().0[..=times];
-        let mut pass = Pass { rows, genotypes, risks, by_time };
-        let at_events = pass.fill_risk_sets(&Points::new(variants, rows.columns.len()));
+        let Self { rows, variants, vectors: LightBuffers { codes, pairs } } = self;
+        let (samples, times) = (rows.tiles.tiles.len() * TILE, rows.design.at_risk.len());
+        pairs.resize(pairs.len().max(samples + times + 1), Zeroable::zeroed());
+        let (terms, by_time) = pairs[..=samples + times].split_at_mut(samples);
+        let (terms, by_time) = (cast_slice_mut(terms), cast_slice_mut(by_time));
+        let points = Points::new(variants, rows.columns.len(), codes);
+        let mut pass = Pass::<W> { rows, terms, by_time };
+        let at_events = pass.fill_risk_sets(&points);
         let growth = pass.accumulate_hazards();
-        let sums = pass.products();
+        let sums = pass.products(&points);
         let one = |lane: usize| {
             let of = |vector: W| reals(&[vector])[lane];
             let row = sums.iter().map(|sums| of(sums[1]));
@@ -77,19 +91,26 @@ impl LightRound<'_> {
 
 /// The variants' dosages and points, with one in each lane.
 struct Points<'a, W> {
-    /// A code for each sample of the store. A lane without codes has zeros.
-    codes: [Cow<'a, [u16]>; LANES],
+    /// The codes of each sample of the store. A lane without codes has zeros.
+    codes: &'a [[u16; LANES]],
     /// The lanes whose dosages are floats.
     floats: Vec<(usize, &'a [f64])>,
     unit: W,
     mean: W,
     beta: W,
-    /// The columns' factors in the genotype and in the predictor's change. They are empty if all are zero.
-    factors: [Vec<W>; 2],
+    /// Each column's factors in the genotype and in the predictor's change.
+    factors: Vec<[W; 2]>,
+    /// Whether those and β are all zero. The work that is then skipped would change no number.
+    is_at_null: bool,
 }
 
 impl<'a, W: Doubles> Points<'a, W> {
-    fn new(variants: &[(&NewtonPoint, &'a Dosages)], columns: usize) -> Self {
+    #[inline(always)]
+    fn new(
+        variants: &[(&NewtonPoint, &'a Dosages)],
+        columns: usize,
+        by_sample: &'a mut Vec<[u16; LANES]>,
+    ) -> Self {
         let variant = |lane: usize| variants[lane.min(variants.len() - 1)];
         let vector = |number: &dyn Fn(&NewtonPoint) -> f64| -> W {
             bytemuck::cast(Lanes(from_fn(|lane| number(variant(lane).0))))
@@ -111,57 +132,116 @@ impl<'a, W: Doubles> Points<'a, W> {
                 vec![0; values.len()].into()
             }
         });
-        let factors = |factor: &dyn Fn(&NewtonPoint, usize) -> f64| {
-            let all = Vec::from_iter((1..columns).map(|at| vector(&|point| factor(point, at))));
-            if reals(&all).iter().all(|&it| it == 0.0) { Vec::new() } else { all }
-        };
+        interleave(&codes, by_sample);
+        let factors = Vec::from_iter((1..columns).map(|at| {
+            [
+                vector(&|point| -point.genotype.projection_coefficients.get(at).unwrap_or(&0.0)),
+                vector(&|point| point.coefficients[at]),
+            ]
+        }));
+        let beta = vector(&|point| point.coefficients[columns]);
+        let is_zero = |vectors: &[W]| reals(vectors).iter().all(|&it| it == 0.0);
         Self {
-            codes,
+            codes: by_sample,
             floats,
             unit: bytemuck::cast(Lanes(units)),
             mean: vector(&|point| point.genotype.mean),
-            beta: vector(&|point| point.coefficients[columns]),
-            factors: [
-                factors(&|point, at| {
-                    -point.genotype.projection_coefficients.get(at).unwrap_or(&0.0)
-                }),
-                factors(&|point, at| point.coefficients[at]),
-            ],
+            beta,
+            is_at_null: is_zero(&[beta]) && is_zero(factors.as_flattened()),
+            factors,
         }
     }
 
-    /// Writes the dosages of the `samples`, with the mean for any that is missing.
+    /// Returns the dosages of the `samples`, with the mean for any that is missing.
     #[inline(always)]
-    fn decode(&self, samples: &[u32], dosages: &mut [W]) {
-        let mut by_sample = [[0; LANES]; BLOCK];
-        for (lane, codes) in self.codes.iter().enumerate() {
-            let codes = &codes[..];
-            for (row, &sample) in zip(&mut by_sample, samples) {
-                row[lane] = codes[sample as usize];
-            }
-        }
-        for (dosage, codes) in zip(&mut *dosages, &by_sample) {
-            let code = W::from_codes(codes);
-            let is_called = (code - W::of(MISSING.into())).abs().min(W::of(1.0));
+    fn decode(&self, samples: &[u32; TILE]) -> [W; TILE] {
+        let mut dosages = [W::zeroed(); TILE];
+        for (dosage, &sample) in zip(&mut dosages, samples) {
+            let code = W::from_codes(&self.codes[sample as usize]);
+            let is_called = (W::of(MISSING.into()) - code).min(W::of(1.0));
             *dosage = (code * self.unit).mul_add(is_called, self.mean - self.mean * is_called);
         }
+        if self.floats.is_empty() { dosages } else { self.with_floats(dosages, samples) }
+    }
+
+    /// Fills the lanes of floats. Inlined, this would keep all dosages out of the registers.
+    #[inline(never)]
+    fn with_floats(&self, mut dosages: [W; TILE], samples: &[u32; TILE]) -> [W; TILE] {
         for &(lane, values) in &self.floats {
             let mean = reals(&[self.mean])[lane];
-            for (dosage, &sample) in zip(cast_slice_mut::<W, [f64; LANES]>(dosages), samples) {
+            for (dosage, &sample) in zip(reals_mut(&mut dosages).chunks_mut(LANES), samples) {
                 let value = values[sample as usize];
                 dosage[lane] = if value.is_nan() { mean } else { value };
             }
         }
+        dosages
+    }
+
+    /// Returns the terms of the tile at `index`, and the sum of the predictor's changes at its events.
+    #[inline(always)]
+    fn terms(&self, tiles: &Tiles, index: usize) -> (Terms<W>, W) {
+        let (tile, mut at_events) = (&tiles.tiles[index], W::zeroed());
+        for &sample in &tiles.tiles.get(index + AHEAD).unwrap_or(tile).samples {
+            prefetch(self.codes, sample as usize);
+        }
+        let (mut genotypes, mut risks) = (self.decode(&tile.samples), [W::zeroed(); TILE]);
+        for at in 0..TILE {
+            genotypes[at] = genotypes[at].mul_add(W::of(tile.scales[at]), W::zeroed() - self.mean);
+        }
+        if self.is_at_null {
+            for (risk, &at_null) in zip(&mut risks, &tile.null_risks) {
+                *risk = W::of(at_null);
+            }
+            return ([genotypes, risks], at_events);
+        }
+        let mut changes = [W::zeroed(); TILE];
+        for (column, (factors, values)) in zip(&self.factors, tiles.values(index)).enumerate() {
+            prefetch(&tiles.values, (index + AHEAD) * tiles.width + column);
+            for at in 0..TILE {
+                genotypes[at] = factors[0].mul_add(W::of(values[at]), genotypes[at]);
+                changes[at] = factors[1].mul_add(W::of(values[at]), changes[at]);
+            }
+        }
+        for at in 0..TILE {
+            let change = genotypes[at].mul_add(self.beta, changes[at]);
+            at_events = change.mul_add(W::of(tile.outcome[at]), at_events);
+            risks[at] = change.exp().0 * W::of(tile.null_risks[at]);
+        }
+        ([genotypes, risks], at_events)
+    }
+}
+
+/// Writes each sample's codes side by side.
+#[inline(always)]
+fn interleave(codes: &[Cow<[u16]>; LANES], by_sample: &mut Vec<[u16; LANES]>) {
+    let count = codes[0].len();
+    by_sample.resize(count, [0; LANES]);
+    let lanes: [_; LANES] = from_fn(|lane| codes[lane][..count].as_chunks::<32>());
+    let (blocks, rest) = by_sample.as_chunks_mut::<32>();
+    for (index, block) in blocks.iter_mut().enumerate() {
+        let codes: [_; LANES] = from_fn(|lane| lanes[lane].0[index]);
+        for (sample, row) in block.iter_mut().enumerate() {
+            *row = from_fn(|lane| codes[lane][sample]);
+        }
+    }
+    for (sample, row) in rest.iter_mut().enumerate() {
+        *row = from_fn(|lane| lanes[lane].1[sample]);
+    }
+}
+
+/// Prefetches every cache line of `items[index]`, which may lie beyond their end.
+#[inline(always)]
+fn prefetch_whole<T>(items: &[T], index: usize) {
+    for line in 0..size_of::<T>().div_ceil(64) {
+        prefetch_address(items.as_ptr().wrapping_add(index).addr() + 64 * line);
     }
 }
 
 /// The vectors of one round.
 struct Pass<'a, W> {
     rows: &'a CoxRows,
-    /// Each sample's residualised genotype.
-    genotypes: &'a mut [W],
-    /// Each sample's relative hazard.
-    risks: &'a mut [W],
+    /// Each tile's terms. At the null fit they cost less to compute again than to keep.
+    terms: &'a mut [Terms<W>],
     /// At first, what the risk sets gain at each time, going back. Later, the cumulative hazard before each
     /// time. The second of each pair is weighted by the genotype.
     by_time: &'a mut [[W; 2]],
@@ -171,32 +251,22 @@ impl<W: Doubles> Pass<'_, W> {
     /// Computes every sample's genotype and risk. Returns the sum of the predictor's changes at the events.
     #[inline(always)]
     fn fill_risk_sets(&mut self, points: &Points<W>) -> W {
-        let (rows, mut at_events) = (self.rows, W::zeroed());
+        let (tiles, mut at_events) = (&self.rows.tiles, W::zeroed());
         self.by_time.fill([W::zeroed(); 2]);
-        let blocks = zip(self.genotypes.chunks_mut(BLOCK), self.risks.chunks_mut(BLOCK));
-        for ((genotypes, risks), start) in blocks.zip((0..).step_by(BLOCK)) {
-            points.decode(&rows.samples[start..], genotypes);
-            for (genotype, &scale) in zip(&mut *genotypes, &rows.scales[start..]) {
-                *genotype = *genotype * W::of(scale) - points.mean;
-            }
-            add_columns(genotypes, &points.factors[0], &rows.columns[1..], start);
-            for (change, &genotype) in zip(&mut *risks, &*genotypes) {
-                *change = genotype * points.beta;
-            }
-            add_columns(risks, &points.factors[1], &rows.columns[1..], start);
-            let mut in_block = W::zeroed();
-            let at_null = zip(&rows.outcome[start..], &rows.null_risks[start..]);
-            for (risk, (&event, &null_risk)) in zip(&mut *risks, at_null) {
-                in_block = risk.mul_add(W::of(event), in_block);
-                *risk = risk.exp().0 * W::of(null_risk);
-            }
-            at_events = at_events + in_block;
-            for ((&risk, &genotype), span) in
-                zip(&*risks, &*genotypes).zip(&rows.design.sets.spans[start..])
-            {
-                let (weighted, last) = (risk * genotype, &mut self.by_time[span.end as usize]);
+        for (index, tile) in tiles.tiles.iter().enumerate() {
+            prefetch_whole(&tiles.tiles, index + 2 * AHEAD);
+            let ([genotypes, risks], in_tile) = points.terms(tiles, index);
+            at_events = at_events + in_tile;
+            let kept = &mut self.terms[index];
+            for (at, &[start, end]) in tile.spans.iter().enumerate() {
+                let (risk, genotype) = (risks[at], genotypes[at]);
+                if !points.is_at_null {
+                    [kept[0][at], kept[1][at]] = [genotype, risk];
+                    kept.iter().for_each(|kept| prefetch(kept, 2 * TILE * AHEAD + at));
+                }
+                let (weighted, last) = (risk * genotype, &mut self.by_time[end as usize]);
                 *last = [last[0] + risk, last[1] + weighted];
-                let before = &mut self.by_time[span.start as usize];
+                let before = &mut self.by_time[start as usize];
                 *before = [before[0] - risk, before[1] - weighted];
             }
         }
@@ -240,36 +310,37 @@ impl<W: Doubles> Pass<'_, W> {
 
     /// Returns the score, and the information with the genotype, of each column and then of the genotype.
     #[inline(always)]
-    fn products(&self) -> Vec<[W; 2]> {
-        let (rows, zeros) = (self.rows, [W::zeroed(); 2]);
-        let (mut totals, mut block) = (vec![zeros; rows.columns.len() + 1], [zeros; BLOCK]);
-        let (of_genotype, of_columns) = totals[1..].split_last_mut().expect("there is a constant");
-        for (spans, start) in rows.design.sets.spans.chunks(BLOCK).zip((0..).step_by(BLOCK)) {
-            let (weights, mut sums) = (&mut block[..spans.len()], zeros);
-            let samples =
-                zip(&self.risks[start..], &self.genotypes[start..]).zip(&rows.outcome[start..]);
-            for ((pair, span), ((&risk, &genotype), &event)) in
-                zip(&mut *weights, spans).zip(samples)
-            {
-                let (last, before) =
-                    (self.by_time[span.end as usize], self.by_time[span.start as usize]);
-                let (hazard, weighted) = (last[0] - before[0], last[1] - before[1]);
-                *pair = [W::of(event) - risk * hazard, risk * (genotype * hazard - weighted)];
-                add_pair(&mut sums, genotype, *pair);
+    fn products(&self, points: &Points<W>) -> Vec<[W; 2]> {
+        let (tiles, zeros) = (&self.rows.tiles, [W::zeroed(); 2]);
+        let (mut totals, mut block) = (vec![zeros; tiles.width + 2], vec![zeros; tiles.width + 1]);
+        for (index, tile) in tiles.tiles.iter().enumerate() {
+            prefetch_whole(&tiles.tiles, index + 2 * AHEAD);
+            let [genotypes, risks] = if points.is_at_null {
+                &points.terms(tiles, index).0
+            } else {
+                prefetch_whole(self.terms, index + AHEAD);
+                &self.terms[index]
+            };
+            let (mut weights, mut sums) = ([zeros; TILE], block[tiles.width]);
+            for (at, &[start, end]) in tile.spans.iter().enumerate() {
+                let (last, before) = (self.by_time[end as usize], self.by_time[start as usize]);
+                let (hazard, less) = (last[0] - before[0], before[1] - last[1]);
+                let residual = W::of(tile.outcome[at]) - risks[at] * hazard;
+                weights[at] = [residual, risks[at] * genotypes[at].mul_add(hazard, less)];
+                add_pair(&mut sums, genotypes[at], weights[at]);
             }
-            add_pair(of_genotype, W::of(1.0), sums);
-            let groups = rows.columns[1..].chunks(COLUMNS_AT_ONCE);
-            for (group, totals) in groups.zip(of_columns.chunks_mut(COLUMNS_AT_ONCE)) {
-                let columns: [_; COLUMNS_AT_ONCE] =
-                    from_fn(|at| &group[at.min(group.len() - 1)][start..][..weights.len()]);
-                let mut sums = [zeros; COLUMNS_AT_ONCE];
-                for (sample, &pair) in weights.iter().enumerate() {
-                    for (sums, column) in zip(&mut sums, &columns) {
-                        add_pair(sums, W::of(column[sample]), pair);
-                    }
+            block[tiles.width] = sums;
+            for (column, (kept, values)) in zip(&mut block, tiles.values(index)).enumerate() {
+                prefetch(&tiles.values, (index + AHEAD) * tiles.width + column);
+                let mut sums = *kept;
+                for at in 0..TILE {
+                    add_pair(&mut sums, W::of(values[at]), weights[at]);
                 }
-                for (totals, sums) in zip(totals, sums) {
-                    add_pair(totals, W::of(1.0), sums);
+                *kept = sums;
+            }
+            if (tiles.tiles.len() - 1 - index).is_multiple_of(BLOCK) {
+                for (total, sums) in zip(&mut totals[1..], &mut block) {
+                    add_pair(total, W::of(1.0), std::mem::replace(sums, zeros));
                 }
             }
         }
@@ -280,20 +351,4 @@ impl<W: Doubles> Pass<'_, W> {
 #[inline(always)]
 fn add_pair<W: Doubles>(sums: &mut [W; 2], factor: W, pair: [W; 2]) {
     *sums = [pair[0].mul_add(factor, sums[0]), pair[1].mul_add(factor, sums[1])];
-}
-
-/// Adds each column's block at `start`, times its factor, to `target`.
-#[inline(always)]
-fn add_columns<W: Doubles>(target: &mut [W], factors: &[W], columns: &[Vec<f64>], start: usize) {
-    for (target, start) in
-        target.as_chunks_mut::<LANES>().0.iter_mut().zip((start..).step_by(LANES))
-    {
-        let mut sums = *target;
-        for (&factor, column) in zip(factors, columns) {
-            for (sum, &value) in zip(&mut sums, &column[start..start + LANES]) {
-                *sum = factor.mul_add(W::of(value), *sum);
-            }
-        }
-        *target = sums;
-    }
 }

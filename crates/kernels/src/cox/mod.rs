@@ -3,12 +3,14 @@
 mod light;
 #[cfg(test)]
 mod tests;
+mod tiles;
 
 use cofit_genotypes::{Dosages, SimdLevel};
 use cofit_regression::linalg::{PackedTriangle, add_scaled};
 use cofit_regression::{CoxDesign, Design, Evaluation, NewtonPoint, Partials, Work};
 
-use self::light::{LANES, Lanes, LightRound};
+use self::light::{LANES, LightBuffers, LightRound};
+use self::tiles::Tiles;
 use crate::simd::dispatch;
 use crate::{ChunkTask, KernelError};
 
@@ -17,13 +19,12 @@ pub(crate) struct CoxRows {
     design: CoxDesign,
     /// The index in the store.
     samples: Vec<u32>,
-    /// The design's columns, padded with zeros to a multiple of [`LANES`].
     columns: Vec<Vec<f64>>,
     outcome: Vec<f64>,
     /// The factor of the dosage: a half for a hemizygous male, and otherwise one.
     scales: Vec<f64>,
-    /// The relative hazard at the null fit.
-    null_risks: Vec<f64>,
+    /// The same samples, for light rounds.
+    tiles: Tiles,
     /// The information on the columns at the null fit.
     null_information: PackedTriangle,
 }
@@ -32,7 +33,7 @@ pub(crate) struct CoxRows {
 #[derive(Default)]
 pub(crate) struct CoxBuffers {
     decoded: [Dosages; LANES],
-    vectors: Vec<Lanes>,
+    vectors: LightBuffers,
 }
 
 impl CoxRows {
@@ -56,13 +57,15 @@ impl CoxRows {
         halved: Option<&[f64]>,
     ) -> Self {
         let (count, no_changes) = (outcome.len(), vec![0.0; columns.len()]);
-        let padding = vec![0.0; count.next_multiple_of(LANES) - count];
+        let samples = Vec::from_iter((0..).zip(analysed).filter_map(|(at, is)| is.then_some(at)));
+        let scales =
+            Vec::from_iter((0..count).map(|at| halved.map_or(1.0, |is| 1.0 - 0.5 * is[at])));
         Self {
-            samples: (0..).zip(analysed).filter_map(|(index, is)| is.then_some(index)).collect(),
-            columns: columns.iter().map(|column| [&column[..], &padding].concat()).collect(),
+            tiles: Tiles::new(&design, &samples, outcome, &scales, columns),
+            samples,
+            columns: columns.into(),
             outcome: outcome.into(),
-            scales: (0..count).map(|at| halved.map_or(1.0, |is| 1.0 - 0.5 * is[at])).collect(),
-            null_risks: design.predictor.iter().copied().map(libm::exp).collect(),
+            scales,
             null_information: design.evaluate(columns, outcome, &no_changes).information,
             design,
         }
@@ -70,7 +73,7 @@ impl CoxRows {
 
     /// Returns roughly how much memory the design takes.
     pub(crate) fn memory_bytes(&self) -> usize {
-        self.samples.len() * (self.columns.len() + 6) * size_of::<f64>()
+        self.samples.len() * (2 * self.columns.len() + 8) * size_of::<f64>()
     }
 
     /// Computes all sums from their definitions. `columns` is a copy of the design's.

@@ -66,7 +66,7 @@ fn numbers(sums: &Evaluation) -> Vec<f64> {
 
 fn light(level: SimdLevel, rows: &CoxRows, variants: &[(NewtonPoint, Dosages)]) -> Vec<Vec<f64>> {
     let variants = &Vec::from_iter(variants.iter().map(|(point, dosages)| (point, dosages)));
-    let round = LightRound { rows, variants, vectors: &mut Vec::new() };
+    let round = LightRound { rows, variants, vectors: &mut LightBuffers::default() };
     dispatch(level, round).iter().map(numbers).collect()
 }
 
