@@ -15,6 +15,7 @@ from threadpoolctl import threadpool_limits
 from .browser import Browser, login_link
 from .cluster import Cluster, Failed
 from .cohorts import declare, write_sexes
+from .survival import PooledCox, at_risk
 
 # The first region is two loci whose flanks overlap.
 REGIONS = [snps(20) + snps(10, first=1_800_000), snps(20, "2")]
@@ -55,6 +56,10 @@ def draw(folder):
     study.table["on_x"] = (score + study.normal()).round(4)
     study.table["lone"] = (0.5 * dosages[UNLINKED[30]] + study.normal()).round(4)
     study.table["lone_ill"] = (study.table.lone > 0.5) * 1
+    risk = 0.5 * dosages[REGIONS[1][3]] + 0.4 * dosages[REGIONS[1][16]]
+    wait, follow_up = random.exponential(20 * np.exp(-risk)), random.integers(2, 6, shape[1])
+    study.table["age_out"] = np.ceil(np.minimum(wait, follow_up))
+    study.table["chd"] = (wait < follow_up) * 1
     return study
 
 
@@ -77,7 +82,19 @@ def stepwise(cluster, scan, folder):
     return pd.read_csv(folder / "signals.tsv", sep="\t", dtype=str), done.stderr
 
 
+def pooled_cox_scan(study, region, given):
+    table, rows = at_risk(study.table.assign(site=study.home), None), {}
+    pooled = PooledCox(table, np.column_stack([table.age, *(study.dosages[v] for v in given)]))
+    for place, variant in enumerate(region):
+        if variant not in given:
+            *_, se, chisq = pooled.fit(study.dosages[variant])
+            rows[place] = {"chisq": chisq, "p": stats.chi2.sf(chisq, 1), "variance": se**2}
+    return pd.DataFrame(rows).T
+
+
 def pooled_scan(study, trait, region, given):
+    if trait == "chd":
+        return pooled_cox_scan(study, region, given)
     model = sm.Logit if trait == "ill" else sm.OLS
     y = study.table[trait].to_numpy()
     x = np.column_stack([np.ones(len(y)), study.table.age, *(study.dosages[v] for v in given)])
@@ -135,6 +152,15 @@ def test_signals_and_sets_are_those_of_the_pooled_fits(cluster, tmp_path, trait)
     before = count_scans()
     assert stepwise(cluster, scan, tmp_path)[0].equals(table)
     assert count_scans() == before
+
+
+def test_the_signals_of_a_cox_scan_are_those_of_the_pooled_cox_fits(cluster, tmp_path):
+    scan = cluster.submit("--model", "cox", "--pheno", "chd", "--time", "age_out", "--covar", "age")
+    cluster.wait(scan)
+    with threadpool_limits(1):
+        expected = list(pooled_signals(cluster.study, "chd", REGIONS[1]))
+    assert len(expected) == 2 and any(len(members) > 1 for _, members, _ in expected)
+    assert_same_signals(stepwise(cluster, scan, tmp_path)[0], expected)
 
 
 @pytest.mark.parametrize("male_scale", [1, 0.5])

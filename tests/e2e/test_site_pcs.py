@@ -14,6 +14,7 @@ from scipy.stats import norm, rankdata
 
 from .cluster import Cluster, synth, until
 from .cohorts import plink2, write_phenotypes, write_vcf
+from .survival import PooledCox, at_risk
 from .test_python import Analyst
 
 # The first site has more people than variants. Site e has a duplicate, whom its third PC marks.
@@ -41,6 +42,7 @@ def draw_site(site, frequencies, rng):
     liability = 2 * shares[:, 0] + 0.3 * age + noise
     table = pd.DataFrame({"IID": [f"{site}{person}" for person in range(SIZES[site])]})
     table["height"] = np.where(table.index % 50 == 9, np.nan, 170 + 5 * liability).round(3)
+    table["age_out"] = 1 + table.index % 4 + (liability > 1.4)
     return table.assign(disease=1 * (liability > 1.4), age=(55 + 8 * age).round(2)), dosages
 
 
@@ -103,6 +105,19 @@ def assert_equal_to_plink2s(found, ids, dosages, folder):
 def test_the_components_equal_plink2s(cluster, site, tmp_path):
     table, dosages = cluster.sites[site]
     assert_equal_to_plink2s(cluster.pcs[site], table.IID, dosages, tmp_path)
+
+
+def test_a_cox_scan_is_exact_given_the_components(cluster):
+    words = "--model cox --pheno disease --time age_out --region 1:8000-20000".split()
+    rows = pd.read_csv(cluster.scan(*words, *MODEL), sep="\t")
+    tables = [table.assign(site=site) for site, (table, _) in cluster.sites.items()]
+    table = at_risk(pd.concat(tables, ignore_index=True).rename(columns={"disease": "chd"}), None)
+    pcs = block_diag(*(it[:, :2] for it in cluster.pcs.values()))[table.index]
+    pooled = PooledCox(table, np.c_[table.age, pcs])
+    dosages = np.vstack([it for _, it in cluster.sites.values()])[table.index, 7:20]
+    for row, genotype in zip(rows.itertuples(), dosages.T, strict=True):
+        assert row.N == len(table) < sum(SIZES.values())
+        assert (row.BETA, row.SE) == pytest.approx(pooled.fit(genotype)[1:3], abs=1e-6)
 
 
 @pytest.mark.parametrize("name", ["height", "disease", "ranks"])

@@ -11,7 +11,7 @@ const COLUMNS: usize = 7;
 /// Returns a design with ties, delayed entry, halved dosages and people who are not analysed.
 fn rows(rng: &mut Rng) -> CoxRows {
     let mut draw = |end: u8| Vec::from_iter((0..SAMPLES).map(|_| f64::from(rng.u8(..end))));
-    let [exit, entry] = [60, 20].map(|end| Covariate { name: String::new(), values: draw(end) });
+    let [exit, entry] = [250, 150].map(|end| Covariate { name: String::new(), values: draw(end) });
     let (outcome, males, mut analysed) = (draw(2), draw(2), vec![true; SAMPLES]);
     RiskSets::keep_those_at_risk(&mut analysed, &outcome, &exit, Some(&entry));
     let mut data = Columns { analysed, outcome, ..Columns::default() };
@@ -74,6 +74,8 @@ fn light(level: SimdLevel, rows: &CoxRows, variants: &[(NewtonPoint, Dosages)]) 
 fn a_light_round_has_the_sums_of_a_full_one() {
     let rng = &mut Rng::with_seed(1);
     let (rows, variants) = (rows(rng), variants(rng));
+    assert!(!rows.tiles.tiles.is_sorted_by_key(|tile| tile.samples[0]));
+    assert!(!rows.samples.len().is_multiple_of(tiles::TILE));
     for ((point, dosages), light) in variants.iter().zip(light(SimdLevel::Avx512, &rows, &variants))
     {
         let full = numbers(&rows.full_round(&mut rows.columns.clone(), point, dosages));
