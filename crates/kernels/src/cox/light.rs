@@ -1,6 +1,6 @@
 //! The light round of Cox regression: the loss, the score and the genotype's row of the information.
 //!
-//! Each lane of a vector is one variant, so eight variants share every read of a covariate, and adding a
+//! Each lane of a vector is one variant, so its variants share every read of a covariate, and adding a
 //! sample to its risk sets takes one operation for all of them. No lane depends on another.
 //!
 //! The row needs no risk-set means of the covariates. By summation by parts, it is their product with each
@@ -20,7 +20,9 @@ use cofit_regression::{CoxDesign, Evaluation, NewtonPoint};
 
 use super::CoxRows;
 use super::tiles::{TILE, Tiles};
-use crate::simd::{Doubles, SimdVector, Vectorised, prefetch, prefetch_address, reals, reals_mut};
+use crate::simd::{
+    Doubles, Pair, SimdVector, Vectorised, prefetch, prefetch_address, reals, reals_mut,
+};
 
 /// The number of float64 in a vector.
 pub(super) const LANES: usize = 8;
@@ -37,7 +39,7 @@ struct Lanes([f64; LANES]);
 /// The memory that one thread's light rounds reuse.
 #[derive(Default)]
 pub(super) struct LightBuffers {
-    codes: Vec<[u16; LANES]>,
+    codes: Vec<u16>,
     pairs: Vec<[Lanes; 2]>,
 }
 
@@ -55,25 +57,36 @@ impl Vectorised for LightRound<'_> {
     type Output = Vec<Evaluation>;
 
     fn run<V: SimdVector<Real = f32>>(self) -> Vec<Evaluation> {
-        V::enabled(
-            #[inline(always)]
-            || self.evaluate::<V::Wide>(),
-        )
+        type Register<V> = <<V as SimdVector>::Part as SimdVector>::Wide;
+        let Self { rows, variants, vectors } = self;
+        let some = |variants| {
+            let round = LightRound { rows, variants, vectors: &mut *vectors };
+            V::enabled(
+                #[inline(always)]
+                || match Register::<V>::COUNT {
+                    4 => round.evaluate::<Register<V>, 4>(),
+                    _ => round.evaluate::<Register<V>, LANES>(),
+                },
+            )
+        };
+        variants.chunks(Register::<V>::COUNT).flat_map(some).collect()
     }
 }
 
 impl LightRound<'_> {
+    /// Takes at most as many variants as one register has lanes, which is `N`.
     #[inline(always)]
-    fn evaluate<W: Doubles>(self) -> Vec<Evaluation> {
+    fn evaluate<W: Doubles, const N: usize>(self) -> Vec<Evaluation> {
         let Self { rows, variants, vectors: LightBuffers { codes, pairs } } = self;
         let (samples, times) = (rows.tiles.tiles.len() * TILE, rows.design.at_risk.len());
         pairs.resize(pairs.len().max(samples + times + 1), Zeroable::zeroed());
-        let (terms, by_time) = pairs[..=samples + times].split_at_mut(samples);
-        let (terms, by_time) = (cast_slice_mut(terms), cast_slice_mut(by_time));
-        let points = Points::new(variants, rows.columns.len(), codes);
+        let (terms, by_time) =
+            cast_slice_mut::<_, [W; 2]>(pairs)[..=samples + times].split_at_mut(samples);
+        let terms = cast_slice_mut(terms);
+        let points = Points::<W, N>::new(variants, rows.columns.len(), codes);
         let mut pass = Pass::<W> { rows, terms, by_time };
         let at_events = pass.fill_risk_sets(&points);
-        let growth = pass.accumulate_hazards();
+        let growth = pass.accumulate_hazards::<N>();
         let sums = pass.products(&points);
         let one = |lane: usize| {
             let of = |vector: W| reals(&[vector])[lane];
@@ -90,9 +103,9 @@ impl LightRound<'_> {
 }
 
 /// The variants' dosages and points, with one in each lane.
-struct Points<'a, W> {
+struct Points<'a, W, const N: usize> {
     /// The codes of each sample of the store. A lane without codes has zeros.
-    codes: &'a [[u16; LANES]],
+    codes: &'a [[u16; N]],
     /// The lanes whose dosages are floats.
     floats: Vec<(usize, &'a [f64])>,
     unit: W,
@@ -104,19 +117,19 @@ struct Points<'a, W> {
     is_at_null: bool,
 }
 
-impl<'a, W: Doubles> Points<'a, W> {
+impl<'a, W: Doubles, const N: usize> Points<'a, W, N> {
     #[inline(always)]
     fn new(
         variants: &[(&NewtonPoint, &'a Dosages)],
         columns: usize,
-        by_sample: &'a mut Vec<[u16; LANES]>,
+        by_sample: &'a mut Vec<u16>,
     ) -> Self {
         let variant = |lane: usize| variants[lane.min(variants.len() - 1)];
         let vector = |number: &dyn Fn(&NewtonPoint) -> f64| -> W {
-            bytemuck::cast(Lanes(from_fn(|lane| number(variant(lane).0))))
+            from_lanes::<W, N>(from_fn(|lane| number(variant(lane).0)))
         };
-        let (mut floats, mut units) = (Vec::new(), [0.0; LANES]);
-        let codes = from_fn(|lane| match variant(lane).1 {
+        let (mut floats, mut units) = (Vec::new(), [0.0; N]);
+        let codes: [_; N] = from_fn(|lane| match variant(lane).1 {
             Dosages::Dense { codes, denominator } => {
                 units[lane] = f64::from(*denominator).recip();
                 Cow::from(&codes[..])
@@ -132,6 +145,8 @@ impl<'a, W: Doubles> Points<'a, W> {
                 vec![0; values.len()].into()
             }
         });
+        by_sample.resize(N * codes[0].len(), 0);
+        let by_sample = by_sample.as_chunks_mut().0;
         interleave(&codes, by_sample);
         let factors = Vec::from_iter((1..columns).map(|at| {
             [
@@ -144,7 +159,7 @@ impl<'a, W: Doubles> Points<'a, W> {
         Self {
             codes: by_sample,
             floats,
-            unit: bytemuck::cast(Lanes(units)),
+            unit: from_lanes(units),
             mean: vector(&|point| point.genotype.mean),
             beta,
             is_at_null: is_zero(&[beta]) && is_zero(factors.as_flattened()),
@@ -169,7 +184,7 @@ impl<'a, W: Doubles> Points<'a, W> {
     fn with_floats(&self, mut dosages: [W; TILE], samples: &[u32; TILE]) -> [W; TILE] {
         for &(lane, values) in &self.floats {
             let mean = reals(&[self.mean])[lane];
-            for (dosage, &sample) in zip(reals_mut(&mut dosages).chunks_mut(LANES), samples) {
+            for (dosage, &sample) in zip(reals_mut(&mut dosages).chunks_mut(N), samples) {
                 let value = values[sample as usize];
                 dosage[lane] = if value.is_nan() { mean } else { value };
             }
@@ -185,8 +200,8 @@ impl<'a, W: Doubles> Points<'a, W> {
             prefetch(self.codes, sample as usize);
         }
         let (mut genotypes, mut risks) = (self.decode(&tile.samples), [W::zeroed(); TILE]);
-        for at in 0..TILE {
-            genotypes[at] = genotypes[at].mul_add(W::of(tile.scales[at]), W::zeroed() - self.mean);
+        for (genotype, &scale) in zip(&mut genotypes, &tile.scales) {
+            *genotype = genotype.mul_add(W::of(scale), W::zeroed() - self.mean);
         }
         if self.is_at_null {
             for (risk, &at_null) in zip(&mut risks, &tile.null_risks) {
@@ -195,31 +210,44 @@ impl<'a, W: Doubles> Points<'a, W> {
             return ([genotypes, risks], at_events);
         }
         let mut changes = [W::zeroed(); TILE];
-        for (column, (factors, values)) in zip(&self.factors, tiles.values(index)).enumerate() {
-            prefetch(&tiles.values, (index + AHEAD) * tiles.width + column);
-            for at in 0..TILE {
-                genotypes[at] = factors[0].mul_add(W::of(values[at]), genotypes[at]);
-                changes[at] = factors[1].mul_add(W::of(values[at]), changes[at]);
+        // Half as many lanes come with half as many registers, so `N` samples fit them.
+        for part in 0..TILE / N {
+            for (column, (factors, values)) in zip(&self.factors, tiles.values(index)).enumerate() {
+                prefetch(&tiles.values, (index + AHEAD) * tiles.width + column);
+                for at in (0..N).map(|at| part * N + at) {
+                    genotypes[at] = factors[0].mul_add(W::of(values[at]), genotypes[at]);
+                    changes[at] = factors[1].mul_add(W::of(values[at]), changes[at]);
+                }
             }
         }
         for at in 0..TILE {
-            let change = genotypes[at].mul_add(self.beta, changes[at]);
-            at_events = change.mul_add(W::of(tile.outcome[at]), at_events);
-            risks[at] = change.exp().0 * W::of(tile.null_risks[at]);
+            changes[at] = genotypes[at].mul_add(self.beta, changes[at]);
+            at_events = changes[at].mul_add(W::of(tile.outcome[at]), at_events);
+        }
+        // Four exponentials at a time hide the latency of each other's polynomials.
+        for four in cast_slice_mut::<_, Pair<Pair<W>>>(&mut changes) {
+            *four = four.exp().0;
+        }
+        for at in 0..TILE {
+            risks[at] = changes[at] * W::of(tile.null_risks[at]);
         }
         ([genotypes, risks], at_events)
     }
 }
 
+#[inline(always)]
+fn from_lanes<W: Doubles, const N: usize>(lanes: [f64; N]) -> W {
+    bytemuck::pod_read_unaligned(bytemuck::cast_slice(&lanes))
+}
+
 /// Writes each sample's codes side by side.
 #[inline(always)]
-fn interleave(codes: &[Cow<[u16]>; LANES], by_sample: &mut Vec<[u16; LANES]>) {
-    let count = codes[0].len();
-    by_sample.resize(count, [0; LANES]);
-    let lanes: [_; LANES] = from_fn(|lane| codes[lane][..count].as_chunks::<32>());
+fn interleave<const N: usize>(codes: &[Cow<[u16]>; N], by_sample: &mut [[u16; N]]) {
+    let count = by_sample.len();
+    let lanes: [_; N] = from_fn(|lane| codes[lane][..count].as_chunks::<32>());
     let (blocks, rest) = by_sample.as_chunks_mut::<32>();
     for (index, block) in blocks.iter_mut().enumerate() {
-        let codes: [_; LANES] = from_fn(|lane| lanes[lane].0[index]);
+        let codes: [_; N] = from_fn(|lane| lanes[lane].0[index]);
         for (sample, row) in block.iter_mut().enumerate() {
             *row = from_fn(|lane| codes[lane][sample]);
         }
@@ -250,7 +278,7 @@ struct Pass<'a, W> {
 impl<W: Doubles> Pass<'_, W> {
     /// Computes every sample's genotype and risk. Returns the sum of the predictor's changes at the events.
     #[inline(always)]
-    fn fill_risk_sets(&mut self, points: &Points<W>) -> W {
+    fn fill_risk_sets<const N: usize>(&mut self, points: &Points<W, N>) -> W {
         let (tiles, mut at_events) = (&self.rows.tiles, W::zeroed());
         self.by_time.fill([W::zeroed(); 2]);
         for (index, tile) in tiles.tiles.iter().enumerate() {
@@ -276,7 +304,7 @@ impl<W: Doubles> Pass<'_, W> {
     /// Turns the risk sets into cumulative hazards. Returns the sum, over the events, of the logarithm of
     /// their risk set's growth since the null fit, or NaN if too many digits were lost.
     #[inline(always)]
-    fn accumulate_hazards(&mut self) -> [f64; LANES] {
+    fn accumulate_hazards<const N: usize>(&mut self) -> [f64; N] {
         let CoxDesign { sets, at_risk, .. } = &self.rows.design;
         let [mut sum, mut weighted, mut largest, mut exponent] = [W::zeroed(); 4];
         let [mut product, mut margin] = [W::of(1.0); 2];
@@ -300,8 +328,8 @@ impl<W: Doubles> Pass<'_, W> {
             before = [before[0] + pair[0], before[1] + pair[1]];
             *pair = before;
         }
-        let [product, exponent, margin]: [[f64; LANES]; 3] =
-            bytemuck::cast([product, exponent, margin]);
+        let last = [[product], [exponent], [margin]];
+        let [product, exponent, margin] = last.each_ref().map(|vector| reals(vector));
         from_fn(|lane| match margin[lane] > 0.0 {
             true => libm::log(product[lane]) + exponent[lane] * std::f64::consts::LN_2,
             false => f64::NAN,
@@ -310,7 +338,7 @@ impl<W: Doubles> Pass<'_, W> {
 
     /// Returns the score, and the information with the genotype, of each column and then of the genotype.
     #[inline(always)]
-    fn products(&self, points: &Points<W>) -> Vec<[W; 2]> {
+    fn products<const N: usize>(&self, points: &Points<W, N>) -> Vec<[W; 2]> {
         let (tiles, zeros) = (&self.rows.tiles, [W::zeroed(); 2]);
         let (mut totals, mut block) = (vec![zeros; tiles.width + 2], vec![zeros; tiles.width + 1]);
         for (index, tile) in tiles.tiles.iter().enumerate() {

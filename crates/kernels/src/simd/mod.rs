@@ -8,7 +8,6 @@
 //! All of the crate's unsafe code is under this module. Its safety rests on one rule: the x86
 //! vector types are private here, and only [`dispatch`] names them, after it has checked the CPU.
 
-#[cfg(target_arch = "x86_64")]
 mod pair;
 mod portable;
 pub(crate) mod register;
@@ -19,6 +18,8 @@ use std::ops::{Add, Div, Mul, Sub};
 
 use bytemuck::{Pod, Zeroable};
 use cofit_genotypes::SimdLevel;
+
+pub(crate) use self::pair::Pair;
 
 /// The type of one lane: `f32` or `f64`.
 pub(crate) trait Real: Pod + PartialOrd {
@@ -289,7 +290,7 @@ pub(crate) fn dispatch<W: Vectorised>(level: SimdLevel, work: W) -> W::Output {
         #[cfg(target_arch = "x86_64")]
         SimdLevel::Avx512 => work.run::<x86::F32x16>(),
         #[cfg(target_arch = "x86_64")]
-        SimdLevel::Avx2 => work.run::<pair::Pair<x86::F32x8>>(),
+        SimdLevel::Avx2 => work.run::<Pair<x86::F32x8>>(),
         _ => work.run::<portable::F32x16>(),
     }
 }

@@ -9,7 +9,7 @@ use super::{Doubles, HalfLine, SimdVector};
 /// A vector with twice the lanes of `V`.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(transparent)]
-pub(super) struct Pair<V>([V; 2]);
+pub(crate) struct Pair<V>([V; 2]);
 
 /// Defines methods that apply the method of the same name to each half.
 macro_rules! by_halves {
