@@ -30,6 +30,29 @@ The light kernel took 70% of the workers' time, with no loop above a fifth of th
 
 Whether a site's own coefficients have settled is a vote. A total of their steps would be one site's own number if only that site had the covariate.
 
+## Tiles
+
+With 11 covariates, a light round takes about 90 vector operations for each person: 44 for the covariates, 22 for the exponential, and the rest for decoding and the risk sets.
+At two a cycle and 3.5 GHz, one round of every variant is 2.5 core-hours with AVX-512 and 5 with AVX2. So a fit of four rounds leaves AVX2 almost nothing for the rest of the scan.
+
+The first kernel ran each step as its own loop over 128 people, and its hottest loops were those that touch memory first. Now all steps run on eight people at a time, from one prefetched stream.
+People are ordered so that their risk sets stay in cache, and the first round skips the exponential and stores nothing. These parts were not timed apart.
+
+The table has core-hours at 10% / 0.2% events. They are single runs of `bench/cox.py --people 177000 --sites 4 --variants 2000` on an overloaded EPYC, multiplied by 620 / 177.
+
+| kernel | AVX-512 | `COFIT_SIMD=avx2` |
+|---|---|---|
+| the first | 31 / 58, and 39 / 64 | 42 / 72 |
+| tiles, computing each hazard again in the second pass | 17 / 31 | |
+| tiles, keeping the hazards | 16 / 25, and 15 / 28 | 27 / 51, and 35 / 49 |
+| one register of variants, and four exponentials interleaved | 14 / 23 | 23 / 42 |
+
+The second row is the third with `Points::terms` called in both passes, as it still is at the null fit.
+It was a wrong guess that a gain here would hold elsewhere. On a quiet Zen 3, which has only AVX2, three alternating runs at 620,000 people and 14 sites gave 35.1 to 38.8 / 60.6 to 64.1 for the first row,
+and 33.0 to 34.8 / 54.6 to 63.5 for the third. Its tile needs 32 registers there, which led to the fourth row. That row has not been timed on the Zen 3.
+
+The number of rounds is unchanged. At 0.2%, the few slow fits of each task also leave most lanes empty for many rounds.
+
 ## Accuracy
 
 The cohort of `tests/e2e/test_cox.py` was also fitted by `coxph` of survival 3.8.12, with ties, delayed entry, a site covariate, and the penalty as one more stratum of two half events.
