@@ -119,7 +119,12 @@ def test_a_small_site_whose_only_event_has_its_largest_covariate_is_fitted(start
 @known_issue("a Cox scan starts from the event's logistic fit")
 def test_a_site_where_everybody_has_the_event_is_analysed(start, study):
     study.table.loc[study.at("e"), "chd"] = 1
-    require(set(scan(start(study.write()), *COX).SITES) == {"a,b,c,d,e"}, "site e is left out")
+    cluster = start(study.write())
+    status = outcome(cluster, *COX)
+    is_analysed = set(pd.read_csv(cluster.results(status["id"]), sep="\t").SITES) == {"a,b,c,d,e"}
+    told = [it for it in status["notices"] if "site e" in it and "the other sites alone" in it]
+    assert is_analysed or told, status
+    require(is_analysed, "site e is left out")
 
 
 @known_issue("people who leave before their site's first event are not analysed")

@@ -77,13 +77,19 @@ impl ResolvedModel {
     /// Adds a notice for each of `sites`, which analyse nobody, unless a lacking column explains that.
     /// It does not say which cause applies, since that could give away a site's case count.
     pub fn note_empty_sites<'a>(&mut self, sites: impl Iterator<Item = &'a SiteName>) {
+        let by_model = if self.analysis.is_cox() {
+            "none or all of those at risk have the event. Unlike other Cox software, cofit leaves out a \
+             site where all have it, so the rows are the fit of the other sites alone"
+        } else {
+            "a logistic model with site intercepts leaves them out, as when they are all cases or all \
+             controls"
+        };
         for site in sites {
             let lacks = format!("site {site} has no column ");
             if !self.notices.iter().any(|n| n.starts_with(&lacks) && n.ends_with(ANALYSES_NOBODY)) {
                 self.notices.push(format!(
                     "site {site} analyses nobody. Either none of its people has every column and \
-                     passes the filters, or a logistic model with site intercepts leaves them out, \
-                     as when they are all cases or all controls"
+                     passes the filters, or {by_model}"
                 ));
             }
         }
