@@ -26,6 +26,7 @@ No limit on rounded sums tells a drowned column from an absorbed one. So `cox/re
 - Whitened by that information, no column's plain sum of squares may exceed 1e9.
 
 Otherwise the scan fails, and names extreme values as a cause. The price is that a site covariate whose coefficient is infinite now fails the scan too.
+Of 72 ordinary scans, with sites as small as 25, the rule failed one more than the two that failed without it.
 A limit on the raw values' range was rejected: it misses a whole wave of recruitment that is shifted by 1e12.
 
 `tests/e2e/test_cox_extremes.py` was run at each power of ten from 1e2 to 1e15, with both signs, in six kinds of people, as a shared and as a site covariate.
@@ -40,6 +41,9 @@ That difference is weighted by the cumulative hazards, which are now checked as 
 Under `strict` it was the named cause of three holds.
 
 The same person still shows if the time has three values. Two logistic scans then give the first two risk sets' scores, and the rest gave 59 of 60 genotypes. `standard` compares no combinations of traits.
+
+Each checked column was switched off in turn, and tests then failed because a scan that must be held completed:
+one without the times, one without the martingale residuals, two without the cumulative hazards, and six without all three.
 
 ## Smaller faults
 
