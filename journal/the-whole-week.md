@@ -107,3 +107,9 @@ sent them nothing more, not even a request to lend a chunk, and the rate stayed 
 **Checks.** 1.7 million rows were exported before faults, and all were unchanged after them. Refits from the second, fourth and fifth lines and the lone scan covered 1,303 rows, with no problem and a worst error of 1.3e-7.
 
 Two machines vanished in the hour. A worker's cost under four minutes, 100 s of them for its shard. They took the time meant for shared columns, which were not run. The unattended week was rehearsed only on one machine, with 20,000 people.
+
+## The third visit
+
+**The questions.** No week has run to its end under all the stated conditions, so its time is only a projection. How long does it take, what does each fault cost, and does reading ahead win back a
+ten-minute partition? Is the gateways' memory flat for that long? And did the lone scan fall from 22,000 to 9,700 rows a second because of its host, or because of the code?
+The stores alone need the target's 112 workers, so the set-up is the same again.
