@@ -9,6 +9,7 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from contextlib import suppress
 from multiprocessing import get_context
 
 import checks
@@ -85,9 +86,13 @@ def analyst(bundle: str, at: float, minute: float, pcs: str, out: str, look_ups:
     """Freezes, submits the week at the Unix time `at`, and exports three scans before each fault.
     Then checks and samples all thirty into the folder `out`, and times the look-ups."""
     machines.prepare(bundle, "the analyst's machine")
-    load.freeze(bundle)
+    while time.time() < at:
+        with suppress(subprocess.CalledProcessError):  # Some worker is still drawing its shard.
+            load.freeze(bundle)
+            break
+        time.sleep(1)
     if time.time() > at:
-        raise SystemExit("The freeze ended after --at. Start all machines again with a later one.")
+        raise SystemExit("No freeze ended before --at. Start all machines again with a later one.")
     name = f"week-{pcs}"
     # The pool forks at its first task, which must come before this process has threads.
     with ProcessPoolExecutor(MAX_EXPORTS_AT_ONCE, get_context("fork")) as exporters:
