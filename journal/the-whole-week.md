@@ -113,3 +113,19 @@ Two machines vanished in the hour. A worker's cost under four minutes, 100 s of 
 **The questions.** No week has run to its end under all the stated conditions, so its time is only a projection. How long does it take, what does each fault cost, and does reading ahead win back a
 ten-minute partition? Is the gateways' memory flat for that long? And did the lone scan fall from 22,000 to 9,700 rows a second because of its host, or because of the code?
 The stores alone need the target's 112 workers, so the set-up is the same again.
+
+### Stretches before the week
+
+Each ran once, for three to five minutes. The weeks had the slow site, which has 212,000 people. The smallest has 4,500.
+
+| commit | load | rows a second | ns a dosage at the largest site | µs a row at the smallest, and in its network | what was full |
+|---|---|---|---|---|---|
+| `1ea75600` | a lone scan | 18,400 | 2.7 | 37 and 9 | the smallest site's machine, at 96% |
+| `1ea75600` | the week, all shared | 46,400 | 0.95 | 11.8 and 3.1 | nothing wholly; the slow workers used 76% of their time |
+| `1ea75600` | the week, own PCs | 57,900 | 0.82 | 11.9 and 2.6 | the slow workers used 85%, and the smallest site's machine 98% |
+| `faeb1555` | the same, with four jobs a thread and stragglers that lend | 60,500 | 0.84 | 11.6 and 2.3 | 87% and 95% |
+
+A machine's share includes what its host took, which was a ninth at the smallest site. The last line's gain is within the noise, and a start still cost 90 s.
+
+**Reading ahead did not slow the lone scan,** as we had suspected. It waited for the smallest site's worker, which read nothing ahead, while the large sites' workers were a third busy.
+Its rate follows whichever small site has the worst host, so the 9,700 was most likely that host's doing.
