@@ -6,7 +6,7 @@ gives the workers, and 250 GB of disk for 2 TB of stores. A short run there also
 
 **The smallest cluster that answers it** is the target's own. A worker's machine has 32 GB of disk, so the stores need about as many machines as the
 target has worker cores. Each one-core worker draws its own shard of about 18 GB, so no variant is repeated and nothing is scaled down.
-That took about three minutes, and a freeze two. [The guide](../docs/scale.md) has the results. All the runs together held 412 core-hours.
+That took about three minutes, and a freeze two. [The guide](../docs/scale.md) has the newest results. The first visit's runs held 412 core-hours.
 
 ## The stretches
 
@@ -54,6 +54,27 @@ slow site's rate is steady and projects well, whereas memory, the ledger and the
 - The ledger ended at 6.7 GB, with 18 million rows of earlier stretches. The sites' copies took 0.8 to 3.8 GB.
 - A gateway's peak crept from about 3 GB after three minutes to between 4.3 and 5.1 GB. [The likely cause](row-cost.md#where-a-gateways-memory-went) was found later. At `590c301e` it was 2.5 GB after five minutes.
 - The refit covers rows with an estimate. Withheld rows were only counted.
+
+The week with own PCs ran to its end in **74.7 minutes**, at `afeab8f` with the window of `8a175cc`. **This run was easier than the target's:** the largest site was slow for only four minutes, and
+after thirteen the four smallest sites got one more worker each. It then published 96,000 rows a second. The sites had fitted these null models before.
+
+| fault | time lost |
+|---|---|
+| the largest site's gateway lost power | 60 s |
+| one of its workers lost power | too little to see |
+| the coordinator lost power and its disk, after 117 million rows | 50 s |
+| a site's gateway was away for ten minutes, and returned with an empty disk | 10 minutes |
+| two workers' machines vanished, and their shards were drawn again | 5 minutes each |
+
+| | |
+|---|---|
+| rows | 270 million, each variant once in each scan; 0.7% withheld, and the rest with an estimate |
+| exported before a fault, from three scans each time | 38 million rows, all unchanged at the end |
+| refitted on the pooled data | 3,622 estimates from all 30 scans, the extremes among them: none wrong, worst error 1.0e-7 |
+| CPU: workers, gateways, coordinator | about 51, 10 and 0.4 core-hours |
+| peak memory: worker, gateway, coordinator | 1.6, 5.1 and 0.7 GB |
+
+Twenty look-ups during it took a median of 23 s and at most 35 s. A stretch with all columns shared gave 40,000 rows a second at `590c301e`.
 
 **A wrong guess.** An early refill of the coordinator's log ran at 3,300 entries a second, from which we expected 80 s in mid-week. It took 31 s for 268,275 entries, so we changed nothing. Rows came back in the background.
 
@@ -129,3 +150,32 @@ A machine's share includes what its host took, which was a ninth at the smallest
 
 **Reading ahead did not slow the lone scan,** as we had suspected. It waited for the smallest site's worker, which read nothing ahead, while the large sites' workers were a third busy.
 Its rate follows whichever small site has the worst host, so the 9,700 was most likely that host's doing.
+
+### The week under all its conditions
+
+It ran at `9aee8176`, on a new ledger, so no null fit was reused. Each gateway could send 100 Mbit/s, and each pair shared 100 from the coordinator, which is less than the target allows.
+The stretches above had 200 each way for each pair. A fault's cost is the time until the rate was steady again, less that stretch's rows at 62,000 a second.
+
+| minute | event | cost | what we saw |
+|---|---|---|---|
+| 0 | the start | 90 s | Planning ended at 18 s, and the first rows came at 69 s. |
+| 4 | a worker's machine vanished at the second site | 290 s | We took four minutes to replace it. |
+| 6 | the slow site's gateway lost power | hidden by the last | So we repeated it at minute 57. |
+| 12 | one of its workers lost power | none seen | It had a stock, like the others. Its store is not on a disk that drops unsynced writes. |
+| 13 | a second worker's machine vanished | 85 s | |
+| 18 | the third site was cut off for 600 s | 602 s | Rows came within 10 s of its return. |
+| 37 | the coordinator lost power and its disk, after 73 million rows | 50 s | The log's 146,305 entries took 23 s. The rows were all back 200 s later. |
+| 57 | the slow site's gateway lost power | 50 s | |
+| 60 | a third worker's machine vanished | 100 s | |
+
+**A lost worker slows the week gradually.** Jobs that need its chunks pile up in the window, and the rest go on, so the rate halves after about a minute and reaches nothing after three.
+
+**Reading ahead won back two of the ten minutes.** During the partition the slow workers read 125,000 rows a second, and stocked 1.7 GB each. The stock lasted 23 minutes, in which they used under half of their time.
+But the rate rose only from 62,000 to 68,000, because the smallest site's machine was then 97% full. That separates the two causes that the second visit could not.
+Its own stock was full at 139 MB. With a second core there, the first visit's 96,000 rows a second would win back about six minutes, by our estimate.
+
+**Profiles in the steady state.** A slow worker spends 41% in the first read's integer product, 29% in later reads and 4% in decoding. The smallest site's worker has no function above 6%.
+The slow site's gateway uses 1.3 cores, twice the others', and about a fifth of that goes to choosing loans (`can_fit` and `lend_to_idle_workers`). It has four cores, but one task does that work, so a site of many more workers may meet it.
+
+**Mistakes of our own.** The unattended week asked for its freeze only once, which fails while workers still draw their shards. It now asks again.
+And when we wiped the consortium for a fresh start, we forgot the analyst's remembered position, so the coordinator rightly refused to serve.
