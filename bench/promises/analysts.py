@@ -207,7 +207,9 @@ class Analysts:
         for scan in filter(can_go_on, scans):
             if scan["state"] == "incomplete":
                 profile = self.rig.cluster.state / f"{scan['analyst']}.toml"
-                self.client.run("scan", "resume", scan["id"], "--profile", profile)
+                if not self.client.run("scan", "resume", scan["id"], "--profile", profile).ok:
+                    # Its analyst may have been revoked since it stopped.
+                    as_approver("scan", "resume", scan["id"])
             elif scan["state"] == "held" and scan.get("study"):
                 as_approver("study", "status", scan["study"]["name"])
                 as_approver("study", "approve", scan["study"]["name"], "--reason", "agreed")
