@@ -77,3 +77,65 @@ Two runs at `60b49111` had `--fill-disks`, on a machine that was four times over
 | 81531 | one database | 31 | 209 | 289 | 11,979 | 9.4e-8 | the load stopped early, [waiting for a resumed scan](bugs/resumed-after-edit-waits.md) |
 
 The second was not run again. Its partial record passed 20 checks. The other two need every scan to have ended and been exported: some were still running, and two look-ups were newer than their scan's last export.
+
+## With the further models
+
+A second tester, who had written none of cofit, compared the rewritten manual with these checks. Four features had none, so a second season now runs beside the first.
+It has six sites and 16,000 variants, the same faults, a withdrawal, corrected phenotypes and new genotypes. It has 18 of the checks above, with these oracles and four more checks:
+
+| promise | check |
+|---|---|
+| [Site PCs](../docs/models.md#each-sites-own-pcs) are those of the present genotypes, without those who have withdrawn | The checker prunes and decomposes each site's files itself, and refits with its own PCs |
+| [Rows are exact given the offsets](../docs/models.md#relatives), and a lost disk changes none | A linear refit with the offsets that the gateways were seen to keep. Every copy for one scan is the same, and is zero for a person who has withdrawn |
+| [A Cox row](../docs/models.md#time-to-event) is the pooled, stratified fit | A refit from the risk sets, with delayed entry and ties |
+| [Signals and credible sets](../docs/results.md#loci-and-look-ups) are those of the stated steps | The same search on the pooled data |
+| An interrupted search goes on when it is repeated | Repeats give the same table, and no step runs twice |
+
+We first added these analysts to the existing season. Its 80,000 variants made a site's PCs take 20 to 45 s on a machine that was eight times overloaded, and the load gave up before its first random fault.
+A separate season also leaves the first one's workload as it was.
+
+All runs had `--fill-disks`, on a machine that was three to eight times overloaded. The first season took 18 to 24 minutes there, and the second about five. "Fixed" has [the two fixes below](#a-second-reading).
+
+| program | season | seed | coordinators | faults | scans | exports | rows refitted | worst error | checks that held |
+|---|---|---|---|---|---|---|---|---|---|
+| `70b13bd0` | first | 70411 | one database | 69 | 310 | 411 | 16,152 | 9.1e-8 | all 22 |
+| `70b13bd0` | first | 70412 | standby | 73 | 333 | 445 | 17,723 | 9.2e-8 | 21 of 22 |
+| `70b13bd0`, fixed | second | 70411 | one database | 53 | 25 | 50 | 3,013 | 8.8e-8 | all 22 |
+| `a81ff0f2`, fixed | second | 70413 | standby | 51 | 22 | 51 | 2,726 | 2.0e-7 | all 22 |
+
+Every planted error was caught. In the second season, sites computed their PCs 26 times and fitted lost offsets again 50 times, and 11 searches were compared with the pooled ones.
+
+The check that failed requires every scan to end. Two scans rightly timed out half a second before their analyst was revoked, and the load then tried to resume them only with his key.
+It now falls back on the approver, whose resume cancels such a scan, as a small cluster confirmed. The check is unchanged, and that seed was not run again.
+
+The tester was wrong twice about a trial record. Rounding a dosage of 1.5 upwards, and not to even, moved the PCs by 1e-5 and a `BETA` by 1.5e-6. With the same rounding they agree to 1e-11.
+The oracle also forgot that offsets vary only at the sites with 400 people, so that a variant needs carriers at three of those.
+
+That trial also showed that new genotypes do not end a scan of the old freeze at once. It waits for its timeout, and says to submit it again, so this season's approver cancels such scans.
+
+**Still not checked under faults:** the offsets' own values, a logistic scan with offsets, which Cox rows are withheld, and the signals of a search during which the inputs change.
+Nor are Firth's fit, X, imputation, `strict`, the rotation of keys or backups part of either season.
+
+### A second reading
+
+These changes had been read only by their authors.
+
+| change | finding |
+|---|---|
+| [One rule for a lost site](site-timeout.md#one-rule) | **A site without workers still cost a timeout for each set of slots.** Fixed, as described [there](site-timeout.md#without-workers). |
+| A scan that is resumed after an edit fails at once | **So did one whose offsets the disk failed to read,** with the false reason that they had changed. Batches lacked the guard that admissions and plans have. Fixed, with a test that failed first. |
+| Workers hear of withdrawals while the list is in doubt | None |
+| Lending while overdue, and the wider window | None |
+| The worker's threads, joined reads and the cache's running total | None |
+
+The tests that lost or changed lines from `1ea75600` on:
+
+| test | as strict as before? |
+|---|---|
+| Reading ahead now waits for a restarted site before it pauses another | No. Its assertions are the same, but nothing submitted beside a restart and a pause any more. A new test does: the command waits, and the rows are then right. |
+| A withdrawal beside a mistyped one, once a known issue | Nearly. It waits longer, but for less than the 15 minutes after which reads expire. It now also requires that there were reads, and that the withdrawal ends the scan. |
+| Timeouts, scheduling, the scripted follower and the detector's unit tests | Yes. They only gained cases. |
+| The simulation's checkers | Yes. The new exceptions apply only to conditional scans. |
+| The planted error that charges a slow site | It plants the same error in the new code. We did not run it. Two others no longer applied, and were rewritten. |
+| Disclosure tests and known issues | Yes, by reading. Their changes follow the new rules. |
+| The first read's designs, which are no fault test | Those with three PCs analyse 93% of the members instead of 80%, to reach a new path. Only those with fewer still have 80%. |

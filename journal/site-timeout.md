@@ -181,3 +181,18 @@ as the site's workers answer nothing. Our first fix still took 3,602 s, because 
 The detector is no shorter than it was.
 
 **What remains.** Each further set of scans that gets the slots waits 3 s. A coordinator that restarts forgets how long its scans have been queued. A scan that was queued for its whole timeout behind one hung chunk gives up, even if it would not have read that chunk.
+
+### Without workers
+
+A second reader tried the rule on real processes: 100 scans, 32 slots and a timeout of 30 s, on an overloaded machine. These are the seconds until the last scan ended, from one run each.
+
+| | the rule as above | now |
+|---|---|---|
+| a paused gateway | 45 | 44 |
+| a paused worker | 101 | 43 |
+| the same with `reduce` | 131 | 52 |
+| the same, while its gateway keeps restarting | 52 | 51 |
+| a worker that is paused for 20 s, so that all complete | 30 | 33 |
+
+The worker that hung in virtual time kept its link, but a gateway soon drops a paused one. The silence before that was then not passed on to the queue. And a site without workers still admits and plans,
+which cleared each new driver's account. A site that is not ready now passes on all that it owes, and no advance clears the account of one that the driver has never seen ready.
