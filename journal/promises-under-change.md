@@ -94,12 +94,13 @@ It has six sites and 16,000 variants, the same faults, a withdrawal, corrected p
 We first added these analysts to the existing season. Its 80,000 variants made a site's PCs take 20 to 45 s on a machine that was eight times overloaded, and the load gave up before its first random fault.
 A separate season also leaves the first one's workload as it was.
 
-All runs had `--fill-disks`, on a machine that was three to eight times overloaded. The first season took 18 to 24 minutes there, and the second about five. "Fixed" has [the two fixes below](#a-second-reading).
+All runs had `--fill-disks`, on a machine that was three to eight times overloaded. The first season took 12 to 24 minutes there, and the second about five. "Fixed" has [the two fixes below](#a-second-reading).
 
 | program | season | seed | coordinators | faults | scans | exports | rows refitted | worst error | checks that held |
 |---|---|---|---|---|---|---|---|---|---|
 | `70b13bd0` | first | 70411 | one database | 69 | 310 | 411 | 16,152 | 9.1e-8 | all 22 |
 | `70b13bd0` | first | 70412 | standby | 73 | 333 | 445 | 17,723 | 9.2e-8 | 21 of 22 |
+| `a81ff0f2`, fixed | first | 70413 | standby | 72 | 316 | 441 | 17,216 | 1.1e-7 | all 22 |
 | `70b13bd0`, fixed | second | 70411 | one database | 53 | 25 | 50 | 3,013 | 8.8e-8 | all 22 |
 | `a81ff0f2`, fixed | second | 70413 | standby | 51 | 22 | 51 | 2,726 | 2.0e-7 | all 22 |
 
