@@ -51,6 +51,9 @@ A gain of 4 on the first line would leave the workers 0.25 ns, unless the gatewa
 | `borealis`, shared | 1.54, 1.55, 1.65 | 3.15, 2.88, 2.51 | 0.84, 1.98 | 27, 33 |
 | `diverse`, own PCs | 2.53, 2.45, 2.22 | 6.25, 6.27, 5.55 | 1.66, 5.08 | 26, 41 |
 
+A last AVX2 run, of `62b46950` with four threads and seed 771203, gave only one pair, because the old program twice reached our time limit. With own PCs it had 2.73 ns against 7.31 on `borealis`, and 4.98 against 12.4 on `diverse`.
+The new program's other turns took 3.47 and 3.02, and 6.08 and 5.49. That is well above the one-thread run. The old program was also a fifth slower than on other days, so we suspect the host, but did not separate it from the threads or later commits.
+
 **The guide's rooflines.** The product is 52 byte products for the 76% of variants that are dense, at 415 a nanosecond. Decoding and planes are about 90 vector operations for 16 dosages, shared by 30 scans.
 A listed person is one fetch of 4.5 ns, and a second read 90 multiplications for 16 people, in 2.4% of the rows. Only the first is more than an estimate.
 
