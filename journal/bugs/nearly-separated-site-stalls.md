@@ -1,6 +1,6 @@
 # A site that its own covariates nearly separate lost estimates, and could get wrong ones
 
-**Status.** Fixed, but for the two cases under "What remains", which are known issues.
+**Status.** Fixed, but for the case under "What remains", which is a known issue.
 
 **Found by.** `bench/fresh_rows --seed 8684253 --only 14`, at `60b49111`. The wrong rows were found while we fixed that.
 
@@ -33,7 +33,7 @@ which one person with a code such as 9999999 makes huge although the column is w
 **Cost.** A site without a weak column builds the same design, and each Newton-Raphson round takes one more multiplication for each site covariate.
 The search for separation uses the same columns. On 250 fresh cohorts with codes, each scan ended as before, with as many people.
 
-**What remains.** Firth's objective has a maximum on either side of such people, and the null fit is on the ridge between them. One of 1,152 variants' rows, most of which were not by Firth's fit,
+**Firth's fit.** Its objective has a maximum on either side of such people, and the null fit is on the ridge between them. One of 1,152 variants' rows, most of which were not by Firth's fit,
 was at the other maximum than a climb in steps of 0.02 reached, with a `BETA` that differed by 0.04. That climb ended at the published row, to 2e-10, once its start was moved by 0.1 in those people's log odds.
 We suspect that the null fit does not place them that exactly, and have not checked it.
 
@@ -41,6 +41,21 @@ The Rust oracle cannot say which maximum is right, since it starts at the publis
 with its site covariates as drawn, and with plain ones of the same span. Of 16,704 variants, most of them not by Firth's fit, 22 in 14 of the 696 scans got two different estimates.
 Their `BETA`s differed by a median of 0.0006, and by up to 0.06. At least one of each pair is wrong, whatever the reference.
 
-Shared columns get no such care. With the marks as shared covariates, none of 10,320 rows was wrong, but 142 had no estimate, and 25 of 240 scans had no null fit.
+If the few have a total weight of W, the climb leaves the ridge at a rate of about 1 / W, so a change of about W in their log odds chooses its side.
+The null fit's pooled Σ w leverage², its kurtosis, is then about 1 / W too. We sorted the pairs of Firth's fits by it, as far as a run of 70 s got through those scans:
 
-**Test.** `a_site_covariate_that_marks_only_weightless_people_is_fitted` in `crates/kernels/tests/exactness`, and the kind `far levels` there.
+| kurtosis | agree | differ in `BETA` or `CHISQ` | no estimate |
+|---|---|---|---|
+| under 1e6 | 101 | 0 | 0 |
+| 1e6 to 1e11 | 42 | 13, the first at 8e7 | 0 |
+| over 1e11 | 0 | 0 | 318 |
+
+So the climb is no longer started above a kurtosis of 1e6, and the row is `NO_CONVERGENCE`. That needs no new total, and changes no scan below the limit.
+Seeds 1 to 29 now give 164 pairs that agree, none that differ, and 628 without an estimate. The fresh seeds 30 to 179 give 712, none and 2,517, and one pair with a single estimate.
+
+The rule also takes the estimates of the 42 pairs that agreed. It cannot tell a ridge from one person with an extreme covariate, whose climb may have a single end.
+We did not try to place the start more exactly, and did not find out whether the null fit's error or the first steps' chose the side.
+
+**What remains.** Shared columns get no such care as the weak own ones. With the marks as shared covariates, none of 10,320 rows was wrong, but 142 had no estimate, and 25 of 240 scans had no null fit.
+
+**Test.** `a_site_covariate_that_marks_only_weightless_people_is_fitted` in `crates/kernels/tests/exactness`, `firths_fit_does_not_depend_on_how_site_covariates_are_written` and the kind `far levels` there.

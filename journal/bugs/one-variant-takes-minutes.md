@@ -11,6 +11,7 @@ codes for missing values. With codes of 999 it still ran for over 40 s when we r
 **Cause.** It was not traced. Probably Firth's climb was followed until `MAX_FLOW_ROUNDS`, which is 40,000 for each climb.
 
 **Fix.** Since 0.3.0 [the other rows and scans do not wait for it](../hard-rows.md), and only `--firth` takes that climb. Its own scan still ends late. A lower limit would take the estimate from every variant whose climb is long but does end, and we have not measured how many those are.
+Since [no climb starts above a kurtosis of 1e6](nearly-separated-site-stalls.md), the test's one run has passed. We have not shown that this is why, and the limit on rounds is unchanged.
 
 **Cost.** None so far, since nothing has changed.
 

@@ -279,11 +279,13 @@ fn a_shared_covariate_that_marks_only_weightless_people_is_fitted() {
     assert!(rows + scans == 0, "the shared marks cost {rows} estimates and {scans} scans");
 }
 
-/// A known issue. The promised climb depends only on the columns' span, so two estimates must agree.
+/// The promised climb depends only on the columns' span, so two estimates must agree. It may have none
+/// only if it starts on a sharp ridge.
 #[test]
-#[should_panic(expected = "one model has two estimates")]
 fn firths_fit_does_not_depend_on_how_site_covariates_are_written() {
-    for (seed, scan, variant) in [(8, 2, 11), (7, 5, 22), (10, 9, 9), (1, 14, 12), (4, 20, 18)] {
+    let sharp = [(8, 2, 11), (7, 5, 22), (10, 9, 9), (1, 14, 12), (4, 20, 18), (12, 2, 9)];
+    let blunt = [(4, 16, 18), (12, 6, 9)];
+    for case @ (seed, scan, variant) in sharp.into_iter().chain(blunt) {
         let mut cohort = one_scan_of_far_levels(seed, scan);
         let given = Scan { firth: Firth::Fallback, ..cohort.scans.remove(0) };
         let site_covariates = given.plain_site_covariates.clone().unwrap();
@@ -296,6 +298,8 @@ fn firths_fit_does_not_depend_on_how_site_covariates_are_written() {
         {
             let agree = (a.beta - b.beta).abs() <= 2.0 * TOLERANCE;
             assert!(agree, "one model has two estimates: {a:?} and {b:?}");
+        } else {
+            assert!(sharp.contains(&case), "{case:?} has no estimate");
         }
     }
 }

@@ -70,6 +70,10 @@ pub(super) const OWN_DAMPING_SHARE: f64 = 2e-13;
 pub(super) const MIN_GAIN: f64 = 1e-6;
 /// A climb is reported as not converged after this many rounds.
 pub(super) const MAX_CLIMB_ROUNDS: u32 = 6000;
+/// Firth's climb is not followed from a null fit whose Σ w leverage² is larger than this. A column for a
+/// few people of weight W adds 1 / W to that sum, and can start the climb on a ridge. A change of about W in
+/// their log odds then chooses its side. Tuned: see `journal/bugs/nearly-separated-site-stalls.md`.
+pub(super) const MAX_TRACED_KURTOSIS: f64 = 1e6;
 /// The tolerances of successive attempts to follow Firth's climb, relative to its speed. Tuned.
 pub(super) const FLOW_TOLERANCES: [f64; 4] = [4e-3, 2.5e-4, 1.5e-5, 1e-6];
 /// A climb that has not come near a maximum after this many rounds is reported as not converged.

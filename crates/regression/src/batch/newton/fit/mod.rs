@@ -23,9 +23,9 @@ use super::lbfgs::Lbfgs;
 use super::likelihood_ratio::Maximum;
 use super::limits::{
     APPROXIMATE_STAGE_DECREMENT, BOUNDED_STAGE_TOLERANCE, FIRTH_TOLERANCE, MAX_CLIMB_ROUNDS,
-    MAX_COARSE_ROUNDING, MAX_FINAL_DECREMENT, MAX_SE_GROWTH, MAX_UNTRACED_SE, MIN_CURVATURE_SHARE,
-    MIN_DECREMENT, MIN_GAIN, ML_TOLERANCE, OWN_DAMPING_SHARE, PENALISED_NULL_DECREMENT,
-    SMALL_SE_TOLERANCE,
+    MAX_COARSE_ROUNDING, MAX_FINAL_DECREMENT, MAX_SE_GROWTH, MAX_TRACED_KURTOSIS, MAX_UNTRACED_SE,
+    MIN_CURVATURE_SHARE, MIN_DECREMENT, MIN_GAIN, ML_TOLERANCE, OWN_DAMPING_SHARE,
+    PENALISED_NULL_DECREMENT, SMALL_SE_TOLERANCE,
 };
 use super::log_f::ExponentialProfile;
 use super::precision::{Outlook, Precision};
@@ -279,6 +279,9 @@ impl NewtonFit {
             || is_exhausted
             || maximum.is_some_and(|maximum| maximum.se > MAX_UNTRACED_SE);
         if is_in_doubt && self.is_firth() && !self.is_traced() {
+            if null.leverage.kurtosis > MAX_TRACED_KURTOSIS {
+                return self.conclude(null, Verdict::NoSingleEnd);
+            }
             self.start_trace(0, None);
             return None;
         }
