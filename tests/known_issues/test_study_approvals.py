@@ -25,7 +25,6 @@ def alleles(cluster, scan_id, folder):
     return (2 * rows.N_CALLED * rows.ALT_FREQ).round()
 
 
-@known_issue("an approval lifts the pair check against every scan")
 def test_an_approval_does_not_cover_a_pair_with_a_scan_admitted_since(start, tmp_path):
     study = lacking(tmp_path, "de")
     study.table.loc[3, "age"] = 71
@@ -33,7 +32,22 @@ def test_an_approval_does_not_cover_a_pair_with_a_scan_admitted_since(start, tmp
     first = submit(cluster, PLAN)["scans"]["first"]
     assert outcome(cluster) == {"first": "held"}
     less = cluster.submit("--pheno", "y", "--covar", "age", "--keep-if", "age<71")
-    cluster.outcome(less)
+    assert cluster.outcome(less)["state"] == "complete"
+    approve(cluster)
+    assert outcome(cluster) == {"first": "held"}
+    assert f"the same as in scan {less}" in cluster.outcome(first)["reason"]
+    approve(cluster)
+    assert outcome(cluster) == {"first": "complete"}
+
+
+@known_issue("an approval covers every pair at a site that an approved hold singles out")
+def test_an_approval_does_not_cover_a_pair_of_two_held_rows(start, tmp_path):
+    study = lacking(tmp_path, "e")
+    study.table.loc[3, "age"] = 71
+    cluster = start(study.write(), SMALL_GROUPS)
+    scans = submit(cluster, "name\tpheno\tkeep-if\nfirst\ty\nless\ty\tage<71\n")["scans"]
+    first, less = scans["first"], scans["less"]
+    assert outcome(cluster) == {"first": "held", "less": "held"}
     approve(cluster)
     if all(cluster.outcome(scan)["state"] == "complete" for scan in (first, less)):
         found = alleles(cluster, first, tmp_path) - alleles(cluster, less, tmp_path)

@@ -22,6 +22,7 @@ use super::outlier::find_outliers;
 use super::pair::{Comparer, Pairs};
 use super::share::{Shares, SiteSizes, find_exposures};
 use super::trait_versions;
+use super::unnamed::unnamed_pairs;
 use super::verdict::{Cause, CheckResult, CheckVerdict, Hold};
 use crate::Consortium;
 
@@ -77,9 +78,11 @@ pub async fn admit(
     // Each check is run only on the scans that have passed those before it.
     let outside = former_sites::outside_job(&job, sum).await?;
     let mut pairs = Pairs::sum(&job, &outside, sum).await;
+    let unnamed_pairs = &unnamed_pairs(&job, &pairs, sum).await;
     let approved_distances = &approved_distances(&job, &pairs, sum).await;
     let mut evidence = CheckTotals {
         pairs: &pairs,
+        unnamed_pairs,
         approved_distances,
         distances: None,
         outliers: None,
@@ -123,6 +126,7 @@ pub async fn admit(
     pairs.close_versions = unequal.few_people;
     let evidence = CheckTotals {
         pairs: &pairs,
+        unnamed_pairs,
         approved_distances,
         distances: distances.as_ref(),
         outliers: Some(&outliers),

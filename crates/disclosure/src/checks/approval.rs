@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::column::{ColumnSpec, Role};
-use super::verdict::{Cause, Fingerprints};
+use super::verdict::{Cause, Earlier, Fingerprints};
 
 /// An approver's decision that a held scan may run on the data on which it was held.
 #[derive(Clone, Debug)]
@@ -61,19 +61,31 @@ pub struct Finding {
     /// The name and the role of the column that failed it.
     #[n(1)]
     pub column: Option<(String, Role)>,
+    /// The other column of a failed pair, if the hold named one.
+    #[n(2)]
+    pub earlier: Option<Earlier>,
 }
 
 impl Cause {
     /// Returns what an approval of a hold with this cause lifts.
     pub fn findings(&self) -> Vec<Finding> {
-        let finding =
-            |check, name: &str, role| Finding { check, column: Some((name.into(), role)) };
+        let finding = |check, name: &str, role| Finding {
+            check,
+            column: Some((name.into(), role)),
+            earlier: None,
+        };
         let each = |check, columns: &[(String, Role)]| {
             Vec::from_iter(columns.iter().map(|(name, role)| finding(check, name, *role)))
         };
         match self {
-            Self::TooFewPeople => vec![Finding { check: Check::Size, column: None }],
-            Self::Pair { column, role, .. } | Self::SiteSets { column, role } => {
+            Self::TooFewPeople => vec![Finding { check: Check::Size, column: None, earlier: None }],
+            Self::Pair { column, role, earlier } => {
+                vec![Finding {
+                    earlier: Some(earlier.clone()),
+                    ..finding(Check::Pair, column, *role)
+                }]
+            }
+            Self::SiteSets { column, role } => {
                 vec![finding(Check::Pair, column, *role)]
             }
             Self::Distance { column, role, others } => {
@@ -114,6 +126,12 @@ impl ApprovedHold {
                 || found.check == check && (column.is_none() || column == found.column)
         };
         (check != Check::Pair || self.recipe.is_none()) && self.findings.iter().any(lifts)
+    }
+
+    /// Returns whether an approved hold named the pair of `column` and `earlier`.
+    pub(crate) fn names_pair(&self, column: &ColumnSpec, earlier: Earlier) -> bool {
+        let column = Some((column.name.clone(), column.role));
+        self.findings.contains(&Finding { check: Check::Pair, column, earlier: Some(earlier) })
     }
 }
 

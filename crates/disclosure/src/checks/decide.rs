@@ -24,6 +24,8 @@ static NO_VOTERS_NEEDED: Voters = Voters(Vec::new());
 #[derive(Clone, Copy)]
 pub(crate) struct CheckTotals<'a> {
     pub(crate) pairs: &'a Pairs,
+    /// The pairs of approved scans that their approvals [do not cover](super::unnamed).
+    pub(crate) unnamed_pairs: &'a BTreeSet<(usize, Target)>,
     /// The columns that an earlier approval exempts from the distance check.
     pub(crate) approved_distances: &'a BTreeSet<usize>,
     pub(crate) distances: Option<&'a Distances>,
@@ -122,6 +124,14 @@ impl Decider<'_> {
 
     fn check_pairs(&self, scan: &Scan) -> Result<(), Cause> {
         let pairs = self.evidence.pairs;
+        let cause = |column: usize, earlier| {
+            let spec = &self.job.columns[column].spec;
+            Cause::Pair { column: spec.name.clone(), role: spec.role, earlier }
+        };
+        let is_unnamed = |pair: &(usize, Target)| self.evidence.unnamed_pairs.contains(pair);
+        if let Some((column, target)) = self.visible_pairs(scan).find(is_unnamed) {
+            return Err(cause(column, self.job.earlier(scan, target)));
+        }
         let mut failing =
             self.visible_pairs(scan).filter(|&(c, t)| !pairs.pair(c, t).passes()).peekable();
         let Some(&(column, target)) = failing.peek() else { return Ok(()) };
@@ -139,29 +149,11 @@ impl Decider<'_> {
         // A column that nearly every site lacks fails against many others, but zero explains it best.
         let zero = pairs.pair(column, Target::Zero);
         let target = if zero.is_near() && !zero.passes() { Target::Zero } else { target };
-        let (other_scan, other) = match target {
-            Target::Zero => (None, None),
-            Target::Entry(index) => {
-                let known = &self.job.view.entries[index];
-                (known.scan(), Some(&known.entry.spec))
-            }
-            Target::Column(index) => (
-                self.job.scan_of(index).map(|s| &s.submission.scan),
-                Some(&self.job.columns[index].spec),
-            ),
+        let earlier = match self.job.earlier(scan, target) {
+            Earlier::Scan { scan, column } if is_close_version => Earlier::Version { scan, column },
+            earlier => earlier,
         };
-        let is_own = matches!(target, Target::Column(index) if scan.columns.contains(&index));
-        let earlier = match (other_scan, other.map(|spec| spec.name.clone())) {
-            (_, None) => Earlier::Zero,
-            (None, Some(_)) => Earlier::Everyone,
-            (Some(_), Some(column)) if is_own => Earlier::SameScan(column),
-            (Some(scan), Some(column)) if is_close_version => {
-                Earlier::Version { scan: scan.id.clone(), column }
-            }
-            (Some(scan), Some(column)) => Earlier::Scan { scan: scan.id.clone(), column },
-        };
-        let spec = &self.job.columns[column].spec;
-        Err(Cause::Pair { column: spec.name.clone(), role: spec.role, earlier })
+        Err(cause(column, earlier))
     }
 
     /// Returns a column's votes, or `None` if it needs none, as a site covariate or by an approval.

@@ -11,7 +11,7 @@ use super::column::{ColumnSpec, Role, ScanDefinition};
 use super::evaluate::{Evaluated, Summary};
 use super::history::{Known, View};
 use super::screen::similar_entries;
-use super::verdict::{Cause, CheckVerdict, Hold};
+use super::verdict::{Cause, CheckVerdict, Earlier, Hold};
 use crate::counts::count_sites;
 use crate::{Consortium, MIN_SITES};
 
@@ -221,6 +221,27 @@ impl<'a> CheckJob<'a> {
     /// Returns a column's scan, or `None` for the column of everyone.
     pub(crate) fn scan_of(&self, column: usize) -> Option<&Scan<'a>> {
         self.columns[column].scan.map(|index| &self.scans[index])
+    }
+
+    /// Returns how a hold of `scan` names `target`.
+    pub(crate) fn earlier(&self, scan: &Scan, target: Target) -> Earlier {
+        let (other, spec) = match target {
+            Target::Zero => return Earlier::Zero,
+            Target::Column(index) if scan.columns.contains(&index) => {
+                return Earlier::SameScan(self.columns[index].spec.name.clone());
+            }
+            Target::Column(index) => {
+                (self.scan_of(index).map(|it| &it.submission.scan), &self.columns[index].spec)
+            }
+            Target::Entry(index) => {
+                let known = &self.view.entries[index];
+                (known.scan(), &known.entry.spec)
+            }
+        };
+        other.map_or(Earlier::Everyone, |other| Earlier::Scan {
+            scan: other.id.clone(),
+            column: spec.name.clone(),
+        })
     }
 
     /// Returns the column that says who is analysed in `column`.

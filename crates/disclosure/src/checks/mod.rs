@@ -24,6 +24,7 @@ mod screen;
 mod share;
 mod site_sets;
 mod trait_versions;
+mod unnamed;
 mod verdict;
 
 pub use admit::{Admissions, admit};

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use cofit_core::{Digest, Expression, Policy, SiteName, SiteSet, VariantIndex};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 use super::approval::Check;
@@ -175,26 +176,35 @@ pub enum Concentration {
 }
 
 /// The other column of a pair that failed the pair check.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Encode, Decode)]
 pub enum Earlier {
     /// The column of zeros.
+    #[n(0)]
     Zero,
     /// The column that is one for every person.
+    #[n(1)]
     Everyone,
     /// A column of an admitted scan.
+    #[n(2)]
     Scan {
         /// That scan's id.
+        #[n(0)]
         scan: String,
         /// That column's name.
+        #[n(1)]
         column: String,
     },
     /// The column of this name in the held scan itself.
-    SameScan(String),
+    #[n(3)]
+    SameScan(#[n(0)] String),
     /// The trait of an admitted scan, which differs at enough sites but in too few people.
+    #[n(4)]
     Version {
         /// That scan's id.
+        #[n(0)]
         scan: String,
         /// That trait's name.
+        #[n(1)]
         column: String,
     },
 }

@@ -190,3 +190,38 @@ fn a_freeze_that_changes_genotypes_needs_an_approver_and_that_sites_consent() {
     network.present = sites("abcde");
     assert_eq!(freeze(network, 1, false), FreezeVerdict::NeedsApproval { changed: sites("f") });
 }
+
+#[test]
+fn a_pair_at_a_further_site_needs_an_approval_of_its_own() {
+    let mut network = six_sites(Standard);
+    [3, 4].iter().for_each(|&site| network.column(site, "y").fill(f64::NAN));
+    network.copy("y", "less");
+    network.column(0, "less")[3] = f64::NAN;
+    let [first, less] = ["y", "less"].map(|name| network.submission(&Model::of(name)));
+    let once = approved(&first, &network.decide(&[first.clone(), less.clone()])[0]);
+    let again = network.decide(std::slice::from_ref(&once)).remove(0);
+    let cause = summary(&again.verdict);
+    assert!(cause.starts_with("pair") && cause.ends_with(&less.scan.id), "{cause}");
+    let twice = [approved(&once, &again)];
+    network.sites[0].consents = false;
+    assert_eq!(summary(&network.decide(&twice)[0].verdict), "consent a; absent ");
+    network.sites[0].consents = true;
+    assert_eq!(summary(&network.decide(&twice)[0].verdict), "admitted");
+}
+
+#[test]
+fn traits_with_gaps_at_different_sites_need_one_approval_each() {
+    for together in [1, 3] {
+        let mut network = six_sites(Standard);
+        let held = [("p", 0, 3), ("q", 4, 1200), ("r", 5, 900)].map(|(name, site, missing)| {
+            network.add(name, |r, _, _| r.chance(0.4).into());
+            network.column(site, name)[..missing].fill(f64::NAN);
+            let submission = network.submission(&Model::of(name).and("age"));
+            approved(&submission, &network.decide(std::slice::from_ref(&submission))[0])
+        });
+        assert_eq!(network.check(&Model::of("y").and("age")), "admitted");
+        for decision in held.chunks(together).flat_map(|job| network.decide(job)) {
+            assert_eq!(summary(&decision.verdict), "admitted");
+        }
+    }
+}
