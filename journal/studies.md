@@ -61,14 +61,26 @@ cover an edited study file, another analyst's rows, forged request keys and a re
 
 **The leak.** Two sites lack a trait, so its scan is held: who is analysed is the same as everyone at nearly every site. The analyst then scans it
 with `--keep-if 'age<71'`, which drops one person at a third site. That differs from everyone at three sites, and passes. Once the first scan is approved,
-the two scans' allele counts differ by that person's genotype at 30 of 30 variants. `check_pairs` asks only whether the approval names the pair check,
+the two scans' allele counts differ by that person's genotype at 30 of 30 variants. `check_pairs` asked only whether the approval named the pair check,
 not for which column or against which scan. A column that is near another then skips the distance check too.
 
 A site that does not delegate is still asked, and the scan waits for it. But its request quotes only the hold that was approved. Under `strict` the
 distance check held the filtered scan. Rows of one study were not tried there.
 
-It was not fixed. A finding would have to name both columns of each failing pair, and the hold would have to list them all, including pairs with
-other held rows. Otherwise a study whose traits are lacking at different sites would need an approval for each row.
+**The fix, in part.** A finding now has the other column of its pair. For each near pair of an approved scan with another scan, one more round counts the sites
+at which the two differ although no approved hold singled them out (`checks/unnamed.rs`). If there is one, the scan is held again, naming the other scan.
+Each such approval adds a site, so the holds end. A job with no such pair takes no further round. The other rules were rejected by reasoning alone:
+
+| rule | verdict |
+|---|---|
+| an approval covers only the scans that its hold lists | every later scan of everyone is a near pair too, so a busy consortium would hold the scan again and again |
+| it also covers its own study | the history does not know a scan's study |
+| it covers pairs that differ at as many sites as the named one | a filter can match that number |
+| **it covers differences at the sites that approved holds singled out** | chosen: traits with gaps at different sites still need one approval each |
+
+This closes the first bold row if the person is at a further site, as above. The second stays: the filtered row's own hold singles out that person's site,
+in the same words as the harmless cause. From the source, an approval also still covers close versions of a trait that differ at three sites, and sums across
+site sets, and one of the size check covers everything. A hold for site sets names no other column, nor does a finding that was stored earlier, so either can now need a second approval.
 
 The first Cox and `--polygenic` attempts showed nothing: one was never held, and the other was refused for having one chromosome. Both were repeated on other data.
 Not tried: edits after the last consent, a new freeze in between, and a revocation in the middle of `study approve`. From the source, Python's

@@ -128,10 +128,12 @@ impl ApprovedHold {
         (check != Check::Pair || self.recipe.is_none()) && self.findings.iter().any(lifts)
     }
 
-    /// Returns whether an approved hold named the pair of `column` and `earlier`.
-    pub(crate) fn names_pair(&self, column: &ColumnSpec, earlier: Earlier) -> bool {
+    /// Returns the columns that the approved holds named as equal to `column` at nearly every site.
+    pub(crate) fn paired_with(&self, column: &ColumnSpec) -> impl Iterator<Item = &Earlier> {
         let column = Some((column.name.clone(), column.role));
-        self.findings.contains(&Finding { check: Check::Pair, column, earlier: Some(earlier) })
+        let findings = self.findings.iter().filter(move |found| found.column == column);
+        let named = findings.filter_map(|found| found.earlier.as_ref());
+        named.filter(|earlier| !matches!(earlier, Earlier::Version { .. }))
     }
 }
 

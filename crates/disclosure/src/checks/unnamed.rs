@@ -60,9 +60,17 @@ fn concerns_me(job: &CheckJob, pairs: &Pairs, scan: &Scan) -> bool {
         return false;
     };
     scan.columns.clone().any(|column| {
-        near_targets(pairs, column).any(|target| {
-            approval.names_pair(&job.columns[column].spec, job.earlier(scan, target))
-                && Comparer::new(job, column).compare(target)[0]
+        approval.paired_with(&job.columns[column].spec).any(|named| {
+            let comparer = Comparer::new(job, column);
+            let differs = |target| comparer.compare(target)[0];
+            let is_named = |&target: &Target| job.earlier(scan, target) == *named;
+            let near = near_targets(pairs, column);
+            if job.targets(column).any(|target| is_named(&target)) {
+                near.filter(is_named).any(differs)
+            } else {
+                // A duplicate has no entry of its own, and any of these may be its original.
+                near.map(differs).min() == Some(true)
+            }
         })
     })
 }
