@@ -193,7 +193,8 @@ fn a_freeze_that_changes_genotypes_needs_an_approver_and_that_sites_consent() {
 
 #[test]
 fn a_pair_at_a_further_site_needs_an_approval_of_its_own() {
-    let mut network = two_groups();
+    let mut network = six_sites(Standard);
+    network.rules.min_group_size = 3;
     [3, 4].iter().for_each(|&site| network.column(site, "y").fill(f64::NAN));
     network.copy("y", "less");
     network.column(0, "less")[3] = f64::NAN;
