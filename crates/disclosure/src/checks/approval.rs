@@ -221,4 +221,12 @@ mod tests {
         assert!(!lifts(Check::Outlier, "age at visit", Role::Outcome));
         assert!(!lifts(Check::Distance, "age at visit", Role::Covariate));
     }
+
+    #[test]
+    fn a_finding_that_was_stored_without_its_other_column_keeps_its_bytes() {
+        let stored = minicbor::to_vec((Check::Pair, ("y", Role::Outcome))).unwrap();
+        let finding: Finding = minicbor::decode(&stored).unwrap();
+        assert_eq!(finding.earlier, None);
+        assert_eq!(minicbor::to_vec(&finding).unwrap(), stored);
+    }
 }
