@@ -78,9 +78,10 @@ class Network:
     async def _serve(self, coordinator, near, actual):
         writers, site = {near[1]}, None
         try:
-            site = self._caller(near[1].get_extra_info("peername")[1])
             far = await asyncio.open_connection(*actual)
             writers.add(far[1])
+            # This holds up every link, so calls to a dead coordinator must not get here.
+            site = self._caller(near[1].get_extra_info("peername")[1])
             self._writers[site] |= writers
             async with asyncio.TaskGroup() as tasks:
                 for way, reader, writer in (("up", near[0], far[1]), ("down", far[0], near[1])):
