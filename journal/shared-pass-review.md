@@ -64,3 +64,18 @@ A second reader later found that the argument overlooks the intercept, and [subg
 - **Unlisted totals.** Every round of the first visit and of the profile rounds is in `docs/protocol.md` or `docs/profile-rounds.md`.
 
 The sparse kernel, the carrier limit's lower bound and the coordinator's scheduling were not read.
+
+## A later review, of the cheaper first read
+
+Another reviewer briefly read the changes of [fewer products](fewer-products.md) and [lone scans](lone-scans.md), and found no wrong row and no dependence on the group, the batch or the processor.
+The first read's four tests also passed once on a Zen 5 with 200,037 people and 36 variants, where one person in 128 had a component a thousand times the usual size. The 6,877 rounding errors had 0.52 of their stated deviation.
+
+| change | why it holds |
+|---|---|
+| the plane of max(h² − 1, 0) | Σ w zz' is the identity, so the norm of Σ w h² zz' is at most 1 plus the excess's trace. A recipe without that sum takes it as infinite. |
+| Winograd's product | Words of at most 16,384 and 16,383 differ by at most 32,767. The rest is exact modulo 2³², and each block of 256 goes to float64, so the number of people does not matter. A variant whose h overflows the planes harms only its own lane, which is discarded. The padded last block takes the plain product. |
+| linear scans' shared columns | Those left out are subtracted with their rounded values, so their errors cancel. A scan reads only its own number of digits, and only its design decides whether it shares. |
+| a linear scan's rare variants read once | The linear product never looked at the request for float64, and the verdict still counts its rounding. |
+
+**Σ w h² in float32 can exceed the allowance of 3e-7.** In dense records with one carrier in 4,000 to 10,000, the others' terms are rounded on a carrier's. The kernel was off by up to 3.9e-7 of the sum, and a model of its loop by 5.4e-7. With one carrier in 1,000 or in 10, it was under 4e-8.
+We left it. In those records the stated deviation of φ's cubic term is at least 1.8e-4 of the information, so by derivation the verdict keeps a first read only if |β| is under about 0.02. `BETA` then moves by about 1e-8, and `SE` by half the sum's relative error, which the allowance covers. No whole scan of such records was refitted.
