@@ -542,6 +542,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A test damaged a chunk that its scan needed](test-damaged-chunk-by-chance.md)
 - [A test of elections waited for a member that had rightly lost](test-expected-one-successor.md)
 - [Tests held a scan part done by timing](test-held-scan-by-time.md)
+- [The tests' relay stalled while a coordinator was dead](test-relay-stalled-by-retries.md)
 - [A test failed for want of twelve free ports in a row](test-ports-run-out.md)
 - [A test of elections could fail while it collected its logs](test-walked-a-running-ledger.md)
 - [One test depended on the order of tests, and six on the date](tests-depended-on-order-and-date.md)

@@ -27,6 +27,8 @@ const CHUNKS_PER_JOB: u32 = 4;
 /// A job's visits to each of its chunks: how many scans take part, and the milliseconds of a worker's
 /// time. They resemble the counts, two reads and three Newton steps at the slow site of `docs/scale.md`.
 const VISITS: [(usize, u32); 6] = [(30, 200), (30, 950), (20, 550), (2, 50), (2, 50), (2, 50)];
+/// About that site's size. The scheduler expects a small store's tasks to be short, and queues more of them.
+const PEOPLE: u32 = 200_000;
 /// The time that the rounds after each visit take.
 const ROUNDS: Duration = Duration::from_millis(700);
 /// The time that copying a chunk takes. It needs none of the worker's threads.
@@ -101,7 +103,7 @@ fn shard(index: u32, shards: u32, chunks: u32) -> Inventory {
     Inventory {
         list: Digest::default(),
         variants: chunks * CHUNK_VARIANTS,
-        sample_ids: Vec::new(),
+        sample_ids: (0..PEOPLE).map(|it| it.to_string()).collect(),
         chunks: (index..chunks)
             .step_by(shards as usize)
             .map(|it| (it, Digest::default()))
