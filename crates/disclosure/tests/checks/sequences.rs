@@ -10,7 +10,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use cofit_core::Policy::{self, Standard, Strict};
-use cofit_disclosure::checks::Check;
+use cofit_disclosure::checks::{Check, Earlier, Finding};
 use cofit_disclosure::checks::{CheckVerdict, HistoryError, Submission, agree};
 
 use self::auditor::Auditor;
@@ -58,6 +58,18 @@ fn consortium(policy: Policy, sites: usize, seed: u64) -> Network {
     network.add("partial", |r, site, _| if site == 1 { f64::NAN } else { r.chance(0.5).into() });
     network.add("score", |r, _, _| r.normal());
     network
+}
+
+/// Returns whether a scan may be held for `new` although the findings in `lifted` are approved.
+///
+/// It may for a check that none of them names, and a hold by the size check names them all. It also
+/// may for a new pair with another scan, up to one pair for each site.
+fn needs_own_approval(new: &Finding, lifted: &[Finding], sites: usize) -> bool {
+    let names = |check| lifted.iter().any(|old| old.check == check);
+    let is_new_pair = matches!(new.earlier, Some(Earlier::Scan { .. }))
+        && !lifted.contains(new)
+        && lifted.iter().filter(|old| old.earlier.is_some()).count() < sites;
+    !names(Check::Size) && (!names(new.check) || is_new_pair)
 }
 
 impl Sequence {
@@ -155,12 +167,9 @@ impl Sequence {
                 CheckVerdict::Held(hold) => {
                     let is_agreed =
                         submission.approval.is_some() && self.consents.iter().all(|&is| is);
-                    // A check that no approved hold has named needs an approval of its own. A hold
-                    // by the size check names them all.
-                    let mut lifted = submission.approval.iter().flat_map(|a| &a.findings);
-                    let is_new = hold.cause.findings().first().is_some_and(|new| {
-                        !lifted.any(|old| [new.check, Check::Size].contains(&old.check))
-                    });
+                    let lifted = submission.approval.as_ref().map_or(&[][..], |it| &it.findings);
+                    let is_new = (hold.cause.findings().first())
+                        .is_some_and(|new| needs_own_approval(new, lifted, self.consents.len()));
                     if is_agreed && !hold.approval_lapsed && !is_new {
                         return Err(format!("{model:?} is held although all agree: {hold}"));
                     }
