@@ -82,9 +82,12 @@ This closes the first bold row if the person is at a further site, as above. The
 in the same words as the harmless cause. From the source, an approval also still covers close versions of a trait that differ at three sites, and sums across
 site sets, and one of the size check covers everything. A hold for site sets names no other column, nor does a finding that was stored earlier, so either can now need a second approval.
 
-`no_sequence_breaks_a_promise` failed the first version, which singled out nobody if the named scan had no entry in the history, as a duplicate has none. It still
-forbids a second pair hold, which its usual seeds never meet. Seed 49 does, and passes if a hold may name a new pair. Seeds 37 and 39 fail with and without this
-change: a damaged history admits a scan that the intact one holds for its distance. That has not been looked into.
+`no_sequence_breaks_a_promise` failed the first version, which singled out nobody if the named scan had no entry in the history, as a duplicate has none. It now
+accepts a further pair hold, as in seed 49, only if that names a new pair with another scan, and at most one pair for each site. Seeds 37 and 39 fail for
+[another reason](bugs/lost-set-counts-as-far.md).
+
+A second reading found two qualifications, neither of which has been run. The new total shows the sites whether two near pairs differ at the same site, though not at which.
+And an approval that names a duplicate may add no site, so the holds are sure to end only once no fresh duplicate precedes the scan in its job.
 
 The first Cox and `--polygenic` attempts showed nothing: one was never held, and the other was refused for having one chromosome. Both were repeated on other data.
 Not tried: edits after the last consent, a new freeze in between, and a revocation in the middle of `study approve`. From the source, Python's

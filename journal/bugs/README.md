@@ -22,6 +22,7 @@ They also list some that have no page.
 - [Scans with a site that left under 0.1.0 do not export at first](former-sites-scans-need-old-charter.md)
 - [A frozen coordinator blocks the others of an embedded ledger](frozen-coordinator-blocks-others.md)
 - [A key that is installed while its node is stopped is used at once](key-installed-while-stopped.md)
+- [Under `standard`, a lost set of people counts as far from every other](lost-set-counts-as-far.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
 - [A site on an old disk may not recover its charter](old-disk-cannot-connect.md)
 - [One variant can keep a scan running for minutes](one-variant-takes-minutes.md)

@@ -240,3 +240,24 @@ fn a_consented_stratum_and_the_others_go_on_after_routine_rebuilds() {
         }
     }
 }
+
+/// A known issue: under `standard`, a site that has lost a set takes every other to be far from it.
+#[test]
+#[should_panic(expected = "the strata leave three people")]
+fn a_lost_disk_and_an_edit_do_not_let_strata_leave_three_people() {
+    let women_after = |loses_disk: bool, edits: bool| {
+        let mut network = six_sites(Standard);
+        (0..3).for_each(|site| network.column(site, "sex")[17..19].copy_from_slice(&[9.0, 0.0]));
+        let [everyone, men, women] = strata("y");
+        assert_eq!(network.check_all(&[everyone, men]), ["admitted"; 2]);
+        if loses_disk {
+            network.sites[2].lose_disk();
+        }
+        if edits {
+            network.column(2, "sex")[18] = 9.0;
+        }
+        network.check(&women)
+    };
+    assert_eq!([women_after(true, false), women_after(false, true)], [HELD; 2]);
+    assert_eq!(women_after(true, true), HELD, "the strata leave three people");
+}
