@@ -26,6 +26,7 @@ The script grew between the runs, so a seed draws the same cohorts only at its o
 | `590c301`, with the fixes below | 7572139 | 584,790 | 0 | 7.0e-7 | 1.3e-5 |
 | `60b4911`, with cohorts of up to 300,000 | 8684253 | 594,903 | 0, but [150 lacked their estimate](bugs/nearly-separated-site-stalls.md) | 3.1e-7 | 1.5e-5 |
 | `1ea7560` with the fix for those | 16108645 | 601,339 | 0 | 8.7e-7, in a conditioned linear scan | 1.2e-5 |
+| with the last kernels, just before `12855af` | 15666792 | 610,281 | 0 | 2.6e-7 | 1.8e-5 |
 
 Only 1% to 2% of the rows were of 120,000 people or more. The error of 5.9e-7 was in a row whose `SE` was 52,000.
 In the first three runs 48 rows, in the fourth 12, and in the fifth 30 others were `NO_CONVERGENCE`, all with an `SE` above 40,000, as [the known issue](bugs/cautious-no-convergence.md) allows.

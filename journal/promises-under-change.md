@@ -140,3 +140,12 @@ The tests that lost or changed lines from `1ea75600` on:
 | The planted error that charges a slow site | It plants the same error in the new code. We did not run it. Two others no longer applied, and were rewritten. |
 | Disclosure tests and known issues | Yes, by reading. Their changes follow the new rules. |
 | The first read's designs, which are no fault test | Those with three PCs analyse 93% of the members instead of 80%, to reach a new path. Only those with fewer still have 80%. |
+
+## After the last fix
+
+`59007059` ran both seasons with `--fill-disks`, beside the test suite. All 44 checks held in each run, and the worst error was 1.3e-7.
+
+| seed | scans | faults | exports | refitted rows |
+|---|---|---|---|---|
+| 92611 | 315 | 121 | 435 | 18,391 |
+| 92612, with `--standby` | 324 | 121 | 439 | 17,491 |

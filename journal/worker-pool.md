@@ -83,3 +83,8 @@ variants, and at 1.53 GB on six. Making the allocator return large blocks at onc
 million variants it peaked at 1.67 GB. So the aim of 1 GB is missed. Each design is 24 MB, and
 sending thirty to each of 37 workers took 80 s. The members' columns are nearly all combinations of the same
 covariates, so sending and keeping those once should cure both. That has not been tried.
+
+## Deeper queues at small stores
+
+Once [small stores' requests shared slots](lone-scans.md), the model of the slow site missed its limit of a tenth over the ideal time. It had listed no people, so it got the
+deep queues of a small store with the long tasks of a large one. It now lists 200,000. A small store with several workers and long tasks may therefore lose more to a slow worker than it did. We have not measured that.
