@@ -52,7 +52,20 @@ A gain of 4 on the first line would leave the workers 0.25 ns, unless the gatewa
 | `diverse`, own PCs | 2.53, 2.45, 2.22 | 6.25, 6.27, 5.55 | 1.66, 5.08 | 26, 41 |
 
 A last AVX2 run, of `62b46950` with four threads and seed 771203, gave only one pair, because the old program twice reached our time limit. With own PCs it had 2.73 ns against 7.31 on `borealis`, and 4.98 against 12.4 on `diverse`.
-The new program's other turns took 3.47 and 3.02, and 6.08 and 5.49. That is well above the one-thread run. The old program was also a fifth slower than on other days, so we suspect the host, but did not separate it from the threads or later commits.
+The new program's other turns took 3.47 and 3.02, and 6.08 and 5.49. That is well above the one-thread run. The old program was also a fifth slower than on other days, so we suspect the host.
+
+To see whether later commits had lost the gain, `1ea75600` and `12855afb` took three alternating runs of `bench/week.py 'week borealis' --variants 2048 --seed 90417 --turns 1 --jobs 4 --threads 4 --check 8`, on an AMD EPYC with 32 cores and AVX2 only.
+The checks found no problem, and a worst error of 8.3e-8.
+
+| ns on `borealis` | `1ea75600` | `12855afb` | ratio of medians |
+|---|---|---|---|
+| all processes, own PCs | 2.66, 2.68, 2.80 | 2.42, 2.53, 2.70 | 0.94 |
+| all processes, shared | 3.13, 2.84, 2.99 | 2.60, 2.75, 2.90 | 0.92 |
+| workers, own PCs | 1.98, 1.98, 2.07 | 1.78, 1.86, 1.98 | 0.94 |
+| workers, shared | 2.21, 2.07, 2.19 | 1.85, 1.96, 2.09 | 0.89 |
+
+The newer program was cheaper in every pair, though most ranges overlap. The workers of `1ea75600` itself took 11% and 20% more than in the one-thread run, so the host, the threads or the seed explain part of the slow run.
+With own PCs the workers' gain is 6%, where that run had 19%; with shared PCs it is 11%, for 12%. So later commits may have given some of it back. We did not separate that from the threads, or run `diverse` again.
 
 **The guide's rooflines.** The product is 52 byte products for the 76% of variants that are dense, at 415 a nanosecond. Decoding and planes are about 90 vector operations for 16 dosages, shared by 30 scans.
 A listed person is one fetch of 4.5 ns, and a second read 90 multiplications for 16 people, in 2.4% of the rows. Only the first is more than an estimate.
