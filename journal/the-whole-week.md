@@ -167,8 +167,16 @@ The stretches above had 200 each way for each pair. A fault's cost is the time u
 | 37 | the coordinator lost power and its disk, after 73 million rows | 50 s | The log's 146,305 entries took 23 s. The rows were all back 200 s later. |
 | 57 | the slow site's gateway lost power | 50 s | |
 | 60 | a third worker's machine vanished | 100 s | |
+| 82 | a fourth | 170 s | |
+| 97 | a fifth, during the tail | 350 s, the whole pause | We took four minutes to replace it. |
 
-**A lost worker slows the week gradually.** Jobs that need its chunks pile up in the window, and the rest go on, so the rate halves after about a minute and reaches nothing after three.
+**The last scan ended after 105.2 minutes,** against a target of 55 and our projection of 86. Without the vanished machines it would have been about 89. Synthetic shards have no input files, so no worker could stand in for those.
+
+**The tail was a surprise.** The 24 common and quantitative scans had ended at 94.4 minutes, when the six rare traits still lacked about half a million rows. Those came at 1,500 a second, which took five more minutes.
+The rarest trait had been 1.7 to 2% behind in every export from minute 5 on, so its deferred variants seem to make almost no progress while the batches run. In the tail the smallest site's machine was 91% full, and the slow workers were nearly idle.
+We did not find the cause. Our guess is that a job of 512 deferred variants touches hundreds of chunks, so each of its rounds waits for the longest queue of all. The first visit had no tail, and its largest site was not slow.
+
+**A lost worker of seventeen slows the week gradually.** Jobs that need its chunks pile up in the window, and the rest go on, so the rate halves after about a minute and reaches nothing after three.
 
 **Reading ahead won back two of the ten minutes.** During the partition the slow workers read 125,000 rows a second, and stocked 1.7 GB each. The stock lasted 23 minutes, in which they used under half of their time.
 But the rate rose only from 62,000 to 68,000, because the smallest site's machine was then 97% full. That separates the two causes that the second visit could not.
@@ -176,6 +184,13 @@ Its own stock was full at 139 MB. With a second core there, the first visit's 96
 
 **Profiles in the steady state.** A slow worker spends 41% in the first read's integer product, 29% in later reads and 4% in decoding. The smallest site's worker has no function above 6%.
 The slow site's gateway uses 1.3 cores, twice the others', and about a fifth of that goes to choosing loans (`can_fit` and `lend_to_idle_workers`). It has four cores, but one task does that work, so a site of many more workers may meet it.
+
+**Memory no longer creeps.** Gateways held about 2 GB at minutes 4 and 70, and none passed 2.5 GB. The ledger ended at 6.2 GiB.
+
+**Checks.** No scan's count of rows ever fell. Three scans were exported six times, and all 30.8 million rows were unchanged at the end. The refits cover rows with an estimate, and withheld rows were only counted.
+The finished scans were checked on the gateways' machines during the last four minutes. From the stretches, 120 rows of the lone scan and 379 with shared columns were refitted, with no problem and a worst error of 1.2e-7.
+
+The visit held 430 core-hours. The week took the time meant for idle look-ups and for later commits, so **nothing after `9aee8176` has run at this size,** and no lone scan after `1ea75600`.
 
 **Mistakes of our own.** The unattended week asked for its freeze only once, which fails while workers still draw their shards. It now asks again.
 And when we wiped the consortium for a fresh start, we forgot the analyst's remembered position, so the coordinator rightly refused to serve.
