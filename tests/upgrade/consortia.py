@@ -2,6 +2,7 @@
 
 Each archive holds a fixture as `fixture.py` describes it, and also `audit`, which is one site's
 audit log, and `backup`. A consortium on PostgreSQL has `ledger.sql` in place of `state/ledger`.
+From 0.3.0 on, each scan's name is its request key, and `study.csv` is the table of a complete study.
 """
 
 import json
@@ -14,6 +15,7 @@ from faults.plain_postgres import Server
 from .fixture import BUILDS, fixed_port_of, restore
 
 ARCHIVES = sorted(BUILDS.glob("*/*.tar.xz"))
+STUDY_OPTIONS = "--name paper --covar age --site-intercepts".split()
 
 
 def name_of(archive):

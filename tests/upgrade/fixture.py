@@ -71,8 +71,8 @@ def save(root, fixture):
         text = re.sub(r"127\.0\.0\.1:\d+", placeholder, text)
         path.write_text(text)
     for path in files_under(fixture):
-        # A kept table names its source, but only for messages.
-        if path.suffix != ".table":
+        # A kept table and a store's warnings name their sources, but only for messages.
+        if path.suffix != ".table" and path.name != "index":
             assert os.fsencode(root) not in path.read_bytes(), f"{path} holds an absolute path"
     # A stopped ledger keeps most entries in SQLite's write-ahead log, which repeats many pages.
     for path in files_under(fixture / "state/ledger"):

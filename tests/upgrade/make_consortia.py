@@ -9,6 +9,7 @@ archive: it stands for the disks of those who run that release. Its keys are onl
 import argparse
 import json
 import os
+import random
 import shutil
 import sys
 import tarfile
@@ -20,18 +21,25 @@ sys.path[0] = str(Path(__file__).resolve().parents[1])
 from e2e.cluster import SMALL_GROUPS, Cluster, cofit, flags
 from faults.plain_postgres import Server
 
-from upgrade.cohorts import write_data
+from upgrade.cohorts import write_data, write_table
+from upgrade.consortia import STUDY_OPTIONS
 from upgrade.fixture import BUILDS, save, set_input_times
 
 STATUS_FIELDS = ("state", "variants", "published", "refused", "people")
 WITHDRAWN = ["a7", "a11"]
 MODEL = "--covar age --site-intercepts"
+STUDY = """name,pheno,stratum,model,time
+weight-women,rint(weight),sex=2,,
+pulse,pulse,,,
+survival,disease,,cox,follow_up
+"""
 
 
 def run_scan(cluster, fixture, name, arguments):
     """Runs a scan until it stops, exports it in each format, and describes it."""
-    scan_id = cluster.submit(*arguments.split())
+    scan_id = cluster.submit(*arguments.split(), "--request-key", name)
     status = cluster.outcome(scan_id)
+    assert name != "approved" or cluster.options["policy"] == "none" or status["state"] == "held"
     if status["state"] == "held" and name != "differencing":
         cluster.approve(scan_id)
         status = cluster.outcome(scan_id)
@@ -44,6 +52,23 @@ def run_scan(cluster, fixture, name, arguments):
     return {"id": scan_id, "arguments": arguments.split(), "status": status}
 
 
+def run_study(cluster, fixture):
+    (fixture / "study.csv").write_text(STUDY)
+    cluster.run("study", "submit", fixture / "study.csv", *STUDY_OPTIONS)
+    if cluster.as_approver("study", "wait", "paper", check=False).returncode:
+        cluster.as_approver("study", "approve", "paper", "--reason", "for a fixture")
+        cluster.run("study", "wait", "paper")
+    cluster.run("study", "export", "paper", "--out", fixture / "expected/study")
+
+
+def write_cohorts(data):
+    write_data(data)
+    rng = random.Random(2)
+    for path in sorted(data.glob("sites/*/phenotypes.tsv")):
+        header, *rows = path.read_text().splitlines()
+        write_table(path, [(header, "follow_up"), *((row, rng.randint(1, 900)) for row in rows)])
+
+
 def scan_cohorts(cluster, fixture):
     withdrawn = cluster.data / "sites/a/withdrawn.txt"
     withdrawn.write_text("".join(f"{person}\n" for person in WITHDRAWN))
@@ -52,8 +77,12 @@ def scan_cohorts(cluster, fixture):
         "logistic": f"--pheno disease {MODEL} --info",
         # One person's two ages differ, so a policy with checks holds this scan.
         "differencing": "--pheno height --covar age_corrected --site-intercepts",
+        "everyone": f"--pheno urate {MODEL} --chr 2",
+        # This leaves out a few of the people of the scan before it, so it needs an approval.
+        "approved": f"--pheno urate {MODEL} --chr 2 --keep-if follow_up>6",
     }
     scans = {name: run_scan(cluster, fixture, name, words) for name, words in requests.items()}
+    run_study(cluster, fixture)
     cluster.kill("f-gateway")
     without_site = f"--pheno glucose {MODEL} --site-timeout 20s --on-site-loss reduce"
     scans["reduced"] = run_scan(cluster, fixture, "reduced", without_site)
@@ -75,7 +104,7 @@ def make_consortium(program, archive, policy, ports, imputes=False, postgres=Non
     with tempfile.TemporaryDirectory(dir="/tmp") as scratch:
         root, fixture = Path(scratch, "original"), Path(scratch, archive.name)
         (fixture / "expected").mkdir(parents=True)
-        write_arrays(root / "data", program) if imputes else write_data(root / "data")
+        write_arrays(root / "data", program) if imputes else write_cohorts(root / "data")
         os.environ["COFIT_PORTS"] = ports
         rules, ledger = {"policy": policy, **SMALL_GROUPS}, postgres and postgres.url()
         with Cluster(root / "data", root / "state", rules, program, ledger=ledger) as cluster:

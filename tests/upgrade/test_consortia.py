@@ -8,12 +8,12 @@ from e2e.cluster import cofit
 from e2e.same_fit import assert_same_fit
 from oracle import read_results
 
-from .consortia import ARCHIVES, name_of, stored_consortium
+from .consortia import ARCHIVES, STUDY_OPTIONS, name_of, stored_consortium
 from .fixture import files_under
 
 
-def only(*names):
-    chosen = [archive for archive in ARCHIVES if archive.name.startswith(names)]
+def only(*names, but=None):
+    chosen = [path for path in ARCHIVES if path.name.startswith(names) and path.parent.name != but]
     return pytest.mark.parametrize("cluster", chosen, ids=name_of, indirect=True)
 
 
@@ -85,6 +85,28 @@ def test_its_history_still_holds_a_differencing_scan(cluster):
     with cluster:
         status = cluster.outcome(cluster.submit(*cluster.scans["differencing"]["arguments"]))
     assert status["state"] == "held" and "age_corrected" in status["reason"]
+
+
+@only("standard", "strict", but="e75d93ed")
+def test_its_sites_copies_refill_a_coordinator(cluster):
+    shutil.rmtree(cluster.state / "ledger")
+    with cluster:
+        check_exports(cluster)
+
+
+@only("standard", "strict", "postgres", but="e75d93ed")
+def test_its_study_and_request_keys_still_give_their_scans(cluster):
+    with cluster:
+        before = cluster.run("scan", "list").stdout.count("\n")
+        for key, scan in cluster.scans.items():
+            assert cluster.submit(*scan["arguments"], "--request-key", key) == scan["id"]
+        cluster.run("study", "submit", cluster.fixture / "study.csv", *STUDY_OPTIONS)
+        assert cluster.run("scan", "list").stdout.count("\n") == before
+        cluster.run("study", "export", "paper", "--out", cluster.state / "study")
+    expected = sorted(cluster.fixture.glob("expected/study/*.tsv"))
+    assert len(expected) == 3
+    for path in expected:
+        assert (cluster.state / "study" / path.name).read_bytes() == path.read_bytes()
 
 
 @only("standard")
