@@ -8,10 +8,12 @@
 
 **Cause.** A code needed a declaration only if it was a usual one and stood out.
 
-**Fix.** PLINK writes no other missing value, so -9 needs a declaration in any column without a missing cell, whatever its bounds. So does any value that five people have at three standard deviations beyond the rest, where no bound settles it. The error now names the covariate file if the value is there.
+**Fix.** PLINK writes no other missing value, so -9 needs a declaration in any column without a missing cell, whatever its bounds. The error now names the covariate file if the value is there.
 
 A -9 among true values still passes if a later step has added `NA` to its column. Asking about every -9 would stop most columns of whole-number changes.
 
-**Cost.** A complete column with a true -9 needs one line in `recode.txt`. Each column is sorted once when it is checked.
+A wider rule was tried and undone. It asked about any value that five people have at three standard deviations beyond the rest. That refused a sound dose, which is 0 for most people and from 1 to 2 for the others. Ten existing tests failed under it, so the limit on unusual codes stays.
+
+**Cost.** A complete column with a true -9 needs one line in `recode.txt`.
 
 **Test.** `minus_nine_needs_a_declaration_where_nothing_else_is_missing` in `crates/phenotypes/tests/readings.rs`.

@@ -9,7 +9,7 @@ use std::sync::PoisonError;
 use cofit_core::{Analysis, ColumnValue, Condition};
 
 use super::cell::{code_of, is_missing};
-use super::likely_codes::{CODE_WORDS, PLINK_CODE, likely_codes, repeated_outliers};
+use super::likely_codes::{CODE_WORDS, PLINK_CODE, likely_codes};
 use super::problem::{BrokenRule, ValueProblem};
 use super::{PhenotypeTable, SampleMatches, number};
 use crate::limits::{MAX_LEVELS, MIN_SAMPLES};
@@ -117,9 +117,6 @@ impl PhenotypeTable {
         };
         let mut codes = likely_codes(numbers);
         let levels = self.levels(name);
-        if levels.is_none() {
-            codes.extend(repeated_outliers(numbers));
-        }
         codes.retain(|&code| is_open(&code.to_string(), code));
         // A bound says only that -9 could be true, which is when PLINK's code does most harm.
         if numbers.contains(&PLINK_CODE)

@@ -18,53 +18,14 @@ const MIN_SPIKE_COUNT: usize = 10;
 /// A spike must also be this many times as frequent as each of the nearest values.
 const MIN_SPIKE_RATIO: usize = 5;
 
-/// A value that is no usual code must occur this often to be taken for one. This and the next three
-/// were chosen so that the skewed and coarse columns in this module's test pass.
-const MIN_OUTLIER_COUNT: usize = 5;
-/// How many standard deviations it must lie beyond the values on its inner side.
-const MIN_OUTLIER_DEVIATIONS: f64 = 3.0;
-/// How many different values must be on that side. Fewer may be a scale or a list of batches.
-const MIN_DISTINCT_VALUES: usize = 20;
-/// How many such codes are sought at each end of a column.
-const MAX_OUTLIERS: usize = 3;
-
-/// Returns the values at either end of a column that occur repeatedly, far beyond all the others, as a
-/// site's own code such as -100 or 0 does. NaN is missing.
-pub(super) fn repeated_outliers(values: &[f64]) -> Vec<f64> {
-    let sorted = sorted(values);
-    let (mut runs, mut codes) = (Vec::from_iter(sorted.chunk_by(|a, b| a == b)), Vec::new());
-    for _ in 0..2 {
-        let repeated = runs.iter().take_while(|run| run.len() >= MIN_OUTLIER_COUNT).count();
-        let most = repeated.min(MAX_OUTLIERS).min(runs.len().saturating_sub(MIN_DISTINCT_VALUES));
-        let count = (1..=most).rfind(|&count| {
-            let gap = (runs[count][0] - runs[count - 1][0]).abs();
-            gap >= MIN_OUTLIER_DEVIATIONS * deviation(&runs[count..].concat())
-        });
-        codes.extend(runs.drain(..count.unwrap_or(0)).map(|run| run[0]));
-        runs.reverse();
-    }
-    codes
-}
-
-fn sorted(values: &[f64]) -> Vec<f64> {
-    let mut sorted = Vec::from_iter(values.iter().copied().filter(|value| !value.is_nan()));
-    sorted.sort_unstable_by(f64::total_cmp);
-    sorted
-}
-
-fn deviation(values: &[f64]) -> f64 {
-    let count = values.len() as f64;
-    let mean = values.iter().sum::<f64>() / count;
-    (values.iter().map(|x| (x - mean) * (x - mean)).sum::<f64>() / count).sqrt()
-}
-
 /// Returns the usual codes that stand out from a column's other `values`: as the only negative ones,
 /// by lying far beyond them, or as a spike among them. NaN is missing.
 pub(super) fn likely_codes(values: &[f64]) -> Vec<f64> {
     if !values.iter().copied().any(is_usual_code) {
         return Vec::new();
     }
-    let sorted = sorted(values);
+    let mut sorted = Vec::from_iter(values.iter().copied().filter(|value| !value.is_nan()));
+    sorted.sort_unstable_by(f64::total_cmp);
     let runs = sorted.chunk_by(|a, b| a == b);
     let (codes, others): (Vec<_>, Vec<_>) = runs.partition(|run| is_usual_code(run[0]));
     let others = others.concat();
@@ -95,11 +56,13 @@ fn lies_apart(code: f64, others: &[f64]) -> bool {
         // All of a site's people can be in centre 9 or on plate 99.
         return !(0.0..100.0).contains(&code);
     };
+    let count = others.len() as f64;
+    let mean = others.iter().sum::<f64>() / count;
+    let deviation = (others.iter().map(|x| (x - mean) * (x - mean)).sum::<f64>() / count).sqrt();
     // A column of only -1 and 1 is a usual coding of two groups.
     let is_only_negative = code < 0.0 && least >= 0.0 && (least, greatest) != (1.0, 1.0);
     is_only_negative
-        || (least - code).max(code - greatest)
-            >= MIN_GAP.max(MIN_GAP_DEVIATIONS * deviation(others))
+        || (least - code).max(code - greatest) >= MIN_GAP.max(MIN_GAP_DEVIATIONS * deviation)
 }
 
 /// Returns whether a `run` of one code is far longer than those of the two nearest values on each side
@@ -146,18 +109,6 @@ mod tests {
         assert_eq!(likely_codes(&[0.0, 1.0, 2.0, -1.0]), [-1.0]);
         assert_eq!(likely_codes(&[0.0, 1.0, 97.0, 98.0, 99.0]), [97.0, 98.0, 99.0]);
         assert_eq!(likely_codes(&[-999.0; 3]), [-999.0]);
-    }
-
-    #[test]
-    fn any_value_is_reported_if_it_is_repeated_far_from_the_rest() {
-        assert_eq!(repeated_outliers(&column(170.0, 9.0, 1.0, 0.0, 5)), [0.0]);
-        let two_codes = [column(27.0, 4.0, 0.1, 5555.0, 9), vec![5556.0; 9]].concat();
-        assert_eq!(repeated_outliers(&two_codes), [5556.0, 5555.0]);
-        for step in [1e-4, 1.0, 5.0] {
-            let logs = column(2.0, 1.0, 1e-6, 0.0, 0).into_iter();
-            let skewed = logs.map(|log| (log.exp() / step).round() * step).chain([0.0; 9000]);
-            assert_eq!(repeated_outliers(&Vec::from_iter(skewed)), [0.0; 0], "{step}");
-        }
     }
 
     #[test]
