@@ -1,0 +1,18 @@
+# Fixes that are written but not merged
+
+None of these patches has passed the whole test suite or had a second reader, so their bugs are still
+[known issues](../../docs/known-issues.md), whatever a page inside a patch says. Apply one with `git apply --3way`,
+finish and test it, and delete it here in the same change.
+
+| patch | cause | what has been checked |
+|---|---|---|
+| `site-copies.patch` | A site discards its copy of the ledger, or does not notice damage to it. | Treat it as untested. |
+| `ledger-databases.patch` | A backup, a repair or an election gives up history without a verified replacement. | It is incomplete. |
+| `store-identity.patch` | A freeze pins old or mixed genotypes, and a node replaces its only store. | The twelve cases that first showed these bugs pass. |
+| `sex-and-x.patch` | The importer guesses sex and the pseudoautosomal regions. | It is incomplete. |
+| `withdrawals.patch` | A withdrawal is hidden in discarded text, or is unreadable. | Treat it as untested. |
+| `ties.patch` | Rounding splits equal times, ranks and bounds. | Only unit tests ran. Residuals near zero may still be split. |
+| `outputs-and-keys.patch` | An output replaces the last copy of lost rows, and a key or a name gives another scan. | 32 of 34 tests passed. The corrections for the other two have not been built. |
+
+The last patch also raises the protocol to 12 and the format of plans to 7. The new rules for tables need both before
+the next release, so that a scan that 0.3.0 planned does not go on with columns that it misread.
