@@ -1,6 +1,6 @@
 # The request key of an earlier release's scan accepts options that select more on a new freeze
 
-**Status.** A [stated limit](../../docs/limits.md).
+**Status.** Fixed.
 
 **Found by.** Reading, during [the fix for new scans](request-key-ignores-added-variants.md).
 
@@ -11,7 +11,9 @@ chromosome. Its rows are right. A wider `--region`, `--extract` or `--sites` doe
 **Cause.** The request records what its options selected, and not the options. On its own freeze, both commands select
 the same.
 
-**Fix.** None is known. Nothing stored tells the changed command from the original, and rejecting both would make an
-unchanged workflow run its scans twice.
+**Fix.** Nothing stored tells the changed command from the original. This was at first a stated limit, since rejecting both stops an
+unchanged workflow. Both now stop after a new freeze, with a message that gives the scan's id, so nothing runs twice unasked.
 
-**Cost.** None.
+**Cost.** After a new freeze, such a workflow must use the id or a new key.
+
+**Test.** `tests/upgrade/test_earlier_keys.py`.

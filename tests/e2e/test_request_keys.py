@@ -50,11 +50,12 @@ def test_a_key_cannot_be_used_for_another_model(cluster):
     assert done.returncode != 0 and f"belongs to scan {scan}" in done.stderr
 
 
-def test_a_command_without_firth_finds_its_scan_from_when_that_was_the_default(cluster):
-    words = "--pheno", "disease", "--request-key", "before log-F"
-    assert cluster.submit(*words, "--firth", "fallback") == cluster.submit(*words)
-    done = cluster.run("scan", "submit", *words, "--firth", "off", check=False)
-    assert "another model" in done.stderr
+def test_a_command_without_firth_does_not_get_a_scan_with_it(cluster):
+    words = "--pheno", "disease", "--request-key", "with Firth"
+    scan = cluster.submit(*words, "--firth", "fallback")
+    done = cluster.run("scan", "submit", *words, check=False)
+    assert done.returncode != 0 and "has --firth fallback" in done.stderr
+    assert cluster.submit(*words, "--firth", "fallback") == scan
 
 
 def test_one_key_covers_several_traits(cluster):

@@ -47,6 +47,7 @@ use cofit_transport::{Dial, Link};
 pub use copied_rows::{checked_rows, copied_rows};
 pub use evidence::{Evidence, EvidenceError, ProvenExport, SignedEvidence, prove};
 pub use look_up::FoundVariants;
+pub use provenance::provenance;
 pub use reader::{
     CheckedBatch, CoordinatorApi, FrozenVariants, ScanReader, freeze, frozen, snapshot,
 };

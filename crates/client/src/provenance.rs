@@ -5,7 +5,7 @@ use cofit_protocol::analyst::Snapshot;
 use cofit_report::Provenance;
 
 /// Returns the provenance fields that come from the charter and the scan's request and status.
-pub(crate) fn provenance(charter: &CharterChain, snapshot: &Snapshot) -> Provenance {
+pub fn provenance(charter: &CharterChain, snapshot: &Snapshot) -> Provenance {
     let request = &snapshot.request.body;
     let analyst = snapshot.request.past_analyst(charter).unwrap_or("(revoked)").to_owned();
     let fields = [

@@ -73,7 +73,7 @@ pub(crate) async fn run(args: DemoArgs, output: &Printer) -> Result<()> {
             "\nTop hits:\n{}\n{causal}All {rows} rows, each signed by every site, are in {out}{plotted}",
             top_hits(&results)
         ),
-        &json!({ "out": args.out, "published": rows }),
+        &json!({ "out": args.out.to_string_lossy(), "published": rows }),
     )
 }
 

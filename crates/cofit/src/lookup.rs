@@ -10,7 +10,7 @@ use cofit_client::{FoundVariants, checked_rows};
 use cofit_core::{Coding, names_by_line};
 use cofit_genotypes::VariantNames;
 use cofit_protocol::analyst::{ScanState, ScanStatus};
-use cofit_report::{TableRow, VariantStatus, write_table};
+use cofit_report::{Results, TableRow, VariantStatus, require_replaceable, write_table};
 use serde_json::json;
 
 use crate::config::AnalystProfile;
@@ -119,6 +119,12 @@ pub(crate) async fn run(
         found.contains_key(&scan.id) && scan.coding != Coding::Additive.to_string()
     };
     let coding = scans.iter().any(is_coded).then_some("CODING");
+    if let (Some(scan), true) = (scans.first(), args.out.is_file()) {
+        // Every scan's provenance names all of the ledger's accepted losses.
+        let snapshot = cofit_client::snapshot(analyst, &scan.id).await?;
+        let provenance = cofit_client::provenance(&analyst.charter, &snapshot);
+        require_replaceable(&Results::new(Arc::default(), provenance), &args.out)?;
+    }
     write_table(&args.out, (&["SCAN", "NAME", "TRAIT"], coding.as_slice()), &all, rows)?;
     let counts = all.iter().map(|results| results.published()).filter(|&count| count > 0);
     let (scans, rows) = (counts.clone().count(), counts.sum::<u64>());
@@ -130,7 +136,7 @@ pub(crate) async fn run(
     }
     output.print(
         &format!("{rows} rows of {scans} scans in {}", args.out.display()),
-        &json!({ "out": args.out, "rows": rows, "scans": scans, "verified": verified,
-            "unmatched": unmatched }),
+        &json!({ "out": args.out.to_string_lossy(), "rows": rows, "scans": scans,
+            "verified": verified, "unmatched": unmatched }),
     )
 }

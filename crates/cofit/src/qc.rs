@@ -64,7 +64,7 @@ pub(crate) fn run(args: QcArgs, output: &Printer) -> Result<()> {
     let lines: String = warnings.iter().map(|warning| format!("warning: {warning}\n")).collect();
     output.print(
         &format!("{lines}warnings: {}; see {}", warnings.len(), args.out.display()),
-        &json!({ "out": args.out, "warnings": warnings }),
+        &json!({ "out": args.out.to_string_lossy(), "warnings": warnings }),
     )
 }
 

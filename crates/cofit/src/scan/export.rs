@@ -9,7 +9,7 @@ use cofit_client::{Analyst, snapshot};
 use cofit_core::RowCounts;
 use cofit_protocol::ScanId;
 use cofit_protocol::analyst::{ScanState, Snapshot};
-use cofit_report::{Format, Report, Results, safe_destination, write_export};
+use cofit_report::{Format, Report, Results, require_replaceable, safe_destination, write_export};
 use serde_json::json;
 
 use super::{ScanIdArg, full_id};
@@ -155,8 +155,8 @@ pub(crate) async fn export(
     }
     // The count is null if rows may be missing, but none is known to be.
     let count = missing.unwrap_or(0);
-    let object = json!({ "out": out, "rows": rows, "published": published, "estimates": estimates,
-        "withheld": withheld, "refused": refused, "missing": count });
+    let object = json!({ "out": out.to_string_lossy(), "rows": rows, "published": published,
+        "estimates": estimates, "withheld": withheld, "refused": refused, "missing": count });
     let (out_name, asked_name) = (out.display(), asked.display());
     let kept =
         format!("{asked_name} was left as it is, since it may be the last copy of some rows");
@@ -168,8 +168,8 @@ pub(crate) async fn export(
         )),
         None if out == asked => None,
         None => Some(format!(
-            "the ledger has fewer rows of scan {id} than the earlier export; {kept}, and the \
-             ledger's rows are in {out_name}"
+            "the ledger has lost rows since the earlier export; {kept}, and the rows of scan {id} \
+             are in {out_name}"
         )),
     };
     Ok(Exported { text, object, problem })
@@ -193,31 +193,32 @@ pub(crate) async fn report(
     let results = analyst.results(&id).await?;
     print_notices(&results, &id);
     let report = Report::new(&results);
-    let mut written = Vec::new();
+    let mut outputs = Vec::new();
     for path in out {
         if extension(&path) == "html" {
-            report.write_html(&path)?;
-            written.push(path);
+            outputs.push((None, path));
             continue;
         }
         let stem = path.file_stem().unwrap_or_default().to_string_lossy();
         let beside = path.with_file_name(format!("{stem}-qq.{}", extension(&path)));
-        for (figure, path) in [(&report.manhattan, path), (&report.qq, beside)] {
-            match extension(&path) {
-                "png" => figure.write_png(&path)?,
-                _ => figure.write_svg(&path)?,
-            }
-            written.push(path);
+        outputs.extend([(Some(&report.manhattan), path), (Some(&report.qq), beside)]);
+    }
+    outputs.iter().try_for_each(|(_, path)| require_replaceable(&results, path))?;
+    for (figure, path) in &outputs {
+        match figure {
+            None => report.write_html(path)?,
+            Some(figure) if extension(path) == "png" => figure.write_png(path)?,
+            Some(figure) => figure.write_svg(path)?,
         }
     }
     let (lambda, loci) = (report.inflation.map(|found| found.lambda), report.loci.len());
     let inflation = lambda.map_or("unknown".into(), |lambda| format!("{lambda:.3}"));
-    let files: Vec<_> = written.iter().map(|path| path.display().to_string()).collect();
+    let files: Vec<_> = outputs.iter().map(|(_, path)| path.display().to_string()).collect();
     output.print(
         &format!(
             "significant loci: {loci}; genomic inflation: {inflation}; see {}",
             files.join(", ")
         ),
-        &json!({ "out": written, "loci": loci, "inflation": lambda, "variants": report.status_counts }),
+        &json!({ "out": files, "loci": loci, "inflation": lambda, "variants": report.status_counts }),
     )
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use cofit_client::Analyst;
 use cofit_report::signals::Signal;
 use cofit_report::summary::{GENOME_WIDE_LOG10P, loci};
-use cofit_report::{Genes, Results, TableRow, write_table};
+use cofit_report::{Genes, Results, TableRow, require_replaceable, write_table};
 use serde_json::json;
 
 use super::export::{check_table_name, print_notices, require_rows};
@@ -39,6 +39,7 @@ pub(super) async fn run(analyst: &mut Analyst, args: LociArgs, output: &Printer)
     let id = full_id(analyst, &args.scan.id).await?;
     require_rows(analyst, &id).await?;
     let results = analyst.results(&id).await?;
+    require_replaceable(&results, &args.out)?;
     print_notices(&results, &id);
     let loci = match args.stepwise {
         true => stepwise::signals(analyst, &id, &results).await?,
@@ -71,7 +72,10 @@ pub(super) async fn run(analyst: &mut Analyst, args: LociArgs, output: &Printer)
     write_table(&args.out, (&["LOCUS", "SIGNAL"], &after), &[&results], rows)?;
     let signals = if args.stepwise { format!("; signals: {}", lines.len()) } else { String::new() };
     let text = format!("significant loci: {}{signals}; see {}", loci.len(), args.out.display());
-    output.print(&text, &json!({ "out": args.out, "loci": loci.len(), "signals": lines.len() }))
+    output.print(
+        &text,
+        &json!({ "out": args.out.to_string_lossy(), "loci": loci.len(), "signals": lines.len() }),
+    )
 }
 
 /// Returns each locus's lead as its only signal, in genome order.

@@ -7,20 +7,20 @@
 use cofit_core::Digest;
 use cofit_protocol::ScanRequest;
 
-/// Returns whether `request` records other options than these. The oldest requests record none.
-pub(super) fn records_others(request: &ScanRequest, options: Digest) -> bool {
+/// Returns whether `request` records other options than these, or `None` if it records none.
+pub(super) fn records_others(request: &ScanRequest, options: Digest) -> Option<bool> {
     match request.labels.selection_options {
-        Some(recorded) => recorded != options,
+        Some(recorded) => Some(recorded != options),
         None => earlier_nonce_records_others(request.nonce, options),
     }
 }
 
 /// Reads the nonce of a stored request that has no label for the options. It may have 8 random bytes,
 /// 4 that show that it has this form, and 4 for the options.
-fn earlier_nonce_records_others(nonce: [u8; 16], options: Digest) -> bool {
+fn earlier_nonce_records_others(nonce: [u8; 16], options: Digest) -> Option<bool> {
     let (random, check) = nonce.split_at(8);
-    check[..4] == Digest::of_bytes("cofit nonce form", random).0[..4]
-        && check[4..] != Digest::of("cofit nonce options", &(random, options)).0[..4]
+    (check[..4] == Digest::of_bytes("cofit nonce form", random).0[..4])
+        .then(|| check[4..] != Digest::of("cofit nonce options", &(random, options)).0[..4])
 }
 
 #[cfg(test)]
@@ -33,8 +33,8 @@ mod tests {
         let form = Digest::of_bytes("cofit nonce form", random);
         let options = Digest::of("cofit nonce options", &(random, first));
         let nonce = [random, &form.0[..4], &options.0[..4]].concat().try_into().unwrap();
-        assert!(!earlier_nonce_records_others(nonce, first));
-        assert!(earlier_nonce_records_others(nonce, second));
-        assert!(!earlier_nonce_records_others([7; 16], first));
+        assert_eq!(earlier_nonce_records_others(nonce, first), Some(false));
+        assert_eq!(earlier_nonce_records_others(nonce, second), Some(true));
+        assert_eq!(earlier_nonce_records_others([7; 16], first), None);
     }
 }

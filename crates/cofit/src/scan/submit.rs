@@ -158,7 +158,7 @@ async fn used_keys(
 ///
 /// The options are applied to that scan's own freeze, since a later one may have other sites and
 /// number its variants differently. It is an error if they then ask for anything else, or if they
-/// have changed and there is a later freeze, where they may select more.
+/// may have changed and there is a later freeze, where they may select more.
 async fn earlier_scan(
     analyst: &mut Analyst,
     args: &SubmitArgs,
@@ -186,25 +186,35 @@ async fn earlier_scan(
         );
         let summary = FreezeSummary { digest: earlier.body.freeze, variants: freeze.variants };
         let sites = args.sites_among(freeze.sites);
-        let mut asked = match requests_on(analyst, args, summary, sites).await {
+        let asked = match requests_on(analyst, args, summary, sites).await {
             Err(error) if !error.is::<Error>() => {
                 failure = Some(error.context(differs));
                 continue;
             }
             asked => asked?,
         };
-        // This was the default before 0.3.0, and a command that is repeated must find its scan.
-        if args.model.firth.is_none() && earlier.body.analysis.firth == Firth::Fallback {
-            asked.iter_mut().for_each(|asked| asked.analysis.firth = Firth::Fallback);
-        }
         let is_same = |asked: &ScanRequest| {
             asked.analysis.phenotype == phenotype && asked.asks_the_same_as(&earlier.body)
         };
         let is_reworded = records_others(&earlier.body, args.freeze_dependent_options()?);
-        if asked.iter().any(is_same) && !(is_reworded && is_replaced(analyst, summary).await?) {
+        let why = if !asked.iter().any(is_same) {
+            match args.model.firth.is_none() && earlier.body.analysis.firth == Firth::Fallback {
+                true => {
+                    format!("{differs}. That scan has --firth fallback, and this command does not")
+                }
+                false => differs,
+            }
+        } else if is_reworded == Some(false) || !is_replaced(analyst, summary).await? {
             return Ok(Some(id));
-        }
-        failure = Some(anyhow!(differs));
+        } else if is_reworded.is_some() {
+            differs
+        } else {
+            format!(
+                "that request key belongs to scan {id}, which is of an earlier freeze and does not \
+                 record how its variants and sites were chosen; use that id, or choose a new key"
+            )
+        };
+        failure = Some(anyhow!(why));
     }
     failure.map_or(Ok(None), Err)
 }

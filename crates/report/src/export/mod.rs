@@ -7,6 +7,7 @@ mod bgzf;
 mod compare;
 mod earlier;
 mod footer;
+mod last_copy;
 mod layout;
 mod other_schemas;
 mod output;
@@ -21,15 +22,15 @@ mod text;
 mod thrift;
 
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use cofit_core::Digest;
-use cofit_core::durable::is_stream;
 pub use compare::{Checked, Mismatch, compare, has_column};
+pub use last_copy::{require_replaceable, safe_destination};
 pub(crate) use layout::method_name;
 use layout::{InfoLayout, Layout, NativeLayout};
+use output::OutputFiles;
 pub(crate) use output::write_atomically;
-use output::{OutputFiles, with_prefix};
 pub use sidecar::{EncodedEvidence, Sidecar, read_provenance, read_sidecar, sidecar_path};
 pub use ssf::fits_ssf;
 pub(crate) use ssf::p_value;
@@ -74,28 +75,6 @@ pub fn write_export<E: EncodedEvidence>(
     }?;
     sidecar::write(results, &mut files, evidence)?;
     files.commit().map(|()| rows)
-}
-
-/// Returns where to export `results` without destroying what may be the last copy of some rows.
-///
-/// That is `path`, unless a file is there and either the ledger `lacks_rows` that it has published,
-/// or that file may have more rows of this scan. It is then an unused name beside `path`.
-pub fn safe_destination(results: &Results, path: &Path, lacks_rows: bool) -> PathBuf {
-    let provenance = &results.provenance;
-    let may_have_more = || {
-        let names = [path.into(), path.canonicalize().unwrap_or_default()];
-        let described =
-            Vec::from_iter(names.iter().filter_map(|name| sidecar::published_rows(name)));
-        let is_cut_by_loss = provenance.field("ledger_loss").is_some()
-            && provenance.field("state") != Some("complete");
-        described.iter().any(|(scan, rows)| *scan == provenance.scan && *rows > results.published())
-            || (described.is_empty() && is_cut_by_loss)
-    };
-    if is_stream(path) || !path.exists() || !(lacks_rows || may_have_more()) {
-        return path.into();
-    }
-    let mut beside = (1..).map(|number| with_prefix(&format!("partial-{number}-"), path));
-    beside.find(|other| !other.exists()).expect("some name is unused")
 }
 
 /// Writes to `out` the bytes that [`Format::Tsv`] has in a `.gz` file.

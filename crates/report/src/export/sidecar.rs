@@ -80,24 +80,13 @@ pub(super) fn write<E: EncodedEvidence>(
 }
 
 /// Reads some fields of an export's description, from its Parquet footer or else its sidecar.
-fn read_description<T: DeserializeOwned>(export: &Path) -> Option<T> {
+pub(super) fn read_description<T: DeserializeOwned>(export: &Path) -> Option<T> {
     match parquet::provenance(export) {
         Some(footer) => serde_json::from_str(&footer).ok(),
         None => {
             serde_json::from_reader(BufReader::new(File::open(sidecar_path(export)).ok()?)).ok()
         }
     }
-}
-
-/// Returns the scan that the export at `export` says that it is of, and its published rows.
-pub(super) fn published_rows(export: &Path) -> Option<(String, u64)> {
-    #[derive(Deserialize)]
-    struct Counted {
-        scan: String,
-        published: u64,
-    }
-    let found: Counted = read_description(export)?;
-    Some((found.scan, found.published))
 }
 
 /// Reads an export's sidecar. Returns `None` if there is none, or if it has no evidence, like those

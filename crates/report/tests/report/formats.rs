@@ -74,6 +74,27 @@ fn an_export_with_more_rows_of_the_scan_is_not_replaced() {
 }
 
 #[test]
+fn after_a_loss_only_an_export_that_the_ledger_can_give_again_is_replaced() {
+    let (before, folder) = (synthetic::scan(200), tempfile::tempdir().unwrap());
+    let after_loss = |scan: &str| {
+        let mut results = synthetic::scan(200);
+        results.provenance.scan = scan.into();
+        let fields = [("state", "complete"), ("ledger_loss", "a fire")];
+        results.provenance.fields.splice(..0, fields.map(|(name, it)| (name.into(), it.into())));
+        results
+    };
+    let (same, other) = (after_loss(&before.provenance.scan), after_loss("another"));
+    let path = folder.path().join("export");
+    for write in WRITERS {
+        write(&before, &path);
+        assert_ne!(safe_destination(&other, &path, false), path);
+        assert_eq!(safe_destination(&same, &path, false), path);
+        write(&same, &path);
+        assert_eq!(safe_destination(&other, &path, false), path);
+    }
+}
+
+#[test]
 fn damaged_files_fail_without_a_panic() {
     let (results, folder) = (synthetic::scan(200), tempfile::tempdir().unwrap());
     let path = folder.path().join("export");

@@ -1,0 +1,33 @@
+"""Names of scans and of output files mean what the analyst typed."""
+
+import os
+
+import pytest
+
+from .cluster import Cluster, synth
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("names")
+    synth(folder / "data", sites=3, people=900, variants=200)
+    with Cluster(folder / "data", folder / "state", policy="none") as cluster:
+        yield cluster
+
+
+def test_a_short_name_is_not_taken_for_the_start_of_an_id(cluster):
+    other = cluster.submit("--pheno", "height")
+    name = other[:3]
+    assert "there is no scan" in cluster.run("scan", "status", name, check=False).stderr
+    named = cluster.submit("--pheno", "disease", "--name", name)
+    assert cluster.scan_status(name)["id"] == named
+    assert cluster.scan_status(other[:6])["id"] == other
+
+
+@pytest.mark.parametrize("command,kind", [("results", "tsv"), ("report", "html"), ("loci", "tsv")])
+def test_the_name_of_a_file_need_not_be_utf8(cluster, tmp_path, command, kind):
+    scan = cluster.submit("--pheno", "height", "--request-key", "one")
+    cluster.wait(scan)
+    out = tmp_path / (os.fsdecode(b"gr\xf6\xdfe.") + kind)
+    cluster.run("scan", command, scan, "--out", out)
+    assert out.stat().st_size > 0

@@ -1,0 +1,61 @@
+"""After an accepted loss, no command replaces a file that may hold the lost rows."""
+
+import shutil
+
+import pytest
+from e2e.cluster import Cluster, synth, until
+
+COMMANDS = {
+    "export.tsv": ("scan", "results", "height"),
+    "report.html": ("scan", "report", "height"),
+    "figure.svg": ("scan", "report", "height"),
+    "loci.tsv": ("scan", "loci", "height"),
+    "known.tsv": ("lookup", "names.txt"),
+}
+
+
+def write(cluster, name, check=True):
+    return cluster.run(*COMMANDS[name], "--out", name, check=check, cwd=cluster.state.parent)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    """Has lost the scan of which each command wrote a file, and has run another of its name."""
+    folder = tmp_path_factory.mktemp("last-copies")
+    data = synth(folder / "data", sites=3, people=900, variants=200)
+    variants = (data / "variants.tsv").read_text().splitlines()[-20:]
+    (folder / "names.txt").write_text("".join(line.split()[2] + "\n" for line in variants))
+    cluster, parts = Cluster(data, folder / "state", policy="none"), ("ledger", "state", "archive")
+    with cluster:
+        cluster.down()
+        for part in parts:
+            shutil.copytree(cluster.state / part, folder / "earlier" / part)
+        cluster.up()
+        cluster.wait(cluster.submit("--pheno", "height", "--name", "height"))
+        for name in COMMANDS:
+            write(cluster, name)
+        cluster.down()
+        for part in parts:
+            shutil.rmtree(cluster.state / part)
+            shutil.copytree(folder / "earlier" / part, cluster.state / part)
+        for node in cluster.nodes():
+            cluster.start(node["name"])
+        until(lambda: "rolled back" in cluster.run("scan", "list", check=False).stderr, "the alarm")
+        cluster.as_approver("ledger", "accept-loss", "--reason", "a fire")
+        again = "scan submit --pheno height --covar age --name height --request-key again".split()
+        until(lambda: cluster.run(*again, check=False).returncode == 0, "the ledger to serve")
+        cluster.wait("height")
+        yield cluster
+
+
+@pytest.mark.parametrize("name", COMMANDS)
+def test_a_file_from_before_the_loss_stays_until_it_is_moved(cluster, name):
+    path = cluster.state.parent / name
+    before = path.read_bytes()
+    done = write(cluster, name, check=False)
+    assert path.read_bytes() == before
+    assert done.returncode != 0 and "may be the last copy" in done.stderr
+    for kept in list(path.parent.glob(f"{path.stem}*")):
+        kept.rename(kept.with_name(f"kept-{kept.name}"))
+    write(cluster, name)
+    assert path.exists()
