@@ -86,4 +86,4 @@ pub const CHUNK_VARIANTS: u32 = 128;
 ///
 /// Raise it with any change to a message, a record, or the arithmetic that sites share. What is
 /// stored has a version of its own, which is [`format::Stored::FORMAT`].
-pub const PROTOCOL_VERSION: u32 = 11;
+pub const PROTOCOL_VERSION: u32 = 12;
