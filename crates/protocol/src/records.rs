@@ -169,7 +169,7 @@ impl Stored for Plan {
     const NAME: &'static str = "a scan's plan";
     /// A plan in an earlier format gives no more rows. So raise this, even if the layout stays the same,
     /// with any fix that can change a plan's people, columns, null fit or disclosure checks.
-    const FORMAT: u8 = 6;
+    const FORMAT: u8 = 7;
 
     fn from_earlier(format: u8, body: &[u8]) -> Result<Self, FormatError> {
         match format {
@@ -179,6 +179,7 @@ impl Stored for Plan {
                 let with = |zeros| decode(Self::NAME, &[body, &[0; 3][..zeros]].concat());
                 (0..3).rev().fold(with(3), |plan, zeros| plan.or_else(|_| with(zeros)))
             }
+            6 => decode(Self::NAME, body),
             _ => Err(FormatError::Retired(Self::NAME, format)),
         }
     }
