@@ -47,6 +47,7 @@ pub mod sum;
 mod survival;
 mod tagged;
 mod thresholds;
+mod ties;
 mod warning;
 mod withholding;
 
@@ -72,6 +73,7 @@ pub use sum::{SecureSum, in_lockstep, side_by_side};
 pub use survival::RiskSets;
 pub use tagged::Tagged;
 pub use thresholds::{DisclosureThresholds, MIN_SITE_SHARE, Policy};
+pub use ties::are_tied;
 pub use warning::SiteWarning;
 pub use withholding::{WithheldCounts, WithholdingRule};
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::{Analysis, Columns, Covariate, Expression, Family, Firth};
+use crate::{Analysis, Columns, Covariate, Expression, Family, Firth, are_tied};
 
 /// The keys of the exit and the entry times in [`Columns::offsets`]. No chromosome has these numbers.
 /// Plans pin the columns' bytes, so a new field would invalidate the plans of earlier releases.
@@ -95,14 +95,18 @@ impl RiskSets {
         let samples = || (0..analysed.len()).filter(|&sample| analysed[sample]);
         let interval = |sample: usize| {
             let entry = entry.map_or(f64::NEG_INFINITY, |entry| entry.values[sample]);
-            Some((entry, exit.values[sample])).filter(|(entry, exit)| entry < exit)
+            Some((entry, exit.values[sample]))
+                .filter(|(entry, exit)| entry < exit && !are_tied(*entry, *exit))
         };
         let with_event = samples().filter(|&sample| outcome[sample] == 1.0);
         let mut times = Vec::from_iter(with_event.filter_map(interval).map(|(_, exit)| exit));
         times.sort_unstable_by(f64::total_cmp);
-        let events = times.chunk_by(|a, b| a == b).map(|tied| tied.len() as f64).collect();
-        times.dedup();
-        let after = |time: f64| times.partition_point(|&other| other <= time) as u32;
+        let ties = times.chunk_by(|a, b| are_tied(*a, *b));
+        let (events, times): (Vec<f64>, Vec<f64>) =
+            ties.map(|tied| (tied.len() as f64, tied[0])).unzip();
+        let after = |time: f64| {
+            times.partition_point(|&other| other < time || are_tied(other, time)) as u32
+        };
         let span =
             |sample| interval(sample).map_or(0..0, |(entry, exit)| after(entry)..after(exit));
         Self { events, spans: samples().map(span).collect() }
@@ -164,5 +168,14 @@ mod tests {
         let hazards = sets.cumulative_hazards(&columns.analysed);
         let sixths = hazards.into_iter().map(|it| (6.0 * it).round());
         assert_eq!(Vec::from_iter(sixths), [4.0, 4.0, 3.0, 7.0, 0.0, 0.0, 0.0]);
+    }
+
+    #[test]
+    fn rounding_does_not_order_equal_times() {
+        let named = |values: [f64; 3]| Covariate { name: String::new(), values: values.into() };
+        let (entry, exit) = (named([0.0, 0.0, 0.3]), named([0.3, 0.1 + 0.2, 1.0]));
+        let sets = RiskSets::new(&[true; 3], &[1.0; 3], &exit, Some(&entry));
+        assert_eq!(sets.events, [2.0, 1.0]);
+        assert_eq!(sets.spans, [0..1, 0..1, 1..2]);
     }
 }

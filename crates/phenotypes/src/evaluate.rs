@@ -1,6 +1,6 @@
 //! Computes expressions and filters from one site's phenotype table.
 
-use cofit_core::{Condition, Expression, Filter, Operator};
+use cofit_core::{Condition, Expression, Filter, Operator, are_tied};
 
 use crate::table::{MAX_ABS_VALUE, label_of};
 use crate::{PhenotypeTable, TableError};
@@ -42,6 +42,9 @@ pub(crate) fn evaluate(
 
 fn apply(operator: Operator, left: f64, right: f64) -> f64 {
     match operator {
+        // What rounding leaves of a zero would be tied with nothing.
+        Operator::Add if are_tied(left, -right) => 0.0,
+        Operator::Subtract if are_tied(left, right) => 0.0,
         Operator::Add => left + right,
         Operator::Subtract => left - right,
         Operator::Multiply => left * right,
@@ -68,10 +71,10 @@ pub(crate) fn meets(
     match filter.condition {
         Condition::Equal(ref label) => by_label(label, true),
         Condition::NotEqual(ref label) => by_label(label, false),
-        Condition::Below(bound) => by_number(&|x| x < bound),
-        Condition::AtMost(bound) => by_number(&|x| x <= bound),
-        Condition::Above(bound) => by_number(&|x| x > bound),
-        Condition::AtLeast(bound) => by_number(&|x| x >= bound),
+        Condition::Below(bound) => by_number(&|x| x < bound && !are_tied(x, bound)),
+        Condition::AtMost(bound) => by_number(&|x| x < bound || are_tied(x, bound)),
+        Condition::Above(bound) => by_number(&|x| x > bound && !are_tied(x, bound)),
+        Condition::AtLeast(bound) => by_number(&|x| x > bound || are_tied(x, bound)),
     }
 }
 
@@ -84,7 +87,7 @@ pub(crate) fn inverse_normal_ranks(values: Vec<f64>, ranked: &[bool]) -> Vec<f64
     order.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
     let mut scores: Vec<f64> = values.iter().map(|&x| if x.is_nan() { x } else { 0.0 }).collect();
     let mut below = 0;
-    for ties in order.chunk_by(|a, b| a.0 == b.0) {
+    for ties in order.chunk_by(|a, b| are_tied(a.0, b.0)) {
         let score = normal_quantile((below as f64 + ties.len() as f64 / 2.0) / order.len() as f64);
         ties.iter().for_each(|&(_, sample)| scores[sample] = score);
         below += ties.len();
@@ -127,5 +130,11 @@ mod tests {
         let scores = inverse_normal_ranks(vec![9.0, 2.0, -5.0, 2.0, f64::NAN, 1.0], &ranked);
         let top = normal_quantile(3.5 / 4.0);
         assert_eq!(format!("{scores:?}"), format!("{:?}", [top, 0.0, 0.0, 0.0, f64::NAN, -top]));
+    }
+
+    #[test]
+    fn rounding_splits_no_ties() {
+        assert_eq!(inverse_normal_ranks(vec![0.3, 0.1 + 0.2], &[true; 2]), [0.0; 2]);
+        assert_eq!(apply(Operator::Subtract, 0.1 + 0.2, 0.3), 0.0);
     }
 }
