@@ -73,6 +73,13 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 
 ## Fixed
 
+- [A declared label such as null is missing](declared-label-taken-for-missing.md)
+- [Row names and one empty column shift a table](empty-column-shifts-table.md)
+- [The labels 2019.1 and 2019.10 become one level](labels-merged-as-numbers.md)
+- [The dictionary's line PC* makes PCOS a linear trait](pattern-makes-trait-linear.md)
+- [PLINK's -9 is read as a value where it could be one](plink-code-among-true-values.md)
+- [Beside decimal commas, 2.150 is read as 2.15](thousands-point-read-as-decimal.md)
+- [A label in Excel's Windows encoding escapes its rule](windows-labels-escape-recode.md)
 - [A GWAS-SSF export does not say that some rows are penalised](ssf-omits-penalty.md)
 - [A site that its own covariates nearly separate lost estimates, and could get wrong ones](nearly-separated-site-stalls.md)
 - [Firth's fit of a faint proxy of the sites' own columns was off by up to 1.4e-5](firth-proxy-of-own-columns.md)

@@ -11,9 +11,3 @@ finish and test it, and delete it here in the same change.
 | `store-identity.patch` | A freeze pins old or mixed genotypes, and a node replaces its only store. | The twelve cases that first showed these bugs pass. |
 | `sex-and-x.patch` | The importer guesses sex and the pseudoautosomal regions. | It is incomplete. |
 | `withdrawals.patch` | A withdrawal is hidden in discarded text, or is unreadable. | Two tests fail. Its draft for approvals has not been compiled. |
-| `ties.patch` | Rounding splits equal times, ranks and bounds. | Only unit tests ran. Residuals near zero may still be split. |
-| `tables.patch` | Tables are read by guessing. | Its seven cases pass. Eight tests of `test_separation.py` fail, probably by its rule for -9. |
-| `outputs-and-keys.patch` | An output replaces the last copy of lost rows, and a key or a name gives another scan. | 32 of 34 tests passed. The corrections for the other two have not been built. |
-
-The last patch also raises the protocol to 12 and the format of plans to 7. The new rules for tables need both before
-the next release, so that a scan that 0.3.0 planned does not go on with columns that it misread.

@@ -19,6 +19,7 @@ def add_columns(site, table):
     random, people = np.random.default_rng(int(site[-2:])), len(table)
     table["score"] = random.normal(size=people)
     table["change"] = random.normal(0, 8, people).round()  # -9 is an ordinary value here
+    table.loc[40, "change"] = np.nan  # as this shows
     table["bmi"] = random.normal(27, 4, people)
     table["one_two"] = table["asked"] = table["disease"]
     if site == CODED:

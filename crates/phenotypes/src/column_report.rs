@@ -15,7 +15,7 @@ use crate::definitions::{self, Definition};
 use crate::evaluate::{evaluate, meets};
 use crate::limits::{MAX_LEVELS, MAX_SITE_LEVEL_VALUES, MAX_SITE_LEVELS, MIN_SAMPLES};
 use crate::model::{has_values, indicator, values};
-use crate::table::{TableErrorKind, label_of};
+use crate::table::TableErrorKind;
 use crate::{PhenotypeTable, TableError, offsets};
 
 /// The share of a site's people with the trait who may lack one covariate without a notice.
@@ -72,7 +72,7 @@ impl ColumnReport {
             return Err(table.error(TableErrorKind::NamedLikeRange(name.clone())));
         }
         if let Some(problem) = table.value_problem(samples, analysis) {
-            return Err(table.error(TableErrorKind::Value(problem.to_string())));
+            return Err(problem.to_error());
         }
         table.parse_numbers(&analysis.numeric_columns())?;
         let outcome = values(table, samples, &analysis.phenotype)?;
@@ -121,7 +121,8 @@ impl ColumnReport {
         }
         for (column, label) in excluded_labels(analysis) {
             let counts = label_counts(table, samples, column)?;
-            let count = label_of(label.as_bytes()).and_then(|label| counts.get(&label).copied());
+            let count =
+                table.requested_label(column, label).and_then(|label| counts.get(&label).copied());
             let is_broad = counts.len() <= MAX_LEVELS;
             private.has_excluded.push(count.is_some() || !is_broad);
             if is_broad && !counts.is_empty() && count.unwrap_or(0) < MIN_SAMPLES {
@@ -161,7 +162,7 @@ impl ColumnReport {
                 ));
             }
         }
-        let coding = TraitCoding::of(&outcome, table.entry(&analysis.phenotype));
+        let coding = table.coding(&analysis.phenotype, &outcome);
         let lacking = lacking(table, analysis);
         let definitions = definitions::of(table, analysis);
         Ok((Self { lacking, definitions, coding, levels, notices }, private))

@@ -2,7 +2,7 @@
 
 use cofit_core::{Condition, Expression, Filter, Operator, are_tied};
 
-use crate::table::{MAX_ABS_VALUE, label_of};
+use crate::table::MAX_ABS_VALUE;
 use crate::{PhenotypeTable, TableError};
 
 /// Returns the value of `expression` for each sample, or NaN where it is missing or undefined.
@@ -62,7 +62,8 @@ pub(crate) fn meets(
     samples: &[String],
 ) -> Result<Vec<bool>, TableError> {
     let by_label = |label: &str, is_wanted: bool| {
-        let (label, labels) = (label_of(label.as_bytes()), table.labels(&filter.column, samples)?);
+        let label = table.requested_label(&filter.column, label);
+        let labels = table.labels(&filter.column, samples)?;
         Ok(labels.iter().map(|own| own.is_some() && (*own == label) == is_wanted).collect())
     };
     let by_number = |holds: &dyn Fn(f64) -> bool| {

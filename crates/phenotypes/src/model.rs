@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::definitions::recorded_formula;
 use crate::evaluate::{evaluate, meets};
 use crate::resolve::ANALYSES_NOBODY;
-use crate::table::{TableErrorKind, label_of};
+use crate::table::TableErrorKind;
 use crate::{PhenotypeTable, TableError, offsets, residuals};
 
 /// An analysis together with its family and categorical levels, as
@@ -282,7 +282,9 @@ fn build(
     }
     for ((name, labels), levels) in analysis.categorical.iter().zip(&shared_labels).zip(levels) {
         // Earlier releases stored levels such as TRUE, which are now spelt otherwise.
-        let levels = levels.iter().skip(1).map(|level| (level, label_of(level.as_bytes())));
+        let respelt = |level| table.requested_label(name, level).filter(|it| !levels.contains(it));
+        let levels =
+            levels.iter().skip(1).map(|level| (level, respelt(level).or(Some(level.clone()))));
         covariates.extend(levels.map(|(level, wanted)| Covariate {
             name: format!("{name}={level}"),
             values:
@@ -337,7 +339,7 @@ pub(crate) fn indicator(
     samples: &[String],
     level: &ColumnValue,
 ) -> Result<Vec<f64>, TableError> {
-    let wanted = label_of(level.label.as_bytes());
+    let wanted = table.requested_label(&level.column, &level.label);
     let is = |label: Option<String>| match label {
         Some(_) => f64::from(label == wanted),
         None => f64::NAN,

@@ -3,6 +3,7 @@
 use std::io::{self, Read};
 use std::path::Path;
 
+use encoding_rs::WINDOWS_1252;
 use flate2::read::MultiGzDecoder;
 
 /// The most that gzip may shrink a file. Tables shrink far less, and this bounds the memory that a
@@ -31,9 +32,15 @@ pub(crate) fn is_gzipped(bytes: &[u8]) -> bool {
 
 /// Returns the text in `bytes`, with line feeds for line ends and without byte-order marks.
 ///
-/// The bytes may be compressed with gzip, and in UTF-8, UTF-16 or Latin-1. It is an error if they are
-/// cut short in a way that shows, or are not text.
-pub(crate) fn decode(mut bytes: Vec<u8>) -> io::Result<String> {
+/// The bytes may be compressed with gzip, and in UTF-8, UTF-16 or Windows-1252. It is an error if they
+/// are cut short in a way that shows, or are not text.
+pub(crate) fn decode(bytes: Vec<u8>) -> io::Result<String> {
+    decode_noting_unicode(bytes).map(|(text, _)| text)
+}
+
+/// Returns what [`decode`] does, and whether the bytes were Unicode. Nothing in other bytes says which
+/// code page they are in.
+pub(crate) fn decode_noting_unicode(mut bytes: Vec<u8>) -> io::Result<(String, bool)> {
     if is_gzipped(&bytes) {
         let limit = (1 << 20) + MAX_COMPRESSION_RATIO * bytes.len() as u64;
         let mut plain = Vec::new();
@@ -42,10 +49,13 @@ pub(crate) fn decode(mut bytes: Vec<u8>) -> io::Result<String> {
         }
         bytes = plain;
     }
-    let mut text = match bytes[..] {
-        [0xff, 0xfe, ..] | [1..=0x7f, 0, ..] => utf16(&bytes, u16::from_le_bytes)?,
-        [0xfe, 0xff, ..] | [0, 1..=0x7f, ..] => utf16(&bytes, u16::from_be_bytes)?,
-        _ => String::from_utf8(bytes).unwrap_or_else(|error| utf8_or_latin1(error.as_bytes())),
+    let (mut text, is_unicode) = match bytes[..] {
+        [0xff, 0xfe, ..] | [1..=0x7f, 0, ..] => (utf16(&bytes, u16::from_le_bytes)?, true),
+        [0xfe, 0xff, ..] | [0, 1..=0x7f, ..] => (utf16(&bytes, u16::from_be_bytes)?, true),
+        _ => match String::from_utf8(bytes) {
+            Ok(text) => (text, true),
+            Err(error) => (utf8_or_windows_1252(error.as_bytes()), false),
+        },
     };
     if memchr::memchr(0, text.as_bytes()).is_some() {
         return Err(io::Error::other("it is not plain text in one encoding"));
@@ -56,7 +66,7 @@ pub(crate) fn decode(mut bytes: Vec<u8>) -> io::Result<String> {
     if text.contains('\r') {
         text = text.replace("\r\n", "\n").replace('\r', "\n");
     }
-    Ok(text)
+    Ok((text, is_unicode))
 }
 
 fn utf16(bytes: &[u8], unit: fn([u8; 2]) -> u16) -> io::Result<String> {
@@ -70,12 +80,12 @@ fn utf16(bytes: &[u8], unit: fn([u8; 2]) -> u16) -> io::Result<String> {
     })
 }
 
-/// Reads each byte that is not valid UTF-8 as Latin-1, since one file can mix the two.
-fn utf8_or_latin1(bytes: &[u8]) -> String {
+/// Reads each byte that is not valid UTF-8 as Windows-1252, since one file can mix the two.
+fn utf8_or_windows_1252(bytes: &[u8]) -> String {
     let mut text = String::with_capacity(bytes.len());
     for chunk in bytes.utf8_chunks() {
         text.push_str(chunk.valid());
-        text.extend(chunk.invalid().iter().copied().map(char::from));
+        text.push_str(&WINDOWS_1252.decode_without_bom_handling(chunk.invalid()).0);
     }
     text
 }

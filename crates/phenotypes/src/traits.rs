@@ -126,7 +126,7 @@ fn summarise(
         return is_usable.then_some((TraitKind::Categorical, [people as i64, 0]));
     };
     let entry = table.entry(name);
-    let kind = match TraitCoding::of(values, entry) {
+    let kind = match table.coding(name, values) {
         _ if matches!(entry, Some(Entry::Categorical(_))) => TraitKind::Categorical,
         TraitCoding::Empty | TraitCoding::Binary => TraitKind::Binary,
         TraitCoding::OneTwo | TraitCoding::Levels => TraitKind::Categorical,

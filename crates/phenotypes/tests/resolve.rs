@@ -267,7 +267,8 @@ fn a_likely_code_fails_the_scan_until_somebody_declares_it() {
         }
         assert_eq!(count("", &format!("c {code}=NA")), Ok(9));
         assert_eq!(count("", &format!("c {code}={code}")), Ok(12));
-        assert_eq!(count("c quantitative -10 1000", ""), Ok(12));
+        // PLINK writes -9 whatever the bounds are, and then no other missing value.
+        assert_eq!(count("c quantitative -10 1000", "").ok(), (code != "-9").then_some(12));
     }
 }
 

@@ -236,7 +236,7 @@ impl PhenotypeFiles {
     }
 
     /// Returns a digest of all that the columns' values now depend on: the files' contents, and any
-    /// formulas in the dictionary.
+    /// formulas and verbatim levels in the dictionary.
     ///
     /// # Errors
     ///
@@ -244,7 +244,10 @@ impl PhenotypeFiles {
     pub fn digest(&self) -> Result<Digest, TableError> {
         let tables = self.tables_digest()?;
         let Some((path, bytes)) = read_dictionary(&self.path)? else { return Ok(tables) };
-        let formulas = Dictionary::read(&path, bytes)?.formulas;
+        let dictionary = Dictionary::read(&path, bytes)?;
+        let (formulas, levels) = (&dictionary.formulas, dictionary.verbatim_levels());
+        let tables =
+            if levels.is_empty() { tables } else { Digest::of("cofit levels", &(tables, levels)) };
         let texts = Vec::from_iter(formulas.iter().map(|(name, formula)| (name, formula.text())));
         Ok(if texts.is_empty() { tables } else { Digest::of("cofit formulas", &(tables, texts)) })
     }

@@ -1,5 +1,7 @@
 //! Parses a cell of a phenotype file as a number or a label.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 /// The largest absolute value of a number. Larger ones could overflow the range of a secure sum,
 /// and are not real measurements.
 pub(crate) const MAX_ABS_VALUE: f64 = 1e60;
@@ -15,7 +17,7 @@ pub(super) fn unquoted(cell: &[u8]) -> &[u8] {
 
 /// Returns whether the cell is what R, pandas, a spreadsheet, a database, SPSS, SAS or Stata writes
 /// for a missing value.
-fn is_missing(cell: &[u8]) -> bool {
+pub(super) fn is_missing(cell: &[u8]) -> bool {
     const WORDS: [&str; 10] = ["", ".", "NA", "na", "NaT", "<NA>", "\\N", "#N/A", "#NULL!", "._"];
     const WORDS_IN_ANY_CASE: [&str; 3] = ["NaN", "N/A", "NULL"];
     WORDS.iter().any(|word| word.as_bytes() == cell)
@@ -37,6 +39,22 @@ pub(crate) fn label_of(cell: &[u8]) -> Option<String> {
         Some(value) if value.abs() < 1e15 => Some((value + 0.0).to_string()),
         _ => Some(String::from_utf8_lossy(cell).into()),
     }
+}
+
+/// Returns whether the text is a number that is not whole.
+pub(super) fn is_fraction(text: &str) -> bool {
+    number(text.as_bytes()).is_some_and(|value| value.fract().abs() > 0.0)
+}
+
+/// Returns those of the declared `labels` that [`label_of`] would lose, as missing values or as two
+/// spellings of one number. `NA` is not among them, since declarations use it for a missing value.
+pub(super) fn lost_labels<'a>(labels: &[&'a str]) -> BTreeSet<&'a str> {
+    let mut spellings = BTreeMap::<_, BTreeSet<_>>::new();
+    for &label in labels.iter().filter(|label| !matches!(**label, "" | "NA")) {
+        spellings.entry(label_of(label.as_bytes())).or_default().insert(label);
+    }
+    spellings.retain(|label, all| label.is_none() || all.len() > 1);
+    spellings.into_values().flatten().collect()
 }
 
 /// Returns the cell's number, NaN if it is missing, or `None` if it is not a number in range. The

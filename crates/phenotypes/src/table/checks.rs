@@ -4,99 +4,24 @@
 //! changes how a value is read.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
 use std::sync::PoisonError;
 
-use cofit_core::{Analysis, ColumnValue};
+use cofit_core::{Analysis, ColumnValue, Condition};
 
-use super::dictionary::Entry;
-use super::likely_codes::{CODE_WORDS, likely_codes};
-use super::{PhenotypeTable, SampleMatches, label_of, number};
+use super::cell::{code_of, is_missing};
+use super::likely_codes::{CODE_WORDS, PLINK_CODE, likely_codes};
+use super::problem::{BrokenRule, ValueProblem};
+use super::{PhenotypeTable, SampleMatches, number};
 use crate::limits::{MAX_LEVELS, MIN_SAMPLES};
 
-/// A value that keeps its column from being scanned.
-///
-/// It displays as the column, the rule and the remedy, which may be sent to the analyst. Only
-/// [`Self::for_operator`] gives the line and the value.
-pub struct ValueProblem {
-    column: String,
-    rule: BrokenRule,
-    file: PathBuf,
-    line: usize,
-    value: String,
-}
-
-/// The rule that a value breaks.
-enum BrokenRule {
-    OutsideEntry(Entry),
-    /// The value is the result of the column's formula.
-    DerivedOutsideEntry(Entry),
-    LikelyCode,
-    FilesDiffer,
-    /// In the column of `--males`, a second label would count as female.
-    UnknownSex,
-}
-
-impl ValueProblem {
-    /// Returns the name of the value's column.
-    pub fn column(&self) -> &str {
-        &self.column
-    }
-
-    /// Describes the problem with its file, line and value. The text must not leave the site.
-    pub fn for_operator(&self) -> String {
-        let Self { file, line, value, rule, .. } = self;
-        let allowed = match rule {
-            BrokenRule::OutsideEntry(entry) | BrokenRule::DerivedOutsideEntry(entry) => {
-                format!(", which is not {entry}")
-            }
-            _ => String::new(),
-        };
-        format!("{}: line {line} has `{value:.40}`{allowed}: {self}", file.display())
-    }
-}
-
-impl std::fmt::Display for ValueProblem {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let name = &self.column;
-        match self.rule {
-            BrokenRule::OutsideEntry(Entry::Binary) => write!(
-                f,
-                "column {name} has a value other than 0 and 1, although dictionary.tsv calls it \
-                 binary. The site corrects it, or declares its codes with a line like \
-                 `{name} 1=0 2=1 0=NA` or `{name} CODE=NA` in recode.txt, beside its phenotype file"
-            ),
-            BrokenRule::OutsideEntry(_) => write!(
-                f,
-                "column {name} has a value that its entry in dictionary.tsv does not allow. The site \
-                 corrects the value or its unit, or declares a code with a line like \
-                 `{name} CODE=NA` in recode.txt, beside its phenotype file"
-            ),
-            BrokenRule::DerivedOutsideEntry(_) => write!(
-                f,
-                "the formula of column {name} gives a value that its entry in dictionary.tsv does not \
-                 allow. The site checks the values, codes and units of the columns that it reads"
-            ),
-            BrokenRule::LikelyCode => write!(
-                f,
-                "column {name} has what may be a code for a missing value, such as -9 or NONE. The \
-                 site adds the line `{name} CODE=NA` to recode.txt, beside its phenotype file, or \
-                 `{name} CODE=CODE` if it is a true value"
-            ),
-            BrokenRule::FilesDiffer => write!(
-                f,
-                "column {name} differs between the phenotype file and the covariate file, or is \
-                 missing in only one of them. The site keeps the column in one file, or declares a \
-                 code with a line like `{name} CODE=NA` in recode.txt"
-            ),
-            BrokenRule::UnknownSex => write!(
-                f,
-                "column {name} has several labels besides that of the males, and all would count as \
-                 female. The site declares the one for an unknown sex with a line like `{name} 0=NA` \
-                 in recode.txt, or with `{name} 0=0` if those people are not male"
-            ),
-        }
-    }
+/// Returns the columns that `analysis` reads as labels.
+fn label_columns(analysis: &Analysis) -> impl Iterator<Item = &String> {
+    let filters = analysis.filters.iter();
+    let filters =
+        filters.filter(|it| matches!(it.condition, Condition::Equal(_) | Condition::NotEqual(_)));
+    let selectors = analysis.stratum.iter().chain(&analysis.males).map(|it| &it.column);
+    let covariates = analysis.categorical.iter().chain(&analysis.site_categorical);
+    covariates.chain(selectors).chain(filters.map(|it| &it.column))
 }
 
 impl PhenotypeTable {
@@ -119,6 +44,11 @@ impl PhenotypeTable {
                 None => sound().insert(name.into()),
                 problem => return problem,
             };
+        }
+        for name in label_columns(analysis) {
+            if let Some(sample) = self.find_unclear_label(name, &matches) {
+                return self.locate(name, &matches, sample, BrokenRule::UnclearSpelling);
+            }
         }
         let males = analysis.males.as_ref()?;
         let sample = self.find_unknown_sex(males, &matches.samples)?;
@@ -152,10 +82,15 @@ impl PhenotypeTable {
             let (entry, numbers) = (self.entry(name)?, numbers?);
             let sample = numbers.iter().position(|&it| !it.is_nan() && !entry.allows_number(it))?;
             let rule = BrokenRule::DerivedOutsideEntry(entry.clone());
-            let problem = self.locate(name, matches, sample, rule)?;
-            return Some(ValueProblem { value: numbers[sample].to_string(), ..problem });
+            let mut problem = self.locate(name, matches, sample, rule)?;
+            problem.value = numbers[sample].to_string();
+            return Some(problem);
         }
-        if let Some(sample) = self.find_difference(name, matches) {
+        if let Some(problem) = self.find_unclear_number(name) {
+            return Some(problem);
+        } else if let Some((sample, rule)) = self.find_unclear_declaration(name, matches) {
+            return self.locate(name, matches, sample, rule);
+        } else if let Some(sample) = self.find_difference(name, matches) {
             return self.locate(name, matches, sample, BrokenRule::FilesDiffer);
         }
         let labels = match numbers {
@@ -181,22 +116,46 @@ impl PhenotypeTable {
             !self.is_declared_value(name, label) && entry.is_none_or(|entry| !entry.settles(code))
         };
         let mut codes = likely_codes(numbers);
+        let levels = self.levels(name);
         codes.retain(|&code| is_open(&code.to_string(), code));
+        // A bound says only that -9 could be true, which is when PLINK's code does most harm.
+        if numbers.contains(&PLINK_CODE)
+            && levels.is_none_or(|levels| levels.labels.is_empty())
+            && !self.is_declared_value(name, &PLINK_CODE.to_string())
+            && !self.has_missing_cell(name)
+        {
+            codes.push(PLINK_CODE);
+        }
         let coded = numbers.iter().position(|value| codes.contains(value));
         let coded = coded
             .or_else(|| find_label(&|it| CODE_WORDS.contains(&it) && is_open(it, f64::NAN)))?;
         self.locate(name, matches, coded, BrokenRule::LikelyCode)
     }
 
+    /// Returns whether the named column shows how its file writes a missing value.
+    fn has_missing_cell(&self, name: &str) -> bool {
+        self.written_cells(name).any(|cell| is_missing(cell.as_bytes()))
+    }
+
+    /// Returns a number of the named column whose point or comma may separate thousands.
+    fn find_unclear_number(&self, name: &str) -> Option<ValueProblem> {
+        self.locations(name).ok()?.into_iter().find_map(|(file, column)| {
+            let file = &self.files[file];
+            let line = &file.lines[*file.unclear_numbers.get(&column)?];
+            Some(ValueProblem::new(name, BrokenRule::UnclearMark, (file, line, column)))
+        })
+    }
+
     /// Returns the first sample who has a line in both files, with different values in the column.
     fn find_difference(&self, name: &str, matches: &SampleMatches) -> Option<usize> {
         let [one, other] = self.locations(name).ok()?[..] else { return None };
+        let label = self.label_reader(name);
         (0..matches.samples.len()).find(|&sample| {
             let cell = |(file, column): (usize, usize)| {
                 let line = matches.by_file[file].lines[sample]?;
                 Some(self.files[file].cell(&self.files[file].lines[line], column))
             };
-            let differ = |(a, b)| a != b && self.label(name, a) != self.label(name, b);
+            let differ = |(a, b)| a != b && label(a) != label(b);
             cell(one).zip(cell(other)).is_some_and(differ)
         })
     }
@@ -204,7 +163,7 @@ impl PhenotypeTable {
     /// Returns a sample whose label is the second that would count as female, as PLINK's 0 for an
     /// unknown sex would beside its 2.
     fn find_unknown_sex(&self, males: &ColumnValue, samples: &[String]) -> Option<usize> {
-        let (name, male) = (&males.column, label_of(males.label.as_bytes()));
+        let (name, male) = (&males.column, self.requested_label(&males.column, &males.label));
         let labels = self.labels(name, samples).ok()?;
         let replacements = self.recodings.columns.get(name);
         let is_confirmed = |label: &String| {
@@ -225,7 +184,8 @@ impl PhenotypeTable {
     /// Returns whether `recode.txt` gives `label` as the meaning of something in the named column.
     fn is_declared_value(&self, name: &str, label: &str) -> bool {
         let replacements = self.recodings.columns.get(name);
-        replacements.is_some_and(|all| all.values().flatten().any(|to| to == label))
+        replacements
+            .is_some_and(|all| all.values().flatten().any(|to| code_of(to.as_bytes()) == label))
     }
 
     /// Finds the cell in which `sample` breaks a `rule` of the named column. For a derived column, it is
@@ -238,18 +198,11 @@ impl PhenotypeTable {
         rule: BrokenRule,
     ) -> Option<ValueProblem> {
         let written = self.with_inputs(name).next()?;
-        let (file, line, column) =
+        let cell =
             self.locations(written).ok()?.into_iter().rev().find_map(|(index, column)| {
                 let file = &self.files[index];
                 Some((file, &file.lines[matches.by_file[index].lines[sample]?], column))
             })?;
-        let value = file.cell(line, column).into();
-        Some(ValueProblem {
-            column: name.into(),
-            rule,
-            file: file.path.clone(),
-            line: line.number,
-            value,
-        })
+        Some(ValueProblem::new(name, rule, cell))
     }
 }

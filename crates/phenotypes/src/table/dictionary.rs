@@ -1,27 +1,48 @@
 //! Reads `dictionary.tsv`, in which the consortium says which values each column may have.
 //!
-//! Its columns are NAME, TYPE, MIN, MAX, LEVELS, UNIT and FORMULA. A formula adds a column, and the
-//! dictionary never changes a value of the site's files.
+//! Its columns are NAME, TYPE, MIN, MAX, LEVELS, UNIT and FORMULA. A formula adds a column. A level is
+//! a label of its own, even one such as `null` or `2019.10` that would be missing or another's number.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use super::cell::{label_of, number};
+use super::cell::{is_missing, label_of, lost_labels, number};
+use super::decimal_mark::with_point;
+use super::file::{header_of, unquoted};
 use super::formulas::Formula;
-use super::separators::with_tabs;
+use super::separators::{Separator, is_named, with_tabs};
 use super::{TableError, TableErrorKind};
 
 /// What the dictionary allows in one column.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Entry {
     Binary,
-    Quantitative {
-        min: Option<f64>,
-        max: Option<f64>,
-        unit: Option<String>,
-    },
-    /// A column of labels. It may have any if the set is empty.
-    Categorical(BTreeSet<String>),
+    Quantitative { min: Option<f64>, max: Option<f64>, unit: Option<String> },
+    Categorical(Levels),
+}
+
+/// The labels that a categorical column may have. It may have any if none is listed.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Levels {
+    pub labels: BTreeSet<String>,
+    /// Those that keep their spelling, because they would otherwise be missing or merge.
+    pub verbatim: BTreeSet<String>,
+}
+
+impl Levels {
+    fn parse(list: &str) -> Self {
+        let listed = Vec::from_iter(list.split(',').map(unquoted).filter(|it| !it.is_empty()));
+        let verbatim = BTreeSet::from_iter(lost_labels(&listed).into_iter().map(String::from));
+        let label = |level: &str| {
+            let respelt = label_of(level.as_bytes()).filter(|_| !verbatim.contains(level));
+            respelt.unwrap_or_else(|| level.into())
+        };
+        Self { labels: listed.into_iter().map(label).collect(), verbatim }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.labels.is_empty()
+    }
 }
 
 impl Entry {
@@ -39,7 +60,7 @@ impl Entry {
     /// Returns whether the column may hold `label`.
     pub(super) fn allows_label(&self, label: &str) -> bool {
         match self {
-            Self::Categorical(levels) => levels.is_empty() || levels.contains(label),
+            Self::Categorical(levels) => levels.is_empty() || levels.labels.contains(label),
             _ => number(label.as_bytes()).is_some_and(|value| self.allows_number(value)),
         }
     }
@@ -55,12 +76,18 @@ impl Entry {
     }
 
     /// Parses a line, whose `cell` in a named column is `None` if it is missing.
-    fn parse<'a>(cell: impl Fn(&str) -> Option<&'a str>) -> Result<Self, &'static str> {
-        let bound =
-            |name| cell(name).map(|it| number(it.as_bytes()).ok_or("MIN or MAX is not a number"));
+    fn parse<'a>(
+        cell: impl Fn(&str) -> Option<&'a str>,
+        separator: Separator,
+    ) -> Result<Self, &'static str> {
+        let parse_bound = |text: &str| {
+            let respelt = with_point(text).filter(|_| separator == Separator::Each(';'));
+            number(respelt.as_deref().unwrap_or(text).as_bytes())
+                .ok_or("MIN or MAX is not a number")
+        };
+        let bound = |name| cell(name).map(parse_bound);
         let (min, max) = (bound("MIN").transpose()?, bound("MAX").transpose()?);
-        let levels = cell("LEVELS").unwrap_or_default().split(',');
-        let levels = BTreeSet::from_iter(levels.filter_map(|level| label_of(level.as_bytes())));
+        let levels = Levels::parse(cell("LEVELS").unwrap_or_default());
         match &cell("TYPE").unwrap_or_default().to_ascii_lowercase()[..] {
             _ if min.zip(max).is_some_and(|(min, max)| min > max) => Err("MIN is above MAX"),
             "binary" => Ok(Self::Binary),
@@ -112,16 +139,14 @@ impl Dictionary {
     }
 
     fn parse(path: &Path, text: &str) -> Result<Self, TableError> {
-        let text = with_tabs(text, if text.contains('\t') { '\t' } else { ' ' });
-        let rows =
-            text.lines().map(|line| Vec::from_iter(line.split('\t').map(super::file::unquoted)));
+        let separator = Separator::of(header_of(text), "NAME");
+        let text = with_tabs(text, separator);
+        let rows = text.lines().map(|line| Vec::from_iter(line.split('\t').map(unquoted)));
         let mut rows = (1..).zip(rows).filter(|(_, row)| {
             !row[0].starts_with("##") && row.iter().any(|cell| !cell.is_empty())
         });
         let (line, header) = rows.next().unwrap_or((1, Vec::new()));
-        let column = |name: &str| {
-            header.iter().position(|it| it.trim_start_matches('#').eq_ignore_ascii_case(name))
-        };
+        let column = |name: &str| header.iter().position(|cell| is_named(cell, name));
         let error =
             |line, problem| TableError::new(path, TableErrorKind::NotAnEntry { line, problem });
         if column("NAME").and(column("TYPE")).is_none() {
@@ -134,15 +159,14 @@ impl Dictionary {
             let is_numbered =
                 row.len() == header.len() + 1 && row[0].parse() == Ok(entries.len() + 1);
             let row = &row[usize::from(is_numbered)..];
-            let cell = |name: &str| {
-                row.get(column(name)?).copied().filter(|it| label_of(it.as_bytes()).is_some())
-            };
-            let name = cell("NAME").ok_or_else(|| error(line, "NAME is empty"))?;
+            let written = |name: &str| row.get(column(name)?).copied().filter(|it| !it.is_empty());
+            let cell = |name: &str| written(name).filter(|it| !is_missing(it.as_bytes()));
+            let name = written("NAME").ok_or_else(|| error(line, "NAME is empty"))?;
             if !names.insert(name) {
                 return Err(error(line, "an earlier line has the same NAME"));
             }
             let at_line = |problem| error(line, problem);
-            entries.push((name.into(), Entry::parse(cell).map_err(at_line)?));
+            entries.push((name.into(), Entry::parse(cell, separator).map_err(at_line)?));
             // Spaces would otherwise cut `a + b` down to `a`.
             let is_too_long = row.iter().skip(header.len()).any(|cell| !cell.is_empty());
             if is_too_long && column("FORMULA").is_some() {
@@ -159,6 +183,20 @@ impl Dictionary {
             return Err(error(formula.line, problem));
         }
         Ok(Self { entries, formulas, path: path.into(), text })
+    }
+
+    /// Returns the levels that change how a site's cells are read, each with its line's name.
+    pub(crate) fn verbatim_levels(&self) -> Vec<(&String, &BTreeSet<String>)> {
+        let levels = self.entries.iter().filter_map(|(name, entry)| match entry {
+            Entry::Categorical(levels) => Some((name, &levels.verbatim)),
+            _ => None,
+        });
+        levels.filter(|(_, verbatim)| !verbatim.is_empty()).collect()
+    }
+
+    /// Returns whether a line has the column's own name, and not only a pattern for it.
+    pub(super) fn names(&self, column: &str) -> bool {
+        self.entries.iter().any(|(name, _)| name == column)
     }
 
     /// Returns a column's entry: that with its exact name, or else the longest pattern that fits.

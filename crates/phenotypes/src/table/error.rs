@@ -39,6 +39,11 @@ pub(crate) enum TableErrorKind {
          whole, and write NA for a missing value"
     )]
     Ragged { line: usize, found: usize, expected: usize },
+    #[error(
+        "can be split into columns in two ways, since its lines may have either a row name and an empty \
+         cell, or a spare separator. Write NA in each empty cell, and nothing after a line's last cell"
+    )]
+    TwoReadings,
     #[error("line {line} has an empty IID. Fill it in or remove the line")]
     EmptyId { line: usize },
     #[error("line {line} has a duplicate IID, that of line {first}. Keep one line per person")]
@@ -46,7 +51,7 @@ pub(crate) enum TableErrorKind {
     #[error("line 1 has two columns named {0}. Rename one")]
     DuplicateColumn(String),
     #[error(
-        "line {line}, column {column} is not a finite number. Write a number, or NA if missing; a covariate of labels goes in --cat-covar"
+        "line {line}, column {column} is not a finite number. Write a number with a decimal point and no separator of thousands, or NA if missing; a covariate of labels goes in --cat-covar"
     )]
     NotANumber { line: usize, column: String },
     #[error("column {0} is no longer coded 0/1. Restore the file, or submit a new scan")]

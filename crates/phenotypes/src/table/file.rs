@@ -1,13 +1,13 @@
 //! Splits one phenotype or covariate file into lines and cells, whatever separates its columns.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use memchr::memchr_iter;
 
 use super::cell::label_of;
-use super::separators::with_tabs;
+use super::separators::{Separator, is_named, with_tabs};
 use super::{TableError, TableErrorKind};
 use crate::text;
 
@@ -23,6 +23,10 @@ pub(crate) struct TableFile {
     pub text: String,
     /// Whether nothing shows that the last value is whole: neither a line break nor a checksum.
     pub has_open_end: bool,
+    /// Whether the file was in UTF-8 or UTF-16, so that its characters are certain.
+    pub is_unicode: bool,
+    /// For each column whose numbers may have a separator of thousands, the index of such a line.
+    pub unclear_numbers: BTreeMap<usize, usize>,
     id_column: usize,
     family_column: Option<usize>,
 }
@@ -39,30 +43,53 @@ impl TableFile {
     /// Decodes and parses the `bytes` of the file at `path`.
     pub(crate) fn read(path: &Path, bytes: Vec<u8>) -> Result<Self, TableError> {
         let is_gzipped = text::is_gzipped(&bytes);
-        let text = text::decode(bytes).map_err(|error| TableError::io(path, &error))?;
+        let (text, is_unicode) =
+            text::decode_noting_unicode(bytes).map_err(|error| TableError::io(path, &error))?;
         let last_line = text.rsplit('\n').next().unwrap_or_default();
         let has_open_end = !is_gzipped && !lines_of(last_line).is_empty();
-        Ok(Self { has_open_end, ..Self::parse(path, text)? })
+        Ok(Self { has_open_end, is_unicode, ..Self::parse(path, text)? })
     }
 
-    /// Tries tabs, commas, semicolons and white space in turn, and takes the first separator that
-    /// gives an IID column and the same number of cells on every line.
+    /// Splits the text at the separator that its header has.
     fn parse(path: &Path, text: String) -> Result<Self, TableError> {
-        let (text, mut problem) = match Self::index(path, text) {
-            Ok(file) => return Ok(file),
-            Err(unread) => unread,
-        };
-        let header = lines_of(&text).first().map_or("", |line| &text[line.bytes.clone()]);
-        for separator in
-            ['\t', ',', ';', ' '].into_iter().filter(|&s| s == ' ' || header.contains(s))
-        {
-            match Self::index(path, with_tabs(&text, separator)) {
-                Ok(file) => return Ok(file),
-                Err((_, kind)) if problem == TableErrorKind::NoIdColumn => problem = kind,
-                Err(_) => {}
+        let separator = Separator::of(header_of(&text), "IID");
+        let file = Self::index(path, text).or_else(|(text, _)| Self::split(path, &text, separator));
+        let mut file = file.map_err(|problem| TableError::new(path, problem))?;
+        file.settle_decimal_mark(separator == Separator::Each(';'));
+        Ok(file)
+    }
+
+    /// Splits text that does not simply have tabs between its cells.
+    ///
+    /// A run of white space can hide an empty cell, and a row's name can make up for the lost cell. So
+    /// such text is refused if single spaces give other values.
+    fn split(path: &Path, text: &str, separator: Separator) -> Result<Self, TableErrorKind> {
+        let read = |separator| Self::index(path, with_tabs(text, separator)).map_err(|it| it.1);
+        let file = match (separator, read(separator)) {
+            (Separator::WhiteSpace, file) => file?,
+            // PLINK takes any mixture of tabs and spaces.
+            (Separator::Each('\t'), Err(ragged @ TableErrorKind::Ragged { .. })) => {
+                read(Separator::WhiteSpace).map_err(|_| ragged)?
             }
+            (_, file) => return file,
+        };
+        match read(Separator::Each(' ')) {
+            Err(TableErrorKind::TwoReadings) => Err(TableErrorKind::TwoReadings),
+            Ok(other) if other.names_somebody() && !other.named_cells().eq(file.named_cells()) => {
+                Err(TableErrorKind::TwoReadings)
+            }
+            _ => Ok(file),
         }
-        Err(TableError::new(path, problem))
+    }
+
+    fn names_somebody(&self) -> bool {
+        self.lines.iter().any(|line| !self.cell(line, self.id_column).is_empty())
+    }
+
+    /// Returns the cells of all columns that have a name, line by line.
+    fn named_cells(&self) -> impl Iterator<Item = (&str, &String)> {
+        let cells = self.lines.iter().flat_map(|line| self.cells(line).zip(&self.names));
+        cells.filter(|(_, name)| !name.is_empty())
     }
 
     /// Indexes tab-separated text, or gives it back with what is wrong.
@@ -71,18 +98,22 @@ impl TableFile {
         let header_start = lines.first().map_or(0, |header| header.bytes.start);
         let header = if lines.is_empty() { "" } else { &text[lines.remove(0).bytes] };
         let names: Vec<String> = header.split('\t').map(|name| unquoted(name).into()).collect();
-        let position = |wanted| {
-            names.iter().position(|name| name.trim_start_matches('#').eq_ignore_ascii_case(wanted))
-        };
+        let position = |wanted| names.iter().position(|name| is_named(name, wanted));
         let (Some(id_column), family_column) = (position("IID"), position("FID")) else {
             return Err((text, TableErrorKind::NoIdColumn));
         };
         let width =
             |line: &Line| memchr_iter(b'\t', text[line.bytes.clone()].as_bytes()).count() + 1;
-        // R writes no name in the header for its row names.
-        let has_row_names = lines.iter().all(|line| width(line) == names.len() + 1)
-            && lines.iter().any(|line| !text[line.bytes.clone()].ends_with('\t'));
-        if has_row_names {
+        // R writes no name in the header for its row names, which are all different.
+        let mut row_names = HashSet::new();
+        let has_row_name = |line: &Line| {
+            width(line) == names.len() + 1
+                && row_names.insert(text[line.bytes.clone()].split('\t').next())
+        };
+        if !lines.is_empty() && lines.iter().all(has_row_name) {
+            if lines.iter().all(|line| text[line.bytes.clone()].ends_with('\t')) {
+                return Err((text, TableErrorKind::TwoReadings));
+            }
             return Self::index(path, [&text[..header_start], &text[header_start..]].join("\t"));
         }
         for line in &lines {
@@ -103,6 +134,8 @@ impl TableFile {
             lines,
             text,
             has_open_end: false,
+            is_unicode: true,
+            unclear_numbers: BTreeMap::new(),
             id_column,
             family_column,
         };
@@ -112,9 +145,9 @@ impl TableFile {
         Ok(file)
     }
 
-    /// Returns a line's cells, still with any padding and quotes.
-    pub(super) fn raw_cells(&self, line: &Line) -> impl Iterator<Item = &[u8]> {
-        self.text.as_bytes()[line.bytes.clone()].split(|&byte| byte == b'\t')
+    /// Returns a line's cells, without padding or quotes.
+    pub(super) fn cells(&self, line: &Line) -> impl Iterator<Item = &str> {
+        self.text[line.bytes.clone()].split('\t').map(unquoted)
     }
 
     /// Returns the cells of a line in the ascending `columns`, still with any padding and quotes.
@@ -155,15 +188,13 @@ impl TableFile {
     /// Returns whether `other` has the same columns and the same values on the same lines, however
     /// it separates or spells them.
     pub(crate) fn has_same_cells(&self, other: &Self) -> bool {
-        let is_same = |(own, others): (&[u8], &[u8])| {
-            let [own, others] = [own, others].map(super::cell::unquoted);
-            own == others || label_of(own) == label_of(others)
+        let is_same = |(own, others): (&str, &str)| {
+            own == others || label_of(own.as_bytes()) == label_of(others.as_bytes())
         };
         let mut lines = self.lines.iter().zip(&other.lines);
         self.names == other.names
             && self.ids() == other.ids()
-            && lines
-                .all(|(own, others)| self.raw_cells(own).zip(other.raw_cells(others)).all(is_same))
+            && lines.all(|(own, others)| self.cells(own).zip(other.cells(others)).all(is_same))
     }
 
     /// Checks that each line names a person, and that no two name the same one.
@@ -199,12 +230,21 @@ pub(super) fn unquoted(cell: &str) -> &str {
     cofit_core::unquoted(cell.trim_ascii()).trim_ascii()
 }
 
+/// Returns the first line that has more than separators, and is not a `##` comment.
+pub(super) fn header_of(text: &str) -> &str {
+    text.lines().find(|line| is_row(line.trim_matches([',', ';']))).unwrap_or_default()
+}
+
+fn is_row(line: &str) -> bool {
+    let line = line.trim_ascii();
+    !line.is_empty() && !line.starts_with("##")
+}
+
 /// Returns the lines that are neither blank nor `##` comments.
 fn lines_of(text: &str) -> Vec<Line> {
     let (mut lines, mut start) = (Vec::new(), 0);
     for (before, end) in memchr_iter(b'\n', text.as_bytes()).chain([text.len()]).enumerate() {
-        let line = text[start..end].trim_ascii();
-        if !line.is_empty() && !line.starts_with("##") {
+        if is_row(&text[start..end]) {
             lines.push(Line { number: before + 1, bytes: start..end, marks: Box::default() });
         }
         start = end + 1;

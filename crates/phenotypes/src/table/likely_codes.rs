@@ -5,6 +5,9 @@
 /// The labels that plink2 and Python write for a missing value, either of which may be a true label.
 pub(super) const CODE_WORDS: [&str; 2] = ["NONE", "None"];
 
+/// What PLINK 1 writes for a missing value, even in a column whose true values include it.
+pub(super) const PLINK_CODE: f64 = -9.0;
+
 /// How many standard deviations a code must lie beyond all other values. This and the next three
 /// were chosen on the distributions in this module's test.
 const MIN_GAP_DEVIATIONS: f64 = 2.0;

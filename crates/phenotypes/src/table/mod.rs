@@ -4,14 +4,17 @@
 mod cell;
 mod checks;
 mod copy;
+mod decimal_mark;
 mod dictionary;
 mod error;
 mod file;
 mod formulas;
 pub(crate) mod ids;
+mod labels;
 mod likely_codes;
 pub(crate) mod matching;
 mod numbers;
+mod problem;
 mod recode;
 mod separators;
 
@@ -20,15 +23,16 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use self::cell::code_of;
-pub(crate) use self::cell::{MAX_ABS_VALUE, label_of, number};
-pub use self::checks::ValueProblem;
+pub(crate) use self::cell::{MAX_ABS_VALUE, number};
 pub use self::copy::TableCopy;
 pub(crate) use self::dictionary::{Dictionary, Entry};
 pub use self::error::TableError;
 pub(crate) use self::error::TableErrorKind;
 pub(crate) use self::file::TableFile;
 use self::matching::Matches;
+pub use self::problem::ValueProblem;
 pub(crate) use self::recode::{Recodings, Replacements};
+use crate::coding::TraitCoding;
 use crate::text;
 
 /// The most numeric columns that are cached in the samples' order. Tuned: it holds the covariates and
@@ -135,6 +139,19 @@ impl PhenotypeTable {
         self.dictionary.entry(name).filter(|_| self.has(name))
     }
 
+    /// Classifies the named trait, given its `values`.
+    ///
+    /// A pattern such as `PC*` also fits `PCOS`, so it does not make a trait quantitative that is coded
+    /// as cases and controls are.
+    pub(crate) fn coding(&self, name: &str, values: &[f64]) -> TraitCoding {
+        match TraitCoding::of(values, None) {
+            coded @ (TraitCoding::Binary | TraitCoding::OneTwo) if !self.dictionary.names(name) => {
+                coded
+            }
+            _ => TraitCoding::of(values, self.entry(name)),
+        }
+    }
+
     /// Tells the table who may be analysed: the `samples` that are not flagged in `withdrawn`. On
     /// anybody else's line, a value that cannot be read is then missing, and no error.
     ///
@@ -226,10 +243,14 @@ impl PhenotypeTable {
 
     /// Returns whether some line has `label` in the named column, before any replacement.
     pub(crate) fn has_written_label(&self, name: &str, label: &str) -> bool {
-        self.locations(name).into_iter().flatten().any(|(file, column)| {
+        self.written_cells(name).any(|cell| cell == label || code_of(cell.as_bytes()) == label)
+    }
+
+    /// Returns the named column's cell on every line of the files.
+    fn written_cells(&self, name: &str) -> impl Iterator<Item = &str> {
+        self.locations(name).into_iter().flatten().flat_map(|(file, column)| {
             let file = &self.files[file];
-            let mut cells = file.lines.iter().map(|line| file.cell(line, column));
-            cells.any(|cell| code_of(cell.as_bytes()) == label)
+            file.lines.iter().map(move |line| file.cell(line, column))
         })
     }
 
@@ -260,28 +281,6 @@ impl PhenotypeTable {
             Ok(values)
         };
         names.iter().map(numbers).collect()
-    }
-
-    /// Returns a column as labels, in the order of `samples`.
-    pub(crate) fn labels(
-        &self,
-        name: &str,
-        samples: &[String],
-    ) -> Result<Vec<Option<String>>, TableError> {
-        if let Some(values) = self.derive(name, samples)? {
-            return Ok(values.iter().map(|value| label_of(value.to_string().as_bytes())).collect());
-        }
-        self.gather(name, samples, |file, column, line| {
-            let file = &self.files[file];
-            self.label(name, file.cell(&file.lines[line], column))
-        })
-    }
-
-    /// Returns the label that a `cell` of the named column stands for, or `None` if it is missing.
-    fn label(&self, name: &str, cell: &str) -> Option<String> {
-        let replacements = self.recodings.columns.get(name);
-        let replacement = replacements.and_then(|all| all.get(&code_of(cell.as_bytes())));
-        replacement.cloned().unwrap_or_else(|| label_of(cell.as_bytes()))
     }
 
     /// Returns each sample's `value(file, column, line)` for the named column, from the first file

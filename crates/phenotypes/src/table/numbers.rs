@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use super::cell::{code_of, number, unquoted};
+use super::cell::{is_missing, number, unquoted};
+use super::recode::replacement;
 use super::{PhenotypeTable, TableError, TableErrorKind};
 
 /// The most columns that stay parsed, unless one request needs more. A week's thirty traits and
@@ -139,14 +140,21 @@ impl PhenotypeTable {
         columns: &[usize],
     ) -> Vec<Result<NumericColumn, TableError>> {
         let file = &self.files[index];
-        let replacements: Vec<_> =
-            columns.iter().map(|&column| self.recodings.columns.get(&file.names[column])).collect();
+        let declared = Vec::from_iter(columns.iter().map(|&column| {
+            let name = &file.names[column];
+            // A level such as `null` is a label, and so not a missing number.
+            let levels = self.levels(name).into_iter().flat_map(|levels| &levels.verbatim);
+            let words = Vec::from_iter(levels.filter(|level| is_missing(level.as_bytes())));
+            (self.recodings.columns.get(name), words)
+        }));
         let mut parsed = vec![Ok(Vec::new()); columns.len()];
         for (at, line) in file.lines.iter().enumerate().filter(|_| !columns.is_empty()) {
             let cells = file.raw_cells_in(line, columns).map(unquoted);
-            for ((cell, values), replacements) in cells.zip(&mut parsed).zip(&replacements) {
-                let value = match replacements.and_then(|all| all.get(&code_of(cell))) {
-                    Some(replacement) => number(replacement.as_deref().unwrap_or("NA").as_bytes()),
+            for ((cell, values), (replacements, words)) in cells.zip(&mut parsed).zip(&declared) {
+                let value = match replacements.and_then(|all| replacement(all, cell)) {
+                    Some(None) => Some(f64::NAN),
+                    Some(Some(label)) => number(label.as_bytes()).filter(|value| !value.is_nan()),
+                    None if words.iter().any(|word| word.as_bytes() == cell) => None,
                     None => number(cell),
                 };
                 match (&mut *values, value) {

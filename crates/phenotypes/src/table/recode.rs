@@ -3,10 +3,11 @@
 //! Each line has a column's name and then replacements, as in `asthma 1=0 2=1 0=NA`. A label
 //! that has a space, a comma, a semicolon or an equals sign is in double quotes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use super::cell::{code_of, label_of};
+use super::cell::{code_of, is_fraction, label_of, lost_labels};
+use super::decimal_mark::with_point;
 use super::file::unquoted;
 use super::{TableError, TableErrorKind};
 
@@ -18,6 +19,10 @@ pub(crate) type Replacements = BTreeMap<String, Option<String>>;
 pub(crate) struct Recodings {
     /// The replacements of each column that the file names.
     pub columns: BTreeMap<String, Replacements>,
+    /// Each of those columns' codes, as the file spells them.
+    pub spellings: BTreeMap<String, BTreeSet<String>>,
+    /// The columns with `NA=NA`, which could mean that `NA` is missing or that it is true.
+    pub unclear: BTreeSet<String>,
     /// The number of the first line for each of those columns.
     pub lines: BTreeMap<String, usize>,
     /// Whether the text stops right after its last character, as one that was cut there would.
@@ -45,26 +50,54 @@ fn sides(rule: &str) -> Option<[&str; 2]> {
     (!from.is_empty() && is_one_label).then(|| [from, to].map(unquoted))
 }
 
+/// Returns what replaces a `cell`. A rule in the cell's own spelling outranks one for the same number.
+pub(super) fn replacement<'a>(rules: &'a Replacements, cell: &[u8]) -> Option<&'a Option<String>> {
+    str::from_utf8(cell).ok().and_then(|cell| rules.get(cell)).or_else(|| rules.get(&code_of(cell)))
+}
+
+/// Makes one column's replacements from its `rules`, each with the number of its line. It fails with the
+/// line that gives a code a second meaning.
+fn replacements(rules: &[(usize, [&str; 2])]) -> Result<Replacements, usize> {
+    let lost = lost_labels(&Vec::from_iter(rules.iter().map(|&(_, [from, _])| from)));
+    let mut replacements = Replacements::new();
+    for &(line, [from, to]) in rules {
+        let is_verbatim = from == to && (lost.contains(from) || is_fraction(from));
+        let to = if is_verbatim { Some(to.into()) } else { label_of(to.as_bytes()) };
+        if replacements.insert(from.into(), to.clone()).is_some_and(|earlier| earlier != to) {
+            return Err(line);
+        }
+    }
+    for (from, to) in replacements.clone() {
+        replacements.entry(code_of(with_point(&from).unwrap_or(from).as_bytes())).or_insert(to);
+    }
+    Ok(replacements)
+}
+
 /// Parses the `text` of the file at `path`.
 pub(super) fn parse(path: &Path, text: &str) -> Result<Recodings, TableError> {
-    let (mut columns, mut lines) = (BTreeMap::<_, Replacements>::new(), BTreeMap::new());
+    let malformed = |line| TableError::new(path, TableErrorKind::NotARecoding { line });
+    let mut columns = BTreeMap::<_, Vec<_>>::new();
     for (line, text) in (1..).zip(text.lines().map(str::trim)) {
         if text.is_empty() || text.starts_with('#') {
             continue;
         }
-        let malformed = || TableError::new(path, TableErrorKind::NotARecoding { line });
         let first_rule = words(text).find(|word| word.contains('=')).and_then(|it| text.find(it));
-        let (name, rules) = text.split_at(first_rule.filter(|&at| at > 0).ok_or_else(malformed)?);
-        let name = unquoted(name.trim());
-        let replacements = columns.entry(name.to_owned()).or_default();
-        lines.entry(name.to_owned()).or_insert(line);
+        let (name, rules) =
+            text.split_at(first_rule.filter(|&at| at > 0).ok_or_else(|| malformed(line))?);
         for rule in words(rules) {
-            let [from, to] = sides(rule).ok_or_else(malformed)?;
-            let (from, to) = (code_of(from.as_bytes()), label_of(to.as_bytes()));
-            if replacements.insert(from, to.clone()).is_some_and(|earlier| earlier != to) {
-                return Err(malformed());
-            }
+            let sides = sides(rule).ok_or_else(|| malformed(line))?;
+            columns.entry(unquoted(name.trim())).or_default().push((line, sides));
         }
     }
-    Ok(Recodings { columns, lines, has_open_end: !text.ends_with(char::is_whitespace) })
+    let has_open_end = !text.ends_with(char::is_whitespace);
+    let mut recodings = Recodings { has_open_end, ..Recodings::default() };
+    for (name, rules) in columns {
+        recodings.columns.insert(name.into(), replacements(&rules).map_err(malformed)?);
+        recodings.spellings.insert(name.into(), rules.iter().map(|it| it.1[0].into()).collect());
+        recodings.lines.insert(name.into(), rules[0].0);
+        if rules.iter().any(|(_, sides)| *sides == ["NA"; 2]) {
+            recodings.unclear.insert(name.into());
+        }
+    }
+    Ok(recodings)
 }

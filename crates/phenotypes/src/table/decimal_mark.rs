@@ -1,0 +1,81 @@
+//! Finds the numbers whose point or comma could separate thousands, and reads decimal commas.
+//!
+//! `2.150` is 2.15 in an English table and 2150 in a German one. Only a number such as `1,5` or `0.125`
+//! shows which mark is the decimal one.
+
+use super::file::{TableFile, unquoted};
+
+/// The decimal point and the decimal comma.
+const MARKS: [char; 2] = ['.', ','];
+
+/// What one column's numbers show about one of the [`MARKS`].
+#[derive(Clone, Copy, Default)]
+struct MarkUse {
+    /// Whether it stands in a number where it cannot separate thousands.
+    is_decimal: bool,
+    /// The index of the first line on which it could.
+    first_unclear: Option<usize>,
+}
+
+/// Returns a number that has a decimal comma with a point instead, or `None` for any other text.
+pub(super) fn with_point(cell: &str) -> Option<String> {
+    let respelt = cell.contains(',').then(|| cell.replacen(',', ".", 1))?;
+    unquoted(&respelt).parse::<f64>().is_ok().then_some(respelt)
+}
+
+/// Returns whether `mark` stands in `number` where a separator of thousands would.
+fn may_separate_thousands(number: &str, mark: char) -> bool {
+    number.trim_start_matches(['-', '+']).split_once(mark).is_some_and(|(before, after)| {
+        (1..=3).contains(&before.len())
+            && !before.starts_with('0')
+            && after.len() == 3
+            && after.bytes().all(|byte| byte.is_ascii_digit())
+    })
+}
+
+impl TableFile {
+    /// Notes each column whose numbers have two readings, and turns decimal commas into points if the
+    /// file `has_semicolons`, as R's `write.csv2` and spreadsheets write it.
+    pub(super) fn settle_decimal_mark(&mut self, has_semicolons: bool) {
+        if !has_semicolons && !self.text.contains(',') {
+            return;
+        }
+        let uses = self.mark_uses();
+        let [has_points, has_commas] = [0, 1].map(|mark| uses.iter().any(|it| it[mark].is_decimal));
+        let is_doubted =
+            [has_commas || has_semicolons && !has_points, has_semicolons && has_points];
+        let unclear = uses.iter().enumerate().filter_map(|(column, uses)| {
+            let doubted =
+                uses.iter().zip(is_doubted).filter(|(it, doubted)| *doubted && !it.is_decimal);
+            Some((column, doubted.filter_map(|(it, _)| it.first_unclear).min()?))
+        });
+        self.unclear_numbers = unclear.collect();
+        if has_semicolons {
+            let cells = self.text.split_inclusive(['\t', '\n']);
+            self.text = cells.map(|cell| with_point(cell).unwrap_or_else(|| cell.into())).collect();
+        }
+    }
+
+    fn mark_uses(&self) -> Vec<[MarkUse; 2]> {
+        let mut uses = vec![[MarkUse::default(); 2]; self.names.len()];
+        for (index, line) in self.lines.iter().enumerate() {
+            for ((cell, uses), name) in self.cells(line).zip(&mut uses).zip(&self.names) {
+                let Some(mark) = MARKS.iter().position(|&mark| cell.contains(mark)) else {
+                    continue;
+                };
+                let seen = &mut uses[mark];
+                if seen.is_decimal
+                    || matches!(&name[..], "FID" | "IID")
+                    || cell.replacen(',', ".", 1).parse::<f64>().is_err()
+                {
+                    continue;
+                } else if may_separate_thousands(cell, MARKS[mark]) {
+                    seen.first_unclear.get_or_insert(index);
+                } else {
+                    seen.is_decimal = true;
+                }
+            }
+        }
+        uses
+    }
+}

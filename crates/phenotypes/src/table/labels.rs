@@ -1,0 +1,135 @@
+//! Reads cells as labels, and finds those that could stand for two different ones.
+//!
+//! `recode.txt` outranks the dictionary's levels, and those outrank the usual reading, in which words
+//! such as `null` are missing and each number has one spelling.
+
+use std::collections::BTreeMap;
+
+use super::cell::{code_of, is_fraction, label_of, lost_labels};
+use super::dictionary::{Entry, Levels};
+use super::problem::BrokenRule;
+use super::recode::replacement;
+use super::{PhenotypeTable, SampleMatches, TableError, TableFile};
+use crate::limits::MAX_LEVELS;
+
+impl PhenotypeTable {
+    /// Returns a column as labels, in the order of `samples`.
+    pub(crate) fn labels(
+        &self,
+        name: &str,
+        samples: &[String],
+    ) -> Result<Vec<Option<String>>, TableError> {
+        if let Some(values) = self.derive(name, samples)? {
+            return Ok(values.iter().map(|value| label_of(value.to_string().as_bytes())).collect());
+        }
+        let label = self.label_reader(name);
+        self.gather(name, samples, |file, column, line| {
+            let file = &self.files[file];
+            label(file.cell(&file.lines[line], column))
+        })
+    }
+
+    /// Returns the label of the named column that a request means by `text`.
+    ///
+    /// A fraction keeps its spelling, since another site may tell `2019.10` from `2019.1`.
+    pub(crate) fn requested_label(&self, name: &str, text: &str) -> Option<String> {
+        let text = text.trim_ascii();
+        let is_own = self.label_reader(name)(text).as_deref() == Some(text);
+        if is_own || is_fraction(text) { Some(text.into()) } else { label_of(text.as_bytes()) }
+    }
+
+    /// Returns a function from a cell of the named column to its label, which is `None` if it is missing.
+    pub(super) fn label_reader(&self, name: &str) -> impl Fn(&str) -> Option<String> {
+        let (rules, levels) = (self.recodings.columns.get(name), self.levels(name));
+        move |cell| match rules.and_then(|rules| replacement(rules, cell.as_bytes())) {
+            Some(label) => label.clone(),
+            None if levels.is_some_and(|it| it.verbatim.contains(cell)) => Some(cell.into()),
+            None => label_of(cell.as_bytes()),
+        }
+    }
+
+    /// Returns the levels of the named column, if the dictionary calls it categorical.
+    pub(super) fn levels(&self, name: &str) -> Option<&Levels> {
+        match self.entry(name)? {
+            Entry::Categorical(levels) => Some(levels),
+            _ => None,
+        }
+    }
+
+    /// Returns each different cell that the samples have in the named column, with the first of them who
+    /// has it, and its file.
+    fn spellings(
+        &self,
+        name: &str,
+        matches: &SampleMatches,
+    ) -> BTreeMap<&str, (usize, &TableFile)> {
+        let cells = self.gather(name, &matches.samples, |file, column, line| {
+            let file = &self.files[file];
+            Some((file.cell(&file.lines[line], column), file))
+        });
+        let mut spellings = BTreeMap::new();
+        for (sample, cell) in cells.unwrap_or_default().into_iter().enumerate() {
+            if let Some((cell, file)) = cell {
+                spellings.entry(cell).or_insert((sample, file));
+            }
+        }
+        spellings
+    }
+
+    /// Returns a sample for whose cell it is unclear what the column's declarations mean.
+    pub(super) fn find_unclear_declaration(
+        &self,
+        name: &str,
+        matches: &SampleMatches,
+    ) -> Option<(usize, BrokenRule)> {
+        let codes = self.recodings.spellings.get(name);
+        let has_rule = |cell: &str| codes.is_some_and(|codes| codes.contains(cell));
+        let is_na_unclear = self.recodings.unclear.contains(name)
+            || !has_rule("NA") && self.levels(name).is_some_and(|it| it.labels.contains("NA"));
+        if codes.is_none() && !is_na_unclear {
+            return None;
+        }
+        let mut cells = self.spellings(name, matches);
+        if let Some(&(sample, _)) = cells.get("NA").filter(|_| is_na_unclear) {
+            return Some((sample, BrokenRule::DeclaredNa));
+        }
+        let has_idle_rule =
+            codes?.iter().any(|code| !code.is_ascii() && !cells.contains_key(&code[..]));
+        let garbled = cells.iter().find(|(cell, (_, file))| {
+            has_idle_rule && !file.is_unicode && !cell.is_ascii() && !has_rule(cell)
+        });
+        if let Some((_, &(sample, _))) = garbled {
+            return Some((sample, BrokenRule::UnknownEncoding));
+        }
+        let rules = &self.recodings.columns[name];
+        cells.retain(|cell, _| replacement(rules, cell.as_bytes()).is_some());
+        let cell = respelt_numbers(cells.keys().copied()).find(|cell| !has_rule(cell))?;
+        Some((cells[cell].0, BrokenRule::UnclearSpelling))
+    }
+
+    /// Returns a sample whose label may differ from another only in how a number is spelt, although
+    /// nothing declares whether they are one.
+    pub(super) fn find_unclear_label(&self, name: &str, matches: &SampleMatches) -> Option<usize> {
+        let (cells, levels) = (self.spellings(name, matches), self.levels(name));
+        let (label, rules) = (self.label_reader(name), self.recodings.columns.get(name));
+        let is_declared = |cell: &str| {
+            rules.is_some_and(|rules| replacement(rules, cell.as_bytes()).is_some())
+                || levels.zip(label(cell)).is_some_and(|(all, label)| all.labels.contains(&label))
+        };
+        // The other spelling of a fraction may be at another site, which shares only a few levels.
+        let is_padded = |cell: &&str| is_fraction(cell) && code_of(cell.as_bytes()) != *cell;
+        let padded = cells.keys().copied().filter(|it| cells.len() <= MAX_LEVELS && is_padded(it));
+        let cell =
+            padded.chain(respelt_numbers(cells.keys().copied())).find(|it| !is_declared(it))?;
+        Some(cells[cell].0)
+    }
+}
+
+/// Returns those of the different `cells` that are the same number as another.
+fn respelt_numbers<'a>(cells: impl Iterator<Item = &'a str>) -> impl Iterator<Item = &'a str> {
+    let numerals = cells.filter(|cell| cell.contains(|c: char| c.is_ascii_digit()));
+    // Rounding gives a zero its sign, so that is no other label.
+    let numerals =
+        numerals.filter(|cell| !cell.starts_with('-') || code_of(cell.as_bytes()) != "0");
+    lost_labels(&Vec::from_iter(numerals)).into_iter()
+}

@@ -1,0 +1,179 @@
+//! A table is read in the one way that fits it and its declarations, or is refused.
+
+use cofit_core::sum::local_sums;
+use cofit_core::{Analysis, Family};
+use cofit_phenotypes::{
+    PhenotypeFiles, PhenotypeTable, TableCopy, has_level, resolve_model, values,
+};
+
+/// Reads a phenotype file, beside the `others` with their names.
+fn read(phenotypes: impl AsRef<[u8]>, others: &[(&str, &str)]) -> Result<PhenotypeTable, String> {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("phenotypes.txt");
+    std::fs::write(&path, phenotypes).unwrap();
+    for (name, text) in others {
+        std::fs::write(folder.path().join(name), text).unwrap();
+    }
+    PhenotypeFiles::parse(&path, &[]).map_err(|error| error.to_string())
+}
+
+/// Reads a table whose column x has these cells.
+fn column(cells: &[&str], others: &[(&str, &str)]) -> PhenotypeTable {
+    let lines =
+        Vec::from_iter(cells.iter().enumerate().map(|(id, cell)| format!("{id}\t{cell}\n")));
+    read(format!("IID\tx\n{}", lines.concat()), others).unwrap()
+}
+
+fn samples(table: &PhenotypeTable) -> Vec<String> {
+    (0..table.sample_count()).map(|id| id.to_string()).collect()
+}
+
+/// Returns what keeps the column x from being scanned as labels, which may be nothing.
+fn problem(table: &PhenotypeTable) -> String {
+    let analysis =
+        Analysis { phenotype: "y".into(), categorical: vec!["x".into()], ..Analysis::default() };
+    table.value_problem(&samples(table), &analysis).map(|it| it.to_string()).unwrap_or_default()
+}
+
+/// Returns who has `label` in the column x, which must be sound, and the same in a copy of the table.
+fn people_with(table: &PhenotypeTable, label: &str) -> Vec<usize> {
+    assert_eq!(problem(table), "");
+    let flags = |table| {
+        Vec::from_iter(
+            has_level(table, &samples(table), "x", label).unwrap().iter().map(|&is| is == 1.0),
+        )
+    };
+    let copy = TableCopy::of(table).into_table().unwrap();
+    assert_eq!(flags(table), flags(&copy));
+    (0..).zip(flags(table)).filter(|it| it.1).map(|it| it.0).collect()
+}
+
+#[test]
+fn row_names_beside_an_empty_column_never_shift_the_table() {
+    for text in [
+        "FID\tIID\tx\ty\n1\t0\t0\t5\t\n2\t1\t1\t6\t\n",
+        " FID IID x y\n1 0 0 5 \n2 1 1 6 \n",
+        "FID IID y x\n1 0 0  5\n2 1 1  6\n",
+        "FID IID x y\n1 0 0 5 \n2 1 1  6\n",
+    ] {
+        assert!(read(text, &[]).err().unwrap().contains("two ways"), "{text:?}");
+    }
+    for text in [
+        "FID\tIID\ty\tx\n1\t0\t0\t\t5\n2\t1\t1\t\t6\n",
+        "\tFID\tIID\tx\ty\n1\t0\t0\t5\t\n2\t1\t1\t6\t\n",
+        "FID IID x \n0 0 5 \n1 1 6 \n",
+        "FID\tIID\tx\n0 0 5\n1 1 6\n",
+        "IID x\n0  5\n1  6\n",
+    ] {
+        let table = read(text, &[]).unwrap();
+        assert_eq!(values(&table, &samples(&table), "x").unwrap(), [5.0, 6.0], "{text:?}");
+    }
+}
+
+#[test]
+fn a_mark_that_may_separate_thousands_stops_its_column() {
+    for text in [
+        "IID;x;z\n0;2.150;1,5\n1;900;2\n",
+        "IID;x\n0;2.150\n1;900\n",
+        "IID;x;z\n0;2,150;1.5\n",
+        "IID\tx\tz\n0\t2.150\t1,5\n",
+        "IID,x,z\n0,2.150,\"1,5\"\n",
+    ] {
+        assert!(problem(&read(text, &[]).unwrap()).contains("thousands"), "{text:?}");
+    }
+    for text in ["IID;x\n0;2,150\n", "IID;x;z\n0;2.150;0.5\n", "IID,x\n0,2.150\n"] {
+        let table = read(text, &[]).unwrap();
+        assert!(table.value_problems(&samples(&table)).is_empty(), "{text:?}");
+        assert_eq!(values(&table, &samples(&table), "x").unwrap(), [2.15]);
+    }
+}
+
+#[test]
+fn a_rule_meets_its_label_in_windows_1252_or_stops_the_column() {
+    let recode = [("recode.txt", "x \"Don’t know\"=unsure\n")];
+    let windows = read(b"IID,x\n0,never\n1,Don\x92t know\n", &recode).unwrap();
+    assert_eq!(people_with(&windows, "unsure"), [1]);
+    let macintosh = read(b"IID,x\n0,never\n1,Don\xd5t know\n", &recode).unwrap();
+    assert!(problem(&macintosh).contains("UTF-8"));
+}
+
+#[test]
+fn spellings_of_one_number_are_labels_only_as_declared() {
+    let months = ["2019.1", "2019.10", "2019.2"];
+    for cells in [&months[..], &months[1..], &["250.0", "250.00"]] {
+        assert!(problem(&column(cells, &[])).contains("two labels or one"), "{cells:?}");
+    }
+    assert!(
+        problem(&column(&months, &[("recode.txt", "x 2019.10=late\n")])).contains("two labels")
+    );
+    for declaration in [
+        ("dictionary.tsv", "NAME TYPE LEVELS\nx categorical 2019.1,2019.2,2019.10\n"),
+        ("recode.txt", "x 2019.1=2019.1 2019.10=2019.10\n"),
+    ] {
+        let table = column(&months, &[declaration]);
+        assert_eq!(["2019.1", "2019.10"].map(|it| people_with(&table, it)), [[0], [1]]);
+    }
+    assert_eq!(people_with(&column(&months[..1], &[]), "2019.10"), [0; 0]);
+    assert_eq!(
+        people_with(&column(&["0.50", "1.00"], &[("recode.txt", "x 0.50=0.5\n")]), "0.5"),
+        [0]
+    );
+    assert_eq!(people_with(&column(&["1.0", "2.0"], &[]), "2"), [1]);
+}
+
+#[test]
+fn a_declared_label_is_not_missing() {
+    for declaration in [
+        ("dictionary.tsv", "NAME TYPE LEVELS\nx categorical null,1\n"),
+        ("recode.txt", "x null=null\n"),
+    ] {
+        assert_eq!(people_with(&column(&["1", "null", "NA"], &[declaration]), "null"), [1]);
+    }
+    let dictionary = ("dictionary.tsv", "NAME TYPE LEVELS\nx categorical NA,NAM,EU\n");
+    for declaration in [dictionary, ("recode.txt", "x NA=NA\n")] {
+        assert!(problem(&column(&["EU", "NA"], &[declaration])).contains("NA=NAM"));
+    }
+    let renamed = column(&["EU", "NA"], &[dictionary, ("recode.txt", "x NA=NAM\n")]);
+    assert_eq!(people_with(&renamed, "NAM"), [1]);
+}
+
+#[test]
+fn a_dictionary_may_come_from_a_spreadsheet_and_name_any_column() {
+    for text in ["NAME,TYPE,MAX\nNA,quantitative,1.5\n", "NAME;TYPE;MAX\nNA;quantitative;1,5\n"] {
+        let table = read("IID NA\n0 1.4\n1 1.6\n", &[("dictionary.tsv", text)]).unwrap();
+        let [problem] = &table.value_problems(&samples(&table))[..] else { panic!("{text}") };
+        assert!(problem.for_operator().contains("`1.6`"));
+    }
+}
+
+#[test]
+fn minus_nine_needs_a_declaration_where_nothing_else_is_missing() {
+    let cells = ["-12", "-10", "-9", "-6", "4", "NA"];
+    let bounds = ("dictionary.tsv", "NAME TYPE MIN MAX\nx quantitative -50 50\n");
+    assert!(problem(&column(&cells[..5], &[bounds])).contains("CODE=NA"));
+    assert_eq!(problem(&column(&cells[..5], &[("recode.txt", "x -9=-9\n")])), "");
+    assert_eq!(problem(&column(&cells, &[])), "");
+}
+
+fn family(table: &PhenotypeTable, name: &str) -> Result<Family, String> {
+    let analysis = Analysis { phenotype: name.into(), ..Analysis::default() };
+    let (site, samples, mut sum) = ("north".into(), samples(table), local_sums(1).remove(0));
+    let model =
+        futures::executor::block_on(resolve_model(table, &site, &samples, &analysis, &mut sum));
+    model.map(|model| model.family()).map_err(|error| error.to_string())
+}
+
+#[test]
+fn only_its_own_name_makes_a_trait_of_zeros_and_ones_quantitative() {
+    for (name, expected) in [("x*", Family::Logistic), ("x", Family::Linear)] {
+        let dictionary = format!("NAME TYPE\n{name} quantitative\n");
+        let table = column(&["0", "1"].repeat(5), &[("dictionary.tsv", &dictionary)]);
+        assert_eq!(family(&table, "x"), Ok(expected));
+    }
+}
+
+#[test]
+fn a_bad_value_is_blamed_on_its_own_file() {
+    let table = column(&["0", "1"], &[("covariates.tsv", "IID z\n0 -999\n1 4\n")]);
+    assert!(family(&table, "z").unwrap_err().contains("covariates.tsv"));
+}
