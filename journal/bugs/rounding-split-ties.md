@@ -11,8 +11,8 @@ Ranks and filters of `chol - hdl` were wrong too.
 
 **Fix:** All use `are_tied`, which allows a relative 1e-12. A difference of tied numbers is zero.
 A tolerance from the column's scale was rejected, since it would merge distinct tiny values.
-So residuals very near zero can still be split.
+Only residuals use one, their median size, since a residual near zero has the rounding errors of the others.
 
 **Cost:** Not measured.
 
-**Test:** `rounding_does_not_order_equal_times` and `rounding_splits_no_ties`.
+**Test:** `rounding_does_not_order_equal_times`, `rounding_splits_no_ties` and `residuals_of_zero_are_tied_across_levels`.

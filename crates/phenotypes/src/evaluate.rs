@@ -18,7 +18,7 @@ pub(crate) fn evaluate(
     let inner = |expression| evaluate(expression, table, samples, ranked);
     let mut values = match expression {
         Expression::Column(name) => return Ok(table.numbers(&[name], samples)?.remove(0)),
-        Expression::Rint(argument) => inverse_normal_ranks(inner(argument)?, ranked),
+        Expression::Rint(argument) => inverse_normal_ranks(inner(argument)?, ranked, 0.0),
         Expression::Log(argument) => inner(argument)?.into_iter().map(libm::log).collect(),
         Expression::Power(base, exponent) => {
             inner(base)?.into_iter().map(|base| libm::pow(base, *exponent)).collect()
@@ -80,15 +80,15 @@ pub(crate) fn meets(
 }
 
 /// Replaces each of the n ranked values by the normal quantile of (r - 0.5) / n, where r is its rank
-/// and ties share their average rank.
-pub(crate) fn inverse_normal_ranks(values: Vec<f64>, ranked: &[bool]) -> Vec<f64> {
+/// and ties share their average rank. Values near zero may have the rounding errors of `scale`.
+pub(crate) fn inverse_normal_ranks(values: Vec<f64>, ranked: &[bool], scale: f64) -> Vec<f64> {
     let flagged = values.iter().copied().zip(0..).zip(ranked);
     let mut order: Vec<(f64, usize)> =
         flagged.filter(|((value, _), is)| **is && !value.is_nan()).map(|(pair, _)| pair).collect();
     order.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
     let mut scores: Vec<f64> = values.iter().map(|&x| if x.is_nan() { x } else { 0.0 }).collect();
     let mut below = 0;
-    for ties in order.chunk_by(|a, b| are_tied(a.0, b.0)) {
+    for ties in order.chunk_by(|a, b| are_tied(a.0, b.0) || are_tied(scale, scale + (b.0 - a.0))) {
         let score = normal_quantile((below as f64 + ties.len() as f64 / 2.0) / order.len() as f64);
         ties.iter().for_each(|&(_, sample)| scores[sample] = score);
         below += ties.len();
@@ -128,14 +128,14 @@ mod tests {
     #[test]
     fn ties_share_a_rank_and_only_the_flagged_are_ranked() {
         let ranked = [true, true, false, true, true, true];
-        let scores = inverse_normal_ranks(vec![9.0, 2.0, -5.0, 2.0, f64::NAN, 1.0], &ranked);
+        let scores = inverse_normal_ranks(vec![9.0, 2.0, -5.0, 2.0, f64::NAN, 1.0], &ranked, 0.0);
         let top = normal_quantile(3.5 / 4.0);
         assert_eq!(format!("{scores:?}"), format!("{:?}", [top, 0.0, 0.0, 0.0, f64::NAN, -top]));
     }
 
     #[test]
     fn rounding_splits_no_ties() {
-        assert_eq!(inverse_normal_ranks(vec![0.3, 0.1 + 0.2], &[true; 2]), [0.0; 2]);
+        assert_eq!(inverse_normal_ranks(vec![0.3, 0.1 + 0.2], &[true; 2], 0.0), [0.0; 2]);
         assert_eq!(apply(Operator::Subtract, 0.1 + 0.2, 0.3), 0.0);
     }
 }

@@ -38,9 +38,18 @@ pub(crate) fn ranks(columns: &Columns, numeric: usize, shared_levels: &[SiteValu
         basis.extend(orthogonal_part(centred(column, &groups), &basis));
     }
     let outcome = centred(columns.of_analysed(&columns.outcome), &groups);
-    let mut residuals = orthogonal_part(outcome, &basis).into_iter().flatten();
+    let residuals = orthogonal_part(outcome, &basis).unwrap_or_default();
+    let scale = median_size(&residuals);
+    let mut residuals = residuals.into_iter();
     let of_sample = |&is: &bool| is.then(|| residuals.next()).flatten().unwrap_or(0.0);
-    inverse_normal_ranks(columns.analysed.iter().map(of_sample).collect(), &columns.analysed)
+    inverse_normal_ranks(columns.analysed.iter().map(of_sample).collect(), &columns.analysed, scale)
+}
+
+/// Returns the median absolute value, which one vast value cannot inflate.
+fn median_size(values: &[f64]) -> f64 {
+    let mut sizes = Vec::from_iter(values.iter().map(|value| value.abs()));
+    sizes.sort_unstable_by(f64::total_cmp);
+    sizes.get(sizes.len() / 2).copied().unwrap_or(0.0)
 }
 
 fn level_count(levels: &[usize]) -> usize {
@@ -79,5 +88,13 @@ mod tests {
         };
         assert_eq!(ranks(&columns, 1, &[]), [0.0; 5]);
         assert!(ranks(&columns, 0, &[])[3] > 1.0);
+    }
+
+    #[test]
+    fn residuals_of_zero_are_tied_across_levels() {
+        let outcome = vec![0.1, 0.2, 0.3, 0.4, 0.7, 1.0, 5.1, 5.8, 6.5];
+        let columns = Columns { analysed: vec![true; 9], outcome, ..Columns::default() };
+        let scores = ranks(&columns, 0, &[SiteValues::Levels(vec![0, 0, 0, 1, 1, 1, 2, 2, 2])]);
+        assert_eq!([scores[1], scores[4], scores[7]], [0.0; 3]);
     }
 }
