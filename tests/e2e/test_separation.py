@@ -71,6 +71,8 @@ def data(tmp_path_factory):
     for number in np.unique(SITE):
         site, here = folder / "sites" / f"site{number}", SITE == number
         write_phenotypes(site, table[here])
+        with_minus_nine = table.columns[(table == -9).any()]
+        (site / "recode.txt").write_text("".join(f"{name} -9=-9\n" for name in with_minus_nine))
         variants = [(1 + at, "A", "C", row[here]) for at, row in enumerate(DOSAGES)]
         people = list(table["IID"][here])
         write_vcf(site, people, variants)
