@@ -35,10 +35,10 @@ They also list some that have no page.
 - [The first rebuild takes the present files for those of 0.1.0](rebuild-trusts-present-files.md)
 - [After most nodes restart, one lost site blocks all results](restart-needs-every-site.md)
 - [A coordinator cannot restart if root has filled the ledger's disk](restart-on-disk-filled-by-root.md)
-- [A newer backup is set aside once old disks have begun a second history](second-history-outranks-backup.md)
 - [A replaced key can work for longer than it should](retired-keys-linger.md)
 - [Root follows some links that another user has planted](root-follows-planted-links.md)
 - [A row can be nearly one site's own where the other large sites lack the variant](row-dominated-where-sites-lack-variant.md)
+- [A newer backup is set aside once old disks have begun a second history](second-history-outranks-backup.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
 - [Three sites that leave are not counted at each variant](sites-that-leave-together.md)
 - [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
@@ -55,7 +55,6 @@ They also list some that have no page.
 No code can lift these. [The page of limits](../../docs/limits.md) states them for users.
 
 - [Dishonest or faulty parties are outside the protocol](dishonest-parties.md)
-- [The request key of an earlier release's scan accepts options that select more on a new freeze](earlier-request-key-accepts-wider-options.md)
 - [Exact results reveal counts, membership and withdrawals](exact-results-reveal.md)
 - [Some faults leave no trace in a file](faults-without-trace.md)
 - [With three or four sites, one can solve for the others](few-sites-solve.md)
@@ -73,24 +72,6 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 
 ## Fixed
 
-- [A declared label such as null is missing](declared-label-taken-for-missing.md)
-- [Row names and one empty column shift a table](empty-column-shifts-table.md)
-- [The labels 2019.1 and 2019.10 become one level](labels-merged-as-numbers.md)
-- [The dictionary's line PC* makes PCOS a linear trait](pattern-makes-trait-linear.md)
-- [PLINK's -9 is read as a value where it could be one](plink-code-among-true-values.md)
-- [Beside decimal commas, 2.150 is read as 2.15](thousands-point-read-as-decimal.md)
-- [A label in Excel's Windows encoding escapes its rule](windows-labels-escape-recode.md)
-- [A GWAS-SSF export does not say that some rows are penalised](ssf-omits-penalty.md)
-- [A site that its own covariates nearly separate lost estimates, and could get wrong ones](nearly-separated-site-stalls.md)
-- [Firth's fit of a faint proxy of the sites' own columns was off by up to 1.4e-5](firth-proxy-of-own-columns.md)
-- [A cancelled scan that is resumed after an edit waits for its site timeout](resumed-after-edit-waits.md)
-- [A site's hang during another coordinator's admission goes unseen](hang-in-other-admission.md)
-- [A site that restarts often is lost instead of one that hangs](restarts-hide-hung-site.md)
-- [A short timeout does not end a scan that has no slot](short-timeout-waits-for-slot.md)
-- [A job never finished while sites kept restarting](jobs-outlast-epochs.md)
-- [A code for missing values can leave out people who are not separated](coded-people-left-out.md)
-- [A coordinator exits if the replicated ledger has no primary within a minute of its start](coordinator-exits-without-primary.md)
-- [A freeze can be published without one of its documents](freeze-outlives-its-document.md)
 - [A resumed scan pooled one group's old data with another group's new data](absent-site-joins-with-new-data.md)
 - [Two scans can differ by the one absent site that has a variant](absent-sites-hold-variant.md)
 - [Accepting a loss made a damaged hash permanent](accepted-loss-seals-damage.md)
@@ -138,6 +119,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A clock that went back hid the notes of the charter](clock-hides-charter-note.md)
 - [A code among the true values of a second file fills a missing value](code-among-values-in-second-file.md)
 - [A code in one file took the place of the other file's missing value](code-fills-missing-value.md)
+- [A code for missing values can leave out people who are not separated](coded-people-left-out.md)
 - [Separated people with a code for missing values stayed in `N`](coded-people-stay-in-n.md)
 - [A column's name was taken for an expression](column-named-like-expression.md)
 - [Participants' values stay on a site's disk](columns-kept-after-scan.md)
@@ -150,6 +132,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A PGEN or VCF that was made from a BED lost or misread an indel](converted-bed-taken-to-state-ref.md)
 - [A coordinator's wrong clock fails scans for good](coordinator-clock-fails-scans.md)
 - [The coordinator's `doctor` passes while most sites are on another branch](coordinator-doctor-misses-branch.md)
+- [A coordinator exits if the replicated ledger has no primary within a minute of its start](coordinator-exits-without-primary.md)
 - [A coordinator served a rollback that had been noted on a full disk](coordinator-ignores-pending-note.md)
 - [A coordinator kept a renamed site's link under its former name](coordinator-keeps-former-name.md)
 - [A coordinator went back to its retired key at every start](coordinator-returns-to-retired-key.md)
@@ -184,6 +167,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A damaged page on the primary keeps an emptied member from returning](damaged-page-blocks-copy.md)
 - [Some damage to a database's own structures stops more than it has hit](damaged-structures-stop-reads.md)
 - [One bit stopped a PostgreSQL ledger with the encoding SQL_ASCII](damaged-text-stops-postgres.md)
+- [A declared label such as null is missing](declared-label-taken-for-missing.md)
 - [Declaring an unknown sex holds the scan that asked for it](declared-sex-holds-scan.md)
 - [A declining site's timeout stood still while the pass waited for admissions](decline-uncounted-while-pass-waits.md)
 - [A scan that had lost its slot blamed a site that was back](displaced-scan-blames-sound-site.md)
@@ -207,12 +191,14 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [An unfinished scan of the build 46b0dc8 goes on without the rule for offsets](earlier-plan-lacks-offset-rule.md)
 - [A reduced scan of an earlier build blames a site that edited nothing](earlier-reduced-scan-blames-site.md)
 - [A reduced scan on the wrong people completed after an upgrade](earlier-reduced-scan-completes.md)
+- [The request key of an earlier release's scan accepts options that select more on a new freeze](earlier-request-key-accepts-wider-options.md)
 - [An earlier store's X is published although its males are known to be halved](earlier-store-keeps-halved-males.md)
 - [A store of 0.2.0 whose files are gone was scanned without a notice](earlier-store-scanned-unnoticed.md)
 - [One refusal of a key made a later rotation switch too early](early-refusal-spoils-rotation.md)
 - [A gateway with an emptied `state_dir` trusted a coordinator's retired key](emptied-gateway-trusts-retired-key.md)
 - [An emptied `recode.txt` is obeyed](emptied-recode-file.md)
 - [Emptying `state_dir` expires a held scan](emptied-state-expires-scan.md)
+- [Row names and one empty column shift a table](empty-column-shifts-table.md)
 - [An empty DS from plink2's BCF becomes 0 in bcftools](empty-ds-becomes-zero.md)
 - [A file without rows verified, and the web server sent such files](empty-file-verifies.md)
 - [Copying `ledger.sqlite` back could delete its log](empty-ledger-file-deletes-log.md)
@@ -246,6 +232,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A cut last value was used in the first file that a site read](first-file-cut-in-last-value.md)
 - [A Firth row had an estimate although the reference fit climbs to another](firth-depends-on-step-length.md)
 - [Firth's fit could end at another maximum](firth-other-maximum.md)
+- [Firth's fit of a faint proxy of the sites' own columns was off by up to 1.4e-5](firth-proxy-of-own-columns.md)
 - [A scan could fail as "cannot be fitted accurately" although a fit exists](fit-called-inaccurate.md)
 - [Three fixes to shared positions harmed sound files](fixes-to-indels-harmed-sound-files.md)
 - [A flat penalised likelihood magnified the rounding in Firth's fit](flat-firth-magnifies-rounding.md)
@@ -258,6 +245,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [After a site leaves, a repeated scan gives its own sums](former-site-exposed.md)
 - [After a site leaves, scans of its group are held for good](former-site-holds-group.md)
 - [The replicated ledger is never founded if the founder's disk is lost before the first copy](founders-disk-lost.md)
+- [A freeze can be published without one of its documents](freeze-outlives-its-document.md)
 - [A freeze with false parts made its scans unreadable](freeze-with-false-parts.md)
 - [A freeze skipped the comparison of strands if no site could read the variant list](freeze-without-list-skips-strands.md)
 - [A site's full disk is named for only a few seconds](full-disk-called-unreachable.md)
@@ -271,6 +259,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Halved males are missed on a few variants](halved-males-on-few-variants.md)
 - [Halved males on X are published](halved-males-published.md)
 - [Halved males on a few variants are missed at a site that records no sex](halved-males-without-sex.md)
+- [A site's hang during another coordinator's admission goes unseen](hang-in-other-admission.md)
 - [A haploid DS beside ./. can get the wrong scale](haploid-ds-beside-double-dot.md)
 - [Haploid dosages are halved or doubled after bcftools has changed the calls](haploid-scale-after-bcftools.md)
 - [The header of an `exclude` file left out all of X](header-x-excluded-chromosome.md)
@@ -287,10 +276,12 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A file of indels alone has mirrored indels exchanged](indel-file-mirrored.md)
 - [A site can lose all its indels](indels-lost-unnoticed.md)
 - [An interrupted backup could later set witnessed entries aside](interrupted-backup-sets-aside-witnessed.md)
+- [A job never finished while sites kept restarting](jobs-outlast-epochs.md)
 - [After a site joined, every trait was held on the other group](joining-site-holds-group-scans.md)
 - [Sites that have yet to start block results](joining-sites-block-results.md)
 - [A scan from before the upgrade cannot be reduced if it has the label `NONE`](kept-copy-lacks-declaration.md)
 - [A label that nobody has changed the model unnoticed](label-matches-nobody.md)
+- [The labels 2019.1 and 2019.10 become one level](labels-merged-as-numbers.md)
 - [A non-answer was taken for a sex, and -1 never was](labels-of-sex-misjudged.md)
 - [A large, sound ledger on a slow PostgreSQL server could fail to load](large-ledger-fails-to-load.md)
 - [Traits in large units lost estimates that float64 can give](large-units-lose-estimates.md)
@@ -341,7 +332,9 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A missing document was not called damage](missing-document-not-called-damage.md)
 - [Readers could not follow after most sites left](most-sites-leave.md)
 - [Batches on two scales of Y or MT are not noticed in a file without calls](mt-batches-on-two-scales.md)
+- [A short name was taken for the start of another scan's id](name-taken-for-prefix.md)
 - [A trait that a covariate nearly decides could stop its scan](near-separation-blames-site.md)
+- [A site that its own covariates nearly separate lost estimates, and could get wrong ones](nearly-separated-site-stalls.md)
 - [`-0.0` is another label than `0`](negative-zero-label.md)
 - [A coordinator's new key can lock out the sites that are leaving](new-key-locks-out-leaving-sites.md)
 - [Three sites with new keys and new names let a one-person difference through](new-keys-and-names-hide-withdrawal.md)
@@ -371,7 +364,9 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A person gets another family's line](other-familys-phenotype.md)
 - [After an outage, a sound site was accused of mismatched people](outage-accuses-sound-site.md)
 - [An outage withheld variants for good](outage-withholds-variants.md)
+- [Commands panicked on an output name that is not UTF-8](output-name-not-utf8.md)
 - [A command could replace its own input](output-replaces-input.md)
+- [After an accepted loss, an export or a report replaced the last copy](output-replaces-last-copy.md)
 - [Padding inside quotes makes another label](padded-quoted-labels.md)
 - [The web page freezes when a scan's first viewer is revoked](page-follows-first-viewer.md)
 - [A/T and C/G SNPs on the other strand are used](palindromic-snps-flipped.md)
@@ -383,10 +378,12 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A sound scan was refused halfway through its separation](partial-separation-refuses-scan.md)
 - [The documented Patroni settings cannot fail over in the C locale](patroni-settings-cannot-fail-over.md)
 - [A pattern skipped a file whose folder the disk failed to describe](pattern-hides-failed-stat.md)
+- [The dictionary's line PC* makes PCOS a linear trait](pattern-makes-trait-linear.md)
 - [A store shrinks when one file of a pattern is away](pattern-shrinks-store.md)
 - [A store shrinks if its settings are named another way](pattern-under-other-spelling.md)
 - [The series can lead Firth's null model to another maximum](penalised-null-uses-series.md)
 - [A pid file begins with spaces](pid-file-begins-with-spaces.md)
+- [PLINK's -9 is read as a value where it could be one](plink-code-among-true-values.md)
 - [plink2's missing category becomes a level](plink-none-is-a-level.md)
 - [An analyst's position from another consortium marks a new ledger as rolled back](position-of-another-consortium.md)
 - [A damaged PostgreSQL page defeats export, check, backup and repair](postgres-damaged-page.md)
@@ -443,6 +440,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [The key `KEY/TRAIT` hid the scan of `KEY`](request-key-hidden.md)
 - [A request key accepted options that select more only on a new freeze](request-key-ignores-added-variants.md)
 - [Simultaneous submissions of one key, alone and in a list, ran a trait twice](request-key-race-runs-trait-twice.md)
+- [A request key gave a Firth scan to a command for the default model](request-key-returns-firth-scan.md)
 - [Stored requests can fill a coordinator's memory](requests-fill-coordinator.md)
 - [A reduced rerun blames the carrier filter for a dominated variant](rerun-blames-carrier-filter.md)
 - [One scan held linear and logistic rows](rerun-changes-model.md)
@@ -450,6 +448,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A restart after a second unfinished rotation stopped scans](restart-after-second-rotation.md)
 - [A gateway that restarted during its key's rotation stopped scans](restart-during-rotation.md)
 - [A coordinator that restarts on a full disk serves nothing](restart-on-full-disk.md)
+- [A site that restarts often is lost instead of one that hangs](restarts-hide-hung-site.md)
 - [`ledger restore` over a damaged ledger leaves the damage](restore-leaves-damage.md)
 - [A restore over a lost PostgreSQL page left a scan unreadable](restore-leaves-stale-index.md)
 - [`ledger restore` stops at the first damaged entry](restore-stops-at-damage.md)
@@ -459,6 +458,8 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A resume was ignored while a site's `history_dir` was full](resume-on-full-disk.md)
 - [A cancelled and resumed scan skips the genome-wide checks](resume-skips-checks.md)
 - [A resume under a new key was declined with a remedy that did not work](resume-under-new-key-declined.md)
+- [A cancelled scan that is resumed after an edit waits for its site timeout](resumed-after-edit-waits.md)
+- [A retry on another kind of processor shows one site's rounding errors](retry-on-other-processor.md)
 - [A returning disk could still cancel a withdrawal that it had forgotten](returning-disk-cancels-withdrawal.md)
 - [A returning site's proof of a loss is overwritten](returning-witness-overwritten.md)
 - [A BCF with males' probabilities reversed is used](reversed-haploid-probabilities.md)
@@ -476,6 +477,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A rotation on an old copy of the charter was ignored if the member had rotated since](rotation-on-old-copy-ignored.md)
 - [Readers could not follow keys that were rotated while gateways were stopped](rotation-while-stopped-strands-readers.md)
 - [Scans that ran together filled missing dosages with a rounded mean](rounded-mean-in-scan-groups.md)
+- [Rounding split equal times, ranks and bounds](rounding-split-ties.md)
 - [Rows were published after a confirmed cancel](rows-after-cancel.md)
 - [A reordered `.sample` passes](sample-file-reordered.md)
 - [A scan moves between two coordinators for ever](scan-moves-for-ever.md)
@@ -494,10 +496,10 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [The comparison of the sexes declined a sound X, and missed halved males](sexes-compared-wrongly.md)
 - [Halved males passed where the sexes were labelled `Man` and `Kvinna`](sexes-in-another-language.md)
 - [A code that several covariates share makes them count as collinear](shared-code-drops-covariates.md)
-- [A retry on another kind of processor shows one site's rounding errors](retry-on-other-processor.md)
 - [The shared pass shows a site more than the pooled sum](shared-pass-shows-more.md)
 - [A compressed VCF that lacks under a tenth of a chromosome gives no notice](short-gap-unnoticed.md)
 - [A short X with the major allele first was taken for halved](short-major-first-x-not-imputed.md)
+- [A short timeout does not end a scan that has no slot](short-timeout-waits-for-slot.md)
 - [Imputation can take women on a short X for halved males](short-x-taken-for-halved.md)
 - [A site that hung in a freeze or a rebuild was named late](silent-site-in-freeze-named-late.md)
 - [The simulation counted a scan's planning as a site's hang](simulation-counted-planning-as-hang.md)
@@ -519,6 +521,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [One wrong call beside an indel changed a site's dosages](split-indel-weak-evidence.md)
 - [Sites count different alleles of a split SNP](split-snps-counted-two-ways.md)
 - [GWAS-SSF metadata misstated the model](ssf-metadata-omits-model.md)
+- [A GWAS-SSF export does not say that some rows are penalised](ssf-omits-penalty.md)
 - [Acceptances on different days did not add up](staggered-acceptances.md)
 - [A coordinator on an invalid ledger lets emptied sites vouch for an old one](stale-coordinator-vouches.md)
 - [Dosages that bcftools left behind are used](stale-dosages-after-bcftools.md)
@@ -528,8 +531,8 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A spare shard with old genotypes was frozen in](stale-shard-frozen.md)
 - [A worker with older files makes the gateway delete a running scan's columns](stale-worker-deletes-columns.md)
 - [A worker with older files keeps a site if it lacks somebody who has withdrawn](stale-worker-doubts-withdrawal.md)
-- [A worker with older files takes a site over](stale-worker-takes-over.md)
 - [A worker with older files takes a site over in the middle of a scan](stale-worker-takes-over-mid-scan.md)
+- [A worker with older files takes a site over](stale-worker-takes-over.md)
 - [A complete scan had no rows on the restored copy of a damaged ledger](stand-ins-count-as-no-rows.md)
 - [A standby does not learn of an edition that only the log has](standby-lacks-logged-edition.md)
 - [A start without `ledger.sqlite` deleted the ledger's log](start-deletes-ledger-log.md)
@@ -550,14 +553,15 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A test damaged a chunk that its scan needed](test-damaged-chunk-by-chance.md)
 - [A test of elections waited for a member that had rightly lost](test-expected-one-successor.md)
 - [Tests held a scan part done by timing](test-held-scan-by-time.md)
-- [The tests' relay stalled while a coordinator was dead](test-relay-stalled-by-retries.md)
 - [A test failed for want of twelve free ports in a row](test-ports-run-out.md)
+- [The tests' relay stalled while a coordinator was dead](test-relay-stalled-by-retries.md)
 - [A test of elections could fail while it collected its logs](test-walked-a-running-ledger.md)
 - [One test depended on the order of tests, and six on the date](tests-depended-on-order-and-date.md)
 - [A third allele beside an indel is counted where nothing shows which allele is REF](third-allele-beside-indel.md)
 - [A third allele is counted as the effect allele](third-allele-counted.md)
 - [A third allele was counted beside a record without ALT, or in an unsorted file](third-allele-elsewhere.md)
 - [A third allele in another file is counted with REF](third-allele-in-another-file.md)
+- [Beside decimal commas, 2.150 is read as 2.15](thousands-point-read-as-decimal.md)
 - [Three analysing sites suffice, whatever the groups' size](three-analysing-sites.md)
 - [A `P` below 1e-308 misleads some readers of the text export](tiny-p-breaks-readers.md)
 - [A text copy of a Parquet export did not verify if a `P` was under 1e-300](tiny-p-in-a-copy.md)
@@ -600,6 +604,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [The web page refuses a stopped scan after the ledger is repaired](web-page-misses-repair.md)
 - [The web page serves rows after their loss was accepted](web-serves-lost-rows.md)
 - [A whole VCF is stopped as cut short](whole-vcf-called-cut.md)
+- [A label in Excel's Windows encoding escapes its rule](windows-labels-escape-recode.md)
 - [A lost copy of the withdrawals was not written again](withdrawal-copy-not-renewed.md)
 - [A half-copied withdrawal list withdrew another person for good](withdrawal-cut-short.md)
 - [Three ways remained to analyse somebody who had withdrawn](withdrawal-doubt-gaps.md)

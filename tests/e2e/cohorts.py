@@ -39,6 +39,12 @@ def declare_true_values(data: Path, names):
     (data / "dictionary.tsv").write_text("NAME\tTYPE\tMIN\tMAX\n" + "".join(entries))
 
 
+def declare_true_minus_nines(site: Path, table):
+    """Declares that -9, which no bound in a dictionary settles, is not PLINK's code."""
+    if names := list(table.columns[(table == -9).any()]):
+        (site / "recode.txt").write_text("".join(f"{name} -9=-9\n" for name in names))
+
+
 def edit_phenotypes(data: Path, edit):
     """Replaces each site's table by `edit(site's name, table)`."""
     for site in sorted((data / "sites").iterdir()):

@@ -23,7 +23,7 @@ from oracle.extended import (
 from scipy.special import expit, logit
 
 from .cluster import NO_ADMISSION
-from .cohorts import declare_true_values, write_phenotypes
+from .cohorts import declare_true_minus_nines, declare_true_values, write_phenotypes
 
 # Faint dosages have no carriers.
 RULES = {**NO_ADMISSION, "min_carriers": 0}
@@ -61,6 +61,7 @@ def write_sites(folder: Path, sites, table, dosages):
         path, here = folder / "sites" / f"site{site}", np.flatnonzero(sites == site)
         ids = [f"p{person}" for person in here]
         write_phenotypes(path, table.iloc[here].assign(IID=ids))
+        declare_true_minus_nines(path, table)
         with gzip.open(path / "genotypes.vcf.gz", "wt", compresslevel=1) as out:
             out.write(header + "\t".join(ids) + "\n")
             for number, row in enumerate(dosages):

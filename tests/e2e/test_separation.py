@@ -9,7 +9,7 @@ from threadpoolctl import threadpool_limits
 
 from . import separations
 from .cluster import NO_ADMISSION, SMALL_GROUPS, Cluster
-from .cohorts import declare_true_values, write_phenotypes, write_vcf
+from .cohorts import declare_true_minus_nines, declare_true_values, write_phenotypes, write_vcf
 from .rounding_cohort import write_sites
 from .test_site_covariates import notices_with, outcome
 
@@ -71,8 +71,7 @@ def data(tmp_path_factory):
     for number in np.unique(SITE):
         site, here = folder / "sites" / f"site{number}", SITE == number
         write_phenotypes(site, table[here])
-        with_minus_nine = table.columns[(table == -9).any()]
-        (site / "recode.txt").write_text("".join(f"{name} -9=-9\n" for name in with_minus_nine))
+        declare_true_minus_nines(site, table)
         variants = [(1 + at, "A", "C", row[here]) for at, row in enumerate(DOSAGES)]
         people = list(table["IID"][here])
         write_vcf(site, people, variants)

@@ -47,11 +47,7 @@ def test_a_covariate_that_goes_with_a_coded_one_is_not_left_to_two_sites(start, 
     table["response"] = (treated & (series | (site < 2))) * random.integers(-9, 10, len(site))
     table["age"] = np.round(random.normal(55, 8, len(site)), 1)
     dosages = random.binomial(2, 0.3, (1, len(site)))
-    data = write_sites(tmp_path / "data", site, table, dosages)
-    for folder in data.glob("sites/*"):
-        with (folder / "recode.txt").open("a") as recode:
-            recode.write("response -9=-9\n")
-    cluster = start(data, rules={})
+    cluster = start(write_sites(tmp_path / "data", site, table, dosages), rules={})
     model = Model("y", ["age", "series", "drug", "response"], site_intercepts=True)
     scan = cluster.submit(*model.arguments())
     if cluster.outcome(scan)["state"] == "held":
