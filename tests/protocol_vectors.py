@@ -208,7 +208,9 @@ def packed_round(transcript, number, failed_tries):
     with_tag = widths + [max(widths)] * 64
     runs = [(width, with_tag.count(width)) for width in sorted(set(with_tag))]
     kind = varint(2) + varint(len(runs)) + b"".join(bytes([w]) + varint(n) for w, n in runs)
-    header = digest("header", transcript, varint(number), kind, varint(sum(field_sizes(runs)) // 64))
+    header = digest(
+        "header", transcript, varint(number), kind, varint(sum(field_sizes(runs)) // 64)
+    )
     uploads = [packed_upload(s, header, runs, *mine[s]) for s in SITE_INDICES]
     total = add(*uploads)
 

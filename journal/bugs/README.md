@@ -44,7 +44,6 @@ They also list some that have no page.
 - [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
 - [Some tests check less than they seem to](tests-that-check-too-little.md)
 - [The null fit's total weight can give each site's number of cases](total-weight-shows-cases.md)
-- [Under a T2T list that is not anchored, the second pseudoautosomal region counts as X](unanchored-t2t-second-region.md)
 - [A sound scan is refused for a covariate that goes with a coded one](uncoded-covariate-refuses-scan.md)
 - [A scan that was approved just before an upgrade loses the notice of its approval](upgrade-loses-approval-notice.md)
 - [A variant's carrying sites are not counted for combinations of columns, or for offsets](variant-counts-miss-combinations.md)
@@ -72,6 +71,22 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 
 ## Fixed
 
+- [An X that is joined to imputed autosomes has its men halved](concat-halves-men.md)
+- [Men who are diploid beside haploid ones are read as women](diploid-men-read-as-women.md)
+- [Up to 1% of the haploid people can stay halved](few-halved-people-pass.md)
+- [One unknown sex costs a site all of its imputed X](one-unknown-sex-costs-imputed-x.md)
+- [A declared scale is ignored near the ends of X](scale-ignored-near-ends-of-x.md)
+- [A GWAS-SSF export does not say that some rows are penalised](ssf-omits-penalty.md)
+- [A site that its own covariates nearly separate lost estimates, and could get wrong ones](nearly-separated-site-stalls.md)
+- [Firth's fit of a faint proxy of the sites' own columns was off by up to 1.4e-5](firth-proxy-of-own-columns.md)
+- [A cancelled scan that is resumed after an edit waits for its site timeout](resumed-after-edit-waits.md)
+- [A site's hang during another coordinator's admission goes unseen](hang-in-other-admission.md)
+- [A site that restarts often is lost instead of one that hangs](restarts-hide-hung-site.md)
+- [A short timeout does not end a scan that has no slot](short-timeout-waits-for-slot.md)
+- [A job never finished while sites kept restarting](jobs-outlast-epochs.md)
+- [A code for missing values can leave out people who are not separated](coded-people-left-out.md)
+- [A coordinator exits if the replicated ledger has no primary within a minute of its start](coordinator-exits-without-primary.md)
+- [A freeze can be published without one of its documents](freeze-outlives-its-document.md)
 - [A resumed scan pooled one group's old data with another group's new data](absent-site-joins-with-new-data.md)
 - [Two scans can differ by the one absent site that has a variant](absent-sites-hold-variant.md)
 - [Accepting a loss made a damaged hash permanent](accepted-loss-seals-damage.md)
@@ -576,6 +591,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [The outlier check skips columns with two values](two-valued-outlier.md)
 - [A sound site said that its disk was full when a coordinator died](two-writes-share-temporary-file.md)
 - [Under a list that is not anchored, an insertion can be read as the listed deletion](unanchored-list-takes-mirror.md)
+- [Under a T2T list that is not anchored, the second pseudoautosomal region counts as X](unanchored-t2t-second-region.md)
 - [A `!=` filter whose label nobody has left nobody out](unequal-filter-excludes-nobody.md)
 - [A `!=` filter stopped a reduced scan](unequal-filter-stops-rerun.md)
 - [A member that returns with an unfinished founding never starts](unfinished-log-returns.md)
@@ -621,5 +637,6 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [The wrong allele of a major neighbour was subtracted](wrong-allele-of-neighbour-subtracted.md)
 - [Wrong calls of a neighbour took copies from a major indel](wrong-calls-cost-major-indel.md)
 - [A start with a wrong clock deleted the running scans' columns](wrong-clock-deletes-columns.md)
+- [One site's XY file makes much of X pseudoautosomal](xy-file-renames-x.md)
 - [A DS without calls is halved on Y and MT](y-and-mt-halved-without-calls.md)
 - [A coordinator did not notice a zeroed page of a PostgreSQL ledger](zeroed-postgres-page-unnoticed.md)

@@ -9,8 +9,9 @@ import shutil
 import numpy as np
 import pandas as pd
 
+from . import cohorts
 from .awkward_cohort import VARIANTS, People, is_mirrored, needs_ref, write_list, write_records
-from .cohorts import declare, plink2, tool, write_sexes
+from .cohorts import plink2, tool, write_sexes
 
 COMPLEMENT = str.maketrans("ACGT", "TGCA")
 CASES = {}
@@ -24,6 +25,12 @@ def case(warning=None, chromosomes="1X"):
         return write
 
     return register
+
+
+def declare(site, **settings):
+    """Every site names its table of sexes, unless `sex` is None."""
+    settings = {"sex": "sex.tsv"} | settings
+    cohorts.declare(site, **{name: it for name, it in settings.items() if it is not None})
 
 
 def write(site, people, records, name="genotypes.vcf"):
@@ -144,6 +151,7 @@ def fixploidy(site, people, fault):
     source = write(site, people, people.records_of(people.dosages()), "source.vcf")
     command, options = ("+fixploidy", ["--", "-f", 2]) if fault else ("view", [])
     tool("bcftools", command, source, "-Ob", "-o", site / "genotypes.bcf", *options)
+    declare(site, sex=None if fault else "sex.tsv")
     return without_x(people, fault)
 
 
@@ -186,6 +194,7 @@ def heterozygous_males_in_a_pgen(site, people, fault):
 @case('`sex = "FILE"`', chromosomes="X")
 def half_calls(site, people, fault):
     with_males_written(site, people, "{0}/." if fault else "{0}")
+    declare(site, sex=None if fault else "sex.tsv")
     return without_x(people, fault)
 
 
@@ -309,7 +318,7 @@ def repeated_iids(site, people, fault):
     rows = zip(table["FID"], table["IID"], people.is_male)
     lines = [f"{family} {id_} 0 0 {2 - male} -9\n" for family, id_, male in rows]
     (site / "genotypes.fam").write_text("".join(lines))
-    declare(site, ref="last")
+    declare(site, ref="last", sex=None)
     return people.dosages()
 
 
@@ -321,5 +330,6 @@ def write_sites(folder, fault, names=CASES):
         people, site = People(name, seed), data / "sites" / name
         people.write_phenotypes(site)
         shutil.copytree(site, expected / "sites" / name)
+        declare(site, sex=sexes_of(site, people))
         people.write_expected(expected / "sites" / name, CASES[name][0](site, people, fault))
     return data, expected

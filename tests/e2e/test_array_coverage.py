@@ -159,9 +159,12 @@ def test_one_halved_male_costs_only_his_own_calls_on_x(imputation):
         return replace(record, haplotypes=pairs.ravel())
 
     (warning,) = imputation.warnings(on_x(halved))
-    assert "treated as missing" in warning
+    assert "have no dosages on X" in warning
     expected = imputation.dosages(on_x(lambda record: record.without(person)))
-    assert np.array_equal(imputation.dosages(on_x(halved)), expected)
+    found = imputation.dosages(on_x(halved))
+    is_x = [record.CHROM == "X" for record in VCF(imputation.folder / "out.vcf.gz")]
+    expected[np.ix_(is_x, person)] = np.nan
+    assert any(is_x) and np.array_equal(found, expected, equal_nan=True)
 
 
 def test_x_is_not_imputed_if_males_are_halved(imputation):
@@ -186,7 +189,7 @@ def test_women_on_a_short_x_with_the_major_allele_first_are_imputed(imputation):
         assert "was not imputed" not in imputation.run(on_20 + on_x).stderr
 
 
-def test_x_is_imputed_only_if_a_table_or_haploid_calls_give_the_sexes(imputation, tmp_path):
+def test_x_is_imputed_only_if_a_table_gives_the_sexes(imputation, tmp_path):
     path = write_vcf(tmp_path / "array.vcf", arrays.males_on_x(imputation.clean, lambda x: x))
     files = flags(model=imputation.model, target=path, out=tmp_path / "out.vcf.gz", threads=2)
     assert "X was not imputed" in cofit("impute", *files).stderr
@@ -194,7 +197,10 @@ def test_x_is_imputed_only_if_a_table_or_haploid_calls_give_the_sexes(imputation
     for row in (row for row in rows if row[0] == "X"):
         row[9::2] = [call[0] for call in row[9::2]]
     path.write_text("".join("\t".join(row) + "\n" for row in rows))
-    assert "warning" not in cofit("impute", *files).stderr
+    assert "X was not imputed" in cofit("impute", *files).stderr
+    assert "warning" not in cofit("impute", *files, "--sex", tmp_path / "sexes.txt").stderr
+    on_x = [record for record in VCF(tmp_path / "out.vcf.gz") if record.CHROM == "X"]
+    assert {record.INFO["COFIT_DIPLOID"] for record in on_x} == {PEOPLE}
 
 
 def is_major(_, record):

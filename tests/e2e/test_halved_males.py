@@ -18,7 +18,12 @@ def write_with_sexes(study, own_genotypes=""):
 
 @pytest.mark.parametrize(
     ("prefix", "has_sex", "cause"),
-    [("0/", True, "the test `scale`"), ("0/", False, '`sex = "FILE"`'), ("", False, None)],
+    [
+        ("0/", True, "the test `scale`"),
+        ("0/", False, '`sex = "FILE"`'),
+        ("", False, '`sex = "FILE"`'),
+        ("", True, None),
+    ],
 )
 def test_halved_males_on_a_few_variants_are_not_used(tmp_path, prefix, has_sex, cause):
     """Even rows are males, whose one allele on X follows `prefix` at site a."""

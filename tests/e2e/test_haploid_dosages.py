@@ -61,7 +61,9 @@ def test_reversed_probabilities_of_uncalled_males_are_not_used(tmp_path):
         "bcftools view -h out.bcf | grep -v '^##source' >header",
         "bcftools reheader -h header -o site.bcf out.bcf",
     ]
-    assert_not_misread(study_of(tmp_path, commands, errors=[0, 0, 0.25]), "the test `haploid-gp`")
+    study = study_of(tmp_path, commands, errors=[0, 0, 0.25])
+    declare(study.file(""), sex=str(tmp_path / "sex.psam"))
+    assert_not_misread(study, "the test `haploid-gp`")
 
 
 def test_batches_on_two_scales_of_mt_are_not_used(tmp_path):

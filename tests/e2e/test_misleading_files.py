@@ -203,7 +203,7 @@ def test_alleles_that_differ_only_in_case_are_told_apart(tmp_path):
             people,
             people.records_of({(*VARIANTS[0][:2], *alleles): held, **dosages}),
         )
-        declare(data / "sites" / name, strand="forward")
+        declare(data / "sites" / name, strand="forward", sex="sex.tsv")
         people.write_expected(
             expected / "sites" / name, {(*VARIANTS[0][:2], "D", "d"): first, **dosages}
         )

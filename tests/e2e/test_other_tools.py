@@ -110,7 +110,8 @@ FORMS = {
 }
 
 
-# The one line that a form needs. The others need none.
+SEX_LINE = 'sex = "sex.tsv"\n'
+# The one line that a form needs, besides `SEX_LINE` for a VCF or BCF. The others need none.
 LINES = {
     "plink2_bed": 'ref = "last"',
     "plink2_bgen_last": 'ref = "last"',
@@ -209,18 +210,25 @@ def written(tmp_path_factory):
         people.write_phenotypes(site)
         shutil.copytree(site, expected / "sites" / name)
         write(people, tmp_path_factory.mktemp(name), site / "genotypes")
-        (site / "declarations.toml").write_text(LINES.get(name, ""))
+        needs_sex = any(READERS.get(path.suffix) is read_htslib for path in site.iterdir())
+        write_sexes(site / "sex.tsv", people.ids, people.is_male)
+        (site / "declarations.toml").write_text(SEX_LINE * needs_sex + LINES.get(name, ""))
         people.write_expected(expected / "sites" / name, read_site(site, people))
     return data, expected
 
 
 @pytest.mark.parametrize("name", FORMS)
-def test_the_check_drafts_at_most_one_line_which_is_then_enough(written, name, tmp_path):
+def test_the_check_drafts_the_sexes_and_at_most_one_more_line(written, name, tmp_path):
     site = written[0] / "sites" / name
     (suffix,) = {path.suffix for path in site.iterdir()} & READERS.keys()
     words = [site / f"genotypes*{suffix}", "--phenotypes", site / "phenotypes.tsv"]
     cofit("site", "init", *words, cwd=tmp_path)
     write_list(tmp_path)
+    if READERS[suffix] is read_htslib:
+        assert SEX_LINE in cofit("site", "check", check=False, cwd=tmp_path).stdout
+        shutil.copy(site / "sex.tsv", tmp_path)
+        with open(tmp_path / "gateway.toml", "a") as settings:
+            settings.write(SEX_LINE)
     draft = cofit("site", "check", check=False, cwd=tmp_path).stdout.partition("\n\n")[2]
     assert "".join(line for line in draft.splitlines() if line[0] != "#") == LINES.get(name, "")
     with open(tmp_path / "gateway.toml", "a") as settings:

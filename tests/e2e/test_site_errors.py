@@ -252,7 +252,7 @@ def test_sex_is_checked_against_x(tmp_path):
         )
         table = pd.DataFrame({"IID": people, "y": random.normal(size=300), "sex": 2 - recorded})
         write_phenotypes(data / "sites" / name, table)
-    declare(data / "sites/women", sex="ploidy")
+        declare(data / "sites" / name, sex="ploidy")
     with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
         expected = {"shuffled": "different people"}
         assert_only(verdicts(cluster, "--pheno", "y"), expected)

@@ -43,7 +43,6 @@ def test_a_grch38_list_that_is_not_anchored_keeps_all_of_x(start, tmp_path):
     assert len(estimates(start(write_x(tmp_path, "GRCh38", 155_800_000)), "--pheno", "y")) == 20
 
 
-@known_issue("without recorded bounds, only the regions of GRCh37 and GRCh38 are in doubt")
 def test_a_t2t_list_that_is_not_anchored_keeps_all_of_x(start, tmp_path):
     try:
         cluster = start(write_x(tmp_path, "T2T-CHM13v2.0", 154_000_000))

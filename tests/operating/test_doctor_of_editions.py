@@ -48,7 +48,9 @@ def test_a_revocation_at_a_waiting_coordinator_reaches_the_other(tmp_path, optio
         until(lambda: "ben" not in analysts(), "the revocation")
         for words in [("list",), ("results", scan, "--out", tmp_path / "rows.tsv")]:
             refused = cofit("scan", *words, "--profile", ben, check=False)
-            assert refused.returncode and "does not accept our key" in refused.stderr, refused.stderr
+            assert refused.returncode and "does not accept our key" in refused.stderr, (
+                refused.stderr
+            )
 
 
 def test_a_coordinator_keeps_its_key_until_a_removal_of_sites_is_published(tmp_path):

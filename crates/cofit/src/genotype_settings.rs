@@ -34,9 +34,9 @@ pub struct GenotypesConfig {
     reference: Option<RefAllele>,
     /// `forward` or `unknown`. The default is `forward` where REF is known.
     strand: Option<Strand>,
-    /// Where sexes come from: `samples` for the `.psam`, `.fam` or `.sample`, `ploidy` for haploid
-    /// calls on X, or a table of `IID` and `SEX` (1 or M, 2 or F). The default is `samples`, or
-    /// else `ploidy`.
+    /// Where sexes come from: `samples` for the `.psam`, `.fam` or `.sample`, `ploidy` if all men
+    /// and no women have haploid calls on X, or a table of `IID` and `SEX` (1 or M, 2 or F). The
+    /// default is `samples`.
     sex: Option<SexSource>,
     /// The range of a haploid person's `DS`: `0-1` or `0-2`. The default is `0-1` if each has a
     /// haploid call.

@@ -46,9 +46,9 @@ pub use declarations::{Declarations, HaploidScale, ImportTest, RefAllele, SexSou
 pub use dosages::{Dosages, MISSING};
 pub use error::{ImportError, InputError, StoreError};
 pub use formats::{
-    ArrayWarning, GenotypeFile, GenotypeFormat, HaplotypeFile, ImputationOrigin, NO_CALL,
-    PhasedVariant, Sex, expand_pattern, find_genotype_files, has_genotype_files, matches_pattern,
-    other_model_warning, with_sidecar_files,
+    ArrayWarning, DIPLOID_KEY, GenotypeFile, GenotypeFormat, HaplotypeFile, ImputationOrigin,
+    NO_CALL, PhasedVariant, Sex, expand_pattern, find_genotype_files, has_genotype_files,
+    matches_pattern, other_model_warning, with_sidecar_files,
 };
 pub use import::{
     ChunkRequest, DraftLine, Exclusions, FileEvidence, Import, ImportCheck, ImportReport,

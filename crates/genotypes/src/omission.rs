@@ -137,8 +137,7 @@ impl Omission {
                 "undeclared sex",
                 0,
                 "chromosome X or Y was left out, because its files do not give anybody's sex; the \
-                 site should declare `sex = \"FILE\"`, a table of IID and SEX, or `sex = \"ploidy\"` \
-                 if everybody with diploid calls is female, and import again",
+                 site should declare `sex = \"FILE\"`, a table of IID and SEX, and import again",
             ),
             Self::UndeclaredScale => (
                 "undeclared scale",

@@ -75,7 +75,7 @@ pub struct ImputeArgs {
     /// Phased array genotypes, as VCF or BCF
     #[arg(long, value_name = "ARRAY")]
     pub target: PathBuf,
-    /// A table with the columns IID and SEX. X needs it unless males are haploid there
+    /// A table with the columns IID and SEX, which X needs
     #[arg(long, value_name = "FILE")]
     pub sex: Option<PathBuf>,
     /// Declares which allele is the genome's: first, last, listed or unknown. Indel markers need it

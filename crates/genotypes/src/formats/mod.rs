@@ -19,7 +19,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 pub(crate) use cells::{Cell, DosageField, double_beside_haploid_calls};
-pub use origin::{ArrayWarning, ImputationOrigin, other_model_warning};
+pub use origin::{ArrayWarning, DIPLOID_KEY, ImputationOrigin, other_model_warning};
 pub use paths::{
     GenotypeFormat, expand_pattern, find_genotype_files, has_genotype_files, matches_pattern,
     with_sidecar_files,
@@ -49,6 +49,8 @@ pub(crate) struct Locator {
     pub alternates: u16,
     /// Whether the file states that the record's REF is the reference genome's allele.
     pub states_ref: bool,
+    /// The number of people whose dosages `cofit impute` wrote from 0 to 2 in this record of X, or 0.
+    pub diploid_people: u32,
 }
 
 /// The reason why a well-formed record lacks some or all dosages. The import counts it and goes on.
@@ -258,6 +260,13 @@ impl GenotypeFile {
         if self.has_bim { place.reversed() } else { place }
     }
 
+    /// Returns whether a record states that all its dosages run from 0 to 2, whatever a person's sex.
+    /// That no longer holds once a merge has added people, or plink2 has read the men as haploid.
+    pub(crate) fn states_diploid(&self, at: Locator) -> bool {
+        self.sample_ids.len() <= at.diploid_people as usize
+            && self.sexes.iter().all(Option::is_none)
+    }
+
     pub(crate) fn error_at(&self, at: Locator, problem: impl ToString) -> InputError {
         let unit = if self.format == GenotypeFormat::Vcf { "line" } else { "record" };
         ParseError(problem.to_string()).at(&self.paths[0], unit, at.number)
@@ -336,10 +345,13 @@ fn visit_alleles(
     let alternates = u16::try_from(variant.alternate.split(',').count())
         .map_err(|_| ParseError("there are too many ALT alleles; split the record".into()))?;
     let states_ref = !info.split(|&byte| byte == b';').any(|field| field == b"PR");
+    let mut fields = info.split(|&byte| byte == b';');
+    let stated = fields.find_map(|it| it.strip_prefix(DIPLOID_KEY.as_bytes())?.strip_prefix(b"="));
+    let diploid_people = stated.and_then(|count| text(count).ok()?.parse().ok()).unwrap_or(0);
     let info = if variant.alternate.contains('<') { text(info)? } else { "" };
     for (allele, alternate) in (1..=alternates).zip(variant.alternate.split(',')) {
         let alternate = &symbolic::sized_by_info(alternate, allele.into(), variant.position, info);
-        let at = Locator { offset, number, allele, alternates, states_ref };
+        let at = Locator { offset, number, allele, alternates, states_ref, diploid_people };
         visit(Variant { alternate, ..variant }, at);
     }
     Ok(())

@@ -10,10 +10,16 @@ use crate::error::ParseError;
 use crate::input::{Compression, InputFile, InputStream};
 use crate::{ChromosomeKey, InputError, VariantList, chromosome_key};
 
+/// The INFO key by which an imputed record of X says for how many people it has dosages from 0 to 2.
+/// A header line could not say that, since `bcftools concat` puts it above other files' records too.
+pub const DIPLOID_KEY: &str = "COFIT_DIPLOID";
+
 const MODEL_PREFIX: &str = "##cofit_model=";
 const WARNING_PREFIX: &str = "##cofit_warning=";
 /// Marks a file whose array was checked for false phase, contradictory probes and halved males.
 const CHECKS_LINE: &str = "##cofit_array_checks=3";
+/// The check of the warning about a file without that line.
+const EARLIER_IMPUTATION: &str = "earlier imputation";
 const FIELD_SEPARATOR: &str = " | ";
 /// The size of a BCF's magic number and header length, which precede the header's text.
 const BCF_PREAMBLE_BYTES: u64 = 9;
@@ -60,6 +66,12 @@ impl ImputationOrigin {
         models.chain([format!("{CHECKS_LINE}\n")]).chain(warnings).collect()
     }
 
+    /// Returns whether an earlier release imputed X although it found the array's males halved.
+    pub(crate) fn has_halved_males(&self) -> bool {
+        let has = |check| self.warnings.iter().any(|it| it.warning.check == check);
+        has("array ploidy") && (self.models.is_empty() || has(EARLIER_IMPUTATION))
+    }
+
     /// Reads the header of a VCF, a BCF or a `.pvar`, into which plink2 copies such lines.
     pub(super) fn read(input: &InputFile) -> Result<Self, InputError> {
         let mut stream = InputStream::random(input, Compression::of(input)?);
@@ -84,7 +96,7 @@ impl ImputationOrigin {
                            were not phased, or the wrong one of two probes; the site should run \
                            `cofit impute` on its array again, and import the new file";
             let detail = format!("in {}", input.path.display());
-            let warning = SiteWarning::new("earlier imputation", verdict, detail);
+            let warning = SiteWarning::new(EARLIER_IMPUTATION, verdict, detail);
             origin.warnings.push(ArrayWarning { warning, chromosomes: Vec::new() });
         }
         Ok(origin)

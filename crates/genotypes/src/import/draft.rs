@@ -57,8 +57,7 @@ pub fn draft_declarations(files: &[&FileEvidence]) -> Vec<DraftLine> {
     let mut lines = Vec::from_iter(draft_alleles(files, omits));
     if omits(Omission::UndeclaredSex) {
         let evidence = "The files give nobody's sex, which X and Y need. Name a table with the columns \
-                        IID and SEX (1 or M, 2 or F). If everybody with diploid calls on X is female, \
-                        or men are written 0/0 and 1/1 with dosages up to 2, \"ploidy\" will do";
+                        IID and SEX (1 or M, 2 or F)";
         lines.push(("sex = \"sex.tsv\"".into(), evidence.into()));
     }
     let has = |fault| files.iter().any(|file| file.haploid_faults.contains(&fault));

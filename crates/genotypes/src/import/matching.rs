@@ -24,6 +24,8 @@ pub(super) struct SourceRecord {
     pub at: Locator,
     /// Whether the record has REF and ALT the other way round from the list.
     pub swapped: bool,
+    /// Whether the record states that all its dosages run from 0 to 2.
+    pub is_diploid: bool,
     /// The dosage that everybody must have, if the record names only one allele.
     pub sole_dosage: Option<u8>,
     /// Why the record will be set aside. It still counts in the checks of coverage and build.
@@ -94,6 +96,7 @@ pub(super) fn match_files(
                 file,
                 at,
                 swapped,
+                is_diploid: files[file as usize].states_diploid(at),
                 sole_dosage,
                 omission,
             });

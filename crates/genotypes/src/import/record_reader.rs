@@ -102,7 +102,7 @@ impl<'a> RecordReader<'a> {
             None => {}
         }
         let (cells, mut faults) = (reader.cells(), Vec::new());
-        match (site.regions.of(record.variant), &mut *raw) {
+        match (site.regions.of(record), &mut *raw) {
             (Region::Autosomes, Dosages::Float(values))
                 if cells.iter().any(|it| it.ploidy == 1) =>
             {

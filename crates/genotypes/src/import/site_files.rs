@@ -63,16 +63,13 @@ impl<'a> SiteFiles<'a> {
         }
         let x = index.chromosome(&ChromosomeKey::X);
         for (file, matches) in files.iter().zip(&mut matches) {
-            // Earlier releases imputed X although they had found that the array's males were halved.
-            let is_halved =
-                file.origin.warnings.iter().any(|it| it.warning.check == "array ploidy");
-            let on_x = is_halved.then_some(Omission::DoubtfulPloidy);
+            let on_x = file.origin.has_halved_males().then_some(Omission::DoubtfulPloidy);
             matches.leave_out(list, |it| it.omission.or(on_x.filter(|_| x.contains(&it.variant))));
         }
         let surveys = survey_files(import, &files, &samples, &matches, &regions)?;
         let (mut sources, mut report) = (Vec::new(), ImportReport::default());
         for (file, (matches, survey)) in matches.iter_mut().zip(&surveys).enumerate() {
-            matches.leave_out(list, |source| survey.omission(regions.of(source.variant)));
+            matches.leave_out(list, |source| survey.omission(regions.of(source)));
             warnings.check_file(&files[file], &import.declared(file).accept, matches, survey);
             report.note_left_out(&matches.left_out);
             sources.extend(std::mem::take(&mut matches.sources));

@@ -92,6 +92,12 @@ impl<'a> ImportWarnings<'a> {
             let detail = format!("{} people {place}", survey.people_without_sex);
             self.add(SiteWarning::new("unknown sex", verdict, detail), held(2));
         }
+        if survey.has_halved_people {
+            let verdict = "a few of its haploid people seem to be halved, with dosages of 1 where \
+                           carriers should have 2, and have no dosages on that chromosome; the site \
+                           should check their sexes, or import their batch from its own file";
+            self.add(SiteWarning::new("halved people", verdict, &place), held(3));
+        }
         // The survey's own warnings say which test of ploidy or scale failed.
         let left_out = matches.left_out.iter().filter(|it| it.0 != Omission::DoubtfulPloidy);
         self.check_left_out(left_out, matches.sources.len() as u64, &place);

@@ -56,7 +56,9 @@ pub fn trust_earlier_import(dir: &Path) -> Result<(), StoreError> {
                    declared them sound with `cofit import --trust-earlier`";
     revise(dir, |held| {
         let variants = held.unconfirmed()?.variants;
-        let others = held.warnings.iter().filter(|it| it.check != UNCONFIRMED_IMPORT).cloned();
+        let is_other =
+            |it: &&SiteWarning| ![UNCONFIRMED_IMPORT, TRUSTED_IMPORT].contains(&&*it.check);
+        let others = held.warnings.iter().filter(is_other).cloned();
         let trusted = SiteWarning::new(TRUSTED_IMPORT, verdict, "").on_chromosomes(variants);
         Some(others.chain([trusted]).collect())
     })

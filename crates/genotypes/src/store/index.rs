@@ -76,10 +76,10 @@ pub struct Inventory {
     pub panel_models: Vec<String>,
 }
 
-/// The revision of the rules by which files become dosages. Release 0.1.0 had revision 1, and
-/// 0.2.0 had 2. Raise it whenever some file is read differently, so that older stores are
+/// The revision of the rules by which files become dosages. Release 0.1.0 had revision 1,
+/// 0.2.0 had 2, and 0.3.0 had 7. Raise it whenever some file is read differently, so that older stores are
 /// compared with their files before a scan reads them.
-pub const IMPORTER_VERSION: u32 = 7;
+pub const IMPORTER_VERSION: u32 = 8;
 
 impl Inventory {
     /// Describes a new store that has no chunks yet.

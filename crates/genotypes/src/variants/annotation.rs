@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 
 use cofit_core::VariantIndex;
 
-use super::{ChromosomeKey, HAPLOID_X, Variant, VariantList, chromosome_key, is_pseudoautosomal};
+use super::{ChromosomeKey, HAPLOID_X, Variant, VariantList, chromosome_key};
 use crate::AlleleKind;
 
 /// The reference genome to which a list was anchored.
@@ -113,7 +113,8 @@ impl VariantList {
     }
 
     /// Returns whether the variant at `index` lies in a pseudoautosomal region of X. It is `None`
-    /// near the ends of X if the list gives neither the regions' bounds nor their names.
+    /// near the ends of X if the list does not give its build's regions. A name such as XY says nothing,
+    /// since arrays also give it to probes elsewhere.
     pub fn is_pseudoautosomal_at(&self, index: VariantIndex) -> Option<bool> {
         let Variant { chromosome, position, .. } = self.get(index);
         let regions = self.anchor().map_or(&[][..], |anchor| &anchor.pseudoautosomal);
@@ -121,8 +122,6 @@ impl VariantList {
             Some(false)
         } else if !regions.is_empty() {
             Some(regions.iter().any(|region| region.contains(&position)))
-        } else if is_pseudoautosomal(chromosome) {
-            Some(true)
         } else {
             HAPLOID_X.contains(&position).then_some(false)
         }

@@ -2,8 +2,8 @@
 
 use std::ops::RangeInclusive;
 
-/// The positions on X that lie between the pseudoautosomal regions in both GRCh37 and GRCh38.
-pub const HAPLOID_X: RangeInclusive<u32> = 2_781_480..=154_931_043;
+/// The positions on X that lie between the pseudoautosomal regions in GRCh37, GRCh38 and T2T-CHM13.
+pub const HAPLOID_X: RangeInclusive<u32> = 2_781_480..=153_925_834;
 
 /// Identifies a chromosome independently of its spelling. Keys sort in genome order.
 #[derive(
@@ -31,7 +31,7 @@ pub fn chromosome_key(name: &str) -> ChromosomeKey {
     match upper.strip_prefix("CHR").unwrap_or(&upper) {
         "X" | "0X" | "23" | "XY" | "25" | "PAR1" | "PAR2" => ChromosomeKey::X,
         "Y" | "0Y" | "24" => ChromosomeKey::Y,
-        "M" | "MT" | "26" => ChromosomeKey::Mitochondrion,
+        "M" | "0M" | "MT" | "26" => ChromosomeKey::Mitochondrion,
         bare => bare
             .parse()
             .map_or_else(|_| ChromosomeKey::Contig(bare.into()), ChromosomeKey::Autosome),

@@ -33,9 +33,10 @@ impl<'a> MergeCursor<'a> {
         let runs = self.list.chromosomes.iter();
         runs.filter(|(name, run)| is_pseudoautosomal(name) && self.rest.contains(&run.start))
             .flat_map(|(name, run)| {
-                // A file of XY alone has both regions in one run, with nothing in between.
-                let second = self.list.partition_point(run, |at| at < HAPLOID_X.end() / 2);
-                [run.start..second, second..run.end].map(|part| (&name[..], part))
+                // A file of XY alone has both regions in one run, and may have probes between them.
+                let between = self.list.partition_point(run, |at| at < *HAPLOID_X.start());
+                let second = self.list.partition_point(run, |at| at <= *HAPLOID_X.end());
+                [run.start..between, second..run.end].map(|part| (&name[..], part))
             })
             .filter(|(_, part)| !part.is_empty())
             .map(|(name, part)| {

@@ -272,7 +272,7 @@ fn a_file_that_an_earlier_release_imputed_gets_a_warning() {
     let site = Site::new(&[snps("1", 0..1), snps("X", 5000..5001)].concat());
     let with = |line: &str| {
         let header = format!("VCFv4.2\n##cofit_model={}\n{line}", "0".repeat(64));
-        let vcf = small_vcf("a", &["1 1000 A G DS 2", "X 5001000 A G DS 2"]);
+        let vcf = small_vcf("a", &["1 1000 A G DS 2", "X 5001000 A G GT:DS 1|1:2"]);
         let checks = site.import(&[site.folder.write("in.vcf", vcf.replace("VCFv4.2\n", &header))]);
         (checks.unwrap(), site.called())
     };

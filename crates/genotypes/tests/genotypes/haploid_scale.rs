@@ -1,5 +1,7 @@
 //! Tests the scale of haploid dosages in what plink2 and bcftools make of a sound file.
 
+use cofit_genotypes::{Declarations, Import, SexSource, VariantList};
+
 use crate::support::*;
 
 const PEOPLE: usize = 100;
@@ -65,6 +67,17 @@ impl Source {
         self.folder.verdict(&[name], declared, &self.folder.list("in.vcf"), &self.dosages)
     }
 
+    /// Returns the verdict under a list that gives its build's first pseudoautosomal region.
+    fn verdict_on_grch38(&self, names: &[&str], declared: &str) -> String {
+        let Self { folder, dosages } = self;
+        folder.list("in.vcf").write_tsv(&folder.path("list.tsv")).unwrap();
+        folder.run(
+            "sed -i '/^##/!s/$/\\t0/; s/ALT.0/ALT\\tSHIFT/; 1i##pseudoautosomal=10001-2781479' list.tsv",
+        );
+        let list = VariantList::read_tsv(&folder.path("list.tsv")).unwrap();
+        folder.verdict(names, declared, &list, dosages)
+    }
+
     fn export(&self, format: &str, field: &str) {
         self.folder.plink2(&format!("--pfile in --export {format} vcf-dosage={field} --out out"));
     }
@@ -84,16 +97,18 @@ impl Source {
 const SEX: &str = "sex = 'sex.psam'";
 const TO_ONE: &str = "sex = 'sex.psam'; haploid_ds = '0-1'";
 const TO_TWO: &str = "sex = 'sex.psam'; haploid_ds = '0-2'";
-const AS_PLINK2_WRITES: &str = "haploid_ds = '0-1'; accept = ['ploidy']";
+const AS_PLINK2_WRITES: &str = "sex = 'sex.psam'; haploid_ds = '0-1'; accept = ['ploidy']";
 
 #[test]
-fn a_servers_vcf_and_a_pgen_with_sex_need_no_declaration() {
+fn a_servers_vcf_needs_only_sexes_and_a_pgen_with_them_nothing() {
     let source = Source::uncertain();
     source.folder.run("bcftools view -Ob -o in.bcf in.vcf");
     source.merge_batches("in.vcf", "cat", "");
-    for name in ["in.vcf", "in.bcf", "in.pgen", "merged.bcf"] {
-        assert_eq!(source.verdict(name, ""), "right");
+    for name in ["in.vcf", "in.bcf", "merged.bcf"] {
+        assert_eq!(source.verdict(name, ""), "set aside: undeclared sex");
+        assert_eq!(source.verdict(name, SEX), "right");
     }
+    assert_eq!(source.verdict("in.pgen", ""), "right");
 }
 
 #[test]
@@ -105,8 +120,7 @@ fn dosages_without_calls_need_sex_and_a_scale() {
     assert_eq!(source.verdict("bare.bcf", TO_TWO), "set aside: scale");
     // Only the list can say whether the ends of X are pseudoautosomal.
     assert_eq!(source.verdict("bare.bcf", TO_ONE), "set aside: undeclared scale");
-    let Source { folder, dosages } = &source;
-    assert_eq!(folder.verdict(&["bare.bcf"], TO_ONE, &folder.list("in.pgen"), dosages), "right");
+    assert_eq!(source.verdict_on_grch38(&["bare.bcf"], TO_ONE), "right");
 }
 
 #[test]
@@ -114,12 +128,12 @@ fn the_vcf_of_plink2_needs_its_scale_declared() {
     for field in ["DS", "DS-force", "HDS", "HDS-force"] {
         let source = Source::new(&[0.0, 0.0, 0.0, 0.125, 0.25]);
         source.export("vcf", field);
-        assert_eq!(source.verdict("out.vcf", ""), "set aside: undeclared scale");
-        assert_eq!(source.verdict("out.vcf", "haploid_ds = '0-1'"), "right");
+        assert_eq!(source.verdict("out.vcf", SEX), "set aside: undeclared scale");
+        assert_eq!(source.verdict("out.vcf", TO_ONE), "right");
         // Here plink2 also calls men `0/1`, with a DS on the other scale.
         let source = Source::uncertain();
         source.export("vcf", field);
-        assert_eq!(source.verdict("out.vcf", "haploid_ds = '0-1'"), "set aside: ploidy");
+        assert_eq!(source.verdict("out.vcf", TO_ONE), "set aside: ploidy");
         assert_eq!(source.verdict("out.vcf", AS_PLINK2_WRITES), "right: accepted ploidy");
     }
 }
@@ -129,9 +143,12 @@ fn the_lines_for_plink2s_uncertain_men_are_drafted() {
     let source = Source::uncertain();
     source.export("vcf", "DS");
     let (files, list) = ([source.folder.path("out.vcf")], source.folder.list("in.vcf"));
-    let check = import(&files, &list, &source.folder.path("unused")).check().unwrap();
+    let sex = Some(SexSource::File(source.folder.path("sex.psam")));
+    let (declarations, store) =
+        (&[Declarations { sex, ..Default::default() }], source.folder.path("unused"));
+    let check = Import { declarations, ..import(&files, &list, &store) }.check().unwrap();
     let lines = cofit_genotypes::draft_declarations(&[&check.evidence[0]]);
-    let declared = String::from_iter(lines.into_iter().map(|it| it.line + ";"));
+    let declared = String::from_iter(lines.into_iter().map(|it| it.line + ";")) + SEX;
     assert_eq!(source.verdict("out.vcf", &declared), "right: accepted ploidy");
 }
 
@@ -170,8 +187,8 @@ fn haploid_dosages_beside_double_dots_have_the_declared_scale() {
         "bcftools +setGT in.vcf -- -n . -t q -i 'FMT/DS>0.1 & FMT/DS<0.9' \
          | sed 's|\\t[.]:|\\t./.:|g' >set.vcf",
     );
-    assert_eq!(source.verdict("set.vcf", ""), "set aside: undeclared scale");
-    assert_eq!(source.verdict("set.vcf", "haploid_ds = '0-1'"), "right");
+    assert_eq!(source.verdict("set.vcf", SEX), "set aside: undeclared scale");
+    assert_eq!(source.verdict("set.vcf", TO_ONE), "right");
 }
 
 #[test]
@@ -181,7 +198,8 @@ fn diploid_calls_over_haploid_dosages_are_not_used() {
     assert_eq!(source.verdict("set.vcf", ""), "set aside: undeclared sex, undeclared scale");
     assert_eq!(source.verdict("set.vcf", "sex = 'ploidy'"), "stopped: calls");
     assert_eq!(source.verdict("set.vcf", TO_TWO), "set aside: scale");
-    assert_eq!(source.verdict("set.vcf", TO_ONE), "right");
+    assert_eq!(source.verdict("set.vcf", TO_ONE), "set aside: undeclared scale");
+    assert_eq!(source.verdict_on_grch38(&["set.vcf"], TO_ONE), "right");
     source.export("vcf", "DS-force");
     for command in ["+setGT out.vcf -- -t . -n c:0/0", "+setGT in.vcf -- -t a -n c:0/0"] {
         source.folder.run(&format!("bcftools {command} >set.vcf"));
@@ -220,11 +238,14 @@ fn haploid_probabilities_are_used_only_if_the_site_accepts_them() {
     let source = Source::new(&[0.0, 0.0, 0.25]);
     for format in ["bcf", "vcf"] {
         source.export(format, "GP");
-        assert_eq!(source.verdict(&format!("out.{format}"), ""), "set aside: haploid-gp");
+        assert_eq!(source.verdict(&format!("out.{format}"), SEX), "set aside: haploid-gp");
     }
     source.folder.run("bcftools view -Ob <out.vcf >piped.bcf");
     for name in ["out.vcf", "piped.bcf"] {
-        assert_eq!(source.verdict(name, "accept = ['haploid-gp']"), "right: accepted haploid-gp");
+        assert_eq!(
+            source.verdict(name, "sex = 'sex.psam'; accept = ['haploid-gp']"),
+            "right: accepted haploid-gp"
+        );
     }
 }
 
@@ -243,7 +264,8 @@ fn an_empty_ds_of_plink2_that_became_0_is_not_used() {
 
 #[test]
 fn a_file_for_each_chromosome_or_sex_gives_what_one_file_does() {
-    let Source { folder, dosages } = &Source::uncertain();
+    let source = Source::uncertain();
+    let folder = &source.folder;
     folder.write("men", String::from_iter((0..PEOPLE).step_by(2).map(|it| format!("p{it}\n"))));
     folder.run(
         "for c in 1 Y MT; do bcftools view -t $c in.vcf >$c.vcf; done
@@ -252,9 +274,9 @@ fn a_file_for_each_chromosome_or_sex_gives_what_one_file_does() {
     );
     let verdict = |on_x: &[&str], declared| {
         let names = [&["1.vcf", "Y.vcf", "MT.vcf", "par.vcf"], on_x].concat();
-        folder.verdict(&names, declared, &folder.list("in.vcf"), dosages)
+        source.verdict_on_grch38(&names, declared)
     };
-    assert_eq!(verdict(&["x.vcf"], ""), "right");
+    assert_eq!(verdict(&["x.vcf"], SEX), "right");
     assert_eq!(verdict(&["men.vcf", "women.vcf"], ""), "set aside: undeclared sex");
     assert_eq!(verdict(&["men.vcf", "women.vcf"], "sex = 'ploidy'"), "right");
 }

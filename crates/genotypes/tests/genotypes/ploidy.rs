@@ -89,7 +89,7 @@ fn sound_files_keep_x_by_the_sex_in_their_sidecar_files() {
             assert_eq!(verdict(&folder, name, "", &truth), "right", "{name}");
         }
         folder.run("rm in.sample");
-        assert_eq!(verdict(&folder, "in.bgen", "", &truth), "right");
+        assert_eq!(verdict(&folder, "in.bgen", "sex = 'ploidy'", &truth), "right");
     }
 }
 
@@ -123,7 +123,8 @@ fn ploidy_gives_no_sex_where_the_calls_leave_it_open() {
         "in.vcf",
         small_vcf("a b", &["X 5000000 A C GT:DS 1:1 .:0.25", "X 5000001 A C GT:DS 0:0 0/1:1"]),
     );
-    let found = verdict(&folder, "in.vcf", "haploid_ds = '0-1'", &rows(&["2 0.5", "0 1"]));
+    let found =
+        verdict(&folder, "in.vcf", "sex = 'ploidy'; haploid_ds = '0-1'", &rows(&["2 0.5", "0 1"]));
     assert_eq!(found, "set aside: unknown sex");
     folder.write(
         "in.vcf",
@@ -171,7 +172,7 @@ fn a_record_that_the_survey_skipped_is_held_to_the_same_rules() {
     let records =
         Vec::from_iter((0..4000).map(|it| format!("X {} A C GT:DS {}", 5_000_000 + it, cells(it))));
     folder.write("in.vcf", small_vcf("a b", &Vec::from_iter(records.iter().map(String::as_str))));
-    let found = verdict(&folder, "in.vcf", "", &rows(&["2 1"; 4000]));
+    let found = verdict(&folder, "in.vcf", "sex = 'ploidy'", &rows(&["2 1"; 4000]));
     assert_eq!(found, "set aside: undeclared scale, ploidy of records");
 }
 
@@ -182,10 +183,10 @@ fn haploid_calls_may_have_a_ds_of_up_to_2_if_that_is_declared() {
         .write("in.vcf", small_vcf("a b", &["1 1 A C DS 0 1", "X 5000000 A C GT:DS 1:1.75 0/1:1"]));
     let truth = rows(&["0 1", "1.75 1"]);
     assert_eq!(
-        verdict(&folder, "in.vcf", "accept = ['scale']", &truth),
+        verdict(&folder, "in.vcf", "sex = 'ploidy'; accept = ['scale']", &truth),
         "set aside: accepted scale, scale"
     );
-    assert_eq!(verdict(&folder, "in.vcf", "haploid_ds = '0-2'", &truth), "right");
+    assert_eq!(verdict(&folder, "in.vcf", "sex = 'ploidy'; haploid_ds = '0-2'", &truth), "right");
 }
 
 #[test]
@@ -219,6 +220,72 @@ fn three_probabilities_for_two_alts_are_haploid_only_if_the_sample_can_be() {
         assert_says(import(record, "").unwrap_err(), &["in.vcf", "GP has too few values"]);
     }
     for record in ["X 1 A C,G GT:GP 1:0,1,0", "X 1 A C,G GP 0,1,0"] {
-        assert_eq!(import(record, "accept = ['haploid-gp']").unwrap(), rows(&["2", "0"]));
+        assert_eq!(
+            import(record, "sex = 'ploidy'; accept = ['haploid-gp']").unwrap(),
+            rows(&["2", "0"])
+        );
     }
+}
+
+#[test]
+fn neither_ploidy_nor_a_header_makes_a_halved_man_a_woman() {
+    let folder = Folder::new();
+    let imputed = format!("##cofit_model={}\n##cofit_array_checks=3\n##INFO", "0".repeat(64));
+    for (header, record) in
+        [("##INFO", "X 5000000 A C GT:DS 1:1 1|0:1"), (&imputed, "X 5000000 A C DS 1 1")]
+    {
+        folder.write(
+            "in.vcf",
+            small_vcf("a b", &["1 1 A C DS 0 1", record]).replace("##INFO", header),
+        );
+        let found = verdict(&folder, "in.vcf", "haploid_ds = '0-1'", &rows(&["0 1", "2 2"]));
+        assert_eq!(found, "set aside: undeclared sex");
+    }
+}
+
+#[test]
+fn an_imputed_file_keeps_x_if_a_few_of_its_people_lost_their_calls() {
+    let folder = Folder::new();
+    let warning = "##cofit_warning=array ploidy | X | treated as missing | 1 person";
+    let header =
+        format!("##cofit_model={}\n##cofit_array_checks=3\n{warning}\n##INFO", "0".repeat(64));
+    let vcf = small_vcf("a b c", &["1 1 A C DS 0 1 2", "X 5000000 A C DS 2 1 ."]);
+    folder.write("in.vcf", vcf.replace("##INFO", &header));
+    folder.write("sexes", "IID SEX\na 1\nb 2\nc 0\n");
+    let found =
+        verdict(&folder, "in.vcf", "sex = 'sexes'; haploid_ds = '0-2'", &rows(&["0 1 2", "2 1 ."]));
+    assert_eq!(found, "right: array ploidy");
+}
+
+#[test]
+fn an_imputed_record_of_x_needs_no_declaration_until_a_merge_adds_people() {
+    let folder = Folder::new();
+    let key = "##INFO=<ID=COFIT_DIPLOID,Number=1,Type=Integer,Description=\"\">\n##INFO";
+    let vcf = small_vcf("a b c", &["1 1 A C GT 0/0 0/1 1/1", "X 5000000 A C DS 2 1 0"]);
+    for (people, expected) in [(3, "right"), (400, "right"), (2, "set aside: undeclared sex")] {
+        let stated = format!("COFIT_DIPLOID={people}\tDS");
+        folder.write("in.vcf", vcf.replace("##INFO", key).replace(".\tDS", &stated));
+        folder.run("bcftools view -Ob -o in.bcf in.vcf");
+        for name in ["in.vcf", "in.bcf"] {
+            assert_eq!(verdict(&folder, name, "", &rows(&["0 1 2", "2 1 0"])), expected);
+        }
+    }
+}
+
+#[test]
+fn one_halved_man_among_many_is_missing_on_x() {
+    let folder = Folder::new();
+    let truth = UNLINKED
+        .write(&folder, "GT", |person, [a, b]| format!("{a}|{}", b * u8::from(person != 0)));
+    assert_eq!(verdict(&folder, "in.vcf", "sex = 'sex.tsv'", &truth), "set aside: halved people");
+}
+
+#[test]
+fn only_the_build_makes_a_position_pseudoautosomal() {
+    let probes = list_of(&["XY 1000000 . A C", "XY 91700000 . A C", "XY 155800000 . A C"]);
+    let others = list_of(&["X 100000000 . A C", "X 154000000 . A C"]);
+    let union = cofit_genotypes::VariantList::union(&[probes, others]);
+    assert_eq!(Vec::from_iter(union.iter().map(|it| it.chromosome)), ["XY", "X", "X", "X", "XY"]);
+    let found = [0, 1, 2, 3, 4].map(|index| union.is_pseudoautosomal_at(index));
+    assert_eq!(found, [None, Some(false), Some(false), None, None]);
 }

@@ -29,7 +29,7 @@ fn of_repeated(start: &str, groups: &[(&str, usize)]) -> String {
         "in.vcf",
         small_vcf(&samples, &[&format!("{start} GT:DS{}", String::from_iter(cells))]),
     );
-    folder.verdict(&["in.vcf"], "", &folder.list("in.vcf"), &[])
+    folder.verdict(&["in.vcf"], "sex = 'ploidy'", &folder.list("in.vcf"), &[])
 }
 
 #[test]

@@ -172,7 +172,8 @@ fn haploid_samples_count_double_as_in_plink2() {
     let expected =
         [vec![Some(0.0), Some(2.0), None, Some(1.0)], [0.5, 1.5, 2.0, 1.75].map(Some).into()];
     for name in ["in.vcf", "out.bcf", "out.pgen", "out.bgen"] {
-        let rows = folder.imported(name, &folder.list("in.vcf"));
+        let imported = folder.import_declared(&[name], "sex = 'sex.psam'", &folder.list("in.vcf"));
+        let rows = rows_of_store(&imported.unwrap().1);
         assert_same(&map_rows(&rows, |dosage| (dosage * 1e3).round() / 1e3), &expected, name);
     }
 }

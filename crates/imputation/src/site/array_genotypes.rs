@@ -25,6 +25,8 @@ pub struct ArrayGenotypes {
     people: Vec<String>,
     matching: MarkerMatching,
     warnings: Vec<ArrayWarning>,
+    /// The few people of unknown or contradicted sex, who get no dosages on X.
+    without_x: Vec<usize>,
     /// The tests that the site has waived.
     accept: Vec<ImportTest>,
     chromosomes: BTreeSet<ChromosomeKey>,
@@ -68,12 +70,13 @@ impl ArrayGenotypes {
         let mut finder = VariantFinder::new(model)?;
         let records = ArrayRecords::read(&file, path, &mut finder, &mut calls)?;
         let mut chromosomes = records.markers(&declared.of_alleles(), path, &mut finder)?;
-        let mut warnings = Vec::new();
+        let (mut warnings, mut without_x) = (Vec::new(), Vec::new());
         if is_checked {
             check_phase(&chromosomes, &calls, path)?;
-            let sexes = declared.sexes.clone().unwrap_or_else(|| records.sexes_by_ploidy());
+            let sexes =
+                declared.sexes.clone().unwrap_or_else(|| records.sexes(declared.is_sex_by_ploidy));
             let sexes = Some(&sexes[..]).filter(|_| !declared.accept.contains(&ImportTest::Ploidy));
-            warnings = ArrayChecks::run(&mut chromosomes, &mut calls, sexes)?;
+            (warnings, without_x) = ArrayChecks::run(&mut chromosomes, &mut calls, sexes)?;
         }
         let matching = MarkerMatching::of(records.total, &chromosomes);
         matching.check(&extent(model)).map_err(|problem| Error::input(path, problem))?;
@@ -90,6 +93,7 @@ impl ArrayGenotypes {
             people,
             matching,
             warnings,
+            without_x,
             accept: declared.accept.clone(),
             chromosomes: typed,
             rows,
@@ -139,6 +143,11 @@ impl ArrayGenotypes {
     /// Returns whether the chromosome has a typed marker. One that has none is not imputed.
     pub(super) fn covers(&self, chromosome: &str) -> bool {
         self.chromosomes.contains(&chromosome_key(chromosome))
+    }
+
+    /// Returns the people who get no dosages on the chromosome.
+    pub(super) fn missing_on(&self, chromosome: &str) -> &[usize] {
+        if chromosome_key(chromosome) == ChromosomeKey::X { &self.without_x } else { &[] }
     }
 
     pub(super) fn scratch(&self) -> &Path {

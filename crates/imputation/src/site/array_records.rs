@@ -82,11 +82,11 @@ impl ArrayRecords {
         Ok(Self { total, records, nearby: nearby.finish(), is_haploid })
     }
 
-    /// Returns the sexes that the calls on X show. All are unknown unless somebody is haploid.
-    pub(super) fn sexes_by_ploidy(&self) -> Vec<Option<Sex>> {
-        let is_known = self.is_haploid.contains(&true);
+    /// Returns the sexes of an array without a table of them. They are unknown unless the site has
+    /// declared that they follow the ploidy on X.
+    pub(super) fn sexes(&self, is_by_ploidy: bool) -> Vec<Option<Sex>> {
         let sex =
-            |&is_haploid| is_known.then_some(if is_haploid { Sex::Male } else { Sex::Female });
+            |&is_haploid| is_by_ploidy.then_some(if is_haploid { Sex::Male } else { Sex::Female });
         self.is_haploid.iter().map(sex).collect()
     }
 

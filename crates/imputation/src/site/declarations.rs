@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use cofit_genotypes::{Declarations, HaplotypeFile, ImportTest, RefAllele, Sex, Strand};
+use cofit_genotypes::{Declarations, HaplotypeFile, ImportTest, RefAllele, Sex, SexSource, Strand};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -14,6 +14,8 @@ pub struct ArrayDeclarations {
     strand: Option<Strand>,
     /// Each sample's sex, if the site has named a table of them.
     pub(super) sexes: Option<Vec<Option<Sex>>>,
+    /// Whether the site has declared that exactly those with a haploid call on X are male.
+    pub(super) is_sex_by_ploidy: bool,
     pub(super) accept: Vec<ImportTest>,
 }
 
@@ -26,7 +28,8 @@ impl ArrayDeclarations {
     pub fn read(declared: &Declarations, array: &Path) -> Result<Self, Error> {
         let sexes = declared.sex_file().map(|table| HaplotypeFile::open(array)?.sexes_in(table));
         let Declarations { reference, strand, accept, .. } = declared.clone();
-        Ok(Self { reference, strand, sexes: sexes.transpose()?, accept })
+        let is_sex_by_ploidy = declared.sex == Some(SexSource::Ploidy);
+        Ok(Self { reference, strand, sexes: sexes.transpose()?, is_sex_by_ploidy, accept })
     }
 
     /// Returns the declarations that concern alleles.

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use cofit_core::durable::{folder_of, follow_links, is_stream, keep_access};
-use cofit_genotypes::ImputationOrigin;
+use cofit_genotypes::{ChromosomeKey, DIPLOID_KEY, ImputationOrigin, chromosome_key};
 use rayon::prelude::*;
 
 use super::ArrayGenotypes;
@@ -16,6 +16,9 @@ use crate::model::{Model, ModelLocus};
 
 /// A thread formats and compresses about this many dosages at a time.
 const DOSAGES_PER_SEGMENT: usize = 1 << 20;
+
+/// A missing dosage, in the form of [`dosage_texts`].
+const MISSING_TEXT: [u8; 8] = *b"\t.\0\0\0\0\0\x02";
 
 /// Imputes every variant on the array's chromosomes into `out`, and returns how many were written.
 ///
@@ -86,6 +89,7 @@ fn header(model: &Model, array: &ArrayGenotypes) -> String {
          ##INFO=<ID=R2,Number=1,Type=Float,Description=\"Estimated squared correlation of dosage and truth\">\n\
          ##INFO=<ID=TYPED,Number=0,Type=Flag,Description=\"On the array; only missing calls are imputed\">\n\
          ##INFO=<ID=IMPUTED,Number=0,Type=Flag,Description=\"Not on the array\">\n\
+         ##INFO=<ID={DIPLOID_KEY},Number=1,Type=Integer,Description=\"People whose DS on X is from 0 to 2\">\n\
          ##FORMAT=<ID=DS,Number=A,Type=Float,Description=\"Expected count of ALT\">\n\
          #CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT\t{}\n",
         env!("CARGO_PKG_VERSION"),
@@ -120,13 +124,17 @@ impl VcfFormatter<'_> {
     fn format(&self, variants: Range<usize>) -> Result<Vec<u8>, Error> {
         let Self { chromosome, imputed, array, texts } = self;
         let mut text = Vec::new();
+        let scale = match chromosome_key(chromosome) {
+            ChromosomeKey::X => format!(";{DIPLOID_KEY}={}", array.people().len()),
+            _ => String::new(),
+        };
         for (variant, codes) in variants.clone().zip(imputed.codes(variants)?) {
             let ModelLocus { position, id, reference, alternate } = &imputed.loci[variant];
             let (frequency, r2) = imputed.frequency_and_r2(variant);
             let number = imputed.variants.start + variant as u32;
             let origin =
                 if array.typed(number..number + 1).next().is_some() { "TYPED" } else { "IMPUTED" };
-            let info = format!("AF={frequency:.6};R2={r2:.4};{origin}");
+            let info = format!("AF={frequency:.6};R2={r2:.4};{origin}{scale}");
             text.extend(
                 format!(
                     "{chromosome}\t{position}\t{id}\t{reference}\t{alternate}\t.\tPASS\t{info}\tDS"
@@ -136,7 +144,7 @@ impl VcfFormatter<'_> {
             let mut end = text.len();
             text.resize(end + 6 * codes.len() + 2, 0);
             for code in codes {
-                let field = &texts[usize::from(code)];
+                let field = texts.get(usize::from(code)).unwrap_or(&MISSING_TEXT);
                 text[end..end + 8].copy_from_slice(field);
                 end += usize::from(field[7]);
             }

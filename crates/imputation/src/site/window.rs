@@ -12,7 +12,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use cofit_genotypes::Dosages;
+use cofit_genotypes::{Dosages, MISSING};
 use rayon::prelude::*;
 
 use super::ArrayGenotypes;
@@ -95,6 +95,8 @@ pub(crate) fn windows_of(manifest: &Manifest, target_variants: u64) -> Vec<Imput
 /// A window's dosages for all people, held in a scratch file.
 pub(crate) struct ImputedWindow {
     people: usize,
+    /// The people who have no dosages in this window.
+    missing: Vec<usize>,
     scratch: PathBuf,
     /// The model's indices of the window's variants.
     pub variants: Range<u32>,
@@ -126,6 +128,7 @@ impl ImputationWindow {
         let (prepared, loci) = self.prepare(model, array)?;
         let imputed = ImputedWindow {
             people: array.people().len(),
+            missing: array.missing_on(&model.manifest().chunks[self.core.start].chromosome).into(),
             scratch: array.scratch().into(),
             loci,
             moments: variants.clone().map(|_| Default::default()).collect(),
@@ -258,7 +261,10 @@ impl ImputedWindow {
                 .zip(&rows)
                 .for_each(|(codes, row)| codes.extend_from_slice(row.as_flattened()));
         }
-        codes.iter_mut().for_each(|codes| codes.truncate(people));
+        for codes in &mut codes {
+            codes.truncate(people);
+            self.missing.iter().for_each(|&person| codes[person] = MISSING);
+        }
         Ok(codes)
     }
 
@@ -282,7 +288,10 @@ impl ImputedWindow {
 /// allele.
 pub(crate) fn dosages(mut codes: Vec<u16>, swapped: bool) -> Dosages {
     if swapped {
-        codes.iter_mut().for_each(|code| *code = 2 * DOSAGE_DENOMINATOR - *code);
+        codes
+            .iter_mut()
+            .filter(|code| **code != MISSING)
+            .for_each(|code| *code = 2 * DOSAGE_DENOMINATOR - *code);
     }
     Dosages::Dense { codes, denominator: DOSAGE_DENOMINATOR }
 }

@@ -153,7 +153,10 @@ fn list_record(
     }
     for (allele, alternate) in (1..=alternates).zip(&alleles) {
         let variant = Variant { chromosome: &chromosome, position, id, reference, alternate };
-        visit(variant, Locator { offset, number, allele, alternates, states_ref: false });
+        visit(
+            variant,
+            Locator { offset, number, allele, alternates, states_ref: false, diploid_people: 0 },
+        );
     }
     Ok(stream.seek(end)?)
 }

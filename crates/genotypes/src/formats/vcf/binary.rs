@@ -78,12 +78,14 @@ pub(super) fn list_record(
     let alternates = (alleles - 1).max(1);
     let next = |_| if alleles == 1 { Ok(".") } else { typed::string(&mut names) };
     let spelt = (0..alternates).map(next).collect::<Result<Vec<_>, _>>()?;
-    let [provisional, lengths, end] = find_info(names, header, ["PR", "SVLEN", "END"])?;
+    let [provisional, lengths, end, diploid] =
+        find_info(names, header, ["PR", "SVLEN", "END", crate::DIPLOID_KEY])?;
     let integer = |field: Option<InfoField>, place: usize| {
         let (BcfType::Integer(width), bytes) = field? else { return None };
         let element = bytes.chunks_exact(width).nth(place).or(bytes.get(..width))?;
         if let Element::Value(value) = typed::integer(element) { Some(value) } else { None }
     };
+    let diploid_people = integer(diploid, 0).map_or(0, i32::unsigned_abs);
     for (allele, alternate) in (1..=alternates).zip(spelt) {
         let length = integer(lengths, usize::from(allele) - 1).map(i32::unsigned_abs);
         let length = length.or_else(|| integer(end, 0)?.unsigned_abs().checked_sub(position));
@@ -91,7 +93,14 @@ pub(super) fn list_record(
             &length.map_or(alternate.into(), |it| symbolic::with_length(alternate, it.into()));
         visit(
             Variant { chromosome, position, id, reference, alternate },
-            Locator { offset, number, allele, alternates, states_ref: provisional.is_none() },
+            Locator {
+                offset,
+                number,
+                allele,
+                alternates,
+                states_ref: provisional.is_none(),
+                diploid_people,
+            },
         );
     }
     Ok(())

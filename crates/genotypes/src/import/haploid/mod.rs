@@ -11,6 +11,7 @@ use std::ops::Range;
 
 pub(super) use survey::{HaploidFault, HaploidSurvey, ScaleEvidence, survey_files};
 
+use super::matching::SourceRecord;
 use crate::formats::{Cell, DosageField, Sex};
 use crate::{
     ChromosomeKey, Declarations, Dosages, HaploidScale, ImportTest, MISSING, Omission, VariantList,
@@ -52,7 +53,7 @@ pub(super) struct Regions<'a> {
     x: Range<u32>,
     y: Range<u32>,
     mitochondrion: Range<u32>,
-    /// What the ends of X count as. They are X itself if the list has no other part of that.
+    /// What the ends of X count as. They are X itself if the list neither has nor names another part.
     ends_of_x: Region,
 }
 
@@ -62,13 +63,18 @@ impl<'a> Regions<'a> {
         let [x, y, mitochondrion] =
             [ChromosomeKey::X, ChromosomeKey::Y, ChromosomeKey::Mitochondrion]
                 .map(|key| chromosomes.get(&key).cloned().unwrap_or_default());
-        let has_middle = x.clone().any(|it| list.is_pseudoautosomal_at(it) == Some(false));
-        let ends_of_x = if has_middle { Region::EndsOfX } else { Region::X };
+        let has_parts = x.clone().any(|it| {
+            list.is_pseudoautosomal_at(it) == Some(false)
+                || crate::is_pseudoautosomal(list.get(it).chromosome)
+        });
+        let ends_of_x = if has_parts { Region::EndsOfX } else { Region::X };
         Self { list, x, y, mitochondrion, ends_of_x }
     }
 
-    pub(super) fn of(&self, variant: u32) -> Region {
+    /// Returns the region by whose rules a record is read.
+    pub(super) fn of(&self, &SourceRecord { variant, is_diploid, .. }: &SourceRecord) -> Region {
         match variant {
+            _ if is_diploid => Region::Autosomes,
             _ if self.y.contains(&variant) => Region::Y,
             _ if self.mitochondrion.contains(&variant) => Region::Mitochondrion,
             _ if !self.x.contains(&variant) => Region::Autosomes,
@@ -88,6 +94,8 @@ pub(super) struct HaploidReading {
     sexes: Vec<Option<Sex>>,
     /// The people who are missing on X, and those who are on Y.
     missing: [Vec<usize>; 2],
+    /// The few people whose dosages in a region seem halved, and who are missing there.
+    halved: Vec<(Region, usize)>,
     /// Whether the file has haploid calls in records with DS.
     has_haploid_calls: bool,
     /// Whether the file failed a test of ploidy or scale.
@@ -103,6 +111,7 @@ impl HaploidReading {
             declared: declared.clone(),
             sexes,
             missing,
+            halved: Vec::new(),
             has_haploid_calls: false,
             is_stopped: false,
         }
@@ -131,15 +140,17 @@ impl HaploidReading {
             Region::Y => &self.missing[1],
             _ => &[],
         };
+        let halved = self.halved.iter().filter(|it| it.0 == region).map(|(_, person)| person);
+        let missing = missing.iter().chain(halved);
         let values = match dosages {
             Dosages::Float(values) => values,
             Dosages::Dense { codes, .. } => {
-                missing.iter().for_each(|&person| codes[person] = MISSING);
+                missing.for_each(|&person| codes[person] = MISSING);
                 return Ok(());
             }
             Dosages::Sparse { .. } => unreachable!("readers give one value per sample"),
         };
-        missing.iter().for_each(|&person| values[person] = f64::NAN);
+        missing.for_each(|&person| values[person] = f64::NAN);
         for ((value, cell), &sex) in values.iter_mut().zip(cells).zip(&self.sexes) {
             let ploidy = region.ploidy_of(sex);
             if ploidy == 1 || ploidy == 2 && cell.ploidy == 1 {
@@ -174,9 +185,11 @@ impl HaploidReading {
     fn check_diploid(&self, region: Region, cells: &[Cell]) -> Result<(), Omission> {
         let people = cells.iter().zip(&self.sexes);
         let mut men = people.filter(|(_, sex)| **sex != Some(Sex::Female)).map(|(cell, _)| cell);
-        let is_diploid = region == Region::Pseudoautosomal || men.clone().any(|it| it.ploidy == 2);
+        // A diploid call shows the region only in a file that has haploid calls elsewhere.
+        let is_diploid = region == Region::Pseudoautosomal
+            || self.has_haploid_calls && men.clone().any(|it| it.ploidy == 2);
         let may_be_haploid = |cell: &Cell| {
-            cell.field == DosageField::Ds && cell.ploidy == 0 && (cell.is_lone_dot || !is_diploid)
+            cell.field == DosageField::Ds && (!is_diploid || cell.ploidy == 0 && cell.is_lone_dot)
         };
         if self.declared.haploid_ds != Some(HaploidScale::ZeroToTwo) && men.any(may_be_haploid) {
             return Err(Omission::UndeclaredScale);

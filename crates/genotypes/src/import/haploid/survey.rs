@@ -18,7 +18,7 @@ use crate::{
 
 /// A person seems halved with this many values near 1, and none higher.
 const MIN_VALUES_OF_PERSON: u16 = 3;
-/// The share of the haploid people, in percent, who may seem halved.
+/// The share of the haploid people, in percent, who may seem halved. Those few are missing.
 const MAX_HALVED_PERCENT: usize = 1;
 /// A whole file seems halved with this many values near 1, if they outnumber the higher ones.
 const MIN_VALUES_OF_FILE: u64 = 10;
@@ -39,6 +39,8 @@ pub(in crate::import) struct HaploidSurvey {
     pub failures: Vec<(HaploidFault, SiteWarning)>,
     /// The number of people who lose their dosages on X or Y because their sex is not known.
     pub people_without_sex: usize,
+    /// Whether a few people lose their dosages in a region because those seem halved.
+    pub has_halved_people: bool,
     pub scale: ScaleEvidence,
 }
 
@@ -57,7 +59,7 @@ pub(in crate::import) fn survey_files(
     let read: Vec<_> = files.par_iter().zip(matches).enumerate().map(read).collect();
     let read = read.into_iter().collect::<Result<Vec<_>, InputError>>()?;
     let mut known = vec![None; samples.ids.len()];
-    for (file, (sexes, _)) in read.iter().enumerate().filter(|it| !is_from_cofit(&files[it.0])) {
+    for (file, (sexes, _)) in read.iter().enumerate() {
         for (place, &sex) in samples.places_of(file).zip(sexes) {
             known[place] = known[place].or(sex);
         }
@@ -70,12 +72,9 @@ pub(in crate::import) fn survey_files(
     Ok(read.into_iter().enumerate().map(judge).collect())
 }
 
-/// `cofit impute` writes every dosage from 0 to 2, so its people are all read as diploid.
-fn is_from_cofit(file: &GenotypeFile) -> bool {
-    !file.origin.models.is_empty() && file.sexes.iter().all(Option::is_none)
-}
-
-/// Returns the sexes that a file and its declarations give, which may be none.
+/// Returns the sexes that a file states or its site declares, which may be none.
+///
+/// Ploidy gives them only if the site says so, because tools write some men as diploid beside others.
 fn own_sexes(
     file: &GenotypeFile,
     declared: &Declarations,
@@ -104,12 +103,6 @@ fn own_sexes(
             }
             sexes
         }
-        None | Some(SexSource::Ploidy) if is_from_cofit(file) && !has_haploid => {
-            vec![Some(Sex::Female); on_x.len()]
-        }
-        None if has_haploid && file.sexes.iter().all(Option::is_none) => {
-            on_x.iter().map(by_ploidy).collect()
-        }
         Some(SexSource::Ploidy) if has_ploidy => on_x.iter().map(by_ploidy).collect(),
         _ => file.sexes.clone(),
     })
@@ -137,8 +130,7 @@ impl HaploidFault {
     fn warning(self, file: &GenotypeFile) -> SiteWarning {
         let finding = match self {
             Self::HaploidWoman => {
-                "a woman has haploid calls on X; the site should correct the sexes, or declare \
-                 `sex = \"ploidy\"`"
+                "a woman has haploid calls on X; the site should correct the sexes"
             }
             Self::BothPloidies => {
                 "haploid people's dosages have calls of both ploidies, as in merged batches or \
@@ -179,7 +171,7 @@ impl HaploidSurvey {
         let has_haploid_calls = tallies.iter().flatten().any(|person| person.is_haploid_beside_ds);
         let (mut faults, mut omissions, mut scale) =
             (Vec::new(), [None; 3], ScaleEvidence::default());
-        let mut people_without_sex = 0;
+        let (mut people_without_sex, mut halved) = (0, Vec::new());
         for ((region, people), omission) in REGIONS.into_iter().zip(tallies).zip(&mut omissions) {
             let people = || people.iter().zip(&sexes);
             let with_ploidy = |ploidy| {
@@ -213,6 +205,13 @@ impl HaploidSurvey {
                 (HaploidFault::Halved, !lacks_scale && (0..2).any(are_halved)),
             ];
             faults.extend(found.into_iter().filter(|it| it.1).map(|it| it.0));
+            if !lacks_scale && !declared.accepts(ImportTest::Scale) {
+                let haploid = people().enumerate().filter(|(_, it)| region.ploidy_of(*it.1) == 1);
+                let few = haploid.filter(|(_, (it, _))| {
+                    may_be_halved(it) && (0..2).any(|order| seems_halved(it, order))
+                });
+                halved.extend(few.map(|(person, _)| (region, person)));
+            }
             if lacks_scale {
                 *omission = Some(Omission::UndeclaredScale);
                 scale.near_one += with_ploidy(1).map(|it| u64::from(it.near_one)).sum::<u64>();
@@ -225,7 +224,9 @@ impl HaploidSurvey {
         faults.dedup_by_key(|fault| fault.test());
         let is_stopped = !faults.is_empty();
         Self {
+            has_halved_people: !is_stopped && !halved.is_empty(),
             reading: HaploidReading {
+                halved,
                 has_haploid_calls,
                 is_stopped,
                 ..HaploidReading::new(declared, sexes)
@@ -244,12 +245,16 @@ impl HaploidSurvey {
     }
 }
 
+fn seems_halved(person: &PersonTally, order: usize) -> bool {
+    person.near_one >= MIN_VALUES_OF_PERSON && person.high[order] == 0
+}
+
 /// Runs the test `scale` on `haploid` people whose dosages are taken as they are.
 fn seem_halved<'a>(haploid: impl Iterator<Item = &'a PersonTally>, order: usize) -> bool {
     let (mut people, mut halved, mut near_one, mut above_one) = (0, 0, 0, 0);
     for person in haploid {
         people += 1;
-        halved += usize::from(person.near_one >= MIN_VALUES_OF_PERSON && person.high[order] == 0);
+        halved += usize::from(seems_halved(person, order));
         near_one += u64::from(person.near_one);
         above_one += u64::from(person.above_one[order]);
     }

@@ -108,8 +108,7 @@ pub(super) fn tally_file(
     regions: &Regions,
 ) -> Result<Tallies, InputError> {
     let sample = |wanted: &[Region], most: usize| {
-        let all =
-            Vec::from_iter(sources.iter().filter(|it| wanted.contains(&regions.of(it.variant))));
+        let all = Vec::from_iter(sources.iter().filter(|it| wanted.contains(&regions.of(it))));
         let step = all.len().div_ceil(most).max(1);
         all.into_iter().step_by(step)
     };
@@ -126,7 +125,7 @@ pub(super) fn tally_file(
                 let odd = reader.read(record.at, &mut dosages)?;
                 let cells = reader.cells();
                 if odd == Some(OddRecord::NoGenotypes)
-                    || regions.of(record.variant).as_written(cells) != region
+                    || regions.of(record).as_written(cells) != region
                 {
                     continue;
                 }

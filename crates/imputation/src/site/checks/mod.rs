@@ -60,13 +60,13 @@ impl FlaggedMarkers {
 }
 
 impl<'a> ArrayChecks<'a> {
-    /// Runs every check, marks the markers to leave out, and returns the warnings. The test of
-    /// ploidy is waived if `sexes` is `None`.
+    /// Runs every check, marks the markers to leave out, and returns the warnings and the people who
+    /// lose X. The test of ploidy is waived if `sexes` is `None`.
     pub(super) fn run(
         chromosomes: &'a mut [ChromosomeMarkers],
         calls: &'a mut CallFile,
         sexes: Option<&[Option<Sex>]>,
-    ) -> Result<Vec<ArrayWarning>, Error> {
+    ) -> Result<(Vec<ArrayWarning>, Vec<usize>), Error> {
         duplicates::merge_probes(chromosomes, calls)?;
         let mut checks = ArrayChecks { chromosomes, calls, warnings: Vec::new() };
         checks.check_duplicates();
@@ -79,7 +79,7 @@ impl<'a> ArrayChecks<'a> {
         checks.check_call_rates()?;
         let warnings = checks.warnings;
         ploidy::remove_calls_on_x(chromosomes, calls, &doubtful)?;
-        Ok(warnings)
+        Ok((warnings, doubtful))
     }
 
     fn markers(&self) -> impl Iterator<Item = &Marker> + Clone {

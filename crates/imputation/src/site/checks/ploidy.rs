@@ -52,11 +52,8 @@ impl ArrayChecks<'_> {
             ),
         };
         let are_few = 100 * doubtful.len() <= MAX_DOUBTFUL_PERCENT * sexes.len();
-        let effect = if are_few {
-            "those few people's calls on X were treated as missing"
-        } else {
-            "X was not imputed"
-        };
+        let effect =
+            if are_few { "those few people have no dosages on X" } else { "X was not imputed" };
         let verdict = format!(
             "its array has {cause}, so {effect}; the site should {remedy}, and impute again"
         );
