@@ -601,6 +601,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A name in `exclude` that matches nothing is ignored](unmatched-name-in-exclude.md)
 - [Unphased calls that are written as phased are imputed](unphased-written-as-phased.md)
 - [A position among several damaged entries cannot be checked](unreadable-position.md)
+- [A site that could not decrypt its withdrawals only warned](unreadable-withdrawals-only-warn.md)
 - [Panel variants with a shared first base are never imputed](untrimmed-panel-variants-lost.md)
 - [A consortium whose members had changed under 0.1.0 could not scan after the upgrade](upgrade-after-members-changed.md)
 - [A charter of 0.1.0 with two sites did not load](upgrade-of-two-sites.md)
@@ -624,7 +625,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A lost copy of the withdrawals was not written again](withdrawal-copy-not-renewed.md)
 - [A half-copied withdrawal list withdrew another person for good](withdrawal-cut-short.md)
 - [Three ways remained to analyse somebody who had withdrawn](withdrawal-doubt-gaps.md)
-- [The guide's command could add a withdrawal to a comment](withdrawal-joins-comment.md)
+- [A withdrawal that joined a comment, a header or a note was ignored](withdrawal-joins-comment.md)
 - [A line with two ids withdrew only the second](withdrawal-line-misread.md)
 - [`site init` left the documented withdrawal list unread](withdrawal-list-not-read.md)
 - [A withdrawal does not end a scan that waits for another site](withdrawal-misses-waiting-scan.md)

@@ -1,17 +1,17 @@
-# The guide's command could add a withdrawal to a comment
+# A withdrawal that joined a comment, a header or a note was ignored
 
-**Status.** Fixed in the guide.
+**Status.** Fixed.
 
-**Found by.** An outside test of the operator's tools.
+**Found by.** Outside tests of the operator's tools and of the guards.
 
-**How it showed.** The list ended in a comment with no line break. `echo "$IID" >> withdrawn.txt` made the id a part of that
-comment, and the person was analysed.
+**How it showed.** The list's last line had no line break, and `echo "$IID" >> withdrawn.txt` added the id to it. If that line was a comment, the header
+`FID IID DATE` or an entry with a date, the person was analysed with no doubt or notice.
 
-**Cause.** The command relied on a line break at the end of the file.
+**Cause.** The parser discarded such text unread. A first fix only had the guide's command write a line break first.
 
-**Fix.** The guide's command writes a line break first. The program cannot tell an id at the end of a comment from the comment's
-own text, so check the count that `cofit doctor` prints.
+**Fix.** A line is in doubt if any word of its discarded text is, or ends in, the id of somebody who would be analysed. The doubt ends once that person
+is listed, or the operator confirms the line. Leaving the person out unasked was rejected, since an entry is remembered for good and a comment may name a relative.
 
-**Cost.** None.
+**Cost.** Where ids are short numbers, a date ends in one, so each line with a date outside parentheses needs a confirmation. An id that is both joined and mistyped is still missed.
 
-**Test.** `tests/operating/test_guide.py` runs the guide's commands. No test has a list that ends in such a comment.
+**Test.** `the_site_waits_while_discarded_text_has_the_id_of_somebody_who_is_analysed` in `crates/phenotypes/tests/withdrawals.rs`.

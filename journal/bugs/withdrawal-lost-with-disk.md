@@ -5,14 +5,15 @@
 **Found by.** Reading, during the fix that [keeps withdrawals in the ledger](old-disk-forgets-withdrawal.md).
 
 **How it showed.** Somebody withdraws while no coordinator can be reached, and the site is then restored from an older
-copy of its list, `state_dir` and `history_dir`. Later scans analyse the person, with no notice. The same happens to a
-withdrawal that the ledger has, if the restored site has lost its key too, or if the ledger has lost that entry. A site
-that has lost its key logs a warning, unless it also has a new name.
+copy of its list, `state_dir` and `history_dir`. Later scans analyse the person, with no notice. The same happens if the ledger has lost that entry.
 
-**Cause.** Nothing that remains records the withdrawal, or can decrypt the record.
+**Cause.** Nothing that remains records the withdrawal.
 
-**Fix.** None is known. In the first case no other machine has heard of the withdrawal. In the second, a copy that
-another party could open would tell that party who withdrew. A site must compare its list with its own records after
-any restore, and keep a backup of its key.
+**Fix.** None is possible. Sites reach each other only through a coordinator, so no other machine has heard of the withdrawal. After the restore, every disk
+holds the same bytes as if nobody had withdrawn and the gateway had merely restarted. A test that the person is left out can therefore pass only if every restart
+waits for the operator. Instead, `cofit withdrawals review` lists the entries that the ledger has not published. A site must compare its list with its own records after any restore.
+[A lost key](unreadable-withdrawals-only-warn.md) now stops the site.
 
 **Cost.** None.
+
+**Test.** `test_a_withdrawal_during_an_outage_outlives_the_disk_once_it_is_confirmed` in `tests/disclosure/test_kept_records.py`.

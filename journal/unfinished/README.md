@@ -10,4 +10,3 @@ finish and test it, and delete it here in the same change.
 | `ledger-databases.patch` | A backup, a repair or an election gives up history without a verified replacement. | It is incomplete. |
 | `store-identity.patch` | A freeze pins old or mixed genotypes, and a node replaces its only store. | The twelve cases that first showed these bugs pass. |
 | `sex-and-x.patch` | The importer guesses sex and the pseudoautosomal regions. | It is incomplete. |
-| `withdrawals.patch` | A withdrawal is hidden in discarded text, or is unreadable. | Two tests fail. Its draft for approvals has not been compiled. |

@@ -138,7 +138,7 @@ def test_a_restored_site_obeys_the_withdrawals_that_it_had_under_another_name(da
         until(lambda: "a-hospital" in sum(cluster.status()["groups"], []), "the new name")
         until(lambda: cluster.run(*freeze, check=False).returncode == 0, "a new freeze")
         assert passes(cluster, "y")["people"] == everyone - 1
-        assert "a key that it has lost" not in cluster.log("b-gateway")
+        assert "confirm-list" not in cluster.log("b-gateway")
 
 
 def test_a_site_on_an_old_copy_of_its_whole_disk_obeys_later_withdrawals(data, tmp_path):
@@ -162,6 +162,23 @@ def test_a_site_on_an_old_copy_of_its_whole_disk_obeys_later_withdrawals(data, t
         others = [cluster.state / "ledger", folder(cluster, "b", "history_dir")]
         files = [path for other in others for path in other.rglob("*") if path.is_file()]
         assert not any(b"\x04a123" in path.read_bytes() for path in files)
+
+
+def test_a_withdrawal_during_an_outage_outlives_the_disk_once_it_is_confirmed(data, tmp_path):
+    def unpublished():
+        done = cofit("withdrawals", "review", "--gateway", cluster.config("a-gateway"), "--json")
+        return json.loads(done.stdout)["unpublished"]
+
+    (data / "sites/a/withdrawn.txt").write_text("")
+    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+        everyone, restore = passes(cluster, "y")["people"], snapshot(cluster, "a", tmp_path)
+        cluster.kill(COORDINATOR)
+        withdraw(cluster, "a123")
+        assert unpublished() == ["a123"]
+        cluster.start(COORDINATOR)
+        until(lambda: not unpublished(), "the ledger to have the withdrawal", LIMIT_S)
+        restart(cluster, "a", restore)
+        assert passes(cluster, "y")["people"] == everyone - 1
 
 
 @contextmanager

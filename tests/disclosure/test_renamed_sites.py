@@ -2,10 +2,13 @@
 
 import time
 
-from e2e.cluster import SMALL_GROUPS, Cluster, cofit, synth, until
+from e2e.cluster import NO_ADMISSION, SMALL_GROUPS, Cluster, cofit, synth, until
 from e2e.settings import amend
 from known_issues.support import HEIGHT, amend_charter, finish, new_key, public_key
 from operating.test_charter_history import install_key, key_of
+
+from .cohort import restart
+from .test_kept_records import snapshot
 
 SITES = ("site01", "site02", "site03", "site04")
 
@@ -76,3 +79,26 @@ def test_a_withdrawal_holds_a_repeat_after_three_sites_get_new_keys_and_names(tm
         rebuild(SITES[3:])
         until(lambda: cluster.scan_status(scan)["state"] == "complete", "the repeat")
         assert cluster.scan_status(scan)["people"] == people - 1
+
+
+def test_a_site_that_cannot_read_its_withdrawals_waits_until_the_list_is_confirmed(tmp_path):
+    data = synth(tmp_path / "data", sites=4, people=1200, variants=60)
+    (listed := data / "sites/site04/withdrawn.txt").write_text("")
+    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+        restore = snapshot(cluster, "site04", tmp_path)
+        listed.write_text("s4p1\n")
+        people = cluster.scan_status(finish(cluster, *HEIGHT))["people"]
+        restart(cluster, ["site04"], restore)
+        replace_key(cluster, "site04")
+        freeze(cluster)
+        scan = cluster.submit(*HEIGHT)
+
+        def is_stopped():
+            status = cluster.scan_status(scan)
+            assert status["published"] == 0, "the person who withdrew is analysed"
+            return "cofit withdrawals confirm-list" in (status["reason"] or "")
+
+        until(is_stopped, "the site to decline")
+        listed.write_text("s4p1\n")
+        cofit("withdrawals", "confirm-list", "--gateway", cluster.config("site04-gateway"))
+        assert cluster.outcome(scan)["people"] == people

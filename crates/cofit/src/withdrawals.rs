@@ -19,7 +19,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The subcommands of `cofit withdrawals`.
 #[derive(clap::Subcommand)]
 pub(crate) enum WithdrawalsCommand {
-    /// List the entries that the gateway has found to be in doubt
+    /// List the entries that the gateway has found to be in doubt, and those that the ledger lacks
     Review {
         /// The gateway's settings
         #[arg(long, value_name = "FILE")]
@@ -27,6 +27,12 @@ pub(crate) enum WithdrawalsCommand {
     },
     /// Declare that entries are right as they are, such as one for somebody who was never genotyped
     Confirm(EntryArgs),
+    /// Declare that the list is complete, if the gateway cannot read the ledger's copy of it
+    ConfirmList {
+        /// The gateway's settings
+        #[arg(long, value_name = "FILE")]
+        gateway: PathBuf,
+    },
     /// Declare that entries which are no longer on the list were mistakes, and withdraw nobody
     Forget(EntryArgs),
 }
@@ -44,14 +50,16 @@ pub(crate) struct EntryArgs {
 
 /// Runs a subcommand of `cofit withdrawals`, and prints the entries that are then in doubt.
 pub(crate) fn run(command: WithdrawalsCommand, output: &Printer) -> Result<()> {
-    use WithdrawalsCommand::{Confirm, Forget, Review};
+    use WithdrawalsCommand::{Confirm, ConfirmList, Forget, Review};
     let (Review { gateway }
+    | ConfirmList { gateway }
     | Confirm(EntryArgs { gateway, .. })
     | Forget(EntryArgs { gateway, .. })) = &command;
     let list = list_of(&Loaded::read(gateway)?);
     match &command {
         Review { .. } => {}
         Confirm(args) => args.entries.iter().try_for_each(|entry| list.confirm(entry))?,
+        ConfirmList { .. } => list.confirm_list()?,
         Forget(args) => forget(&list, &args.entries)?,
     }
     let doubts = list.doubts()?;
@@ -60,8 +68,9 @@ pub(crate) fn run(command: WithdrawalsCommand, output: &Printer) -> Result<()> {
         false => {
             let rows = doubts.iter().map(|(entry, doubt)| [entry.clone(), doubt.to_string()]);
             table(rows)
-                + "Correct the list. Then use `cofit withdrawals confirm` for an entry that is right as \
-                   it is, and `cofit withdrawals forget` for one that was a mistake."
+                + "Correct the list, with one person on each line. Then use `cofit withdrawals \
+                   confirm` for an entry that is right as it is, \
+                   and `cofit withdrawals forget` for one that was a mistake."
         }
     };
     let obeyed_again = list.obeyed_again();
@@ -70,9 +79,23 @@ pub(crate) fn run(command: WithdrawalsCommand, output: &Printer) -> Result<()> {
                  list if its person has withdrawn, and otherwise have it forgotten once more:\n";
         text += &obeyed_again.join("\n");
     }
+    let unpublished = list.unpublished();
+    if !unpublished.is_empty() {
+        text += "\nThe ledger has no copy of these entries yet, so they would be lost with this site's \
+                 disks. The gateway sends them once it reaches a coordinator:\n";
+        text += &unpublished.join("\n");
+    }
+    let unreadable_copy = list.copy_status().check().err();
+    text.extend(unreadable_copy.iter().map(|error| format!("\n{error}")));
     let doubts =
         doubts.iter().map(|(entry, doubt)| json!({ "entry": entry, "doubt": doubt.to_string() }));
-    output.print(&text, &json!({ "doubts": Vec::from_iter(doubts), "obeyed_again": obeyed_again }))
+    let json = json!({
+        "doubts": Vec::from_iter(doubts),
+        "obeyed_again": obeyed_again,
+        "unpublished": unpublished,
+        "unreadable_copy": unreadable_copy.is_some(),
+    });
+    output.print(&text, &json)
 }
 
 /// Forgets entries, and returns once the ledger has published that.

@@ -73,6 +73,8 @@ impl Coordinator {
             .await
             .expect("the reports outlive this borrow");
         let label = label.expect("it has been waited for");
+        let former_names = self.charter().names_of(site).into_iter().map(|(_, name)| name);
+        let names = BTreeSet::from_iter(former_names.chain([site.clone()]));
         let (mut changes, mut status) =
             (self.view.registry.subscribe(), self.view.status.subscribe());
         let (mut shown_parts, mut shown_ends) = (None::<Vec<_>>, BTreeSet::new());
@@ -81,7 +83,7 @@ impl Coordinator {
             let watermark = self.view.witnessed.subscribe();
             {
                 let registry = changes.borrow_and_update();
-                let parts = || registry.withdrawals_of(site, &label);
+                let parts = || registry.withdrawals_of(&names, &label);
                 let is_verified = *status.borrow_and_update() == LedgerStatus::Verified;
                 // A site takes what it is shown for the whole copy, and for safe from any lost disk.
                 is_published = *self.view.witnessed.borrow() >= registry.last_withdrawal;
@@ -229,11 +231,11 @@ impl ScanRegistry {
     /// returns the others under its name, from which the site learns that it has lost a key.
     fn withdrawals_of(
         &self,
-        site: &SiteName,
+        names: &BTreeSet<SiteName>,
         label: &Digest,
     ) -> impl Iterator<Item = &SealedWithdrawals> {
         self.withdrawals.iter().flat_map(move |(sender, parts)| {
-            parts.iter().filter(move |part| sender == site || part.has_label(label))
+            parts.iter().filter(move |part| names.contains(sender) || part.has_label(label))
         })
     }
 }

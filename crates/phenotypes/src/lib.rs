@@ -51,8 +51,8 @@ mod traits;
 
 pub use error::ModelError;
 pub use files::{
-    GenotypedSamples, PhenotypeFiles, WithdrawalCopy, WithdrawalDoubt, WithdrawalList, Withdrawn,
-    find_table,
+    CopyStatus, GenotypedSamples, PhenotypeFiles, WithdrawalCopy, WithdrawalDoubt, WithdrawalList,
+    Withdrawn, find_table,
 };
 pub use input_digest::input_digest;
 pub use model::{

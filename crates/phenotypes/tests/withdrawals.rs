@@ -57,6 +57,9 @@ fn an_entry_leaves_out_everybody_whom_it_could_mean() {
         ("0 a\ng,1\n", &[0, 2], false),
         ("h b\n600\na (M\u{fc}ller)", &[0, 3, 4], false),
         ("g 1 2027-01-05\ng_1\na_a", &[0, 2], false),
+        ("FID,IID,DATE\n,,\n- a214 # a214 wrote\n# no others", &[6], false),
+        ("family7\ta21\na7 a214\nfamily8,a", &[0, 5, 6], false),
+        ("a (by letter of 2027-01-01)", &[0], false),
         ("1", &[1, 2], true),
         ("a21 a214", &[5, 6], true),
         ("a,a21,a214", &[0, 5, 6], true),
@@ -96,6 +99,52 @@ fn the_site_waits_for_an_unknown_id_until_it_is_corrected_or_confirmed() {
 }
 
 #[test]
+fn the_site_waits_while_discarded_text_has_the_id_of_somebody_who_is_analysed() {
+    for text in [
+        "a a 2026-01-02a214",
+        "FID IID DATEa214 a214 2026-01-02",
+        "FID,IID,DATEa214",
+        "a # by lettera214",
+        "# M\u{fc}llera214 (by phone)",
+        "a (by letter) # and a214.",
+        "0 a (ticket #12)a214",
+        "#7 a214",
+    ] {
+        let site = Site::new();
+        assert_eq!(site.write(&format!("{text}\n")), None, "{text}");
+        assert_eq!(site.write(""), None, "{text}");
+        assert_eq!(site.write("a\na214\n"), Some((vec![0, 6], false)), "{text}");
+
+        let site = Site::listing(text);
+        site.list.confirm(text).unwrap();
+        assert_eq!(site.write(&format!("a\n{text}\n")), Some((vec![0], false)), "{text}");
+    }
+}
+
+#[test]
+fn an_fid_that_the_genotypes_cannot_confirm_may_be_a_mistyped_id() {
+    for text in ["A21, a214", "A21 a214", "a12;a214"] {
+        let site = Site::new();
+        assert_eq!(site.write(text), None, "{text}");
+        site.list.confirm(text).unwrap();
+        assert_eq!(site.write(text), Some((vec![6], false)), "{text}");
+    }
+}
+
+#[test]
+fn a_confirmation_of_the_list_gives_up_only_the_parts_that_were_unreadable_then() {
+    let site = Site::new();
+    let note = |parts: &[u8]| {
+        site.list.copy_status().note_unreadable(&parts.iter().map(|&n| Digest([n; 32])).collect())
+    };
+    assert!(note(&[]).is_ok() && note(&[1]).is_err());
+    assert!(site.list.confirm_list().is_err(), "there is no list");
+    site.write("a\n");
+    site.list.confirm_list().unwrap();
+    assert!(note(&[1]).is_ok() && note(&[1, 2]).is_err());
+}
+
+#[test]
 fn an_entry_that_stops_matching_needs_a_confirmation() {
     let site = Site::new();
     site.write("h_b\n");
@@ -129,7 +178,9 @@ fn an_id_that_was_cut_short_is_forgotten_only_on_the_operators_word() {
 #[test]
 fn a_list_in_another_usual_place_is_not_ignored() {
     let site = Site::new();
-    fs::write(site.path("withdrawn.txt"), "a\n").unwrap();
+    fs::write(site.path("withdrawn.txt"), "# by lettera21\n").unwrap();
+    assert_eq!(site.read(&SAMPLES, &[]), None);
+    fs::write(site.path("withdrawn.txt"), "# by letter\na\n").unwrap();
     assert_eq!(site.read(&SAMPLES, &[]), None);
     assert_eq!(site.write("a\n"), Some((vec![0], false)));
 }

@@ -13,14 +13,10 @@ pub(super) struct ListEntry {
     pub is_ended: bool,
 }
 
-/// Returns the lines that are not blank, comments or a header. Returns `None` if
-/// there are control characters, as in a damaged file.
+/// Returns the lines that are not blank. Returns `None` if there are control characters, as in a
+/// damaged file.
 pub(super) fn entries(text: &str) -> Option<Vec<ListEntry>> {
-    let is_header =
-        |line: &str| matches!(&fields(&line.to_uppercase())[..], ["IID"] | ["FID", "IID", ..]);
-    let lines = (1..).zip(text.lines().map(str::trim));
-    let lines =
-        lines.filter(|(_, line)| !(line.is_empty() || line.starts_with('#') || is_header(line)));
+    let lines = (1..).zip(text.lines().map(str::trim)).filter(|(_, line)| !line.is_empty());
     let is_text = !text.contains(|c: char| c.is_ascii_control() && !c.is_ascii_whitespace());
     let ended = text.matches('\n').count();
     let entry = |(line, text): (usize, &str)| ListEntry {
@@ -31,9 +27,25 @@ pub(super) fn entries(text: &str) -> Option<Vec<ListEntry>> {
     is_text.then(|| lines.map(entry).collect())
 }
 
+/// Returns whether a line is a comment, a header or a spreadsheet's empty row.
+pub(super) fn is_remark(line: &str) -> bool {
+    matches!(&fields(&line.to_uppercase())[..], [] | ["IID"] | ["FID", "IID", ..])
+}
+
 fn fields(entry: &str) -> Vec<&str> {
     let fields = entry.split(|c: char| c.is_whitespace() || ",;\"".contains(c));
     fields.filter(|field| !field.is_empty()).take_while(|field| !field.starts_with('#')).collect()
+}
+
+/// Returns whether an entry that starts with `first` and `second` reads more like two people's ids
+/// than like `FID IID`. The two must follow one pattern, and either differ in the case of their
+/// letters or be separated as in a list. An IID that extends its FID is common, and does not count.
+fn is_like_two_ids(entry: &str, first: &str, second: &str) -> bool {
+    let [one, other] = [first, second].map(|id| id.replace(|c: char| c.is_ascii_digit(), ""));
+    let is_alike =
+        one.eq_ignore_ascii_case(&other) && (!one.is_empty() || first.len() == second.len());
+    let is_plain_pair = entry.split_whitespace().take(2).eq([first, second]) && one == other;
+    is_alike && !is_plain_pair && first != "0" && !second.starts_with(first)
 }
 
 /// The samples that an entry could mean.
@@ -42,6 +54,10 @@ pub(super) struct Named {
     pub samples: BTreeSet<usize>,
     /// Whether a part of the entry may be a mistyped id, and so mean somebody else.
     pub has_unknown_id: bool,
+    /// Whether it starts with an FID that the genotypes do not confirm, and that looks like a mistyped IID.
+    pub has_unchecked_family: bool,
+    /// The samples whose ids may have been appended to it.
+    pub mentioned: BTreeSet<usize>,
 }
 
 /// Finds the samples that an entry names. Where it is in doubt, it errs towards withdrawing.
@@ -50,11 +66,14 @@ pub(super) struct SampleIndex<'a> {
     by_id: HashMap<&'a str, Vec<usize>>,
     /// The samples by the other forms of their IID: as a number, and without the FID of `FID_IID`.
     by_alias: HashMap<&'a str, Vec<usize>>,
+    max_id_bytes: usize,
 }
 
 impl<'a> SampleIndex<'a> {
     pub(super) fn new(cohort: GenotypedSamples<'a>) -> Self {
-        let mut index = Self { cohort, by_id: HashMap::new(), by_alias: HashMap::new() };
+        let max_id_bytes = cohort.samples.iter().map(String::len).max().unwrap_or(0);
+        let mut index =
+            Self { cohort, by_id: HashMap::new(), by_alias: HashMap::new(), max_id_bytes };
         for (sample, id) in cohort.samples.iter().map(|id| split_id(id, None).1).enumerate() {
             index.by_id.entry(id).or_default().push(sample);
             // A lone 0 is PLINK's FID for no family, and never the IID in `FID_IID`.
@@ -66,11 +85,46 @@ impl<'a> SampleIndex<'a> {
         index
     }
 
-    /// Reads an entry as `IID`, as `FID IID` with any notes after it, or else as several ids.
-    pub(super) fn named_by(&self, entry: &str) -> Named {
-        if let Some(samples) = self.by_id.get(entry) {
-            return Named { samples: samples.iter().copied().collect(), has_unknown_id: false };
+    /// Returns whom a line withdraws, and whom else it could mean.
+    pub(super) fn named_by(&self, line: &str) -> Named {
+        if let Some(samples) = self.by_id.get(line) {
+            return Named { samples: samples.iter().copied().collect(), ..Named::default() };
         }
+        if is_remark(line) {
+            return Named { mentioned: self.mentioned_in(line), ..Named::default() };
+        }
+        self.read_entry(line)
+    }
+
+    /// Returns whether a sample's id occurs in `text`.
+    pub(super) fn has_id_in(&self, text: &str) -> bool {
+        !self.mentioned_in(text).is_empty()
+    }
+
+    /// Returns the samples whose id is a word of `text`, or the end of one. An id ends up there if it
+    /// is appended to a file that lacks its last line break. Each word counts for its longest id.
+    /// Nothing can have been appended between parentheses.
+    fn mentioned_in(&self, text: &str) -> BTreeSet<usize> {
+        let is_inside_word = |at: usize| {
+            let rest = &text[at..];
+            rest.strip_prefix(['_', '-', '.']).unwrap_or(rest).starts_with(char::is_alphanumeric)
+        };
+        let ends = (1..=text.len()).filter(|&at| text.is_char_boundary(at) && !is_inside_word(at));
+        let is_in_parentheses = |at: usize| {
+            text[..at].matches(['(', ')']).next_back() == Some("(")
+                && text[at..].matches(['(', ')']).next() == Some(")")
+        };
+        let longest_id = |end: usize| {
+            let starts = end.saturating_sub(self.max_id_bytes)..end;
+            let mut found =
+                starts.filter_map(|start| text.get(start..end)).map(|id| self.with_id(id));
+            found.find(|samples| !samples.is_empty())
+        };
+        ends.filter(|&at| !is_in_parentheses(at)).filter_map(longest_id).flatten().collect()
+    }
+
+    /// Reads an entry as `IID`, as `FID IID` with any notes after it, or else as several ids.
+    fn read_entry(&self, entry: &str) -> Named {
         let (fields, mut named) = (fields(entry), Named::default());
         if let [family, id, ..] = fields[..] {
             named.samples.extend(self.with_family(family, id));
@@ -97,6 +151,14 @@ impl<'a> SampleIndex<'a> {
         named.has_unknown_id |= named.samples.is_empty()
             || (is_list && is_in_parentheses)
             || (is_list && is_family_unchecked);
+        let mut notes = entry;
+        if let (true, &[family, id, ..]) = (is_pair, &fields[..]) {
+            named.has_unchecked_family = is_family_unchecked && is_like_two_ids(entry, family, id);
+            for field in [family, id] {
+                notes = notes.split_once(field).map_or(notes, |(_, rest)| rest);
+            }
+        }
+        named.mentioned = self.mentioned_in(notes);
         named
     }
 

@@ -4,6 +4,7 @@
 //! `withdrawn.txt`. Any of them can be away, half copied or saved wrongly at the moment when a scan needs it. The site
 //! therefore remembers what it has seen, and an error from this module means "wait until it is fixed".
 
+mod copy_status;
 mod digests;
 mod entries;
 mod remembered;
@@ -11,6 +12,7 @@ mod whole;
 mod withdrawal_copy;
 mod withdrawal_record;
 mod withdrawals;
+mod withdrawn;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -19,11 +21,13 @@ use std::time::{Duration, Instant};
 
 use cofit_core::{Digest, SiteWarning};
 
+pub use self::copy_status::CopyStatus;
 use self::digests::FileDigests;
 use self::whole::Seen;
 pub use self::withdrawal_copy::WithdrawalCopy;
 pub use self::withdrawal_record::WithdrawalDoubt;
-pub use self::withdrawals::{WithdrawalList, Withdrawn};
+pub use self::withdrawals::WithdrawalList;
+pub use self::withdrawn::Withdrawn;
 use crate::table::{DICTIONARY_NAME, Dictionary, FileContents, TableErrorKind, TableFile};
 use crate::{PhenotypeTable, TableError, text};
 

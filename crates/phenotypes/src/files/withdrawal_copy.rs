@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use cofit_core::format::Stored;
+use cofit_core::format::{FormatError, Stored, decode};
 use serde::{Deserialize, Serialize};
 
 use super::withdrawal_record::{RememberedWithdrawals, WithdrawalDecisions};
@@ -19,7 +19,11 @@ pub struct WithdrawalCopy {
 
 impl Stored for WithdrawalCopy {
     const NAME: &'static str = "a copy of a site's withdrawals";
-    const FORMAT: u8 = 1;
+    const FORMAT: u8 = 2;
+
+    fn from_earlier(_format: u8, body: &[u8]) -> Result<Self, FormatError> {
+        decode(Self::NAME, body)
+    }
 }
 
 impl WithdrawalCopy {
@@ -65,6 +69,12 @@ impl WithdrawalCopy {
             }
         }
         restored
+    }
+
+    /// Iterates over the entries that a site would get back from this copy.
+    pub(super) fn obeyed(&self) -> impl Iterator<Item = &String> {
+        let is_obeyed = |text, edit| self.forgotten.get(text).is_none_or(|&until| until < edit);
+        self.record.entries.iter().filter(move |it| is_obeyed(it.0, it.1.edit)).map(|it| it.0)
     }
 
     /// Returns those of the site's `decisions` to forget an entry that this copy has too.

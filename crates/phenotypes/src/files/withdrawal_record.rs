@@ -53,6 +53,10 @@ pub enum WithdrawalDoubt {
     CutShort,
     /// It could mean several samples. All of them are left out, so scans need not wait.
     Ambiguous,
+    /// Text of it that withdraws nobody has the id of somebody who would be analysed.
+    Mention,
+    /// It starts with an FID that the genotypes do not confirm, which may be a mistyped IID.
+    UncheckedFamily,
 }
 
 impl fmt::Display for WithdrawalDoubt {
@@ -60,6 +64,12 @@ impl fmt::Display for WithdrawalDoubt {
         f.write_str(match self {
             Self::Vanished { .. } => "may once have named a sample that now has another id",
             Self::Unmatched => "has an id that matches no genotyped sample",
+            Self::Mention => {
+                "has a sample's id in a comment, a header or a note, where it withdraws nobody"
+            }
+            Self::UncheckedFamily => {
+                "starts with an FID that the genotypes lack, which could be a mistyped IID"
+            }
             Self::CutShort => "may have been cut short while the list was being copied",
             Self::Ambiguous => "could mean several people, who are all left out",
         })
@@ -68,9 +78,12 @@ impl fmt::Display for WithdrawalDoubt {
 
 impl Stored for RememberedWithdrawals {
     const NAME: &'static str = "the record of withdrawals";
-    const FORMAT: u8 = 2;
+    const FORMAT: u8 = 3;
 
-    fn from_earlier(_format: u8, body: &[u8]) -> Result<Self, FormatError> {
+    fn from_earlier(format: u8, body: &[u8]) -> Result<Self, FormatError> {
+        if format == 2 {
+            return decode(Self::NAME, body);
+        }
         let (has_existed, edits): (bool, BTreeMap<String, u32>) = decode(Self::NAME, body)?;
         let entry = |edit| RememberedEntry { was_ended: true, ..RememberedEntry::new(edit) };
         let entries = edits.into_iter().map(|(text, edit)| (text, entry(edit))).collect();
@@ -105,6 +118,20 @@ impl RememberedWithdrawals {
         self.entries.values().map(|entry| entry.edit).max().unwrap_or(0)
     }
 
+    /// Returns the entry `text`, which is on the list. It belongs to `edit` if it is new or was forgotten.
+    pub(super) fn enter(
+        &mut self,
+        text: &str,
+        edit: u32,
+        decisions: &WithdrawalDecisions,
+    ) -> &mut RememberedEntry {
+        let entry = self.entries.entry(text.into()).or_insert(RememberedEntry::new(edit));
+        if decisions.has_forgotten(text, entry) {
+            *entry = RememberedEntry::new(edit);
+        }
+        entry
+    }
+
     /// Adds all that another copy knows.
     pub(super) fn merge(&mut self, other: Self) {
         self.has_existed |= other.has_existed;
@@ -116,6 +143,7 @@ impl RememberedWithdrawals {
     }
 
     /// Notes whom the entry `text` names now, and returns the doubt about it, if there is one.
+    /// `named` mentions only samples that have not withdrawn.
     pub(super) fn compare(
         &mut self,
         text: &str,
@@ -136,6 +164,10 @@ impl RememberedWithdrawals {
             Some(WithdrawalDoubt::Unmatched)
         } else if may_be_cut && now > 0 {
             Some(WithdrawalDoubt::CutShort)
+        } else if !named.mentioned.is_empty() {
+            Some(WithdrawalDoubt::Mention)
+        } else if named.has_unchecked_family {
+            Some(WithdrawalDoubt::UncheckedFamily)
         } else {
             (now > 1).then_some(WithdrawalDoubt::Ambiguous)
         };
@@ -155,7 +187,11 @@ pub(super) struct WithdrawalDecisions {
 
 impl Stored for WithdrawalDecisions {
     const NAME: &'static str = "the decisions about withdrawals";
-    const FORMAT: u8 = 1;
+    const FORMAT: u8 = 2;
+
+    fn from_earlier(_format: u8, body: &[u8]) -> Result<Self, FormatError> {
+        decode(Self::NAME, body)
+    }
 }
 
 impl WithdrawalDecisions {

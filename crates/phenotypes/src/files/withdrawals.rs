@@ -4,18 +4,19 @@
 //! It fails closed: while an entry could mean somebody who would be analysed, that person is left
 //! out, or reading the list is an error.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::LazyCell;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::SystemTime;
 
-use cofit_core::{Digest, SiteWarning};
+use cofit_core::Digest;
 
-use super::entries::{ListEntry, SampleIndex, entries};
+use super::entries::{ListEntry, SampleIndex, entries, is_remark};
 use super::withdrawal_record::{
     RememberedEntry, RememberedWithdrawals, WithdrawalDecisions, WithdrawalDoubt,
 };
-use super::{GenotypedSamples, WithdrawalCopy, is_there, remembered};
+use super::{CopyStatus, GenotypedSamples, WithdrawalCopy, Withdrawn, is_there, remembered};
 use crate::table::TableErrorKind;
 use crate::{TableError, text};
 
@@ -33,27 +34,33 @@ pub struct WithdrawalList {
     decisions_path: PathBuf,
     /// Where the gateway tells the operator's command which decisions the ledger has published.
     receipt_path: PathBuf,
+    copy_status: CopyStatus,
     state: Mutex<State>,
 }
 
+/// What a [`WithdrawalList`] has read.
 #[derive(Default)]
-struct State {
+pub(super) struct State {
     /// The record, once it has been loaded.
-    record: Option<RememberedWithdrawals>,
+    pub record: Option<RememberedWithdrawals>,
     /// Each copy's stamp, if it is known to hold `record`.
-    saved: [Option<Stamp>; 2],
-    decisions: WithdrawalDecisions,
-    /// The list's bytes when they were last read, and the line of each of its entries.
-    last_read: Option<(Vec<u8>, BTreeMap<String, usize>)>,
+    pub saved: [Option<Stamp>; 2],
+    pub decisions: WithdrawalDecisions,
+    /// The list's bytes when they were last read, and the number of each line that is not blank.
+    pub last_read: Option<(Vec<u8>, BTreeMap<String, usize>)>,
     /// The samples that the record names, for the cohort with this digest.
     resolved: Option<(Digest, Arc<Withdrawn>)>,
 }
 
 impl State {
-    fn digest(&self) -> Digest {
+    /// Iterates over the entries that the list has or has ever had, and that are obeyed.
+    fn obeyed(&self) -> impl Iterator<Item = &String> {
         let entries = self.record.iter().flat_map(|record| &record.entries);
-        let obeyed = entries.filter(|(text, entry)| !self.decisions.has_forgotten(text, entry));
-        Digest::of("cofit withdrawals", &Vec::from_iter(obeyed.map(|(text, _)| text)))
+        entries.filter(|(text, entry)| !self.decisions.has_forgotten(text, entry)).map(|it| it.0)
+    }
+
+    fn digest(&self) -> Digest {
+        Digest::of("cofit withdrawals", &Vec::from_iter(self.obeyed()))
     }
 }
 
@@ -62,20 +69,6 @@ type Stamp = (u64, Option<SystemTime>);
 
 fn stamp(path: &Path) -> Option<Stamp> {
     path.metadata().ok().map(|file| (file.len(), file.modified().ok()))
-}
-
-/// The samples of a cohort that have withdrawn.
-pub struct Withdrawn {
-    /// Whether each sample has withdrawn.
-    pub flags: Vec<bool>,
-    /// A warning, if entries could mean several people.
-    pub warning: Option<SiteWarning>,
-    /// The number of the last edit that added an entry.
-    pub last_edit: u32,
-    /// Why somebody who is not flagged may have withdrawn, or the reverse.
-    doubt: Option<String>,
-    /// The number of the edit in which each sample withdrew, if it has.
-    edits: Vec<Option<u32>>,
 }
 
 impl WithdrawalList {
@@ -94,8 +87,14 @@ impl WithdrawalList {
             copies: [history_dir, state_dir].map(|dir| remembered::folder(dir).join("withdrawn")),
             decisions_path: remembered::folder(history_dir).join("withdrawal-decisions"),
             receipt_path: remembered::folder(history_dir).join("published-decisions"),
+            copy_status: CopyStatus::new(history_dir),
             state: Mutex::default(),
         }
+    }
+
+    /// Returns what is known at the site about the ledger's copy of the list.
+    pub fn copy_status(&self) -> &CopyStatus {
+        &self.copy_status
     }
 
     /// Reads the list, saves any entries that are new, and returns [`Withdrawn::last_edit`]. This is
@@ -109,7 +108,7 @@ impl WithdrawalList {
         let state = &mut *self.state.lock().unwrap_or_else(PoisonError::into_inner);
         self.refresh_state(state)?;
         self.save(state)?;
-        self.check_for_other_lists(state)?;
+        self.check_for_other_lists(state, None)?;
         Ok(state.record.as_ref().map_or(0, RememberedWithdrawals::last_edit))
     }
 
@@ -139,13 +138,14 @@ impl WithdrawalList {
         copy.lacking(state.record.as_ref()?, &state.decisions)
     }
 
-    /// Leaves a receipt for the operator's decisions that the ledger's published `copy` has.
+    /// Leaves a receipt for the entries and the operator's decisions that the ledger's published `copy` has.
     ///
     /// # Errors
     ///
     /// Fails if the receipt cannot be saved.
     pub fn write_receipt(&self, copy: &WithdrawalCopy) -> Result<(), TableError> {
         let state = self.state.lock().unwrap_or_else(PoisonError::into_inner);
+        self.copy_status.note_published(copy.obeyed())?;
         let published = copy.shared(&state.decisions);
         if published.forgotten.is_empty() || published == self.load_receipt() {
             return Ok(());
@@ -201,7 +201,7 @@ impl WithdrawalList {
             cached.unwrap_or_else(|| (cohort.digest, Withdrawn::new(state, cohort).into()));
         let withdrawn = state.resolved.insert(resolved).1.clone();
         self.save(state)?;
-        self.check_for_other_lists(state)?;
+        self.check_for_other_lists(state, Some(cohort))?;
         self.require_no_doubt(&withdrawn).map(|()| withdrawn)
     }
 
@@ -210,11 +210,13 @@ impl WithdrawalList {
     ///
     /// # Errors
     ///
-    /// Fails if the list or the record of earlier entries cannot be read, or an entry is in doubt.
+    /// Fails if the list or the record of earlier entries cannot be read, if an entry is in doubt, or
+    /// as [`CopyStatus::check`] does.
     pub fn inspect(&self, cohort: GenotypedSamples) -> Result<Withdrawn, TableError> {
         let mut state = State::default();
         self.refresh_state(&mut state)?;
-        self.check_for_other_lists(&state)?;
+        self.check_for_other_lists(&state, Some(cohort))?;
+        self.copy_status.check()?;
         let withdrawn = Withdrawn::new(&mut state, cohort);
         if !cohort.samples.is_empty() {
             self.require_no_doubt(&withdrawn)?;
@@ -252,6 +254,25 @@ impl WithdrawalList {
         state.decisions.forgotten.keys().filter(is_obeyed).cloned().collect()
     }
 
+    /// Returns the entries that would be lost with the site's disks, since the ledger lacks them. It
+    /// returns none while the list cannot be read.
+    pub fn unpublished(&self) -> Vec<String> {
+        let mut state = State::default();
+        let read = self.refresh_state(&mut state);
+        read.map(|()| self.copy_status.unpublished(state.obeyed())).unwrap_or_default()
+    }
+
+    /// Records the operator's word that the list is complete, so that the site does without the parts
+    /// of the ledger's copy that it cannot read.
+    ///
+    /// # Errors
+    ///
+    /// Fails if there is no list, or if the decision cannot be saved.
+    pub fn confirm_list(&self) -> Result<(), TableError> {
+        text::read_bytes(&self.path).map_err(|error| self.unreadable(error))?;
+        self.copy_status.abandon_unreadable()
+    }
+
     /// Records the operator's word that an entry among [`Self::doubts`] is right as it is. A running
     /// gateway notices this by itself.
     ///
@@ -287,6 +308,10 @@ impl WithdrawalList {
         Ok(self.load_receipt().has_forgotten(entry, &known))
     }
 
+    fn unreadable(&self, error: std::io::Error) -> TableError {
+        TableError::new(&self.path, TableErrorKind::NoWithdrawals(error.to_string()))
+    }
+
     fn wrong_entry(&self, problem: &'static str) -> TableError {
         TableError::new(&self.path, TableErrorKind::WrongWithdrawal(problem))
     }
@@ -297,9 +322,15 @@ impl WithdrawalList {
     }
 
     /// Fails if a file in one of the usual places has an entry that the list has never had.
-    fn check_for_other_lists(&self, state: &State) -> Result<(), TableError> {
-        let is_known = |entry: &ListEntry| {
-            state.record.iter().any(|all| all.entries.contains_key(&entry.text))
+    fn check_for_other_lists(
+        &self,
+        state: &State,
+        cohort: Option<GenotypedSamples>,
+    ) -> Result<(), TableError> {
+        let index = LazyCell::new(|| cohort.map(SampleIndex::new));
+        let is_known = |ListEntry { text, .. }: &ListEntry| {
+            state.record.iter().any(|all| all.entries.contains_key(text))
+                || is_remark(text) && !index.as_ref().is_some_and(|index| index.has_id_in(text))
         };
         for other in
             self.usual_places.iter().filter(|&other| *other != self.path && is_there(other))
@@ -321,9 +352,7 @@ impl WithdrawalList {
         if !(self.is_required || record.has_existed || is_there(&self.path)) {
             return Ok(());
         }
-        let unreadable = |error: std::io::Error| {
-            TableError::new(&self.path, TableErrorKind::NoWithdrawals(error.to_string()))
-        };
+        let unreadable = |error| self.unreadable(error);
         let decisions = self.load_decisions();
         let bytes = text::read_bytes(&self.path).map_err(unreadable)?;
         let is_same = state.last_read.as_ref().is_some_and(|(before, _)| *before == bytes);
@@ -333,12 +362,8 @@ impl WithdrawalList {
         let entries = entries(&text::decode(bytes.clone()).map_err(unreadable)?);
         let entries = entries.ok_or_else(|| unreadable(std::io::Error::other("it is not text")))?;
         let edit = decisions.next_edit(record);
-        for ListEntry { text, is_ended, .. } in &entries {
-            let entry = record.entries.entry(text.clone()).or_insert(RememberedEntry::new(edit));
-            if decisions.has_forgotten(text, entry) {
-                *entry = RememberedEntry::new(edit);
-            }
-            entry.was_ended |= is_ended;
+        for ListEntry { text, is_ended, .. } in entries.iter().filter(|it| !is_remark(&it.text)) {
+            record.enter(text, edit, &decisions).was_ended |= is_ended;
         }
         record.has_existed = true;
         let lines = entries.into_iter().rev().map(|entry| (entry.text, entry.line)).collect();
@@ -381,84 +406,5 @@ impl WithdrawalList {
     /// Unreadable decisions count as none, since every decision only lifts a precaution.
     fn load_decisions(&self) -> WithdrawalDecisions {
         remembered::load(&self.decisions_path).ok().flatten().unwrap_or_default()
-    }
-}
-
-impl Withdrawn {
-    /// Finds whom the record names, and notes that in the record.
-    fn new(state: &mut State, cohort: GenotypedSamples) -> Self {
-        let mut edits: Vec<Option<u32>> = vec![None; cohort.samples.len()];
-        let (mut doubts, mut ambiguous) = (Vec::new(), Vec::new());
-        let State { record, decisions, last_read, saved, .. } = state;
-        if let Some(record) = record.as_mut().filter(|record| !record.entries.is_empty()) {
-            let (index, before) = (SampleIndex::new(cohort), record.entries.clone());
-            for (text, entry) in
-                before.iter().filter(|(t, entry)| !decisions.has_forgotten(t, entry))
-            {
-                let mut named = index.named_by(text);
-                let ids = named.samples.iter().map(|&sample| &cohort.samples[sample]);
-                let other_ids =
-                    &mut record.entries.get_mut(text).expect("it was just listed").other_ids;
-                other_ids.extend(ids.filter(|id| *id != text && !id.contains('\t')).cloned());
-                named.samples.extend(index.with_exact_ids(other_ids));
-                for &sample in &named.samples {
-                    edits[sample] = Some(edits[sample].map_or(entry.edit, |e| e.min(entry.edit)));
-                }
-                let line = last_read.as_ref().and_then(|(_, lines)| lines.get(text).copied());
-                match decisions.open(text, record.compare(text, &named, line.is_some())) {
-                    Some(WithdrawalDoubt::Ambiguous) => ambiguous.push(line),
-                    Some(doubt) => doubts.push((line, doubt)),
-                    None => {}
-                }
-            }
-            if record.entries != before {
-                *saved = [None; 2];
-            }
-        }
-        let describe = |line: Option<usize>| {
-            line.map_or("an entry that is no longer on it".into(), |line| format!("line {line}"))
-        };
-        let warning = ambiguous.first().map(|&line| {
-            let verdict = "its withdrawal list has entries that could mean several people, who are \
-                           all left out; its operator should run `cofit withdrawals review`";
-            let detail = format!("{} such entries, among them {}", ambiguous.len(), describe(line));
-            SiteWarning::new("withdrawals", verdict, detail)
-        });
-        Self {
-            flags: edits.iter().map(Option::is_some).collect(),
-            warning,
-            last_edit: record.as_ref().map_or(0, RememberedWithdrawals::last_edit),
-            doubt: doubts.first().map(|(line, doubt)| format!("{} {doubt}", describe(*line))),
-            edits,
-        }
-    }
-
-    /// Returns the flags as they were before each edit that withdrew somebody, the latest first.
-    pub fn earlier_flags(&self) -> impl Iterator<Item = Vec<bool>> {
-        let before =
-            |edit: u32| self.edits.iter().map(|own| own.is_some_and(|own| own < edit)).collect();
-        self.edits.iter().flatten().copied().collect::<BTreeSet<_>>().into_iter().rev().map(before)
-    }
-
-    /// Returns `samples` with the ids of those who have withdrawn replaced by ids that match no line,
-    /// so that they have no values.
-    ///
-    /// If anybody has withdrawn, the same goes for `others` more samples, which each withdrawal draws
-    /// anew. Totals from before and after a withdrawal then do not differ by that one person.
-    pub fn without_values(&self, samples: &[String], others: usize) -> Vec<String> {
-        let mut is_hidden = self.flags.clone();
-        let ids = |is_wanted| (0..samples.len()).filter(move |&i| self.flags[i] == is_wanted);
-        if others > 0 && self.flags.contains(&true) {
-            let withdrawn = Vec::from_iter(ids(true).map(|sample| &samples[sample]));
-            let key = Digest::of("cofit withdrawn samples", &(withdrawn, samples));
-            let draw = |sample: usize| (Digest::of("cofit hidden sample", &(key, sample)), sample);
-            let drawn = BTreeSet::from_iter(ids(false).map(draw));
-            drawn.into_iter().take(others).for_each(|(_, sample)| is_hidden[sample] = true);
-        }
-        let id = |sample: usize| match is_hidden[sample] {
-            true => format!("\n{sample}"),
-            false => samples[sample].clone(),
-        };
-        (0..samples.len()).map(id).collect()
     }
 }

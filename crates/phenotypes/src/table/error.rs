@@ -114,6 +114,12 @@ pub(crate) enum TableErrorKind {
          names. Add these entries to that list, or move this file away"
     )]
     OtherWithdrawals,
+    #[error(
+        "the ledger has withdrawals that this site cannot read, as after the loss of its key. The \
+         site's operator restores that key, or else completes the withdrawal list from the site's \
+         own records and runs `cofit withdrawals confirm-list --gateway FILE`"
+    )]
+    UnreadableCopy,
     #[error("nothing was decided about that entry, because {0}")]
     WrongWithdrawal(&'static str),
     #[error("cannot be read: {0}. Restore it from the backup of `history_dir`")]

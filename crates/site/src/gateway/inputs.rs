@@ -16,6 +16,7 @@ use cofit_protocol::ScanId;
 use cofit_protocol::site::StoppedScans;
 
 use super::decline::DeclineReason;
+use super::ledger_withdrawals::OpenedCopy;
 use super::withdrawn_scans::Sweeper;
 use super::worker_pool::SiteManifest;
 use super::{Gateway, GatewayState};
@@ -102,12 +103,13 @@ impl GatewayState {
     }
 
     /// Takes in the ledger's `copy` of the withdrawals. Returns the result of [`last_withdrawal`], and
-    /// what the copy lacks. This blocks the thread.
+    /// what the copy lacks. It also declines while a part of the copy is unreadable, until the operator has
+    /// confirmed the list. This blocks the thread.
     ///
     /// `is_following` says whether the link that showed `copy` has had one taken in before.
     pub(super) fn compare_withdrawals(
         &self,
-        copy: &WithdrawalCopy,
+        OpenedCopy { copy, unreadable }: &OpenedCopy,
         is_following: &AtomicBool,
     ) -> (Result<u32, DeclineReason>, Option<WithdrawalCopy>) {
         let list = &self.input_files.withdrawals;
@@ -121,7 +123,8 @@ impl GatewayState {
             ),
         }
         is_following.store(true, Ordering::SeqCst);
-        let last_edit = self.last_withdrawal();
+        let is_complete = list.copy_status().note_unreadable(unreadable);
+        let last_edit = is_complete.map_err(unknown_withdrawals).and(self.last_withdrawal());
         // Only an operator's command needs the receipt, and that says if none comes.
         list.write_receipt(copy).ok();
         (last_edit, list.lacking_in(copy))

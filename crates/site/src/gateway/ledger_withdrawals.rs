@@ -4,6 +4,7 @@
 //! once the site has taken in the ledger's copy, and that copy has every withdrawal that the job obeys.
 //! The coordinator learns when a site's withdrawals change, and not whose they are.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
@@ -46,9 +47,18 @@ pub(super) struct LedgerWithdrawals {
 #[derive(Default)]
 struct State {
     /// The parts that were last decrypted, and their union.
-    opened: Option<(Arc<Vec<SealedWithdrawals>>, Arc<WithdrawalCopy>)>,
+    opened: Option<(Arc<Vec<SealedWithdrawals>>, Arc<OpenedCopy>)>,
     /// The part that has been sent since then.
     sent: Option<SealedWithdrawals>,
+}
+
+/// What a site can read of the ledger's copy.
+#[derive(Default)]
+pub(super) struct OpenedCopy {
+    /// The union of the parts that it can read.
+    pub copy: WithdrawalCopy,
+    /// The digests of the others, such as those under a key that it has lost.
+    pub unreadable: BTreeSet<Digest>,
 }
 
 impl LedgerWithdrawals {
@@ -58,7 +68,8 @@ impl LedgerWithdrawals {
     }
 
     /// Waits until the site and the ledger have the same withdrawals, and returns the number of the
-    /// list's last edit. It declines while the list is unreadable or in doubt, or the ledger is away.
+    /// list's last edit. It declines while the list or the copy is unreadable, an entry is in doubt, or the
+    /// ledger is away.
     pub(super) async fn agree(&self, sender: &AuditedSender) -> Result<u32, DeclineReason> {
         let mut shown = self.shown.subscribe();
         loop {
@@ -155,21 +166,16 @@ fn open(key: &Digest, sealed: &SealedWithdrawals) -> Option<WithdrawalCopy> {
     WithdrawalCopy::from_stored(&postcard::from_bytes::<Vec<u8>>(&text).ok()?).ok()
 }
 
-/// Returns the union of the parts that can be decrypted. The others are from a key that the site has
-/// lost, and nothing can bring them back.
-fn open_all(key: &Digest, parts: &[SealedWithdrawals]) -> WithdrawalCopy {
-    let (mut copy, mut opened) = (WithdrawalCopy::default(), 0);
-    for part in parts.iter().filter_map(|part| open(key, part)) {
-        copy.merge(part);
-        opened += 1;
+fn open_all(key: &Digest, parts: &[SealedWithdrawals]) -> OpenedCopy {
+    let mut opened = OpenedCopy::default();
+    for sealed in parts {
+        if let Some(part) = open(key, sealed) {
+            opened.copy.merge(part);
+        } else {
+            opened.unreadable.insert(Digest::of("cofit sealed withdrawals", sealed));
+        }
     }
-    if opened < parts.len() {
-        tracing::warn!(
-            "the ledger has withdrawals that this site recorded under a key that it has lost; \
-             check that its withdrawal list is complete"
-        );
-    }
-    copy
+    opened
 }
 
 #[cfg(test)]
