@@ -232,6 +232,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [The remains of failed commits were recovered as a damaged entry](failed-commits-recovered.md)
 - [A passing read error was called damage to the ledger](failed-read-called-damage.md)
 - [A passing read error on offsets failed a scan for good](failed-read-of-offsets-ends-scan.md)
+- [One failed step blocks `--stepwise` for every locus](failed-step-blocks-stepwise.md)
 - [Shuffled phase, or an unphased X, is used for imputation](false-phase-unnoticed.md)
 - [A file with a false REF gives an indel's dosages to its mirror](false-ref-exchanges-mirrors.md)
 - [A header in a `.fam` shifts everyone's genotypes](fam-header-shifts-people.md)
@@ -507,6 +508,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A region of a panel can be released twice](second-release-of-region.md)
 - [The null fit missed separation](separation-missed.md)
 - [A scan fails if its separation needs a site covariate's code](separation-needs-coded-covariate.md)
+- [A credible set drops a variant that does not converge](set-drops-unconverged-variant.md)
 - [A site that had settled was said to keep reconnecting](settled-site-called-reconnecting.md)
 - [The comparison of the sexes declined a sound X, and missed halved males](sexes-compared-wrongly.md)
 - [Halved males passed where the sexes were labelled `Man` and `Kvinna`](sexes-in-another-language.md)
@@ -553,6 +555,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A start without `ledger.sqlite` deleted the ledger's log](start-deletes-ledger-log.md)
 - [After a cancel on a full disk, the status did not show it](status-lacks-recorded-cancel.md)
 - [A row's status could show one site's mean of the trait](status-shows-a-sites-mean.md)
+- [`--stepwise` mixes a scan with conditional scans of edited data](stepwise-mixes-edited-data.md)
 - [A damaged store is never repaired once its workers restart](store-never-repaired.md)
 - [A store was taken for that of other files](store-of-other-files.md)
 - [The first fix for stale stores had four gaps](store-source-gaps.md)

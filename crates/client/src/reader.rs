@@ -214,7 +214,10 @@ async fn list_of_another_freeze(
     None
 }
 
-async fn document(source: &mut impl CoordinatorApi, key: String) -> Result<Vec<u8>, Error> {
+pub(crate) async fn document(
+    source: &mut impl CoordinatorApi,
+    key: String,
+) -> Result<Vec<u8>, Error> {
     Ok(ask!(source, Request::Document(key), Document).into_vec())
 }
 

@@ -3,8 +3,35 @@
 
 use cofit_core::{NamedVariant, VariantIndex};
 use cofit_genotypes::VariantList;
-use cofit_protocol::{OnSiteLoss, ScanId, ScanRequest, Selection, near_duplicate};
+use cofit_protocol::{
+    Certified, OnSiteLoss, Plan, ScanId, ScanLabels, ScanRequest, Selection, Signed, SourceInputs,
+    keys, near_duplicate,
+};
 use cofit_report::signals::{Conditioning, Region};
+
+use crate::reader::document;
+use crate::{CoordinatorApi, Error};
+
+/// Returns the request of the complete scan `source`, labelled so that the sites run it and its
+/// conditional scans only on the inputs that it had. Returns `None` if its plan has no pins.
+///
+/// # Errors
+///
+/// Fails if the plan cannot be fetched or verified.
+pub async fn pinned_request(
+    coordinator: &mut impl CoordinatorApi,
+    source: &Signed<ScanRequest>,
+) -> Result<Option<ScanRequest>, Error> {
+    let bytes = document(coordinator, keys::plan(&source.id(), &source.body.sites)).await?;
+    let plan = Certified::<Plan>::from_bytes(&bytes)?.verify_outline(coordinator.charter())?;
+    let pins = plan.pins.map(|pins| pins.inputs()).filter(|pins| !pins.is_empty());
+    Ok(pins.map(|pins| {
+        let chromosomes = source.body.analysis.segments.iter().map(|it| it.chromosome).collect();
+        let inputs = SourceInputs { scan: source.digest(), chromosomes, pins };
+        let labels = ScanLabels { source: Some(inputs), ..ScanLabels::default() };
+        ScanRequest { labels, ..source.body.clone() }
+    }))
+}
 
 /// Returns the name of every conditional scan of a locus, which is counted from one.
 pub fn scan_name(source: &ScanId, locus: usize) -> String {
@@ -19,8 +46,8 @@ pub fn variant_name(list: &VariantList, variant: VariantIndex) -> String {
     }
 }
 
-/// Returns the request that scans `region` with the model of `source`, conditioning on `given` as well.
-/// It still has the labels of `source`.
+/// Returns the request that scans `region` with the model of `source`, which is a [`pinned_request`],
+/// conditioning on `given` as well.
 pub fn conditional_request(
     source: &ScanRequest,
     list: &VariantList,

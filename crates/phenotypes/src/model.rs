@@ -30,6 +30,15 @@ impl ResolvedModel {
         &self.analysis
     }
 
+    /// Returns the model that reads the offsets of `chromosomes`, and otherwise the same columns.
+    pub fn reading_offsets_of(&self, chromosomes: impl Iterator<Item = u8>) -> Self {
+        let segment =
+            |chromosome| cofit_core::Segment { variants: 0..0, chromosome, hemizygous: false };
+        let mut model = self.clone();
+        model.analysis.segments = chromosomes.map(segment).collect();
+        model
+    }
+
     /// Returns whether the regression is linear or logistic.
     pub fn family(&self) -> Family {
         self.family

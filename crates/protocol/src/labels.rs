@@ -4,6 +4,8 @@ use cofit_core::{Digest, Tagged};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
+use crate::SourceInputs;
+
 /// What an analyst and their client note about a scan. A new field takes the next number, and is an
 /// `Option`, so that earlier requests keep their bytes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode)]
@@ -19,6 +21,9 @@ pub struct ScanLabels {
     /// A digest of the command's options that chose the variants and the sites.
     #[n(2)]
     pub selection_options: Option<Digest>,
+    /// The inputs that the sites must still have, or else the scan fails.
+    #[n(3)]
+    pub source: Option<SourceInputs>,
 }
 
 /// The encoding of [`ScanLabels`]. The first two variants have the bytes of the optional name and key

@@ -4,7 +4,7 @@
 //! the kind of regression and an [`InputPin`] for each of its sites. Coordinators and readers
 //! compare those with [`ScanPins`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cofit_core::{Digest, Family, SiteName, SiteSet};
 use minicbor::{Decode, Encode};
@@ -26,6 +26,26 @@ impl InputPin {
     pub fn of(keyed: Digest) -> Self {
         Self(std::array::from_fn(|index| keyed.0[index]))
     }
+}
+
+/// The inputs of an earlier scan, which a scan must share if its rows are to be read beside that one's.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[cbor(map)]
+pub struct SourceInputs {
+    /// The digest of the earlier scan's request.
+    #[n(0)]
+    pub scan: Digest,
+    /// The chromosomes of its segments, whose offsets its pins cover.
+    #[n(1)]
+    pub chromosomes: BTreeSet<u8>,
+    /// Its pins, in site order.
+    #[n(2)]
+    pub pins: Vec<InputPin>,
+}
+
+impl SourceInputs {
+    /// Why a scan fails if some site has other inputs. It does not say which.
+    pub const CHANGED: &str = "a site's data have changed since the scan that this one follows";
 }
 
 /// What a plan fixes about the planes of its first reads, which are made from more people than it
@@ -72,6 +92,11 @@ impl PlanPins {
             derivation: Digest::of("cofit derivation of columns", &derivation),
             ..Self::new(recipe.model.family(), sites, inputs)
         }
+    }
+
+    /// Returns each site's pin, in site order.
+    pub fn inputs(&self) -> Vec<InputPin> {
+        self.inputs.values().copied().collect()
     }
 
     fn has_pins(&self) -> bool {

@@ -115,6 +115,7 @@ impl ScanRequest {
         (self.freeze, &self.analysis, &self.sites, &self.variants, self.dry_run)
             == (other.freeze, &other.analysis, &other.sites, &other.variants, other.dry_run)
             && reduces_after(self) == reduces_after(other)
+            && self.labels.source == other.labels.source
     }
 
     /// Returns whether the analyst agreed to results from exactly these sites.

@@ -43,7 +43,7 @@ pub struct Region {
     has_low_call_rate: bool,
     /// Each scan's estimates of `variants`, or why the search cannot go on from that scan.
     scans: BTreeMap<Conditioning, Result<Vec<Option<Estimate>>, &'static str>>,
-    /// Whether a conditional scan has withheld a row.
+    /// Whether a conditional scan has withheld a row or failed to fit one.
     lacks_rows: bool,
     /// The variant to condition on in place of a lead that is nearly identical to it.
     substitutes: BTreeMap<VariantIndex, VariantIndex>,
@@ -124,7 +124,7 @@ impl Region {
     /// place among those and its number.
     ///
     /// The search stops here if a proxy would take the place of a better variant. That happens if an
-    /// associated variant is withheld, or if a substitute leaves its lead associated.
+    /// associated variant is withheld or does not converge, or if a substitute leaves its lead associated.
     pub fn add_scan<'a>(
         &mut self,
         given: Conditioning,
@@ -137,15 +137,18 @@ impl Region {
         for ((place, &variant), &before) in (0..).zip(&self.variants).zip(unconditioned) {
             let row = row(place, variant);
             // A given variant needs no row. It has none if it separates all of its carriers.
-            let is_withheld = matches!(row, VariantStatus::Published(_, Outcome::Withheld(_)))
-                && !given.contains(&variant);
+            let is_unknown = matches!(
+                row,
+                VariantStatus::Published(_, Outcome::Withheld(_) | Outcome::NoConvergence(_))
+            ) && !given.contains(&variant);
             let is_replaced = self.substitutes.get(&variant).is_some_and(|it| given.contains(it));
-            if is_withheld && is_associated(before) {
-                obstacle = Some("a conditional scan withheld an associated variant");
+            if is_unknown && is_associated(before) {
+                obstacle =
+                    Some("a conditional scan withheld an associated variant or could not fit it");
             } else if is_replaced && is_associated(row.estimate()) {
                 obstacle = Some("a lead is still associated given the variant in its place");
             }
-            self.lacks_rows |= is_withheld;
+            self.lacks_rows |= is_unknown;
             estimates.push(row.estimate());
         }
         self.scans.insert(given, obstacle.map_or(Ok(estimates), Err));
@@ -154,6 +157,11 @@ impl Region {
     /// Notes that the sites refused the scan that conditions on `given`.
     pub fn add_refusal(&mut self, given: Conditioning) {
         self.scans.insert(given, Err("the sites refused a scan"));
+    }
+
+    /// Notes that the scan that conditions on `given` could not be fitted.
+    pub fn add_failure(&mut self, given: Conditioning) {
+        self.scans.insert(given, Err("a conditional scan failed"));
     }
 
     /// Returns the region's signals, in the order in which they were found.
@@ -207,7 +215,7 @@ impl Region {
             (self.is_mhc, "is in the MHC, so it has only its lead"),
             (
                 self.lacks_rows && obstacles.is_empty(),
-                "was searched without some variants, which a conditional scan withheld",
+                "was searched without some variants, which a conditional scan withheld or could not fit",
             ),
             (signals.len() == MAX_SIGNALS, "may have more signals than the ten that are sought"),
             (
@@ -315,6 +323,17 @@ mod tests {
         let mut region = region(&[(90.0, 1.0), (80.0, 1.0), (30.0, 1.0)]);
         region.scans.insert(vec![0], Ok(scan(&[(0.0, 99.0), (60.0, 3.2), (30.0, 3.1)])));
         assert_eq!(region.signals(), Err(vec![vec![0, 2]]));
+    }
+
+    #[test]
+    fn an_associated_variant_that_does_not_converge_stops_the_search() {
+        let mut region = region(&[(90.0, 1.0), (80.0, 1.0)]);
+        let (sites, label) = Default::default();
+        let sites = crate::SiteSetInfo { sites, people: 99, cases: None, label, rows: 2 };
+        let calls = cofit_core::CallStats { samples: 99, alt_frequency: 0.5, info: None };
+        let row = VariantStatus::Published(&sites, Outcome::NoConvergence(calls));
+        region.add_scan(vec![0], |_, _| row);
+        assert_eq!(region.signals(), Ok(vec![Signal { lead: 0, credible_set: Vec::new() }]));
     }
 
     #[test]

@@ -4,7 +4,9 @@
 
 use std::sync::Arc;
 
-use cofit_client::stepwise::{conditional_request, note_refusal, scan_name, variant_name};
+use cofit_client::stepwise::{
+    conditional_request, note_refusal, pinned_request, scan_name, variant_name,
+};
 use cofit_client::{checked_rows, snapshot};
 use cofit_core::VariantIndex;
 use cofit_genotypes::VariantList;
@@ -28,7 +30,9 @@ pub(crate) async fn describe(
 ) -> Result<Value, HttpError> {
     let (name, mut steps) = (Some(scan_name(id, locus)), Vec::new());
     for scan in client.list().await? {
-        if scan.name == name && matches!(scan.state, ScanState::Complete | ScanState::Refused) {
+        let has_ended =
+            matches!(scan.state, ScanState::Complete | ScanState::Refused | ScanState::Failed);
+        if scan.name == name && has_ended {
             steps.push(snapshot(&mut client, &scan.id).await?);
         }
     }
@@ -36,7 +40,8 @@ pub(crate) async fn describe(
         return Ok(Value::Null);
     }
     steps.sort_by_key(|step| step.status.state != ScanState::Complete);
-    let source = snapshot(&mut client, id).await?.request.body;
+    let source = snapshot(&mut client, id).await?.request;
+    let Some(source) = pinned_request(&mut client, &source).await? else { return Ok(Value::Null) };
     let all = Vec::from_iter(span.variants.clone());
     let unconditioned = rows(&mut client, id, list, &all).await?;
     let status = |variant| unconditioned.get(variant - span.variants.start);
@@ -50,12 +55,16 @@ pub(crate) async fn describe(
             let wanted = conditional_request(&source, list, &region, &given);
             let step = steps.iter().find(|step| step.request.body.asks_the_same_as(&wanted));
             let Some(scan) = step.map(|step| &step.status) else { return Ok(Value::Null) };
-            if scan.state == ScanState::Refused {
-                note_refusal(&mut region, given, scan.reason.as_deref().unwrap_or_default());
-                continue;
+            match scan.state {
+                ScanState::Refused => {
+                    note_refusal(&mut region, given, scan.reason.as_deref().unwrap_or_default());
+                }
+                ScanState::Failed => region.add_failure(given),
+                _ => {
+                    let found = rows(&mut client, &scan.id, list, &region.variants).await?;
+                    region.add_scan(given, |place, _| found.get(place));
+                }
             }
-            let found = rows(&mut client, &scan.id, list, &region.variants).await?;
-            region.add_scan(given, |place, _| found.get(place));
         }
     };
     let member = |&(number, pip): &(VariantIndex, f64)| json!({ "number": number, "id": list.get(number).id_or_position(), "pip": pip });

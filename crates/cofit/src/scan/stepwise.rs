@@ -5,12 +5,14 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, bail, ensure};
-use cofit_client::stepwise::{conditional_request, note_refusal, scan_name, variant_name};
+use anyhow::{Context, Result, bail, ensure};
+use cofit_client::stepwise::{
+    conditional_request, note_refusal, pinned_request, scan_name, variant_name,
+};
 use cofit_client::{Analyst, snapshot};
 use cofit_core::{Coding, Digest, Policy};
 use cofit_protocol::analyst::{ScanState, Snapshot};
-use cofit_protocol::{ScanId, ScanLabels, ScanRequest, near_duplicate};
+use cofit_protocol::{ScanId, ScanLabels, ScanRequest, SourceInputs, near_duplicate};
 use cofit_report::Results;
 use cofit_report::signals::{Conditioning, Region, Signal, regions};
 
@@ -43,7 +45,10 @@ pub(super) async fn signals(
     if let Some(obstacle) = obstacle(analyst.charter.rules.policy, &source, results) {
         bail!("--stepwise {obstacle}");
     }
-    let (request, regions) = (source.request.body, regions(results));
+    let request = pinned_request(analyst, &source.request).await?.context(
+        "--stepwise cannot tell whether the sites still have the data of so old a scan; scan again",
+    )?;
+    let regions = regions(results);
     let mut search = Search { id, request, results, regions, notices: BTreeSet::new() };
     loop {
         let (mut found, mut steps) = (Vec::new(), Vec::new());
@@ -125,6 +130,14 @@ impl Search<'_> {
                             .insert(format!("scan {id} of locus {locus} was refused: {reason}"));
                     }
                 }
+                ScanState::Failed if reason.contains(SourceInputs::CHANGED) => bail!(
+                    "--stepwise needs the data of scan {}, and a site's have changed; scan again",
+                    self.id
+                ),
+                ScanState::Failed => {
+                    self.regions[step.region].add_failure(step.given);
+                    self.notices.insert(format!("scan {id} of locus {locus} failed: {reason}"));
+                }
                 state => stopped += &format!("scan {id} of locus {locus} is {state}: {reason}\n"),
             }
         }
@@ -137,14 +150,14 @@ impl Search<'_> {
 
     fn key(&self, step: &Step) -> String {
         let asked = (&self.regions[step.region].variants, &step.given, step.attempt);
-        format!("stepwise-{}/{:.24}", self.id, Digest::of("cofit stepwise scan", &asked))
+        format!("stepwise-{}/{:.24}", self.id, Digest::of("cofit pinned step", &asked))
     }
 
     fn request_for(&self, step: &Step) -> ScanRequest {
         let labels = ScanLabels {
             name: Some(scan_name(self.id, step.region + 1)),
             request_key: Some(self.key(step)),
-            selection_options: None,
+            ..self.request.labels.clone()
         };
         let (list, region) = (&self.results.list, &self.regions[step.region]);
         ScanRequest { labels, ..conditional_request(&self.request, list, region, &step.given) }
@@ -168,7 +181,8 @@ impl Search<'_> {
         let people = |results: &Results| results.full_site_set().map(|it| (it.people, it.cases));
         if people(&rows) != people(self.results) {
             self.notices.insert(format!(
-                "locus {} was conditioned in other people than scan {} analysed",
+                "locus {} was conditioned in other people than scan {} analysed, without those whose \
+                 case status its leads predict exactly",
                 step.region + 1,
                 self.id
             ));

@@ -320,8 +320,8 @@ async fn requests_on(
         dry_run: args.dry_run,
         labels: ScanLabels {
             name: args.name.clone(),
-            request_key: None,
             selection_options: Some(options),
+            ..ScanLabels::default()
         },
     };
     args.phenotypes()?.into_iter().map(|name| analysis_of(name).map(request)).collect()

@@ -5,10 +5,10 @@
 
 use std::sync::Arc;
 
-use cofit_core::{Columns, Family, SiteSet};
+use cofit_core::{Columns, Digest, Family, SiteSet};
 use cofit_disclosure::checks::ColumnSource;
 use cofit_protocol::history::Recipe;
-use cofit_protocol::{Admitted, Certified, InputPin, Plan, Verdict};
+use cofit_protocol::{Admitted, Certified, InputPin, Plan, SourceInputs, Verdict};
 
 use super::admitted_columns::MAX_EARLIER_WITHDRAWALS;
 use super::columns::SiteData;
@@ -138,7 +138,7 @@ fn check_plan(
 ) -> Result<InputPin, DeclineReason> {
     let analysed_if_pinned = |left_out: &[bool]| -> Result<_, String> {
         let inputs = data.complete_cases(&admitted.recipe, left_out)?;
-        let pin = input_pin(site, scan, data, &admitted.recipe, &inputs)?;
+        let pin = input_pin(site, scan.digest, data, &admitted.recipe, &inputs)?;
         Ok((admitted.inputs.get(index) == Some(&pin)).then_some((pin, inputs.analysed)))
     };
     match analysed_if_pinned(data.withdrawn()) {
@@ -156,17 +156,33 @@ fn check_plan(
     Err(if_changed.into())
 }
 
+/// Returns whether `data` give `recipe` the inputs that this one of `sites` had in the `source` scan.
+pub(super) fn has_inputs_of(
+    source: &SourceInputs,
+    site: &GatewayState,
+    sites: &SiteSet,
+    data: &SiteData,
+    recipe: &Recipe,
+) -> bool {
+    let model = recipe.model.reading_offsets_of(source.chromosomes.iter().copied());
+    let recipe = Recipe { model, ..recipe.clone() };
+    let inputs = data.complete_cases(&recipe, data.withdrawn());
+    let present = inputs.and_then(|inputs| input_pin(site, source.scan, data, &recipe, &inputs));
+    let earlier = sites.index_of(&site.name).and_then(|index| source.pins.get(index));
+    present.is_ok_and(|pin| earlier == Some(&pin))
+}
+
 /// Returns the pin of `inputs`, which are the [`SiteData::complete_cases`] of `recipe`. It is specific
 /// to the scan, so that nobody else learns whether the data changed between two scans.
 pub(super) fn input_pin(
     site: &GatewayState,
-    scan: &VerifiedScan,
+    scan: Digest,
     data: &SiteData,
     recipe: &Recipe,
     inputs: &Columns,
 ) -> Result<InputPin, String> {
     let digest =
         cofit_phenotypes::input_digest(&data.inputs.table, data.people(), &recipe.model, inputs);
-    let unkeyed = [scan.digest.0, digest.map_err(|e| e.to_string())?.0].concat();
+    let unkeyed = [scan.0, digest.map_err(|e| e.to_string())?.0].concat();
     Ok(InputPin::of(site.identity().keyed_digest("cofit input pin", &unkeyed)))
 }

@@ -9,7 +9,7 @@ use cofit_core::sum::SharedSum;
 use cofit_core::{Analysis, Columns, Digest, SecureSum, SiteSet, in_lockstep, side_by_side};
 use cofit_disclosure::checks::{ColumnSource, fingerprint};
 use cofit_protocol::history::{CheckedScan, Decision, HistoryUpdate, Ruling};
-use cofit_protocol::{Admitted, Certified, InputPin, Plan, SeparatedFit, Verdict};
+use cofit_protocol::{Admitted, Certified, InputPin, Plan, SeparatedFit, SourceInputs, Verdict};
 use cofit_regression::{
     DosageCounts, NullFitError, NullModel, dosage_if_no_carriers, first_with_few_suppliers,
     fit_null, fit_null_if_shared, mean_if_enough_carriers, supplier_sets,
@@ -17,7 +17,7 @@ use cofit_regression::{
 
 use super::absent_sites::{self, first_withheld_conditioning};
 use super::columns::SiteData;
-use super::earlier_plans::{EarlierPlans, INPUTS_CHANGED, input_pin};
+use super::earlier_plans::{EarlierPlans, INPUTS_CHANGED, has_inputs_of, input_pin};
 use super::recipe::{self, ColumnPermission, Rejection};
 use super::site_job::{SiteJob, has_columns_from};
 use super::{DeclineReason, GatewayState, VerifiedScan, frozen_genotypes, gather, notices, planes};
@@ -159,7 +159,7 @@ async fn fit(
     // Offsets are read from their file each time, so the pin is taken from the same reading.
     let read = |recipe: &_| -> Result<_, String> {
         let inputs = data.complete_cases(recipe, data.withdrawn())?;
-        let pin = input_pin(site, scan, data, recipe, &inputs)?;
+        let pin = input_pin(site, scan.digest, data, recipe, &inputs)?;
         Ok((data.without_separated(recipe, inputs)?, pin))
     };
     let mut columns = read(&checked.recipe);
@@ -193,6 +193,13 @@ async fn fit(
         let problem = problems.iter().find(|text| !text.is_empty());
         let problem = problem.map(|text| String::from_utf8_lossy(text).into());
         return Ok(problem.map_or(Verdict::Outdated, Verdict::Failed));
+    }
+    if let Some(source) = &scan.request.labels.source {
+        let compare = async { has_inputs_of(source, site, sites, data, &checked.recipe) };
+        let has_changed = !poll_with_permit(&site.planning_permits, compare).await;
+        if sum.sum_i64(vec![has_changed.into()]).await != [0] {
+            return Ok(Verdict::Failed(SourceInputs::CHANGED.into()));
+        }
     }
     let known_separations = checked.recipe.separations.len();
     loop {
