@@ -240,6 +240,8 @@ pub struct Loaded<T> {
     /// The settings as the file gives them, with their paths unresolved.
     pub settings: T,
     directory: PathBuf,
+    /// The file, and its text when it was read.
+    source: (PathBuf, String),
 }
 
 impl<T: DeserializeOwned> Loaded<T> {
@@ -252,7 +254,11 @@ impl<T: DeserializeOwned> Loaded<T> {
         let context = || format!("cannot read {}", path.display());
         let text = std::fs::read_to_string(path).with_context(context)?;
         let settings = parse_settings(&text).map_err(anyhow::Error::msg).with_context(context)?;
-        Ok(Self { settings, directory: path.parent().unwrap_or(Path::new("")).to_owned() })
+        Ok(Self {
+            settings,
+            directory: path.parent().unwrap_or(Path::new("")).to_owned(),
+            source: (path.into(), text),
+        })
     }
 }
 
@@ -289,6 +295,20 @@ impl<T> Loaded<T> {
         Ok(Arc::new(read_charter(&self.path(charter))?))
     }
 
+    /// Returns a test of whether the file now describes another store than when it was read. A file that
+    /// cannot be read describes none.
+    pub(crate) fn has_new_store_settings(&self) -> Box<dyn Fn() -> bool + Send + Sync> {
+        let of_store = |text: &str| {
+            let mut table: toml::Table = parse_toml(text).ok()?;
+            Some(["genotypes", "imputation", "store"].map(|name| table.remove(name)))
+        };
+        let (path, earlier) = (self.source.0.clone(), of_store(&self.source.1));
+        Box::new(move || {
+            let now = std::fs::read_to_string(&path).ok().and_then(|text| of_store(&text));
+            now.is_some() && now != earlier
+        })
+    }
+
     fn importer(
         &self,
         genotypes: Option<&GenotypesConfig>,
@@ -309,6 +329,7 @@ impl<T> Loaded<T> {
                     exclude.as_ref().map(|file| self.path(file)),
                     exclude_palindromic.unwrap_or(false),
                 );
+        let importer = importer.outdated_when(self.has_new_store_settings());
         Ok(Some(Arc::new(importer.with_threads(threads.map(usize::from)))))
     }
 }
@@ -321,6 +342,16 @@ impl Loaded<GatewayConfig> {
     /// Fails if the index in `shard` is not below its count.
     pub fn store_importer(&self) -> Result<Option<Arc<StoreImporter>>> {
         self.importer(self.settings.genotypes.as_ref(), self.store(), self.settings.threads)
+    }
+
+    /// Returns an importer of the array in `imputation`, which can compare the store with it. It imputes
+    /// once it has been [given a scheduler](StoreImporter::imputing).
+    pub(crate) fn array_importer(&self, imputation: &ImputationConfig) -> StoreImporter {
+        let (array, variants) = (self.path(&imputation.file), self.path(&imputation.variants));
+        StoreImporter::new(vec![array], variants, self.store(), Shard::WHOLE)
+            .excluding(imputation.exclude.as_ref().map(|file| self.path(file)), false)
+            .declaring(&imputation.declarations().relative_to(&self.directory))
+            .outdated_when(self.has_new_store_settings())
     }
 
     /// Returns the directory of the genotype store.

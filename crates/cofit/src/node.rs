@@ -229,11 +229,7 @@ async fn start_imputing(
     );
     let workers = is_worker(&config.settings);
     tokio::spawn(scheduler.clone().run(listen(&imputation.address, for_workers, workers).await?));
-    let (array, variants) = (config.path(&imputation.file), config.path(&imputation.variants));
-    let exclude = imputation.exclude.as_ref().map(|file| config.path(file));
-    let importer = StoreImporter::imputing(array, variants, config.store(), scheduler);
-    let declared = imputation.declarations().relative_to(&config.path(""));
-    Ok(Arc::new(importer.excluding(exclude, false).declaring(&declared)))
+    Ok(Arc::new(config.array_importer(imputation).imputing(scheduler)))
 }
 
 /// Runs one of a site's workers until the process is killed, or has been idle for as long as it may.

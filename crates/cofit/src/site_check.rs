@@ -127,7 +127,8 @@ impl Findings {
         } = importer.check()?;
         let draft = |path: &PathBuf| {
             let own = expand_pattern(&config.path(path));
-            let files = importer.files().iter().zip(&evidence).filter(|it| own.contains(it.0));
+            let files = importer.files();
+            let files = files.iter().zip(&evidence).filter(|it| own.contains(it.0));
             Draft {
                 path: path.clone(),
                 lines: draft_declarations(&Vec::from_iter(files.map(|it| it.1))),

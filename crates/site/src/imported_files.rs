@@ -1,26 +1,64 @@
-//! Remembers which files a store was imported from, so that a pattern which matches fewer of them
-//! does not replace the store with a part of it.
+//! Remembers which genotype files a store was imported from, so that a store is never replaced
+//! unasked while it is the only copy of one of them.
 
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf, absolute};
 
 use cofit_core::durable;
-use cofit_genotypes::{Store, matches_pattern};
+use cofit_genotypes::matches_pattern;
+
+use crate::store_source::naming;
+
+/// A genotype file as it was at the last import.
+pub(crate) struct ImportedFile {
+    pub path: PathBuf,
+    size_and_date: (u64, i64),
+}
+
+impl ImportedFile {
+    /// Returns whether `file` has this one's name, size and date.
+    pub(crate) fn looks_like(&self, file: &Path) -> bool {
+        file.file_name() == self.path.file_name()
+            && size_and_date(file).is_ok_and(|now| now == self.size_and_date)
+    }
+}
 
 /// Returns the path of the record, which has the size, date and path of one file on each line.
 pub(crate) fn path(store: &Path) -> PathBuf {
     store.join("imported-files")
 }
 
-fn line(file: &Path) -> io::Result<String> {
-    let metadata = file.metadata()?;
-    Ok(format!("{}\t{}\t{}", metadata.len(), metadata.mtime(), absolute(file)?.display()))
+fn size_and_date(file: &Path) -> io::Result<(u64, i64)> {
+    file.metadata().map(|metadata| (metadata.len(), metadata.mtime()))
 }
 
+/// Records `files`, unless the record has them already.
 pub(crate) fn write(store: &Path, files: &[PathBuf]) -> io::Result<()> {
-    let lines = files.iter().map(|file| Ok(line(file)? + "\n"));
-    durable::write(&path(store), lines.collect::<io::Result<String>>()?.as_bytes())
+    let line = |file: &PathBuf| {
+        let (size, date) = size_and_date(file)?;
+        Ok(format!("{size}\t{date}\t{}\n", absolute(file)?.display()))
+    };
+    let text = files.iter().map(line).collect::<io::Result<String>>()?;
+    if std::fs::read(path(store)).is_ok_and(|earlier| earlier == text.as_bytes()) {
+        return Ok(());
+    }
+    durable::write(&path(store), text.as_bytes())
+}
+
+/// Reads the record, which is empty if it does not exist.
+pub(crate) fn read(store: &Path) -> io::Result<Vec<ImportedFile>> {
+    use io::ErrorKind::{NotADirectory, NotFound};
+    let bytes = match std::fs::read(path(store)) {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Vec::new(),
+        bytes => bytes.map_err(naming(&path(store)))?,
+    };
+    let parse = |line: &str| {
+        let mut fields = line.splitn(3, '\t');
+        let size_and_date = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
+        Some(ImportedFile { size_and_date, path: fields.next()?.into() })
+    };
+    Ok(String::from_utf8_lossy(&bytes).lines().filter_map(parse).collect())
 }
 
 /// Returns one spelling for a path, without links or `..` in those of its folders that exist.
@@ -41,82 +79,37 @@ pub(crate) fn is_match(pattern: &Path, file: &Path) -> bool {
         || matches(&resolved(pattern), &resolved(file))
 }
 
-/// Returns the files of the last import, if `found` differs from them only by lacking some that
-/// `patterns` would match. A new file, or one of another size, is taken for a new delivery of the
-/// genotypes. Another date is not, since a copy of the same bytes has one.
-pub(crate) fn with_absent(
-    store: &Path,
-    patterns: &[PathBuf],
-    found: &[PathBuf],
-) -> Option<Vec<PathBuf>> {
-    let record = std::fs::read_to_string(path(store)).ok()?;
-    let earlier = record.lines().map(|line| {
-        let mut fields = line.splitn(3, '\t');
-        Some((fields.next()?.parse::<u64>().ok()?, PathBuf::from(fields.nth(1)?)))
-    });
-    let earlier = earlier.collect::<Option<Vec<_>>>()?;
-    let present = found.iter().map(|file| Some((file.metadata().ok()?.len(), resolved(file))));
-    let present = present.collect::<Option<Vec<_>>>()?;
-    let is_absent_match =
-        |file: &Path| !file.exists() && patterns.iter().any(|it| is_match(it, file));
-    let others = earlier.iter().filter(|(size, file)| !present.contains(&(*size, resolved(file))));
-    let others = Vec::from_iter(others.map(|(_, file)| file));
-    let is_part = !others.is_empty()
-        && others.iter().all(|file| is_absent_match(file))
-        && others.len() + present.len() == earlier.len();
-    (is_part && Store::open(store).is_ok())
-        .then(|| earlier.into_iter().map(|file| file.1).collect())
+/// Returns the number of a pattern's parts from its first wildcard on.
+pub(crate) fn wildcard_depth(pattern: &Path) -> usize {
+    pattern.iter().skip_while(|part| !part.to_string_lossy().contains(['*', '?', '['])).count()
 }
 
-#[cfg(test)]
-mod tests {
-    use cofit_genotypes::Shard;
+/// Returns the end of `path` that tells the files of `pattern` apart, and that a move keeps.
+fn tail(path: &Path, pattern: &Path) -> PathBuf {
+    let folders = path.iter().count().saturating_sub(wildcard_depth(pattern).max(1));
+    path.iter().skip(folders).collect()
+}
 
-    use super::*;
-    use crate::StoreImporter;
+/// Returns whether `pattern` would name `file`, if their folder had not moved.
+pub(crate) fn would_match(pattern: &Path, file: &Path) -> bool {
+    is_match(&tail(pattern, pattern), &tail(file, pattern))
+}
 
-    #[test]
-    fn a_store_is_kept_while_one_file_of_its_pattern_is_away() {
-        let folder = tempfile::tempdir().unwrap();
-        let at = |name: &str| folder.path().join(name);
-        let write_vcf = |name: &str, chromosome: u32| {
-            let header =
-                "##fileformat=VCFv4.2\n#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\tFORMAT";
-            let text = format!("{header}\tp\n{chromosome}\t5\t.\tA\tC\t.\t.\t.\tGT\t0/1\n");
-            std::fs::write(at(name), text).unwrap();
-        };
-        let importer = |name| {
-            StoreImporter::matching(
-                &[(at(name), Default::default())],
-                at("list"),
-                at("store"),
-                Shard::WHOLE,
-            )
-        };
-        let imports = |name| importer(name).import_if_stale().unwrap().is_some();
-        std::fs::write(at("list"), "1 5 v A C\n2 5 w A C\n").unwrap();
-        write_vcf("chr1.vcf", 1);
-        write_vcf("chr2.vcf", 2);
-        assert!(imports("chr*.vcf"));
-
-        std::fs::rename(at("chr1.vcf"), at("away")).unwrap();
-        assert!(!imports("chr*.vcf"));
-        // Neither another spelling of the folder nor another date of a file changes that.
-        std::os::unix::fs::symlink(folder.path(), at("link")).unwrap();
-        let touched = std::fs::File::options().write(true).open(at("chr2.vcf")).unwrap();
-        touched.set_modified(std::time::UNIX_EPOCH).unwrap();
-        for pattern in ["store/../chr*.vcf", "link/chr*.vcf", "chr*.vcf"] {
-            assert!(!imports(pattern), "{pattern}");
+/// Returns those of the `earlier` files that are gone, and whose place none of the `found` has taken.
+/// Each of those comes with the pattern that found it.
+pub(crate) fn absent(earlier: &[ImportedFile], found: &[(&PathBuf, PathBuf)]) -> Vec<PathBuf> {
+    let is_new = |file: &Path| !earlier.iter().any(|it| resolved(&it.path) == resolved(file));
+    let mut gone =
+        Vec::from_iter(earlier.iter().map(|it| it.path.clone()).filter(|it| !it.exists()));
+    gone.sort();
+    gone.dedup();
+    let mut successors = Vec::new();
+    for (pattern, file) in found.iter().filter(|(_, file)| file.exists()) {
+        let place = gone.iter().position(|old| tail(old, pattern) == tail(file, pattern));
+        if let Some(place) = place.filter(|_| !successors.contains(&file) && is_new(file)) {
+            gone.remove(place);
+            successors.push(file);
         }
-        let error = importer("chr*.vcf").import_on_request().err().unwrap().to_string();
-        assert!(error.contains("chr1.vcf") && error.contains("imported-files"), "{error}");
-        // Settings that leave the file out, and a new delivery, are obeyed.
-        assert!(!importer("chr2.vcf").is_current());
-        write_vcf("chr1-new.vcf", 1);
-        assert!(!importer("chr*.vcf").is_current());
-
-        std::fs::remove_file(at("chr1-new.vcf")).unwrap();
-        std::fs::remove_file(path(&at("store"))).unwrap();
-        assert!(imports("chr*.vcf"));
     }
+    gone
 }

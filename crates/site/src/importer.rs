@@ -2,39 +2,40 @@
 //! damaged.
 
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
-use cofit_core::durable::is_disk_fault;
 use cofit_core::{Digest, SiteWarning};
 use cofit_genotypes::{
     Chunk, ChunkRequest, Declarations, Exclusions, Import, ImportCheck, ImportError, ImportReport,
-    Inventory, Shard, Store, VariantList, expand_pattern, other_model_warning, with_sidecar_files,
+    Inventory, Shard, Store, StoreError, VariantList, other_model_warning,
 };
 
-use crate::imported_files;
+use crate::blocking::run_blocking;
 use crate::imputation::{ImputationScheduler, SiteArray};
-use crate::store_source::{self, StoreSource};
+use crate::store_inputs::{StoreInputs, StoreSettings};
+use crate::store_source::StoreSource;
+use crate::{StoreIdentity, StoreState, imported_files};
 
+/// How often a node looks for the files with which an earlier release's store is to be compared. The
+/// value is a choice.
+const FILES_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// How often an import starts when its files keep changing. The value is a choice.
 const MAX_IMPORT_ATTEMPTS: usize = 3;
 
 /// Keeps a store consistent with the files that it was imported from.
 ///
-/// The store is only a copy of those files, so a node whose disk is empty, old or damaged recovers
-/// without an operator. The methods block, so async code must call them on a blocking thread.
+/// A node whose disk is empty, old or damaged recovers from those files without an operator. A store
+/// that opens is replaced only at a node's start or at an operator's request, and while a file of its
+/// import is absent, only on request. The methods block, so async code must call them on a blocking
+/// thread.
 pub struct StoreImporter {
-    files: Vec<PathBuf>,
-    /// The declarations for each of `files`. It is empty if there are none.
-    declarations: Vec<Declarations>,
-    /// Whether `files` has one that a pattern matched at the last import, and does not now.
-    has_absent_match: bool,
-    variant_list: PathBuf,
-    store: PathBuf,
-    /// The file that names the variants to leave out, if there is one.
-    exclude: Option<PathBuf>,
-    /// Whether to leave out all A/T and C/G SNPs.
-    exclude_palindromic: bool,
-    shard: Shard,
+    settings: StoreSettings,
+    /// Says whether the node's settings file no longer has `settings`.
+    has_old_settings: Box<dyn Fn() -> bool + Send + Sync>,
+    /// Whether an earlier release's store could not be compared with its files, as one was absent.
+    awaits_files: AtomicBool,
     threads: usize,
     /// If this is set, `files` is one file of array genotypes, from which the workers impute the
     /// store.
@@ -56,48 +57,49 @@ impl StoreImporter {
     /// Creates an importer that reads the variants of `variant_list` from `files`, and keeps the
     /// chunks of `shard` in the directory `store`. It does not touch the disk yet.
     pub fn new(files: Vec<PathBuf>, variant_list: PathBuf, store: PathBuf, shard: Shard) -> Self {
-        let threads = std::thread::available_parallelism().map_or(1, usize::from);
-        let import_lock = Mutex::new(());
-        Self {
-            files,
-            declarations: Vec::new(),
-            has_absent_match: false,
-            variant_list,
-            store,
-            exclude: None,
-            exclude_palindromic: false,
-            shard,
-            threads,
-            imputing: None,
-            import_lock,
-        }
+        let patterns = Vec::from_iter(files.into_iter().map(|file| (file, Default::default())));
+        Self::matching(&patterns, variant_list, store, shard)
     }
 
-    /// Creates an importer of the files that `patterns` match, each with its declarations. If some
-    /// that the store was imported from have only gone away, they count as missing, as they would if they were named one by one.
+    /// Creates an importer of the files that `patterns` match, each with its declarations. The patterns
+    /// are expanded again at every use.
     pub fn matching(
         patterns: &[(PathBuf, Declarations)],
         variant_list: PathBuf,
         store: PathBuf,
         shard: Shard,
     ) -> Self {
-        let paths = Vec::from_iter(patterns.iter().map(|(path, _)| path.clone()));
-        let found = Vec::from_iter(paths.iter().flat_map(|pattern| expand_pattern(pattern)));
-        let earlier = imported_files::with_absent(&store, &paths, &found);
-        let has_absent_match = earlier.is_some();
-        let files = earlier.unwrap_or(found);
-        let declared = |file: &PathBuf| {
-            let own =
-                patterns.iter().filter(|(pattern, _)| imported_files::is_match(pattern, file));
-            own.fold(Declarations::default(), |earlier, (_, later)| later.clone().or(&earlier))
-        };
-        let declarations = files.iter().map(declared).collect();
-        Self { has_absent_match, declarations, ..Self::new(files, variant_list, store, shard) }
+        let (patterns, exclude, exclude_palindromic) = (patterns.to_vec(), None, false);
+        Self {
+            settings: StoreSettings {
+                patterns,
+                variant_list,
+                store,
+                exclude,
+                exclude_palindromic,
+                shard,
+            },
+            has_old_settings: Box::new(|| false),
+            awaits_files: AtomicBool::new(false),
+            threads: std::thread::available_parallelism().map_or(1, usize::from),
+            imputing: None,
+            import_lock: Mutex::new(()),
+        }
     }
 
     /// Applies these declarations to all the files.
-    pub fn declaring(self, declarations: &Declarations) -> Self {
-        Self { declarations: vec![declarations.clone(); self.files.len()], ..self }
+    pub fn declaring(mut self, declarations: &Declarations) -> Self {
+        self.settings.patterns.iter_mut().for_each(|entry| entry.1 = declarations.clone());
+        self
+    }
+
+    /// Makes the site decline freezes while `has_old_settings` says that the node's settings file
+    /// describes another store than this importer's.
+    pub fn outdated_when(
+        self,
+        has_old_settings: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> Self {
+        Self { has_old_settings: Box::new(has_old_settings), ..self }
     }
 
     /// Sets the number of threads for an import. The default, which `None` leaves in place, is
@@ -108,32 +110,23 @@ impl StoreImporter {
 
     /// Leaves out the variants that the file `exclude` names, and perhaps all A/T and C/G SNPs.
     pub fn excluding(self, exclude: Option<PathBuf>, exclude_palindromic: bool) -> Self {
-        Self { exclude, exclude_palindromic, ..self }
+        Self { settings: StoreSettings { exclude, exclude_palindromic, ..self.settings }, ..self }
     }
 
-    /// Returns the genotype files.
-    pub fn files(&self) -> &[PathBuf] {
-        &self.files
+    /// Returns the genotype files that the settings name now.
+    pub fn files(&self) -> Vec<PathBuf> {
+        self.settings.find_files().into_iter().map(|(_, file)| file).collect()
     }
 
-    /// Creates an importer that has `scheduler`'s workers impute the whole store from the phased
-    /// genotypes in the file `array`.
-    pub fn imputing(
-        array: PathBuf,
-        variant_list: PathBuf,
-        store: PathBuf,
-        scheduler: Arc<ImputationScheduler>,
-    ) -> Self {
-        Self {
-            imputing: Some(scheduler),
-            ..Self::new(vec![array], variant_list, store, Shard::WHOLE)
-        }
+    /// Has `scheduler`'s workers impute the store. The importer's one file must be a phased array.
+    pub fn imputing(self, scheduler: Arc<ImputationScheduler>) -> Self {
+        Self { imputing: Some(scheduler), ..self }
     }
 
-    /// Imports the input files, unless the store [is current](Self::is_current). A current store of
-    /// an earlier release is compared with them instead, or imputed again.
+    /// Does what a node does when it starts: imports the files if the [`Self::state`] is lost or stale.
+    /// A current store of an earlier release is compared with them instead, or imputed again.
     ///
-    /// Returns the import's report, or `None` if the store was current or has been imputed.
+    /// Returns the import's report, or `None` if the store was kept or has been imputed.
     ///
     /// # Errors
     ///
@@ -145,42 +138,75 @@ impl StoreImporter {
     /// Panics if an earlier import panicked. An imputing importer also panics unless it is called
     /// on a blocking thread of a Tokio runtime.
     pub fn import_if_stale(&self) -> Result<Option<ImportReport>, ImporterError> {
-        let _guard = self.import_lock.lock().expect("no import panicked");
-        let inodes = store_source::inodes(self.inputs());
-        if !self.is_current() {
-            return self.import_now();
-        } else if let Some(path) = self.missing_input() {
-            self.check_exclusions()?;
-            let (path, remedy) = (path.display(), self.remedy());
-            tracing::warn!("{path} does not exist, so the store keeps the last import; {remedy}");
-        } else if let Some(source) =
-            self.inventory().and_then(|held| StoreSource::read(&self.store, &held))
-            && source.inodes != inodes
-        {
-            // This saves reading the files again next time.
-            StoreSource { inodes, ..source }.write(&self.store).ok();
-            // The files may have moved.
-            imported_files::write(&self.store, &self.files).ok();
+        let (_guard, inputs) = (self.lock(), self.inputs()?);
+        match self.compare(&inputs, true)? {
+            StoreState::Lost | StoreState::Stale => return self.import_unasked(&inputs),
+            StoreState::Irreplaceable(cause) => {
+                tracing::warn!(
+                    "the store keeps the last import, and the site declines freezes: {cause}"
+                );
+            }
+            StoreState::Current => match inputs.describe_missing() {
+                Some(cause) => tracing::warn!("the store keeps the last import, since {cause}"),
+                // The files may have moved.
+                None => drop(imported_files::write(&self.settings.store, &inputs.files)),
+            },
         }
-        // The node starts all the same, since it also serves the ledger.
-        if self.inventory().is_some_and(|held| held.is_unchecked())
-            && let Err(error) = self.confirm()
-        {
-            tracing::warn!(
-                "the site declines scans, as an earlier release made its store: {error}"
-            );
-        }
+        self.check_exclusions()?;
+        self.confirm(&inputs);
         Ok(None)
     }
 
-    /// Finds out what scans may read of an earlier release's store. The caller holds `import_lock`.
-    fn confirm(&self) -> Result<(), ImporterError> {
-        if self.imputing.is_some() {
-            return self.import_now().map(drop);
+    /// Imports the files if the store is lost, and returns whether it was. A running node leaves any
+    /// other store alone, since scans run on it although its files may have changed.
+    pub(crate) fn import_if_lost(&self) -> Result<bool, ImporterError> {
+        let _guard = self.lock();
+        let is_lost = self.open()?.is_none();
+        is_lost.then(|| self.import_unasked(&self.inputs()?)).transpose()?;
+        Ok(is_lost)
+    }
+
+    fn import_unasked(&self, inputs: &StoreInputs) -> Result<Option<ImportReport>, ImporterError> {
+        match inputs.describe_missing().filter(|_| inputs.missing_named().is_none()) {
+            Some(cause) => Err(failed(format!("nothing was imported, since {cause}"))),
+            // The import itself reports a missing file that the settings name.
+            None => self.import_now(inputs),
         }
-        tracing::info!(store = %self.store.display(), "comparing the store with its files");
-        let list = self.list()?;
-        self.import(&list, &self.exclusions(&list)?).confirm().map_err(failed)
+    }
+
+    /// Finds out what scans may read of an earlier release's store, and returns whether it has done so.
+    /// The node runs even if that fails, since it also serves the ledger. The caller holds the lock.
+    fn confirm(&self, inputs: &StoreInputs) -> bool {
+        let is_unchecked = self.inventory().is_some_and(|held| held.is_unchecked());
+        self.awaits_files.store(is_unchecked && inputs.missing().is_some(), Relaxed);
+        let confirm = || match inputs.describe_missing() {
+            Some(cause) => Err(failed(cause)),
+            None if self.imputing.is_some() => self.import_now(inputs).map(drop),
+            None => {
+                let store = self.settings.store.display();
+                tracing::info!(%store, "comparing the store with its files");
+                self.with_import(inputs, |import| import.confirm())
+            }
+        };
+        let problem = "the site declines scans, as an earlier release made its store";
+        is_unchecked && confirm().inspect_err(|error| tracing::warn!("{problem}: {error}")).is_ok()
+    }
+
+    /// Returns once files that were absent at the node's start are back, and an earlier release's store
+    /// has been compared with them. Otherwise it never returns. It does not block.
+    pub(crate) async fn confirm_when_files_return(self: Arc<Self>) {
+        while self.awaits_files.load(Relaxed) {
+            tokio::time::sleep(FILES_CHECK_INTERVAL).await;
+            let importer = self.clone();
+            let confirm = move || {
+                let (_guard, inputs) = (importer.lock(), importer.inputs());
+                inputs.is_ok_and(|inputs| inputs.missing().is_none() && importer.confirm(&inputs))
+            };
+            if run_blocking(confirm).await {
+                return;
+            }
+        }
+        std::future::pending().await
     }
 
     /// Imports at an operator's request. Unlike [`Self::import_if_stale`], it fails if an input is
@@ -194,12 +220,18 @@ impl StoreImporter {
     ///
     /// Panics in the same cases as [`Self::import_if_stale`].
     pub fn import_on_request(&self) -> Result<Option<ImportReport>, ImporterError> {
-        let _guard = self.import_lock.lock().expect("no import panicked");
-        if let Some(path) = self.missing_input() {
+        let (_guard, inputs) = (self.lock(), self.inputs()?);
+        if let Some((path, remedy)) = inputs.missing_and_wanted() {
             let problem = "does not exist, so nothing was imported";
-            return Err(ImporterError(format!("{}: {problem}; {}", path.display(), self.remedy())));
+            return Err(ImporterError(format!("{}: {problem}; {remedy}", path.display())));
+        } else if self.is_outdated()
+            || inputs.missing().is_some()
+            || self.compare(&inputs, true)? != StoreState::Current
+        {
+            return self.import_now(&inputs);
         }
-        if self.is_outdated() || !self.is_current() { self.import_now() } else { Ok(None) }
+        imported_files::write(&self.settings.store, &inputs.files).map_err(failed)?;
+        Ok(None)
     }
 
     /// Runs the import's tests without changing the store: see [`Import::check`].
@@ -208,8 +240,7 @@ impl StoreImporter {
     ///
     /// Fails if an input cannot be read or parsed.
     pub fn check(&self) -> Result<ImportCheck, ImporterError> {
-        let list = self.list()?;
-        self.import(&list, &self.exclusions(&list)?).check().map_err(failed)
+        self.with_import(&self.inputs()?, |import| import.check())
     }
 
     /// Compares the store with a new reading of its files: see [`Import::differing_chromosomes`].
@@ -218,15 +249,12 @@ impl StoreImporter {
     ///
     /// Fails if the store does not open, or if an import would stop.
     pub fn differing_chromosomes(&self) -> Result<(Vec<String>, Vec<SiteWarning>), ImporterError> {
-        let list = self.list()?;
-        self.import(&list, &self.exclusions(&list)?).differing_chromosomes().map_err(failed)
+        self.with_import(&self.inputs()?, |import| import.differing_chromosomes())
     }
 
     /// Returns an input file that does not exist, if there is one. A fault of its disk does not count.
     pub fn missing_input(&self) -> Option<PathBuf> {
-        // Sidecar files are found, not named. One that is absent was only supposed during a fault.
-        let mut named = self.files.iter().chain(self.other_inputs());
-        named.find(|path| !path.try_exists().unwrap_or_else(|e| is_disk_fault(&e))).cloned()
+        self.inputs().ok()?.missing().cloned()
     }
 
     /// Checks that a store which is kept because an input is missing has no excluded variant.
@@ -235,9 +263,10 @@ impl StoreImporter {
     ///
     /// Fails if it has one, since only an import can leave it out, or if the exclusions cannot be read.
     pub fn check_exclusions(&self) -> Result<(), ImporterError> {
-        let file = self.exclude.as_deref().filter(|file| file.exists());
-        let missing = self.missing_input().filter(|_| file.is_some() || self.exclude_palindromic);
-        let Some((missing, store)) = missing.zip(Store::open(&self.store).ok()) else {
+        let StoreSettings { ref exclude, exclude_palindromic, ref store, .. } = self.settings;
+        let file = exclude.as_deref().filter(|file| file.exists());
+        let missing = self.missing_input().filter(|_| file.is_some() || exclude_palindromic);
+        let Some((missing, store)) = missing.zip(Store::open(store).ok()) else {
             return Ok(());
         };
         let held = store.inventory();
@@ -246,7 +275,7 @@ impl StoreImporter {
             return Ok(());
         };
         let exclusions =
-            Exclusions::read(file, self.exclude_palindromic).map_err(failed)?.for_list(&list);
+            Exclusions::read(file, exclude_palindromic).map_err(failed)?.for_list(&list);
         let has_excluded = |&(chunk, _): &(u32, Digest)| {
             let variants = held.variants_of(chunk);
             let is_excluded = |variant| exclusions.contains(list.get(variant));
@@ -265,56 +294,28 @@ impl StoreImporter {
         Ok(())
     }
 
-    /// Says what to do about a [missing input](Self::missing_input).
-    fn remedy(&self) -> String {
-        if self.has_absent_match {
-            let record = imported_files::path(&self.store);
-            format!("put it back, or delete {} to import without it", record.display())
-        } else {
-            "check its path in the settings".into()
-        }
+    fn lock(&self) -> MutexGuard<'_, ()> {
+        self.import_lock.lock().expect("no import panicked")
     }
 
-    fn inputs(&self) -> impl Iterator<Item = PathBuf> {
-        let files = self.files.iter().flat_map(|file| with_sidecar_files(file));
-        files.chain(self.other_inputs().cloned())
-    }
-
-    /// Returns the variant list, the exclusions and the tables of sexes.
-    fn other_inputs(&self) -> impl Iterator<Item = &PathBuf> {
-        let sexes = self.declarations.iter().filter_map(Declarations::sex_file);
-        [&self.variant_list].into_iter().chain(&self.exclude).chain(sexes)
-    }
-
-    /// Makes a digest of the inputs depend on the declarations. Without any it stays as it is, so
-    /// that the stores of earlier releases remain current.
-    fn with_declarations(&self, digest: Digest) -> Digest {
-        if self.declarations.iter().all(|declared| declared == Declarations::NONE) {
-            return digest;
-        }
-        // A table of sexes is one of the inputs, and may have another path on each worker.
-        let describe = |declared: &Declarations| {
-            let sex = declared.sex_file().is_none().then(|| declared.sex.clone());
-            (declared.reference, declared.strand, sex, declared.haploid_ds, declared.accept.clone())
-        };
-        let declared = Vec::from_iter(self.declarations.iter().map(describe));
-        Digest::of("cofit declared inputs", &(digest, declared))
+    fn inputs(&self) -> Result<StoreInputs<'_>, ImporterError> {
+        self.settings.inputs().map_err(failed)
     }
 
     /// Imports or imputes the store, and again if the inputs or the pinned model changed meanwhile.
-    /// The caller holds `import_lock`.
-    fn import_now(&self) -> Result<Option<ImportReport>, ImporterError> {
+    /// The caller holds the lock.
+    fn import_now(&self, inputs: &StoreInputs) -> Result<Option<ImportReport>, ImporterError> {
         let mut attempts = 1..MAX_IMPORT_ATTEMPTS;
         loop {
-            let (inodes, model) = (store_source::inodes(self.inputs()), self.panel_model());
-            let outcome = self.import_once(inodes, model.as_deref());
+            let (inodes, model) = (inputs.inodes(), self.panel_model());
+            let outcome = self.import_once(inputs, model.as_deref(), &|| inputs.inodes() != inodes);
             if model != self.panel_model() {
                 continue;
             }
-            if inodes == store_source::inodes(self.inputs()) {
+            if inodes == inputs.inodes() {
                 let (report, source) = outcome?;
-                imported_files::write(&self.store, &self.files).map_err(failed)?;
-                return source.write(&self.store).map(|()| report).map_err(failed);
+                imported_files::write(&self.settings.store, &inputs.files).map_err(failed)?;
+                return source.write(&self.settings.store).map(|()| report).map_err(failed);
             }
             let problem = "the genotype files changed while they were read";
             attempts
@@ -326,73 +327,80 @@ impl StoreImporter {
 
     fn import_once(
         &self,
-        inodes: Digest,
+        inputs: &StoreInputs,
         model: Option<&str>,
+        has_changed: &dyn Fn() -> bool,
     ) -> Result<(Option<ImportReport>, StoreSource), ImporterError> {
-        tracing::info!(store = %self.store.display(), "importing genotypes");
-        let (fingerprint, list) = (self.input_fingerprint(model).unwrap_or_default(), self.list()?);
-        let (report, contents) = match self.imputing.as_ref().zip(model) {
+        let folder = &self.settings.store;
+        tracing::info!(store = %folder.display(), "importing genotypes");
+        let record = || inputs.record(None).map_err(failed);
+        let (report, (contents, recorded)) = match self.imputing.as_ref().zip(model) {
             Some((scheduler, model)) => {
-                let contents = self.contents()?;
-                let source = Digest::of("cofit stamp", &(fingerprint, contents));
+                let (list, (contents, recorded)) = (self.list()?, record()?);
+                let source = Digest::of("cofit stamp", &(contents, recorded.list, model));
+                let array = self.array(inputs, &list)?;
                 scheduler
-                    .fill(&self.array(&list)?, &list, &self.store, source, model)
+                    .fill(&array, &list, folder, source, model, has_changed)
                     .map_err(failed)?;
-                (None, contents)
+                (None, (contents, recorded))
             }
-            None => (
-                Some(self.import(&list, &self.exclusions(&list)?).run().map_err(failed)?),
-                self.contents()?,
-            ),
+            None => (Some(self.with_import(inputs, |import| import.run())?), record()?),
         };
-        let store = Store::open(&self.store).map_err(failed)?;
-        Ok((report, StoreSource::new(store.inventory(), fingerprint, inodes, contents)))
+        let store = Store::open(folder).map_err(failed)?;
+        Ok((report, StoreSource::new(store.inventory(), contents, recorded)))
     }
 
-    /// Reads the genotype files and the exclusions, and returns a digest of their contents.
-    fn contents(&self) -> Result<Digest, ImporterError> {
-        let files = Vec::from_iter(self.inputs().filter(|path| *path != self.variant_list));
-        let contents = store_source::contents(&files).map_err(failed)?;
-        Ok(self.with_declarations(Digest::of(
-            "cofit store inputs",
-            &(contents, self.exclude_palindromic),
-        )))
+    /// Compares the store with its inputs, and changes nothing. It reads only those files that have
+    /// been written or replaced since they were last compared.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the store's index, or an input that is present, cannot be read.
+    pub fn state(&self) -> Result<StoreState, ImporterError> {
+        self.compare(&self.inputs()?, false)
     }
 
-    /// Returns whether the store opens and was imported from the input files as they are now.
-    ///
-    /// A site may remove its genotype files once they are imported, so the store also counts as
-    /// current if an input is missing. That does not hold for an imputed store: without the input
-    /// fingerprint, nothing shows which panel model it came from.
-    ///
-    /// The files are read only if their sizes and dates are as before, but not their inodes.
-    pub fn is_current(&self) -> bool {
-        let Ok(store) = Store::open(&self.store) else { return false };
-        let Some(fingerprint) = self.input_fingerprint(self.panel_model().as_deref()) else {
-            return self.imputing.is_none() && self.missing_input().is_some();
+    /// Returns the store's state. If it `remembers`, files that it finds unchanged are not read again.
+    fn compare(&self, inputs: &StoreInputs, remembers: bool) -> Result<StoreState, ImporterError> {
+        let Some(store) = self.open()? else { return Ok(StoreState::Lost) };
+        let compared = inputs.compare(store.inventory(), self.panel_model().as_deref());
+        let (state, renewed) = compared.map_err(failed)?;
+        // Another process may have imported meanwhile.
+        if let Some(source) = renewed.filter(|_| remembers)
+            && self.inventory().as_ref() == Some(store.inventory())
+        {
+            source.write(&self.settings.store).ok();
+        }
+        Ok(state)
+    }
+
+    /// Checks that a freeze may pin the store. An error completes a sentence about the node, and may
+    /// leave the site, so it names no file.
+    pub(crate) fn check_before_freeze(&self) -> Result<(), &'static str> {
+        let cause = match self.inputs().and_then(|inputs| self.compare(&inputs, true)) {
+            _ if (self.has_old_settings)() => {
+                return Err("runs with earlier settings for its genotypes; restart it");
+            }
+            Ok(StoreState::Current) => return Ok(()),
+            Ok(StoreState::Lost | StoreState::Stale) => {
+                return Err(
+                    "has not imported its present files; restart it, or run `cofit import` with its settings",
+                );
+            }
+            Ok(StoreState::Irreplaceable(cause)) | Err(ImporterError(cause)) => cause,
         };
-        let Some(source) = StoreSource::read(&self.store, store.inventory()) else {
-            return store_source::has_earlier_fingerprint(&self.store, fingerprint);
-        };
-        source.fingerprint == fingerprint
-            && (source.inodes == store_source::inodes(self.inputs())
-                || self.list().is_ok_and(|list| list.digest() == store.inventory().list)
-                    && self.contents().is_ok_and(|contents| contents == source.contents))
+        tracing::warn!("the site declines a freeze: {cause}");
+        Err(
+            "cannot bring its store up to date with its files; `cofit doctor` there says what to do",
+        )
     }
 
     /// Returns whether the store may have an earlier release's misreadings, or be of other files. A
     /// new import may need declarations and a new freeze, so it waits for the operator.
     fn is_outdated(&self) -> bool {
         self.inventory().is_some_and(|held| {
-            held.has_earlier_dosages() || StoreSource::read(&self.store, &held).is_none()
+            held.has_earlier_dosages() || StoreSource::read(&self.settings.store, &held).is_none()
         })
-    }
-
-    /// Returns whether the store opens, and may be from other contents than the files have now. This
-    /// reads the files, and ignores the variant list and the panel model.
-    pub fn has_other_contents(&self) -> bool {
-        let Some((held, now)) = self.inventory().zip(self.contents().ok()) else { return false };
-        StoreSource::read(&self.store, &held).is_none_or(|source| source.contents != now)
     }
 
     /// Returns the warnings that the store keeps, and one if it was imputed from another panel
@@ -402,7 +410,7 @@ impl StoreImporter {
     ///
     /// Fails if the store does not open.
     pub fn warnings(&self, pinned: Option<&str>) -> Result<Vec<SiteWarning>, ImporterError> {
-        let store = Store::open(&self.store).map_err(failed)?;
+        let store = Store::open(&self.settings.store).map_err(failed)?;
         let Inventory { warnings, panel_models, .. } = store.inventory();
         let other_model = other_model_warning(panel_models, pinned, panel_models);
         Ok(warnings.iter().cloned().chain(other_model).collect())
@@ -413,12 +421,25 @@ impl StoreImporter {
         self.imputing.as_ref().map(|scheduler| scheduler.model())
     }
 
-    /// Returns what the store holds, or `None` if it cannot be opened.
-    pub(crate) fn inventory(&self) -> Option<Inventory> {
-        Some(Store::open(&self.store).ok()?.inventory().clone())
+    /// Opens the store, unless it is lost. An error of the disk may pass, so it is no loss.
+    fn open(&self) -> Result<Option<Store>, ImporterError> {
+        match Store::open(&self.settings.store) {
+            Err(StoreError::Unfinished(_) | StoreError::CorruptIndex(_)) => Ok(None),
+            store => store.map(Some).map_err(failed),
+        }
     }
 
-    /// Imports `chunk` again if it fails its check, after bringing a stale store up to date.
+    /// Returns the store's identity, or `None` if it cannot be opened.
+    pub(crate) fn identity(&self) -> Option<StoreIdentity> {
+        StoreIdentity::read(&self.settings.store)
+    }
+
+    /// Returns what the store holds, or `None` if it cannot be opened.
+    fn inventory(&self) -> Option<Inventory> {
+        Some(Store::open(&self.settings.store).ok()?.inventory().clone())
+    }
+
+    /// Imports `chunk` again if it fails its check, or the whole store if that is lost.
     ///
     /// # Errors
     ///
@@ -429,19 +450,19 @@ impl StoreImporter {
     ///
     /// Panics in the same cases as [`Self::import_if_stale`].
     pub fn repair(&self, chunk: u32) -> Result<(), ImporterError> {
-        self.import_if_stale()?;
-        let _guard = self.import_lock.lock().expect("no import panicked");
-        if Store::open(&self.store).and_then(|store| store.check(chunk)).is_ok() {
+        self.import_if_lost()?;
+        let _guard = self.lock();
+        if Store::open(&self.settings.store).and_then(|store| store.check(chunk)).is_ok() {
             return Ok(());
         }
         tracing::warn!(chunk, "importing a damaged chunk again");
-        let list = self.list()?;
-        match &self.imputing {
-            Some(scheduler) => {
-                scheduler.repair(&self.array(&list)?, &list, &self.store, chunk).map_err(failed)
-            }
-            None => self.import(&list, &self.exclusions(&list)?).repair(chunk).map_err(failed),
-        }
+        let inputs = self.inputs()?;
+        let Some(scheduler) = &self.imputing else {
+            return self.with_import(&inputs, |import| import.repair(chunk));
+        };
+        let (inodes, list) = (inputs.inodes(), self.list()?);
+        let (array, has_changed) = (self.array(&inputs, &list)?, || inputs.inodes() != inodes);
+        scheduler.repair(&array, &list, &self.settings.store, chunk, &has_changed).map_err(failed)
     }
 
     /// Returns whether [`Self::read_on_request`] can be expected to work.
@@ -456,15 +477,12 @@ impl StoreImporter {
         requests: impl Iterator<Item = (ChunkRequest, T)> + Send,
         reply: impl Fn(T, Result<Chunk, ImportError>) + Sync,
     ) -> Result<(), ImporterError> {
-        let list = self.list()?;
-        self.import(&list, &self.exclusions(&list)?)
-            .read_on_request(store, requests, reply)
-            .map_err(failed)
+        self.with_import(&self.inputs()?, |import| import.read_on_request(store, requests, reply))
     }
 
     /// Reads the site's copy of the consortium's variant list.
     pub(crate) fn list(&self) -> Result<VariantList, ImporterError> {
-        VariantList::read_tsv(&self.variant_list).map_err(failed)
+        self.settings.list().map_err(failed)
     }
 
     /// Returns one bit for each variant, which is set for an A/T or C/G SNP, if the list's file is
@@ -480,82 +498,29 @@ impl StoreImporter {
         Some(bits)
     }
 
-    fn exclusions(&self, list: &VariantList) -> Result<Exclusions, ImporterError> {
-        let exclusions = Exclusions::read(self.exclude.as_deref(), self.exclude_palindromic);
-        Ok(exclusions.map_err(failed)?.for_list(list))
-    }
-
     /// Returns the array from which the store is imputed, after running the test `exclude`.
-    fn array(&self, list: &VariantList) -> Result<SiteArray<'_>, ImporterError> {
-        let declared = self.declarations.first().unwrap_or(Declarations::NONE);
-        SiteArray::new(&self.files[0], declared, &self.exclusions(list)?, list).map_err(failed)
+    fn array<'a>(
+        &self,
+        inputs: &'a StoreInputs,
+        list: &VariantList,
+    ) -> Result<SiteArray<'a>, ImporterError> {
+        let exclusions = self.settings.exclusions(list).map_err(failed)?;
+        SiteArray::new(&inputs.files[0], &inputs.declarations[0], &exclusions, list).map_err(failed)
     }
 
-    fn import<'a>(&'a self, list: &'a VariantList, exclusions: &'a Exclusions) -> Import<'a> {
-        let threads = self.threads;
-        Import {
-            files: &self.files,
-            declarations: &self.declarations,
-            list,
-            store: &self.store,
-            exclusions,
-            shard: self.shard,
-            threads,
-        }
-    }
-
-    /// Returns a digest of the inputs' sizes and modification times, the declarations, the shard and
-    /// the panel model, or `None` if an input is missing.
-    fn input_fingerprint(&self, model: Option<&str>) -> Option<Digest> {
-        let describe = |path: PathBuf| {
-            let metadata = path.metadata().ok()?;
-            Some((metadata.len(), metadata.modified().ok()?))
-        };
-        let inputs: Option<Vec<_>> = self.inputs().map(describe).collect();
-        let digest =
-            Digest::of("cofit inputs", &(inputs?, self.shard.index, self.shard.count, model));
-        let digest = self.with_declarations(digest);
-        // Without this setting the digest is that of release 0.1.0, whose stores so stay current.
-        Some(if self.exclude_palindromic {
-            Digest::of("cofit no palindromes", &digest)
-        } else {
-            digest
-        })
+    /// Reads the variant list and the exclusions, and runs `work` on an import of `inputs`.
+    fn with_import<T>(
+        &self,
+        StoreInputs { files, declarations, .. }: &StoreInputs,
+        work: impl FnOnce(Import) -> Result<T, ImportError>,
+    ) -> Result<T, ImporterError> {
+        let (list, threads) = (&self.list()?, self.threads);
+        let exclusions = &self.settings.exclusions(list).map_err(failed)?;
+        let StoreSettings { ref store, shard, .. } = self.settings;
+        work(Import { files, declarations, list, store, exclusions, shard, threads })
+            .map_err(failed)
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn exchanging_two_files_changes_their_digest() {
-        let folder = tempfile::tempdir().unwrap();
-        let [one, other] = ["one", "other"].map(|name| folder.path().join(name));
-        [&one, &other]
-            .iter()
-            .for_each(|path| std::fs::write(path, path.to_str().unwrap()).unwrap());
-        let digest =
-            |paths: [&PathBuf; 2]| store_source::contents(&paths.map(PathBuf::clone)).unwrap();
-        assert_ne!(digest([&one, &other]), digest([&other, &one]));
-    }
-
-    #[test]
-    fn a_corrected_sidecar_file_causes_a_new_import() {
-        let folder = tempfile::tempdir().unwrap();
-        let write = |name: &str, bytes: &[u8]| {
-            std::fs::write(folder.path().join(name), bytes).unwrap();
-            folder.path().join(name)
-        };
-        write("genotypes.bim", b"1 v 0 5 C A\n");
-        let (files, store) =
-            (vec![write("genotypes.bed", b"l\x1b\x01\0")], folder.path().join("s"));
-        let importer =
-            StoreImporter::new(files, write("list", b"1 5 v A C\n"), store.clone(), Shard::WHOLE);
-        for id in ["7", "007"] {
-            write("genotypes.fam", format!("0 {id}\n").as_bytes());
-            importer.import_if_stale().unwrap();
-            assert_eq!(Store::open(&store).unwrap().inventory().sample_ids, [id]);
-        }
-    }
-}
+mod tests;

@@ -40,12 +40,16 @@ mod imported_files;
 mod importer;
 pub mod imputation;
 pub mod ledger_copy;
+mod store_identity;
+mod store_inputs;
 mod store_source;
 pub mod worker;
 mod worker_link;
 
 pub use consent::{ConsentRequest, Consents};
 pub use importer::{ImporterError, StoreImporter};
+pub use store_identity::StoreIdentity;
+pub use store_inputs::StoreState;
 
 /// An error that is only ever logged or turned into a message.
 type BoxError = Box<dyn std::error::Error + Send + Sync>;

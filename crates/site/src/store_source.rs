@@ -1,11 +1,12 @@
-//! Records which files a store was imported from.
+//! Records which inputs a store was imported from.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use cofit_core::format::Stored;
+use cofit_core::format::{FormatError, Stored, decode};
 use cofit_core::{Digest, durable};
 use cofit_genotypes::Inventory;
 
@@ -15,32 +16,71 @@ const FILE_NAME: &str = "imported-from";
 
 /// The inputs of a store. It is written after the store's index, and names that index, so a crash
 /// between the two leaves a store with no known source.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct StoreSource {
     /// A digest of the dosages and ids in the store.
     pub store: Digest,
-    /// A digest of the inputs' sizes and modification times, and of the import's settings.
-    pub fingerprint: Digest,
-    /// The result of [`inodes`]. While it stays the same, nothing has replaced or written the inputs.
-    pub inodes: Digest,
-    /// A digest of the contents of the genotype files and of the exclusions. It is the same on every
-    /// machine that has a copy of them.
+    /// A digest of the declarations, and of the contents of every input but the variant list. It is
+    /// the same on every machine that has a copy of them.
+    pub contents: Digest,
+    pub record: SourceRecord,
+}
+
+/// What a store's source says about the single inputs.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) enum SourceRecord {
+    /// Release 0.3.0 described them only all together.
+    Combined {
+        /// A digest of the inputs' sizes and modification times, and of the import's settings.
+        fingerprint: Digest,
+    },
+    /// Each is described alone, so that it can be compared while others are absent.
+    Itemised(RecordedInputs),
+}
+
+/// Describes each input of an import.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RecordedInputs {
+    /// Every input but the variant list.
+    pub files: Vec<RecordedFile>,
+    /// The digest of the variant list with its annotations.
+    pub list: Digest,
+    /// The result of [`inodes`] for the list's file.
+    pub list_inode: Digest,
+    /// A digest of the listed variants that were left out.
+    pub excluded: Digest,
+    pub exclude_palindromic: bool,
+    /// A digest of the declarations of each entry in the settings.
+    pub declarations: BTreeSet<Digest>,
+}
+
+/// Describes one file that an import read.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RecordedFile {
+    /// A digest of its name without the folder, and of the declarations for it.
+    pub role: Digest,
+    pub size_bytes: u64,
+    /// The result of [`inodes`] for it.
+    pub inode: Digest,
     pub contents: Digest,
 }
 
 impl Stored for StoreSource {
     const NAME: &'static str = "the source of a store";
-    const FORMAT: u8 = 2;
+    const FORMAT: u8 = 3;
+
+    fn from_earlier(format: u8, body: &[u8]) -> Result<Self, FormatError> {
+        if format != 2 {
+            return Err(FormatError::Retired(Self::NAME, format));
+        }
+        let (store, fingerprint, _inodes, contents): (_, _, Digest, _) = decode(Self::NAME, body)?;
+        Ok(Self { store, contents, record: SourceRecord::Combined { fingerprint } })
+    }
 }
 
 impl StoreSource {
-    pub(crate) fn new(
-        held: &Inventory,
-        fingerprint: Digest,
-        inodes: Digest,
-        contents: Digest,
-    ) -> Self {
-        Self { store: store_digest(held), fingerprint, inodes, contents }
+    pub(crate) fn new(held: &Inventory, contents: Digest, inputs: RecordedInputs) -> Self {
+        Self { store: store_digest(held), contents, record: SourceRecord::Itemised(inputs) }
     }
 
     /// Returns the source of the store in `folder`, which has this inventory, if it is known.
@@ -52,12 +92,19 @@ impl StoreSource {
     pub(crate) fn write(&self, folder: &Path) -> io::Result<()> {
         durable::write(&folder.join(FILE_NAME), &self.to_stored())
     }
+
+    /// Returns the description of each input, unless an earlier release wrote the source.
+    pub(crate) fn inputs(&self) -> Option<&RecordedInputs> {
+        match &self.record {
+            SourceRecord::Itemised(inputs) => Some(inputs),
+            SourceRecord::Combined { .. } => None,
+        }
+    }
 }
 
-/// Returns whether release 0.1.0 or 0.2.0 noted this fingerprint in the store in `folder`.
-pub(crate) fn has_earlier_fingerprint(folder: &Path, fingerprint: Digest) -> bool {
-    std::fs::read(folder.join(FILE_NAME))
-        .is_ok_and(|text| text == fingerprint.to_string().as_bytes())
+/// Returns the fingerprint that release 0.1.0 or 0.2.0 noted in the store in `folder`, if one did.
+pub(crate) fn earlier_fingerprint(folder: &Path) -> Option<String> {
+    std::fs::read_to_string(folder.join(FILE_NAME)).ok()
 }
 
 fn store_digest(held: &Inventory) -> Digest {
@@ -67,20 +114,21 @@ fn store_digest(held: &Inventory) -> Digest {
     )
 }
 
-/// Returns a digest of the files' inode numbers and change times, which a program cannot set.
-pub(crate) fn inodes(paths: impl Iterator<Item = PathBuf>) -> Digest {
+/// Returns a digest of the files' inode numbers and change times, which a program cannot set. While
+/// it stays the same, nothing has replaced or written them.
+pub(crate) fn inodes<'a>(paths: impl IntoIterator<Item = &'a PathBuf>) -> Digest {
     let describe =
-        |path: PathBuf| path.metadata().ok().map(|m| (m.ino(), m.ctime(), m.ctime_nsec()));
-    Digest::of("cofit inodes", &Vec::from_iter(paths.map(describe)))
+        |path: &PathBuf| path.metadata().ok().map(|m| (m.ino(), m.ctime(), m.ctime_nsec()));
+    Digest::of("cofit inodes", &Vec::from_iter(paths.into_iter().map(describe)))
 }
 
-/// Returns a digest of the files' contents, in order, whatever their names.
-pub(crate) fn contents(paths: &[PathBuf]) -> io::Result<Digest> {
-    let digest = |path: &PathBuf| {
-        let digest =
-            File::open(path).and_then(|file| Digest::of_reader("cofit genotype file", file));
-        digest.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
-    };
-    let digests = paths.iter().map(digest).collect::<io::Result<Vec<_>>>()?;
-    Ok(Digest::of("cofit genotype files", &digests))
+/// Returns a digest of a file's contents, whatever its name.
+pub(crate) fn contents(path: &Path) -> io::Result<Digest> {
+    let digest = File::open(path).and_then(|file| Digest::of_reader("cofit genotype file", file));
+    digest.map_err(naming(path))
+}
+
+/// Returns a function that adds `path` to an error's message.
+pub(crate) fn naming(path: &Path) -> impl Fn(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }

@@ -9,10 +9,10 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use cofit_client::{Analyst, CoordinatorApi};
-use cofit_genotypes::Store;
 use cofit_masking::{Identity, PublicKey};
 use cofit_protocol::analyst::{FreezeSummary, SiteHealth};
 use cofit_protocol::{CharterChain, Coordinator, HealthReport};
+use cofit_site::StoreIdentity;
 use cofit_site::worker::messages::{FOREIGN_STORE, ToWorker, WorkerHello};
 use cofit_transport::{
     Dial, HandshakeError, Link, ProxyError, ProxyRules, TlsDialer, handshake, request_health,
@@ -98,14 +98,12 @@ pub(crate) async fn gateway(
         return;
     }
     // A store that does not open has been reported already.
-    if let Ok(store) = Store::open(store) {
-        let inventory = store.inventory().clone();
+    if let Some(store) = StoreIdentity::read(store) {
         link.sender.send(&WorkerHello {
             name: "doctor".into(),
             threads: 0,
             room: cofit_protocol::room::Room::ASSUMED,
-            inventory,
-            source: None,
+            store,
             has_files: false,
         });
         if let Ok(ToWorker::StoreChecked { is_foreign, slow_workers }) =

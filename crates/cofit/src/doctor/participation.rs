@@ -1,9 +1,9 @@
 //! The doctor's checks for the states in which a running site declines every scan.
 
 use cofit_disclosure::checks::{History, HistoryError};
-use cofit_genotypes::Store;
 use cofit_protocol::HealthReport;
-use cofit_site::gateway::{history_secret, store_fingerprint};
+use cofit_site::gateway::{GATEWAY_DISAGREES, history_secret, store_fingerprint};
+use cofit_site::{StoreIdentity, StoreState};
 
 use super::{CharterMember, Findings};
 use crate::config::{GatewayConfig, Loaded};
@@ -18,11 +18,16 @@ pub(super) fn frozen_genotypes(
     let Some(frozen) = report.frozen_genotypes else { return };
     // A store that does not hold the site's files is replaced when the gateway starts.
     let has_own_store = match config.store_importer() {
-        Ok(Some(importer)) => importer.is_current(),
+        Ok(Some(importer)) => importer.state().is_ok_and(|state| state != StoreState::Stale),
         _ => config.settings.imputation.is_some(),
     };
-    let store = Store::open(&config.store()).ok().filter(|_| has_own_store);
-    let stored = store.and_then(|store| store_fingerprint(&site.identity, store.inventory()));
+    let store = StoreIdentity::read(&config.store()).filter(|_| has_own_store);
+    let stored = store.and_then(|store| store_fingerprint(&site.identity, &store));
+    if stored.zip(report.reported_genotypes).is_some_and(|(stored, in_use)| stored != in_use) {
+        let remedy =
+            "restart the workers; those with shards first need the gateway's files and settings";
+        return findings.fail("freeze", GATEWAY_DISAGREES, remedy);
+    }
     match stored.or(report.reported_genotypes) {
         Some(present) if present != frozen => findings.fail(
             "freeze",

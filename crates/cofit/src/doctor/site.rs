@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use cofit_genotypes::{GenotypeFile, HaplotypeFile, Inventory, Store, VariantList};
-use cofit_site::StoreImporter;
+use cofit_site::{StoreImporter, StoreState};
 
 use super::{Findings, Node, files, links, phenotypes};
 use crate::config::{GatewayConfig, GenotypesConfig, ImputationConfig, Loaded, WorkerConfig};
@@ -128,7 +128,8 @@ fn imported_store<T>(
     path: &Path,
     findings: &mut Findings,
 ) -> Option<CohortSummary> {
-    let store = Store::open(path).ok().filter(|_| importer.is_current());
+    let is_kept = compare_with_inputs(importer, findings);
+    let store = Store::open(path).ok().filter(|_| is_kept);
     let source = import_inputs(config, genotypes, importer, store.is_some(), findings);
     if let Some(store) = store {
         check_some_chunks(&store, findings);
@@ -148,6 +149,16 @@ fn imported_store<T>(
     Some((sample_ids, list.len()))
 }
 
+/// Reports a store that is out of date, and that its node does not replace by itself. Returns whether
+/// the node keeps the store when it next starts.
+fn compare_with_inputs(importer: &StoreImporter, findings: &mut Findings) -> bool {
+    let state = findings.require("store", importer.state(), "make that file readable");
+    if let Some(StoreState::Irreplaceable(cause)) = &state {
+        findings.fail("store", "it is out of date, so the site declines freezes", cause);
+    }
+    matches!(state, Some(StoreState::Current | StoreState::Irreplaceable(_)))
+}
+
 /// Reads the headers of the genotype files, and the variant list. If the store is already imported,
 /// an error is only a warning.
 fn import_inputs<T>(
@@ -161,7 +172,10 @@ fn import_inputs<T>(
         anyhow::ensure!(!genotypes.files.is_empty(), "`files` is empty");
         let mut sample_ids = BTreeSet::new();
         for file in importer.files() {
-            sample_ids.extend(GenotypeFile::open(file)?.sample_ids().iter().cloned());
+            sample_ids.extend(GenotypeFile::open(&file)?.sample_ids().iter().cloned());
+        }
+        if let Some(path) = importer.missing_input() {
+            anyhow::bail!("{} does not exist", path.display());
         }
         Ok(ImportInputs {
             sample_ids,
@@ -195,6 +209,10 @@ fn imputed_store(
     match Store::open(&config.store()) {
         Ok(store) => {
             check_some_chunks(&store, findings);
+            if !compare_with_inputs(&config.array_importer(imputation), findings) {
+                let remedy = "restart the gateway, whose workers then impute it again";
+                findings.warn("store", "it does not hold these files yet", remedy);
+            }
             let file = config.path(&imputation.file);
             let declared = imputation.declarations().relative_to(&config.path(""));
             super::earlier_imputation::check(

@@ -6,9 +6,9 @@ use std::path::PathBuf;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use cofit_core::Digest;
-use cofit_genotypes::{Declarations, Shard, Store, VariantList, expand_pattern};
+use cofit_genotypes::{Declarations, Store, VariantList, expand_pattern};
 use cofit_imputation::model::Model;
-use cofit_site::StoreImporter;
+use cofit_site::StoreState;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -76,7 +76,12 @@ impl LocalCluster {
     pub(super) fn follow_genotypes(&self) -> Result<()> {
         let mut is_stale = false;
         for gateway in self.gateways() {
+            let settings = || std::fs::read(self.config_path(&gateway.name)).ok();
+            let before = settings();
             is_stale |= self.follow_files(gateway)?;
+            if settings() != before {
+                self.stop()?;
+            }
         }
         // Workers that are running may still have the store open that another command replaced.
         if self.last_freeze().is_some_and(|last| !last.has_stores(&self.store_digests())) {
@@ -143,12 +148,9 @@ impl LocalCluster {
                     config::write(&path, &config.settings)?;
                 }
             }
-            let array = vec![config.path(&imputation.file)];
-            let importer = StoreImporter::new(array, self.variants_path(), store, Shard::WHOLE)
-                .declaring(&imputation.declarations().relative_to(&config.path("")))
-                .excluding(imputation.exclude.map(|file| config.path(&file)), false);
+            let importer = config.array_importer(&imputation);
             importer.check_exclusions()?;
-            return Ok(importer.has_other_contents());
+            return Ok(importer.state()? == StoreState::Stale);
         }
         let Some(genotypes) = &mut config.settings.genotypes else { return Ok(false) };
         if genotypes.files.iter().all(|file| file.path.starts_with(&folder)) {
@@ -165,7 +167,9 @@ impl LocalCluster {
             let named =
                 Vec::from_iter(genotypes.files.iter().flat_map(|f| expand_pattern(&f.path)));
             if let Some(absent) = named.iter().find(|file| !files.contains(file))
-                && files.iter().all(|file| named.contains(file))
+                && (files.iter().all(|file| named.contains(file))
+                    || files.iter().any(|file| file.extension() == absent.extension())
+                        && files.len() < named.len())
             {
                 bail!(
                     "{} is missing, and the store would lose its genotypes; put it back, or remove it from `files` in {}",
@@ -189,7 +193,7 @@ impl LocalCluster {
             return Ok(false);
         };
         importer.check_exclusions()?;
-        Ok(!importer.is_current())
+        Ok(importer.state()? != StoreState::Current)
     }
 
     /// Returns the declarations that a gateway takes from its site's folder. It is `None` if the

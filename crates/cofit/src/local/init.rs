@@ -15,7 +15,7 @@ use cofit_imputation::model::Model;
 use cofit_masking::{Identity, PublicKey};
 use cofit_phenotypes::{GenotypedSamples, PhenotypeFiles, WithdrawalList, find_table};
 use cofit_protocol::{Charter, Coordinator, Member};
-use cofit_site::StoreImporter;
+use cofit_site::{StoreImporter, StoreState};
 use rayon::prelude::*;
 
 use super::location::UNFINISHED_NODE_LIST;
@@ -237,9 +237,12 @@ impl LocalCluster {
                 (importer, store) = (own, config.store());
             }
         }
-        if let Some(report) =
-            importer.import_if_stale().with_context(|| format!("site {}", site.name))?
-        {
+        // `local up` is the operator's request to follow the site's folder.
+        let imported = match importer.state() {
+            Ok(StoreState::Current) => importer.import_if_stale(),
+            _ => importer.import_on_request(),
+        };
+        if let Some(report) = imported.with_context(|| format!("site {}", site.name))? {
             eprintln!("{}: {}", site.name, report.to_string().trim_end());
         }
         let pinned = model.map(|model| model.manifest().digest().to_string());

@@ -5,7 +5,7 @@
 
 use std::ops::RangeInclusive;
 
-use cofit_core::VariantIndex;
+use cofit_core::{Digest, VariantIndex};
 
 use super::{ChromosomeKey, HAPLOID_X, Variant, VariantList, chromosome_key};
 use crate::AlleleKind;
@@ -20,7 +20,7 @@ pub struct Anchor {
 }
 
 /// The optional columns of one variant.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize)]
 pub(super) struct Annotation {
     pub shift: u32,
     pub alt_frequency: Option<f32>,
@@ -64,6 +64,12 @@ impl VariantList {
     /// Returns whether `other` has the same variants, and also the same anchor and optional columns.
     pub fn is_identical_to(&self, other: &Self) -> bool {
         self == other && self.anchor == other.anchor && self.annotations == other.annotations
+    }
+
+    /// Returns a digest that two lists share only if they [are identical](Self::is_identical_to).
+    pub fn annotated_digest(&self) -> Digest {
+        let anchor = self.anchor().map(|anchor| (&anchor.build, &anchor.pseudoautosomal));
+        Digest::of("cofit annotated list", &(self.digest(), anchor, &self.annotations.0))
     }
 
     /// Returns by how many bases the indel at `index` can slide right and still give the same

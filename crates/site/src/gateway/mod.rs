@@ -53,7 +53,6 @@ use std::sync::Arc;
 use cofit_core::{Digest, SiteName, SiteSet};
 use cofit_disclosure::Consortium;
 use cofit_disclosure::checks::{History, HistoryError};
-use cofit_genotypes::Inventory;
 use cofit_masking::Identity;
 use cofit_phenotypes::TableError;
 use cofit_protocol::site::GatewayInstance;
@@ -70,11 +69,12 @@ use self::membership::Credentials;
 pub use self::membership::Membership;
 use self::quality::QualityState;
 use self::saved_rounds::RoundStore;
-use self::worker_pool::{SiteManifest, WorkerInventory, WorkerPool};
+pub use self::worker_pool::GATEWAY_DISAGREES;
+use self::worker_pool::{SiteManifest, WorkerPool};
 use crate::audit_log::AuditLog;
 use crate::blocking::run_blocking;
 use crate::ledger_copy::LedgerCopy;
-use crate::{ConsentRequest, Consents, ImporterError, StoreImporter};
+use crate::{ConsentRequest, Consents, ImporterError, StoreIdentity, StoreImporter};
 
 /// The most plans that compute at once, each with temporary copies of its columns. Any number may
 /// wait for a total. Tuned: it is a gateway's usual number of threads.
@@ -262,8 +262,8 @@ pub fn history_secret(identity: &Identity) -> [u8; 32] {
 }
 
 /// Returns the fingerprint by which a freeze would pin a store, or `None` if it is only a shard.
-pub fn store_fingerprint(identity: &Identity, store: &Inventory) -> Option<Digest> {
-    let manifest = SiteManifest::assemble(&[&WorkerInventory::new(store.clone(), None)])?;
+pub fn store_fingerprint(identity: &Identity, store: &StoreIdentity) -> Option<Digest> {
+    let manifest = SiteManifest::assemble(&[store])?;
     Some(manifest.fingerprint(identity))
 }
 

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::GatewayState;
@@ -19,25 +20,28 @@ const MAX_RETRY_PAUSE: Duration = Duration::from_secs(30);
 pub(super) async fn keep_store(site: Arc<GatewayState>, mut model: Option<String>) {
     let Some(importer) = &site.settings.importer else { return };
     let mut pause = MIN_RETRY_PAUSE;
+    let mut confirming = JoinSet::new();
+    confirming.spawn(importer.clone().confirm_when_files_return());
     loop {
         tokio::select! {
             biased;
+            Some(_) = confirming.join_next() => site.pool.disconnect_workers(),
             () = site.settings.membership.charter.wait_for(|_| importer.panel_model() != model) => {}
             () = site.pool.failed_join() => {}
         }
         let (importer, pinned) = (importer.clone(), importer.panel_model());
         let is_new_model = pinned != model;
-        // A store that opens is left alone, although its files may have changed: scans run on it.
-        let import = move || {
-            (is_new_model || importer.inventory().is_none()).then(|| importer.import_if_stale())
+        let import = move || match is_new_model {
+            true => importer.import_if_stale().map(|_| true),
+            false => importer.import_if_lost(),
         };
         match run_blocking(import).await {
-            None => {}
-            Some(Ok(_)) => {
+            Ok(false) => {}
+            Ok(true) => {
                 (model, pause) = (pinned, MIN_RETRY_PAUSE);
                 site.pool.disconnect_workers();
             }
-            Some(Err(error)) => {
+            Err(error) => {
                 tracing::error!("cannot import the store again: {error}");
                 sleep(pause).await;
                 pause = MAX_RETRY_PAUSE.min(2 * pause);

@@ -93,7 +93,7 @@ impl ImputationInputs {
 }
 
 fn array_digest(array: &Path) -> Result<Digest, BoxError> {
-    Ok(crate::store_source::contents(&[array.into()])?)
+    Ok(crate::store_source::contents(array)?)
 }
 
 /// Returns where a site keeps its copy of the panel's model.

@@ -66,6 +66,8 @@ struct ImputationFiles<'a> {
     store: &'a Path,
     model: &'a str,
     samples: &'a [String],
+    /// Says whether an input has changed since it was read. No worker can succeed after that.
+    has_changed: &'a dyn Fn() -> bool,
 }
 
 impl ImputationScheduler {
@@ -128,6 +130,7 @@ impl ImputationScheduler {
         store: &Path,
         source: Digest,
         pinned: &str,
+        has_changed: &dyn Fn() -> bool,
     ) -> Result<(), BoxError> {
         std::fs::create_dir_all(store)?;
         let digest = self.fetch_model(store, pinned)?;
@@ -148,7 +151,8 @@ impl ImputationScheduler {
         warnings.into_iter().for_each(|warning| writer.warn(warning));
         let missing = writer.missing_chunks();
         tracing::info!(chunks = list.chunks(), missing = missing.len(), "imputing on the workers");
-        let site = ImputationFiles { array, list, store, model: pinned, samples: &samples };
+        let site =
+            ImputationFiles { array, list, store, model: pinned, samples: &samples, has_changed };
         let mut next_save = Instant::now();
         self.collect(&site, missing, |chunks, remaining| {
             chunks.iter().try_for_each(|(chunk, encoded)| writer.put_encoded(*chunk, encoded))?;
@@ -172,6 +176,7 @@ impl ImputationScheduler {
         list: &VariantList,
         store: &Path,
         chunk: u32,
+        has_changed: &dyn Fn() -> bool,
     ) -> Result<(), BoxError> {
         let repair = StoreRepair::open(store)?;
         let suspects = if repair.damage_is_widespread(chunk)? {
@@ -185,7 +190,7 @@ impl ImputationScheduler {
         let damaged = damaged.collect::<Result<Vec<u32>, StoreError>>()?;
         let samples = HaplotypeFile::open(array.path)?.sample_ids().to_vec();
         let model = &self.model();
-        let site = ImputationFiles { array, list, store, model, samples: &samples };
+        let site = ImputationFiles { array, list, store, model, samples: &samples, has_changed };
         self.collect(&site, damaged, |chunks, _| {
             for (chunk, encoded) in chunks {
                 if !repair.restore(*chunk, encoded)? {
@@ -227,7 +232,7 @@ impl ImputationScheduler {
     /// number still to come.
     fn collect(
         &self,
-        &ImputationFiles { array, list, store, model: pinned, samples }: &ImputationFiles,
+        &ImputationFiles { array, list, store, model: pinned, samples, has_changed }: &ImputationFiles,
         chunks: Vec<u32>,
         mut write: impl FnMut(&[(u32, EncodedChunk)], usize) -> Result<(), BoxError>,
     ) -> Result<(), BoxError> {
@@ -246,10 +251,8 @@ impl ImputationScheduler {
         while outcome.is_ok() && wanted.assigner().remaining() > 0 {
             let Some(RunOutcome::Chunks(mut chunks, accepted)) = inbox.blocking_recv() else {
                 outcome = self.fetch_model(store, pinned).map(drop);
-                if super::array_digest(array.path).is_ok_and(|now| now != wanted.inputs.array) {
-                    outcome = Err(
-                        format!("{} changed while it was imputed", array.path.display()).into()
-                    );
+                if has_changed() {
+                    outcome = Err("an input changed while the store was imputed".into());
                 }
                 continue;
             };

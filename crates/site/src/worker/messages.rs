@@ -117,6 +117,9 @@ pub enum ToWorker {
     /// Gives a digest of the withdrawal list and of whether it is in doubt. When that changes, the worker drops
     /// all that it keeps only in case it is needed.
     Withdrawals(Digest),
+    /// Asks, before a freeze, whether the worker's store is that of its present inputs. The response has
+    /// no outputs, or says what is wrong. A worker whose store has been replaced closes the link instead.
+    CheckStore(RequestId),
 }
 
 /// Says whether somebody is waiting for a task's result. Each kind has its own queue at the gateway,
@@ -154,7 +157,8 @@ impl<D> FitTask<D> {
 
 /// Explains why a gateway has turned a worker away.
 pub const FOREIGN_STORE: &str = "the worker's store has other samples or another variant list \
-                                 than its site's; check the worker's `store` setting";
+                                 than its site's; check the worker's `store` setting, or after a change of \
+                                 the files restart all the site's nodes";
 
 /// A question about a chunk's genotypes that needs no design.
 #[derive(Clone, Serialize, Deserialize)]
@@ -190,11 +194,9 @@ pub struct WorkerHello {
     pub threads: u32,
     /// The number of scans that its memory holds.
     pub room: cofit_protocol::room::Room,
-    /// The samples and chunks in the worker's store.
-    pub inventory: Inventory,
-    /// A digest of the contents of the files that the store was imported from, if that is known.
-    pub source: Option<Digest>,
-    /// Whether it still has those files, and so can stand in for another shard.
+    /// What the worker's store holds, and what it was imported from.
+    pub store: crate::StoreIdentity,
+    /// Whether it still has the genotype files, and so can stand in for another shard.
     pub has_files: bool,
 }
 

@@ -16,6 +16,7 @@ pub mod model_inputs;
 mod queries;
 mod read_ahead;
 mod run_queue;
+mod store_watch;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -35,9 +36,9 @@ use self::context::{RequestKind, WorkerContext};
 use self::designs::Designs;
 use self::messages::{FOREIGN_STORE, ToWorker, WorkerHello};
 use self::read_ahead::ReadAhead;
+use self::store_watch::StoreWatch;
 use crate::backoff::{Backoff, link_gauge};
 use crate::blocking::run_blocking;
-use crate::store_source::StoreSource;
 use crate::worker_link::MAX_FRAME_BYTES;
 use crate::{BoxError, StoreImporter};
 
@@ -100,9 +101,10 @@ impl Worker {
         let folder = self.scratch.as_ref().unwrap_or(&self.store).clone();
         let designs = Mutex::new(Designs::new(ReadAhead::new(folder).into()));
         let serving = async {
-            let mut idle_tasks = JoinSet::new();
+            let (mut idle_tasks, mut is_imported) = (JoinSet::new(), false);
             loop {
-                let Err(error) = self.serve(dialer, activity, &designs, &mut idle_tasks).await;
+                let Err(error) =
+                    self.serve(dialer, activity, &designs, &mut idle_tasks, &mut is_imported).await;
                 designs.lock().unlink();
                 backoff.wait(error.to_string()).await;
             }
@@ -117,18 +119,25 @@ impl Worker {
     }
 
     /// Connects to the gateway, and answers its requests until the link fails. The `idle_tasks` go on
-    /// until the next link replaces them.
+    /// until the next link replaces them. `is_imported` is set once the store has been brought up to date.
     async fn serve(
         &self,
         dialer: &dyn Dial,
         activity: &Activity,
         designs: &Mutex<Designs>,
         idle_tasks: &mut JoinSet<()>,
+        is_imported: &mut bool,
     ) -> Result<Infallible, BoxError> {
         let mut link = dialer.dial(&self.gateway_address, self.gateway_key).await?;
         handshake(&mut link, None).await?;
         let read_ahead = designs.lock().read_ahead.clone();
-        let context = Arc::new(self.open_context(read_ahead.clone()).await?);
+        let (store, watch) = self.open_store(is_imported).await?;
+        let context = Arc::new(WorkerContext::new(
+            store,
+            self.importer.clone(),
+            self.threads,
+            read_ahead.clone(),
+        ));
         *idle_tasks = context.use_idle_time();
         let Link { sender, mut receiver, .. } = link;
         receiver.set_frame_limit(MAX_FRAME_BYTES);
@@ -140,18 +149,26 @@ impl Worker {
             name: self.name.clone(),
             threads: self.threads,
             room: Room::of(max_bytes, MODEL_BYTES_PER_SAMPLE * samples),
-            inventory: context.source.store.inventory().clone(),
-            source: StoreSource::read(&self.store, context.source.store.inventory())
-                .map(|s| s.contents),
+            store: watch.identity.clone(),
             has_files: self.importer.as_ref().is_some_and(|importer| importer.has_files()),
         });
 
         designs.lock().resize(max_bytes);
         let mut borrowed = BTreeMap::new();
         let mut running = JoinSet::new();
+        running.spawn(watch.clone().confirm_when_files_return());
         loop {
             context.resize_cache(max_bytes, &designs.lock());
-            let (request, chunk, kind) = match receiver.recv::<ToWorker>().await? {
+            let message = tokio::select! {
+                biased;
+                () = watch.replaced() => return Err("its store has been imported again".into()),
+                message = receiver.recv::<ToWorker>() => message?,
+            };
+            let (request, chunk, kind) = match message {
+                ToWorker::CheckStore(request) => {
+                    running.spawn(watch.clone().answer_check(request, sender.clone()));
+                    continue;
+                }
                 ToWorker::StoreChecked { is_foreign: true, .. } => return Err(FOREIGN_STORE.into()),
                 ToWorker::StoreChecked { is_foreign: false, .. } => {
                     let chunks = context.source.store.inventory().chunks.len();
@@ -213,20 +230,35 @@ impl Worker {
             };
             while running.try_join_next().is_some() {}
             let (context, sender, busy) = (context.clone(), sender.clone(), activity.begin());
+            let watch = watch.clone();
             running.spawn(async move {
                 let _busy = busy;
-                sender.send(&context.execute(request, chunk, kind).await);
+                let response = context.execute(request, chunk, kind).await;
+                if response.outputs.is_ok() || watch.is_unchanged().await {
+                    sender.send(&response);
+                }
             });
         }
     }
 
-    /// Opens the store, after importing it if that is this worker's duty.
-    async fn open_context(&self, read_ahead: Arc<ReadAhead>) -> Result<WorkerContext, BoxError> {
-        let (importer, path) = (self.importer.clone(), self.store.clone());
-        let store = run_blocking(move || -> Result<Store, BoxError> {
-            importer.map(|importer| importer.import_if_stale()).transpose()?;
-            Ok(Store::open(&path)?)
+    /// Opens the store, after importing it if that is this worker's duty. Only the first link takes up
+    /// changed files, so that a gateway's restart does not replace a store on which scans run.
+    async fn open_store(
+        &self,
+        is_imported: &mut bool,
+    ) -> Result<(Store, Arc<StoreWatch>), BoxError> {
+        let (importer, folder, is_first) =
+            (self.importer.clone(), self.store.clone(), !*is_imported);
+        let opened = run_blocking(move || -> Result<_, BoxError> {
+            match &importer {
+                Some(importer) if is_first => drop(importer.import_if_stale()?),
+                Some(importer) => drop(importer.import_if_lost()?),
+                None => {}
+            }
+            let store = Store::open(&folder)?;
+            let watch = StoreWatch::new(&store, folder, importer);
+            Ok((store, Arc::new(watch)))
         });
-        Ok(WorkerContext::new(store.await?, self.importer.clone(), self.threads, read_ahead))
+        opened.await.inspect(|_| *is_imported = true)
     }
 }

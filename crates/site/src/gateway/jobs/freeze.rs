@@ -7,14 +7,14 @@ use cofit_disclosure::{VariantCounts, dominates, take_census};
 use cofit_genotypes::VariantSummary;
 use cofit_protocol::history::HistoryOutcome;
 use cofit_protocol::{Freeze, FreezeRequest, Signed};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::history::{HistoryJobResult, HistoryRun, Interruption, unusable};
 use super::{DeclineReason, GatewayState, gather, genotype_fingerprint};
 use crate::ConsentRequest;
 use crate::gateway::rounds::JobHandle;
-use crate::gateway::worker_pool::{SiteManifest, WORKERS_DISAGREE};
+use crate::gateway::worker_pool::SiteManifest;
 
 /// Enters the sites' present genotypes into the history, ahead of a freeze. If they have changed,
 /// that needs an approver and the consent of the sites that changed or joined.
@@ -125,7 +125,12 @@ pub(super) async fn take(
 ) -> Result<Freeze, DeclineReason> {
     let manifest = requested_genotypes(site, &request, &sites).await?;
     check_identities(site, &request.body).await?;
-    let genotypes = gather(genotype_fingerprint(site.identity(), &manifest), sum).await;
+    let own = (
+        genotype_fingerprint(site.identity(), &manifest),
+        manifest.origin.list.unwrap_or_default(),
+    );
+    let (genotypes, lists): (_, Vec<_>) = gather(own, sum).await.into_iter().unzip();
+    check_annotations(&sites, &lists)?;
     if site.charter().rules.policy.has_checks() && Defence::ChangedStores.is_enabled() {
         let consortium = site.consortium(&sites);
         let mut history = site.history.lock(&consortium, job, sum).await;
@@ -163,6 +168,25 @@ pub(super) async fn take(
     let (terms, model) = (site.charter().terms(), site.charter().model().map(String::from));
     let models_in_use = models_in_use(site, &manifest, sum).await;
     Ok(Freeze { request: request.body, terms, sites, genotypes, model, models_in_use, eligibility })
+}
+
+/// Declines unless all `sites` have imported against a list with the same anchor and frequencies, which
+/// decide what an import sets aside. A site whose store predates that record gives the default digest.
+fn check_annotations(sites: &SiteSet, lists: &[Digest]) -> Result<(), DeclineReason> {
+    let mut users = BTreeMap::<_, Vec<_>>::new();
+    for (site, list) in sites.iter().zip(lists).filter(|(_, list)| **list != Digest::default()) {
+        users.entry(list).or_default().push(site.to_string());
+    }
+    if users.len() < 2 {
+        return Ok(());
+    }
+    let users = Vec::from_iter(users.values().map(|sites| format!("[{}]", sites.join(", "))));
+    Err(format!(
+        "{} have imported against versions of the variant list with different anchors or frequencies; \
+         give every site the consortium's list, and run `cofit import` there",
+        users.join(" and ")
+    )
+    .into())
 }
 
 /// Returns the distinct panel models from which the sites' stores were imputed, in ascending order.
@@ -213,9 +237,6 @@ async fn requested_genotypes(
         return Err("a freeze takes every site of the charter".into());
     }
     let manifest = site.pool.manifest().await;
-    if site.pool.has_disagreement() {
-        return Err(WORKERS_DISAGREE.into());
-    }
     if site.panel_model().is_some_and(|pinned| manifest.panel_models.iter().any(|m| *m != pinned)) {
         return Err(
             "it has not yet imputed its genotypes from the charter's new panel model; its \
@@ -223,6 +244,7 @@ async fn requested_genotypes(
                 .into(),
         );
     }
+    let manifest = site.pool.fresh_genotypes(site.settings.importer.clone()).await?;
     if manifest.list != request.body.list {
         return Err("its store was imported against another variant list; \
                     give it the consortium's list, and run `cofit import` there"

@@ -2,16 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use cofit_core::format::Stored;
+use cofit_core::format::{FormatError, Stored, decode};
 use cofit_core::{CHUNK_VARIANTS, Digest, SiteWarning};
-use cofit_genotypes::{Inventory, TRUSTED_IMPORT};
+use cofit_genotypes::{IMPORTER_VERSION, Inventory, TRUSTED_IMPORT};
 use cofit_masking::Identity;
 use serde::{Deserialize, Serialize};
 
+use crate::store_identity::{StoreIdentity, StoreOrigin};
 use crate::worker::messages::PinnedChunk;
 
 /// Describes a site's complete set of genotypes, which may be spread over several workers' shards.
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 pub(crate) struct SiteManifest {
     /// The digest of the variant list against which the genotypes were imported.
     pub list: Digest,
@@ -28,69 +29,23 @@ pub(crate) struct SiteManifest {
     /// A digest of the variant list, the sample ids and every chunk's contents.
     pub digest: Digest,
     chunks: Vec<PinnedChunk>,
+    /// What the stores were imported from.
+    pub origin: StoreOrigin,
 }
 
 impl Stored for SiteManifest {
     const NAME: &'static str = "the list of a site's chunks";
-    const FORMAT: u8 = 1;
+    const FORMAT: u8 = 2;
+
+    /// Format 1 ends before the origin, which is then unknown.
+    fn from_earlier(_format: u8, body: &[u8]) -> Result<Self, FormatError> {
+        let whole = postcard::to_io(&StoreOrigin::default(), body.to_vec());
+        decode(Self::NAME, &whole.expect("our own types serialise"))
+    }
 }
 
 /// Says whether a manifest is the one that a job wants.
 pub(crate) type ManifestTest = Box<dyn Fn(&SiteManifest) -> bool + Send>;
-
-/// Describes the genotypes that one worker can read.
-pub(crate) struct WorkerInventory {
-    /// The inventory of the worker's store, with its chunks sorted.
-    pub inventory: Inventory,
-    /// A digest of the variant list and the samples. Shards can be combined only if it is equal.
-    cohort: Digest,
-    /// A digest of the files that the store was imported from, if that is known.
-    source: Option<Digest>,
-}
-
-impl WorkerInventory {
-    /// Wraps the inventory that a worker sent when it joined.
-    pub(crate) fn new(mut inventory: Inventory, source: Option<Digest>) -> Self {
-        inventory.chunks.sort_unstable();
-        let cohort = Digest::of(
-            "cofit cohort",
-            &(inventory.list, inventory.variants, &inventory.sample_ids),
-        );
-        Self { inventory, cohort, source }
-    }
-
-    /// Returns whether nothing shows that the two stores hold different versions of the genotypes.
-    pub(crate) fn agrees_with(&self, other: &Self) -> bool {
-        let theirs = &other.inventory.chunks;
-        let agrees = |(number, digest): &(u32, Digest)| {
-            let found = theirs.binary_search_by_key(number, |chunk| chunk.0);
-            found.ok().is_none_or(|at| theirs[at].1 == *digest)
-        };
-        self.cohort == other.cohort
-            && match self.source.zip(other.source) {
-                // Two releases can read the same files differently. An earlier store that has been
-                // checked has this release's revision, and other warnings if it differs.
-                Some((ours, theirs)) if ours == theirs => {
-                    self.inventory.importer_version == other.inventory.importer_version
-                        && self.inventory.warnings == other.inventory.warnings
-                        || self.inventory.chunks.iter().all(agrees)
-                }
-                // Different files, as in two formats, can give the same whole store.
-                Some(_) => self.inventory.chunks == *theirs && self.is_whole(),
-                // A store of unknown files may be older, unless it shares chunks with the other.
-                None => {
-                    let is_shared = |chunk| theirs.binary_search(chunk).is_ok();
-                    self.inventory.chunks.iter().all(agrees)
-                        && (self.source == other.source
-                            || self.inventory.chunks.iter().any(is_shared))
-                }
-            }
-    }
-
-    fn is_whole(&self) -> bool {
-        self.inventory.chunks.len() == self.inventory.variants.div_ceil(CHUNK_VARIANTS) as usize
-    }
-}
 
 impl SiteManifest {
     /// Combines the inventories of `workers`, given in the order in which they joined. Returns
@@ -99,13 +54,13 @@ impl SiteManifest {
     /// Only stores that agree are combined. The later worker's version wins, because a new import
     /// restarts its workers. A wrong choice does no harm, since a scan looks for the genotypes that
     /// its freeze pins among all [`Self::versions`], and no freeze is taken while workers disagree.
-    pub(crate) fn assemble(workers: &[&WorkerInventory]) -> Option<Self> {
+    pub(crate) fn assemble(workers: &[&StoreIdentity]) -> Option<Self> {
         Self::versions(workers).next()
     }
 
     /// Iterates over every version of the genotypes that `workers` can read whole, from the latest
     /// worker's on. A version comes once for each worker that has a part of it.
-    pub(crate) fn versions(workers: &[&WorkerInventory]) -> impl Iterator<Item = Self> {
+    pub(crate) fn versions(workers: &[&StoreIdentity]) -> impl Iterator<Item = Self> {
         workers.iter().rev().filter_map(|reference| {
             let Inventory { list, variants, sample_ids: samples, .. } = &reference.inventory;
             let mut chosen = vec![*reference];
@@ -129,7 +84,10 @@ impl SiteManifest {
                 *chunks.get_mut(number as usize)? = Some(PinnedChunk { number, digest });
             }
             let chunks: Vec<_> = chunks.into_iter().collect::<Option<_>>()?;
-            let digest = Digest::of("cofit genotypes", &(reference.cohort, &chunks));
+            let cohort = Digest::of("cofit cohort", &(list, variants, samples));
+            let digest = Digest::of("cofit genotypes", &(cohort, &chunks));
+            let whole = chosen.iter().find(|worker| worker.is_whole()).unwrap_or(reference);
+            let origin = chosen.iter().fold(whole.origin, |known, worker| known.or(worker.origin));
             let mut warnings = Vec::new();
             let models = compatible.clone().flat_map(|worker| &worker.inventory.panel_models);
             let panel_models = models.cloned().collect::<BTreeSet<_>>().into_iter().collect();
@@ -147,6 +105,7 @@ impl SiteManifest {
                 panel_models,
                 digest,
                 chunks,
+                origin,
             })
         })
     }
@@ -161,24 +120,19 @@ impl SiteManifest {
         self.warnings.iter().find(|warning| warning.check == TRUSTED_IMPORT)
     }
 
-    /// Returns whether every chunk can be read by at least one of `workers`.
-    pub(crate) fn is_readable_from(&self, workers: &[&WorkerInventory]) -> bool {
-        self.chunks.iter().all(|chunk| workers.iter().any(|worker| chunk.is_in(&worker.inventory)))
-    }
-
-    /// Returns whether `store` is a part of these genotypes.
-    pub(crate) fn includes(&self, store: &Inventory) -> bool {
-        let is_pinned = |&(number, digest): &(u32, Digest)| {
-            self.chunks.get(number as usize).is_some_and(|chunk| chunk.digest == digest)
+    /// Returns the identity of one store that would hold all these genotypes.
+    pub(crate) fn identity(&self) -> StoreIdentity {
+        let inventory = Inventory {
+            list: self.list,
+            variants: self.variants,
+            sample_ids: self.samples.clone(),
+            chunks: self.chunks.iter().map(|chunk| (chunk.number, chunk.digest)).collect(),
+            family_ids: self.family_ids.clone(),
+            importer_version: IMPORTER_VERSION,
+            warnings: self.warnings.clone(),
+            panel_models: self.panel_models.clone(),
         };
-        (self.list, &self.samples) == (store.list, &store.sample_ids)
-            && store.chunks.iter().all(is_pinned)
-    }
-
-    /// Returns whether the stores of `workers` record exactly this manifest's panel models.
-    pub(crate) fn has_models_of(&self, workers: &[&WorkerInventory]) -> bool {
-        let models = workers.iter().flat_map(|worker| &worker.inventory.panel_models);
-        BTreeSet::from_iter(models).into_iter().eq(&self.panel_models)
+        StoreIdentity { inventory, origin: self.origin }
     }
 
     /// Returns every chunk, in order.
@@ -200,7 +154,7 @@ impl SiteManifest {
 mod tests {
     use super::*;
 
-    fn shard(chunk: u32, source: Option<&str>) -> WorkerInventory {
+    fn shard(chunk: u32, source: Option<&str>) -> StoreIdentity {
         let inventory = Inventory {
             list: Digest::default(),
             variants: 2 * CHUNK_VARIANTS,
@@ -211,7 +165,8 @@ mod tests {
             warnings: Vec::new(),
             panel_models: Vec::new(),
         };
-        WorkerInventory::new(inventory, source.map(|name| Digest::of("source", name)))
+        let files = source.map(|name| Digest::of("source", name));
+        StoreIdentity { inventory, origin: StoreOrigin { files, list: None } }
     }
 
     #[test]

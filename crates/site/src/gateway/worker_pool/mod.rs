@@ -6,6 +6,7 @@
 //! chunks to the idle ones, and [`stand_ins`] shares out those of an absent one.
 
 pub(super) mod dosage_matrix;
+mod fresh_genotypes;
 mod loans;
 mod manifest;
 mod model_registry;
@@ -31,7 +32,8 @@ use cofit_regression::{Ancestry, GroupWorkers, Partials, SiteModel, Task};
 use cofit_transport::{Frame, Link};
 use tokio::sync::{Notify, broadcast, mpsc, oneshot, watch};
 
-pub(super) use manifest::{SiteManifest, WorkerInventory};
+pub use fresh_genotypes::GATEWAY_DISAGREES;
+pub(super) use manifest::SiteManifest;
 use model_registry::{ModelKey, ModelRegistry};
 use partial_sum_cache::PartialSumCache;
 use parts::SharedPart;
@@ -45,7 +47,7 @@ use crate::worker::messages::{
 use crate::worker::model_inputs::ModelInputs;
 
 /// What a site says while its workers' stores are not all from the same files.
-pub(super) const WORKERS_DISAGREE: &str = "the site's workers hold different versions of its \
+const WORKERS_DISAGREE: &str = "the site's workers hold different versions of its \
     genotypes; give every machine the same files, and restart its workers, or stop those that have old ones";
 
 /// What a gateway reserves for a usual model, for each sample. Its covariates are shared with other models.
@@ -196,11 +198,6 @@ impl WorkerPool {
     /// Closes every worker's link, so that the workers open the store again.
     pub(super) fn disconnect_workers(&self) {
         self.joining.store_replaced.send_replace(());
-    }
-
-    /// Returns whether two connected workers hold different versions of the genotypes.
-    pub(super) fn has_disagreement(&self) -> bool {
-        *self.has_disagreement.borrow()
     }
 
     /// Returns the site's latest manifest, if there has been one.

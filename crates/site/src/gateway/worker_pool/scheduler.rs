@@ -26,12 +26,12 @@ use super::queue::{Lane, TaskGroup, TaskId, TaskQueue};
 use super::stand_ins::StandIns;
 use super::task::{PendingTask, TaskKind};
 use super::worker_state::{InFlightRequest, WorkerState, compare_speeds, share_stores};
-use crate::StoreImporter;
 use crate::blocking::run_blocking;
 use crate::worker::messages::{
     self, PinnedChunk, RequestId, TaskOutput, ToWorker, Urgency, WorkerHello, WorkerResponse,
 };
 use crate::worker_link::WorkerId;
+use crate::{StoreIdentity, StoreImporter};
 
 /// How often the scheduler checks for overdue requests.
 const OVERDUE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -61,6 +61,8 @@ pub(super) enum PoolEvent {
     Withdrawals(Digest),
     /// A job wants the genotypes that pass this test, if the workers can read all of them.
     Prefer(ManifestTest, oneshot::Sender<Option<Arc<SiteManifest>>>),
+    /// A freeze wants every worker to compare its store with its inputs, and gets a receiver of each answer.
+    CheckStores(oneshot::Sender<Vec<oneshot::Receiver<Result<(), String>>>>),
 }
 
 /// Owns the task queue and the state of every connected worker.
@@ -171,7 +173,8 @@ impl Scheduler {
         match event {
             PoolEvent::Tasks(tasks) => tasks.into_iter().for_each(|task| self.enqueue(task, now)),
             PoolEvent::Joined(worker, sender, hello) => {
-                let WorkerHello { name, threads, inventory, .. } = &hello;
+                let WorkerHello { name, threads, store: StoreIdentity { inventory, .. }, .. } =
+                    &hello;
                 inventory.warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
                 tracing::info!(
                     worker = worker.0,
@@ -212,6 +215,15 @@ impl Scheduler {
                 }
                 drop(reply.send(found));
             }
+            PoolEvent::CheckStores(reply) => {
+                self.last_id += 1;
+                let request = RequestId(self.last_id);
+                drop(
+                    reply.send(
+                        self.workers.values_mut().map(|it| it.check_store(request)).collect(),
+                    ),
+                );
+            }
         }
     }
 
@@ -231,8 +243,9 @@ impl Scheduler {
 
     /// Publishes the site's manifest and capacity after a worker has joined or left.
     ///
-    /// The manifest is replaced only if the workers cannot read all of it and can read all of
-    /// another, or if a job prefers another. The capacity is zero while they can read no complete one.
+    /// The manifest is always that of the workers' stores, if those cover every chunk. Among several
+    /// versions it stays the same, unless a job prefers another. The capacity is zero while the workers
+    /// cannot read all of it.
     fn refresh_manifest(&mut self, now: Instant) {
         let inventories: Vec<_> = self.workers.values().map(|state| &state.store).collect();
         let differs =
@@ -241,13 +254,13 @@ impl Scheduler {
         if !self.has_disagreement.send_replace(has_disagreement) && has_disagreement {
             tracing::warn!("{WORKERS_DISAGREE}");
         }
-        let is_readable =
-            self.manifest.borrow().as_ref().is_some_and(|m| m.is_readable_from(&inventories));
-        // A new panel model may give the same dosages.
-        let is_outdated = !has_disagreement
-            && self.manifest.borrow().as_ref().is_some_and(|m| !m.has_models_of(&inventories));
-        if (!is_readable || is_outdated)
-            && let Some(manifest) = SiteManifest::assemble(&inventories)
+        let known = self.manifest.borrow().clone();
+        let same_version = known.as_ref().filter(|_| has_disagreement).and_then(|known| {
+            let identity = known.identity();
+            SiteManifest::versions(&inventories).find(|it| it.identity().agrees_with(&identity))
+        });
+        if let Some(manifest) = same_version.or_else(|| SiteManifest::assemble(&inventories))
+            && known.as_deref() != Some(&manifest)
         {
             let manifest = Arc::new(manifest);
             if inventories.iter().any(|it| it.inventory.chunks.len() < manifest.chunks().len()) {
@@ -274,8 +287,12 @@ impl Scheduler {
         true
     }
 
+    /// Returns whether the workers that have this version of the genotypes can read all of it.
     fn can_read_all(&self, manifest: &SiteManifest) -> bool {
-        manifest.chunks().iter().all(|&chunk| self.workers.values().any(|it| it.can_read(chunk)))
+        let identity = manifest.identity();
+        let own =
+            Vec::from_iter(self.workers.values().filter(|it| it.store.agrees_with(&identity)));
+        manifest.chunks().iter().all(|&chunk| own.iter().any(|it| it.can_read(chunk)))
     }
 
     /// Publishes whether an overdue task has still not been done by anybody, while no worker answers.
@@ -385,6 +402,11 @@ impl Scheduler {
     /// again.
     fn handle_response(&mut self, worker: WorkerId, response: WorkerResponse, now: Instant) {
         let Some(state) = self.workers.get_mut(&worker) else { return };
+        if let Some(reply) = state.store_checks.remove(&response.request) {
+            return drop(reply.send(response.outputs.map(drop).inspect_err(|problem| {
+                tracing::warn!("the site declines a freeze: worker {} {problem}", state.name);
+            })));
+        }
         let Some(group) = state.finish(&response, now) else { return };
         let outputs = response.outputs.and_then(|outputs| self.check(&group, outputs));
         let is_stand_in = self.workers[&worker].stands_in_for.contains(&group.chunk);

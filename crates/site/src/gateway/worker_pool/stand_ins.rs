@@ -94,9 +94,11 @@ impl StandIns {
 fn share_out(workers: &mut BTreeMap<WorkerId, WorkerState>, manifest: &SiteManifest, now: Instant) {
     workers.values_mut().for_each(|worker| worker.stands_in_for.clear());
     let mut responsive = Vec::from_iter(workers.values_mut().filter(|it| !it.is_hung(now)));
+    let identity = manifest.identity();
+    responsive.retain(|it| it.store.agrees_with(&identity));
     let mut lacking = manifest.chunks().to_vec();
     lacking.retain(|chunk| !responsive.iter().any(|it| chunk.is_in(&it.store.inventory)));
-    responsive.retain(|it| it.can_stand_in(now) && manifest.includes(&it.store.inventory));
+    responsive.retain(|it| it.can_stand_in(now));
     let (chunks, count) = (lacking.len(), responsive.len());
     if chunks == 0 || count == 0 {
         return;

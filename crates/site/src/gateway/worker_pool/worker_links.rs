@@ -14,7 +14,7 @@ use super::scheduler::PoolEvent;
 use crate::blocking::run_blocking;
 use crate::worker::messages::{FOREIGN_STORE, ToWorker, WorkerHello};
 use crate::worker_link::{MAX_FRAME_BYTES, WorkerId};
-use crate::{BoxError, StoreImporter};
+use crate::{BoxError, StoreIdentity, StoreImporter};
 
 /// Numbers each worker that connects, and spawns the task that reads its link.
 pub(super) async fn accept(
@@ -53,7 +53,7 @@ async fn serve(
     link.receiver.set_frame_limit(MAX_FRAME_BYTES);
     let hello: WorkerHello =
         link.receiver.recv().await.inspect_err(|_| pool.joining.failed.notify_one())?;
-    let is_foreign = is_foreign(&hello.inventory, pool, importer).await;
+    let is_foreign = is_foreign(&hello.store.inventory, pool, importer).await;
     let slow_workers = pool.slow_workers.borrow().clone();
     link.sender.send(&ToWorker::StoreChecked { is_foreign, slow_workers });
     if is_foreign {
@@ -79,7 +79,8 @@ async fn is_foreign(
     importer: Option<Arc<StoreImporter>>,
 ) -> bool {
     if let Some(importer) = importer
-        && let Some(own) = run_blocking(move || importer.inventory()).await
+        && let Some(StoreIdentity { inventory: own, .. }) =
+            run_blocking(move || importer.identity()).await
     {
         return (own.list, &own.sample_ids) != (inventory.list, &inventory.sample_ids);
     }

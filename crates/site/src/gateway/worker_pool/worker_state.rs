@@ -7,13 +7,14 @@ use std::time::Duration;
 use cofit_protocol::room::Room;
 use cofit_protocol::site::MAX_GROUP_MEMBERS;
 use cofit_transport::Sender;
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::SharedModel;
 use super::loans::BorrowedChunks;
-use super::manifest::WorkerInventory;
 use super::queue::{Lane, TaskGroup};
 use super::speed::{MIN_NORMAL_SPEED, SpeedMeter, WorkKind, relative_speeds};
+use crate::StoreIdentity;
 use crate::worker::messages::{
     self, PartId, PinnedChunk, RequestId, StoreShare, ToWorker, Urgency, WorkerHello,
     WorkerResponse,
@@ -36,7 +37,9 @@ pub(super) struct WorkerState {
     pub sender: Sender,
     pub threads: u32,
     pub room: Room,
-    pub store: WorkerInventory,
+    pub store: StoreIdentity,
+    /// Where the answer to each unanswered [`ToWorker::CheckStore`] goes.
+    pub store_checks: BTreeMap<RequestId, oneshot::Sender<Result<(), String>>>,
     /// The parts of models that the worker has been sent, and has not been told to forget.
     pub parts: BTreeSet<PartId>,
     /// The designs whose variants the worker has been told to expect.
@@ -76,13 +79,15 @@ pub(super) struct InFlightRequest {
 }
 
 impl WorkerState {
-    pub(super) fn new(sender: Sender, hello: WorkerHello, now: Instant) -> Self {
+    pub(super) fn new(sender: Sender, mut hello: WorkerHello, now: Instant) -> Self {
+        hello.store.inventory.chunks.sort_unstable();
         Self {
             name: hello.name,
             sender,
             threads: hello.threads.clamp(1, 4096),
             room: hello.room,
-            store: WorkerInventory::new(hello.inventory, hello.source),
+            store: hello.store,
+            store_checks: BTreeMap::new(),
             parts: BTreeSet::new(),
             expected: BTreeSet::new(),
             share: None,
@@ -147,6 +152,14 @@ impl WorkerState {
         if self.expected.insert(model.id) {
             self.sender.send_frame(&model.expected);
         }
+    }
+
+    /// Asks the worker to compare its store with its inputs, and returns a receiver of the answer.
+    pub(super) fn check_store(&mut self, id: RequestId) -> oneshot::Receiver<Result<(), String>> {
+        let (reply, answer) = oneshot::channel();
+        self.store_checks.insert(id, reply);
+        self.sender.send(&ToWorker::CheckStore(id));
+        answer
     }
 
     /// Returns whether the worker can run fits on `chunk`.

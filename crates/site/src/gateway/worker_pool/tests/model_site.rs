@@ -148,7 +148,8 @@ async fn serve(
     let ends: [_; 2] = tokio::io::duplex(1 << 20).into();
     let [near, mut far] = ends.map(|end| Link::over(end, Identity::generate().public()));
     let (name, room) = (index.to_string(), Room::of(1 << 30, 1));
-    let hello = WorkerHello { name, threads: 1, room, inventory, source: None, has_files: false };
+    let store = crate::StoreIdentity { inventory, origin: Default::default() };
+    let hello = WorkerHello { name, threads: 1, room, store, has_files: false };
     drop(events.send(PoolEvent::Joined(id, near.sender.clone(), hello)));
     let thread = Arc::new(Semaphore::new(1));
     while let Ok(message) = far.receiver.recv().await {

@@ -1,0 +1,63 @@
+//! Decides which genotypes a new freeze may pin.
+//!
+//! Scans read whichever store their freeze pins, however the files have changed since. A new freeze
+//! needs more: the gateway and all workers must have one version, which is that of their present inputs.
+
+use std::sync::Arc;
+
+use tokio::sync::oneshot;
+
+use super::scheduler::PoolEvent;
+use super::{SiteManifest, WORKERS_DISAGREE, WorkerPool, or_pending};
+use crate::StoreImporter;
+use crate::blocking::run_blocking;
+
+/// What a site says while its gateway has imported other genotypes than its workers.
+pub const GATEWAY_DISAGREES: &str = "the site's gateway and its workers hold different versions of \
+    its genotypes; give every machine the same files, list, declarations and exclusions, and restart \
+    the nodes that had others";
+
+impl WorkerPool {
+    /// Returns the site's genotypes, or says what to restart or import first. `importer` is the gateway's.
+    pub(in crate::gateway) async fn fresh_genotypes(
+        &self,
+        importer: Option<Arc<StoreImporter>>,
+    ) -> Result<Arc<SiteManifest>, String> {
+        let mut own = None;
+        if let Some(importer) = importer {
+            let check = move || importer.check_before_freeze().map(|()| importer.identity());
+            own = run_blocking(check).await.map_err(|problem| format!("its gateway {problem}"))?;
+        }
+        let manifest = loop {
+            if let Some(manifest) = self.checked_manifest().await? {
+                break manifest;
+            }
+        };
+        match own.is_none_or(|own| own.agrees_with(&manifest.identity())) {
+            true => Ok(manifest),
+            false => Err(GATEWAY_DISAGREES.into()),
+        }
+    }
+
+    /// Has every worker compare its store with its inputs. Returns `None` if the workers changed
+    /// meanwhile, as one does that finds its store replaced and opens it again.
+    async fn checked_manifest(&self) -> Result<Option<Arc<SiteManifest>>, String> {
+        let (mut capacity, mut has_disagreement) = (self.capacity(), self.has_disagreement.clone());
+        tokio::select! {
+            biased;
+            _ = capacity.wait_for(|&threads| threads > 0) => {}
+            _ = has_disagreement.wait_for(|&has| has) => {}
+        }
+        let (before, (reply, answers)) = (self.known_manifest(), oneshot::channel());
+        drop(self.events.send(PoolEvent::CheckStores(reply)));
+        for answer in or_pending(answers.await.ok()).await {
+            let Ok(answer) = answer.await else { return Ok(None) };
+            answer
+                .map_err(|problem| format!("a worker, which its gateway's log names, {problem}"))?;
+        }
+        if *self.has_disagreement.borrow() {
+            return Err(WORKERS_DISAGREE.into());
+        }
+        Ok(self.known_manifest().filter(|now| before.is_some_and(|before| before == *now)))
+    }
+}
