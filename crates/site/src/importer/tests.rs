@@ -1,1 +1,148 @@
-//! Tests.
+//! Tests of when a store is kept, imported again, or refused for a freeze.
+
+use std::fs;
+
+use super::*;
+
+/// A site's folder, with a variant on each of three chromosomes in its list.
+struct Site(tempfile::TempDir);
+
+impl Site {
+    /// Imports a PLINK 1 fileset for each of the first two chromosomes.
+    fn imported() -> Self {
+        let site = Self(tempfile::tempdir().unwrap());
+        site.write("list", "1 5 v A C\n2 5 w A C\n3 5 x A C\n");
+        (1..=2).for_each(|chromosome| site.deliver(chromosome));
+        assert!(site.importer().import_if_stale().unwrap().is_some());
+        site
+    }
+
+    fn at(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    /// Replaces a file by one with a new inode, since a change within one tick keeps the change time.
+    fn write(&self, name: &str, text: &str) {
+        fs::write(self.at("draft"), text).unwrap();
+        fs::rename(self.at("draft"), self.at(name)).unwrap();
+    }
+
+    fn deliver(&self, chromosome: u32) {
+        self.write(&format!("chr{chromosome}.bed"), "l\x1b\x01\0");
+        self.write(&format!("chr{chromosome}.bim"), &format!("{chromosome} v 0 5 C A\n"));
+        self.write(&format!("chr{chromosome}.fam"), "0 p\n");
+    }
+
+    fn remove(&self, name: &str) {
+        fs::remove_file(self.at(name)).unwrap();
+    }
+
+    fn importer_of(&self, pattern: &str) -> StoreImporter {
+        StoreImporter::new(vec![self.at(pattern)], self.at("list"), self.at("store"), Shard::WHOLE)
+    }
+
+    fn importer(&self) -> StoreImporter {
+        self.importer_of("chr*.bed")
+    }
+}
+
+/// Asserts that a node's start keeps the store, and returns its state.
+fn kept_state(importer: &StoreImporter) -> StoreState {
+    let before = importer.inventory();
+    assert!(importer.import_if_stale().unwrap().is_none() && importer.inventory() == before);
+    importer.state().unwrap()
+}
+
+fn assert_irreplaceable(importer: &StoreImporter, changed: &str) {
+    let state = kept_state(importer);
+    assert!(matches!(&state, StoreState::Irreplaceable(it) if it.contains(changed)), "{state:?}");
+    assert!(importer.check_before_freeze().is_err());
+}
+
+#[test]
+fn a_corrected_sidecar_file_causes_a_new_import() {
+    let site = Site::imported();
+    for id in ["7", "8", "007"] {
+        (1..=2).for_each(|it| site.write(&format!("chr{it}.fam"), &format!("0 {id}\n")));
+        assert!(site.importer().check_before_freeze().is_err());
+        site.importer().import_if_stale().unwrap();
+        assert_eq!(site.importer().inventory().unwrap().sample_ids, [id]);
+    }
+}
+
+#[test]
+fn exchanged_files_are_a_change_and_rewritten_ones_are_not() {
+    let site = Site::imported();
+    site.deliver(1);
+    assert_eq!(kept_state(&site.importer()), StoreState::Current);
+    site.write("chr1.bim", "2 v 0 5 C A\n");
+    site.write("chr2.bim", "1 v 0 5 C A\n");
+    assert_eq!(site.importer().state().unwrap(), StoreState::Stale);
+}
+
+#[test]
+fn a_store_is_kept_while_one_file_of_its_pattern_is_away() {
+    let site = Site::imported();
+    site.remove("chr1.bed");
+    site.deliver(2);
+    std::os::unix::fs::symlink(site.0.path(), site.at("link")).unwrap();
+    for pattern in ["store/../chr*.bed", "link/chr*.bed", "chr*.bed"] {
+        assert_eq!(kept_state(&site.importer_of(pattern)), StoreState::Current, "{pattern}");
+    }
+    let moved = Site(tempfile::tempdir().unwrap());
+    fs::rename(site.0.path(), moved.0.path()).unwrap();
+    assert_eq!(kept_state(&moved.importer()), StoreState::Current);
+
+    let error = moved.importer().import_on_request().err().unwrap().to_string();
+    assert!(error.contains("chr1.bed") && error.contains("imported-files"), "{error}");
+    moved.remove("store/imported-files");
+    assert!(moved.importer().import_on_request().unwrap().is_some());
+}
+
+#[test]
+fn any_change_beside_an_absent_file_keeps_the_store_and_stops_freezes() {
+    for (name, text) in [
+        ("chr2.bed", "l\x1b\x01\x03"),
+        ("chr2.fam", "0 q\n"),
+        ("chr1.fam", "0 q\n"),
+        ("chr3.bed", "l\x1b\x01\0"),
+        ("list", "1 5 v A C\n2 5 w A C\n"),
+    ] {
+        let site = Site::imported();
+        site.remove("chr1.bed");
+        site.write(name, text);
+        assert_irreplaceable(&site.importer(), &format!("{name} has changed"));
+    }
+    let site = Site::imported();
+    site.remove("chr1.bed");
+    let declared =
+        Declarations { strand: Some(cofit_genotypes::Strand::Forward), ..Default::default() };
+    assert_irreplaceable(&site.importer().declaring(&declared), "a declaration");
+}
+
+#[test]
+fn settings_that_drop_a_removed_file_take_effect_only_on_request() {
+    let site = Site::imported();
+    let importer = site.importer_of("chr2.bed");
+    assert_eq!(importer.state().unwrap(), StoreState::Stale);
+    site.remove("chr1.bed");
+    assert_irreplaceable(&importer, "run `cofit import`");
+    assert!(importer.import_on_request().unwrap().is_some());
+}
+
+#[test]
+fn a_running_node_imports_only_a_lost_store_and_then_from_the_present_files() {
+    let site = Site::imported();
+    let (running, before) = (site.importer(), site.importer().inventory());
+    site.deliver(3);
+    running.repair(0).unwrap();
+    assert_eq!(running.inventory(), before);
+    site.remove("store/index");
+    running.repair(0).unwrap();
+    assert_ne!(running.inventory(), before);
+    assert_eq!(site.importer().state().unwrap(), StoreState::Current);
+
+    site.remove("store/index");
+    site.remove("chr1.bed");
+    assert!(running.repair(0).unwrap_err().to_string().contains("chr1.bed does not exist"));
+}

@@ -1,0 +1,136 @@
+"""After any change of a site's inputs, a new freeze either stops or pins the present files."""
+
+import random
+import subprocess
+from contextlib import ExitStack
+
+import pytest
+from e2e.cluster import COFIT, NO_ADMISSION, Cluster
+
+from .changing_site import GATEWAY, LAYOUTS, NODES, WORKERS, ChangingSite, new_study
+
+
+@pytest.fixture
+def start(tmp_path):
+    def start(layout):
+        study = new_study(tmp_path)
+        cluster = Cluster(study.data, tmp_path / "state", NO_ADMISSION, workers=2)
+        return ChangingSite(study, stack.enter_context(cluster), layout)
+
+    with ExitStack() as stack:
+        yield start
+
+
+def test_corrected_ids_reach_a_gateway_that_stays_up(start):
+    site = start("shards")
+    site.correct_ids()
+    for worker in WORKERS:
+        site.deliver(worker)
+    assert "a worker" in (problem := site.freeze()) and "has not imported" in problem
+    site.restart(*WORKERS)
+    site.freeze_and_check()
+
+
+@pytest.mark.parametrize("layout", LAYOUTS)
+def test_an_import_beside_running_nodes_needs_no_restart(start, layout):
+    site = start(layout)
+    for change in (site.correct_calls, site.correct_ids):
+        change()
+        for node in site.importers:
+            site.deliver(node)
+            site.run_import(node)
+        site.freeze_and_check()
+
+
+@pytest.mark.parametrize("change", [ChangingSite.correct_calls, ChangingSite.exclude_another])
+def test_shards_must_follow_the_gateways_import(start, change):
+    site = start("both")
+    change(site)
+    site.deliver(GATEWAY)
+    site.restart(*NODES)
+    assert "gateway and its workers hold different versions" in site.freeze()
+    doctor = site.cluster.run("doctor", site.cluster.config(GATEWAY), check=False)
+    assert doctor.returncode and "hold different versions" in doctor.stdout
+
+
+def test_new_settings_need_a_restart(start):
+    site = start("shared")
+    site.exclude_another()
+    site.deliver(GATEWAY)
+    assert "earlier settings" in site.freeze()
+    site.restart(GATEWAY)
+    site.freeze_and_check()
+
+
+def test_a_gateways_restart_leaves_the_frozen_shards_alone(start):
+    site = start("shards")
+    for worker in WORKERS:
+        site.folder(worker).joinpath("chr1.vcf.gz").write_bytes(b"a delivery has begun")
+    site.restart(GATEWAY)
+    site.require_present_fit()
+
+
+def test_a_late_file_does_not_replace_the_only_copy_of_the_others(start):
+    site = start("shared")
+    folder = site.folder(GATEWAY)
+    (folder / "chr1.vcf.gz").unlink()
+    site.restart(GATEWAY)
+    site.freeze_and_check()
+    (folder / "chr2.vcf.gz").rename(folder / "chr2-late.vcf.gz")
+    site.restart(*NODES)
+    assert "cofit doctor" in site.freeze()
+    doctor = site.cluster.run("doctor", site.cluster.config(GATEWAY), check=False)
+    assert doctor.returncode and "chr1.vcf.gz does not exist" in doctor.stdout
+    assert "nothing was imported" in site.run_import(GATEWAY, check=False).stderr
+    site.require_present_fit()
+
+
+def test_every_site_must_have_the_lists_new_frequencies(start):
+    site = start("shared")
+    path = site.cluster.state / "variants.tsv"
+    header, *rows = path.read_text().splitlines()
+    path.write_text("".join([f"{header}\tSHIFT\tAF\n", *(f"{row}\t0\t0.3\n" for row in rows)]))
+    for other in "bc":
+        site.run_import(f"{other}-gateway")
+    assert "[a]" in (problem := site.freeze()) and "frequencies" in problem
+    site.deliver(GATEWAY)
+    assert "has not imported" in site.freeze()
+    site.run_import(GATEWAY)
+    site.freeze_and_check()
+
+
+def is_frozen_unless_it_waits(site):
+    """A freeze waits for a site whose shards differ. Saying so counts as stopping."""
+    state = site.cluster.state
+    words = ["freeze", "--variants", state / "variants.tsv", "--profile", site.cluster.profile]
+    output = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
+    with subprocess.Popen([COFIT, *words], **output) as freeze:
+        said = freeze.stdout.readline()
+        freeze.kill()
+    print(said)
+    return said.startswith("freeze ")
+
+
+@pytest.mark.parametrize("layout, seed", list(zip(LAYOUTS, range(3))))
+def test_random_changes_and_restarts_never_freeze_old_or_mixed_files(start, layout, seed):
+    site, chance = start(layout), random.Random(seed)
+    changes = [site.correct_ids, site.correct_calls, site.exclude_another, site.shorten_list]
+    changes.append(lambda: site.correct_calls("1"))
+    for change in chance.sample(changes, len(changes)):
+        change()
+        first, *late = chance.sample(site.importers, len(site.importers))
+        site.deliver(first)
+        steps = [(site.deliver, node) for node in late]
+        steps += [(site.run_import, node) for node in site.importers]
+        steps += [(site.restart, node) for node in NODES]
+        for step, node in chance.sample(steps, chance.randint(0, len(steps))):
+            print(step.__name__, node)
+            step(node)
+        if is_frozen_unless_it_waits(site):
+            site.require_present_fit()
+        # The remedy that every message gives must work, in any order.
+        for node in late:
+            site.deliver(node)
+        site.restart(*chance.sample(site.importers, len(site.importers)))
+        site.await_workers()
+        site.freeze_and_check()
