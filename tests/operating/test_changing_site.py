@@ -49,8 +49,6 @@ def test_shards_must_follow_the_gateways_import(start, change):
     site.deliver(GATEWAY)
     site.restart(*NODES)
     assert "gateway and its workers hold different versions" in site.freeze()
-    doctor = site.cluster.run("doctor", site.cluster.config(GATEWAY), check=False)
-    assert doctor.returncode and "hold different versions" in doctor.stdout
 
 
 def test_new_settings_need_a_restart(start):

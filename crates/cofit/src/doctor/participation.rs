@@ -2,7 +2,7 @@
 
 use cofit_disclosure::checks::{History, HistoryError};
 use cofit_protocol::HealthReport;
-use cofit_site::gateway::{GATEWAY_DISAGREES, history_secret, store_fingerprint};
+use cofit_site::gateway::{history_secret, store_fingerprint};
 use cofit_site::{StoreIdentity, StoreState};
 
 use super::{CharterMember, Findings};
@@ -23,11 +23,6 @@ pub(super) fn frozen_genotypes(
     };
     let store = StoreIdentity::read(&config.store()).filter(|_| has_own_store);
     let stored = store.and_then(|store| store_fingerprint(&site.identity, &store));
-    if stored.zip(report.reported_genotypes).is_some_and(|(stored, in_use)| stored != in_use) {
-        let remedy =
-            "restart the workers; those with shards first need the gateway's files and settings";
-        return findings.fail("freeze", GATEWAY_DISAGREES, remedy);
-    }
     match stored.or(report.reported_genotypes) {
         Some(present) if present != frozen => findings.fail(
             "freeze",

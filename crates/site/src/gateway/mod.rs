@@ -69,7 +69,6 @@ use self::membership::Credentials;
 pub use self::membership::Membership;
 use self::quality::QualityState;
 use self::saved_rounds::RoundStore;
-pub use self::worker_pool::GATEWAY_DISAGREES;
 use self::worker_pool::{SiteManifest, WorkerPool};
 use crate::audit_log::AuditLog;
 use crate::blocking::run_blocking;

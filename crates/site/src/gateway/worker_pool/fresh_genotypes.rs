@@ -13,7 +13,7 @@ use crate::StoreImporter;
 use crate::blocking::run_blocking;
 
 /// What a site says while its gateway has imported other genotypes than its workers.
-pub const GATEWAY_DISAGREES: &str = "the site's gateway and its workers hold different versions of \
+const GATEWAY_DISAGREES: &str = "the site's gateway and its workers hold different versions of \
     its genotypes; give every machine the same files, list, declarations and exclusions, and restart \
     the nodes that had others";
 

@@ -32,7 +32,6 @@ use cofit_regression::{Ancestry, GroupWorkers, Partials, SiteModel, Task};
 use cofit_transport::{Frame, Link};
 use tokio::sync::{Notify, broadcast, mpsc, oneshot, watch};
 
-pub use fresh_genotypes::GATEWAY_DISAGREES;
 pub(super) use manifest::SiteManifest;
 use model_registry::{ModelKey, ModelRegistry};
 use partial_sum_cache::PartialSumCache;
