@@ -1,0 +1,21 @@
+# A freeze pins old or mixed genotypes after a site's files change
+
+**Status.** Fixed, unless no site at all has received a list with new annotations.
+
+**Found by.** Outside tests of changing files, of remembered state and of the operator's tools.
+
+**How it showed.** A gateway kept old sample ids, shards ignored the gateway's import, one absent file hid a whole new
+release, and a site passed with a list that lacked the new frequencies. Nearly all rows were wrong, without a notice. An
+import beside a running worker was reported as damage, a new list hung an imputation, and `doctor` passed a stale imputed store.
+
+**Cause.** Each comparison looked at another part of a store, and a freeze compared no store with its inputs.
+
+**Fix.** `StoreInputs::compare` compares a store with its inputs, and `StoreIdentity::agrees_with` two stores. A freeze
+has the gateway and every worker do the first, and needs all to agree. The sites also compare their lists' annotations.
+A worker opens a replaced store again, an imputation restarts when any input changes, and an earlier release's store is
+confirmed once its files return.
+
+**Cost.** Two stored formats changed. A node reads its files once after the upgrade, and a freeze reads any that were
+rewritten. In a freeze each site also sends the digest of its annotated variant list.
+
+**Test.** `tests/operating/test_changing_site.py`.
