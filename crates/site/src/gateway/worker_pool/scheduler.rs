@@ -52,7 +52,7 @@ pub(super) enum PoolEvent {
     /// A job has submitted tasks.
     Tasks(Vec<PendingTask>),
     /// A worker has connected, and can be reached through this sender.
-    Joined(WorkerId, Sender, WorkerHello),
+    Joined(WorkerId, Sender, Box<WorkerHello>),
     /// A worker has answered a request.
     Responded(WorkerId, WorkerResponse),
     /// A worker's link has ended.
@@ -174,7 +174,7 @@ impl Scheduler {
             PoolEvent::Tasks(tasks) => tasks.into_iter().for_each(|task| self.enqueue(task, now)),
             PoolEvent::Joined(worker, sender, hello) => {
                 let WorkerHello { name, threads, store: StoreIdentity { inventory, .. }, .. } =
-                    &hello;
+                    &*hello;
                 inventory.warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
                 tracing::info!(
                     worker = worker.0,
@@ -184,7 +184,7 @@ impl Scheduler {
                     "a worker joined"
                 );
                 self.withdrawals.inspect(|&digest| sender.send(&ToWorker::Withdrawals(digest)));
-                self.workers.insert(worker, WorkerState::new(sender, hello, now));
+                self.workers.insert(worker, WorkerState::new(sender, *hello, now));
                 share_stores(&mut self.workers);
                 self.refresh_manifest(now);
             }

@@ -62,7 +62,7 @@ async fn serve(
     } else if hello.threads == 0 {
         return Err("it was only checking its settings".into());
     }
-    drop(pool.events.send(PoolEvent::Joined(worker, link.sender.clone(), hello)));
+    drop(pool.events.send(PoolEvent::Joined(worker, link.sender.clone(), hello.into())));
     loop {
         drop(pool.events.send(PoolEvent::Responded(worker, link.receiver.recv().await?)));
     }

@@ -150,7 +150,7 @@ async fn serve(
     let (name, room) = (index.to_string(), Room::of(1 << 30, 1));
     let store = crate::StoreIdentity { inventory, origin: Default::default() };
     let hello = WorkerHello { name, threads: 1, room, store, has_files: false };
-    drop(events.send(PoolEvent::Joined(id, near.sender.clone(), hello)));
+    drop(events.send(PoolEvent::Joined(id, near.sender.clone(), hello.into())));
     let thread = Arc::new(Semaphore::new(1));
     while let Ok(message) = far.receiver.recv().await {
         let (request, tasks) = match message {
