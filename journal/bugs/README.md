@@ -78,6 +78,8 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A declared scale is ignored near the ends of X](scale-ignored-near-ends-of-x.md)
 - [A GWAS-SSF export does not say that some rows are penalised](ssf-omits-penalty.md)
 - [A site that its own covariates nearly separate lost estimates, and could get wrong ones](nearly-separated-site-stalls.md)
+- [A freeze pins old or mixed genotypes after a site's files change](freeze-pins-old-or-mixed-genotypes.md)
+- [A restart replaces a site's only store of genotypes](restart-replaces-the-only-store.md)
 - [Firth's fit of a faint proxy of the sites' own columns was off by up to 1.4e-5](firth-proxy-of-own-columns.md)
 - [A cancelled scan that is resumed after an edit waits for its site timeout](resumed-after-edit-waits.md)
 - [A site's hang during another coordinator's admission goes unseen](hang-in-other-admission.md)

@@ -148,8 +148,11 @@ impl StoreImporter {
             }
             StoreState::Current => match inputs.describe_missing() {
                 Some(cause) => tracing::warn!("the store keeps the last import, since {cause}"),
-                // The files may have moved.
-                None => drop(imported_files::write(&self.settings.store, &inputs.files)),
+                // The files may have moved. Without a source, nothing shows that they are the store's.
+                None if self.has_source() => {
+                    drop(imported_files::write(&self.settings.store, &inputs.files))
+                }
+                None => {}
             },
         }
         self.check_exclusions()?;
@@ -398,9 +401,12 @@ impl StoreImporter {
     /// Returns whether the store may have an earlier release's misreadings, or be of other files. A
     /// new import may need declarations and a new freeze, so it waits for the operator.
     fn is_outdated(&self) -> bool {
-        self.inventory().is_some_and(|held| {
-            held.has_earlier_dosages() || StoreSource::read(&self.settings.store, &held).is_none()
-        })
+        self.inventory().is_some_and(|held| held.has_earlier_dosages() || !self.has_source())
+    }
+
+    /// Returns whether the store records the contents of its files.
+    fn has_source(&self) -> bool {
+        self.identity().is_some_and(|identity| identity.origin.files.is_some())
     }
 
     /// Returns the warnings that the store keeps, and one if it was imputed from another panel
