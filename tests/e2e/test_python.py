@@ -259,3 +259,31 @@ def test_a_studys_loci_come_from_the_scans_that_it_exports(cluster, tmp_path):
         check.assertRaisesRegex(cofit.StudyNotComplete, "scarce is refused", studies["none"].loci)
     """
     Analyst(cluster, tmp_path).run("python", "-c", PRELUDE + textwrap.dedent(script))
+
+
+def test_a_dry_run_gives_its_notices_and_is_no_complete_study(analyst, tmp_path):
+    (tmp_path / "names.txt").write_text("syn1\nmistyped\n")
+    (tmp_path / "sound.csv").write_text("name,pheno\none,height\n")
+    (tmp_path / "failing.csv").write_text("name,pheno\none,height\ntwo,absent\n")
+    script = """
+        import unittest
+        check = unittest.TestCase()
+        with check.assertWarnsRegex(cofit.CofitWarning, "mistyped"):
+            consortium.check_study("failing.csv", name="failing", extract="names.txt")
+        consortium.check_study("sound.csv", name="tried", covar=["age", "sex"])
+        check.assertRaisesRegex(cofit.StudyNotComplete, "dry run", consortium.study("tried").wait)
+        check.assertRaisesRegex(ValueError, "is empty", consortium.submit, "height", extract=[])
+    """
+    analyst.run("python", "-c", PRELUDE + textwrap.dedent(script))
+
+
+def test_a_scan_without_loci_leaves_a_studys_numbers_as_numbers(analyst, tmp_path):
+    (tmp_path / "names.txt").write_text("syn1\n")
+    (tmp_path / "plan.csv").write_text("name,pheno,extract\nall,height,\nnone,height,names.txt\n")
+    found = analyst.python("""
+        study = consortium.submit_study("plan.csv", name="sparse", covar=["age", "sex"])
+        study.wait()
+        loci = study.loci()
+        print(json.dumps([sorted(set(loci.NAME)), str(loci.LOG10P.dtype)]))
+    """)
+    assert found == [["all"], "float64"]

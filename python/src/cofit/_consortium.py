@@ -123,7 +123,10 @@ def _words(**options: Option) -> list[str]:
         if value is True:
             words.append(option)
         elif isinstance(value, Iterable) and not isinstance(value, str):
-            words += [f"{option}={item}" for item in value]
+            items = [f"{option}={item}" for item in value]
+            if not items and name in ("extract", "chr"):
+                raise ValueError(f"{name} is empty; leave it out to scan every variant")
+            words += items
         elif value is not None and value is not False and (value != "" or name in _TEXTS):
             words.append(f"{option}={value}")
     return words

@@ -10,6 +10,7 @@ import warnings
 from contextlib import suppress
 from dataclasses import dataclass
 from importlib import metadata
+from itertools import takewhile
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -73,12 +74,10 @@ class Program:
                 stdout, stderr = process.communicate(timeout=timeout)
             finally:
                 process.kill()
-        if process.returncode != 0:
-            outcome: dict[str, Any] = json.loads(stdout) if despite_failure and stdout else {}
-            if despite_failure in outcome:
-                return outcome
+        is_tolerated = despite_failure and stdout and despite_failure in json.loads(stdout)
+        if process.returncode != 0 and not is_tolerated:
             raise failure(process.returncode, stderr)
-        for line in stderr.splitlines():
+        for line in takewhile(lambda line: not line.startswith("error: "), stderr.splitlines()):
             warn(line, stacklevel=3)
         reply: dict[str, Any] = json.loads(stdout)
         return reply

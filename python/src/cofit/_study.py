@@ -22,6 +22,8 @@ class StudyNotComplete(CofitError):
     def __str__(self) -> str:
         return "\n".join(
             f"{name} is {status.state}: {status.reason or 'see `cofit study status`'}"
+            if status.variants
+            else f"{name} has had only a dry run"
             for name, status in self.statuses.items()
         )
 
@@ -54,7 +56,7 @@ class Study:
         for name, status in statuses.items():
             for notice in status.notices:
                 warn(f"{name}: {notice}", stacklevel=2)
-        if others := {name: scan for name, scan in statuses.items() if scan.state != "complete"}:
+        if others := {name: scan for name, scan in statuses.items() if not has_all_rows(scan)}:
             raise StudyNotComplete(others)
         return statuses
 
@@ -75,7 +77,7 @@ class Study:
 
         tables, others = {}, {}
         for name, status in self.status().items():
-            if status.state == "complete":
+            if has_all_rows(status):
                 tables[name] = Scan(self._program, status.id).loci(genes=genes, stepwise=stepwise)
             else:
                 others[name] = status
@@ -83,6 +85,8 @@ class Study:
             raise StudyNotComplete(others)
         for name, status in others.items():
             warn(f"{name}: it is {status.state}, so its loci are left out", stacklevel=2)
+        # A table without rows has no number types, and would take away the others'.
+        tables = {name: table for name, table in tables.items() if len(table)} or tables
         return pandas.concat(tables, names=["NAME"]).reset_index("NAME").reset_index(drop=True)
 
     def export(
@@ -95,6 +99,11 @@ class Study:
         options = [f"--out={os.fspath(folder)}", f"--format={format}"]
         files = self._program.run("study", "export", *options, "--", self.name)["scans"]
         return {name: Path(file["out"]) for name, file in files.items()}
+
+
+def has_all_rows(status: ScanStatus) -> bool:
+    """Returns whether a scan is complete and no dry run."""
+    return status.state == "complete" and status.variants > 0
 
 
 def by_name(statuses: list[dict[str, object]]) -> dict[str, ScanStatus]:
