@@ -159,7 +159,9 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A site went on declining a scan after its clock was set right](corrected-clock-still-declines.md)
 - [Insertions that plink2 corrected end the doubt about those that it did not](corrected-insertions-end-doubt.md)
 - [Correcting a mistaken rotation cut the site off](corrected-rotation-cuts-site-off.md)
+- [A Cox scan's report calls hazard ratios odds ratios](cox-report-says-odds-ratio.md)
 - [A crash in the first `initdb` leaves the replicated ledger without a primary](crash-while-founding-ledger.md)
+- [A credible set hides its gaps, or names two variants](credible-set-misleads.md)
 - [The custodian refused a renamed site](custodian-refuses-renamed-site.md)
 - [The custodian served a retired or revoked key](custodian-serves-retired-key.md)
 - [A file that lacks some `REFUSED` rows verifies against the ledger](cut-refused-rows-verify.md)
@@ -385,6 +387,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Commands panicked on an output name that is not UTF-8](output-name-not-utf8.md)
 - [A command could replace its own input](output-replaces-input.md)
 - [After an accepted loss, an export or a report replaced the last copy](output-replaces-last-copy.md)
+- [A mistyped `--out` replaces a site's data](output-replaces-own-input.md)
 - [Padding inside quotes makes another label](padded-quoted-labels.md)
 - [The web page freezes when a scan's first viewer is revoked](page-follows-first-viewer.md)
 - [A/T and C/G SNPs on the other strand are used](palindromic-snps-flipped.md)
@@ -409,6 +412,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Another allele was subtracted from a SNP's ALT](probe-subtracted-from-alt.md)
 - [One provisional indel costs a file its mirrored indels](provisional-indel-costs-mirrors.md)
 - [`--chr PAR1` scanned all of X](pseudoautosomal-name-selects-all-of-x.md)
+- [The Python package misreads four outcomes](python-misreads-outcomes.md)
 - [Python reads no result while an event is damaged](python-needs-list-of-scans.md)
 - [Python showed a notice only for the first scan of a loop](python-warns-once.md)
 - [A queued scan inherits an old loss, and loses a sound site early](queued-scan-inherits-old-loss.md)

@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from .cluster import Cluster, synth
+from .cluster import Cluster, cofit, synth
 
 
 @pytest.fixture(scope="module")
@@ -31,3 +31,17 @@ def test_the_name_of_a_file_need_not_be_utf8(cluster, tmp_path, command, kind):
     out = tmp_path / (os.fsdecode(b"gr\xf6\xdfe.") + kind)
     cluster.run("scan", command, scan, "--out", out)
     assert out.stat().st_size > 0
+
+
+def test_an_output_replaces_only_a_file_of_its_own_kind(cluster, tmp_path):
+    site = min((cluster.data / "sites").iterdir())
+    precious = tmp_path / "phenotypes.tsv"
+    precious.write_bytes(before := (site / "phenotypes.tsv").read_bytes())
+    for words in (
+        ["variants", "union", cluster.data / "variants.tsv"],
+        ["qc", "--gateway", cluster.config(f"{site.name}-gateway")],
+    ):
+        assert "exists and is not" in cofit(*words, "--out", precious, check=False).stderr
+        assert precious.read_bytes() == before
+        for _ in range(2):
+            cofit(*words, "--out", tmp_path / words[0])

@@ -163,6 +163,13 @@ def test_the_signals_of_a_cox_scan_are_those_of_the_pooled_cox_fits(cluster, tmp
     assert_same_signals(stepwise(cluster, scan, tmp_path)[0], expected)
 
 
+def test_the_report_of_a_cox_scan_has_hazard_ratios(cluster, tmp_path):
+    scan = cluster.submit("--model", "cox", "--pheno", "chd", "--time", "age_out", "--covar", "age")
+    cluster.wait(scan)
+    cluster.run("scan", "report", scan, "--out", report := tmp_path / "report.html")
+    assert ">HR<" in report.read_text() and ">OR<" not in report.read_text()
+
+
 @pytest.mark.parametrize("male_scale", [1, 0.5])
 def test_signals_on_x_are_those_of_the_pooled_fits(cluster, tmp_path, male_scale):
     halving = ["--x-males", "0/1", "--males", "sex=1", "--build", "b38"] if male_scale < 1 else []

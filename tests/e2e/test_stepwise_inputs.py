@@ -10,6 +10,7 @@ from .cohorts import write_phenotypes
 from .test_signals import stepwise
 
 FIRST, SECOND = snps(20), snps(20, "2")
+OTHER_ALT = FIRST[5]._replace(alt="AT")
 
 
 def write_offsets(study, site, seed):
@@ -30,7 +31,14 @@ def cluster(tmp_path_factory):
     carriers = study.dosages[SECOND[0]] = 1.0 * (np.arange(4000) % 100 == 0)
     wait = study.random.exponential(np.exp(-0.4 * study.dosages[FIRST[0]] - 3 * carriers))
     study.table["years"], study.table["event"] = np.minimum(wait, 2).round(4) + 1, 1 * (wait < 2)
+    study.dosages[OTHER_ALT] = study.random.binomial(2, 0.3, 4000) * 1.0
+    study.dosages = dict(sorted(study.dosages.items()))
+    study.table["z"] = (study.normal() + 0.4 * study.dosages[OTHER_ALT]).round(4)
     data = study.write()
+    listed = (data / "variants.tsv").read_text()
+    for variant in FIRST[5], OTHER_ALT:
+        listed = listed.replace(variant_id(variant), "rs5")
+    (data / "variants.tsv").write_text(listed)
     for site in study.sites:
         write_offsets(study, site, ord(site))
     with Cluster(data, folder / "state", policy="none") as cluster:
@@ -64,3 +72,16 @@ def test_a_lead_whose_carriers_all_have_the_event_does_not_block_other_loci(clus
     table, _ = stepwise(cluster, scan, tmp_path)
     assert list(table.ID) == [variant_id(FIRST[0]), variant_id(SECOND[0])]
     assert table.CREDIBLE_SET[0] == variant_id(FIRST[0])
+
+
+def test_a_set_tells_apart_two_variants_of_one_id(cluster, tmp_path):
+    cluster.wait(scan := cluster.submit("--pheno", "z"))
+    table, notices = stepwise(cluster, scan, tmp_path)
+    assert list(table.CREDIBLE_SET) == [":".join(map(str, OTHER_ALT))]
+    assert "left out" not in notices
+
+
+def test_a_search_says_that_its_scan_left_out_a_part_of_the_locus(cluster, tmp_path):
+    (names := tmp_path / "names.txt").write_text(variant_id(FIRST[0]))
+    cluster.wait(scan := cluster.submit("--pheno", "y", "--extract", names))
+    assert "locus 1 has variants that the scan left out" in stepwise(cluster, scan, tmp_path)[1]

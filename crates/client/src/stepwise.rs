@@ -46,6 +46,18 @@ pub fn variant_name(list: &VariantList, variant: VariantIndex) -> String {
     }
 }
 
+/// Names a member of a credible set by its ID, unless another variant at its position has that too.
+pub fn member_name(list: &VariantList, index: VariantIndex) -> String {
+    let variant = list.get(index);
+    let is_here = |other: &VariantIndex| list.get(*other).position == variant.position;
+    let before = (0..index).rev().take_while(is_here);
+    let mut others = before.chain((index + 1..list.len()).take_while(is_here));
+    match others.any(|other| list.get(other).id == variant.id) {
+        true => variant.positional_id(),
+        false => variant.id_or_position(),
+    }
+}
+
 /// Returns the request that scans `region` with the model of `source`, which is a [`pinned_request`],
 /// conditioning on `given` as well.
 pub fn conditional_request(

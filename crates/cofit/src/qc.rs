@@ -1,10 +1,13 @@
 //! `cofit qc`, which writes a site's report of quality control from its own files. It connects to
 //! nothing.
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::io::Read;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use cofit_core::SiteWarning;
+use cofit_core::durable::require_earlier_output;
 use cofit_genotypes::{Store, VariantList};
 use cofit_phenotypes::{PhenotypeFiles, PhenotypeTable};
 use cofit_qc::{QualityFindings, SexColumn, Survey, is_sex_column, surveyed_chunks};
@@ -15,6 +18,8 @@ use serde_json::json;
 use crate::config::{GatewayConfig, Loaded};
 use crate::output::Printer;
 
+/// How every report begins.
+const DOCTYPE: &[u8] = b"<!doctype html>";
 /// The most columns of the phenotype file that get a histogram.
 const MAX_HISTOGRAMS: usize = 90;
 /// The most variants that the report lists.
@@ -59,7 +64,14 @@ pub(crate) fn run(args: QcArgs, output: &Printer) -> Result<()> {
     data.add_sex(&mut page);
     data.add_effects(&mut page);
     data.add_phenotypes(&mut page);
-    page.write(&args.out).with_context(|| format!("cannot write {}", args.out.display()))?;
+    let is_page = |path: &Path| {
+        let mut start = [0; DOCTYPE.len()];
+        File::open(path).and_then(|mut file| file.read_exact(&mut start)).is_ok()
+            && start == DOCTYPE
+    };
+    require_earlier_output(&args.out, "a report", is_page)
+        .and_then(|()| page.write(&args.out))
+        .with_context(|| format!("cannot write {}", args.out.display()))?;
 
     let lines: String = warnings.iter().map(|warning| format!("warning: {warning}\n")).collect();
     output.print(

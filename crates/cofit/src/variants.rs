@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
-use cofit_core::durable::require_not_input;
+use cofit_core::durable::{require_earlier_output, require_not_input};
 use cofit_genotypes::{AnchorReport, Declarations, RefAllele, VariantList, expand_pattern};
 use serde_json::{Value, json};
 
@@ -150,6 +150,14 @@ fn protect(inputs: &[PathBuf], out: &Path) -> Result<()> {
     require_not_input(out, inputs).with_context(|| format!("cannot write {}", out.display()))
 }
 
+/// Returns whether a file is a variant list and no part of anybody's genotypes.
+fn is_list(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let extension = name.rsplit('.').find(|part| !["gz", "bgz", "zst"].contains(part));
+    !matches!(extension, Some("pvar" | "bim" | "vcf" | "bcf"))
+        && VariantList::read_tsv(path).is_ok()
+}
+
 /// Writes `list`, and prints its size followed by the `details`, or with the JSON `fields`.
 fn write(
     list: &VariantList,
@@ -159,7 +167,9 @@ fn write(
     output: &Printer,
 ) -> Result<()> {
     output.keep_out_of(out);
-    list.write_tsv(out).with_context(|| format!("cannot write {}", out.display()))?;
+    require_earlier_output(out, "a variant list", is_list)
+        .and_then(|()| list.write_tsv(out))
+        .with_context(|| format!("cannot write {}", out.display()))?;
     fields["variants"] = list.len().into();
     output.print(&format!("{} variants in {}{details}", list.len(), out.display()), &fields)
 }

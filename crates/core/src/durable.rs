@@ -223,6 +223,24 @@ pub fn require_not_input(out: &Path, inputs: &[impl AsRef<Path>]) -> io::Result<
     Ok(())
 }
 
+/// Checks that writing a command's output to `out` would replace at most an earlier one, which is
+/// `kind` of file and passes `is_of_kind`.
+///
+/// # Errors
+///
+/// Fails if `out` is a file with any other contents.
+pub fn require_earlier_output(
+    out: &Path,
+    kind: &str,
+    is_of_kind: impl FnOnce(&Path) -> bool,
+) -> io::Result<()> {
+    if fs::metadata(out).is_ok_and(|file| file.is_file() && file.len() > 0) && !is_of_kind(out) {
+        let problem = format!("it exists and is not {kind}; pass another file as --out");
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, problem));
+    }
+    Ok(())
+}
+
 /// Returns whether the system failed a call for a reason that may pass, such as `EIO` or `ESTALE`.
 /// Such an error does not show that a file is missing, forbidden or malformed.
 pub fn is_disk_fault(error: &io::Error) -> bool {

@@ -39,6 +39,8 @@ pub struct Region {
     pub variants: Vec<VariantIndex>,
     /// Whether the region is in the MHC, and so gets only its lead.
     is_mhc: bool,
+    /// Whether the unconditioned scan left out a variant of the region, or failed to fit one.
+    has_gaps: bool,
     /// Whether a significant variant is called in under 90% of the people.
     has_low_call_rate: bool,
     /// Each scan's estimates of `variants`, or why the search cannot go on from that scan.
@@ -107,6 +109,12 @@ impl Region {
     /// Creates a region from the unconditioned scan, whose `row` of each variant is given.
     pub fn new<'a>(span: &RegionSpan, row: impl Fn(VariantIndex) -> VariantStatus<'a>) -> Self {
         let (all, is_mhc) = (span.variants.clone(), span.is_mhc);
+        let has_gaps = all.clone().map(&row).any(|row| {
+            matches!(
+                row,
+                VariantStatus::Unasked | VariantStatus::Published(_, Outcome::NoConvergence(_))
+            )
+        });
         let variants = Vec::from_iter(all.filter(|&it| row(it).estimate().is_some()));
         let has_low_call_rate = variants.iter().map(|&it| row(it)).any(|row| {
             row.estimate().is_some_and(|it| it.log10p >= GENOME_WIDE_LOG10P)
@@ -117,7 +125,15 @@ impl Region {
         let estimates = variants.iter().map(|&it| row(it).estimate()).collect();
         let scans = BTreeMap::from([(Vec::new(), Ok(estimates))]);
         let substitutes = BTreeMap::new();
-        Self { variants, is_mhc, has_low_call_rate, scans, lacks_rows: false, substitutes }
+        Self {
+            variants,
+            is_mhc,
+            has_gaps,
+            has_low_call_rate,
+            scans,
+            lacks_rows: false,
+            substitutes,
+        }
     }
 
     /// Adds the scan that conditions on `given`. `row` is asked for each of [`Self::variants`], by its
@@ -214,6 +230,10 @@ impl Region {
         let caveats = [
             (self.is_mhc, "is in the MHC, so it has only its lead"),
             (
+                self.has_gaps,
+                "has variants that the scan left out or could not fit, which no set can hold",
+            ),
+            (
                 self.lacks_rows && obstacles.is_empty(),
                 "was searched without some variants, which a conditional scan withheld or could not fit",
             ),
@@ -302,6 +322,7 @@ mod tests {
         Region {
             variants: (0..rows.len() as u32).collect(),
             is_mhc: false,
+            has_gaps: false,
             has_low_call_rate: false,
             scans: BTreeMap::from([(Vec::new(), Ok(scan(rows)))]),
             lacks_rows: false,

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use cofit_client::stepwise::{
-    conditional_request, note_refusal, pinned_request, scan_name, variant_name,
+    conditional_request, member_name, note_refusal, pinned_request, scan_name, variant_name,
 };
 use cofit_client::{checked_rows, snapshot};
 use cofit_core::VariantIndex;
@@ -67,7 +67,7 @@ pub(crate) async fn describe(
             }
         }
     };
-    let member = |&(number, pip): &(VariantIndex, f64)| json!({ "number": number, "id": list.get(number).id_or_position(), "pip": pip });
+    let member = |&(number, pip): &(VariantIndex, f64)| json!({ "number": number, "id": member_name(list, number), "pip": pip });
     let signal = |signal: &Signal| {
         let set = Vec::from_iter(signal.credible_set.iter().map(member));
         json!({ "lead": row(list, signal.lead, status(signal.lead)), "set": set })

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use cofit_client::Analyst;
+use cofit_client::stepwise::member_name;
 use cofit_report::signals::Signal;
 use cofit_report::summary::{GENOME_WIDE_LOG10P, loci};
 use cofit_report::{Genes, Results, TableRow, require_replaceable, write_table};
@@ -88,7 +89,7 @@ fn leads(results: &Results) -> Vec<Vec<Signal>> {
 /// Returns a signal's `CREDIBLE_SET` and `PIP`.
 fn set_cells(results: &Results, signal: &Signal) -> [Option<String>; 2] {
     let cells = signal.credible_set.iter().map(|&(variant, probability)| {
-        (results.list.get(variant).id_or_position(), format!("{probability:.6}"))
+        (member_name(&results.list, variant), format!("{probability:.6}"))
     });
     let (ids, probabilities): (Vec<String>, Vec<String>) = cells.unzip();
     [ids, probabilities].map(|cells| (!cells.is_empty()).then(|| cells.join(",")))

@@ -129,7 +129,7 @@ impl Report<'_> {
             "#Freq.",
             "#Beta",
             "#SE",
-            "#OR",
+            if self.results.provenance.field("model") == Some("cox") { "#HR" } else { "#OR" },
             "#<i>P</i>",
             "#N",
             "Method",
