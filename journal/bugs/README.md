@@ -172,6 +172,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Damage where an analyst last read rows is taken for a rollback](damage-taken-for-rollback.md)
 - [A damaged acceptance of a loss is called a rollback](damaged-acceptance-called-rollback.md)
 - [A damaged backup can hide a revocation](damaged-backup-hides-revocation.md)
+- [One bit emptied a backup that still checked as sound](damaged-backup-passes-check.md)
 - [A damaged claim publishes a variant twice](damaged-claim-publishes-twice.md)
 - [A damaged count empties an export](damaged-count-empties-export.md)
 - [A damaged edition of the charter still admitted a revoked key in two ways](damaged-edition-admits-revoked-key.md)
@@ -296,6 +297,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A file of indels alone has mirrored indels exchanged](indel-file-mirrored.md)
 - [A site can lose all its indels](indels-lost-unnoticed.md)
 - [An interrupted backup could later set witnessed entries aside](interrupted-backup-sets-aside-witnessed.md)
+- [An interrupted repair left an empty ledger that checked as sound](interrupted-repair-says-sound.md)
 - [A job never finished while sites kept restarting](jobs-outlast-epochs.md)
 - [After a site joined, every trait was held on the other group](joining-site-holds-group-scans.md)
 - [Sites that have yet to start block results](joining-sites-block-results.md)
@@ -417,6 +419,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Python showed a notice only for the first scan of a loop](python-warns-once.md)
 - [A queued scan inherits an old loss, and loses a sound site early](queued-scan-inherits-old-loss.md)
 - [Scans beyond the running slots wait several timeouts](queued-scans-have-no-timeout.md)
+- [PostgreSQL's exceeded quota counted as damage](quota-counts-as-damage.md)
 - [An `exclude` list from R excluded nothing](quoted-exclude-list.md)
 - [R's `<NA>` becomes a level](r-missing-level-is-a-level.md)
 - [An error names the site at which one person has a rare label](rare-label-names-site.md)
@@ -557,6 +560,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A worker with older files takes a site over in the middle of a scan](stale-worker-takes-over-mid-scan.md)
 - [A worker with older files takes a site over](stale-worker-takes-over.md)
 - [A complete scan had no rows on the restored copy of a damaged ledger](stand-ins-count-as-no-rows.md)
+- [Backups of a former leader succeeded and gained nothing](standby-backup-is-stale.md)
 - [A standby does not learn of an edition that only the log has](standby-lacks-logged-edition.md)
 - [A start without `ledger.sqlite` deleted the ledger's log](start-deletes-ledger-log.md)
 - [After a cancel on a full disk, the status did not show it](status-lacks-recorded-cancel.md)
@@ -627,6 +631,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [On X, a site's vote on the strand could turn on one person](vote-on-x-turns-on-one-person.md)
 - [`scan wait` gave up during a repair of the ledger](wait-ends-during-repair.md)
 - [`scan wait` gives up](wait-gives-up.md)
+- [Under `skip_witnesses`, one lagging site could elect a leader](waiver-elects-with-any-site.md)
 - [The web page refuses a stopped scan after the ledger is repaired](web-page-misses-repair.md)
 - [The web page serves rows after their loss was accepted](web-serves-lost-rows.md)
 - [A whole VCF is stopped as cut short](whole-vcf-called-cut.md)

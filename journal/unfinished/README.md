@@ -7,5 +7,4 @@ finish and test it, and delete it here in the same change.
 | patch | cause | what has been checked |
 |---|---|---|
 | `site-copies.patch` | A site discards its copy of the ledger, or does not notice damage to it. | Treat it as untested. |
-| `ledger-databases.patch` | A backup, a repair or an election gives up history without a verified replacement. | It is incomplete. |
 | `sex-and-x.patch` | The importer guesses sex and the pseudoautosomal regions. | It is incomplete. |

@@ -7,6 +7,7 @@
 //   read, stat   calls FIRST to LAST fail with EIO
 //   bytes        reads that start at offsets FIRST to LAST fail with EIO, if the path ends in NAME
 //   sync         each fsync takes FIRST milliseconds longer
+//   quota        of the writes that would extend the file, FIRST to LAST fail with EDQUOT
 //   hang         a write whose bytes contain NAME never returns
 
 #define _GNU_SOURCE
@@ -81,6 +82,13 @@ ssize_t pwrite64(int fd, const void *from, size_t size, off64_t at) {
         memmem(from, size, name, strlen(name)))
         for (count_call(); 1;) pause();
     return NEXT(pwrite64)(fd, from, size, at);
+}
+
+ssize_t pwrite(int fd, const void *from, size_t size, off_t at) {
+    struct stat file;
+    if (!fstat(fd, &file) && at >= file.st_size && fails("quota", fd, NULL, at))
+        return errno = EDQUOT, -1;
+    return NEXT(pwrite)(fd, from, size, at);
 }
 
 // Rust's standard library probes statx with null pointers.

@@ -53,8 +53,8 @@ class Server:
             self.sql(f"ALTER SYSTEM SET {name} = '{value}'; SELECT pg_reload_conf()")
             until(lambda n=name, v=value: self.sql(f"SHOW {n}") == v, f"the setting {name}")
 
-    def start(self):
-        self.run("pg_ctl", "-D", "data", "-l", "log", "-o", self.options, "start")
+    def start(self, **options):
+        self.run("pg_ctl", "-D", "data", "-l", "log", "-o", self.options, "start", **options)
 
     def start_afresh(self):
         """Starts the server on a new disk, which is empty or a copy of the primary's."""

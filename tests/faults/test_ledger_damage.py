@@ -129,6 +129,12 @@ class Study:
             with tables(self.url) as db:
                 db.execute(sql)
 
+    def undo_copying(self):
+        """Leaves the new database as it was just after the old one had been set aside."""
+        for table in ("entries", "claims", "body_digests"):
+            self.alter(f"DELETE FROM {table}")
+        self.alter("UPDATE watermark SET witnessed = 0")
+
     def damage_rows(self, scan):
         first = f"(SELECT min(sequence) FROM entries WHERE {batch_of(scan)})"
         self.alter(f"UPDATE entries SET body = hash WHERE sequence = {first}")
@@ -250,6 +256,23 @@ class EitherKind:
         ledger(tmp_path, "repair", study.url)
         ledger(study.url, "backup", tmp_path)
 
+    def test_an_interrupted_repair_fails_every_check_until_it_is_finished(self, study):
+        study.alter("UPDATE entries SET body = hash WHERE name LIKE 'frozen/%'")
+        ledger(study.url, "repair", study.old_backup)
+        study.undo_copying()
+        assert "lacks published entries" in failure(ledger(study.url, "check", check=False))
+        advice = doctor(study.cluster.config(COORDINATOR))["set aside"]
+        assert "may have the only copy" in advice and "delete" not in advice
+        ledger(study.url, "repair", study.old_backup)
+        assert ledger(study.url, "check").stdout == ledger(study.backup, "check").stdout
+
+    def test_repeated_damage_does_not_pile_up_databases(self, study):
+        for _ in range(3):
+            stop_coordinator(study.cluster)
+            study.alter(ALTERATIONS["event"])
+            study.check_healing()
+        until(lambda: len(study.set_aside()) == 1, "the older databases to be deleted")
+
     def test_a_repair_from_an_older_backup_keeps_the_newer_entries(self, study):
         study.alter("UPDATE entries SET body = hash WHERE name LIKE 'frozen/%'")
         assert json.loads(ledger(study.url, "repair", study.old_backup).stdout)["replaced"] == 1
@@ -289,6 +312,15 @@ class TestEmbedded(EitherKind):
         study.check_exports()
         wait_until_sound(study.url)
 
+    def test_a_backup_that_has_lost_its_end_is_not_sound(self, study, tmp_path):
+        ledger(study.url, "backup", backup := tmp_path / "backup")
+        assert not any(log.stat().st_size for log in backup.glob("*-wal"))
+        shutil.copy(study.old_backup / "ledger.sqlite", backup)
+        assert "last entry" in failure(ledger(backup, "check", check=False))
+        assert "last entry" in failure(ledger(tmp_path / "new", "restore", backup, check=False))
+        ledger(study.url, "backup", backup)
+        assert ledger(backup, "check").stdout == ledger(study.backup, "check").stdout
+
     def test_a_backup_refuses_a_url_and_the_ledger_itself(self, study, tmp_path):
         url = f"postgres://cofit:secret@127.0.0.1:{free_port()}/cofit"
         said = failure(ledger(study.url, "backup", url, check=False, cwd=tmp_path))
@@ -312,6 +344,18 @@ class TestPostgres(EitherKind):
         assert "damaged" in failure(ledger(study.url, "check", check=False))
         study.check_healing()
         assert len(study.set_aside()) == 1
+
+    def test_an_exceeded_quota_is_a_full_disk_and_no_damage(self, study):
+        study.empty()
+        ledger(study.url, "restore", study.old_backup)
+        rows = "SELECT reltoastrelid FROM pg_class WHERE oid = 'cofit.entries'::regclass"
+        file = study.server.sql(f"SELECT pg_relation_filepath(({rows}))")
+        disk = FailingDisk(study.server.folder)
+        study.server.run("pg_ctl", "-D", "data", "stop")
+        study.server.start(env=disk.env)
+        with disk.fault("quota", file, first=-1):  # The server's user may be unable to count calls.
+            said = failure(ledger(study.url, "restore", study.backup, check=False))
+        assert "disk is full" in said and "quota" in said
 
 
 def test_rows_that_no_site_has_cost_only_themselves_until_a_repair(tmp_path):

@@ -235,6 +235,23 @@ def test_a_loss_stays_known_after_the_coordinator_and_the_analyst_have_gone(star
     assert "a fire" in cluster.sidecar(cluster.finish(*HEIGHT))
 
 
+def test_an_interrupted_repair_of_the_only_copy_is_not_served(start):
+    cluster = start()
+    old = cluster.backup("old")
+    rows = cluster.unseen_rows(scan := cluster.finish(*HEIGHT))
+    cluster.stop(HUB, *GATEWAYS)
+    cluster.forget(*GATEWAYS)
+    whole = (cluster.state / "ledger").rename(cluster.state / "whole")
+    (set_aside := cluster.state / "ledger/set-aside").mkdir(parents=True)
+    whole.rename(set_aside / "1")
+    cluster.launch(HUB, *GATEWAYS)
+    assert "set aside" in cluster.refusal()
+    cluster.kill(HUB)
+    cluster.ledger("repair", old, check=True)
+    cluster.start(HUB)
+    assert cluster.results(scan).read_bytes() == rows
+
+
 def test_a_trials_copies_and_positions_mean_nothing_to_a_new_consortium(start):
     cluster = start()
     cluster.results(trial := cluster.finish(*HEIGHT))

@@ -40,6 +40,17 @@ def test_it_finishes_the_scans_of_a_destroyed_leader_and_serves_the_same_rows(cl
     assert cluster.results(unfinished).read_bytes() == later
 
 
+def test_a_backup_of_a_former_leader_fails_until_it_leads_again(cluster, tmp_path):
+    cluster.kill(HUB)
+    scan = cluster.finish(*DISEASE)
+    cluster.start(HUB)
+    back_up = lambda: cluster.ledger("backup", tmp_path / "backup")
+    until(lambda: "a standby's database" in back_up().stderr, "the backup to fail")
+    cluster.kill(STANDBY)
+    cluster.results(scan)
+    until(lambda: back_up().returncode == 0, "the backup to succeed")
+
+
 def test_a_leader_that_was_replaced_while_paused_answers_nothing_from_its_old_database(cluster):
     with paused(cluster.node(name=HUB)["pid"]):
         scan = cluster.finish(*DISEASE)

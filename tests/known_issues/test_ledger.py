@@ -14,7 +14,7 @@ from faults.test_keepers import (
     keepers,
     wait_for_upload,
 )
-from faults.test_ledger_damage import damage, stop_coordinator, wait_until_sound
+from faults.test_ledger_damage import damage, stop_coordinator
 from faults.test_rollbacks import GATEWAYS, Consortium, revoke_the_coordinators_key
 from operating.support import restart
 from upgrade.consortia import ARCHIVES, stored_consortium
@@ -125,16 +125,3 @@ def test_a_keeper_that_returns_after_it_was_replaced_leaves_five_copies(start, t
     cluster.start(gateway)
     wait_for_upload(cluster)
     require(soon(lambda: len(keepers(cluster, scan)) == 5), "six sites keep the rows")
-
-
-@known_issue("only an operator deletes a database that was set aside")
-def test_repeated_damage_does_not_pile_up_databases(start):
-    cluster = start()
-    finish(cluster, *HEIGHT)
-    for _ in range(3):
-        stop_coordinator(cluster)
-        damage(folder := cluster.state / "ledger", "name LIKE 'submission/%'")
-        cluster.start(COORDINATOR)
-        cluster.run("scan", "list")
-        wait_until_sound(folder)
-    require(soon(lambda: len(list(folder.glob("set-aside/*"))) < 3), "all three are kept")

@@ -100,7 +100,7 @@ pub(crate) fn coordinator(args: &NodeArgs) -> Result<()> {
     serve(args, args.threads(config.settings.threads, cores().clamp(2, 8)), async {
         let exporter =
             MetricsExporter::bind(config.settings.metrics.as_deref(), "coordinator").await?;
-        let ledger = cofit_ledger::open_or_set_aside(&config.ledger_url()).await?;
+        let ledger = cofit_ledger::open_even_if_damaged(&config.ledger_url()).await?;
         let coordinator = Coordinator::new(charter.clone(), identity.clone(), ledger)?;
         coordinator.skip_witnesses(config.settings.skip_witnesses.clone().unwrap_or_default());
         coordinator.limit_peer_memory(peer_memory_bytes(config.settings.peer_memory_mb));

@@ -179,8 +179,10 @@ pub(crate) async fn scrub_regularly(coordinator: Arc<Coordinator>) {
     loop {
         drop(status.wait_for(|status| *status == LedgerStatus::Verified).await);
         let resets = view.resets();
-        let pause = match scrub(&*view.ledger).await {
-            Ok(()) => SCRUB_INTERVAL,
+        let scrubbed = scrub(&*view.ledger).await;
+        let awaits_rows = scrubbed == Ok(true);
+        let pause = match scrubbed {
+            Ok(_) => SCRUB_INTERVAL,
             Err(damage @ LedgerError::Corrupt(_)) if view.resets() == resets => {
                 view.report_damage(damage);
                 MAX_RETRY_PAUSE
@@ -190,6 +192,9 @@ pub(crate) async fn scrub_regularly(coordinator: Arc<Coordinator>) {
         let due = Instant::now() + pause;
         while Instant::now() < due && view.resets() == resets {
             sleep(POLL_INTERVAL).await;
+            if awaits_rows && view.ledger.missing_bodies(0, 1).await == Ok(Vec::new()) {
+                break;
+            }
         }
     }
 }

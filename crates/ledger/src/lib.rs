@@ -297,6 +297,12 @@ pub trait Ledger: Send + Sync {
         Ok(())
     }
 
+    /// Moves every commit out of an embedded database's write-ahead log, where damage would hide all
+    /// later commits without any error.
+    async fn checkpoint(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// Returns where the database is, unless it is in memory.
     fn location(&self) -> Option<Location<'_>> {
         None
@@ -337,26 +343,21 @@ pub async fn open(url: &str) -> Result<Arc<dyn Ledger>> {
     Location::parse(url)?.open().await
 }
 
-/// Does what [`open`] does, but [sets aside](Ledger::set_aside) a database that is too damaged to
-/// open. Of several PostgreSQL hosts, it waits for a primary for as long as that takes.
+/// Does what [`open`] does, but also returns a handle for a database that is too damaged to open. Its
+/// calls then fail until it is [set aside](Ledger::set_aside). Of several PostgreSQL hosts, it waits
+/// for a primary for as long as that takes.
 ///
 /// # Errors
 ///
 /// Fails if the URL is invalid, or if the only host is unreachable or has a later schema version.
-pub async fn open_or_set_aside(url: &str) -> Result<Arc<dyn Ledger>> {
-    let damage = loop {
+pub async fn open_even_if_damaged(url: &str) -> Result<Arc<dyn Ledger>> {
+    loop {
         match open(url).await {
-            Err(LedgerError::Corrupt(damage)) => break damage,
+            Err(LedgerError::Corrupt(_)) => return Location::parse(url)?.start(),
             Err(error) if postgres::may_be_failover(url, &error) => {}
             opened => return opened,
         }
-    };
-    let ledger = Location::parse(url)?.start()?;
-    let place = ledger.set_aside().await?;
-    tracing::warn!(
-        "the ledger's database cannot be opened ({damage}); it was set aside in {place}"
-    );
-    Ok(ledger)
+    }
 }
 
 /// The place that a ledger's URL names.

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use cofit_ledger::LedgerError;
-use cofit_ledger::maintenance::{self, LedgerCopy};
+use cofit_ledger::maintenance::{self, Coverage, LedgerCopy, SetAside};
 use cofit_masking::Identity;
 use indicatif::DecimalBytes;
 use rustix::fs::{Access, AtFlags, CWD};
@@ -180,12 +180,30 @@ pub(crate) async fn ledger(url: &str, findings: &mut Findings) {
         return findings.fail("ledger", problem, remedy);
     };
     let checked = checked.and_then(|report| report.require_sound());
-    if let Some(head) = findings.require("ledger", checked, crate::ledger::REMEDY) {
+    let head = findings.require("ledger", checked, crate::ledger::REMEDY);
+    if let Some(head) = head {
         findings.ok("ledger", format!("it holds {} entries, and all are sound", head.sequence));
     }
-    if let Ok(names @ [_, ..]) = copy.set_aside_names().await.as_deref() {
-        let problem = format!("old or damaged databases take up room: {}", names.join(", "));
-        findings.warn("set aside", problem, "delete them once the ledger is sound");
+    if let Err(LedgerError::Unsuitable(_)) = maintenance::require_current(&copy).await {
+        let problem = "this database lacks entries that another coordinator has published";
+        findings.warn("standby", problem, "take backups from the coordinator that leads");
+    }
+    let set_aside = maintenance::set_aside_databases(&copy).await.unwrap_or_default();
+    if !set_aside.is_empty() {
+        let is_replaced = |old: &&SetAside| head.is_some() && old.coverage == Coverage::Whole;
+        let needed = set_aside.iter().filter(|old| !is_replaced(old));
+        let remedy = match Vec::from_iter(needed.map(|old| old.name.as_str())).join(", ") {
+            needed if needed.is_empty() => {
+                "the ledger has all that they published, so you may delete them".into()
+            }
+            needed => format!("keep {needed}, which may have the only copy of some entries"),
+        };
+        let names = Vec::from_iter(set_aside.iter().map(|old| old.name.as_str())).join(", ");
+        findings.warn(
+            "set aside",
+            format!("old or damaged databases take up room: {names}"),
+            remedy,
+        );
     }
     let remedy = "let the ledger's role read PostgreSQL's settings and `pg_stat_replication`";
     let settings = findings.require("durability", copy.unsafe_settings().await, remedy);

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use cofit_core::{LedgerPosition, SiteSet};
 use cofit_ledger::LedgerError;
+use cofit_ledger::maintenance::unfinished_replacement;
 use cofit_protocol::log::MAX_PIECE_BYTES;
 use cofit_protocol::{LedgerGeneration, WitnessedPosition};
 use cofit_replication::{Status, Term};
@@ -187,6 +188,10 @@ impl Replicator<'_> {
             let obstacle = "is taking over from another coordinator";
             self.coordinator.replication.set_obstacle(obstacle.to_owned());
             return Ok(());
+        }
+        if let Some((name, published)) = unfinished_replacement(&*view.ledger).await? {
+            let witness = format!("the database that was set aside in {name}");
+            self.coordinator.replication.evidence.add(view.witnessed_form(published), witness);
         }
         let term = self.leader.term().unwrap_or_default();
         if !self.record_loss(term).await? {

@@ -127,6 +127,8 @@ struct Replicator<'a> {
     elected_at: Option<Instant>,
     /// Whether this coordinator has let the others go first, because its database is behind.
     has_yielded: bool,
+    /// The view's number of resets and its watermark when the database was last marked as behind.
+    marked_at: Option<(u64, u64)>,
     sharers: Sharers,
     next_round: Instant,
     next_recheck: Instant,
@@ -151,6 +153,7 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
         elections: 0,
         elected_at: None,
         has_yielded: false,
+        marked_at: None,
         sharers: Sharers::new(&coordinator),
         next_round: now,
         next_recheck: now,
@@ -217,8 +220,7 @@ impl Replicator<'_> {
         let generation = view.registry.borrow().generation.0;
         if generation > self.generation {
             self.generation = generation;
-            // The restart keeps the generation, and needs a full quorum again.
-            self.leader.accept_loss(nonce(self.coordinator), generation);
+            self.leader.raise_generation(generation);
             self.restart();
         }
         let has_events = self.registry.borrow_and_update().has_changed();

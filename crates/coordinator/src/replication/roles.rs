@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use cofit_core::{Digest, LedgerPosition, SiteSet};
 use cofit_ledger::LedgerError;
+use cofit_ledger::maintenance::mark_as_behind;
 use cofit_replication::Status;
 use tokio::time::Instant;
 
@@ -42,7 +43,10 @@ impl Replicator<'_> {
         }
         match status {
             Status::Leading | Status::Behind { .. } => self.act_as_leader().await,
-            Status::Standby { best, .. } => self.act_as_standby(best).await,
+            Status::Standby { best, published } => {
+                self.act_as_standby(best).await?;
+                self.mark_if_behind(published).await
+            }
             Status::Adopt { .. } => Ok(()),
             Status::Electing { .. } | Status::Resigned => {
                 self.settle_evidence(false).await.map(drop)
@@ -95,6 +99,20 @@ impl Replicator<'_> {
             && best.is_some_and(|best| *view.witnessed.borrow() >= best.sequence)
         {
             self.start_serving();
+        }
+        Ok(())
+    }
+
+    /// Marks a database that lacks a `published` entry, so that a backup of it fails.
+    async fn mark_if_behind(&mut self, published: LedgerPosition) -> Result<(), LedgerError> {
+        let view = &self.coordinator.view;
+        let state = Some((view.resets(), *view.witnessed.borrow()));
+        if self.marked_at != state && !view.has_position(published).await? {
+            match mark_as_behind(&*view.ledger).await {
+                Ok(()) => self.marked_at = state,
+                Err(LedgerError::DiskFull(_)) => {}
+                Err(error) => return Err(error),
+            }
         }
         Ok(())
     }
@@ -185,7 +203,8 @@ impl Replicator<'_> {
         let replication = &self.coordinator.replication;
         // A standby asks its sites again whenever they have news, and they are missing meanwhile.
         let is_asking_again = replication.summary().is_standby && self.links.has_reported(missing);
-        if missing.is_empty() || self.waived.is_some() || is_asking_again {
+        let is_waived = self.waived.as_ref().is_some_and(|waived| missing.is_subset(waived));
+        if missing.is_empty() || is_waived || is_asking_again {
             return;
         }
         lock(&replication.summary).is_standby = false;
@@ -204,8 +223,8 @@ impl Replicator<'_> {
             self.only_skipped_since.is_some_and(|at| at.elapsed() >= SKIPPED_SITES_GRACE);
         if has_waited || (is_skipped && is_approved) {
             self.restart();
-            self.leader.accept_loss(nonce(self.coordinator), self.generation);
-            self.waived = Some(missing.clone());
+            self.leader.restart_without(nonce(self.coordinator), missing.clone());
+            (self.waived, self.only_skipped_since) = (Some(missing.clone()), None);
             return;
         }
         let doubted = self.links.doubted();

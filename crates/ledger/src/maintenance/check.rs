@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use cofit_core::{Digest, LedgerPosition};
 
 use super::LedgerCopy;
+use super::set_aside::{SetAside, delete_replaced, set_aside_databases};
 use super::walk::{MAX_PAGE_ENTRIES, Walk};
 use crate::claims::damaged_claims;
 use crate::record::BATCH;
@@ -28,6 +29,8 @@ pub struct CheckReport {
     structural_damage: Option<String>,
     /// The batches that lack their body, or for which an earlier release stored no digest.
     bodies_to_note: Vec<BodyState>,
+    /// A sentence for each database that was set aside with published entries which this one lacks.
+    left_behind: Vec<String>,
 }
 
 impl CheckReport {
@@ -46,7 +49,7 @@ impl CheckReport {
 
     /// Returns a sentence for each kind of problem. A sound ledger has none.
     pub fn problems(&self) -> Vec<String> {
-        let (damaged, mut problems) = (self.damaged_entries(), Vec::new());
+        let (damaged, mut problems) = (self.damaged_entries(), self.left_behind.clone());
         if !damaged.is_empty() {
             let listed = damaged.iter().take(MAX_LISTED_ENTRIES);
             let listed: Vec<_> = listed.map(|sequence| format!("entry {sequence}")).collect();
@@ -80,21 +83,24 @@ impl CheckReport {
 }
 
 /// Checks every entry against its hash and its neighbours, and all that is derived from the entries.
-/// The ledger may be in use.
+/// The ledger may be in use. It must also have all that any database which it replaced had published.
 ///
 /// # Errors
 ///
 /// Fails only if the database cannot be reached. Damage is described in the report.
 pub async fn check(copy: &LedgerCopy) -> Result<CheckReport> {
+    let mut report = check_database(copy).await?;
+    let set_aside = report.unless_damaged(set_aside_databases(copy).await)?;
+    report.left_behind = set_aside.iter().flatten().filter_map(SetAside::problem).collect();
+    Ok(report)
+}
+
+/// Does what [`check`] does, without looking at the databases that were set aside.
+pub(super) async fn check_database(copy: &LedgerCopy) -> Result<CheckReport> {
     let mut report = CheckReport::default();
     report.unless_damaged(copy.0.check_structure().await)?;
-    let witnessed = report.unless_damaged(copy.0.witnessed().await)?.unwrap_or(0);
+    report.unless_damaged(copy.require_its_end().await)?;
     report.head = report.unless_damaged(copy.0.head().await)?.unwrap_or_default();
-    if witnessed > report.head.sequence {
-        report
-            .structural_damage
-            .get_or_insert(format!("the published entry {witnessed} is missing"));
-    }
     let counts = check_entries(copy, &mut report).await?;
     for (scan, count) in counts {
         if !report.is_usable() {
@@ -150,17 +156,20 @@ async fn check_entries(
 }
 
 /// Checks the database of a ledger that is in use, and marks damaged bodies as missing. It
-/// also stores the digests that an earlier release left out.
+/// also stores the digests that an earlier release left out, and deletes the databases that this one
+/// has replaced. It returns whether that deletion has to wait for missing rows.
 ///
 /// # Errors
 ///
 /// Returns [`LedgerError::Corrupt`] if anything but the rows of batches is damaged.
-pub async fn scrub(ledger: &dyn Ledger) -> Result<()> {
-    let Some(location) = ledger.location() else { return Ok(()) };
-    let mut report = check(&LedgerCopy::open_at(location).await?).await?;
+pub async fn scrub(ledger: &dyn Ledger) -> Result<bool> {
+    let Some(location) = ledger.location() else { return Ok(false) };
+    let copy = LedgerCopy::open_at(location).await?;
+    let set_aside = copy.set_aside_names().await?;
+    let mut report = check_database(&copy).await?;
     if !report.is_usable() {
         // The database may have been set aside meanwhile, or a read may have failed only once.
-        report = check(&LedgerCopy::open_at(location).await?).await?;
+        report = check_database(&LedgerCopy::open_at(location).await?).await?;
     }
     if !report.is_usable() {
         report.require_sound()?;
@@ -168,5 +177,12 @@ pub async fn scrub(ledger: &dyn Ledger) -> Result<()> {
     for bodies in report.bodies_to_note.chunks(MAX_PAGE_ENTRIES) {
         ledger.note_bodies(bodies.to_vec()).await?;
     }
-    Ok(())
+    if set_aside.len() < 2 {
+        return Ok(false);
+    }
+    let lacks_rows = !report.missing_bodies.is_empty();
+    if !lacks_rows && let Err(error) = delete_replaced(&copy, &set_aside).await {
+        tracing::warn!("cannot delete a database that was set aside: {error}");
+    }
+    Ok(lacks_rows)
 }

@@ -7,10 +7,15 @@ use std::path::Path;
 
 use cofit_core::{LedgerPosition, LogEntry};
 
+use super::check::check_database;
 use super::walk::{MAX_PAGE_BYTES, MAX_PAGE_ENTRIES, Walk};
-use super::{CheckReport, LedgerCopy, check, find_body};
+use super::{
+    CheckReport, Coverage, LedgerCopy, check, find_body, require_current, salvage,
+    set_aside_databases,
+};
 use crate::error::unless_damaged;
 use crate::record::BATCH;
+use crate::sqlite::record_head;
 use crate::{Ledger, LedgerError, LedgerRecord, Location, MissingBody, Result};
 
 /// The most bodies that are filled in by one commit.
@@ -22,7 +27,8 @@ const MAX_FILLED_BODIES: usize = 128;
 /// # Errors
 ///
 /// Returns [`LedgerError::Corrupt`] if the backup has published entries that the source lacks. It
-/// also does so if an entry could not be copied, after it has copied all that it can verify.
+/// also does so if an entry could not be copied, after it has copied all that it can verify. It
+/// returns [`LedgerError::Unsuitable`] after copying a database that is empty, or is a standby's.
 pub async fn backup(source: &LedgerCopy, directory: &Path) -> Result<LedgerPosition> {
     if !matches!(Location::parse(&directory.to_string_lossy()), Ok(Location::Directory(_))) {
         return Err(LedgerError::Unsuitable(
@@ -45,10 +51,21 @@ pub async fn backup(source: &LedgerCopy, directory: &Path) -> Result<LedgerPosit
     let published = unless_damaged(source.0.witnessed().await)?.unwrap_or(0);
     let lost_entries =
         target.witnessed().await?.max(published).max(1)..target.head().await?.sequence;
+    if lost_entries.end == 0 {
+        // A first backup that is interrupted must not pass for a whole one.
+        record_head(directory, head)?;
+    }
     if !lost_entries.contains(&head.sequence) || !target.contains(head).await? {
         replay(source, &*target).await?;
     }
-    fill_and_check(source, &*target, destination, "the backup").await
+    record_head(directory, target.head().await?)?;
+    let head = fill_and_check(source, &*target, destination, "the backup").await?;
+    require_current(source).await?;
+    if head.sequence == 0 {
+        let reason = "the database is empty; back up that of the coordinator that leads";
+        return Err(LedgerError::Unsuitable(reason.into()));
+    }
+    Ok(head)
 }
 
 /// Copies a backup into the ledger at `url`, reads that back, and returns its head.
@@ -95,7 +112,8 @@ pub async fn replay(source: &LedgerCopy, target: &dyn Ledger) -> Result<LedgerPo
 /// check of the ledger.
 ///
 /// Missing rows are filled in. After any other damage, the database is set aside and written again,
-/// provided that the two copies together give the ledger's own chain.
+/// provided that the two copies together give the ledger's own chain. If that is interrupted, checks
+/// fail until another repair has finished it.
 ///
 /// # Errors
 ///
@@ -104,13 +122,16 @@ pub async fn replay(source: &LedgerCopy, target: &dyn Ledger) -> Result<LedgerPo
 pub async fn repair(url: &str, source: &LedgerCopy) -> Result<(usize, CheckReport)> {
     let location = Location::parse(url)?;
     let damaged = LedgerCopy::open_at(location).await?;
-    let found = check(&damaged).await?;
-    if found.is_usable() && !found.missing_bodies.is_empty() {
+    let found = check_database(&damaged).await?;
+    let unfinished = set_aside_databases(&damaged).await?.into_iter();
+    let unfinished = unfinished.filter(|old| matches!(old.coverage, Coverage::Unfinished(_)));
+    let unfinished = Vec::from_iter(unfinished.filter_map(|old| old.copy));
+    if found.is_usable() && !unfinished.is_empty() {
+        finish_rebuild(&*location.open().await?, &unfinished, source).await?;
+    } else if found.is_usable() && !found.missing_bodies.is_empty() {
         fill(&*location.open().await?, &found.missing_bodies, &[source]).await?;
     } else if !found.is_usable() && can_rebuild(&damaged, found.head, source).await? {
         rebuild(location, damaged, source).await?;
-    } else {
-        return Ok((0, found));
     }
     let report = check(&LedgerCopy::open_at(location).await?).await?;
     Ok((found.damaged_entries().len().saturating_sub(report.damaged_entries().len()), report))
@@ -124,11 +145,22 @@ async fn rebuild(location: Location<'_>, damaged: LedgerCopy, source: &LedgerCop
     let damaged = match location {
         // The connection follows the file. A new one may read a damaged page differently.
         Location::Directory(_) => Some(damaged),
-        Location::Postgres(_) => LedgerCopy::open_set_aside(location).await?.into_iter().next(),
+        Location::Postgres(_) => {
+            set_aside_databases(&damaged).await?.into_iter().next().and_then(|old| old.copy)
+        }
     };
-    let sources = Vec::from_iter(damaged.iter().chain([source]));
-    Chain::new(&sources, LedgerPosition::default(), u64::MAX).await?.copy_to(&*target).await?;
-    fill(&*target, &target.missing_bodies(0, usize::MAX).await?, &sources).await
+    finish_rebuild(&*target, damaged.as_slice(), source).await
+}
+
+/// Extends a new database with the entries and rows of the `old` ones and of `source`.
+async fn finish_rebuild(
+    target: &dyn Ledger,
+    old: &[LedgerCopy],
+    source: &LedgerCopy,
+) -> Result<()> {
+    let sources = Vec::from_iter(old.iter().chain([source]));
+    Chain::new(&sources, target.head().await?, u64::MAX).await?.copy_to(target).await?;
+    fill(target, &target.missing_bodies(0, usize::MAX).await?, &sources).await
 }
 
 /// Returns whether the entries of both copies make a chain that reaches the damaged one's `head`.
@@ -164,32 +196,39 @@ async fn has_dropped_tail(backup: &dyn Ledger, source: &LedgerCopy) -> Result<bo
     Ok(own != Some(other.position) && source.contains(published).await?)
 }
 
-/// Reads a copy back, gives it the rows that it lacks, and fails unless it is then sound.
+/// Reads a copy back, gives it the rows that it lacks, and fails unless it is then sound and its
+/// source was whole.
 async fn fill_and_check(
     source: &LedgerCopy,
     target: &dyn Ledger,
     destination: Location<'_>,
     name: &str,
 ) -> Result<LedgerPosition> {
-    let mut report = check(&LedgerCopy::open_at(destination).await?).await?;
+    target.checkpoint().await?;
+    let mut report = check_database(&LedgerCopy::open_at(destination).await?).await?;
     if !report.missing_bodies.is_empty() {
         fill(target, &report.missing_bodies, &[source]).await?;
-        report = check(&LedgerCopy::open_at(destination).await?).await?;
+        report = check_database(&LedgerCopy::open_at(destination).await?).await?;
     }
+    source.require_its_end().await?;
     report.require_sound().map_err(|_| {
         LedgerError::Corrupt(format!("{name} is not sound: {}", report.problems().join("; ")))
     })
 }
 
+/// Gives `target` the bodies that `sources` have, or the databases that it has set aside.
 async fn fill(target: &dyn Ledger, missing: &[MissingBody], sources: &[&LedgerCopy]) -> Result<()> {
     for page in missing.chunks(MAX_FILLED_BODIES) {
         let mut bodies = Vec::new();
-        for wanted in page {
-            bodies.extend(find_body(sources, wanted).await.map(|body| (wanted.sequence, body)));
+        for (wanted, mut body) in page.iter().zip(salvage(target, page).await) {
+            if body.is_none() {
+                body = find_body(sources, wanted).await;
+            }
+            bodies.extend(body.map(|body| (wanted.sequence, body)));
         }
         target.fill(bodies).await?;
     }
-    Ok(())
+    target.checkpoint().await
 }
 
 fn require_another_place(source: &LedgerCopy, destination: Location) -> Result<()> {

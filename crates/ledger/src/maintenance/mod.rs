@@ -5,6 +5,8 @@
 
 mod check;
 mod copy;
+mod set_aside;
+mod standby;
 mod walk;
 
 use std::path::Path;
@@ -14,12 +16,14 @@ use cofit_core::{LedgerPosition, LogEntry};
 
 pub use check::{CheckReport, check, scrub};
 pub use copy::{backup, repair, replay, restore};
+pub use set_aside::{Coverage, SetAside, salvage, set_aside_databases, unfinished_replacement};
+pub use standby::{mark_as_behind, require_current};
 
 use crate::claims::StoredClaims;
 use crate::error::unless_damaged;
 use crate::postgres::PostgresCopy;
 use crate::sqlite::{SqliteCopy, in_thread};
-use crate::{Ledger, LedgerRecord, Location, MissingBody, Result};
+use crate::{LedgerError, LedgerRecord, Location, MissingBody, Result};
 
 /// A ledger that was opened only for reading.
 pub struct LedgerCopy(Box<dyn CopyReader>);
@@ -58,21 +62,6 @@ impl LedgerCopy {
         Self(Box::new(reader))
     }
 
-    /// Opens the databases that were set aside at `location`, newest first.
-    async fn open_set_aside(location: Location<'_>) -> Result<Vec<Self>> {
-        Ok(match location {
-            Location::Directory(directory) => {
-                let directory = directory.to_owned();
-                let copies = in_thread(move || Ok(SqliteCopy::open_set_aside(&directory))).await?;
-                copies.into_iter().map(Self::new).collect()
-            }
-            Location::Postgres(url) => {
-                let copies = PostgresCopy::open(url).await?.open_set_aside().await?;
-                copies.into_iter().map(Self::new).collect()
-            }
-        })
-    }
-
     /// Returns the folders or schemas of the databases that were set aside here, newest first.
     ///
     /// # Errors
@@ -108,24 +97,28 @@ impl LedgerCopy {
         Ok(page.unwrap_or_default().pop())
     }
 
+    /// Fails if the copy ends before its own watermark, or before the end that a backup recorded.
+    async fn require_its_end(&self) -> Result<()> {
+        // The head is read last, since a ledger in use grows.
+        let (witnessed, recorded) = (self.0.witnessed().await?, self.0.recorded_head().await?);
+        if witnessed > self.0.head().await?.sequence {
+            return Err(LedgerError::damaged(format!(
+                "the published entry {witnessed} is missing"
+            )));
+        }
+        if recorded.sequence > 0 && !self.contains(recorded).await? {
+            let entry = recorded.sequence;
+            return Err(LedgerError::damaged(format!(
+                "the backup's last entry, {entry}, is missing"
+            )));
+        }
+        Ok(())
+    }
+
     async fn contains(&self, position: LedgerPosition) -> Result<bool> {
         let record = self.record(position.sequence).await?;
         Ok(record.map(|record| record.position).unwrap_or_default() == position)
     }
-}
-
-/// Looks for each of the `missing` bodies in the databases that `ledger` has set aside. Those may
-/// have rows that the sites had not received yet, and are quicker to read.
-pub async fn salvage(ledger: &dyn Ledger, missing: &[MissingBody]) -> Vec<Option<Vec<u8>>> {
-    let copies = match ledger.location() {
-        Some(location) => LedgerCopy::open_set_aside(location).await.unwrap_or_default(),
-        None => Vec::new(),
-    };
-    let (copies, mut bodies) = (Vec::from_iter(&copies), Vec::new());
-    for wanted in missing {
-        bodies.push(find_body(&copies, wanted).await);
-    }
-    bodies
 }
 
 async fn find_body(copies: &[&LedgerCopy], wanted: &MissingBody) -> Option<Vec<u8>> {
@@ -158,7 +151,19 @@ pub(crate) trait CopyReader: Send + Sync {
     /// Fails if the database's own structures are damaged, such as its indices.
     async fn check_structure(&self) -> Result<()>;
 
+    /// Returns the position at which a backup was recorded to end, or that of the empty ledger.
+    async fn recorded_head(&self) -> Result<LedgerPosition> {
+        Ok(LedgerPosition::default())
+    }
+
+    /// Returns whether a lease with this name was ever taken.
+    async fn has_lease(&self, name: &str) -> Result<bool>;
+
     async fn set_aside_names(&self) -> Result<Vec<String>>;
+
+    async fn open_set_aside(&self, name: &str) -> Result<Box<dyn CopyReader>>;
+
+    async fn delete_set_aside(&self, name: &str) -> Result<()>;
 
     async fn unsafe_settings(&self) -> Result<Vec<String>> {
         Ok(Vec::new())

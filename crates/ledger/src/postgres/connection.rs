@@ -45,6 +45,11 @@ const EVICT_STALLED_WRITERS: &str = "
         AND relation = 'cofit.watermark'::regclass AND mode = 'RowExclusiveLock'
         AND wait_event_type = 'Client' AND xact_start < now() - interval '3s'";
 
+/// The parts of PostgreSQL that read and write files. They report any error of the operating system
+/// that has no code of its own, such as an exceeded quota, as an internal one. Elsewhere that code
+/// means damage. The messages cannot tell the two apart, since they are translated.
+const FILE_ACCESS_SOURCES: [&str; 4] = ["md.c", "fd.c", "buffile.c", "xlog.c"];
+
 pub(super) type SqlParameter<'a> = (&'a (dyn ToSql + Sync), Type);
 
 /// A connection to one PostgreSQL host.
@@ -181,8 +186,16 @@ impl HostConnection {
 
     fn classify(&self, error: &tokio_postgres::Error) -> LedgerError {
         let reason = format!("{}: {}", self.host, describe_error(error));
+        let origin = error.as_db_error().and_then(|error| error.file().zip(error.routine()));
+        let (file, routine) = origin.unwrap_or_default();
         match error.code() {
             Some(&SqlState::DISK_FULL) => LedgerError::DiskFull(reason),
+            Some(&SqlState::INTERNAL_ERROR) if FILE_ACCESS_SOURCES.contains(&file) => {
+                match routine.ends_with("extend") {
+                    true => LedgerError::DiskFull(reason),
+                    false => LedgerError::Unavailable(reason),
+                }
+            }
             Some(
                 &SqlState::DATA_CORRUPTED
                 | &SqlState::INDEX_CORRUPTED

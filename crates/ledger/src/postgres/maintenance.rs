@@ -5,6 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use cofit_core::LedgerPosition;
 use tokio::time::Instant;
+use tokio_postgres::types::Type;
 
 use super::connection::{HostConnection, STATEMENT_TIMEOUT};
 use super::queries::{SCHEMA_VERSION, column, count, position};
@@ -84,17 +85,6 @@ impl PostgresCopy {
         }
     }
 
-    /// Opens the schemas that were set aside in this database, newest first.
-    pub(crate) async fn open_set_aside(&self) -> Result<Vec<Self>> {
-        let sql = "SELECT nspname::text, to_regclass(nspname || '.body_digests') IS NOT NULL
-                   FROM pg_namespace WHERE nspname ~ '^cofit_set_aside_[0-9]+$' ORDER BY 1 DESC";
-        let rows = self.connection.rows(sql, &[], 0).await?;
-        let copies = rows.iter().map(|row| {
-            Ok(Self { schema: column(row, 0)?, has_digests: column(row, 1)?, ..self.clone() })
-        });
-        copies.collect()
-    }
-
     fn tables(&self) -> Tables<'_> {
         Tables { connection: &self.connection, schema: &self.schema, has_digests: self.has_digests }
     }
@@ -103,7 +93,10 @@ impl PostgresCopy {
 #[async_trait]
 impl CopyReader for PostgresCopy {
     async fn head(&self) -> Result<LedgerPosition> {
-        position(&self.connection.row("SELECT sequence, hash FROM cofit.head()", &[], 0).await?)
+        let schema = &self.schema;
+        let sql = format!("SELECT sequence, hash FROM {schema}.entries ORDER BY 1 DESC LIMIT 1");
+        let rows = self.connection.rows(&sql, &[], 0).await?;
+        rows.first().map_or(Ok(LedgerPosition::default()), position)
     }
 
     async fn witnessed(&self) -> Result<u64> {
@@ -123,8 +116,25 @@ impl CopyReader for PostgresCopy {
         self.tables().claims(scan, self.head().await?.sequence).await
     }
 
+    async fn has_lease(&self, name: &str) -> Result<bool> {
+        let sql = format!("SELECT EXISTS (SELECT FROM {}.leases WHERE name = $1)", self.schema);
+        column(&self.connection.row(&sql, &[(&name, Type::TEXT)], 0).await?, 0)
+    }
+
     async fn set_aside_names(&self) -> Result<Vec<String>> {
-        Ok(self.open_set_aside().await?.into_iter().map(|copy| copy.schema).collect())
+        let sql = "SELECT nspname::text FROM pg_namespace
+                   WHERE nspname ~ '^cofit_set_aside_[0-9]+$' ORDER BY 1 DESC";
+        self.connection.rows(sql, &[], 0).await?.iter().map(|row| column(row, 0)).collect()
+    }
+
+    async fn open_set_aside(&self, name: &str) -> Result<Box<dyn CopyReader>> {
+        let sql = format!("SELECT to_regclass('{name}.body_digests') IS NOT NULL");
+        let has_digests = column(&self.connection.row(&sql, &[], 0).await?, 0)?;
+        Ok(Box::new(Self { schema: name.into(), has_digests, ..self.clone() }))
+    }
+
+    async fn delete_set_aside(&self, name: &str) -> Result<()> {
+        self.connection.script(&format!("DROP SCHEMA {name} CASCADE"), WHOLE_TABLE_BYTES).await
     }
 
     /// PostgreSQL reports damage to its own pages as errors, if it has data checksums.

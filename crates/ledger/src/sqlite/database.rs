@@ -50,6 +50,7 @@ impl SqliteDatabase {
                 self.open = None;
                 files::set_aside(&self.directory).map(|folder| encode_ok(folder.to_string_lossy()))
             }
+            SqliteRequest::Checkpoint => self.checkpoint().map(encode_ok),
             request => self.transact(acknowledged, request),
         };
         result.unwrap_or_else(|mut error| {
@@ -133,6 +134,16 @@ impl SqliteDatabase {
         Ok(answer)
     }
 
+    fn checkpoint(&mut self) -> Result<()> {
+        let sql = "PRAGMA wal_checkpoint(TRUNCATE)";
+        let is_blocked: bool = self.connection()?.query_row(sql, [], |row| row.get(0))?;
+        if is_blocked {
+            let reason = "another process keeps its write-ahead log in use; run the command again";
+            return Err(LedgerError::Unavailable(reason.into()));
+        }
+        Ok(())
+    }
+
     fn create(&mut self) -> Result<()> {
         files::create(&self.directory)?;
         self.connection().map(|_| ())
@@ -191,7 +202,9 @@ pub(super) fn check_version(connection: &Connection) -> Result<i64> {
 
 fn run(db: &Connection, request: SqliteRequest) -> Result<Vec<u8>> {
     Ok(match request {
-        SqliteRequest::Create | SqliteRequest::SetAside => unreachable!("it needs no transaction"),
+        SqliteRequest::Create | SqliteRequest::SetAside | SqliteRequest::Checkpoint => {
+            unreachable!("it needs no transaction")
+        }
         SqliteRequest::Log { after, upto, max_bytes } => {
             encode_ok(log::read(db, after, upto, max_bytes)?)
         }

@@ -8,6 +8,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
+use cofit_core::LedgerPosition;
 use rusqlite::Connection;
 
 use crate::{LedgerError, Result};
@@ -15,6 +16,8 @@ use crate::{LedgerError, Result};
 pub(super) const DATABASE_FILE: &str = "ledger.sqlite";
 pub(super) const LOG_FILE: &str = "ledger.sqlite-wal";
 pub(super) const LOG_INDEX_FILE: &str = "ledger.sqlite-shm";
+/// The position at which a backup ends. A database cannot show that it has lost its own end.
+const HEAD_FILE: &str = "backup-head";
 /// The folder in which each database that was set aside has a folder of its own.
 const SET_ASIDE_FOLDER: &str = "set-aside";
 
@@ -47,7 +50,7 @@ pub(super) fn set_aside(directory: &Path) -> Result<PathBuf> {
     let folder = parent.join(microseconds.to_string());
     fs::create_dir_all(&parent)?;
     fs::create_dir(&folder)?;
-    for file in [DATABASE_FILE, LOG_FILE] {
+    for file in [DATABASE_FILE, LOG_FILE, HEAD_FILE] {
         unless_absent(fs::rename(directory.join(file), folder.join(file)))?;
     }
     File::open(&folder)?.sync_all()?;
@@ -62,6 +65,24 @@ pub(super) fn set_aside_folders(directory: &Path) -> Vec<PathBuf> {
     let mut folders: Vec<_> = listing.map(|folder| folder.path()).collect();
     folders.sort_by(|a, b| b.cmp(a));
     folders
+}
+
+/// Records beside a backup that it must contain `head`.
+pub(crate) fn record_head(directory: &Path, head: LedgerPosition) -> Result<()> {
+    let (lock, draft) = (lock(directory)?, directory.join("draft-head"));
+    fs::write(&draft, super::encode(&head))?;
+    File::open(&draft)?.sync_all()?;
+    fs::rename(draft, directory.join(HEAD_FILE))?;
+    Ok(lock.sync_all()?)
+}
+
+/// Returns the position that [`record_head`] wrote, or that of the empty ledger.
+pub(super) fn recorded_head(directory: &Path) -> Result<LedgerPosition> {
+    let bytes = match fs::read(directory.join(HEAD_FILE)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(LedgerPosition::default()),
+        bytes => bytes?,
+    };
+    super::decode(&bytes).map_err(|_| LedgerError::damaged(format!("{HEAD_FILE} cannot be read")))
 }
 
 pub(super) fn lock_shared(directory: &Path) -> io::Result<File> {

@@ -44,10 +44,6 @@ impl SqliteCopy {
         Ok(Self { connection, directory: directory.into() })
     }
 
-    pub(crate) fn open_set_aside(directory: &Path) -> Vec<Self> {
-        files::set_aside_folders(directory).iter().flat_map(|folder| Self::open(folder)).collect()
-    }
-
     /// Runs `read` in one transaction.
     ///
     /// SQLite reports a read that the disk has failed as damage, so damage must show twice.
@@ -153,6 +149,26 @@ impl CopyReader for SqliteCopy {
             queries::leases(db).map(drop)
         })
         .await
+    }
+
+    async fn recorded_head(&self) -> Result<LedgerPosition> {
+        let directory = self.directory.clone();
+        in_thread(move || files::recorded_head(&directory)).await
+    }
+
+    async fn has_lease(&self, name: &str) -> Result<bool> {
+        let (sql, name) = ("SELECT EXISTS (SELECT 1 FROM leases WHERE name = ?1)", name.to_owned());
+        self.read(move |db| Ok(db.query_row(sql, [&name], |row| row.get(0))?)).await
+    }
+
+    async fn open_set_aside(&self, name: &str) -> Result<Box<dyn CopyReader>> {
+        let folder = PathBuf::from(name);
+        Ok(Box::new(in_thread(move || Self::open(&folder)).await?))
+    }
+
+    async fn delete_set_aside(&self, name: &str) -> Result<()> {
+        let folder = PathBuf::from(name);
+        in_thread(move || Ok(std::fs::remove_dir_all(folder)?)).await
     }
 
     async fn set_aside_names(&self) -> Result<Vec<String>> {

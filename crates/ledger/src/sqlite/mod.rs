@@ -26,6 +26,7 @@ use crate::{
     BodyState, Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, Location, MissingBody,
     PublishedCount, RecordFilter, Result,
 };
+pub(crate) use files::record_head;
 use helper::RequestQueue;
 pub use helper::run_helper_if_asked;
 pub(crate) use maintenance::{SqliteCopy, in_thread};
@@ -57,6 +58,7 @@ enum SqliteRequest {
     SetAside,
     BeginTerm(u64),
     Term,
+    Checkpoint,
 }
 
 impl SqliteRequest {
@@ -80,6 +82,7 @@ impl SqliteRequest {
                 | NoteBodies(_)
                 | SetAside
                 | BeginTerm(_)
+                | Checkpoint
         )
     }
 }
@@ -253,6 +256,10 @@ impl Ledger for SqliteLedger {
 
     async fn note_bodies(&self, bodies: Vec<BodyState>) -> Result<()> {
         self.call(SqliteRequest::NoteBodies(bodies)).await
+    }
+
+    async fn checkpoint(&self) -> Result<()> {
+        self.call(SqliteRequest::Checkpoint).await
     }
 
     fn location(&self) -> Option<Location<'_>> {

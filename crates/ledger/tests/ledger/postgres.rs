@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cofit_ledger::{Ledger, LedgerError, open, open_or_set_aside};
+use cofit_ledger::{Ledger, LedgerError, open, open_even_if_damaged};
 
 use crate::conformance::{ALL, batch, batches, event};
 use crate::server::Server;
@@ -24,7 +24,7 @@ async fn a_coordinator_waits_for_a_primary_after_a_command_has_given_up() {
     let url = format!("postgres://cofit@127.0.0.1:{port},127.0.0.1:{}/cofit", port + 1);
     let limit = Duration::from_secs(600);
     assert!(tokio::time::timeout(limit, open(&url)).await.is_ok_and(|opened| opened.is_err()));
-    assert!(tokio::time::timeout(limit, open_or_set_aside(&url)).await.is_err());
+    assert!(tokio::time::timeout(limit, open_even_if_damaged(&url)).await.is_err());
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@
 //! a link can be dead for some seconds before anybody notices, and its site may by then have come
 //! back without its promise. Two answers on each link show that all promises held at one moment.
 
-use cofit_core::LedgerPosition;
+use cofit_core::{LedgerPosition, SiteSet};
 
 use super::{Link, Links, Status};
 use crate::voters::Quorum;
@@ -17,7 +17,8 @@ pub(super) struct Election {
     pub term: Option<Term>,
     nonce: u64,
     generation: u64,
-    accepts_loss: bool,
+    /// The voters that this election may do without, although they may have published entries.
+    waived: SiteSet,
     /// The leader's serial number when it last began to ask every site for a promise.
     round_start: u64,
 }
@@ -32,8 +33,8 @@ pub(super) struct Adoption {
 }
 
 impl Election {
-    pub(super) fn new(nonce: u64, generation: u64, accepts_loss: bool) -> Self {
-        Self { term: None, nonce, generation, accepts_loss, round_start: 0 }
+    pub(super) fn new(nonce: u64, generation: u64, waived: SiteSet) -> Self {
+        Self { term: None, nonce, generation, waived, round_start: 0 }
     }
 
     /// Returns what to ask of a site that has no request to answer.
@@ -65,7 +66,7 @@ impl Election {
             let promised = || links.values().filter(|link| promised_twice(link));
             let head = best_head(promised());
             let voters = newest_voters(promised(), presumed);
-            return Some(Adoption { term, head, voters, accepts_loss: self.accepts_loss });
+            return Some(Adoption { term, head, voters, accepts_loss: !self.waived.is_empty() });
         }
         let has_promised = |link: &Link| link.promised_at.is_some();
         if links.values().any(|link| has_promised(link) && !promised_earlier(link))
@@ -77,19 +78,19 @@ impl Election {
     }
 
     /// Returns whether the chosen sites are a quorum of the newest voters that any of them knows.
+    /// If some voters are waived, all of the others are a quorum too.
     fn is_quorum(
         &self,
         links: &Links,
         presumed: &Voters,
         is_chosen: impl Fn(&Link) -> bool,
     ) -> bool {
-        if self.accepts_loss {
-            return !links.is_empty() && links.values().all(is_chosen);
-        }
         let voters = newest_voters(links.values().filter(|link| is_chosen(link)), presumed);
-        voters.reach(Quorum::Promises, |site| {
-            links.get(site).filter(|link| is_chosen(link)).map(|link| link.is_steady)
-        })
+        let is_steady =
+            |site: &_| links.get(site).filter(|link| is_chosen(link)).map(|link| link.is_steady);
+        let needed: SiteSet = voters.all().difference(&self.waived).cloned().collect();
+        voters.reach(Quorum::Promises, is_steady)
+            || (!needed.is_empty() && needed.iter().all(|site| is_steady(site).is_some()))
     }
 
     fn next_term(&self, links: &Links) -> Term {

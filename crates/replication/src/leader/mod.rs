@@ -81,7 +81,7 @@ pub enum Action {
 pub enum Status {
     /// Too few sites have promised.
     Electing {
-        /// The voters that have not answered.
+        /// The voters that have no link, or have not answered the last request on it.
         missing: SiteSet,
     },
     /// Sites follow another coordinator. Call [`Leader::ask_again`] from time to time.
@@ -117,23 +117,27 @@ impl Leader {
     /// Starts an election. `nonce` must be random. The generation and the charter's `sites` may be
     /// out of date, since what the sites have stored takes precedence.
     pub fn new(nonce: u64, generation: u64, sites: SiteSet) -> Self {
-        let phase = Phase::Electing(Election::new(nonce, generation, false));
+        let phase = Phase::Electing(Election::new(nonce, generation, SiteSet::default()));
         Self { links: Links::new(), serial: 0, generation, sites, last_voters: None, phase }
     }
 
     /// Starts a new election. It must be called whenever the database lacks anything that was
     /// given to [`Leader::lead`] or [`Leader::extend`].
     pub fn restart(&mut self, nonce: u64) {
-        self.enter(Phase::Electing(Election::new(nonce, self.generation, false)));
+        self.restart_without(nonce, SiteSet::default());
     }
 
-    /// Starts an election that needs only the sites which are linked, so published entries may be
-    /// lost. Until a round counts, the charter's sites are the voters, and all pass for steady.
-    ///
-    /// A higher `generation` also makes void what the sites know to be published.
-    pub fn accept_loss(&mut self, nonce: u64, generation: u64) {
+    /// Starts an election that needs every voter but the `waived` ones, so the entries that only those
+    /// have may be lost. Until a round counts, the charter's sites are then the voters, and all pass
+    /// for steady.
+    pub fn restart_without(&mut self, nonce: u64, waived: SiteSet) {
+        self.enter(Phase::Electing(Election::new(nonce, self.generation, waived)));
+    }
+
+    /// Sets the generation of later elections. A higher one makes void what the sites know to be
+    /// published.
+    pub fn raise_generation(&mut self, generation: u64) {
         self.generation = self.generation.max(generation);
-        self.enter(Phase::Electing(Election::new(nonce, self.generation, true)));
     }
 
     /// Ends the term, and tells the sites that they may follow another coordinator.
@@ -296,7 +300,12 @@ impl Leader {
             Phase::Electing(_) if reports(&self.links).any(|(_, report)| report.follows_rival) => {
                 election::standby(&self.links, &self.voters())
             }
-            Phase::Electing(_) => Status::Electing { missing: self.missing() },
+            Phase::Electing(_) => {
+                let is_awaited = |site: &&_| self.links.get(*site).is_none_or(|it| !it.is_answered);
+                Status::Electing {
+                    missing: self.voters().all().iter().filter(is_awaited).cloned().collect(),
+                }
+            }
             &Phase::Adopting(Adoption { head, .. }) => {
                 let holders = reports(&self.links).filter(|(_, report)| report.state.head == head);
                 Status::Adopt { head, holders: holders.map(|(site, _)| site.clone()).collect() }

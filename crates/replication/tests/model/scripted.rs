@@ -40,6 +40,12 @@ fn names(world: &World, sites: Range<usize>) -> SiteSet {
     world.sites[sites].iter().map(|site| site.name.clone()).collect()
 }
 
+fn waive(world: &mut World, sites: Range<usize>, generation: u64) {
+    let (waived, nonce) = (names(world, sites), world.rng.u64(..));
+    world.coordinators[0].leader.raise_generation(generation);
+    world.coordinators[0].leader.restart_without(nonce, waived);
+}
+
 fn lose_database(world: &mut World) {
     world.coordinators[0].database = world.empty.clone();
     world.restart_coordinator(0, world.empty.sites());
@@ -215,10 +221,10 @@ fn a_witnessed_ledger_uploads_itself() {
 fn a_ledger_that_lacks_a_witnessed_entry_waits_until_the_loss_is_accepted() {
     let mut world = upgraded(99);
     assert_eq!(settle(&mut world), None);
-    world.coordinators[0].leader.accept_loss(1, 5);
+    waive(&mut world, 5..6, 5);
     assert_eq!(settle(&mut world), None);
     assert!(matches!(world.coordinators[0].leader.status(), Status::Behind { .. }));
-    world.coordinators[0].leader.accept_loss(2, 6);
+    waive(&mut world, 0..0, 6);
     assert_eq!(settle(&mut world), Some(99));
 }
 
@@ -238,7 +244,7 @@ fn a_lost_majority_can_be_given_up_and_does_not_win_when_it_returns() {
     lose_database(&mut world);
     assert_eq!(settle(&mut world), None);
 
-    world.coordinators[0].leader.accept_loss(1, 1);
+    waive(&mut world, 3..7, 1);
     settle(&mut world);
     world.append(0, Some(names(&world, 0..3)));
     assert_eq!(settle(&mut world), Some(11));
@@ -248,4 +254,25 @@ fn a_lost_majority_can_be_given_up_and_does_not_win_when_it_returns() {
     assert_eq!(settle(&mut world), Some(12));
     lose_database(&mut world);
     assert_eq!(settle(&mut world), Some(12));
+}
+
+/// Seven sites have the last entry, and none of them has been told that it is published.
+#[test]
+fn waiving_one_site_does_not_let_a_lagging_one_elect_alone() -> Checked {
+    let mut world = running(14, 0);
+    stop(&mut world, 7..14);
+    world.append(0, None);
+    while world.published.head().sequence < 11 {
+        assert!(world.now < 2 * SETTLING_STEPS, "the entry is never published");
+        world.run(1)?;
+    }
+    stop(&mut world, 0..7);
+    lose_database(&mut world);
+    start(&mut world, 12..13);
+    waive(&mut world, 13..14, 0);
+    settle(&mut world);
+    assert!(matches!(world.coordinators[0].leader.status(), Status::Electing { .. }));
+    start(&mut world, 0..13);
+    assert_eq!(settle(&mut world), Some(11));
+    Ok(())
 }

@@ -17,6 +17,8 @@ use crate::testbed::identity;
 pub(crate) enum Disk {
     Saves,
     Hangs,
+    /// It does not even store a promise.
+    Frozen,
 }
 
 #[derive(Clone)]
@@ -86,6 +88,11 @@ impl ScriptedFollower {
                 Some(FromFollower::Fetched(id, piece))
             }
             ToFollower::Lost(_) => None,
+            ToFollower::Request { request, .. }
+                if disk == Disk::Frozen && request.term().is_some() =>
+            {
+                None
+            }
             ToFollower::Request { piece: Some(_), .. } if disk == Disk::Hangs => None,
             ToFollower::Request { request, piece, proofs } => {
                 let piece = piece.unwrap_or_default();

@@ -134,6 +134,19 @@ fn serving_takes_a_majority_that_has_caught_up_or_else_every_site_that_is_not_sk
 }
 
 #[test]
+fn a_site_whose_disk_is_frozen_can_be_skipped() {
+    run(None, async {
+        let mut witnessing = Witnessing::start(Testbed::without_admission(), &["f"]);
+        witnessing.connect(&SITES[5..], restarted(), Disk::Frozen).await;
+        witnessing.connect(&SITES[..5], restarted(), Disk::Saves).await;
+        let refusal = witnessing.serves().await.unwrap_err().to_string();
+        assert!(refusal.contains("not ready: f."), "{refusal}");
+        sleep(Duration::from_secs(32)).await;
+        assert!(witnessing.serves().await.is_ok());
+    });
+}
+
+#[test]
 fn only_a_position_that_a_coordinator_signed_stops_the_ledger() {
     for (signer, stops) in [("a", false), ("coordinator", true)] {
         run(None, async {
