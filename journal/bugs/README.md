@@ -122,6 +122,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A backup during a partition can take an entry that was never acknowledged](backup-takes-unacknowledged-entry.md)
 - [`ledger backup` to a URL writes a local folder](backup-to-url-writes-folder.md)
 - [A coordinator with a bad link to one site keeps its scans](bad-link-keeps-scan.md)
+- [One bad page, or a read error that passes, drops a site's whole database](bad-page-drops-all-rows.md)
 - [One unreadable page costs a whole scan and the backup](bad-page-fails-many-entries.md)
 - [A bad sector stopped commands for as long as the ledger grew](bad-sector-in-growing-ledger.md)
 - [A batch of people can add nothing unnoticed](batch-coverage-unchecked.md)
@@ -187,6 +188,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A damaged page on the primary keeps an emptied member from returning](damaged-page-blocks-copy.md)
 - [Some damage to a database's own structures stops more than it has hit](damaged-structures-stop-reads.md)
 - [One bit stopped a PostgreSQL ledger with the encoding SQL_ASCII](damaged-text-stops-postgres.md)
+- [A keeper whose disk has died is never replaced while its gateway runs](dead-keeper-never-replaced.md)
 - [A declared label such as null is missing](declared-label-taken-for-missing.md)
 - [Declaring an unknown sex holds the scan that asked for it](declared-sex-holds-scan.md)
 - [A declining site's timeout stood still while the pass waited for admissions](decline-uncounted-while-pass-waits.md)
@@ -289,6 +291,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [The largest `--site-timeout` crashes the coordinator](huge-timeout-crashes-coordinator.md)
 - [A coordinator whose ledger reads hang keeps its scans for two minutes](hung-reader-keeps-lease.md)
 - [An id that R wrote as `1e+05` drops its person](id-in-scientific-notation.md)
+- [Damage at a running site is never noticed, and then costs its whole log](idle-site-loses-log.md)
 - [An import took a failed read for something that is absent](import-ignores-failed-read.md)
 - [An import kept the old store after several failed calls of `stat`](import-keeps-store-after-failed-stats.md)
 - [Warnings of an import get lost](import-warnings-lost.md)
@@ -347,6 +350,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Lost lines go unnoticed after a new import](lost-lines-after-import.md)
 - [A file or panel with the major allele first loses some sound indels](major-first-loses-indels.md)
 - [A site loses a sound SNP whose third allele is the major one](major-third-allele-costs-snp.md)
+- [A keeper counts for batches that it lacks, if its mark is beyond the ledger's head](mark-beyond-head.md)
 - [A merged batch that has only HDS in some records was missing there](merged-batch-loses-hds.md)
 - [Males of a merged batch without calls were halved on X](merged-batch-without-calls-halved.md)
 - [-9 in a categorical covariate drops people with no warning](minus-nine-level-unreported.md)
@@ -377,6 +381,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A site on an old disk did not take up the editions that it had signed](old-disk-forgets-acceptance.md)
 - [A site on an old copy of its disk analyses somebody who has withdrawn](old-disk-forgets-withdrawal.md)
 - [An old lease token passes after a restore](old-lease-token-after-restore.md)
+- [A site forgets a lost position when it is given an older one](older-lost-position-overwrites.md)
 - [One call that differs between two batches costs a site the variant](one-discordant-call-costs-variant.md)
 - [A/T and C/G SNPs that are flipped in one of a site's files are used](one-file-on-other-strand.md)
 - [One halved male costs an imputing site all of X](one-male-costs-array-x.md)
@@ -487,6 +492,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A retry on another kind of processor shows one site's rounding errors](retry-on-other-processor.md)
 - [A returning disk could still cancel a withdrawal that it had forgotten](returning-disk-cancels-withdrawal.md)
 - [A returning site's proof of a loss is overwritten](returning-witness-overwritten.md)
+- [One start under a retyped charter sets every site's log aside](retyped-charter-sets-logs-aside.md)
 - [A BCF with males' probabilities reversed is used](reversed-haploid-probabilities.md)
 - [A revocation does not reach the other coordinators while the amended one cannot write to the ledger](revocation-misses-other-coordinator.md)
 - [A revocation on an old copy of the charter was ignored](revocation-on-another-branch.md)
@@ -591,6 +597,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A third allele in another file is counted with REF](third-allele-in-another-file.md)
 - [Beside decimal commas, 2.150 is read as 2.15](thousands-point-read-as-decimal.md)
 - [Three analysing sites suffice, whatever the groups' size](three-analysing-sites.md)
+- [Rows are published with no more copies than the disks that may be lost](three-copies-of-nine.md)
 - [A `P` below 1e-308 misleads some readers of the text export](tiny-p-breaks-readers.md)
 - [A text copy of a Parquet export did not verify if a `P` was under 1e-300](tiny-p-in-a-copy.md)
 - [A trait that varies at one site is published](trait-varies-at-one-site.md)

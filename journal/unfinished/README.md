@@ -6,5 +6,4 @@ finish and test it, and delete it here in the same change.
 
 | patch | cause | what has been checked |
 |---|---|---|
-| `site-copies.patch` | A site discards its copy of the ledger, or does not notice damage to it. | Treat it as untested. |
 | `sex-and-x.patch` | The importer guesses sex and the pseudoautosomal regions. | It is incomplete. |

@@ -3,7 +3,7 @@
 import shutil
 import sqlite3
 import tempfile
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
@@ -29,14 +29,28 @@ def copy_of(cluster, site):
     return Path(cluster.node(role="gateway", site=site)["history_dir"], "ledger")
 
 
-def kept_bodies(folder):
-    """Reads a copy of an idle gateway's files, since the gateway has locked them."""
+def read_copy(database, query):
+    """Queries a copy of a gateway's files, since the gateway has locked them and keeps writing."""
+
+    def read_files():
+        files = {}
+        for name in [f"{database.name}-wal", database.name]:
+            with suppress(FileNotFoundError):
+                files[name] = database.with_name(name).read_bytes()
+        return files
+
+    while (files := read_files()) != read_files():
+        pass
     with tempfile.TemporaryDirectory() as scratch:
-        for name in ["rows.sqlite-wal", "rows.sqlite"]:
-            if (folder / name).exists():
-                shutil.copy(folder / name, scratch)
-        with closing(sqlite3.connect(Path(scratch, "rows.sqlite"))) as rows:
-            return {body for (body,) in rows.execute("SELECT body FROM bodies")}
+        for name, content in files.items():
+            Path(scratch, name).write_bytes(content)
+        with closing(sqlite3.connect(Path(scratch, database.name))) as copy:
+            has_tables = copy.execute("SELECT 1 FROM sqlite_schema").fetchall()
+            return copy.execute(query).fetchall() if has_tables else []
+
+
+def kept_bodies(folder):
+    return {body for (body,) in read_copy(folder / "rows.sqlite", "SELECT body FROM bodies")}
 
 
 def bodies_of(cluster, scan):
@@ -108,6 +122,38 @@ def test_other_sites_make_up_five_keepers_of_a_scan_of_three(six):
     scan = finished_scan(six, "--sites", ",".join(group))
     until(lambda: len(keepers(six, scan)) >= 5, "five copies")
     assert len(group) == 3 and set(group) < set(keepers(six, scan))
+
+
+def test_a_scan_of_three_waits_for_more_copies_than_nine_sites_may_lose(tmp_path):
+    with consortium(tmp_path, 9) as cluster:
+        signers, *other_groups = cluster.status()["groups"]
+        first, second, *absent = [site for group in other_groups for site in group]
+        for site in (first, second):
+            fill(cluster, site)
+        cluster.up()
+        wait_for_upload(cluster)
+        for site in absent:
+            cluster.kill(f"{site}-gateway")
+        scan = cluster.submit("--pheno", "height", "--sites", ",".join(signers))
+        published = lambda: cluster.scan_status(scan)["published"]
+        until(lambda: published() or "more copies" in cluster.log("coordinator-1"), "a batch")
+        assert not published()
+
+        cluster.up()
+        cluster.wait(scan)
+        assert len(keepers(cluster, scan)) >= 4
+
+
+def test_a_mark_beyond_the_ledgers_head_vouches_for_no_batch(tmp_path):
+    with consortium(tmp_path, 3) as cluster:
+        scan = finished_scan(cluster)
+        cluster.down()
+        with closing(sqlite3.connect(copy_of(cluster, "site01") / "rows.sqlite")) as rows, rows:
+            rows.execute("DELETE FROM bodies WHERE id = 2")
+            rows.execute("UPDATE row_sets SET sequence = 1000")
+        cluster.up()
+        wait_for_upload(cluster)
+        assert "site01" in keepers(cluster, scan)
 
 
 def test_the_log_takes_only_a_cancel_once_most_sites_are_full(tmp_path):

@@ -32,6 +32,10 @@ const METRICS: &[(&str, &[(&str, &str)])] = &[
         "gateway",
         &[
             ("cofit_ledger_copy_bytes", "The size of its copy of the ledger"),
+            (
+                "cofit_ledger_copy_failing",
+                "Whether that copy fails its checks, and so does not count",
+            ),
             ("cofit_ledger_copy_free_bytes", "The room that its quota and disk leave"),
             ("cofit_workers", "The connected workers"),
             ("cofit_worker_threads", "The workers' threads, or 0 while some chunk has no worker"),

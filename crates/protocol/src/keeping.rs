@@ -89,7 +89,8 @@ pub enum KeeperReply {
 #[derive(Clone, Serialize, Deserialize)]
 pub enum FromKeeper {
     /// Lists the row sets of which the site has any batch, with its marks. The site sends this when
-    /// it connects, when it has lost something, and when it has room again.
+    /// it connects, when it has lost something, and when it has room again, but never while its copy
+    /// fails its checks.
     Report(Vec<(RowSet, LedgerPosition)>, Space),
     /// Answers the request with this number.
     Reply(u64, KeeperReply, Space),

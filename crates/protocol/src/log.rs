@@ -41,7 +41,8 @@ pub enum ToFollower {
 pub enum FromFollower {
     /// Answers a request. A report comes with the proofs of its claims.
     Reply(Reply, Vec<Proof>),
-    /// Answers the fetch with this id. There is no piece if the site's log ends before it.
+    /// Answers the fetch with this id. The piece ends before any damaged entry, and there is none if
+    /// the site lacks the position that it follows.
     Fetched(u64, Option<Piece>),
     /// Says that the last reply is out of date, because another coordinator has led or has gone.
     Changed,

@@ -109,7 +109,11 @@ impl Follower {
             self.state = write.state.clone();
         }
         let body = body.unwrap_or_else(|| {
-            ReplyBody::Report(Box::new(Report { state: self.state.clone(), follows_rival }))
+            ReplyBody::Report(Box::new(Report {
+                state: self.state.clone(),
+                follows_rival,
+                has_gap: false,
+            }))
         });
         Ok(Step { write, reply: Reply { serial: request.serial, is_steady: self.is_steady, body } })
     }

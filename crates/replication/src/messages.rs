@@ -111,4 +111,6 @@ pub struct Report {
     pub state: SiteState,
     /// Whether the site follows another leader, whose rounds count.
     pub follows_rival: bool,
+    /// Whether damage has cost the site some entries before its head. The site sets this itself.
+    pub has_gap: bool,
 }

@@ -336,9 +336,10 @@ fn clock(
 /// Records one site's health as a coordinator sees it.
 fn site(coordinator: &str, health: &SiteHealth, findings: &mut Findings) {
     let (state, remedy) = match health {
-        SiteHealth { has_disk_error: true, .. } => {
-            ("cannot write to its disk", "free disk space in its gateway's `state_dir`")
-        }
+        SiteHealth { has_disk_error: true, .. } => (
+            "cannot use its disk",
+            "read its gateway's log, and free disk space in its `state_dir` and `history_dir`",
+        ),
         SiteHealth { has_duplicate_gateway: true, .. } => {
             ("has two gateways that use one key", "stop the duplicate gateway")
         }

@@ -38,6 +38,11 @@ const KEEPERS: usize = 5;
 /// How long a site that is away is waited for. HDFS waits as long for a data node.
 const MAX_ABSENCE: Duration = Duration::from_secs(600);
 
+/// Returns how many copies outlast the loss of as many disks as the log does, up to [`KEEPERS`].
+fn fewest_safe_copies(members: usize) -> usize {
+    (members.div_ceil(4) + 1).min(members).min(KEEPERS)
+}
+
 /// What each site keeps, as far as this coordinator knows.
 pub(crate) struct Keepers {
     charter: Live<CharterChain>,
@@ -52,13 +57,17 @@ pub(crate) struct Keepers {
 /// A site's last report, brought up to date with its replies.
 struct Keeper {
     link: Arc<KeeperLink>,
-    /// Whether the site has reported on that link.
+    /// Whether the site has reported on that link, and has not failed since.
     has_reported: bool,
     /// Rises with each link and each report. A transfer that began before is void.
     revision: u64,
     holdings: BTreeMap<RowSet, Holding>,
     space: Space,
-    disconnected: Option<Instant>,
+    /// When the site first disconnected or failed after its last report. Only a report ends that, and
+    /// a site sends none while its copy fails its checks.
+    absent_since: Option<Instant>,
+    /// Whether the site has said since its last report that its disk fails. Its copies do not count.
+    has_failed: bool,
     /// Whether copies that the site may have lost are still being made again.
     is_catching_up: bool,
 }
@@ -76,6 +85,9 @@ struct Holding {
     awaited_since: Option<Instant>,
     /// Whether the site lacks batches and did not take them. It is replaced while it has no room.
     is_refused: bool,
+    /// Since when the site has taken none of the batches that it lacks. This outlasts its reports,
+    /// since a disk can pass every check and yet fail large writes.
+    refused_since: Option<Instant>,
 }
 
 impl Holding {
@@ -114,16 +126,25 @@ impl Keepers {
     pub(crate) fn connect(&self, site: SiteName, sender: Sender) -> KeeperInbox<'_> {
         let link = Arc::new(KeeperLink::new(site, sender));
         let mut sites = lock(&self.sites);
-        let known = sites.remove(&link.site).map(|it| (it.revision + 1, it.holdings, it.space));
-        let (revision, holdings, space) = known.unwrap_or_default();
-        let keeper = Keeper {
-            link: link.clone(),
-            has_reported: false,
-            revision,
-            holdings,
-            space,
-            disconnected: None,
-            is_catching_up: true,
+        let keeper = match sites.remove(&link.site) {
+            Some(known) => Keeper {
+                link: link.clone(),
+                has_reported: false,
+                revision: known.revision + 1,
+                absent_since: known.absent_since.or(Some(Instant::now())),
+                is_catching_up: true,
+                ..known
+            },
+            None => Keeper {
+                link: link.clone(),
+                has_reported: false,
+                revision: 0,
+                holdings: BTreeMap::new(),
+                space: Space::default(),
+                absent_since: Some(Instant::now()),
+                has_failed: false,
+                is_catching_up: true,
+            },
         };
         sites.insert(link.site.clone(), keeper);
         self.changes.send_replace(());
@@ -148,6 +169,19 @@ impl Keepers {
 }
 
 impl KeeperInbox<'_> {
+    /// Notes that the site's disk fails.
+    pub(crate) fn receive_disk_error(&self) {
+        if let Some(keeper) = lock(&self.keepers.sites).get_mut(&self.link.site)
+            && Arc::ptr_eq(&keeper.link, &self.link)
+            && !std::mem::replace(&mut keeper.has_failed, true)
+        {
+            (keeper.has_reported, keeper.is_catching_up) = (false, true);
+            keeper.absent_since.get_or_insert_with(Instant::now);
+            keeper.space.free_bytes = 0;
+            self.keepers.changes.send_replace(());
+        }
+    }
+
     pub(crate) fn receive(&mut self, message: FromKeeper, reservation: Reservation) {
         let (link, mut sites) = (&self.link, lock(&self.keepers.sites));
         match message {
@@ -159,13 +193,20 @@ impl KeeperInbox<'_> {
             FromKeeper::Report(marks, space) => {
                 let Some(keeper) = sites.get_mut(&link.site) else { return };
                 // A site that has lost a row set stays its keeper.
-                let mut holdings: BTreeMap<_, _> =
-                    keeper.holdings.keys().map(|set| (set.clone(), Holding::default())).collect();
+                let emptied = |(set, old): (&RowSet, &Holding)| {
+                    (
+                        set.clone(),
+                        Holding { refused_since: old.refused_since, ..Holding::default() },
+                    )
+                };
+                let mut holdings: BTreeMap<_, _> = keeper.holdings.iter().map(emptied).collect();
                 for (set, mark) in marks {
                     let unchanged = keeper.holdings.get(&set).filter(|it| it.mark == mark);
                     let checked = unchanged.map_or(0, |holding| holding.checked);
-                    holdings.insert(set, Holding { mark, checked, ..Holding::default() });
+                    let holding = holdings.entry(set).or_default();
+                    (holding.mark, holding.checked) = (mark, checked);
                 }
+                (keeper.absent_since, keeper.has_failed) = (None, false);
                 (keeper.holdings, keeper.space) = (holdings, space);
                 (keeper.has_reported, keeper.is_catching_up) = (true, true);
                 keeper.revision += 1;
@@ -185,7 +226,7 @@ impl Drop for KeeperInbox<'_> {
         if let Some(keeper) = lock(&self.keepers.sites).get_mut(&self.link.site)
             && Arc::ptr_eq(&keeper.link, &self.link)
         {
-            keeper.disconnected = Some(Instant::now());
+            keeper.absent_since.get_or_insert_with(Instant::now);
         }
         self.keepers.changes.send_replace(());
     }

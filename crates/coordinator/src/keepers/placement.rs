@@ -4,7 +4,7 @@ use cofit_core::{Digest, SiteName, SiteSet};
 use cofit_protocol::CharterChain;
 use cofit_protocol::keeping::RowSet;
 
-use super::{KEEPERS, Keeper};
+use super::Keeper;
 
 /// A member that may keep the rows of some site set.
 pub(super) struct EligibleSite {
@@ -17,7 +17,7 @@ pub(super) struct EligibleSite {
 /// An eligible site, with what decides its rank for one row set.
 pub(super) struct Candidate<'a> {
     pub site: &'a EligibleSite,
-    /// Whether the site is a last resort, because it is slow or full.
+    /// Whether the site is a last resort, because it is slow, full or failing.
     pub is_avoided: bool,
     /// The sequence number of its mark, if it has been given any of the set's batches.
     mark: Option<u64>,
@@ -31,8 +31,7 @@ impl<'a> Candidate<'a> {
     }
 }
 
-/// Returns the signers that are still members, under their present names. If they are too few, it
-/// returns every member.
+/// Returns every member, under its present name, and whether it is one of the `signers`.
 pub(super) fn eligible_sites(charter: &CharterChain, signers: &SiteSet) -> Vec<EligibleSite> {
     let members = charter.site_set();
     let may_be_renamed = !signers.is_subset(&members);
@@ -44,20 +43,17 @@ pub(super) fn eligible_sites(charter: &CharterChain, signers: &SiteSet) -> Vec<E
             || (may_be_renamed && charter.names_of(name).iter().any(signed_as)),
         group: charter.groups.iter().position(|group| group.contains(name)),
     };
-    let mut sites: Vec<_> = members.iter().map(eligible).collect();
-    if sites.iter().filter(|site| site.is_signer).count() >= KEEPERS {
-        sites.retain(|site| site.is_signer);
-    }
-    sites
+    members.iter().map(eligible).collect()
 }
 
 /// Iterates over `candidates`, from the best keeper to the worst, for the scan that was submitted
 /// in the ledger's entry `submitted`.
 ///
-/// Signers come first, then the sites that already have most of the rows, and then those of the
-/// privacy groups with the fewest keepers so far. Weighted rendezvous hashing (Schindelhauer and
-/// Schomaker 2005) decides the rest. So scans that start together spread over the sites in
-/// proportion to their free space, and coordinators choose alike without asking each other.
+/// Avoided sites come last. Otherwise signers come first, then the sites that already have most of
+/// the rows, and then those of the privacy groups with the fewest keepers so far. Weighted rendezvous
+/// hashing (Schindelhauer and Schomaker 2005) decides the rest. So scans that start together spread
+/// over the sites in proportion to their free space, and coordinators choose alike without asking
+/// each other.
 pub(super) fn rank<'a>(
     submitted: u64,
     candidates: impl Iterator<Item = Candidate<'a>>,
@@ -73,7 +69,7 @@ pub(super) fn rank<'a>(
         let (best, _) = left.iter().enumerate().min_by_key(|(_, (distance, candidate))| {
             let Candidate { site, is_avoided, mark, .. } = candidate;
             let in_group = groups.iter().filter(|group| **group == site.group).count();
-            (!site.is_signer, *is_avoided, std::cmp::Reverse(*mark), in_group, *distance)
+            (*is_avoided, !site.is_signer, std::cmp::Reverse(*mark), in_group, *distance)
         })?;
         let (_, candidate) = left.swap_remove(best);
         groups.push(candidate.site.group);
@@ -86,6 +82,7 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+    use crate::keepers::KEEPERS;
 
     /// Returns the indices of a scan's keepers among 14 sites in four privacy groups.
     fn keepers(scan: u64, adjust: impl Fn(usize, &mut Candidate)) -> Vec<usize> {

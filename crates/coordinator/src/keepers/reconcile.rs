@@ -1,7 +1,7 @@
 //! Applies one rule in the background: the five best keepers of each row set get what they lack.
 //!
 //! That uploads a ledger of an earlier release, refills a site that has lost its disk, and replaces
-//! a keeper that is full, has left the charter or stays away.
+//! a keeper that is full, has left the charter, or stays away or failing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::placement::{Candidate, eligible_sites, rank};
 use super::transfer::{LedgerRows, Transfer};
-use super::{Holding, KEEPERS, Keepers, MAX_ABSENCE, Progress};
+use super::{Holding, KEEPERS, Keepers, MAX_ABSENCE, Progress, fewest_safe_copies};
 use crate::ledger_view::LedgerStatus;
 use crate::{Coordinator, lock};
 
@@ -257,11 +257,13 @@ impl Reconciler {
                 .or_insert_with(|| eligible_sites(charter, &rows.signers));
             let candidates = eligible.iter().filter_map(|site| {
                 let keeper = sites.get(&site.name)?;
-                let is_present = keeper.disconnected.is_none_or(|at| at.elapsed() < MAX_ABSENCE);
+                let is_present = keeper.absent_since.is_none_or(|at| at.elapsed() < MAX_ABSENCE);
                 let can_receive = keeper.link.is_open() && keeper.space.free_bytes > 0;
                 let may_have_all = keeper.holdings.get(set).is_some_and(|it| !it.is_refused);
-                (can_receive || (is_present && may_have_all))
-                    .then(|| Candidate::new(site, keeper, set))
+                let refused_since = keeper.holdings.get(set).and_then(|it| it.refused_since);
+                let mut candidate = Candidate::new(site, keeper, set);
+                candidate.is_avoided = refused_since.is_some_and(|at| at.elapsed() >= MAX_ABSENCE);
+                (is_present && (can_receive || may_have_all)).then_some(candidate)
             });
             let awaits_reports = self.started.elapsed() < MAX_REPORT_WAIT
                 && eligible.len() > KEEPERS
@@ -274,9 +276,10 @@ impl Reconciler {
                 let holding = keeper.holdings.get(set);
                 let Holding { checked, retry, .. } = holding.copied().unwrap_or_default();
                 let is_behind = checked < due && rows.submitted < due;
-                copies += usize::from(!is_behind);
+                let is_failing = keeper.has_failed;
+                copies += usize::from(!is_behind && !is_failing);
                 let is_available = keeper.has_reported && keeper.link.is_reachable();
-                best_possible_copies += usize::from(!is_behind || retry.is_some());
+                best_possible_copies += usize::from((!is_behind || retry.is_some()) && !is_failing);
                 survey.is_copying |= is_behind && holding.is_some_and(Holding::is_awaited);
                 let is_postponed = retry.is_some_and(|at| at > Instant::now());
                 if checked >= rows.upto || is_postponed || !is_available {
@@ -290,8 +293,7 @@ impl Reconciler {
                 }
             }
             let wanted = eligible.len().min(KEEPERS);
-            survey.is_at_risk |=
-                best_possible_copies < wanted.min(charter.sites.len().div_ceil(4) + 1);
+            survey.is_at_risk |= best_possible_copies < fewest_safe_copies(eligible.len());
             if copies < wanted {
                 survey.short_scans.insert(set.scan.clone());
             }

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::link::KeeperLink;
 use super::placement::{Candidate, EligibleSite, eligible_sites, rank};
-use super::{KEEPERS, Keepers};
+use super::{KEEPERS, Keepers, fewest_safe_copies};
 use crate::lock;
 use crate::sites::JobFailure;
 
@@ -41,7 +41,7 @@ pub(crate) struct NewBatch {
 
 impl Keepers {
     /// Returns once five of `signers` have synced each batch, or all of them if they are fewer.
-    /// Other sites then make up the five, if they are prompt.
+    /// Other sites then make up the five, and are waited for until there are [`fewest_safe_copies`].
     ///
     /// It waits for a signer that is needed and absent. The scan's failure detector ends that wait.
     ///
@@ -56,13 +56,14 @@ impl Keepers {
         let mut changes = self.changes.subscribe();
         let mut delivery = Delivery {
             keepers: self,
-            eligible: eligible_sites(&self.charter.get(), signers),
+            eligible: Vec::new(),
             batches,
             requests: Vec::new(),
             replies: FuturesUnordered::new(),
         };
         let mut next_check = Instant::now() + MAX_FIRST_WAIT;
         loop {
+            delivery.eligible = eligible_sites(&self.charter.get(), signers);
             delivery.send_missing();
             if let Some(outcome) = delivery.outcome(signers.len()) {
                 return outcome;
@@ -75,6 +76,7 @@ impl Keepers {
                 }
                 () = sleep_until(next_check) => {
                     delivery.note_slow_keepers();
+                    delivery.ask_others_again();
                     next_check = Instant::now() + MAX_FIRST_WAIT;
                 }
                 _ = changes.changed() => {}
@@ -120,6 +122,7 @@ impl Delivery<'_> {
     fn send_missing(&mut self) {
         let mut sites = lock(&self.keepers.sites);
         let signers = self.eligible.iter().filter(|site| site.is_signer).count().min(KEEPERS);
+        let needs_others = signers < fewest_safe_copies(self.eligible.len());
         let mut new = BTreeMap::<&SiteName, StoreRequest>::new();
         for (index, NewBatch { set, submitted, .. }) in self.batches.iter().enumerate() {
             let asked = self.open_requests().filter(|request| request.batches.contains(&index));
@@ -138,7 +141,7 @@ impl Delivery<'_> {
                     let keeper = sites.get(&site.name).filter(|keeper| keeper.link.is_open())?;
                     let mut candidate = Candidate::new(site, keeper, set);
                     candidate.is_avoided = keeper.space.free_bytes == 0 || !keeper.link.is_prompt();
-                    (is_signer || !candidate.is_avoided).then_some(candidate)
+                    (is_signer || needs_others || !candidate.is_avoided).then_some(candidate)
                 });
                 let chosen: Vec<_> = rank(*submitted, candidates).take(lacking).collect();
                 for Candidate { site, .. } in chosen {
@@ -206,6 +209,21 @@ impl Delivery<'_> {
         }
     }
 
+    /// Repeats the requests that sites other than the signers have failed, since those cannot decline.
+    fn ask_others_again(&mut self) {
+        for index in 0..self.requests.len() {
+            let StoreRequest { link, is_signer, sent, state, .. } = &mut self.requests[index];
+            if let RequestState::Failed(reason) = *state
+                && !*is_signer
+                && link.is_open()
+            {
+                tracing::warn!(site = %link.site, "a scan waits for more copies, and {reason}");
+                (*state, *sent) = (RequestState::Late, Instant::now());
+                self.send(index, true);
+            }
+        }
+    }
+
     fn outcome(&self, signers: usize) -> Option<Result<(), JobFailure>> {
         let required = signers.min(KEEPERS);
         let is_awaited = |request: &StoreRequest| request.state == RequestState::Awaited;
@@ -221,6 +239,11 @@ impl Delivery<'_> {
                 return Some(Err(JobFailure::Declined(site.clone(), reason.into())));
             }
             is_done &= asked.filter(|it| it.state == RequestState::Stored).count() >= required;
+            let has_stored = |it: &&StoreRequest| {
+                it.state == RequestState::Stored && it.batches.contains(&index)
+            };
+            is_done &= self.open_requests().filter(has_stored).count()
+                >= fewest_safe_copies(self.eligible.len());
         }
         is_done.then_some(Ok(()))
     }

@@ -131,3 +131,17 @@ async fn fetching_ignores_a_wrong_body_and_names_the_absent_sites() {
     let (bodies, absent) = fetching.await;
     assert_eq!((bodies, absent.to_string()), (vec![Some(b"kept".to_vec()), None], "2".into()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_a_report_ends_a_failing_sites_absence() {
+    let ((keepers, _), name) = (consortium(3), SiteName::from("0"));
+    let site = ScriptedSite::connect(&keepers, &name);
+    let standing = || lock(&keepers.sites).get(&name).map(|it| (it.absent_since, it.has_failed));
+    site.inbox.receive_disk_error();
+    let failed = Instant::now();
+    tokio::time::sleep(MOMENT).await;
+    let _reconnected = keepers.connect(name.clone(), site.ends[0].sender.clone());
+    assert_eq!(standing(), Some((Some(failed), true)));
+    let _mended = ScriptedSite::connect(&keepers, &name);
+    assert_eq!(standing(), Some((None, false)));
+}

@@ -69,6 +69,11 @@ impl Transfer<'_> {
                 Err(self.coordinator.view.invalidate_if_corrupt(error).into())
             }
             Err(Interruption::Site) => {
+                if let Some(keeper) = lock(&self.coordinator.keepers.sites).get_mut(&self.link.site)
+                    && let Some(holding) = keeper.holdings.get_mut(&rows.set)
+                {
+                    holding.refused_since.get_or_insert_with(Instant::now);
+                }
                 self.update(rows, |holding| holding.is_refused |= self.link.is_open())?;
                 Err(Interruption::Site)
             }
@@ -80,9 +85,8 @@ impl Transfer<'_> {
     async fn copy(&self, rows: &LedgerRows, absent: &mut SiteSet) -> Result<bool, Interruption> {
         let view = &self.coordinator.view;
         let mut mark = self.update(rows, |holding| holding.mark)?;
-        // Another coordinator may have checked entries that this one has yet to get.
-        let is_valid = mark.sequence > view.head.borrow().sequence;
-        let is_valid = is_valid || view.ledger.contains(mark).await?;
+        // A mark beyond the head may belong to entries that were lost before they were published.
+        let is_valid = view.ledger.contains(mark).await?;
         let (mut after, mut is_whole) = (if is_valid { mark.sequence } else { 0 }, true);
         loop {
             let page = view.ledger.batch_digests(&rows.set.scan, after, rows.upto, PAGE_BATCHES);
@@ -141,7 +145,7 @@ impl Transfer<'_> {
             return Err(Interruption::Site);
         };
         metrics::counter!("cofit_copied_batches_total").increment(count);
-        Ok(())
+        self.update(rows, |holding| holding.refused_since = None)
     }
 
     /// Reads bodies from the ledger, or from the sites if they are missing or damaged there.

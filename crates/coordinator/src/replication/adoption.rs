@@ -213,6 +213,7 @@ impl Replicator<'_> {
         let own = *view.head.borrow();
         if own.sequence >= head.sequence && view.has_position(head).await? {
             (self.adopted, self.has_yielded) = (head.sequence, false);
+            self.links.failed_refills.clear();
             self.leader.lead(own, self.wanted_voters());
             tracing::info!(term = term.number, entries = own.sequence, "leads the ledger");
             self.coordinator.replication.wake.notify_one();

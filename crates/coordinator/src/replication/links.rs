@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use cofit_core::{Digest, SiteName, SiteSet};
+use cofit_core::{Digest, LedgerPosition, SiteName, SiteSet};
 use cofit_ledger::LedgerError;
 use cofit_protocol::log::{Claim, FromFollower, MAX_PIECE_BYTES, Piece, Proof, ToFollower};
 use cofit_protocol::site::ToSite;
@@ -22,6 +22,9 @@ use crate::lock;
 /// How long a site may be silent and still count as linked. It is less than the silence after which
 /// a site follows another coordinator.
 pub(super) const MAX_SILENCE: Duration = Duration::from_secs(3);
+/// How long the entries that a damaged log lacks are sought, before its site counts as having lost its
+/// disk. The value is a choice: it is half of the time for which a client keeps trying.
+const MAX_GAP_SEARCH: Duration = Duration::from_secs(30);
 
 /// What has arrived from the sites, and has not been handled yet.
 #[derive(Default)]
@@ -97,6 +100,8 @@ pub(super) struct Links {
     edition: Option<Digest>,
     /// Whether a site has reported since this was last reset.
     pub has_news: bool,
+    /// When a refill first failed to reach each of these hashes, since this coordinator last led.
+    pub failed_refills: BTreeMap<Digest, Instant>,
 }
 
 struct OpenLink {
@@ -115,6 +120,10 @@ struct OpenLink {
 impl Links {
     fn get(&self, site: &SiteName) -> Option<&OpenLink> {
         self.open.get(self.names.get(site)?)
+    }
+
+    pub(super) fn record_failed_refill(&mut self, target: LedgerPosition) {
+        self.failed_refills.entry(target.hash).or_insert_with(Instant::now);
     }
 
     pub(super) fn forget_requests(&mut self) {
@@ -209,7 +218,7 @@ impl Replicator<'_> {
         self.name_links(&charter);
     }
 
-    fn hear(&mut self, id: u64, reply: Reply, proofs: &[Proof], charter: &CharterChain) {
+    fn hear(&mut self, id: u64, mut reply: Reply, proofs: &[Proof], charter: &CharterChain) {
         let Some(link) = self.links.open.get_mut(&id) else { return };
         if let Some(state) = reply.state().filter(|&state| link.state.as_ref() != Some(state)) {
             link.is_doubted = !is_proven(state, proofs, charter);
@@ -231,6 +240,14 @@ impl Replicator<'_> {
         // Whoever has left the lead to another need not wait once that one has it.
         if matches!(&reply.body, ReplyBody::Report(report) if report.follows_rival) {
             self.restart_at = self.restart_at.map(|at| at.min(Instant::now() + POLL_INTERVAL));
+        }
+        // The only copy of an unpublished tail may be damaged, and must not block every election.
+        if let ReplyBody::Report(report) = &mut reply.body
+            && report.has_gap
+            && let Some(first_failure) = self.links.failed_refills.get(&report.state.head.hash)
+            && first_failure.elapsed() > MAX_GAP_SEARCH
+        {
+            report.state = report.state.clone().cut_to(LedgerPosition::default());
         }
         for (name, _) in self.links.names.iter().filter(|&(_, &link)| link == id) {
             self.leader.receive(name, reply.clone());

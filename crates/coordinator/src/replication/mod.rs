@@ -7,7 +7,7 @@
 //! - `links` connects the leader to the sites, and signs and checks its messages;
 //! - `roles` acts on the outcome of an election, and decides whether the ledger may be served;
 //! - `adoption` takes up the elected log, and sets aside a database that is forked or damaged;
-//! - `refilling` fetches the entries that the database lacks;
+//! - `refilling` fetches the entries that the database lacks, from the `sources` that have them;
 //! - `sharing` finds the coordinators that use the same database;
 //! - `evidence` keeps the published positions that the database must have.
 
@@ -17,6 +17,7 @@ mod links;
 mod refilling;
 mod roles;
 mod sharing;
+mod sources;
 
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};

@@ -1,4 +1,4 @@
-//! Fetches the entries that the database lacks from one site's copy of the log.
+//! Fetches the entries that the database lacks from the sites' copies of the log.
 //!
 //! Nothing is written before the entries are known to lead to a position that a coordinator signed,
 //! so a site cannot add any of its own.
@@ -7,13 +7,14 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use cofit_core::{LedgerPosition, LogEntry, SiteName, SiteSet};
+use cofit_core::{LedgerPosition, LogEntry, SiteSet};
 use cofit_ledger::LedgerError;
 use cofit_protocol::log::Piece;
 use futures::{StreamExt, stream};
 use tokio::time::Instant;
 
 use super::Replicator;
+use super::sources::Sources;
 use crate::ledger_view::LedgerStatus;
 
 /// How long a site may take over one piece: first briefly, and then for long enough to send the
@@ -38,8 +39,8 @@ struct CheckedPiece {
 }
 
 impl Replicator<'_> {
-    /// Makes the database end at `target`, and returns whether one of `sites` had the entries. The
-    /// database's first `keep` entries must be among them.
+    /// Makes the database end at `target`, and returns whether the sites had the entries. It asks
+    /// `sites` first. The database's first `keep` entries must be among those entries.
     pub(super) async fn refill(
         &mut self,
         target: LedgerPosition,
@@ -51,40 +52,42 @@ impl Replicator<'_> {
             format!("is fetching the ledger's {} entries from the sites", target.sequence);
         self.coordinator.replication.set_obstacle(obstacle);
         for limit in FETCH_LIMITS {
-            for site in sites.iter() {
-                if self.refill_from(site, target, keep, limit).await? {
+            let mut sources = Sources::new(sites, &self.links.alive(), limit);
+            for _ in 0..sources.count() {
+                if self.refill_from(&sources, target, keep).await? {
                     let (entries, seconds) = (target.sequence, began.elapsed().as_secs_f64());
-                    tracing::warn!(%site, entries, seconds, "refilled the ledger's log");
+                    tracing::warn!(entries, seconds, "refilled the ledger's log");
                     return view.catch_up().await.map(|()| true);
                 }
+                sources.rotate();
             }
         }
+        self.links.record_failed_refill(target);
         Ok(false)
     }
 
     async fn refill_from(
         &mut self,
-        site: &SiteName,
+        sources: &Sources,
         target: LedgerPosition,
         keep: u64,
-        limit: Duration,
     ) -> Result<bool, LedgerError> {
         let ledger = &self.coordinator.view.ledger;
         // A replaced database primary would also lack entries, but cannot commit a write.
         let own = ledger.confirm(0).await?.head;
         let shared = own.sequence.min(target.sequence);
-        let Some(theirs) = self.fetch(site, (shared, shared), limit).await else {
+        let Some(theirs) = self.fetch_from_any(sources, (shared, shared), &mut 0).await else {
             return Ok(false);
         };
         let base = if theirs.after == own { own } else { LedgerPosition::default() };
         let kept = ledger.position_at(keep).await?.unwrap_or_default();
-        let Some(pieces) = self.check_log(site, [base, kept, target], limit).await else {
+        let Some(pieces) = self.check_log(sources, [base, kept, target]).await else {
             return Ok(false);
         };
         if base != own {
             self.set_aside("the ledger has entries that the sites' log does not have").await?;
         }
-        let pieces = pieces.into_iter().map(|piece| self.with_entries(site, piece, limit));
+        let pieces = pieces.into_iter().map(|piece| self.with_entries(sources, piece));
         let mut pieces = stream::iter(pieces).buffered(MAX_PARALLEL_FETCHES);
         while let Some(piece) = pieces.next().await {
             let Some(Piece { after, entries }) = piece else { return Ok(false) };
@@ -97,28 +100,27 @@ impl Replicator<'_> {
     /// Returns a checked piece with its entries, which it fetches again if they were not kept.
     async fn with_entries(
         &self,
-        site: &SiteName,
+        sources: &Sources,
         CheckedPiece { after, end, entries }: CheckedPiece,
-        limit: Duration,
     ) -> Option<Piece> {
         if let Some(entries) = entries {
             return Some(Piece { after, entries });
         }
-        let piece = self.fetch(site, (after.sequence, end.sequence), limit).await?;
+        let (range, mut length) = ((after.sequence, end.sequence), end.sequence - after.sequence);
+        let piece = self.fetch_from_any(sources, range, &mut length).await?;
         (piece.after == after && piece.end() == end).then_some(piece)
     }
 
     /// Fetches a site's log after `base`, and returns it if it leads through `kept` to `target`.
     async fn check_log(
         &self,
-        site: &SiteName,
+        sources: &Sources,
         [base, kept, target]: [LedgerPosition; 3],
-        limit: Duration,
     ) -> Option<Vec<CheckedPiece>> {
         let bytes = AtomicUsize::new(0);
         let spans = (base.sequence..target.sequence).step_by(SPAN_ENTRIES as usize).map(|after| {
             let upto = after.saturating_add(SPAN_ENTRIES).min(target.sequence);
-            self.fetch_span(site, (after, upto), kept, limit, &bytes)
+            self.fetch_span(sources, (after, upto), kept, &bytes)
         });
         let (mut spans, mut pieces) =
             (stream::iter(spans).buffered(MAX_PARALLEL_FETCHES), Vec::new());
@@ -139,15 +141,14 @@ impl Replicator<'_> {
     /// their size to `bytes`. The caller must check that each piece continues the one before.
     async fn fetch_span(
         &self,
-        site: &SiteName,
+        sources: &Sources,
         (mut after, upto): (u64, u64),
         kept: LedgerPosition,
-        limit: Duration,
         bytes: &AtomicUsize,
     ) -> Option<Vec<CheckedPiece>> {
-        let mut pieces = Vec::new();
+        let (mut pieces, mut borrowed) = (Vec::new(), 0);
         while after < upto {
-            let piece = self.fetch(site, (after, upto), limit).await?;
+            let piece = self.fetch_from_any(sources, (after, upto), &mut borrowed).await?;
             let positions = piece.positions();
             let end = *positions.last().filter(|end| end.sequence > after)?;
             if positions.iter().any(|at| at.sequence == kept.sequence && *at != kept) {

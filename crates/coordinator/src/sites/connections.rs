@@ -179,6 +179,7 @@ impl SiteConnections {
                 }
                 FromSite::Stopped(scans) => drop(withdrawals.stopped.send_replace(Some(scans))),
                 FromSite::DiskError => {
+                    keeper.receive_disk_error();
                     *lock(&connection.counters.last_disk_error) = Some(Instant::now())
                 }
                 FromSite::Keep(message) => keeper.receive(message, receiver.keep_last()),

@@ -1,7 +1,6 @@
 //! The sender that has every message in the audit log, on the disk, before it leaves the site.
 
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 
 use cofit_protocol::site::{AnyId, FromSite, Reply};
@@ -91,12 +90,7 @@ impl AuditedSender {
     ///
     /// This is the only message that is sent without being logged. It has no content.
     pub(super) fn disconnect(&self, error: &io::Error) {
-        self.disconnect_for(&self.site.settings.state_dir, error);
-    }
-
-    /// Does what [`Self::disconnect`] does, for an error in another directory than `state_dir`.
-    pub(super) fn disconnect_for(&self, directory: &Path, error: &io::Error) {
-        let directory = directory.display();
+        let directory = self.site.settings.state_dir.display();
         tracing::error!("cannot write in {directory}: {error}; free disk space there");
         counter!("cofit_write_failures_total").increment(1);
         self.link.send(&FromSite::DiskError);

@@ -1,7 +1,7 @@
 //! Lets the site keep published rows, and give them back to a coordinator that lacks them.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use cofit_core::Digest;
@@ -11,10 +11,11 @@ use cofit_protocol::{Batch, Certified};
 use cofit_transport::Reservation;
 use metrics::gauge;
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::time::{Instant, interval_at, sleep};
+use tokio::time::{Instant, interval_at};
 
 use super::GatewayState;
 use super::audit::AuditedSender;
+use super::copy_check::report_faults;
 use crate::blocking::run_blocking;
 use crate::ledger_copy::{CopyError, RowStore};
 
@@ -26,9 +27,6 @@ const MAX_REQUESTS_PER_SYNC: usize = 16;
 const MAX_RECENT_BYTES: usize = 8 << 20;
 /// How often a site looks whether it has become full, as the log can make it, or has room again.
 const ROOM_CHECK_INTERVAL: Duration = Duration::from_secs(10);
-/// The pause between the steps of a scrub, which leaves the disk to the scans.
-const SCRUB_PAUSE: Duration = Duration::from_millis(20);
-const SCRUB_INTERVAL: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// A request with its number, and its share of the coordinator's memory budget.
 pub(super) type NumberedRequest = (u64, KeeperRequest, Reservation);
@@ -71,9 +69,17 @@ impl RecentRecords {
 /// Tells one coordinator what the site keeps, and answers its requests in order.
 ///
 /// This is a task of its own, so that a slow disk does not delay the rounds.
-pub(super) async fn serve(sender: AuditedSender, mut requests: UnboundedReceiver<NumberedRequest>) {
-    let mut losses = sender.site.settings.ledger_copy.rows.losses();
-    losses.mark_changed();
+pub(super) async fn serve(sender: AuditedSender, requests: UnboundedReceiver<NumberedRequest>) {
+    // In one task, the news of a fault cannot follow the report that ends it.
+    tokio::join!(biased; report_faults(&sender), report_and_answer(&sender, requests));
+}
+
+async fn report_and_answer(
+    sender: &AuditedSender,
+    mut requests: UnboundedReceiver<NumberedRequest>,
+) {
+    let mut health = sender.site.settings.ledger_copy.rows.health().subscribe();
+    health.mark_changed();
     let mut room_checks = interval_at(Instant::now() + ROOM_CHECK_INTERVAL, ROOM_CHECK_INTERVAL);
     room_checks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     let mut is_full = false;
@@ -81,7 +87,7 @@ pub(super) async fn serve(sender: AuditedSender, mut requests: UnboundedReceiver
         let (site, mut waiting) = (sender.site.clone(), Vec::new());
         let messages = tokio::select! {
             biased;
-            _ = losses.changed() => vec![run_blocking(move || report(&site)).await],
+            _ = health.changed() => Vec::from_iter(run_blocking(move || report(&site)).await),
             1.. = requests.recv_many(&mut waiting, MAX_REQUESTS_PER_SYNC) => {
                 run_blocking(move || answer(&site, waiting)).await
             }
@@ -102,9 +108,9 @@ fn space_of(message: &FromKeeper) -> Space {
 }
 
 /// Returns the space to report. A site whose disk fails has no room.
-fn measure(rows: &RowStore, is_failing: bool) -> Space {
+pub(super) fn measure(rows: &RowStore) -> Space {
     let mut space = rows.space().unwrap_or_default();
-    if is_failing {
+    if rows.health().verdict().fault.is_some() {
         space.free_bytes = 0;
     }
     gauge!("cofit_ledger_copy_bytes").set(space.used_bytes as f64);
@@ -112,18 +118,18 @@ fn measure(rows: &RowStore, is_failing: bool) -> Space {
     space
 }
 
-fn report(site: &GatewayState) -> FromKeeper {
-    let rows = &site.settings.ledger_copy.rows;
-    let sets = rows.row_sets().inspect_err(|error| tracing::error!("{error}"));
-    let space = measure(rows, sets.is_err());
-    FromKeeper::Report(sets.unwrap_or_default(), space)
+/// Returns what the site keeps, unless its copy is failing. A coordinator counts on it from then on.
+fn report(site: &GatewayState) -> Option<FromKeeper> {
+    let copy = &site.settings.ledger_copy;
+    let sets = copy.rows.row_sets().ok().filter(|_| !copy.is_failing())?;
+    Some(FromKeeper::Report(sets, measure(&copy.rows)))
 }
 
 /// Returns a report, unless the site is full exactly if it `was_full`.
 fn report_if_changed(site: &GatewayState, was_full: bool) -> Option<FromKeeper> {
     let has_changed = |space: Space| (space.free_bytes == 0) != was_full;
     let space = site.settings.ledger_copy.rows.space().unwrap_or_default();
-    has_changed(space).then(|| report(site)).filter(|report| has_changed(space_of(report)))
+    has_changed(space).then(|| report(site))?.filter(|report| has_changed(space_of(report)))
 }
 
 /// Answers `requests`. All of their batches are stored in one transaction.
@@ -154,9 +160,8 @@ fn answer(site: &GatewayState, requests: Vec<NumberedRequest>) -> Vec<FromKeeper
         let reply = rows.keep(&bodies).map(reply);
         replies.extend(storing.into_iter().map(|number| (number, reply.clone())));
     }
-    let space = measure(rows, replies.iter().any(|(_, reply)| reply.is_err()));
+    let space = measure(rows);
     let message = |(number, reply): (_, Result<_, CopyError>)| {
-        let reply = reply.inspect_err(|error| tracing::error!("{error}"));
         FromKeeper::Reply(number, reply.unwrap_or(KeeperReply::DiskError), space)
     };
     replies.into_iter().map(message).collect()
@@ -176,29 +181,6 @@ fn bodies_of(
         (added_bytes <= MAX_RECENT_BYTES).then_some((set, body))
     };
     batches.into_iter().map(whole).collect()
-}
-
-/// Checks the hash of every kept body, at the start and then weekly, so that a damaged one is
-/// replaced before it is needed. In between, it notices a deleted file and a filling disk. It never
-/// returns.
-pub(super) async fn scrub(site: Arc<GatewayState>) {
-    let (mut after, mut started) = (0, Instant::now());
-    loop {
-        let copy = site.settings.ledger_copy.clone();
-        let step = move || {
-            let next = copy.rows.scrub(after);
-            measure(&copy.rows, next.is_err());
-            next
-        };
-        let mut pause = ROOM_CHECK_INTERVAL;
-        match run_blocking(step).await {
-            Ok(Some(next)) => (after, pause) = (next, SCRUB_PAUSE),
-            Ok(None) if started.elapsed() < SCRUB_INTERVAL => {}
-            Ok(None) | Err(CopyError::Damaged(_)) => (after, started) = (0, Instant::now()),
-            Err(CopyError::Unavailable(_)) => {}
-        }
-        sleep(pause).await;
-    }
 }
 
 /// Returns the audit log's line for a keeper's message.

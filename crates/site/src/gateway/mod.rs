@@ -17,12 +17,14 @@
 //! - `worker_pool`, which has the site's workers read the genotypes;
 //! - `store_upkeep`, which imports the genotypes again if their store is lost or out of date;
 //! - `audit`, which logs every message before it is sent;
+//! - `copy_check`, which keeps checking the site's copy of the ledger;
 //! - `ledger_log`, which keeps the site's copy of the ledger's log.
 
 mod accepted;
 mod audit;
 mod computing;
 mod context_cache;
+mod copy_check;
 mod decline;
 mod failed_read;
 mod history_lock;
@@ -232,7 +234,7 @@ impl Gateway {
         let mut tasks = JoinSet::new();
         tasks.spawn(scheduler);
         tasks.spawn(store_upkeep::keep_store(site.clone(), model));
-        tasks.spawn(keeper::scrub(site.clone()));
+        tasks.spawn(copy_check::run(site.clone()));
         tasks.spawn(site.saved_rounds.clone().keep_sweeping());
         tasks.spawn(inputs::read_at_start(site.clone()));
         tasks.spawn(inputs::watch_withdrawals(site.clone()));

@@ -1,151 +1,313 @@
-//! Opens one SQLite database of a site's copy, and sets it aside if it is damaged.
+//! Opens one SQLite database of a site's copy, checks it, and rebuilds it if it is damaged.
 
-use std::fs::{self, File};
-use std::io;
-use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use cofit_core::durable::folder_of;
 use parking_lot::Mutex;
+use rusqlite::Connection;
 use rusqlite::backup::Backup;
-use rusqlite::{Connection, ErrorCode};
 
-/// The reason why a site's copy of the ledger could not be read or written.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum CopyError {
-    /// The database has lost something. It must be reset, and filled again.
-    #[error("the site's copy of the ledger is damaged: {0}")]
-    Damaged(String),
-    /// Nothing is lost, and the call may succeed later.
-    #[error("cannot use the site's copy of the ledger: {0}; check the disk of `history_dir`")]
-    Unavailable(String),
+use super::error::{CopyError, unless_damaged};
+use super::files::{self, OpenFiles, Readable};
+use super::health::Health;
+use super::salvage::Table;
+
+/// How many checks in a row must fail before bad sectors, or a deleted file that cannot be copied,
+/// are given up. The value is a choice: a failing database is checked about once a second.
+const MAX_FAILED_CHECKS: u32 = 60;
+
+/// The tables of a database.
+pub(super) struct Schema {
+    /// Creates those that do not exist.
+    pub statements: &'static str,
+    pub tables: &'static [Table],
+    /// Gives a key to each table that has none, so that copying a row again adds nothing.
+    pub before_salvage: &'static str,
+    /// Corrects whatever in a rebuilt database may speak of rows that were lost.
+    pub after_salvage: &'static str,
 }
 
-impl From<rusqlite::Error> for CopyError {
-    fn from(error: rusqlite::Error) -> Self {
-        use ErrorCode::{ConstraintViolation, DatabaseCorrupt, NotADatabase, TooBig, Unknown};
-        // The statements are fixed, so only damage gives a wrong type (which has no code), a
-        // missing column (`Unknown`) or a repeated key.
-        match error.sqlite_error_code() {
-            None
-            | Some(DatabaseCorrupt | NotADatabase | Unknown | ConstraintViolation | TooBig) => {
-                Self::Damaged(error.to_string())
-            }
-            Some(_) => Self::Unavailable(error.to_string()),
-        }
-    }
-}
-
-impl From<io::Error> for CopyError {
-    fn from(error: io::Error) -> Self {
-        Self::Unavailable(error.to_string())
-    }
-}
-
-/// Where a database is stored.
-pub(super) enum Location {
-    File(PathBuf),
-    Memory,
-}
-
-/// Creates the tables of a database that has just been opened, and checks its contents.
-type Prepare = fn(&Connection) -> Result<(), CopyError>;
-
-/// A database that is opened at its first use.
+/// A database that is opened at its first use. Every error is recorded in its [`Health`].
 pub(super) struct Database {
-    pub location: Location,
-    prepare: Prepare,
-    open: Mutex<Option<OpenDatabase>>,
+    pub health: Health,
+    session: Mutex<Session>,
 }
 
+struct Session {
+    /// The file, unless the database is in memory.
+    path: Option<PathBuf>,
+    schema: &'static Schema,
+    open: Option<OpenDatabase>,
+    damage: Option<Damage>,
+    failed_checks: u32,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Damage {
+    Suspected,
+    Confirmed,
+}
+
+/// The fields are dropped in this order.
 struct OpenDatabase {
     connection: Connection,
-    /// The inode of the file. SQLite would go on writing to a file that has been deleted.
-    inode: Option<u64>,
+    files: OpenFiles,
 }
 
 impl Database {
-    pub(super) fn new(location: Location, prepare: Prepare) -> Self {
-        Self { location, prepare, open: Mutex::default() }
+    pub(super) fn new(path: Option<PathBuf>, schema: &'static Schema) -> Self {
+        Self { health: Health::default(), session: Session::new(path, schema).into() }
     }
 
-    /// Runs `work` on the connection. A file that is damaged when it is opened is set aside.
-    pub(super) fn with<T>(
+    /// Closes the file, and uses the one at `path` from now on.
+    pub(super) fn switch_to(&self, path: Option<PathBuf>) {
+        let mut session = self.session.lock();
+        *session = Session::new(path, session.schema);
+    }
+
+    /// Runs `work`, even if the database is failing, since it may have the last copy of something.
+    pub(super) fn read<T>(
         &self,
-        work: impl FnOnce(&mut Connection) -> Result<T, CopyError>,
+        work: impl FnMut(&mut Connection) -> Result<T, CopyError>,
     ) -> Result<T, CopyError> {
-        let mut slot = self.open.lock();
-        let open = match &mut *slot {
-            Some(open) => open,
-            None => slot.insert(match self.connect() {
-                Err(error @ CopyError::Damaged(_)) => {
-                    tracing::error!("{error}");
-                    self.set_aside()?;
-                    self.connect()?
-                }
-                opened => opened?,
-            }),
-        };
-        if self.inode()? != open.inode {
-            return Err(CopyError::Damaged("its file was deleted or replaced".into()));
-        }
-        work(&mut open.connection)
+        self.run(|session| session.open()?.try_twice(work))
     }
 
-    /// Sets the database aside, so that the next call finds an empty one.
-    pub(super) fn reset(&self) -> Result<(), CopyError> {
-        let mut slot = self.open.lock();
-        *slot = None;
-        Ok(self.set_aside()?)
+    /// Runs `work`, unless the database is failing.
+    pub(super) fn write<T>(
+        &self,
+        work: impl FnMut(&mut Connection) -> Result<T, CopyError>,
+    ) -> Result<T, CopyError> {
+        self.run(|session| {
+            self.health.verdict().fault.map_or(Ok(()), Err)?;
+            let open = session.open()?;
+            open.require_files()?;
+            open.try_twice(work)
+        })
+    }
+
+    /// Repairs any damage that has shown, writes, syncs, and runs `verify` on pages that are read
+    /// afresh. If `starts_pass`, the operating system forgets its cached pages too.
+    ///
+    /// Nothing else clears a fault.
+    pub(super) fn check<T>(
+        &self,
+        starts_pass: bool,
+        verify: impl FnMut(&mut Connection) -> Result<T, CopyError>,
+    ) -> Result<T, CopyError> {
+        self.run(|session| {
+            let result = session.check(starts_pass, verify);
+            session.failed_checks = if result.is_ok() { 0 } else { session.failed_checks + 1 };
+            match result {
+                Ok(_) => self.health.record_passed_check(),
+                Err(CopyError::Unavailable(_)) => session.close_after_disk_error(),
+                Err(CopyError::Damaged(_)) => {}
+            }
+            result
+        })
+    }
+
+    fn run<T>(
+        &self,
+        work: impl FnOnce(&mut Session) -> Result<T, CopyError>,
+    ) -> Result<T, CopyError> {
+        let mut session = self.session.lock();
+        work(&mut session).inspect_err(|error| {
+            if matches!(error, CopyError::Damaged(_)) {
+                session.damage.get_or_insert(Damage::Suspected);
+            }
+            self.health.record_fault(error);
+        })
     }
 
     pub(super) fn snapshot(&self) -> Result<Self, CopyError> {
-        let copy = Self::new(Location::Memory, self.prepare);
-        self.with(|from| copy.with(|to| Ok(Backup::new(from, to)?.step(-1)?)))?;
+        let copy = Self::new(None, self.session.lock().schema);
+        self.read(|from| copy.write(|to| Ok(Backup::new(from, to)?.step(-1)?)))?;
         Ok(copy)
     }
+}
 
-    fn inode(&self) -> io::Result<Option<u64>> {
-        let Location::File(path) = &self.location else { return Ok(None) };
-        match fs::metadata(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            found => Ok(Some(found?.ino())),
-        }
+impl Session {
+    fn new(path: Option<PathBuf>, schema: &'static Schema) -> Self {
+        Self { path, schema, open: None, damage: None, failed_checks: 0 }
     }
 
-    fn connect(&self) -> Result<OpenDatabase, CopyError> {
-        let connection = match &self.location {
-            Location::Memory => Connection::open_in_memory()?,
-            Location::File(path) => {
-                let folder = folder_of(path);
-                fs::create_dir_all(folder)?;
-                File::open(folder_of(folder))?.sync_all()?;
-                let connection = Connection::open(path)?;
-                // The exclusive lock keeps a second gateway out. It also lets the write-ahead log
-                // do without shared memory, which network file systems lack.
-                connection.execute_batch(
-                    "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL;
-                     PRAGMA synchronous = FULL; PRAGMA journal_size_limit = 8000000;",
-                )?;
-                connection
+    /// Returns the connection. A file that seems damaged gives an error once, and stays open.
+    fn open(&mut self) -> Result<&mut OpenDatabase, CopyError> {
+        if let Some(open) = self.open.take() {
+            return Ok(self.open.insert(open));
+        }
+        let connection = match &self.path {
+            None => Connection::open_in_memory()?,
+            Some(path) => {
+                files::create_folder(path)?;
+                files::install_replacement(path)?;
+                Connection::open(path)?
             }
         };
-        (self.prepare)(&connection)?;
-        Ok(OpenDatabase { connection, inode: self.inode()? })
+        let configured = match configure(&connection, self.schema) {
+            Err(error @ CopyError::Unavailable(_)) => return Err(error),
+            configured => configured,
+        };
+        let files = self.path.as_deref().map(OpenFiles::open).transpose()?.unwrap_or_default();
+        let open = self.open.insert(OpenDatabase { connection, files });
+        configured.map(|()| open)
     }
 
-    fn set_aside(&self) -> io::Result<()> {
-        let Location::File(path) = &self.location else { return Ok(()) };
-        // The database goes first, since SQLite discards a write-ahead log that has no database.
-        let files = [path.clone(), path.with_extension("sqlite-wal")];
-        let folders = (1..).map(|number| folder_of(path).join(format!("set-aside/{number}")));
-        let aside = { folders }.find(|folder| !folder.exists()).expect("the numbers do not end");
-        for file in files.iter().filter(|file| file.exists()) {
-            fs::create_dir_all(&aside)?;
-            fs::rename(file, aside.join(file.file_name().unwrap_or_default()))?;
-            let (file, aside) = (file.display(), aside.display());
-            tracing::warn!("moved {file} to {aside}; the site gets its contents again");
+    /// Lets go of the files, so that the disk can be mounted again. Deleted files are held for a
+    /// while, since their contents end with the connection.
+    fn close_after_disk_error(&mut self) {
+        let is_patient = self.failed_checks < MAX_FAILED_CHECKS;
+        self.open.take_if(|open| !(is_patient && open.files.have_moved().unwrap_or(false)));
+    }
+
+    fn check<T>(
+        &mut self,
+        starts_pass: bool,
+        mut verify: impl FnMut(&mut Connection) -> Result<T, CopyError>,
+    ) -> Result<T, CopyError> {
+        if self.damage == Some(Damage::Suspected) {
+            self.damage = self.is_damaged()?.then_some(Damage::Confirmed);
         }
+        if let (Some(Damage::Confirmed), Some(path)) = (self.damage, self.path.clone()) {
+            self.rebuild(&path)?;
+        }
+        let (schema, open) = (self.schema, self.open()?);
+        open.require_files()?;
+        if starts_pass {
+            open.files.drop_cached_pages();
+        }
+        open.try_twice(|connection| probe(connection, schema).and_then(|()| verify(connection)))
+    }
+
+    /// Returns whether the database is damaged both before and after the disk has read all of it.
+    fn is_damaged(&mut self) -> Result<bool, CopyError> {
+        let schema = self.schema;
+        for _ in 0..2 {
+            if unless_damaged(self.open()?.examine(schema))?.is_some() {
+                // A connection whose opening failed does not hold its write-ahead log.
+                self.open.take_if(|_| self.path.is_some());
+                return Ok(false);
+            }
+            self.require_readable()?;
+        }
+        Ok(true)
+    }
+
+    fn require_readable(&mut self) -> Result<(), CopyError> {
+        match self.open()?.files.read_through()? {
+            Readable::All => Ok(()),
+            Readable::AllButBadSectors if self.failed_checks >= MAX_FAILED_CHECKS => Ok(()),
+            _ => Err(CopyError::Unavailable("some of it cannot be read".into())),
+        }
+    }
+
+    /// Builds a new database beside the damaged one, from all of its sound rows, and exchanges them.
+    fn rebuild(&mut self, path: &Path) -> Result<(), CopyError> {
+        files::create_folder(path)?;
+        let (draft, name) = (files::clear_draft(path)?, path.display());
+        let needed_bytes = self.open()?.files.size_bytes()?;
+        let disk = rustix::fs::statvfs(folder_of(path)).map_err(std::io::Error::from)?;
+        if disk.f_bavail.saturating_mul(disk.f_frsize) < needed_bytes {
+            let megabytes = needed_bytes.div_ceil(1_000_000);
+            let problem = format!("{name} is damaged, and its repair needs {megabytes} MB of room");
+            return Err(CopyError::Unavailable(problem));
+        }
+        let rows = self.salvage_into(&draft).inspect_err(|_| drop(files::clear_draft(path)))?;
+        files::commit_draft(&draft, path)?;
+        tracing::warn!(rows, "rebuilt {name} from all that was sound in it");
+        (self.open, self.damage) = (None, None);
         Ok(())
     }
+
+    /// Copies sound rows until a pass finds no more, so that a read which fails once costs none.
+    fn salvage_into(&mut self, draft: &Path) -> Result<u64, CopyError> {
+        let (to, schema, mut copied) = (Connection::open(draft)?, self.schema, None);
+        to.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF;")?;
+        to.execute_batch(schema.statements)?;
+        to.execute_batch("BEGIN")?;
+        to.execute_batch(schema.before_salvage)?;
+        while copied.replace(to.total_changes()) != Some(to.total_changes()) {
+            let from = &self.open()?.connection;
+            // This lets SQLite read the other tables if one definition is damaged.
+            unless_damaged(from.execute_batch("PRAGMA writable_schema = ON"))?;
+            for table in schema.tables {
+                table.salvage(from, &to)?;
+            }
+            self.require_readable()?;
+        }
+        to.execute_batch(schema.after_salvage)?;
+        to.execute_batch("COMMIT")?;
+        require_integrity(&to).map(|()| copied.unwrap_or_default())
+    }
+}
+
+impl OpenDatabase {
+    /// Runs `work` again if it finds damage, which saves examining the whole file after one bad read.
+    fn try_twice<T>(
+        &mut self,
+        mut work: impl FnMut(&mut Connection) -> Result<T, CopyError>,
+    ) -> Result<T, CopyError> {
+        unless_damaged(work(&mut self.connection))?.map_or_else(|| work(&mut self.connection), Ok)
+    }
+
+    fn require_files(&self) -> Result<(), CopyError> {
+        match self.files.have_moved()? {
+            true => Err(CopyError::Damaged("its file was deleted or replaced".into())),
+            false => Ok(()),
+        }
+    }
+
+    fn examine(&self, schema: &Schema) -> Result<(), CopyError> {
+        self.require_files()?;
+        configure(&self.connection, schema)?;
+        probe(&self.connection, schema)?;
+        require_integrity(&self.connection)
+    }
+}
+
+fn configure(connection: &Connection, schema: &Schema) -> Result<(), CopyError> {
+    // The exclusive lock keeps a second gateway out. It also lets the write-ahead log do without
+    // shared memory, which network file systems lack. Without the check of cells, only a write would
+    // find that one overlaps the end of its page.
+    connection.execute_batch(
+        "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL;
+         PRAGMA synchronous = FULL; PRAGMA journal_size_limit = 8000000;
+         PRAGMA cell_size_check = ON;",
+    )?;
+    // With this set by damage, a write would put SQLite's map of pages over a table.
+    if connection.pragma_query_value(None, "auto_vacuum", |row| row.get(0))? {
+        return Err(CopyError::Damaged("its header has changed".into()));
+    }
+    let transaction = connection.unchecked_transaction()?;
+    transaction.execute_batch(schema.statements)?;
+    Ok(transaction.commit()?)
+}
+
+/// Syncs a write that changes nothing, forgets the cached pages, and checks the tables' definitions.
+///
+/// It first empties the write-ahead log, where one bad frame would silently undo all later ones.
+fn probe(connection: &Connection, schema: &Schema) -> Result<(), CopyError> {
+    connection.execute_batch(
+        "PRAGMA wal_checkpoint(RESTART); PRAGMA user_version = 0;
+         PRAGMA shrink_memory; PRAGMA writable_schema = RESET;",
+    )?;
+    let expected = Connection::open_in_memory()?;
+    expected.execute_batch(schema.statements)?;
+    let found = definitions(connection)?;
+    match definitions(&expected)?.iter().all(|definition| found.contains(definition)) {
+        true => Ok(()),
+        false => Err(CopyError::Damaged("the definition of a table has changed".into())),
+    }
+}
+
+fn definitions(connection: &Connection) -> rusqlite::Result<Vec<String>> {
+    let mut query = connection.prepare("SELECT sql FROM sqlite_schema WHERE type = 'table'")?;
+    query.query_map([], |row| Ok(row.get::<_, String>(0)?.split_whitespace().collect()))?.collect()
+}
+
+/// Fails unless SQLite finds the whole file well formed.
+pub(super) fn require_integrity(connection: &Connection) -> Result<(), CopyError> {
+    let finding: String = connection.query_row("PRAGMA integrity_check(1)", [], |it| it.get(0))?;
+    if finding == "ok" { Ok(()) } else { Err(CopyError::Damaged(finding.replace('\n', " "))) }
 }

@@ -1,130 +1,277 @@
 //! Stores the ledger's log at a site.
 
-use cofit_core::{Digest, LedgerPosition};
+use std::path::PathBuf;
+
+use cofit_core::{Digest, LedgerPosition, LogEntry};
+use cofit_protocol::log::{MAX_PIECE_BYTES, Piece};
+use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension, Row, params};
 
-use super::database::{CopyError, Database, Location};
+use super::database::{Database, Schema, require_integrity};
+use super::salvage::Table;
+use super::{CopyError, Health, MAX_CHECKED_BYTES};
 
 /// `state` has one row. Its checksum covers the head, so that a lost tail is noticed.
-const SCHEMA: &str = "
-    BEGIN;
+const SCHEMA: Schema = Schema {
+    statements: "
     CREATE TABLE IF NOT EXISTS state (id INTEGER PRIMARY KEY CHECK (id = 1),
         sequence INTEGER NOT NULL, hash BLOB NOT NULL, content BLOB NOT NULL, checksum BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS entries (sequence INTEGER PRIMARY KEY,
         hash BLOB NOT NULL, content BLOB NOT NULL, checksum BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS set_aside (sequence INTEGER NOT NULL,
-        hash BLOB NOT NULL, content BLOB NOT NULL, checksum BLOB NOT NULL);
-    COMMIT;";
+        hash BLOB NOT NULL, content BLOB NOT NULL, checksum BLOB NOT NULL);",
+    tables: &[
+        Table { name: "state", is_numbered: false, is_sound: |row| checked(row, 1).is_some() },
+        Table { name: "entries", is_numbered: true, is_sound: |row| checked(row, 0).is_some() },
+        Table { name: "set_aside", is_numbered: false, is_sound: |row| checked(row, 0).is_some() },
+    ],
+    before_salvage: "CREATE UNIQUE INDEX salvaged ON set_aside (hash)",
+    after_salvage: "DROP INDEX salvaged",
+};
 
-/// The log as a site stores it, with the site's replication state.
+/// The log as a site stores it, with the site's replication state, which is bytes to this type.
 ///
-/// The entries and the state are bytes to this type. It checks that they are read as they were
-/// written, and leaves the hash chain and the rules of replication to its caller.
+/// Damage costs only the entries that it hits. The log keeps its head and its state, and has a
+/// [`Gap`] until a coordinator has sent those entries again.
 ///
 /// # Errors
 ///
-/// The first call checks the whole log, and finds it empty if it was damaged. Later damage gives
-/// [`CopyError::Damaged`]. The caller must then [`reset`](Self::reset) the store, and behave as a
-/// site that has restarted with an empty disk.
-pub struct LogStore(Database);
+/// Every method fails if the disk does, or if the file needs a repair, which [`Self::verify`] makes.
+pub struct LogStore {
+    /// The usual file, unless the log is in memory.
+    path: Option<PathBuf>,
+    database: Database,
+    /// It is locked before the database.
+    known: Mutex<Known>,
+}
+
+/// The part of a log that damage has cut off from its head.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Gap {
+    /// The entries up to this one are sound, and form a hash chain from the start.
+    pub sound_upto: u64,
+    /// The entries after this one are sound, and form a hash chain to the head. Nothing shows that
+    /// the others belong to the same log.
+    pub last_unproven: u64,
+}
+
+/// What this process has learnt about its log.
+#[derive(Default)]
+struct Known {
+    /// The head and the state, as they were last read or written.
+    state: Option<(LedgerPosition, Vec<u8>)>,
+    gap: Option<Gap>,
+    /// The revision of the database's health at which the whole log was last read.
+    surveyed: Option<u64>,
+    /// The entry after which the next check begins.
+    checked_upto: u64,
+    has_chosen_file: bool,
+}
 
 impl LogStore {
-    pub(super) fn new(location: Location) -> Self {
-        Self(Database::new(location, |connection| {
-            connection.execute_batch(SCHEMA)?;
-            visit_entries(connection, 0, |_, _| true)
-        }))
+    pub(super) fn new(path: Option<PathBuf>) -> Self {
+        Self { database: Database::new(path.clone(), &SCHEMA), path, known: Mutex::default() }
     }
 
     pub(super) fn snapshot(&self) -> Result<Self, CopyError> {
-        self.0.snapshot().map(Self)
+        Ok(Self { database: self.database.snapshot()?, ..Self::new(None) })
     }
 
-    /// Returns the state that was last written, if any was.
-    pub fn state(&self) -> Result<Option<Vec<u8>>, CopyError> {
-        self.0.with(|connection| Ok(read_state(connection)?.map(|(_, state)| state)))
+    /// Returns whether the log can be relied on.
+    pub fn health(&self) -> &Health {
+        &self.database.health
+    }
+
+    /// Chooses the file for the consortium whose first charter has the digest `root`.
+    ///
+    /// If the usual file has a state that `is_foreign`, the consortium gets a file of its own. The
+    /// other log may be a trial's, but the charter may also have been retyped by mistake.
+    pub fn choose_file(
+        &self,
+        root: Digest,
+        is_foreign: impl Fn(&[u8]) -> bool,
+    ) -> Result<(), CopyError> {
+        let mut known = self.known.lock();
+        if known.has_chosen_file {
+            return Ok(());
+        }
+        let own = self.path.as_ref().map(|it| it.with_file_name(format!("log-{root:.16}.sqlite")));
+        let needs_own = self.database.read(|connection| {
+            Ok(own.as_ref().map_or(Ok(false), |own| own.try_exists())?
+                || read_state(connection)?.is_some_and(|(_, state)| is_foreign(&state)))
+        })?;
+        if needs_own {
+            tracing::warn!(
+                "log.sqlite was begun under another first charter, and is left as it is; this \
+                 charter's ledger is in log-{root:.16}.sqlite"
+            );
+            self.database.switch_to(own);
+            *known = Known::default();
+        }
+        known.has_chosen_file = true;
+        Ok(())
+    }
+
+    /// Returns the state that was last written, if any was, and the log's gap. The first call, and
+    /// the first after any change of the log's health, reads the whole log.
+    pub fn load(&self) -> Result<(Option<Vec<u8>>, Option<Gap>), CopyError> {
+        let mut known = self.known.lock();
+        self.database.write(|connection| self.survey(&mut known, connection))?;
+        Ok((known.state.as_ref().map(|(_, state)| state.clone()), known.gap))
     }
 
     /// Returns the position of the newest entry.
     pub fn head(&self) -> Result<LedgerPosition, CopyError> {
-        self.0.with(|connection| read_head(connection))
+        self.database.read(|connection| Ok(read_state(connection)?.unwrap_or_default().0))
     }
 
-    /// Returns the position with this sequence number, unless it is beyond the head. Zero gives
-    /// the position of the empty log.
+    /// Returns the position with this sequence number, if the site has that entry. Zero gives the
+    /// position of the empty log.
     pub fn position_at(&self, sequence: u64) -> Result<Option<LedgerPosition>, CopyError> {
-        self.0.with(|connection| read_position(connection, sequence))
+        self.database.read(|connection| read_position(connection, sequence))
     }
 
-    /// Returns the entries that follow the sequence number `after`. It stops before they would
-    /// exceed `max_bytes`, but always includes the first.
-    pub fn entries(
-        &self,
-        after: u64,
-        max_bytes: usize,
-    ) -> Result<Vec<(LedgerPosition, Vec<u8>)>, CopyError> {
-        let (mut page, mut bytes) = (Vec::new(), 0);
-        self.0.with(|connection| {
-            visit_entries(connection, after, |position, entry| {
-                bytes += entry.len();
-                let fits = bytes <= max_bytes || page.is_empty();
-                page.extend(fits.then_some((position, entry)));
-                fits
-            })
-        })?;
-        Ok(page)
+    /// Returns whether the log has `position`. It must have some entry with that sequence number.
+    pub fn has_position(&self, position: LedgerPosition) -> Result<bool, CopyError> {
+        self.database.read(|it| Ok(require_position(it, position.sequence)? == position))
     }
 
-    /// Sets aside the entries that follow `cut_after`, appends `entries` and replaces the state,
-    /// all in one synced transaction.
-    ///
-    /// # Errors
-    ///
-    /// Also fails, and changes nothing, if the entries' sequence numbers do not continue the log.
-    pub fn write(
-        &self,
-        cut_after: Option<u64>,
-        entries: &[(LedgerPosition, Vec<u8>)],
-        state: &[u8],
-    ) -> Result<(), CopyError> {
-        self.0.with(|connection| {
-            let transaction = connection.transaction()?;
-            let mut head = read_head(&transaction)?;
-            if let Some(sequence) = cut_after
-                && let Some(position) = read_position(&transaction, sequence)?
-            {
-                for statement in [
-                    "INSERT INTO set_aside SELECT * FROM entries WHERE sequence > ?1",
-                    "DELETE FROM entries WHERE sequence > ?1",
-                ] {
-                    transaction.execute(statement, [sequence.cast_signed()])?;
-                }
-                head = position;
-            }
-            let insert = |statement, position: LedgerPosition, content: &[u8]| {
-                let (sequence, sum) =
-                    (position.sequence.cast_signed(), checksum(position, content));
-                let values = params![sequence, position.hash.0, content, sum];
-                transaction.prepare_cached(statement)?.execute(values)
+    /// Returns the first entries with `after < sequence <= upto`, and stops before any that is
+    /// damaged. There is no piece if the site does not know the position at `after`.
+    pub fn piece(&self, after: u64, upto: u64) -> Result<Option<Piece>, CopyError> {
+        self.database.read(|connection| {
+            let (mut entries, mut first, mut bytes) = (Vec::new(), None, 0);
+            let visited = visit_entries(connection, after, upto, |position, entry, size| {
+                bytes += size;
+                let is_next = position.sequence - after == entries.len() as u64 + 1;
+                let is_taken = is_next && (bytes <= MAX_PIECE_BYTES || entries.is_empty());
+                first.get_or_insert(position);
+                entries.extend(is_taken.then_some(entry));
+                is_taken
+            });
+            let Some((entry, first)) = entries.first().zip(first) else {
+                visited?;
+                return Ok(read_position(connection, after)?.map(|after| Piece { after, entries }));
             };
-            for (position, entry) in entries {
-                if position.sequence != head.sequence + 1 {
-                    let (entry, head) = (position.sequence, head.sequence);
-                    let problem = format!("entry {entry} cannot follow entry {head}");
-                    return Err(CopyError::Unavailable(problem));
-                }
-                insert("INSERT INTO entries VALUES (?1, ?2, ?3, ?4)", *position, entry)?;
-                head = *position;
-            }
-            insert("REPLACE INTO state VALUES (1, ?1, ?2, ?3, ?4)", head, state)?;
-            Ok(transaction.commit()?)
+            // The next entry vouches for the hash of one that is damaged elsewhere.
+            let hash = connection
+                .prepare_cached("SELECT hash FROM entries WHERE sequence = ?1")?
+                .query_row([after.cast_signed()], |row| Ok(row.get(0).unwrap_or_default()));
+            let hash = Digest(hash.optional()?.unwrap_or_default());
+            let after = LedgerPosition { sequence: after, hash };
+            Ok((entry.position_after(after) == first).then_some(Piece { after, entries }))
         })
     }
 
-    /// Sets the whole store aside. It is then empty, and has no state.
-    pub fn reset(&self) -> Result<(), CopyError> {
-        self.0.reset()
+    /// Stores consecutive `entries`, moves the head and replaces the state, all in one synced
+    /// transaction. It returns what is left of the gap.
+    ///
+    /// The entries must continue the part of the log that is sound from the start. Those that they
+    /// replace are set aside, as are those that follow `cut_after`.
+    pub fn write(
+        &self,
+        cut_after: Option<u64>,
+        entries: &[(LedgerPosition, &LogEntry)],
+        (head, state): (LedgerPosition, Vec<u8>),
+    ) -> Result<Option<Gap>, CopyError> {
+        const SET_ASIDE: &str = "INSERT OR IGNORE INTO set_aside SELECT * FROM entries WHERE";
+        let mut known = self.known.lock();
+        self.database.write(|connection| {
+            let transaction = connection.transaction()?;
+            if let Some(sequence) = cut_after.map(u64::cast_signed) {
+                transaction.execute(&format!("{SET_ASIDE} sequence > ?1"), [sequence])?;
+                transaction.execute("DELETE FROM entries WHERE sequence > ?1", [sequence])?;
+            }
+            let if_replaced = format!("{SET_ASIDE} sequence = ?1 AND hash != ?2");
+            for (position, entry) in entries {
+                let key = params![position.sequence.cast_signed(), position.hash.0];
+                transaction.prepare_cached(&if_replaced)?.execute(key)?;
+                let replace = "REPLACE INTO entries VALUES (?1, ?2, ?3, ?4)";
+                write_row(&transaction, replace, *position, &entry.to_stored())?;
+            }
+            write_state(&transaction, head, &state)?;
+            Ok(transaction.commit()?)
+        })?;
+        known.state = Some((head, state));
+        let last = entries.last().map(|(position, _)| position.sequence);
+        known.gap = known.gap.and_then(|gap| {
+            let sound_upto = last.or(cut_after).unwrap_or(gap.sound_upto);
+            let is_left = sound_upto <= gap.last_unproven && sound_upto < head.sequence;
+            is_left.then_some(Gap { sound_upto, ..gap })
+        });
+        Ok(known.gap)
     }
+
+    /// Makes one periodic check, which verifies the next few entries.
+    pub fn verify(&self) -> Result<(), CopyError> {
+        let mut known = self.known.lock();
+        self.database.check(known.checked_upto == 0, |connection| {
+            self.survey(&mut known, connection)?;
+            let upto = known.gap.map_or(known.head().sequence, |gap| gap.sound_upto);
+            let (mut last, mut bytes) = (known.checked_upto.min(upto), 0);
+            visit_entries(connection, last, upto, |position, _, size| {
+                let is_next = position.sequence == last + 1;
+                if is_next {
+                    (last, bytes) = (last + 1, bytes + size);
+                }
+                is_next && bytes < MAX_CHECKED_BYTES
+            })?;
+            known.checked_upto = if last < upto { last } else { 0 };
+            if (last < upto && bytes < MAX_CHECKED_BYTES) || read_state(connection)? != known.state
+            {
+                self.health().record_loss();
+            }
+            self.survey(&mut known, connection)
+        })
+    }
+
+    /// Finds the gap, and puts back a state that the disk has lost, unless nothing has happened
+    /// since it last did.
+    fn survey(&self, known: &mut Known, connection: &Connection) -> Result<(), CopyError> {
+        let revision = Some(self.health().verdict().revision);
+        if known.surveyed == revision {
+            return Ok(());
+        }
+        match (read_state(connection)?, &known.state) {
+            (stored, None) => known.state = stored,
+            (stored, Some(_)) if stored == known.state => {}
+            (_, Some((head, state))) => write_state(connection, *head, state)?,
+        }
+        let gap = find_gap(connection, known.head())?;
+        if let Some(Gap { sound_upto, .. }) = gap.filter(|_| gap != known.gap) {
+            require_integrity(connection)?;
+            tracing::error!(
+                "the site's copy of the ledger's log is damaged after entry {sound_upto}; it keeps \
+                 the sound entries, and a coordinator sends the others again"
+            );
+        }
+        (known.gap, known.surveyed) = (gap, revision);
+        Ok(())
+    }
+}
+
+impl Known {
+    fn head(&self) -> LedgerPosition {
+        self.state.as_ref().map(|(head, _)| *head).unwrap_or_default()
+    }
+}
+
+fn find_gap(connection: &Connection, head: LedgerPosition) -> Result<Option<Gap>, CopyError> {
+    let (mut previous, mut gap) = (LedgerPosition::default(), None::<Gap>);
+    let mut note_break = |sound_upto, last_unproven| {
+        gap.get_or_insert(Gap { sound_upto, last_unproven }).last_unproven = last_unproven;
+    };
+    visit_entries(connection, 0, head.sequence, |position, entry, _| {
+        if entry.position_after(previous) != position {
+            note_break(previous.sequence, position.sequence - 1);
+        }
+        previous = position;
+        true
+    })?;
+    if previous != head {
+        note_break(previous.sequence.min(head.sequence.saturating_sub(1)), head.sequence);
+    }
+    Ok(gap)
 }
 
 fn checksum(position: LedgerPosition, content: &[u8]) -> Vec<u8> {
@@ -132,24 +279,34 @@ fn checksum(position: LedgerPosition, content: &[u8]) -> Vec<u8> {
     Digest::of("cofit site log row", &(position, content)).0[..8].to_vec()
 }
 
-fn checked(row: &Row) -> Result<(LedgerPosition, Vec<u8>), CopyError> {
-    let sequence = row.get::<_, i64>(0)?.cast_unsigned();
-    let position = LedgerPosition { sequence, hash: Digest(row.get(1)?) };
-    let content: Vec<u8> = row.get(2)?;
-    if checksum(position, &content) != row.get::<_, Vec<u8>>(3)? {
-        return Err(CopyError::Damaged(format!("entry {sequence} does not match its checksum")));
-    }
-    Ok((position, content))
+fn write_row(
+    connection: &Connection,
+    statement: &str,
+    position: LedgerPosition,
+    content: &[u8],
+) -> Result<(), CopyError> {
+    let (sequence, sum) = (position.sequence.cast_signed(), checksum(position, content));
+    let values = params![sequence, position.hash.0, content, sum];
+    Ok(connection.prepare_cached(statement)?.execute(values).map(drop)?)
+}
+
+fn write_state(to: &Connection, head: LedgerPosition, state: &[u8]) -> Result<(), CopyError> {
+    write_row(to, "REPLACE INTO state VALUES (1, ?1, ?2, ?3, ?4)", head, state)
+}
+
+/// Reads the four columns from `first` on, unless they fail their checksum.
+fn checked<'a>(row: &'a Row, first: usize) -> Option<(LedgerPosition, &'a [u8])> {
+    let sequence = row.get::<_, i64>(first).ok()?.cast_unsigned();
+    let position = LedgerPosition { sequence, hash: Digest(row.get(first + 1).ok()?) };
+    let bytes = |column| row.get_ref(first + column).ok()?.as_blob().ok();
+    let content = bytes(2_usize)?;
+    (checksum(position, content) == bytes(3)?).then_some((position, content))
 }
 
 fn read_state(connection: &Connection) -> Result<Option<(LedgerPosition, Vec<u8>)>, CopyError> {
-    let mut query =
-        connection.prepare_cached("SELECT sequence, hash, content, checksum FROM state")?;
-    query.query_row([], |row| Ok(checked(row))).optional()?.transpose()
-}
-
-fn read_head(connection: &Connection) -> Result<LedgerPosition, CopyError> {
-    Ok(read_state(connection)?.map(|(head, _)| head).unwrap_or_default())
+    let read = |row: &Row| Ok(checked(row, 1).map(|(head, state)| (head, state.to_vec())));
+    let mut query = connection.prepare_cached("SELECT * FROM state WHERE id = 1")?;
+    Ok(query.query_row([], read).optional()?.flatten())
 }
 
 fn read_position(
@@ -158,35 +315,40 @@ fn read_position(
 ) -> Result<Option<LedgerPosition>, CopyError> {
     let Some(before) = sequence.checked_sub(1) else { return Ok(Some(LedgerPosition::default())) };
     let mut found = None;
-    visit_entries(connection, before, |position, _| {
+    visit_entries(connection, before, sequence, |position, _, _| {
         found = Some(position);
         false
     })?;
     Ok(found)
 }
 
-/// Checks and visits the entries that follow `after`, in order, while `visit` returns true.
+fn require_position(connection: &Connection, sequence: u64) -> Result<LedgerPosition, CopyError> {
+    let missing = || CopyError::Damaged(format!("entry {sequence} of its log is missing"));
+    read_position(connection, sequence)?.ok_or_else(missing)
+}
+
+/// Visits the sound entries with `after < sequence <= upto`, in order and with their stored sizes,
+/// while `visit` returns true.
 fn visit_entries(
     connection: &Connection,
     after: u64,
-    mut visit: impl FnMut(LedgerPosition, Vec<u8>) -> bool,
+    upto: u64,
+    mut visit: impl FnMut(LedgerPosition, LogEntry, usize) -> bool,
 ) -> Result<(), CopyError> {
-    let head = read_head(connection)?.sequence;
-    let mut last = after.min(head);
     let mut query = connection.prepare_cached(
-        "SELECT sequence, hash, content, checksum FROM entries WHERE sequence > ?1 ORDER BY sequence",
+        "SELECT * FROM entries WHERE sequence > ?1 AND sequence <= ?2 ORDER BY sequence",
     )?;
-    let mut rows = query.query([last.cast_signed()])?;
-    let gap = |last| CopyError::Damaged(format!("the log is broken after entry {last}"));
+    let mut rows = query.query([after, upto].map(|it| i64::try_from(it).unwrap_or(i64::MAX)))?;
+    let mut last = after;
     while let Some(row) = rows.next()? {
-        let (position, entry) = checked(row)?;
-        if position.sequence != last + 1 {
-            return Err(gap(last));
-        }
-        last += 1;
-        if !visit(position, entry) {
-            return Ok(());
+        if let Some((position, content)) = checked(row, 0).filter(|(at, _)| at.sequence > last)
+            && let Some(entry) = LogEntry::from_stored(content)
+        {
+            last = position.sequence;
+            if !visit(position, entry, content.len()) {
+                break;
+            }
         }
     }
-    if last == head { Ok(()) } else { Err(gap(last)) }
+    Ok(())
 }

@@ -1,78 +1,94 @@
 //! Stores the bodies of the batches that a site keeps.
 
+use std::path::PathBuf;
+
 use cofit_core::durable::folder_of;
 use cofit_core::{Digest, LedgerPosition, LogEntry};
 use cofit_protocol::keeping::{BatchList, RowSet, Space};
+use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension, Row, params};
-use tokio::sync::watch;
 
-use super::database::{CopyError, Database, Location};
+use super::database::{Database, Schema};
+use super::error::unless_damaged;
+use super::salvage::Table;
+use super::{CopyError, Health, MAX_CHECKED_BYTES};
 
 /// A row set's `sequence` and `hash` are the position up to which the site has all of its batches.
-const SCHEMA: &str = "
-    BEGIN;
+/// A rebuild leaves those marks behind, so that a coordinator checks every batch again.
+const SCHEMA: Schema = Schema {
+    statements: "
     CREATE TABLE IF NOT EXISTS row_sets (scan TEXT NOT NULL, signers BLOB NOT NULL,
         sequence INTEGER NOT NULL, hash BLOB NOT NULL, PRIMARY KEY (scan, signers)) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS bodies (id INTEGER PRIMARY KEY,
-        digest BLOB NOT NULL UNIQUE, body BLOB NOT NULL);
-    COMMIT;";
+        digest BLOB NOT NULL UNIQUE, body BLOB NOT NULL);",
+    tables: &[
+        Table { name: "row_sets", is_numbered: false, is_sound: |row| row_set_in(row).is_some() },
+        Table { name: "bodies", is_numbered: true, is_sound: |row| body_in(row).is_some() },
+    ],
+    before_salvage: "",
+    after_salvage: FORGET_MARKS,
+};
 
-/// How many bodies one call of [`RowStore::scrub`] reads. Tuned: a few milliseconds' work.
-const SCRUBBED_BODIES: i64 = 256;
+const FORGET_MARKS: &str = "UPDATE row_sets SET sequence = 0, hash = zeroblob(32)";
 
 /// The bodies of the batches that a site keeps, by their digests.
 ///
-/// The store deals with damage itself. It forgets a body that fails its hash, sets a damaged file
-/// aside, and reports either through [`RowStore::losses`].
+/// The store forgets a body that fails its hash, and reports that through its [`Health`].
 ///
 /// # Errors
 ///
-/// Every method fails if the disk does, or if it has just found the file to be damaged.
+/// Every method fails if the disk does, or if the file needs a repair, which [`Self::verify`] makes.
 pub struct RowStore {
+    /// The file, unless the rows are in memory.
+    path: Option<PathBuf>,
     database: Database,
     quota_bytes: u64,
-    losses: watch::Sender<()>,
+    pass: Mutex<Pass>,
+}
+
+/// How far the periodic checks have come on their way through the bodies.
+#[derive(Clone, Copy, Default)]
+struct Pass {
+    last_id: i64,
+    bodies: i64,
 }
 
 impl RowStore {
-    pub(super) fn new(location: Location, quota_bytes: u64) -> Self {
-        let database = Database::new(location, |connection| Ok(connection.execute_batch(SCHEMA)?));
-        Self { database, quota_bytes, losses: watch::Sender::new(()) }
+    pub(super) fn new(path: Option<PathBuf>, quota_bytes: u64) -> Self {
+        let database = Database::new(path.clone(), &SCHEMA);
+        Self { path, database, quota_bytes, pass: Mutex::default() }
     }
 
     pub(super) fn snapshot(&self) -> Result<Self, CopyError> {
-        let database = self.database.snapshot()?;
-        Ok(Self { database, ..Self::new(Location::Memory, self.quota_bytes) })
+        Ok(Self { database: self.database.snapshot()?, ..Self::new(None, self.quota_bytes) })
     }
 
-    /// Returns a receiver that is notified whenever the store has lost something.
-    pub fn losses(&self) -> watch::Receiver<()> {
-        self.losses.subscribe()
+    /// Returns whether the rows can be relied on.
+    pub fn health(&self) -> &Health {
+        &self.database.health
     }
 
     /// Returns the size of the site's copy, and its room for more rows.
     pub fn space(&self) -> Result<Space, CopyError> {
-        Ok(match &self.database.location {
-            Location::File(path) => super::space_in(folder_of(folder_of(path)), self.quota_bytes)?,
-            Location::Memory => Space { used_bytes: 0, free_bytes: self.quota_bytes },
+        Ok(match &self.path {
+            Some(path) => super::space_in(folder_of(folder_of(path)), self.quota_bytes)?,
+            None => Space { used_bytes: 0, free_bytes: self.quota_bytes },
         })
     }
 
     /// Lists the row sets of which the site was given any batch, each with the ledger position up
     /// to which it has them all.
     pub fn row_sets(&self) -> Result<Vec<(RowSet, LedgerPosition)>, CopyError> {
-        self.with(|connection| {
+        self.database.read(|connection| {
             let mut query = connection.prepare("SELECT * FROM row_sets")?;
-            let sets = query.query_map([], |row| {
-                Ok((RowSet { scan: row.get(0)?, signers: Digest(row.get(1)?) }, mark_in(row)?))
-            })?;
-            Ok(sets.collect::<Result<_, _>>()?)
+            let sets = query.query_map([], |row| Ok(row_set_in(row).zip(Some(mark_in(row)))))?;
+            Ok(sets.filter_map(Result::transpose).collect::<Result<_, _>>()?)
         })
     }
 
     /// Stores all of `batches`, or returns false and stores none if the site has no room left.
     pub fn keep(&self, batches: &[(RowSet, impl AsRef<[u8]>)]) -> Result<bool, CopyError> {
-        self.with(|connection| {
+        self.database.write(|connection| {
             if self.space()?.free_bytes == 0 {
                 return Ok(false);
             }
@@ -102,25 +118,25 @@ impl RowStore {
         digests: &[Digest],
         max_bytes: usize,
     ) -> Result<Vec<Option<Vec<u8>>>, CopyError> {
-        self.with(|connection| {
-            let (mut bodies, mut bytes) = (Vec::new(), 0);
-            for digest in digests {
-                let body = self.sound_body(connection, *digest)?;
-                bytes += body.as_ref().map_or(0, Vec::len);
-                bodies.push(body);
-                if bytes >= max_bytes {
-                    break;
-                }
+        let (mut bodies, mut bytes) = (Vec::new(), 0);
+        for digest in digests {
+            // One bad page must not hold back the other bodies. The site reports after its repair.
+            let body = self.database.read(|connection| self.sound_body(connection, *digest));
+            let body = unless_damaged(body)?.flatten();
+            bytes += body.as_ref().map_or(0, Vec::len);
+            bodies.push(body);
+            if bytes >= max_bytes {
+                break;
             }
-            Ok(bodies)
-        })
+        }
+        Ok(bodies)
     }
 
     /// Returns the store's mark for the list's row set, and which of the listed bodies are missing.
     /// If none is, and the list names that mark, the store first moves it on.
     pub fn check(&self, list: &BatchList) -> Result<(LedgerPosition, Vec<Digest>), CopyError> {
         let BatchList { set, digests, mark, next_mark } = list;
-        self.with(|connection| {
+        self.database.write(|connection| {
             let mut missing = Vec::new();
             for digest in digests {
                 if self.sound_body(connection, *digest)?.is_none() {
@@ -129,7 +145,7 @@ impl RowStore {
             }
             let stored = connection
                 .prepare_cached("SELECT * FROM row_sets WHERE scan = ?1 AND signers = ?2")?
-                .query_row(params![set.scan, set.signers.0], mark_in)
+                .query_row(params![set.scan, set.signers.0], |row| Ok(mark_in(row)))
                 .optional()?
                 .unwrap_or_default();
             if stored != *mark || !missing.is_empty() {
@@ -143,24 +159,36 @@ impl RowStore {
         })
     }
 
-    /// Checks the hashes of the next few bodies. Pass zero at first, and then what the last call
-    /// returned, until that is `None`.
-    pub fn scrub(&self, after: i64) -> Result<Option<i64>, CopyError> {
-        self.with(|connection| {
-            let page: Vec<(i64, Digest)> = connection
-                .prepare_cached("SELECT id, digest FROM bodies WHERE id > ?1 ORDER BY id LIMIT ?2")?
-                .query_map([after, SCRUBBED_BODIES], |row| Ok((row.get(0)?, Digest(row.get(1)?))))?
-                .collect::<Result<_, _>>()?;
-            for (id, digest) in &page {
-                let mut is_indexed =
-                    connection.prepare_cached("SELECT 1 FROM bodies WHERE digest = ?1")?;
-                if *id <= after || !is_indexed.exists([digest.0])? {
-                    return Err(CopyError::Damaged("the index of its rows is wrong".into()));
-                }
-                self.sound_body(connection, *digest)?;
+    /// Makes one periodic check, which verifies the next few bodies. It returns whether that has
+    /// completed a pass over all of them.
+    pub fn verify(&self) -> Result<bool, CopyError> {
+        let mut pass = self.pass.lock();
+        let next = self.database.check(pass.bodies == 0, |it| self.verify_after(it, *pass));
+        // A repair may follow damage, so the pass then starts again.
+        if !matches!(next, Err(CopyError::Unavailable(_))) {
+            *pass = next.clone().ok().flatten().unwrap_or_default();
+        }
+        Ok(next?.is_none())
+    }
+
+    fn verify_after(&self, from: &Connection, mut pass: Pass) -> Result<Option<Pass>, CopyError> {
+        let mut next =
+            from.prepare_cached("SELECT id, digest FROM bodies WHERE id > ?1 ORDER BY id")?;
+        let read = |row: &Row| Ok((row.get(0)?, Digest(row.get(1)?)));
+        let mut bytes = 0;
+        while let Some((id, digest)) = next.query_row([pass.last_id], read).optional()? {
+            if id <= pass.last_id || id_of(from, digest)? != Some(id) {
+                return Err(wrong_index());
             }
-            Ok(page.last().map(|(id, _)| *id))
-        })
+            bytes += self.sound_body(from, digest)?.map_or(0, |body| body.len());
+            pass = Pass { last_id: id, bodies: pass.bodies + 1 };
+            if bytes >= MAX_CHECKED_BYTES {
+                return Ok(Some(pass));
+            }
+        }
+        // SQLite counts in the index, which still names any body that the table has silently lost.
+        let count: i64 = from.query_row("SELECT count(*) FROM bodies", [], |row| row.get(0))?;
+        if count <= pass.bodies { Ok(None) } else { Err(wrong_index()) }
     }
 
     /// Reads a body. If it fails its hash, it is forgotten, and so is how much of each row set the
@@ -170,36 +198,48 @@ impl RowStore {
         connection: &Connection,
         digest: Digest,
     ) -> Result<Option<Vec<u8>>, CopyError> {
-        let mut query = connection.prepare_cached("SELECT body FROM bodies WHERE digest = ?1")?;
-        let body: Option<Vec<u8>> = query.query_row([digest.0], |row| row.get(0)).optional()?;
-        if body.as_ref().is_none_or(|body| LogEntry::body_digest(body) == digest) {
-            return Ok(body);
+        let Some(id) = id_of(connection, digest)? else { return Ok(None) };
+        let read = |row: &Row| Ok(body_in(row).map(|(digest, body)| (digest, body.to_vec())));
+        match connection
+            .prepare_cached("SELECT * FROM bodies WHERE id = ?1")?
+            .query_row([id], read)?
+        {
+            Some((found, body)) if found == digest => return Ok(Some(body)),
+            Some(_) => return Err(wrong_index()),
+            None => {}
         }
         tracing::warn!("the kept batch {digest:.12} is damaged; the site gets it again");
-        connection.execute("UPDATE row_sets SET sequence = 0, hash = zeroblob(32)", [])?;
-        connection.execute("DELETE FROM bodies WHERE digest = ?1", [digest.0])?;
-        self.losses.send_replace(());
+        self.health().record_loss();
+        connection.execute(FORGET_MARKS, [])?;
+        connection.execute("DELETE FROM bodies WHERE id = ?1", [id])?;
         Ok(None)
-    }
-
-    fn with<T>(
-        &self,
-        work: impl FnOnce(&mut Connection) -> Result<T, CopyError>,
-    ) -> Result<T, CopyError> {
-        let result = self.database.with(work);
-        if let Err(error @ CopyError::Damaged(_)) = &result {
-            tracing::error!("{error}");
-            self.database.reset()?;
-            self.losses.send_replace(());
-        }
-        result
     }
 }
 
-/// Reads the mark from a row of `row_sets`.
-fn mark_in(row: &Row) -> rusqlite::Result<LedgerPosition> {
-    Ok(LedgerPosition {
-        sequence: row.get::<_, i64>(2)?.cast_unsigned(),
-        hash: Digest(row.get(3)?),
-    })
+fn wrong_index() -> CopyError {
+    CopyError::Damaged("the index of its rows is wrong".into())
+}
+
+fn id_of(connection: &Connection, digest: Digest) -> rusqlite::Result<Option<i64>> {
+    let mut query = connection.prepare_cached("SELECT id FROM bodies WHERE digest = ?1")?;
+    query.query_row([digest.0], |row| row.get(0)).optional()
+}
+
+/// Reads a row of `bodies`, unless it fails its hash.
+fn body_in<'a>(row: &'a Row) -> Option<(Digest, &'a [u8])> {
+    let (digest, body) = (Digest(row.get(1).ok()?), row.get_ref(2).ok()?.as_blob().ok()?);
+    (LogEntry::body_digest(body) == digest).then_some((digest, body))
+}
+
+fn row_set_in(row: &Row) -> Option<RowSet> {
+    Some(RowSet { scan: row.get(0).ok()?, signers: Digest(row.get(1).ok()?) })
+}
+
+/// Reads the mark from a row of `row_sets`. A damaged one is no position of the ledger, so a
+/// coordinator checks all of that set's batches.
+fn mark_in(row: &Row) -> LedgerPosition {
+    LedgerPosition {
+        sequence: row.get::<_, i64>(2).unwrap_or_default().cast_unsigned(),
+        hash: Digest(row.get(3).unwrap_or_default()),
+    }
 }

@@ -5,8 +5,51 @@ use cofit_protocol::keeping::{BatchList, RowSet};
 
 use super::*;
 
-fn entry(sequence: u64, text: &str) -> (LedgerPosition, Vec<u8>) {
-    (LedgerPosition { sequence, hash: Digest::of("test", text) }, text.into())
+const FILE_NAMES: [&str; 2] = ["ledger/log.sqlite", "ledger/rows.sqlite"];
+
+/// Returns a log with these texts, and the position of each entry.
+fn chain(texts: &[impl AsRef<str>]) -> Vec<(LedgerPosition, LogEntry)> {
+    let mut position = LedgerPosition::default();
+    let link = |text: &str| {
+        let entry = LogEntry::Event { key: None, body: text.into() };
+        position = entry.position_after(position);
+        (position, entry)
+    };
+    texts.iter().map(AsRef::as_ref).map(link).collect()
+}
+
+fn write(
+    log: &LogStore,
+    cut_after: Option<u64>,
+    entries: &[(LedgerPosition, LogEntry)],
+    head: LedgerPosition,
+) -> Result<Option<Gap>, CopyError> {
+    let entries = Vec::from_iter(entries.iter().map(|(position, entry)| (*position, entry)));
+    log.write(cut_after, &entries, (head, b"the state".into()))
+}
+
+/// Stores each text as an entry and as a body.
+fn fill(copy: &LedgerCopy, texts: &[impl AsRef<str>]) {
+    let entries = chain(texts);
+    write(&copy.log, None, &entries, entries[entries.len() - 1].0).unwrap();
+    let batches = Vec::from_iter(texts.iter().map(|text| (row_set(), text.as_ref())));
+    assert_eq!(copy.rows.keep(&batches), Ok(true));
+}
+
+/// Counts the texts that the site would hand over as entries, and as bodies.
+fn count_held(copy: &LedgerCopy, texts: &[impl AsRef<str>]) -> [usize; 2] {
+    let has_entry =
+        |(at, _): &&(LedgerPosition, _)| copy.log.position_at(at.sequence) == Ok(Some(*at));
+    let digests = texts.iter().map(|text| LogEntry::body_digest(text.as_ref().as_bytes()));
+    let bodies = copy.rows.bodies(&Vec::from_iter(digests), usize::MAX).unwrap();
+    [chain(texts).iter().filter(has_entry).count(), bodies.iter().flatten().count()]
+}
+
+/// Makes the check that finds a fault, and the one that repairs it.
+fn heal(copy: &LedgerCopy) {
+    copy.log.verify().or_else(|_| copy.log.verify()).unwrap();
+    copy.rows.verify().or_else(|_| copy.rows.verify()).unwrap();
+    assert!(!copy.is_failing());
 }
 
 fn row_set() -> RowSet {
@@ -26,19 +69,22 @@ fn damage(path: &Path, text: &str) {
 }
 
 #[test]
-fn a_replaced_tail_is_set_aside_and_the_log_survives_a_restart() {
+fn a_replaced_tail_is_set_aside_and_the_log_survives_a_rebuild_and_a_restart() {
     let folder = tempfile::tempdir().unwrap();
-    let log = open(&folder).log;
-    log.write(None, &[entry(1, "first"), entry(2, "old"), entry(3, "older")], b"one").unwrap();
-    log.write(Some(1), &[entry(2, "new")], b"two").unwrap();
-    assert!(log.write(Some(1), &[entry(3, "gap")], b"three").is_err());
-    drop(log);
+    let (old, new) = (chain(&["first", "old", "older"]), chain(&["first", "new"]));
+    write(&open(&folder).log, None, &old, old[2].0).unwrap();
+    write(&open(&folder).log, Some(1), &new[1..], new[1].0).unwrap();
+
+    let copy = open(&folder);
+    heal(&copy);
+    fs::remove_dir_all(folder.path().join(FOLDER)).unwrap();
+    heal(&copy);
+    drop(copy);
 
     let log = open(&folder).log;
-    assert_eq!(log.state().unwrap().unwrap(), b"two");
-    assert_eq!(log.head().unwrap(), entry(2, "new").0);
-    assert_eq!(log.entries(0, 100).unwrap(), [entry(1, "first"), entry(2, "new")]);
-    assert_eq!(log.entries(0, 0).unwrap(), [entry(1, "first")]);
+    assert_eq!((log.load(), log.head()), (Ok((Some(b"the state".into()), None)), Ok(new[1].0)));
+    let entries = log.piece(0, u64::MAX).unwrap().unwrap().entries;
+    assert!(entries.iter().eq(new.iter().map(|(_, entry)| entry)));
     assert_eq!([3, u64::MAX].map(|sequence| log.position_at(sequence).unwrap()), [None; 2]);
     drop(log);
     let file = rusqlite::Connection::open(folder.path().join("ledger/log.sqlite")).unwrap();
@@ -46,43 +92,132 @@ fn a_replaced_tail_is_set_aside_and_the_log_survives_a_restart() {
 }
 
 #[test]
-fn a_damaged_log_is_set_aside_and_the_site_starts_empty() {
-    for text in ["SQLite format", "first entry", "the state", "checksum BLOB"] {
-        let folder = tempfile::tempdir().unwrap();
-        open(&folder).log.write(None, &[entry(1, "first entry")], b"the state").unwrap();
-        // The schema names that column once for each of its three tables.
-        for _ in 0..if text == "checksum BLOB" { 3 } else { 1 } {
-            damage(&folder.path().join("ledger/log.sqlite"), text);
+fn a_check_finds_a_damaged_entry_and_the_log_keeps_all_else() {
+    let (folder, texts) = (tempfile::tempdir().unwrap(), ["first", "unlucky", "third"]);
+    let (copy, entries) = (open(&folder), chain(&texts));
+    fill(&copy, &texts);
+    heal(&copy);
+    let verdicts = copy.log.health().subscribe();
+    for text in ["unlucky", "the state"] {
+        damage(&folder.path().join("ledger/log.sqlite"), text);
+    }
+    heal(&copy);
+    assert!(verdicts.has_changed().unwrap());
+    drop(copy);
+
+    let log = open(&folder).log;
+    let gap = Gap { sound_upto: 1, last_unproven: 2 };
+    assert_eq!(log.load(), Ok((Some(b"the state".into()), Some(gap))));
+    let end = |after| log.piece(after, 3).unwrap().unwrap().end();
+    assert_eq!([0, 1, 2].map(end), [0, 0, 2].map(|index| entries[index].0));
+    assert_eq!(write(&log, None, &entries[1..], entries[2].0), Ok(None));
+}
+
+#[test]
+fn entries_of_another_log_do_not_close_a_gap() {
+    let (folder, texts) = (tempfile::tempdir().unwrap(), ["first", "unlucky", "third"]);
+    fill(&open(&folder), &texts);
+    damage(&folder.path().join("ledger/log.sqlite"), "unlucky");
+    let (log, gap) = (open(&folder).log, Some(Gap { sound_upto: 2, last_unproven: 2 }));
+    log.load().unwrap();
+    assert_eq!(write(&log, None, &chain(&["first", "forked"]), chain(&texts)[2].0), Ok(gap));
+    drop(log);
+    assert_eq!(open(&folder).log.load().unwrap().1, gap);
+}
+
+#[test]
+fn a_bad_leaf_page_costs_only_its_own_rows() {
+    const PAGE_BYTES: usize = 4096;
+    let texts = Vec::from_iter((0..40).map(|number| format!("text {number:0900}")));
+    let original = tempfile::tempdir().unwrap();
+    fill(&open(&original), &texts);
+    for (store, name) in FILE_NAMES.into_iter().enumerate() {
+        let bytes = fs::read(original.path().join(name)).unwrap();
+        let is_leaf = |(_, page): &(usize, &[u8])| matches!(page[0], 0x0a | 0x0d);
+        for (number, page) in bytes.chunks(PAGE_BYTES).enumerate().filter(is_leaf) {
+            let (folder, mut damaged) = (tempfile::tempdir().unwrap(), bytes.clone());
+            damaged[number * PAGE_BYTES..][..PAGE_BYTES].fill(0);
+            fs::create_dir(folder.path().join(FOLDER)).unwrap();
+            fs::write(folder.path().join(name), damaged).unwrap();
+            let copy = open(&folder);
+            copy.rows.row_sets().ok();
+            heal(&copy);
+            let lost = page.windows(6).filter(|found| found == b"text 0").count();
+            assert_eq!(count_held(&copy, &texts)[store], 40 - lost, "page {number} of {name}");
         }
-        let log = open(&folder).log;
-        assert_eq!((log.state(), log.head()), (Ok(None), Ok(LedgerPosition::default())), "{text}");
-        assert!(folder.path().join("ledger/set-aside/1/log.sqlite").exists());
     }
 }
 
 #[test]
-fn nothing_is_written_to_a_deleted_file() {
-    let folder = tempfile::tempdir().unwrap();
-    let log = open(&folder).log;
-    log.write(None, &[entry(1, "first")], b"").unwrap();
-    fs::remove_dir_all(folder.path().join(FOLDER)).unwrap();
-    assert!(matches!(log.write(None, &[entry(2, "second")], b""), Err(CopyError::Damaged(_))));
-    log.reset().unwrap();
-    assert_eq!(log.state(), Ok(None));
+fn a_copy_works_again_after_any_byte_of_its_header_or_schema_is_damaged() {
+    let original = tempfile::tempdir().unwrap();
+    fill(&open(&original), &["first"]);
+    for name in FILE_NAMES {
+        let bytes = fs::read(original.path().join(name)).unwrap();
+        for at in (0..110).chain((3500..4096).step_by(23)) {
+            let (folder, mut damaged) = (tempfile::tempdir().unwrap(), bytes.clone());
+            damaged[at] ^= 1;
+            fs::create_dir(folder.path().join(FOLDER)).unwrap();
+            fs::write(folder.path().join(name), damaged).unwrap();
+            let copy = open(&folder);
+            println!("byte {at} of {name}");
+            // Only a write that needs a new page meets a damaged list of free pages.
+            let large = chain(&["x".repeat(10_000)]);
+            write(&copy.log, None, &large, large[0].0).ok();
+            copy.rows.keep(&[(row_set(), [0; 10_000])]).ok();
+            heal(&copy);
+            fill(&copy, &["first", "second"]);
+            assert_eq!(count_held(&copy, &["first", "second"]), [2, 2]);
+        }
+    }
+}
+
+#[test]
+fn deleted_files_take_no_write_and_are_rebuilt_whole() {
+    for only_write_ahead_logs in [false, true] {
+        let (folder, texts) = (tempfile::tempdir().unwrap(), ["first", "second"]);
+        let copy = open(&folder);
+        fill(&copy, &texts);
+        for name in FILE_NAMES {
+            fs::remove_file(folder.path().join(name).with_extension("sqlite-wal")).unwrap();
+        }
+        if !only_write_ahead_logs {
+            fs::remove_dir_all(folder.path().join(FOLDER)).unwrap();
+        }
+        assert!(matches!(copy.rows.keep(&[(row_set(), "late")]), Err(CopyError::Damaged(_))));
+        heal(&copy);
+        drop(copy);
+        assert_eq!(count_held(&open(&folder), &texts), [2, 2]);
+    }
+}
+
+#[test]
+fn a_crash_at_any_step_of_a_repair_loses_nothing() {
+    let texts = ["first", "second"];
+    // The draft is unfinished; it is finished; the old file has been set aside too.
+    for (left_over, old) in
+        [("sqlite-draft", None), ("sqlite-rebuilt", Some("bad")), ("sqlite-rebuilt", None)]
+    {
+        let folder = tempfile::tempdir().unwrap();
+        fill(&open(&folder), &texts);
+        for path in FILE_NAMES.map(|name| folder.path().join(name)) {
+            match left_over {
+                "sqlite-draft" => fs::write(path.with_extension(left_over), "half").unwrap(),
+                _ => fs::rename(&path, path.with_extension(left_over)).unwrap(),
+            }
+            old.inspect(|text| fs::write(&path, text).unwrap());
+        }
+        assert_eq!(count_held(&open(&folder), &texts), [2, 2]);
+    }
 }
 
 #[test]
 fn a_snapshot_keeps_the_old_contents() {
     let copy = LedgerCopy::in_memory();
-    copy.log.write(None, &[entry(1, "first")], b"").unwrap();
-    copy.rows.keep(&[(row_set(), b"early")]).unwrap();
+    fill(&copy, &["early"]);
     let old = copy.snapshot().unwrap();
-    copy.log.write(None, &[entry(2, "second")], b"").unwrap();
-    copy.rows.keep(&[(row_set(), b"late")]).unwrap();
-    assert_eq!(old.log.head().unwrap().sequence, 1);
-    let bodies =
-        old.rows.bodies(&[LogEntry::body_digest(b"early"), LogEntry::body_digest(b"late")], 100);
-    assert_eq!(bodies.unwrap(), [Some(b"early".to_vec()), None]);
+    fill(&copy, &["early", "late"]);
+    assert_eq!([&old, &copy].map(|it| count_held(it, &["early", "late"])), [[1, 1], [2, 2]]);
 }
 
 #[test]
@@ -90,7 +225,7 @@ fn a_damaged_body_is_missing_until_it_is_kept_again() {
     let folder = tempfile::tempdir().unwrap();
     let batches = [(row_set(), "sound rows"), (row_set(), "unlucky rows")];
     let digests = batches.each_ref().map(|(_, body)| LogEntry::body_digest(body.as_bytes()));
-    let (start, end) = (LedgerPosition::default(), entry(2, "end").0);
+    let (start, end) = (LedgerPosition::default(), chain(&["end"])[0].0);
     let list =
         |mark, next_mark| BatchList { set: row_set(), digests: digests.into(), mark, next_mark };
     let rows = open(&folder).rows;
@@ -101,11 +236,11 @@ fn a_damaged_body_is_missing_until_it_is_kept_again() {
 
     damage(&folder.path().join("ledger/rows.sqlite"), "unlucky rows");
     let rows = open(&folder).rows;
-    let losses = rows.losses();
-    assert_eq!(rows.scrub(rows.scrub(0).unwrap().unwrap()), Ok(None));
+    let losses = rows.health().subscribe();
+    assert_eq!(rows.verify(), Ok(true));
     assert!(losses.has_changed().unwrap());
     assert_eq!(rows.row_sets().unwrap(), [(row_set(), start)]);
-    let later = BatchList { digests: Vec::new(), ..list(end, entry(3, "later").0) };
+    let later = BatchList { digests: Vec::new(), ..list(end, chain(&["end", "later"])[1].0) };
     assert_eq!(rows.check(&later), Ok((start, vec![])));
     assert_eq!(rows.check(&list(start, end)), Ok((start, vec![digests[1]])));
     rows.keep(&batches).unwrap();
@@ -118,6 +253,7 @@ fn a_full_quota_stops_rows_but_not_the_log() {
     let copy = LedgerCopy::new(folder.path(), 100_000);
     assert_eq!(copy.rows.keep(&[(row_set(), vec![1; 100_000])]), Ok(true));
     assert_eq!(copy.rows.keep(&[(row_set(), vec![2; 100_000])]), Ok(false));
-    copy.log.write(None, &[(entry(1, "").0, vec![3; 100_000])], b"").unwrap();
+    let large = chain(&["3".repeat(100_000)]);
+    write(&copy.log, None, &large, large[0].0).unwrap();
     assert_eq!(copy.rows.space().unwrap().free_bytes, 0);
 }

@@ -9,7 +9,9 @@ use cofit_core::sum::local_sums;
 use cofit_disclosure::{Consortium, VariantCounts, take_census};
 use cofit_protocol::log::{Claim, Piece, ToFollower};
 use cofit_protocol::site::{Job, ToSite};
-use cofit_protocol::{Freeze, LedgerGeneration, LossAcceptance, Plan, Verdict};
+use cofit_protocol::{
+    Freeze, LedgerGeneration, LossAcceptance, Plan, Signed, Verdict, WitnessedPosition,
+};
 use cofit_replication::{Request, RequestBody, Store, Term};
 use futures::future::join_all;
 use tokio::time::sleep;
@@ -143,5 +145,27 @@ fn a_made_up_ledger_position_or_term_stops_the_ledger_only_until_its_loss_is_acc
         let loss = LossAcceptance { generation: LedgerGeneration(1), reason: "a theft".into() };
         testbed.analyst("approver").accept_loss(loss).await.unwrap();
         testbed.analyst("analyst").freeze(&testbed.list).await.unwrap();
+    });
+}
+
+#[test]
+fn a_site_keeps_the_newest_lost_position() {
+    run(None, async {
+        let (mut testbed, signer) = (Testbed::without_admission(), identity("earlier"));
+        testbed.amend(|charter| charter.coordinators[0].former_keys.push(signer.public()));
+        let attacker = MaliciousCoordinator::new(testbed).await;
+        for sequence in [900, 800] {
+            let position = LedgerPosition { sequence, ..LedgerPosition::default() };
+            let lost = WitnessedPosition { position, ..WitnessedPosition::default() };
+            let lost = Signed::published(lost, &signer, &attacker.testbed.charter);
+            attacker.send_to(&SITES, &ToSite::Log(ToFollower::Lost(lost.into())));
+        }
+        sleep(Duration::from_secs(1)).await;
+        let mut testbed = attacker.into_testbed();
+        SITES.into_iter().for_each(|site| testbed.start(site));
+
+        let _coordinator = testbed.honest_coordinator();
+        let stopped = testbed.analyst("analyst").freeze(&testbed.list).await.err().unwrap();
+        assert!(stopped.to_string().contains("entry 900"), "{stopped}");
     });
 }

@@ -4,22 +4,25 @@
 //! that has restarted, has a new disk or takes over. The position need never be deleted: a ledger
 //! either has it, or records that its loss was accepted.
 
-use std::path::PathBuf;
-use std::sync::Arc;
+use std::io;
 
 use cofit_core::durable;
 use cofit_core::format::Stored;
-use cofit_protocol::{Signed, WitnessedPosition};
+use cofit_protocol::{CharterChain, Signed, WitnessedPosition};
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::blocking::run_blocking;
 use crate::gateway::GatewayState;
+use crate::ledger_copy::{CopyError, FOLDER};
 
 type Position = Signed<WitnessedPosition>;
 
-/// The position that a coordinator last left with this site.
+/// The newest position that a coordinator has left with this site.
 #[derive(Default)]
-pub(super) struct LostPosition(watch::Sender<Option<Position>>);
+pub(super) struct LostPosition {
+    kept: watch::Sender<Option<Position>>,
+    file_lock: Mutex<()>,
+}
 
 /// Follows a [`LostPosition`] for one link.
 pub(super) struct Subscription {
@@ -27,30 +30,46 @@ pub(super) struct Subscription {
     shown: Option<WitnessedPosition>,
 }
 
-fn path(site: &GatewayState) -> PathBuf {
-    site.settings.history_dir.join("ledger/lost-position")
+impl LostPosition {
+    /// Keeps the newest of the positions on the disk, in memory and `offered`, in both places. An
+    /// error counts as a fault of the log. This blocks the thread.
+    pub(super) fn keep_newest(
+        &self,
+        site: &GatewayState,
+        offered: Option<Position>,
+    ) -> Result<(), CopyError> {
+        let health = site.settings.ledger_copy.log.health();
+        let saved = self.save_newest(site, offered).map_err(CopyError::from);
+        saved.inspect_err(|error| health.record_fault(error))
+    }
+
+    fn save_newest(&self, site: &GatewayState, offered: Option<Position>) -> io::Result<()> {
+        let (_only_writer, charter) = (self.file_lock.lock(), site.charter());
+        let path = site.settings.history_dir.join(FOLDER).join("lost-position");
+        let saved = match std::fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            bytes => bytes?,
+        };
+        let positions = [Position::from_stored(&saved).ok(), self.kept.borrow().clone(), offered];
+        let signed = positions.into_iter().flatten().filter(|it| it.proof(charter).is_some());
+        let newest =
+            signed.reduce(|old, new| if outranks(&old, &new, charter) { old } else { new });
+        let bytes = newest.as_ref().map(Position::to_stored);
+        self.kept.send_replace(newest);
+        bytes.filter(|bytes| *bytes != saved).map_or(Ok(()), |bytes| durable::write(&path, &bytes))
+    }
+
+    pub(super) fn subscribe(&self) -> Subscription {
+        Subscription { kept: self.kept.subscribe(), shown: None }
+    }
 }
 
-impl LostPosition {
-    /// Saves `position` if a coordinator has signed it. This blocks the thread.
-    pub(super) fn keep(&self, site: &GatewayState, position: Position) {
-        if position.proof(site.charter()).is_none() {
-            return;
-        }
-        if let Err(error) = durable::write(&path(site), &position.to_stored()) {
-            tracing::warn!("cannot save the position that the ledger has lost: {error}");
-        }
-        self.0.send_replace(Some(position));
-    }
-
-    /// Reads the position from the disk, unless it is known.
-    pub(super) async fn subscribe(&self, site: &Arc<GatewayState>) -> Subscription {
-        let path = path(site);
-        let saved = run_blocking(move || Position::from_stored(&std::fs::read(path).ok()?).ok());
-        let saved = saved.await;
-        self.0.send_modify(|kept| *kept = kept.take().or(saved));
-        Subscription { kept: self.0.subscribe(), shown: None }
-    }
+/// Returns whether `kept` stays in place of `other`. Coordinators ignore a later generation that only
+/// a former key has signed, so that must not hide a position which they would heed.
+fn outranks(kept: &Position, other: &Position, charter: &CharterChain) -> bool {
+    let is_heeded = kept.body.generation == other.body.generation
+        || charter.lists_coordinator_key(&kept.signer);
+    kept.body.is_after(&other.body) && is_heeded
 }
 
 impl Subscription {

@@ -1,11 +1,13 @@
 //! Keeps the site's copy of the ledger's log, and gives it back to a coordinator that has lost it.
+//!
+//! Whenever the log's health changes, the site behaves as if it had restarted: its links end, and it
+//! is unsteady. While the log has a fault, the site answers only fetches, and so counts as absent.
 
 mod lost;
 mod saved;
 mod stored;
 
 use std::collections::BTreeMap;
-use std::io;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -19,11 +21,12 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
 use self::lost::LostPosition;
-use self::stored::{LogError, StoredFollower, read_piece};
+use self::saved::SavedState;
+use self::stored::{LogError, StoredFollower};
 use super::GatewayState;
 use super::audit::AuditedSender;
 use crate::blocking::run_blocking;
-use crate::ledger_copy::CopyError;
+use crate::ledger_copy::{CopyError, Verdict};
 
 /// How long the leader's link may be silent before the site listens to another coordinator. Links
 /// send a heartbeat every second.
@@ -34,7 +37,7 @@ const SILENCE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The site's part in replication, which its links to all coordinators share.
 #[derive(Default)]
 pub(super) struct LedgerLog {
-    /// It is `None` until it has been read from the disk, and again after any error there.
+    /// It is `None` until it has been read from the disk.
     follower: Mutex<Option<StoredFollower>>,
     links: Mutex<BTreeMap<u64, Sender>>,
     link_counter: AtomicU64,
@@ -76,31 +79,26 @@ pub(super) async fn serve(
     let mut changes = log.leadership.subscribe();
     // What the last reply was based on, unless the coordinator has been told of a change since.
     let mut reported = None::<Leadership>;
-    let mut lost = log.lost.subscribe(&sender.site).await;
+    let mut lost = log.lost.subscribe();
+    let mut health = sender.site.settings.ledger_copy.log.health().subscribe();
+    let revision = health.borrow_and_update().revision;
     loop {
-        if let Some(position) = lost.unshown() {
-            sender.send(&FromSite::Log(FromFollower::Lost(position.into())));
-        }
         let follows_rival = reported.and_then(|it| it.leader).is_some_and(|leader| leader != link);
         let message = tokio::select! {
             biased;
+            _ = health.changed() => return sender.link.close(),
             Some(message) = messages.recv() => Some(message),
             _ = changes.changed() => None,
             () = lost.changed() => None,
             () = tokio::time::sleep(SILENCE_POLL_INTERVAL), if follows_rival => None,
         };
+        let mut reply = None;
         if let Some((message, _reservation)) = message {
             let site = sender.site.clone();
-            match run_blocking(move || answer(&site, link, message)).await {
-                Ok((reply, leadership)) => {
-                    reply.into_iter().for_each(|reply| sender.send(&FromSite::Log(reply)));
-                    reported = leadership.or(reported);
-                }
-                Err(LogError::Disk(CopyError::Damaged(_))) => return,
-                Err(LogError::Disk(error)) => {
-                    let directory = &sender.site.settings.history_dir;
-                    return sender.disconnect_for(directory, &io::Error::other(error));
-                }
+            match run_blocking(move || answer(&site, link, revision, message)).await {
+                Ok((answer, leadership)) => (reply, reported) = (answer, leadership.or(reported)),
+                // The log's health has the error.
+                Err(LogError::Disk(_)) => {}
                 Err(error @ (LogError::Malformed | LogError::FutureTerm)) => {
                     let coordinator = &sender.coordinator;
                     tracing::warn!(%coordinator, "rejected a request about the ledger: {error}");
@@ -108,6 +106,8 @@ pub(super) async fn serve(
                 }
             }
         }
+        let position = lost.unshown().map(|position| FromFollower::Lost(position.into()));
+        position.into_iter().chain(reply).for_each(|it| sender.send(&FromSite::Log(it)));
         let mut now = *changes.borrow_and_update();
         now.leader.take_if(|&mut leader| !log.is_alive(leader));
         if reported.take_if(|reported| *reported != now).is_some() {
@@ -116,53 +116,49 @@ pub(super) async fn serve(
     }
 }
 
-/// Answers one message, and blocks meanwhile. After an error of the disk the site behaves as if it
-/// had restarted: its links end, and it is unsteady.
+/// Makes one periodic check of the log and of the lost position. This blocks the thread.
+pub(super) fn verify(site: &GatewayState) -> Result<(), CopyError> {
+    // A file that cannot be chosen yet may need the repair that the check makes.
+    choose_file(site).ok();
+    site.settings.ledger_copy.log.verify()?;
+    site.ledger_log.lost.keep_newest(site, None)
+}
+
+fn choose_file(site: &GatewayState) -> Result<(), CopyError> {
+    let (store, charter) = (&site.settings.ledger_copy.log, site.charter());
+    store.choose_file(charter.root(), |state| SavedState::is_foreign(state, charter))
+}
+
+/// Answers one message on a link that began at `revision` of the log's health, and blocks meanwhile.
 fn answer(
     site: &GatewayState,
     link: u64,
-    message: ToFollower,
-) -> Result<(Option<FromFollower>, Option<Leadership>), LogError> {
-    let log = &site.ledger_log;
-    let mut follower = log.follower.lock();
-    let answered = answer_with(&mut follower, site, link, message);
-    if let Err(LogError::Disk(error)) = &answered {
-        *follower = None;
-        let is_damaged = matches!(error, CopyError::Damaged(_));
-        // Unless the damage heals, this link reports the error before it ends.
-        let ends = |&(&id, _): &(&u64, &Sender)| is_damaged || id != link;
-        log.links.lock().iter().filter(ends).for_each(|(_, sender)| sender.close());
-        if is_damaged {
-            tracing::error!("{error}; it is set aside, and a coordinator sends the log again");
-            site.settings.ledger_copy.log.reset()?;
-        }
-    }
-    answered
-}
-
-fn answer_with(
-    follower: &mut Option<StoredFollower>,
-    site: &GatewayState,
-    link: u64,
+    revision: u64,
     message: ToFollower,
 ) -> Result<(Option<FromFollower>, Option<Leadership>), LogError> {
     let (log, store, charter) = (&site.ledger_log, &site.settings.ledger_copy.log, site.charter());
-    let stored = match follower {
-        Some(stored) => stored,
-        None => {
-            let position_file = site.settings.state_dir.join("ledger-position");
-            follower.insert(StoredFollower::load(store, &position_file, charter)?)
-        }
-    };
     let request = match message {
         ToFollower::Request { request, piece, proofs } => (*request, piece, proofs),
         ToFollower::Fetch { id, after, upto } => {
-            let piece = read_piece(store, after, upto)?.filter(|_| !stored.has_foreign_log);
-            return Ok((Some(FromFollower::Fetched(id, piece)), None));
+            let piece = choose_file(site).and_then(|()| store.piece(after, upto));
+            return Ok((Some(FromFollower::Fetched(id, piece.unwrap_or_default())), None));
         }
         ToFollower::Lost(position) => {
-            log.lost.keep(site, *position);
+            log.lost.keep_newest(site, Some(*position))?;
             return Ok((None, None));
+        }
+    };
+    let mut follower = log.follower.lock();
+    if store.health().verdict() != (Verdict { fault: None, revision }) {
+        return Ok((None, None));
+    }
+    let stored = match &mut *follower {
+        Some(stored) if stored.revision == revision => stored,
+        _ => {
+            choose_file(site)?;
+            log.lost.keep_newest(site, None)?;
+            let position_file = site.settings.state_dir.join("ledger-position");
+            follower.insert(StoredFollower::load(store, revision, &position_file, charter)?)
         }
     };
     let gone = stored.follower.leader().filter(|&leader| leader != link && !log.is_alive(leader));

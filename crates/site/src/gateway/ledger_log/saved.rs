@@ -56,8 +56,9 @@ impl SavedState {
         read().unwrap_or_else(|| Self::new(SiteState::default(), &[], charter))
     }
 
-    pub(super) fn belongs_to(&self, charter: &CharterChain) -> bool {
-        self.consortium == charter.root().0
+    /// Returns whether `bytes` are the state of another consortium's log.
+    pub(super) fn is_foreign(bytes: &[u8], charter: &CharterChain) -> bool {
+        minicbor::decode::<Self>(bytes).is_ok_and(|saved| saved.consortium != charter.root().0)
     }
 
     pub(super) fn proofs(&self) -> Vec<Proof> {

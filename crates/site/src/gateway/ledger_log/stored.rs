@@ -3,13 +3,12 @@
 use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use cofit_core::LogEntry;
 use cofit_protocol::CharterChain;
-use cofit_protocol::log::{Claim, FromFollower, MAX_PIECE_BYTES, Piece, Proof};
-use cofit_replication::{Follower, Request, Term, Write};
+use cofit_protocol::log::{Claim, FromFollower, Piece, Proof};
+use cofit_replication::{Follower, ReplyBody, Request, Term, Write};
 
 use super::saved::SavedState;
-use crate::ledger_copy::{CopyError, LogStore};
+use crate::ledger_copy::{CopyError, Gap, LogStore};
 
 /// The reason why a request about the log gets no answer.
 #[derive(Debug, thiserror::Error)]
@@ -27,26 +26,32 @@ pub(super) enum LogError {
 pub(super) struct StoredFollower {
     pub follower: Follower,
     proofs: Vec<Proof>,
-    /// Whether the store has the log of another consortium, such as a trial.
-    pub has_foreign_log: bool,
+    gap: Option<Gap>,
+    /// The revision of the log's health at which this was read.
+    pub revision: u64,
 }
 
 impl StoredFollower {
-    /// Reads the state. A log of another consortium counts as none. It is set aside only at the
-    /// first write, since the charter may just have been edited by mistake.
+    /// Reads the state. The site is unsteady, as after a restart.
     pub(super) fn load(
         store: &LogStore,
+        revision: u64,
         position_file: &Path,
         charter: &CharterChain,
     ) -> Result<Self, CopyError> {
-        let saved = store.state()?.map(|bytes| minicbor::decode::<SavedState>(&bytes));
-        let mut saved = saved.transpose().map_err(|error| CopyError::Damaged(error.to_string()))?;
-        let has_foreign_log = saved.take_if(|saved| !saved.belongs_to(charter)).is_some();
+        let (saved, gap) = store.load()?;
+        let saved = saved.map(|bytes| minicbor::decode::<SavedState>(&bytes)).transpose();
+        let saved = saved
+            .map_err(|error| CopyError::Unavailable(format!("its format is unknown ({error})")))
+            .inspect_err(|error| store.health().record_fault(error))?;
         let saved = saved.unwrap_or_else(|| SavedState::without_log(position_file, charter));
-        Ok(Self { proofs: saved.proofs(), follower: Follower::new(saved.state), has_foreign_log })
+        Ok(Self { proofs: saved.proofs(), follower: Follower::new(saved.state), gap, revision })
     }
 
     /// Carries out a request that came on `link`, and returns the reply once that is on the disk.
+    ///
+    /// While the log has a gap, only a piece that continues its sound start matches. The leader so
+    /// steps back to before the damage, and its entries take the place of the unproven ones.
     pub(super) fn handle(
         &mut self,
         store: &LogStore,
@@ -65,9 +70,21 @@ impl StoredFollower {
         }
         let piece = piece.unwrap_or_default();
         let (positions, mut follower) = (piece.positions(), self.follower.clone());
-        let step = follower.handle(link, &request, &positions, |position| {
-            store.position_at(position.sequence).map(|held| held == Some(position))
+        let unproven = self.gap.map_or(0, |gap| gap.last_unproven);
+        let may_match = self.gap.is_none_or(|gap| piece.after.sequence <= gap.sound_upto)
+            && (self.gap.is_none() || store.has_position(piece.after)?);
+        let offered = if may_match { &positions[..] } else { &[] };
+        let mut step = follower.handle(link, &request, offered, |position| {
+            Ok::<_, CopyError>(position.sequence <= unproven || store.has_position(position)?)
         })?;
+        match &mut step.reply.body {
+            ReplyBody::Report(report) => report.has_gap = self.gap.is_some(),
+            ReplyBody::Stored(_) if self.gap.is_some() => {
+                let state = follower.state().clone();
+                step.write.get_or_insert(Write { keep: state.head.sequence, state });
+            }
+            _ => {}
+        }
         if let Some(Write { state, keep }) = step.write {
             let proof_of = |claim: &Claim| {
                 let digest = claim.digest();
@@ -76,19 +93,15 @@ impl StoredFollower {
             };
             let proofs: Option<Vec<_>> = Claim::of_state(&state).iter().map(proof_of).collect();
             let proofs = proofs.ok_or(LogError::Malformed)?;
-            let entries: Vec<_> = (positions[1..].iter().zip(&piece.entries))
-                .filter(|(at, _)| keep < at.sequence && at.sequence <= state.head.sequence)
-                .map(|(&at, entry)| (at, entry.to_stored()))
+            let head = state.head;
+            let fills_gap = self.gap.is_some() && matches!(step.reply.body, ReplyBody::Stored(_));
+            let entries: Vec<_> = (positions[1..].iter().copied().zip(&piece.entries))
+                .filter(|(at, _)| (fills_gap || keep < at.sequence) && at.sequence <= head.sequence)
                 .collect();
             let saved = minicbor::to_vec(SavedState::new(state, &proofs, charter));
+            let saved = saved.expect("a vector takes any bytes");
             let cut_after = (keep < self.follower.state().head.sequence).then_some(keep);
-            if std::mem::take(&mut self.has_foreign_log) {
-                tracing::warn!(
-                    "the copy of the ledger belongs to another consortium, and is set aside"
-                );
-                store.reset()?;
-            }
-            store.write(cut_after, &entries, &saved.expect("a vector takes any bytes"))?;
+            self.gap = store.write(cut_after, &entries, (head, saved))?;
             self.proofs = proofs;
         }
         self.follower = follower;
@@ -102,18 +115,4 @@ impl StoredFollower {
 fn is_future(term: Term) -> bool {
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
     term.generation.max(term.number) > now + 24 * 3600
-}
-
-/// Reads the first entries with `after < sequence <= upto`, unless the log ends before `after`.
-pub(super) fn read_piece(
-    store: &LogStore,
-    after: u64,
-    upto: u64,
-) -> Result<Option<Piece>, CopyError> {
-    let Some(position) = store.position_at(after)? else { return Ok(None) };
-    let page = if after < upto { store.entries(after, MAX_PIECE_BYTES)? } else { Vec::new() };
-    let wanted = page.iter().take_while(|(at, _)| at.sequence <= upto);
-    let entries: Option<_> = wanted.map(|(_, bytes)| LogEntry::from_stored(bytes)).collect();
-    let entries = entries.ok_or_else(|| CopyError::Damaged("an entry cannot be decoded".into()))?;
-    Ok(Some(Piece { after: position, entries }))
 }

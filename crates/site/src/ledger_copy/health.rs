@@ -1,0 +1,58 @@
+//! Keeps the latest verdict on one database of a site's copy.
+
+use tokio::sync::watch;
+
+use super::CopyError;
+
+/// Whether a database can be relied on.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Verdict {
+    /// The latest error, unless a check has passed since.
+    pub fault: Option<CopyError>,
+    /// Rises whenever the database fails, recovers or is found to lack something. What the site
+    /// has said about its contents is then void.
+    pub revision: u64,
+}
+
+/// Holds the [`Verdict`] on a database. No method waits for the disk.
+#[derive(Default)]
+pub struct Health(watch::Sender<Verdict>);
+
+impl Health {
+    /// Returns the present verdict.
+    pub fn verdict(&self) -> Verdict {
+        self.0.borrow().clone()
+    }
+
+    /// Returns a receiver that is notified of each new revision.
+    pub fn subscribe(&self) -> watch::Receiver<Verdict> {
+        self.0.subscribe()
+    }
+
+    /// Records an error. The database then takes no write until a check has passed.
+    pub fn record_fault(&self, error: &CopyError) {
+        self.0.send_if_modified(|verdict| {
+            let earlier = verdict.fault.replace(error.clone());
+            if earlier.as_ref() != Some(error) {
+                tracing::error!("{error}");
+            }
+            verdict.revision += u64::from(earlier.is_none());
+            earlier.is_none()
+        });
+    }
+
+    pub(super) fn record_passed_check(&self) {
+        self.0.send_if_modified(|verdict| {
+            let has_recovered = verdict.fault.take().is_some();
+            if has_recovered {
+                tracing::info!("the site's copy of the ledger can be used again");
+                verdict.revision += 1;
+            }
+            has_recovered
+        });
+    }
+
+    pub(super) fn record_loss(&self) {
+        self.0.send_modify(|verdict| verdict.revision += 1);
+    }
+}

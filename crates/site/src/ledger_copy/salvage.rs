@@ -1,0 +1,62 @@
+//! Copies the sound rows of a damaged database into a new one.
+
+use rusqlite::{Connection, Params, Row, params_from_iter};
+
+use super::error::{CopyError, unless_damaged};
+
+/// How many row ids in a row may be missing before a table is taken to have ended. Derived: an inner
+/// page of a B-tree leads to about 400 leaves, which have fewer than 80 rows each.
+const MAX_MISSING_ROWS: u32 = 32_000;
+
+/// What a rebuild needs to know about a table.
+pub(super) struct Table {
+    pub name: &'static str,
+    /// Whether the rows have nearly consecutive ids, from one on.
+    pub is_numbered: bool,
+    /// Checks a row against its checksum or its digest.
+    pub is_sound: fn(&Row) -> bool,
+}
+
+impl Table {
+    /// Copies the sound rows that `to` lacks.
+    ///
+    /// A scan ends at the first bad page, so each numbered row is sought by its id.
+    pub(super) fn salvage(&self, from: &Connection, to: &Connection) -> Result<(), CopyError> {
+        let all = format!("SELECT * FROM {}", self.name);
+        if self.is_numbered {
+            let (one, mut id, mut missing) = (all + " WHERE rowid = ?1", 0, 0);
+            while missing < MAX_MISSING_ROWS {
+                id += 1_i64;
+                missing = if self.copy(from, to, &one, [id])? { 0 } else { missing + 1 };
+            }
+        } else {
+            self.copy(from, to, &all, [])?;
+        }
+        Ok(())
+    }
+
+    /// Copies the sound rows that a query gives before any damage, and returns whether it gave any.
+    fn copy(
+        &self,
+        from: &Connection,
+        to: &Connection,
+        query: &str,
+        parameters: impl Params,
+    ) -> Result<bool, CopyError> {
+        let Some(mut query) = unless_damaged(from.prepare_cached(query))? else { return Ok(false) };
+        let columns = query.column_count();
+        let (mut rows, mut has_rows) = (query.query(parameters)?, false);
+        while let Some(row) = unless_damaged(rows.next())?.flatten() {
+            has_rows = true;
+            if (self.is_sound)(row) {
+                let (name, marks) = (self.name, vec!["?"; columns].join(", "));
+                let values = (0..columns).map(|at| row.get_ref_unwrap(at));
+                let insert =
+                    to.prepare_cached(&format!("INSERT OR IGNORE INTO {name} VALUES ({marks})"));
+                // A damaged schema can give a row the wrong number of columns.
+                unless_damaged(insert.and_then(|mut it| it.execute(params_from_iter(values))))?;
+            }
+        }
+        Ok(has_rows)
+    }
+}
