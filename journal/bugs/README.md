@@ -145,6 +145,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A common word for an unknown sex hid halved males](common-unknown-sex-hides-males.md)
 - [`--condition` accepts a variant that one site dominates](conditioning-on-withheld-variant.md)
 - [One consent as root blocked every rebuild](consent-as-root-blocks-rebuilds.md)
+- [An approval of one variant released the whole genome](consent-covers-other-variants.md)
 - [`history consent` says that nothing waits, after a rebuild has asked for it](consent-says-nothing-waits.md)
 - [A PGEN, VCF or BGEN that was made from a BED had mirrored indels exchanged](converted-bed-exchanges-mirrors.md)
 - [A PGEN or VCF that was made from a BED lost or misread an indel](converted-bed-taken-to-state-ref.md)
@@ -225,6 +226,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A file without rows verified, and the web server sent such files](empty-file-verifies.md)
 - [Copying `ledger.sqlite` back could delete its log](empty-ledger-file-deletes-log.md)
 - [A proxy or an etcd variable in the shell kept a member of the ledger from returning](environment-stops-member.md)
+- [Terminal escapes in a model rewrote the approver's listing](escapes-rewrite-listing.md)
 - [Every plan of a scan of X waited for the site's workers](every-plan-needs-workers.md)
 - [`exclude.txt` is ignored at a site that imputes](exclude-ignored-when-imputing.md)
 - [A new `exclude` was ignored once the genotype files were gone](exclude-ignored-without-files.md)
@@ -497,6 +499,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A revocation does not reach the other coordinators while the amended one cannot write to the ledger](revocation-misses-other-coordinator.md)
 - [A revocation on an old copy of the charter was ignored](revocation-on-another-branch.md)
 - [Revoking a key revived the one before it](revocation-revives-retired-key.md)
+- [A revoked approver's approval counted once another lifted a later hold](revoked-approval-carried-on.md)
 - [Revoking an approver stranded the scans that they had approved](revoked-approver-strands-scan.md)
 - [No row is served after a stolen coordinator key is revoked](revoked-position-remembered.md)
 - [`--pheno 'rint(y)'` with `--offsets` fails](rint-with-offsets-fails.md)
@@ -620,6 +623,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A site of women can decline its sound X if unknown sex is coded 0 or -1 beside 1](unknown-sex-taken-for-male.md)
 - [A name in `exclude` that matches nothing is ignored](unmatched-name-in-exclude.md)
 - [Unphased calls that are written as phased are imputed](unphased-written-as-phased.md)
+- [Approvers and operators signed holds that they had not read](unread-hold-signed.md)
 - [A position among several damaged entries cannot be checked](unreadable-position.md)
 - [A site that could not decrypt its withdrawals only warned](unreadable-withdrawals-only-warn.md)
 - [Panel variants with a shared first base are never imputed](untrimmed-panel-variants-lost.md)

@@ -121,6 +121,38 @@ def test_a_scan_is_held_again_when_its_approver_is_revoked(cluster):
     runs_once_approved(cluster, held)
 
 
+def test_a_later_approval_does_not_revive_that_of_a_revoked_approver(cluster):
+    charter = cluster.state / "charter.toml"
+    eve = new_analyst(cluster, "eve", charter, "--approver", "eve")
+    until(lambda: is_accepted(eve), "the approver to be accepted")
+    blank(cluster, "e", "y1")
+    put(cluster, "d", 11, y1=3e6)
+    held = is_held(cluster, "pair check", "y1")
+    cluster.run("scan", "approve", held, "--reason", "a site lacks it", "--profile", eve)
+    assert "outlier check" in cluster.outcome(held)["reason"]
+    key = cofit("key", "show", cluster.state / "eve.key").stdout.strip()
+    cofit("charter", "revoke", charter, key)
+    until(lambda: not is_accepted(eve), "the approver to be revoked")
+    cluster.approve(held)
+    status = cluster.outcome(held)
+    assert status["state"] == "held" and "pair check" in status["reason"]
+
+
+def test_an_approver_does_not_sign_another_hold_than_they_read(cluster):
+    put(cluster, "d", 11, y1=3e6)
+    held = is_held(cluster, "outlier check", "y1")
+    cluster.as_approver("scan", "status", held)
+    blank(cluster, "e", "y1")
+    cluster.run("scan", "resume", held)
+    assert "pair check" in cluster.outcome(held)["reason"]
+    refused = cluster.as_approver("scan", "approve", held, "--reason", "skewed", check=False)
+    assert refused.returncode and "since you were shown it" in refused.stderr
+    assert not cluster.outcome(held)["approvals"]
+    cluster.as_approver("scan", "status", held)
+    cluster.approve(held)
+    assert "outlier check" in cluster.outcome(held)["reason"]
+
+
 def test_the_approval_of_a_look_up_covers_no_other_variant(cluster):
     put(cluster, "d", 11, y0=3e6)
     runs_once_approved(cluster, is_held(cluster, "outlier check", "y0", "--region", "1:1-2"))

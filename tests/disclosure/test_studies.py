@@ -40,7 +40,7 @@ def submit(cluster, table, *words, name="plan", run=None, check=True):
 
 
 def outcome(cluster, name="plan"):
-    done = cluster.run("study", "wait", name, "--json", check=False)
+    done = cluster.as_approver("study", "wait", name, "--json", check=False)
     states = {scan["name"]: scan["state"] for scan in json.loads(done.stdout)["scans"]}
     assert (done.returncode == 0) == (set(states.values()) == {"complete"})
     return states
@@ -83,6 +83,7 @@ def test_a_study_goes_from_its_file_to_exports_with_one_approval(cluster, tmp_pa
     ]
     with pytest.raises(Failed, match="first: it is held"):
         cluster.run("study", "export", "plan", "--out", tmp_path / "out")
+    cluster.run("study", "status", "plan")
     with pytest.raises(Failed, match="not an approver"):
         cluster.run("study", "approve", "plan", "--reason", "mine")
 
@@ -234,3 +235,26 @@ def test_a_study_states_each_cause_once_and_its_scans_answer_to_their_names(clus
     submit(cluster, "name pheno\nfirst y2\n", name="other")
     with pytest.raises(Failed, match="2 scans are named first"):
         cluster.scan_status("first")
+
+
+def test_an_analysts_listing_does_not_count_as_the_approvers(cluster):
+    first = submit(cluster, "name pheno\nfirst y1\n")["scans"]["first"]
+    assert "pair check" in cluster.run("study", "wait", "plan", check=False).stdout
+    with pytest.raises(Failed, match="not been shown their holds: first"):
+        approve(cluster)
+    assert not cluster.outcome(first)["approvals"]
+
+
+def test_a_site_that_was_shown_no_request_consents_to_none(cluster):
+    submit(cluster, "name pheno\nfirst y1\n")
+    assert outcome(cluster) == {"first": "held"}
+    assert consent(cluster, "e") == {"requests": []}
+    approve(cluster)
+    with pytest.raises(Failed, match="new or changed since you listed"):
+        consent(cluster, "e", "--study", "plan")
+    assert outcome(cluster) == {"first": "held"}
+
+
+def test_a_model_cannot_rewrite_the_approvers_terminal(cluster):
+    with pytest.raises(Failed, match="control character"):
+        submit(cluster, "name\tpheno\nfirst\ty1\nother\t\x1b[2Jy0\n")

@@ -222,6 +222,12 @@ def test_a_study_is_checked_approved_and_exported(cluster, tmp_path):
         verdicts = consortium.check_study("plan.csv", name="py", covar=["age", "sex"], info=True)
         assert [it.state for it in verdicts.values()] == ["complete", "held"], verdicts
         approver = cofit.connect({str(cluster.state / "approver.toml")!r})
+        approver.study("py").scans()
+        try:
+            raise SystemExit(f"signed unread: {{approver.study('py').approve('unread')}}")
+        except cofit.CofitError as error:
+            assert "not been shown" in str(error)
+        approver.study("py").status()
         assert approver.study("py").approve("minute 12") == held == [study.scans()["held"].id]
         assert "age,sex" in study.wait()["plain"].model
         assert sorted(study.export("out")) == ["held", "plain"]

@@ -2,10 +2,8 @@
 
 import numpy as np
 import pandas as pd
-from disclosure.cohort import consent, restart, wait_for_sites
 from disclosure.test_studies import approve, outcome, submit
 from e2e.cluster import SMALL_GROUPS
-from e2e.settings import amend
 
 from .marker import known_issue, require
 from .study import Study
@@ -53,27 +51,3 @@ def test_an_approval_does_not_cover_a_pair_of_two_held_rows(start, tmp_path):
         found = alleles(cluster, first, tmp_path) - alleles(cluster, less, tmp_path)
         truth = [dosages[3] for dosages in study.dosages.values()]
         require(not np.array_equal(found, truth), "the rows give all of one person's genotypes")
-
-
-@known_issue("profiles in one folder share their record of what was shown")
-def test_an_analysts_listing_does_not_count_as_the_approvers(start, tmp_path):
-    cluster = start(lacking(tmp_path, "e").write(), SMALL_GROUPS)
-    first = submit(cluster, PLAN)["scans"]["first"]
-    assert outcome(cluster) == {"first": "held"}
-    cluster.as_approver("study", "approve", "plan", "--reason", "unread", check=False)
-    require(not cluster.outcome(first)["approvals"], "the approver signed a hold unseen")
-
-
-@known_issue("a listing without a study's requests is not recorded")
-def test_a_site_that_was_shown_no_request_consents_to_none(start, tmp_path):
-    cluster = start(lacking(tmp_path, "e").write(), SMALL_GROUPS)
-    amend(cluster.config("e-gateway"), delegate_consent=False)
-    restart(cluster, "e")
-    wait_for_sites(cluster)
-    first = submit(cluster, PLAN)["scans"]["first"]
-    assert outcome(cluster) == {"first": "held"}
-    assert consent(cluster, "e") == {"requests": []}
-    approve(cluster)
-    config = cluster.config("e-gateway")
-    cluster.run("history", "consent", "--config", config, "--study", "plan", check=False)
-    require(cluster.outcome(first)["state"] == "held", "the site consented to a later request")

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use cofit_core::Digest;
 use cofit_protocol::analyst::{Request, ScanState};
 use cofit_protocol::history::{
-    Approval, HistoryOutcome, HistoryUpdate, RebuildReport, RebuildRequest, Ruling,
+    Approval, CheckedScan, HistoryOutcome, HistoryUpdate, RebuildReport, RebuildRequest, Ruling,
 };
 use cofit_protocol::{Certified, ScanId, Signed, keys};
 
@@ -16,6 +16,12 @@ use crate::{Analyst, Error, ask, fresh_nonce, snapshot, untrusted};
 /// How long the sites accept a request for a rebuild. It allows for retries and for clocks that
 /// differ, and is far shorter than the time between two rebuilds.
 const REBUILD_LIFETIME: Duration = Duration::from_secs(30 * 60);
+
+/// A hold as the sites signed it.
+struct SignedHold {
+    cause: String,
+    checked: Box<CheckedScan>,
+}
 
 impl Analyst {
     /// Approves a held scan, and returns the cause of the hold as the sites signed it. Returns
@@ -26,6 +32,25 @@ impl Analyst {
     /// Returns [`Error::Rejected`] if no approval can release the scan, or if this client's key may
     /// not approve it.
     pub async fn approve(&mut self, id: &ScanId, reason: &str) -> Result<Option<String>, Error> {
+        self.approve_shown(id, None, reason).await
+    }
+
+    /// Returns the key with which this client signs.
+    pub fn public_key(&self) -> String {
+        self.identity.public().to_string()
+    }
+
+    /// Does what [`Self::approve`] does, provided that any hold that the approver was `shown` still stands.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`Self::approve`] does, and if the scan is now held for another cause or on other data.
+    pub async fn approve_shown(
+        &mut self,
+        id: &ScanId,
+        shown: Option<Digest>,
+        reason: &str,
+    ) -> Result<Option<String>, Error> {
         let snapshot = snapshot(self, id).await?;
         let (scan, status) = (snapshot.request.digest(), snapshot.status);
         let hold = status.hold.unwrap_or_default();
@@ -43,8 +68,19 @@ impl Analyst {
                 return Err(Error::Rejected(problem));
             }
         }
-        let cause = self.causes_of_holds(hold).await?.remove(&scan);
-        let cause = cause.ok_or_else(|| untrusted("the sites did not sign this hold"))?;
+        let present = self.holds_in(hold).await?.remove(&scan);
+        let SignedHold { cause, checked } =
+            present.ok_or_else(|| untrusted("the sites did not sign this hold"))?;
+        let is_same =
+            |it: &SignedHold| it.cause == cause && it.checked.fingerprints == checked.fingerprints;
+        if let Some(shown) = shown.filter(|&shown| shown != hold)
+            && !self.holds_in(shown).await?.get(&scan).is_some_and(is_same)
+        {
+            return Err(Error::Rejected(format!(
+                "the hold of scan {id} or its data have changed since you were shown it; read \
+                 `cofit scan status {id}`, and approve again"
+            )));
+        }
         self.ask_for_done(Request::Approve(id.clone(), approval)).await?;
         Ok(Some(cause))
     }
@@ -78,10 +114,10 @@ impl Analyst {
             approval.approver_of(&request, &self.charter).map_err(Error::Rejected)?;
             let held = match updates.entry(hold) {
                 Entry::Occupied(known) => known.into_mut(),
-                Entry::Vacant(place) => place.insert(self.causes_of_holds(*hold).await?),
+                Entry::Vacant(place) => place.insert(self.holds_in(*hold).await?),
             };
             let cause = held.remove(&request.digest());
-            causes.push(cause.ok_or_else(|| untrusted("the sites did not sign this hold"))?);
+            causes.push(cause.ok_or_else(|| untrusted("the sites did not sign this hold"))?.cause);
             approvals.push(Request::Approve(id.clone(), approval));
         }
         for approval in approvals {
@@ -90,9 +126,9 @@ impl Analyst {
         Ok(causes)
     }
 
-    /// Fetches and verifies an update of the history, and returns the cause of each hold in it, by
+    /// Fetches and verifies an update of the history, and returns each hold in it, by
     /// the digest of the scan's request.
-    async fn causes_of_holds(&mut self, update: Digest) -> Result<BTreeMap<Digest, String>, Error> {
+    async fn holds_in(&mut self, update: Digest) -> Result<BTreeMap<Digest, SignedHold>, Error> {
         let bytes = ask!(self, Request::Document(keys::history_update(&update)), Document);
         let certified = Certified::<HistoryUpdate>::from_bytes(&bytes)?;
         let decisions = match certified.verify_published(&self.charter)?.outcome {
@@ -100,7 +136,7 @@ impl Analyst {
             _ => Vec::new(),
         };
         let held = decisions.into_iter().filter_map(|decision| match decision.ruling {
-            Ruling::Held(cause, _) => Some((decision.scan, cause)),
+            Ruling::Held(cause, checked) => Some((decision.scan, SignedHold { cause, checked })),
             _ => None,
         });
         Ok(held.collect())

@@ -1,6 +1,5 @@
 //! `cofit history`, with which an approver accepts changed data and a site's operator consents.
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -92,15 +91,8 @@ fn describe(RebuildReport { accepted, without_consent, absent }: &RebuildReport)
 fn list_requests(gateway: &Gateway, output: &Printer) -> Result<()> {
     let pending = Consents::new(&gateway.history_dir).pending()?;
     let mut text: String = pending.iter().map(describe_request).collect();
-    let mut studies = BTreeMap::<_, Holds>::new();
-    for request @ ConsentRequest { name, subject, .. } in &pending {
-        if let Some(study) = &request.context.0.study {
-            studies.entry(study).or_default().insert(name.clone(), *subject);
-        }
-    }
-    for (study, holds) in studies {
-        ShownHolds::new(&gateway.history_dir, study).record(&holds)?;
-    }
+    let holds = Holds::from_iter(pending.iter().map(|it| (it.name.clone(), it.subject)));
+    ShownHolds::to_operator(&gateway.history_dir).record(&holds)?;
     if pending.is_empty() {
         text += "No scan or freeze has asked for this site's consent. If its files have changed, add \
                  `changes` to this command, so that the next rebuild accepts them.";
@@ -125,7 +117,7 @@ async fn consent_to_study(
 ) -> Result<()> {
     let consents = Consents::new(&gateway.history_dir);
     let is_of_study = |request: &ConsentRequest| request.context.0.study.as_deref() == Some(study);
-    let seen = ShownHolds::new(&gateway.history_dir, study).read()?;
+    let seen = ShownHolds::to_operator(&gateway.history_dir).read()?;
     let is_seen = |request: &ConsentRequest| {
         seen.as_ref().is_none_or(|seen| seen.get(&request.name) == Some(&request.subject))
     };
@@ -168,6 +160,13 @@ async fn consent(gateway: &Gateway, dialer: &dyn Dial, name: &str, output: &Prin
                 "nothing called {name} asks for this site's consent; leave it out to see what does"
             )
         })?;
+        let seen = ShownHolds::to_operator(&gateway.history_dir).read()?.unwrap_or_default();
+        // Every freeze has the same name, so an old listing says nothing about a new one.
+        ensure!(
+            name == ConsentRequest::FREEZE
+                || seen.get(name).is_none_or(|&it| it == request.subject),
+            "the request for scan {name} has changed since you listed it; list the requests again, and repeat this command"
+        );
         (request.subject, request.description)
     };
     consents.give(name, subject).context("cannot write to `history_dir`")?;

@@ -41,7 +41,11 @@ impl Printer {
     /// Prints `text`, or `object` with `--json`. A closed pipe, as after `| head`, is not an error.
     pub(crate) fn print(&self, text: &impl Display, object: &impl Serialize) -> Result<()> {
         self.has_printed.set(true);
-        let line = if self.is_json { serde_json::to_string(object)? } else { text.to_string() };
+        let line = if self.is_json {
+            serde_json::to_string(object)?
+        } else {
+            printable(&text.to_string())
+        };
         if line.is_empty() {
             return Ok(());
         }
@@ -59,11 +63,23 @@ impl Printer {
     /// Prints an error to standard error. With `--json` it also becomes the command's JSON object,
     /// unless one has already been printed.
     pub(crate) fn print_error(&self, error: &anyhow::Error) {
-        eprintln!("error: {error:#}");
+        eprintln!("error: {}", printable(&format!("{error:#}")));
         if self.is_json && !self.has_printed.get() {
             self.print(&"", &json!({ "error": format!("{error:#}") })).ok();
         }
     }
+}
+
+/// Escapes the control characters with which somebody else's text could rewrite a terminal.
+fn printable(text: &str) -> String {
+    let mut escaped = String::with_capacity(text.len());
+    for c in text.chars() {
+        match c.is_control() && !matches!(c, '\n' | '\t') {
+            true => escaped.extend(c.escape_default()),
+            false => escaped.push(c),
+        }
+    }
+    escaped
 }
 
 /// Formats rows as left-aligned columns.

@@ -207,7 +207,8 @@ impl Analysis {
     ///
     /// # Errors
     ///
-    /// Returns a message for the analyst if there are too many names, or if one is too long.
+    /// Returns a message for the analyst if there are too many names, or if one is too long or has a
+    /// control character.
     pub fn check_size(&self) -> Result<(), String> {
         // An option that holds a name must be counted.
         let ModelOptions {
@@ -229,8 +230,16 @@ impl Analysis {
         let others = selectors.chain(variants).chain(&self.offsets).chain(&filters);
         let terms = self.shared_terms().chain(&self.site_covariates).chain(&self.site_categorical);
         let names = terms.chain(self.selecting_columns()).chain(&self.categorical).chain(others);
-        let (count, longest) =
-            names.fold((0, 0), |(count, longest), name| (count + 1, name.len().max(longest)));
+        let names = Vec::from_iter(names);
+        if names.iter().any(|name| name.contains(char::is_control)) {
+            return Err(
+                "a name in the model has a line break or another control character; remove it"
+                    .into(),
+            );
+        }
+        let (count, longest) = names
+            .iter()
+            .fold((0, 0), |(count, longest), name| (count + 1, name.len().max(longest)));
         if count + self.segments.len() > MAX_NAME_COUNT {
             return Err("the model has too many columns. Use fewer covariates or categories".into());
         } else if longest > MAX_NAME_BYTES {

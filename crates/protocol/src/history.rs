@@ -187,14 +187,29 @@ pub struct Findings {
     /// What its earlier holds named, each of which has been approved.
     #[n(1)]
     pub approved: Vec<Finding>,
+    /// The encoded [`Signed<Approval>`] of each of those holds. Release 0.3.0 kept none.
+    #[n(2)]
+    pub signed: Option<Vec<Vec<u8>>>,
 }
 
 impl CheckedScan {
     /// Records an approval of what holds the scan now.
-    pub fn add_approval(&mut self, notice: &str) {
+    pub fn add_approval(&mut self, approval: &Signed<Approval>, notice: &str) {
         self.approvals.push(format!("the scan was approved by {notice}"));
-        let Findings { open, approved } = &mut self.findings.0;
+        let Findings { open, approved, signed } = &mut self.findings.0;
         approved.append(open);
+        signed
+            .get_or_insert_default()
+            .push(postcard::to_stdvec(approval).expect("our own types serialise"));
+    }
+
+    /// Returns whether everybody who has approved a hold of `request` so far may still approve it.
+    pub fn has_valid_approvals(&self, request: &Signed<ScanRequest>, charter: &Charter) -> bool {
+        let is_valid = |bytes: &Vec<u8>| {
+            postcard::from_bytes::<Signed<Approval>>(bytes)
+                .is_ok_and(|it| it.approver_of(request, charter).is_ok())
+        };
+        self.findings.0.signed.iter().flatten().all(is_valid)
     }
 
     /// Describes a scan that has not been checked, and so has no fingerprints.
@@ -334,11 +349,12 @@ impl Stored for HistoryUpdate {
     const NAME: &'static str = "an update of the history of scans";
     /// A scan that was admitted or held in an earlier format is checked again from its request. So raise
     /// this, even if the layout stays the same, with any fix of the checks or of a [`Recipe`].
-    const FORMAT: u8 = 4;
+    const FORMAT: u8 = 5;
 
     fn from_earlier(format: u8, body: &[u8]) -> Result<Self, FormatError> {
         match format {
             2 | 3 => decode::<EarlierUpdate>(Self::NAME, body).map(Self::from),
+            4 => decode(Self::NAME, body),
             _ => Err(FormatError::Retired(Self::NAME, format)),
         }
     }

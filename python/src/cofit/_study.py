@@ -42,9 +42,13 @@ class Study:
         """Returns each scan's status by its name, in the order of the study's rows."""
         return by_name(self._program.run("study", "status", "--", self.name)["scans"])
 
+    def _unread_status(self) -> dict[str, ScanStatus]:
+        """Returns what `status` does, without counting as an approver's reading of the holds."""
+        return by_name(self._program.run("study", "status", "--unread", "--", self.name)["scans"])
+
     def scans(self) -> dict[str, Scan]:
         """Returns each scan by its name."""
-        return {name: Scan(self._program, scan.id) for name, scan in self.status().items()}
+        return {name: Scan(self._program, scan.id) for name, scan in self._unread_status().items()}
 
     def wait(self) -> dict[str, ScanStatus]:
         """Waits until every scan is complete, also while coordinators restart.
@@ -76,7 +80,7 @@ class Study:
         import pandas
 
         tables, others = {}, {}
-        for name, status in self.status().items():
+        for name, status in self._unread_status().items():
             if has_all_rows(status):
                 tables[name] = Scan(self._program, status.id).loci(genes=genes, stepwise=stepwise)
             else:

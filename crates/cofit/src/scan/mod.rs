@@ -25,6 +25,7 @@ pub use submit::{SubmitArgs, requests};
 
 use crate::config::AnalystProfile;
 use crate::output::Printer;
+use crate::shown::{ShownHolds, note_shown};
 
 /// The subcommands of `cofit scan`.
 #[derive(Subcommand)]
@@ -85,6 +86,7 @@ pub(crate) async fn run(
     output: &Printer,
 ) -> Result<()> {
     let analyst = &mut profile.analyst()?;
+    let is_reading = matches!(command, ScanCommand::Status(_) | ScanCommand::Resume(_));
     let (scan, control) = match command {
         ScanCommand::Submit(args) => return submit::run(analyst, &args, output).await,
         ScanCommand::Wait { scans } => return wait(analyst, &scans, output).await,
@@ -108,6 +110,9 @@ pub(crate) async fn run(
         analyst.control(&id, control).await?;
     }
     let status = analyst.status(&id).await?;
+    if is_reading {
+        note_shown(analyst, &id.0, std::slice::from_ref(&status));
+    }
     if matches!(control, Some(ScanControl::Cancel)) && status.state != ScanState::Cancelled {
         eprintln!("notice: the scan had ended already");
     }
@@ -117,7 +122,13 @@ pub(crate) async fn run(
 /// Approves a held scan, and says what that risks.
 async fn approve(analyst: &mut Analyst, scan: &str, reason: &str) -> Result<()> {
     let id = full_id(analyst, scan).await?;
-    match analyst.approve(&id, reason).await? {
+    let study = analyst.status(&id).await?.study.map(|place| place.name);
+    let mut shown = None;
+    for subject in study.iter().chain([&id.0]) {
+        let listing = ShownHolds::to_analyst(analyst, subject).read()?;
+        shown = listing.and_then(|mut holds| holds.remove(&id.0)).or(shown);
+    }
+    match analyst.approve_shown(&id, shown, reason).await? {
         Some(hold) => eprintln!(
             "Scan {id} was {hold}.\n\
              warning: running it can expose one site's or one person's contribution. Any site that \
@@ -132,7 +143,9 @@ async fn approve(analyst: &mut Analyst, scan: &str, reason: &str) -> Result<()> 
 async fn wait(analyst: &mut Analyst, scans: &[String], output: &Printer) -> Result<()> {
     let mut statuses = Vec::new();
     for id in follow::wait_for_ids(analyst, scans).await? {
-        statuses.push(follow(analyst, &id).await?);
+        let status = follow(analyst, &id).await?;
+        note_shown(analyst, &id.0, std::slice::from_ref(&status));
+        statuses.push(status);
     }
     status::print_outcomes(&statuses, output)
 }

@@ -2,41 +2,20 @@
 //!
 //! Each signature is the approval of one scan's hold, so it lifts what `cofit scan approve` would.
 
-use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use cofit_client::Analyst;
-use cofit_core::durable;
 use cofit_protocol::ScanId;
 use cofit_protocol::analyst::{ScanState, ScanStatus};
 use serde_json::json;
 
 use super::status::{self, name};
 use crate::output::Printer;
-use crate::shown::{Holds, ShownHolds};
+use crate::shown::{ShownHolds, holds};
 
 /// How long the command waits for the sites to ask for their consents. The value is a choice.
 const MAX_WAIT_FOR_VERDICTS: Duration = Duration::from_secs(120);
-
-fn shown(analyst: &Analyst, study: &str) -> ShownHolds {
-    ShownHolds::new(
-        analyst.position_file.as_deref().map_or(Path::new("."), durable::folder_of),
-        study,
-    )
-}
-
-fn holds<'a>(scans: impl Iterator<Item = &'a ScanStatus>) -> Holds {
-    scans.filter_map(|scan| Some((scan.id.0.clone(), scan.hold?))).collect()
-}
-
-/// Notes the holds of a status that has just been printed.
-pub(super) fn note_shown(analyst: &Analyst, study: &str, scans: &[ScanStatus]) {
-    let held = scans.iter().filter(|scan| scan.state == ScanState::Held);
-    if let Err(error) = shown(analyst, study).record(&holds(held)) {
-        eprintln!("notice: {error:#}");
-    }
-}
 
 /// Approves the holds that were last shown, and prints them.
 pub(super) async fn run(
@@ -45,7 +24,7 @@ pub(super) async fn run(
     reason: &str,
     output: &Printer,
 ) -> Result<()> {
-    let (scans, shown) = (analyst.study(study).await?, shown(analyst, study));
+    let (scans, shown) = (analyst.study(study).await?, ShownHolds::to_analyst(analyst, study));
     ensure!(
         scans.iter().all(|scan| scan.variants > 0),
         "study {study} has had only a dry run; its analyst must submit it first"

@@ -18,6 +18,7 @@ use serde_json::{Map, json};
 use crate::config::AnalystProfile;
 use crate::output::Printer;
 use crate::scan::export::{ExportFormat, FormatArgs, export};
+use crate::shown::note_shown;
 
 /// The subcommands of `cofit study`.
 #[derive(Subcommand)]
@@ -26,7 +27,13 @@ pub(crate) enum StudyCommand {
     #[command(after_help = submit::EXAMPLE)]
     Submit(Box<submit::StudySubmitArgs>),
     /// Show every scan's state and model, and why any is held
-    Status(StudyName),
+    Status {
+        #[command(flatten)]
+        study: StudyName,
+        /// Do not count this as reading the holds, for a program that will not show them
+        #[arg(long, hide = true)]
+        unread: bool,
+    },
     /// Wait until every scan is held or has ended. Exits 0 only if all are complete
     Wait(StudyName),
     /// As an approver, release the holds that `study status` last showed you
@@ -63,19 +70,22 @@ pub(crate) async fn run(
     output: &Printer,
 ) -> Result<()> {
     let analyst = &mut profile.analyst()?;
-    let show = |analyst: &Analyst, name: &str, scans: &[ScanStatus]| {
-        approve::note_shown(analyst, name, scans);
+    let show = |name: &str, scans: &[ScanStatus]| {
         output.print(&status::describe(name, scans), &json!({ "scans": scans }))
     };
     match command {
         StudyCommand::Submit(args) => submit::run(analyst, *args, output).await,
-        StudyCommand::Status(StudyName { name }) => {
+        StudyCommand::Status { study: StudyName { name }, unread } => {
             let scans = analyst.study(&name).await?;
-            show(analyst, &name, &scans)
+            if !unread {
+                note_shown(analyst, &name, &scans);
+            }
+            show(&name, &scans)
         }
         StudyCommand::Wait(StudyName { name }) => {
             let scans = status::follow(analyst, &name, |scan| scan.state.has_ended()).await?;
-            show(analyst, &name, &scans)?;
+            note_shown(analyst, &name, &scans);
+            show(&name, &scans)?;
             ensure!(scans.iter().all(is_complete), "study {name} has {}", status::tally(&scans));
             Ok(())
         }

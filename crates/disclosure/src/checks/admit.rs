@@ -216,7 +216,9 @@ fn enter_columns(
             entry.standing == *standing && job.has_definition(index, &entry.spec, scan)
         });
         let duplicate = known.map(|known| known.reference()).or(here.map(EntryRef::Here));
-        let duplicate = duplicate.filter(|_| !belongs_to_approval(job, outcome, index));
+        let is_approved = belongs_to_approval(job, outcome, index)
+            || may_get_consent(job, shares, outcome, index);
+        let duplicate = duplicate.filter(|_| !is_approved);
         references.insert(index, duplicate.unwrap_or(EntryRef::Here(body.entries.len())));
         if duplicate.is_none() {
             let scan = job.scan_of(index).map(|scan| {
@@ -225,7 +227,7 @@ fn enter_columns(
                 }
                 let position = body.scans.len() - 1;
                 // A scan that another's approval covers has no variants beyond that one's.
-                if scan.is_approved && belongs_to_approval(job, outcome, index) {
+                if scan.is_approved && is_approved {
                     part.variants
                         .entry(position)
                         .or_insert_with(|| scan.submission.variants.clone());
@@ -273,6 +275,15 @@ fn belongs_to_approval(job: &CheckJob, outcome: &JobVerdicts, column: usize) -> 
         Role::Analysed => job.scan_of(column).is_some_and(|s| s.columns.clone().any(is_approved)),
         _ => is_approved(column),
     }
+}
+
+/// Returns whether some site may record a consent to a column. Such a column always gets an entry,
+/// whose scan says which variants the consent covers.
+fn may_get_consent(job: &CheckJob, shares: &Shares, outcome: &JobVerdicts, column: usize) -> bool {
+    job.columns[column].scan.is_some_and(|scan| {
+        outcome.consent_pairs[scan].iter().any(|pair| pair.0 == column)
+            || shares.of(job, scan).any(|(exposed, it)| exposed == column && it.is_approved)
+    })
 }
 
 /// Returns those of `pairs` to which this site objects, by the consents already in the history.

@@ -69,6 +69,19 @@ pub(crate) fn covers_variants(job: &CheckJob, column: usize, entry: usize) -> bo
     })
 }
 
+/// Returns whether a column was first admitted by an approval, and no approval of it has all the variants
+/// that its scan now tests.
+pub(crate) fn exceeds_approval(job: &CheckJob, pairs: &Pairs, column: usize) -> bool {
+    let mut repeated = pairs.notable_targets(column).filter_map(|target| match target {
+        Target::Entry(entry) if pairs.pair(column, target).differs == 0 => {
+            job.view.entries[entry].scan().map(|_| entry)
+        }
+        _ => None,
+    });
+    repeated.clone().next().is_some_and(|first| job.view.entries[first].variants.is_some())
+        && !repeated.any(|entry| covers_variants(job, column, entry))
+}
+
 /// Returns the columns that an earlier approval exempts from the distance check, because it was for
 /// the same values in the same role. It takes one round, if any column repeats an approved one.
 ///

@@ -21,6 +21,7 @@ use cofit_core::{Digest, SecureSum, SiteSet, side_by_side};
 
 use super::approval::Check;
 use super::changes::Changes;
+use super::coverage::{covers_variants, exceeds_approval};
 use super::digest::{ColumnDigest, Digests};
 use super::empty_groups;
 use super::history::Known;
@@ -29,7 +30,7 @@ use super::screen::likeness;
 use super::share::dominates_its_group;
 use super::site_sets::{self, SiteSets, sites_among};
 use super::trait_versions;
-use crate::counts::Counts;
+use crate::counts::{Counts, count_sites};
 use crate::{Consortium, MIN_SITES};
 
 /// The totals of the pair round.
@@ -116,7 +117,8 @@ impl<'a> Comparer<'a> {
     pub(crate) fn new(job: &'a CheckJob<'a>, column: usize) -> Self {
         let (digests, role) = (job.columns[column].summary.digests, job.columns[column].spec.role);
         let has_consent = job.scan_of(column).is_some_and(|scan| scan.has_consent());
-        let consented = job.view.consented_against(digests.used, role);
+        let is_covered = |entry| covers_variants(job, column, entry);
+        let consented = job.view.consented_against(digests.used, role, is_covered);
         Self { job, digests, consented, has_consent }
     }
 
@@ -246,8 +248,14 @@ impl Pairs {
             site_sets: SiteSets::default(),
         };
         pairs.notable = pairs.not_plainly_different(job);
+        let mut objectors = pairs.outside.iter().zip(&pairs.absent_objectors);
+        let has_former_sites = objectors.any(|(all, &absent)| all.objects > absent);
+        let columns = 0..if has_former_sites { job.columns.len() } else { 0 };
+        let is_wider = columns.map(|column| exceeds_approval(job, &pairs, column));
+        let wider = count_sites(is_wider.collect(), sum).await;
         for column in 0..job.columns.len() {
-            let is_repeat = site_sets::is_repeat(job, &pairs, column);
+            let is_repeat = site_sets::is_repeat(job, &pairs, column)
+                && wider.get(column).is_none_or(|&sites| sites == 0);
             // Only a job of all sites can tell a site that has left from one that was renamed.
             let is_approved = has_all_sites
                 && job.scan_of(column).is_some_and(|scan| scan.is_exempt_from(Check::Pair, None));

@@ -2,7 +2,9 @@
 
 use cofit_core::Digest;
 use cofit_core::Policy::{Standard, Strict};
-use cofit_disclosure::checks::{CheckVerdict, FreezeVerdict, Hold, accept_freeze, rebuild};
+use cofit_disclosure::checks::{
+    CheckVerdict, FreezeVerdict, Hold, TestedVariants, accept_freeze, rebuild,
+};
 
 use crate::cohort::Model;
 use crate::network::{Network, approved};
@@ -225,4 +227,38 @@ fn traits_with_gaps_at_different_sites_need_one_approval_each() {
             assert_eq!(summary(&decision.verdict), "admitted");
         }
     }
+}
+
+#[test]
+fn a_consent_covers_only_the_variants_that_were_approved() {
+    for policy in [Standard, Strict] {
+        let mut network = six_sites(policy);
+        network.add("bmi", |r, _, _| r.normal());
+        network.column(0, "bmi")[7] = f64::NAN;
+        assert_eq!(network.check(&Model::of("y")), "admitted");
+        let mut one = network.submission(&Model::of("bmi"));
+        one.variants = TestedVariants::new(Digest::default(), [3]);
+        let hold = network.decide(std::slice::from_ref(&one)).remove(0);
+        assert_eq!(summary(&network.decide(&[approved(&one, &hold)])[0].verdict), "admitted");
+
+        one.scan.id = "repeat".into();
+        assert_eq!(summary(&network.decide(&[one])[0].verdict), "admitted");
+        assert_eq!(network.check(&Model::of("y")), "admitted");
+        assert!(network.check(&Model::of("bmi")).starts_with("pair"));
+        assert_eq!(network.approve(&Model::of("bmi")), "admitted");
+        assert_eq!(network.check(&Model::of("bmi")), "admitted");
+    }
+}
+
+#[test]
+fn an_approval_stands_for_a_former_site_only_at_its_own_variants() {
+    let mut network = six_sites(Standard);
+    assert_eq!(network.check(&Model::of("y")), "admitted");
+    (network.present, network.groups) = (sites("abcde"), vec![sites("abcde")]);
+    let mut one = network.submission(&Model::of("y"));
+    one.variants = TestedVariants::new(Digest::default(), [3]);
+    let hold = network.decide(std::slice::from_ref(&one)).remove(0);
+    assert_eq!(summary(&network.decide(&[approved(&one, &hold)])[0].verdict), "admitted");
+    assert_eq!(network.approve(&Model::of("y")), "admitted");
+    assert_eq!(network.check(&Model::of("y")), "admitted");
 }

@@ -16,9 +16,9 @@ pub(crate) struct View<'a> {
     pub(crate) entries: Vec<Known<'a>>,
     /// The indices of the entries whose outliers were approved.
     pub(crate) with_approved_outliers: Vec<usize>,
-    /// For each difference that this site has agreed to, the role of the approved scan's column, and
+    /// For each difference that this site has agreed to, the entry of the approved scan's column, and
     /// the versions of that column and of the one from which it differs.
-    consents: Vec<(Role, [Vec<ColumnDigest>; 2])>,
+    consents: Vec<(usize, [Vec<ColumnDigest>; 2])>,
     /// The accepted withdrawals, or `None` if this site has never had a part in a record.
     pub(crate) withdrawals: Option<&'a [Pseudonym]>,
     /// Whether the record that accepted those withdrawals is known to be in the ledger.
@@ -163,16 +163,17 @@ impl<'a> View<'a> {
                 EntryRef::Here(index) => (own_record, index),
                 EntryRef::In(record, index) => (record, index),
             };
-            Some(&view.entries[ranges.get(&record)?.clone().nth(index)?])
+            ranges.get(&record)?.clone().nth(index)
         };
         let versions = |own_record, reference| match reference {
             EntryRef::Zero => vec![ColumnDigest::ZERO],
-            _ => {
-                entry(own_record, reference).into_iter().flat_map(Known::consent_digests).collect()
-            }
+            _ => entry(own_record, reference)
+                .into_iter()
+                .flat_map(|at| view.entries[at].consent_digests())
+                .collect(),
         };
         let consents = consents.into_iter().filter_map(|(id, pair)| {
-            Some((entry(id, pair[0])?.entry.spec.role, pair.map(|entry| versions(id, entry))))
+            Some((entry(id, pair[0])?, pair.map(|entry| versions(id, entry))))
         });
         view.consents = consents.collect::<BTreeSet<_>>().into_iter().collect();
         view
@@ -193,22 +194,25 @@ impl<'a> View<'a> {
     ///
     /// A consent names two entries rather than two digests, so it follows both through rebuilds. It
     /// covers the approved scan's column only in the role that it had there: a site that lets its own
-    /// values be a covariate has not agreed to their being the trait.
+    /// values be a covariate has not agreed to their being the trait. `is_covered` says whether the
+    /// approval of an entry extends to the new column's variants. The other column of the pair may have
+    /// any, since the two can be subtracted only at the approved ones.
     pub(crate) fn consented_against(
         &self,
         digest: ColumnDigest,
         role: Role,
+        is_covered: impl Fn(usize) -> bool,
     ) -> BTreeSet<ColumnDigest> {
-        let both_ways = self.consents.iter().flat_map(|(approved_as, [approved, other])| {
-            (*approved_as == role)
-                .then_some((approved, other))
-                .into_iter()
-                .chain([(other, approved)])
-        });
-        both_ways
-            .filter(|(one, _)| one.contains(&digest))
-            .flat_map(|(_, other)| other)
-            .copied()
-            .collect()
+        let mut digests = BTreeSet::new();
+        for (entry, [approved, other]) in &self.consents {
+            let has_role = self.entries[*entry].entry.spec.role == role;
+            if has_role && approved.contains(&digest) && is_covered(*entry) {
+                digests.extend(other);
+            }
+            if other.contains(&digest) {
+                digests.extend(approved);
+            }
+        }
+        digests
     }
 }

@@ -33,7 +33,7 @@ struct VerifiedCandidate<'a> {
     earlier: Option<CheckedScan>,
     is_approved: bool,
     /// Whether it came with an approval that no site accepted while its key was current, or with one of
-    /// an earlier release's hold, whose recipe may leave out the wrong people.
+    /// an earlier release's hold, whose recipe may leave out the wrong people, or after one by a former approver.
     has_lapsed: bool,
 }
 
@@ -206,6 +206,7 @@ fn verify<'a>(
 ) -> Result<VerifiedCandidate<'a>, DeclineReason> {
     let (charter, id) = (run.site.charter(), scan.request.id());
     run.site.check_not_cancelled(scan.digest)?;
+    let mut has_lapsed = false;
     let (sites, earlier) = match &candidate.basis {
         Basis::Request => (run.sites.clone(), None),
         Basis::Separation(plan) if plan.is_from_earlier_release() => {
@@ -238,7 +239,11 @@ fn verify<'a>(
             if is_accepted {
                 run.sender.audit(&format!("scan {id} was approved by {notice}"));
             }
-            checked.add_approval(&notice);
+            has_lapsed = !is_accepted
+                || hold.is_from_earlier_release()
+                || Defence::Approvers.is_enabled()
+                    && !checked.has_valid_approvals(&candidate.request, charter);
+            checked.add_approval(approval, &notice);
             (sites, Some(*checked))
         }
     };
@@ -249,8 +254,6 @@ fn verify<'a>(
     let earlier_plans = EarlierPlans::verify(run.site, scan, &candidate.earlier_plans)?;
     run.sender.audit(&format!("admission of {}", scan.description));
     let is_approved = matches!(candidate.basis, Basis::Approval(..));
-    let has_lapsed = matches!(&candidate.basis, Basis::Approval(_, hold)
-        if !is_accepted || hold.is_from_earlier_release());
     Ok(VerifiedCandidate { scan, earlier_plans, sites, earlier, is_approved, has_lapsed })
 }
 
@@ -315,8 +318,9 @@ fn ruling(
                 if sites.contains(&run.site.name) {
                     let (scan, approvals) =
                         (&applicant.scan.description, checked.approvals.join("; "));
+                    let variants = applicant.scan.request.variants.iter().count();
                     let description = format!(
-                        "{scan}; {approvals}. Its results could expose this site's own sums, or one of its participants"
+                        "{scan}; variants: {variants}; {approvals}. Its results could expose this site's own sums, or one of its participants"
                     );
                     let request = ConsentRequest {
                         name: id.0.clone(),
@@ -341,7 +345,7 @@ fn ruling(
             _ => {
                 if hold.approval_lapsed {
                     checked.approvals.clear();
-                    checked.findings.0.approved.clear();
+                    checked.findings = cofit_core::Tagged::default();
                 }
                 checked.findings.0.open = hold.cause.findings();
                 Ruling::Held(hold.to_string(), Box::new(checked))
