@@ -74,6 +74,10 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [An X that is joined to imputed autosomes has its men halved](concat-halves-men.md)
 - [Men who are diploid beside haploid ones are read as women](diploid-men-read-as-women.md)
 - [Up to 1% of the haploid people can stay halved](few-halved-people-pass.md)
+- [A freeze compares no strands if no node names the list](freeze-skips-strands.md)
+- [A gzipped `.bim` reverses `ref`](gzipped-bim-reverses-ref.md)
+- [`--offsets` leaves out people whose ids are spelled otherwise](offsets-drop-people.md)
+- [An old `.sample` gives a new BGEN's people the traits of others](old-sample-file-renames-people.md)
 - [One unknown sex costs a site all of its imputed X](one-unknown-sex-costs-imputed-x.md)
 - [A declared scale is ignored near the ends of X](scale-ignored-near-ends-of-x.md)
 - [A GWAS-SSF export does not say that some rows are penalised](ssf-omits-penalty.md)

@@ -103,6 +103,15 @@ def move_genotypes_to_workers(cluster, sites):
         worker.write_text(worker.read_text() + "\n" + table)
 
 
+def test_a_freeze_fails_if_no_node_names_the_list(cluster, tmp_path):
+    study = Study(tmp_path, snps(200) + PALINDROMIC, sites=3)
+    write_flipped(study, "c")
+    refusal(cluster)
+    for gateway in (cluster.config(f"{site}-gateway") for site in study.sites):
+        gateway.write_text(re.sub(GENOTYPES_TABLE, "", gateway.read_text()))
+    RESTART
+
+
 def test_a_worker_knows_the_list_if_no_gateway_does(cluster, tmp_path):
     study = Study(tmp_path, snps(200) + PALINDROMIC, sites=3)
     write_flipped(study, "c")

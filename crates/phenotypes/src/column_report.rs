@@ -76,7 +76,8 @@ impl ColumnReport {
         }
         table.parse_numbers(&analysis.numeric_columns())?;
         let outcome = values(table, samples, &analysis.phenotype)?;
-        let mut notices = offsets::read(table, samples, analysis, has_values(&outcome))?.notices;
+        let mut notices =
+            offsets::read(table, samples, analysis, has_values(&outcome))?.notices_for(&outcome);
         for filter in &analysis.filters {
             meets(filter, table, samples)?;
             if could_name_people(filter, table, samples)? && Defence::BroadStrata.is_enabled() {

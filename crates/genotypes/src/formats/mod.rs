@@ -188,7 +188,8 @@ impl GenotypeFile {
         let has_end_mark = !matches!(format, GenotypeFormat::Vcf | GenotypeFormat::Bcf)
             || crate::input::Compression::of(&main)? != crate::input::Compression::Plain;
         let has_bim = variants.as_ref().is_some_and(|input| {
-            input.path.to_string_lossy().trim_end_matches(".zst").ends_with(".bim")
+            let name = input.path.to_string_lossy();
+            GenotypeFormat::Bed.variant_suffixes().iter().any(|suffix| name.ends_with(suffix))
         });
         let (SampleIds { ids: sample_ids, family_ids, sexes, .. }, source) = match format {
             GenotypeFormat::Pgen | GenotypeFormat::Bed => {

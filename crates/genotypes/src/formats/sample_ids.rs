@@ -2,8 +2,13 @@
 
 use std::collections::{HashMap, HashSet};
 
+use cofit_core::people::Matches;
+
 use super::Sex;
 use crate::error::ParseError;
+
+/// The number of places at which two files must have the same numeric id for that not to be chance.
+const MIN_SAME_NUMBERS: usize = 4;
 
 /// A file's IIDs and FIDs, in the order of its samples. No two samples have both in common.
 ///
@@ -42,18 +47,34 @@ impl SampleIds {
         Ok(())
     }
 
-    /// Returns whether most of `names` name these samples, but some of them at another position. A
-    /// name may be the IID, FID_IID, or the FID if no two samples share one. Names that are unrelated,
-    /// as after anonymisation, are no contradiction.
-    pub(super) fn are_reordered_in(&self, names: &[String]) -> bool {
+    /// Says how a genotype file's own `names` contradict these samples, if they do. The words fit
+    /// between the two files' paths.
+    ///
+    /// A name may be the IID, FID_IID, or the FID if no two samples share one. Names that are all
+    /// unrelated, as after anonymisation, are no contradiction. Nor is a negative number, which UK
+    /// Biobank gives to those who have withdrawn.
+    pub(super) fn contradiction_in(&self, names: &[String]) -> Option<String> {
         let has_own_fids = HashSet::<_>::from_iter(&self.family_ids).len() == self.ids.len();
-        let spellings = |place: usize| {
-            let (family, id) = (&self.family_ids[place], &self.ids[place]);
-            [id.clone(), format!("{family}_{id}"), if has_own_fids { family } else { id }.clone()]
-        };
-        let known: HashSet<_> = (0..self.ids.len()).flat_map(spellings).collect();
-        let named = names.iter().zip(0..self.ids.len()).filter(|(name, _)| known.contains(*name));
-        2 * named.clone().count() > names.len()
-            && named.into_iter().any(|(name, place)| !spellings(place).contains(name))
+        let people = self.family_ids.iter().zip(&self.ids).map(|(family, id)| (&**family, &**id));
+        let by_fid = self.family_ids.iter().filter(|_| has_own_fids).map(|family| ("", &**family));
+        let found = [Vec::from_iter(people), by_fid.collect()]
+            .map(|people| Matches::new(&people, names, &[]).lines);
+        let is_withdrawn = |id: &String| id.parse::<i64>().is_ok_and(|number| number < 0);
+        let places = (0..names.len().min(self.ids.len()))
+            .filter(|&place| !is_withdrawn(&names[place]) && !is_withdrawn(&self.ids[place]));
+        let (same, others): (Vec<_>, Vec<_>) = places.partition(|&place| {
+            names[place] == self.ids[place] || found.iter().any(|lines| lines[place] == Some(place))
+        });
+        let is_known = |&&place: &&usize| found.iter().any(|lines| lines[place].is_some());
+        let (first, moved) = (others.first()? + 1, others.iter().filter(is_known).count());
+        if moved > 0 && 2 * (same.len() + moved) > names.len() {
+            return Some("has its samples in another order than".into());
+        }
+        // Running numbers can be some of the real ids by chance, but other names cannot.
+        let is_text = |&&place: &&usize| names[place].contains(char::is_alphabetic);
+        let shares_text = same.iter().chain(&others).filter(is_known).any(|place| is_text(&place));
+        (shares_text || same.len() >= MIN_SAME_NUMBERS).then(|| {
+            format!("gives {} of its samples, such as sample {first}, other ids than", others.len())
+        })
     }
 }

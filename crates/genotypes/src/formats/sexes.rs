@@ -1,9 +1,10 @@
 //! Reads people's sexes, from a sidecar file's column or from a table of their own.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::io::Read;
 use std::path::Path;
 
+use cofit_core::people::Matches;
 use encoding_rs_io::DecodeReaderBytes;
 
 use crate::InputError;
@@ -32,8 +33,8 @@ impl Sex {
 
 /// A table with the columns `IID` and `SEX`, and perhaps `FID`, such as a `.psam`.
 pub(crate) struct SexTable {
-    /// The sex under each IID and each `FID_IID`. It is `None` where two lines disagree.
-    sexes: HashMap<String, Option<Sex>>,
+    /// The sex under each FID and IID. It is `None` where two lines disagree.
+    sexes: BTreeMap<(String, String), Option<Sex>>,
 }
 
 impl SexTable {
@@ -51,7 +52,7 @@ impl SexTable {
             let problem = "line 1: a table of sexes needs the columns IID and SEX";
             return Err(InputError::new(path, problem));
         };
-        let mut sexes = HashMap::new();
+        let mut sexes = BTreeMap::new();
         for (number, cells) in (1..).zip(rows) {
             // R writes a row's name before its cells, and gives that column no header.
             let Some(skipped @ 0..=1) = cells.len().checked_sub(header.len()) else {
@@ -60,17 +61,18 @@ impl SexTable {
                 return Err(InputError::new(path, problem));
             };
             let (id, sex) = (&cells[skipped + id], Sex::parse(&cells[skipped + sex]));
-            let joined = family.map(|family| format!("{}_{id}", cells[skipped + family]));
-            for name in joined.into_iter().chain([id.clone()]) {
-                let known = sexes.entry(name).or_insert(sex);
-                *known = sex.filter(|_| *known == sex);
-            }
+            let family = family.map_or_else(String::new, |family| cells[skipped + family].clone());
+            let known = sexes.entry((family, id.clone())).or_insert(sex);
+            *known = sex.filter(|_| *known == sex);
         }
         Ok(Self { sexes })
     }
 
-    pub(crate) fn sex_of(&self, family: &str, id: &str) -> Option<Sex> {
-        *self.sexes.get(&format!("{family}_{id}")).or(self.sexes.get(id))?
+    /// Returns the sex of each sample of a file. `families` has their FIDs, or is empty.
+    pub(crate) fn sexes_of(&self, samples: &[String], families: &[String]) -> Vec<Option<Sex>> {
+        let (people, sexes): (Vec<_>, Vec<_>) =
+            self.sexes.iter().map(|((family, id), &sex)| ((&family[..], &id[..]), sex)).unzip();
+        Matches::new(&people, samples, families).lines.iter().map(|&line| sexes[line?]).collect()
     }
 }
 

@@ -166,3 +166,34 @@ fn a_sample_file_is_compared_with_a_bgen_that_has_its_first_column() {
     // Families that merely have the same names as the BGEN's samples are no contradiction.
     open("y a\ny b\nx c\n").unwrap();
 }
+
+#[test]
+fn a_sample_file_cannot_rename_some_of_a_bgens_people() {
+    let folder = Folder::new();
+    for prefix in ["p", "10"] {
+        let named = |numbers: [i32; 6]| {
+            numbers.map(|it| if it < 0 { it.to_string() } else { format!("{prefix}{it}") })
+        };
+        let record = format!("1 1 A C GT{}", " 0/1".repeat(6));
+        folder.write("in.vcf", small_vcf(&named([1, 2, 3, 4, 5, 6]).join(" "), &[&record]));
+        folder.plink2("--vcf in.vcf --export bgen-1.2 id-paste=iid --out in");
+        let open = |numbers| {
+            let lines = named(numbers).map(|id| format!("{id} {id}\n")).concat();
+            folder.write("in.sample", format!("ID_1 ID_2\n0 0\n{lines}"));
+            GenotypeFile::open(&folder.path("in.bgen")).map(drop)
+        };
+        assert_says(open([1, 2, 3, 4, 7, 8]).unwrap_err(), &["2 of its", "sample 5", "in.sample"]);
+        open([1, -1, 3, 4, -2, 6]).unwrap();
+        open([11, 12, 13, 14, 15, 16]).unwrap();
+    }
+}
+
+#[test]
+fn a_declared_ref_means_the_same_in_a_compressed_bim() {
+    let folder = Folder::new();
+    folder.write("in.vcf", small_vcf("a b", &["1 1 A C GT 0/0 0/1", "1 5 AT A GT 1/1 0/1"]));
+    folder.plink2("--vcf in.vcf --make-bed --out in");
+    folder.run("gzip in.bim");
+    let (list, truth) = (folder.list("in.vcf"), rows(&["0 1", "2 1"]));
+    assert_eq!(folder.verdict(&["in.bed"], "ref = 'last'", &list, &truth), "right");
+}

@@ -289,3 +289,11 @@ fn only_the_build_makes_a_position_pseudoautosomal() {
     let found = [0, 1, 2, 3, 4].map(|index| union.is_pseudoautosomal_at(index));
     assert_eq!(found, [None, Some(false), Some(false), None, None]);
 }
+
+#[test]
+fn a_table_of_sexes_names_people_as_a_phenotype_file_does() {
+    let folder = Folder::new();
+    folder.write("in.vcf", small_vcf("a_a 0_b 007", &["X 5000000 A C GT 1 0/1 0"]));
+    folder.write("sexes", "IID SEX\na 1\nb 2\nb 2\n7 1\n");
+    assert_eq!(verdict(&folder, "in.vcf", "sex = 'sexes'", &rows(&["2 1 0"])), "right");
+}

@@ -6,10 +6,10 @@ use std::path::Path;
 
 use cofit_core::Digest;
 use cofit_core::format::{self, FormatError, Stored};
+use cofit_core::people::Matches;
 use serde::{Deserialize, Serialize};
 
 use super::{ROLES, remembered};
-use crate::table::matching::Matches;
 use crate::table::{Recodings, Replacements, TableErrorKind, TableFile};
 use crate::{PhenotypeTable, TableError};
 

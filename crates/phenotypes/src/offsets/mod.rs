@@ -6,20 +6,25 @@
 
 mod list;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashSet};
 use std::io::{self, BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 
+use cofit_core::people::Matches;
+use cofit_core::people::ids::{self, PersonId};
 use cofit_core::{Analysis, Digest, Expression, lines_within};
 use flate2::read::MultiGzDecoder;
 
 use self::list::PredictionList;
-use crate::table::ids::{self, PersonId};
 use crate::table::{TableErrorKind, number};
 use crate::{PhenotypeTable, TableError, text};
 
 /// The end of the name of a file that lists a run's traits.
 const LIST_SUFFIX: &str = "_pred.list";
+
+/// The share of the people with a trait, in percent, who may lack an offset without a notice. It is a
+/// judgement, since step 1 leaves out those who lack a covariate.
+const MAX_LACKING_PERCENT: usize = 5;
 
 /// A trait's offsets at one site.
 #[derive(Default)]
@@ -28,6 +33,22 @@ pub(crate) struct Offsets {
     pub by_chromosome: BTreeMap<u8, Vec<f64>>,
     /// Warnings about them, each of which continues a sentence that starts with the site.
     pub notices: Vec<String>,
+}
+
+impl Offsets {
+    /// Returns the notices, with one more if many people who have an `outcome` lack an offset.
+    pub(crate) fn notices_for(mut self, outcome: &[f64]) -> Vec<String> {
+        let measured = (0..outcome.len()).filter(|&sample| !outcome[sample].is_nan());
+        let lacks = |&sample: &usize| self.by_chromosome.values().any(|all| all[sample].is_nan());
+        if 100 * measured.clone().filter(lacks).count() > MAX_LACKING_PERCENT * measured.count() {
+            self.notices.push(
+                "has no offsets for many of its people with the trait, and leaves them out. If \
+                 REGENIE's step 1 had them, the site should give them their genotypes' ids there"
+                    .into(),
+            );
+        }
+        self.notices
+    }
 }
 
 /// Returns the analysis's offsets for `samples`. If they are not `needed`, no file is read and all are
@@ -188,9 +209,6 @@ fn fill(
 
 /// Returns the index in `samples` of each column of the header, and whether a sample has no column
 /// but one with its IID in another family. `families` has each sample's FID, or is empty.
-///
-/// Ids may contain underscores. So a name that is not a sample's FID and IID is split in the middle
-/// if it has the form IID_IID, and otherwise where that leaves the longest known IID.
 fn match_samples(
     header: &str,
     samples: &[String],
@@ -202,50 +220,41 @@ fn match_samples(
     }
     let people = (0..samples.len()).map(|at| ids::split_id(&samples[at], families.get(at)));
     let people: Vec<_> = people.collect();
+    let columns = split_names(names, &people);
+    let Matches { lines, has_other_family, .. } = Matches::new(&columns, samples, families);
+    let mut places = vec![None; columns.len()];
+    for (sample, column) in lines.iter().enumerate() {
+        column.iter().for_each(|&column| places[column] = Some(sample));
+    }
+    // Without a family, nothing says which of two columns is a sample's own.
     let own = ids::families(&people);
-    let known: HashMap<&str, usize> = samples.iter().map(String::as_str).zip(0..).collect();
-    let with_family =
-        (0..samples.len()).filter(|&at| own[at].is_some() || samples[at].contains('\t'));
-    let joined: HashMap<_, usize> =
-        with_family.map(|at| (format!("{}_{}", people[at].0, people[at].1), at)).collect();
-    let split = |name| {
-        let splits = || str::match_indices(name, '_').map(|(at, _)| (&name[..at], &name[at + 1..]));
-        let with_place = |person: PersonId<'_>| known.get(person.1).copied();
-        let person = splits().find(|(family, id)| family == id);
-        let person = person.or_else(|| splits().find(|&person| with_place(person).is_some()));
-        match (joined.get(name), person.and_then(with_place)) {
-            (Some(&place), _) => (people[place], Some(place)),
-            (_, Some(place)) => (person.unwrap_or_default(), Some(place)),
-            _ => (("", name), known.get(name).copied()),
+    let unmatched = (0..samples.len()).filter(|&at| lines[at].is_none() && own[at].is_none());
+    let (unmatched, mut seen) =
+        (HashSet::<_>::from_iter(unmatched.map(|at| people[at].1)), HashSet::new());
+    for (column, (_, id)) in columns.iter().enumerate() {
+        if places[column].is_none() && unmatched.contains(id) && !seen.insert(id) {
+            return Err(TableErrorKind::DuplicateSample(column + 2));
         }
-    };
-    let (columns, mut places): (Vec<PersonId>, Vec<_>) = names.map(split).unzip();
+    }
+    Ok((places, has_other_family.contains(&true)))
+}
 
-    let listed = ids::families(&columns);
-    let families_of =
-        |column: usize| Some([own[places[column]?].as_deref()?, listed[column].as_deref()?]);
-    let families: Vec<_> = (0..columns.len()).map(families_of).collect();
-    let named: Vec<_> = families.iter().flatten().copied().collect();
-    let mut denied = Vec::new();
-    if ids::do_families_decide(
-        named.iter().map(|[one, other]| one == other),
-        ids::repeated_count(&columns),
-    ) {
-        let is_unique = ids::repeated_count(&columns) == 0;
-        let batches = ids::Batches::find(if is_unique { &named } else { &[] });
-        let others = places
-            .iter_mut()
-            .zip(families)
-            .filter(|(_, two)| two.is_some_and(|two| batches.differ(two)));
-        denied.extend(others.filter_map(|(place, _)| place.take()));
-    }
-    let mut taken = vec![false; samples.len()];
-    for (place, column) in places.iter().zip(2..) {
-        if place.is_some_and(|place| std::mem::replace(&mut taken[place], true)) {
-            return Err(TableErrorKind::DuplicateSample(column));
-        }
-    }
-    Ok((places, denied.iter().any(|&sample| !taken[sample])))
+/// Splits each name into an FID and an IID, either of which may contain underscores.
+///
+/// It takes the first of these that there is: the ids of one of the `people`, two equal halves, the
+/// longest IID that one of them has, and the shortest FID.
+fn split_names<'a>(names: impl Iterator<Item = &'a str>, people: &[PersonId]) -> Vec<PersonId<'a>> {
+    let known: HashSet<_> = people.iter().copied().collect();
+    let iids: HashSet<_> = people.iter().map(|person| person.1).collect();
+    let split = |name: &'a str| {
+        let splits = || name.match_indices('_').map(|(at, _)| (&name[..at], &name[at + 1..]));
+        (splits().find(|person| known.contains(person)))
+            .or_else(|| splits().find(|(family, id)| family == id))
+            .or_else(|| splits().find(|(_, id)| iids.contains(id)))
+            .or_else(|| splits().next())
+            .unwrap_or(("", name))
+    };
+    names.map(split).collect()
 }
 
 #[cfg(test)]
@@ -289,6 +298,22 @@ mod tests {
     fn samples_are_found_whatever_their_family() {
         let text = "FID_IID c_1_c_1 fam_2_a_1 0_b \n1 9 9 9 \n2 7 0.5 NA \n";
         assert_eq!(second_chromosome(text).as_deref(), Ok("[NaN, 0.5, NaN]"));
+    }
+
+    #[test]
+    fn samples_are_found_under_the_names_that_match_their_phenotypes() {
+        let samples = ["a_a", "0_b", "f_c", "007", "d_d"].map(String::from);
+        let (places, _) = match_samples("FID_IID f_d 7_7 f_c b_b 0_a", &samples, &[]).unwrap();
+        assert_eq!(places, [4, 3, 2, 1, 0].map(Some));
+    }
+
+    #[test]
+    fn people_who_have_the_trait_and_no_offset_get_a_notice() {
+        for (outcome, notices) in [([1.0, 2.0], 1), ([1.0, f64::NAN], 0)] {
+            let by_chromosome = BTreeMap::from([(2, vec![0.5, f64::NAN])]);
+            let offsets = Offsets { by_chromosome, notices: Vec::new() };
+            assert_eq!(offsets.notices_for(&outcome).len(), notices);
+        }
     }
 
     #[test]

@@ -9,10 +9,8 @@ mod dictionary;
 mod error;
 mod file;
 mod formulas;
-pub(crate) mod ids;
 mod labels;
 mod likely_codes;
-pub(crate) mod matching;
 mod numbers;
 mod problem;
 mod recode;
@@ -22,6 +20,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
 
+use cofit_core::people::Matches;
+pub(crate) use cofit_core::people::ids;
+
 use self::cell::code_of;
 pub(crate) use self::cell::{MAX_ABS_VALUE, number};
 pub use self::copy::TableCopy;
@@ -29,7 +30,6 @@ pub(crate) use self::dictionary::{Dictionary, Entry};
 pub use self::error::TableError;
 pub(crate) use self::error::TableErrorKind;
 pub(crate) use self::file::TableFile;
-use self::matching::Matches;
 pub use self::problem::ValueProblem;
 pub(crate) use self::recode::{Recodings, Replacements};
 use crate::coding::TraitCoding;

@@ -33,7 +33,7 @@ struct Bgen {
 }
 
 /// Opens a BGEN file. The sample IDs come from the `.sample` file if there is one, and otherwise
-/// from the BGEN itself. It fails if the two have the same samples in different orders.
+/// from the BGEN itself. It fails if the two contradict each other.
 pub(super) fn open(
     input: InputFile,
     sample_file: Option<&InputFile>,
@@ -48,9 +48,11 @@ pub(super) fn open(
                 Some(Err(error)) if error.is_failed_read() => return Err(error.in_file(&path)),
                 own => own.and_then(Result::ok),
             };
-            if own.is_some_and(|own| samples.are_reordered_in(&own.ids)) {
+            let own = own.filter(|own| own.ids.len() == samples.ids.len());
+            if let Some(contradiction) = own.and_then(|own| samples.contradiction_in(&own.ids)) {
                 let problem = format!(
-                    "has its samples in another order than {}; use the .sample file that was written with it, or remove that file",
+                    "{contradiction} {}; use the .sample file that was written with it, or remove \
+                     that file. To correct some ids, export both files again",
                     sample_file.path.display()
                 );
                 return Err(InputError::new(&path, problem));

@@ -58,8 +58,7 @@ impl HaplotypeFile {
     ///
     /// Fails if the table cannot be read, or lacks one of those columns.
     pub fn sexes_in(&self, table: &Path) -> Result<Vec<Option<Sex>>, InputError> {
-        let table = SexTable::read(table)?;
-        Ok(self.sample_ids.iter().map(|id| table.sex_of("", id)).collect())
+        Ok(SexTable::read(table)?.sexes_of(&self.sample_ids, &[]))
     }
 
     /// Visits every variant in the file's order.

@@ -90,9 +90,7 @@ fn own_sexes(
     };
     Ok(match &declared.sex {
         Some(SexSource::File(path)) => {
-            let (table, people) =
-                (SexTable::read(path)?, file.family_ids().iter().zip(file.sample_ids()));
-            let sexes = Vec::from_iter(people.map(|(family, id)| table.sex_of(family, id)));
+            let sexes = SexTable::read(path)?.sexes_of(file.sample_ids(), file.family_ids());
             if sexes.iter().all(Option::is_none) {
                 let problem = format!(
                     "gives the sex of nobody in {}; use that file's ids, and write 1 or M for a man \

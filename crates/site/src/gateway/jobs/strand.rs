@@ -16,7 +16,7 @@ const REMEDY: &str = "should put its genotype files on the forward strand, or se
     again";
 const NO_LIST: &str = "no site can read this freeze's variant list, so the strands of the sites' \
     SNPs cannot be compared. At least one site should put that list back where `variants` in its \
-    settings names it; then run `cofit freeze` again";
+    settings names it, or add `[genotypes]` with that setting and restart; then run `cofit freeze` again";
 
 /// Declines if this site's A/T and C/G SNPs are on another strand than the others'. It asks only
 /// about the variants that the `census` found at enough sites.
@@ -73,7 +73,7 @@ pub(super) async fn check(
 /// Returns one bit for each variant of the list, which is set for an A/T or C/G SNP. A store knows only
 /// the list's digest, so the bits come from the first site that has the list's file.
 ///
-/// If no site has it, those whose settings name one decline. With no such site, there are no bits.
+/// If no site has it, all decline.
 async fn agree_on_palindromes(
     site: &GatewayState,
     manifest: &SiteManifest,
@@ -84,14 +84,9 @@ async fn agree_on_palindromes(
         Some(own) => Some(own),
         None => site.pool.palindromes(manifest).await,
     };
-    let names_list = site.settings.importer.is_some() || own.is_some();
     let own = own.filter(|bits| !bits.is_empty());
     let Some(sender) = gather(own.is_some(), sum).await.iter().position(|&has| has) else {
-        if names_list && manifest.variants > 0 {
-            return Err(NO_LIST.into());
-        }
-        tracing::warn!("no site can read the variant list, so the strands were not compared");
-        return Ok(Vec::new());
+        return if manifest.variants > 0 { Err(NO_LIST.into()) } else { Ok(Vec::new()) };
     };
     let mine = own.filter(|_| sender == sum.site_index()).unwrap_or_default();
     Ok(sum.all_gather(mine).await.swap_remove(sender))

@@ -1,13 +1,14 @@
-//! Finds the line of each genotyped sample in a phenotype file.
+//! Finds the line of each genotyped sample in any file about people: phenotypes, sexes or offsets.
 //!
 //! A sample's id is its IID, or its FID, a tab and its IID where that IID repeats at the site.
+
+pub mod ids;
 
 use std::borrow::Cow;
 use std::collections::HashMap;
 
-use cofit_core::SiteWarning;
-
-use super::ids::{self, PersonId, plain_number, split_id};
+use self::ids::{PersonId, plain_number, split_id};
+use crate::SiteWarning;
 
 /// The share of the genotyped samples that may lack a line without a warning.
 const MAX_UNLISTED_SHARE: f64 = 0.05;
@@ -15,7 +16,7 @@ const MAX_UNLISTED_SHARE: f64 = 0.05;
 const MAX_MISMATCHED_SHARE: f64 = 0.01;
 
 /// The result of matching a list of samples to a file's lines.
-pub(crate) struct Matches {
+pub struct Matches {
     /// Each sample's index among the file's lines.
     pub lines: Vec<Option<usize>>,
     /// Whether each sample was denied a line with its IID, because that names another family.
@@ -40,7 +41,7 @@ impl Matches {
     ///
     /// Each rule pairs those that the earlier rules left, and only where one sample and one line
     /// have the same key. `families` has each sample's FID, or is empty.
-    pub(crate) fn new(lines: &[PersonId], samples: &[String], families: &[String]) -> Self {
+    pub fn new(lines: &[PersonId], samples: &[String], families: &[String]) -> Self {
         let people = (0..samples.len()).map(|index| split_id(&samples[index], families.get(index)));
         let people: Vec<_> = people.collect();
         let is_unique = |index: usize| !samples[index].contains('\t');
@@ -149,7 +150,7 @@ impl Matches {
 
     /// Returns the warnings about the file, which `role` names, such as "phenotype file". Samples
     /// that are flagged in `withdrawn` need no line.
-    pub(crate) fn warnings(&self, role: &str, withdrawn: &[bool]) -> Vec<SiteWarning> {
+    pub fn warnings(&self, role: &str, withdrawn: &[bool]) -> Vec<SiteWarning> {
         let needed = self.lines.iter().zip(withdrawn).filter(|(_, has_withdrawn)| !**has_withdrawn);
         let unlisted = needed.filter(|(line, _)| line.is_none()).count();
         let unused = self.line_count - self.lines.iter().flatten().count();

@@ -11,15 +11,15 @@ const MAX_EXACT_DIGITS: usize = 15;
 const MIN_FAMILIES_OF_BATCH: usize = 3;
 
 /// A person's FID, which is empty if there is none, and IID.
-pub(crate) type PersonId<'a> = (&'a str, &'a str);
+pub type PersonId<'a> = (&'a str, &'a str);
 
 /// Splits a sample's id into its FID and IID. `family` is its FID if the id has none.
-pub(crate) fn split_id<'a>(id: &'a str, family: Option<&'a String>) -> PersonId<'a> {
+pub fn split_id<'a>(id: &'a str, family: Option<&'a String>) -> PersonId<'a> {
     id.split_once('\t').unwrap_or((family.map_or("", String::as_str), id))
 }
 
 /// Returns a numeric id as a spreadsheet would save it, or `None` for any other id.
-pub(crate) fn as_number(id: &str) -> Option<&str> {
+pub fn as_number(id: &str) -> Option<&str> {
     let digits = id.strip_suffix(".0").unwrap_or(id);
     let is_number = !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit());
     is_number.then(|| digits.trim_start_matches('0'))
@@ -60,7 +60,7 @@ pub(super) fn plain_number(id: &str, is_exact: bool) -> Cow<'_, str> {
 ///
 /// PLINK writes 0, or the IID again, for somebody who is in no family. Such an IID does name a family
 /// if others are in it too.
-pub(crate) fn families<'a>(ids: &[PersonId<'a>]) -> Vec<Option<Cow<'a, str>>> {
+pub fn families<'a>(ids: &[PersonId<'a>]) -> Vec<Option<Cow<'a, str>>> {
     let with_relatives = ids.iter().filter(|(family, id)| family != id).map(|&(family, _)| family);
     let with_relatives: HashSet<_> = with_relatives.collect();
     let named = |&(family, _): &PersonId<'a>| {
@@ -71,7 +71,7 @@ pub(crate) fn families<'a>(ids: &[PersonId<'a>]) -> Vec<Option<Cow<'a, str>>> {
 }
 
 /// Returns how many of `ids` share their IID with another.
-pub(crate) fn repeated_count(ids: &[PersonId]) -> usize {
+pub(super) fn repeated_count(ids: &[PersonId]) -> usize {
     let mut counts = HashMap::<_, usize>::with_capacity(ids.len());
     ids.iter().for_each(|&(_, id)| *counts.entry(id).or_default() += 1);
     counts.into_values().filter(|&count| count > 1).sum()
@@ -82,18 +82,18 @@ pub(crate) fn repeated_count(ids: &[PersonId]) -> usize {
 /// `are_same` says, for each IID that both files put in a family, whether it is the same family.
 /// `repeated` people have an IID that identifies nobody without its FID. Where differences outnumber
 /// both, the FIDs mean something else in one file, such as a plate, and the IID alone decides.
-pub(crate) fn do_families_decide(are_same: impl Iterator<Item = bool>, repeated: usize) -> bool {
+pub(super) fn do_families_decide(are_same: impl Iterator<Item = bool>, repeated: usize) -> bool {
     let lead: isize = are_same.map(|is_same| if is_same { 1 } else { -1 }).sum();
     lead + repeated as isize >= 0
 }
 
 /// The FIDs that one of two files gives to a plate or a batch, although its other FIDs name families.
-pub(crate) struct Batches<'a>([HashSet<&'a str>; 2]);
+pub(super) struct Batches<'a>([HashSet<&'a str>; 2]);
 
 impl<'a> Batches<'a> {
     /// Finds them among the two `families` of each IID that occurs once in each file. Such an FID is
     /// never the other file's, and its people are in several of that file's families.
-    pub(crate) fn find(families: &[[&'a str; 2]]) -> Self {
+    pub(super) fn find(families: &[[&'a str; 2]]) -> Self {
         Self([0, 1].map(|file| {
             let mut others = HashMap::<_, HashSet<_>>::new();
             for pair in families {
@@ -105,7 +105,7 @@ impl<'a> Batches<'a> {
     }
 
     /// Returns whether two FIDs, one from each file, name two families.
-    pub(crate) fn differ(&self, [one, other]: [&str; 2]) -> bool {
+    pub(super) fn differ(&self, [one, other]: [&str; 2]) -> bool {
         one != other && !self.0[0].contains(one) && !self.0[1].contains(other)
     }
 }
