@@ -72,13 +72,17 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 ## Fixed
 
 - [An X that is joined to imputed autosomes has its men halved](concat-halves-men.md)
+- [A second ALT gets the first one's dosages in a file without calls](copied-dosages-without-calls.md)
 - [Men who are diploid beside haploid ones are read as women](diploid-men-read-as-women.md)
 - [Up to 1% of the haploid people can stay halved](few-halved-people-pass.md)
+- [`bcftools +fixref` hides a stretch of the other strand](forced-ref-hides-flips.md)
 - [A freeze compares no strands if no node names the list](freeze-skips-strands.md)
+- [A merge or an array hides a lost stretch](gap-hidden-by-merge-or-array.md)
 - [A gzipped `.bim` reverses `ref`](gzipped-bim-reverses-ref.md)
 - [`--offsets` leaves out people whose ids are spelled otherwise](offsets-drop-people.md)
 - [An old `.sample` gives a new BGEN's people the traits of others](old-sample-file-renames-people.md)
 - [One unknown sex costs a site all of its imputed X](one-unknown-sex-costs-imputed-x.md)
+- [An indel that PLINK 1 reversed supplies its mirror image](reversed-indel-feeds-its-mirror.md)
 - [A declared scale is ignored near the ends of X](scale-ignored-near-ends-of-x.md)
 - [A GWAS-SSF export does not say that some rows are penalised](ssf-omits-penalty.md)
 - [A site that its own covariates nearly separate lost estimates, and could get wrong ones](nearly-separated-site-stalls.md)
@@ -623,6 +627,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A `!=` filter stopped a reduced scan](unequal-filter-stops-rerun.md)
 - [A member that returns with an unfinished founding never starts](unfinished-log-returns.md)
 - [A scan that is unfinished at the upgrade is not checked again](unfinished-scan-keeps-old-checks.md)
+- [The union drops the variants of sites with another platform](union-drops-exome-sites.md)
 - [An unknown sex counts as female](unknown-sex-counts-as-female.md)
 - [A site of women can decline its sound X if unknown sex is coded 0 or -1 beside 1](unknown-sex-taken-for-male.md)
 - [A name in `exclude` that matches nothing is ignored](unmatched-name-in-exclude.md)

@@ -140,7 +140,12 @@ def test_the_union_of_the_lists_hides_no_fault(tmp_path):
     (data / "variants.tsv").unlink()
     with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
         warnings = warnings_of(cluster)
-    # The union has that site's insertions too.
+    # The union has that site's insertions too, so only a declaration says who has which.
+    unconfirmed = [warning for warning in warnings if "the list has both ways" in warning[1]]
+    settings = {name: (data / "sites" / name / "declarations.toml").read_text() for name in CASES}
+    undeclared = {name for name, text in settings.items() if "ref = " not in text}
+    assert {site for site, _ in unconfirmed} == undeclared - {"coded_indels"}
+    warnings = [warning for warning in warnings if warning not in unconfirmed]
     assert_warns(warnings, "1X", silent="only_the_mirror")
 
 

@@ -14,7 +14,6 @@ from .test_site_errors import assert_only, own_report, verdicts
 
 PALINDROMIC = [Variant("1", 2_000_000 + 1000 * k, *("AT", "CG")[k % 2]) for k in range(40)]
 GENOTYPES_TABLE = r"(?s)\[genotypes\]\n.*?(?=\n\[\w|\Z)"
-EARLIER = {"sites": 5, "people": 1500, "variants": 20000, "preset": "diverse"}
 
 
 def write_flipped(study, sites):
@@ -109,7 +108,10 @@ def test_a_freeze_fails_if_no_node_names_the_list(cluster, tmp_path):
     refusal(cluster)
     for gateway in (cluster.config(f"{site}-gateway") for site in study.sites):
         gateway.write_text(re.sub(GENOTYPES_TABLE, "", gateway.read_text()))
-    RESTART
+    for node in cluster.nodes():
+        cluster.start(node["name"])
+    done = freeze_once_ready(cluster)
+    assert done.returncode != 0 and "add `[genotypes]`" in done.stderr
 
 
 def test_a_worker_knows_the_list_if_no_gateway_does(cluster, tmp_path):
@@ -133,26 +135,6 @@ def test_a_flipped_site_is_told_from_distant_ancestries(cluster, tmp_path):
     error = {"preset": "diverse", "site-error": "site03:ambiguous-strand"}
     synth(tmp_path / "data", sites=4, people=2000, variants=1500, **error)
     assert "SNPs of site site03 are on another strand" in refusal(cluster)
-
-
-def freeze_without_comparing(cluster):
-    """Takes a freeze as an earlier release did. Nothing is compared if no node names the list."""
-    refusal(cluster)
-    gateways = [node["name"] for node in cluster.nodes() if node["name"].endswith("gateway")]
-    settings = {path: path.read_text() for path in map(cluster.config, gateways)}
-    for path, text in settings.items():
-        path.write_text(re.sub(GENOTYPES_TABLE, "", text))
-    for node in cluster.nodes():
-        cluster.start(node["name"])
-    done = freeze_once_ready(cluster)
-    for path, text in settings.items():
-        path.write_text(text)
-    assert done.returncode == 0, done.stderr
-    # After an upgrade, the gateways do know the list.
-    for name in gateways:
-        cluster.kill(name)
-        cluster.start(name)
-    wait_until_ready(cluster)
 
 
 def wait_until_ready(cluster):
@@ -186,15 +168,17 @@ def freeze(cluster):
     return cluster.run("freeze", "--variants", cluster.data / "variants.tsv", check=False)
 
 
-def test_a_flipped_site_in_an_earlier_freeze_is_named_after_a_scan(cluster, tmp_path):
-    synth(tmp_path / "data", **EARLIER, **{"site-error": "site03:ambiguous-strand"})
-    # The flipped SNPs contradict the file's REF, which would cost the site its indels.
-    declare(tmp_path / "data/sites/site03", ref="listed", strand="forward")
-    freeze_without_comparing(cluster)
-    found = verdicts(cluster, "--pheno", "height", "--site-intercepts")
-    assert_only(found, {"site03": "one minus the other sites'"})
-    checks, page = own_report(cluster, "site03")
-    assert checks == ["allele frequencies"] and page.count("<svg") > 20
+def test_flips_too_few_to_stop_a_freeze_are_named_after_a_scan(cluster, tmp_path):
+    palindromic = [Variant("1", 2_000_000 + 1000 * k, "A", "T") for k in range(400)]
+    study, flipped = Study(tmp_path, snps(600) + palindromic), palindromic[::16]
+    for variant in flipped:
+        study.dosages[variant] = 1.0 * study.random.binomial(2, 0.05, 1500)
+        study.dosages[variant][study.at("c")] = 2 - study.dosages[variant][study.at("c")]
+    study.write()
+    cluster.up()
+    assert_only(verdicts(cluster, *MODEL.arguments()), {"c": "one minus the other sites'"})
+    checks, page = own_report(cluster, "c")
+    assert checks == ["allele frequencies"] and page.count("<svg") > len(study.table.columns)
     assert "<td>A/T</td>" in page and "<td>A/G</td>" not in page
 
 

@@ -10,7 +10,6 @@ from .study import Study, snps, write_records
 from .support import estimates
 
 
-@known_issue("both readings of a deletion fit the genome, so anchoring keeps the one that it gets")
 def test_a_list_from_a_bgen_has_its_deletion_after_anchoring(tmp_path):
     records = {Variant("1", 3, "CAT", "C"): ["0/0", "0/1"]}
     vcf = write_records(tmp_path / "a.vcf.gz", ["p", "q"], records)

@@ -97,7 +97,17 @@ pub(crate) fn run(command: VariantsCommand, output: &Printer) -> Result<()> {
             if lists.iter().any(VariantList::is_anchored) {
                 eprintln!("warning: a union is not anchored; run `cofit variants anchor` on it");
             }
-            write(&VariantList::union(&lists), &out, "", json!({}), output)
+            let union = VariantList::union_in_detail(&lists);
+            for (&number, chromosomes) in &union.left_out {
+                eprintln!(
+                    "warning: {} seems to be on another genome build than most lists, so its \
+                     variants were left out on {}; have that site lift its files over, and list \
+                     them again",
+                    files[number].display(),
+                    Vec::from_iter(chromosomes.iter().map(ToString::to_string)).join(", ")
+                );
+            }
+            write(&union.list, &out, "", json!({}), output)
         }
         VariantsCommand::Anchor(args) => anchor(&args, output),
     }
@@ -118,7 +128,14 @@ fn anchor(args: &AnchorArgs, output: &Printer) -> Result<()> {
          with AF in its INFO or with genotypes"
     );
     let build = list.anchor().map_or("", |anchor| &anchor.build);
-    let AnchorReport { exchanged, left_aligned, merged, left_out, first_left_out } = &report;
+    let AnchorReport {
+        exchanged,
+        left_aligned,
+        merged,
+        left_out,
+        first_left_out,
+        listed_both_ways,
+    } = &report;
     let mut details = format!(
         ", anchored to {build}\n{exchanged} had REF and ALT exchanged, {left_aligned} were \
          left-aligned, and {merged} repeated another"
@@ -126,6 +143,12 @@ fn anchor(args: &AnchorArgs, output: &Printer) -> Result<()> {
     if let Some(first) = first_left_out {
         details += &format!(
             "\n{left_out} were left out because neither allele is the genome's, such as {first}"
+        );
+    }
+    if *listed_both_ways > 0 {
+        details += &format!(
+            "\n{listed_both_ways} indels of unknown REF fit the genome both ways, and are listed \
+             both ways; to avoid their empty rows, have the sites list their files with --ref"
         );
     }
     if frequencies > 0 {

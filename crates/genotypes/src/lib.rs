@@ -65,7 +65,7 @@ pub use store::{
 };
 pub use variants::{
     Anchor, AnchorReport, ChromosomeKey, Excerpt, ExcerptSource, GENOME_WIDE_LOG10P,
-    GenomePosition, HAPLOID_X, IdentityProof, Locus, MAX_EXCERPT_VARIANTS, MAX_LOCUS_GAP_BASES,
-    OfferedExcerpt, Variant, VariantList, VariantListBuilder, VariantNames, VariantQuery,
-    chromosome_covers, chromosome_key, is_pseudoautosomal, symbolic,
+    GenomePosition, HAPLOID_X, IdentityProof, ListUnion, Locus, MAX_EXCERPT_VARIANTS,
+    MAX_LOCUS_GAP_BASES, OfferedExcerpt, Variant, VariantList, VariantListBuilder, VariantNames,
+    VariantQuery, chromosome_covers, chromosome_key, is_pseudoautosomal, symbolic,
 };

@@ -21,6 +21,10 @@ pub enum Omission {
     MirrorListed,
     /// It is an indel of unknown REF, which may be the listed one or its mirror.
     MirroredPair,
+    /// It is one of two mirrored indels on the list, and only its file's word says which.
+    UnconfirmedIndel,
+    /// It has no calls, and another indel at its position has all the same dosages.
+    SharedDosages,
     /// It has the list's REF as the ALT of a declared order.
     ContradictedRef,
     /// It is a SNP that matches only on the other strand.
@@ -65,6 +69,8 @@ impl Omission {
             Self::Monomorphic => "left out for lack of a second allele",
             Self::MirrorListed => "not on the list, which has their mirror images",
             Self::MirroredPair => "left out as indels whose REF is not declared",
+            Self::UnconfirmedIndel => "left out as indels that may be their listed mirror images",
+            Self::SharedDosages => "left out as they have the dosages of another ALT",
             Self::ContradictedRef => "left out as they contradict the declared REF",
             Self::OtherStrand => "left out as they are on the other strand",
             Self::ReversedMultiallelic => "left out as multiallelic records without REF first",
@@ -96,6 +102,22 @@ impl Omission {
                  allele in one place, the site should declare `ref = \"first\"` or `ref = \"last\"`, \
                  which `cofit site check` drafts, and import again. Otherwise, a list from `cofit \
                  variants anchor` brings back those that fit the genome in only one way",
+            ),
+            Self::UnconfirmedIndel => (
+                "unconfirmed indels",
+                0,
+                "indels were left out that the list has both ways, as A>AT and AT>A, and its files \
+                 only one way, because a step through PLINK 1 can turn one into the other; if no \
+                 step ever ordered the alleles by frequency, the site should declare `ref = \
+                 \"first\"`, and import again. A list from `cofit variants anchor --frequencies` \
+                 also brings most of them back",
+            ),
+            Self::SharedDosages => (
+                "shared dosages",
+                1,
+                "indels were left out that have the dosages of another at their position, as after \
+                 `bcftools norm -m+` and `-m-`; the site should import the file as it was before \
+                 those steps",
             ),
             Self::MirrorListed => (
                 "allele order",

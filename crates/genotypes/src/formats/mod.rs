@@ -62,6 +62,15 @@ pub(crate) enum OddRecord {
     NoGenotypes,
 }
 
+/// What the calls say about two records with the same dosages.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Twin {
+    /// Some calls differ.
+    OtherCalls,
+    /// There are no calls, and somebody is a likely carrier.
+    Uncalled,
+}
+
 type VariantVisitor<'a> = &'a mut dyn FnMut(Variant, Locator);
 
 /// The operations that each file format implements.
@@ -92,13 +101,14 @@ pub(crate) trait DosageReader {
         &mut []
     }
 
-    /// Returns whether a record has the dosages of another at its position, although their calls differ.
-    fn has_copied_dosages(
+    /// Returns the index of each of the `others` that has all of a record's dosages, unless equal calls
+    /// explain that.
+    fn twins(
         &mut self,
         _at: Locator,
         _others: &[Locator],
-    ) -> Result<bool, InputError> {
-        Ok(false)
+    ) -> Result<Vec<(usize, Twin)>, InputError> {
+        Ok(Vec::new())
     }
 }
 
@@ -325,7 +335,7 @@ impl VariantList {
         Ok(if lists.len() == 1 {
             lists.remove(0).with_each_snp_once()
         } else {
-            Self::merge(&lists, is_addition)
+            Self::merge(&lists, is_addition).list
         })
     }
 }

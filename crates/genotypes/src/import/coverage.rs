@@ -25,6 +25,9 @@ pub const MAX_GAP_PERCENT: u32 = 1;
 const MAX_LOST_END_PERCENT: u32 = 10;
 /// The number of a chromosome's largest batches that are searched for gaps, which bounds the time.
 const MAX_JUDGED_BATCHES: usize = 64;
+/// A file or a stretch is sparse if another has this many times its share of the listed variants. It is
+/// a judgement: an imputed file has ten times an array's variants or more.
+const MIN_DENSITY_RATIO: usize = 2;
 
 /// Leaves out a file's matches on each chromosome where they are chance.
 ///
@@ -186,7 +189,23 @@ pub(super) fn check_gaps(
         };
 
         check_end(&wanted, sources)?;
-        if let Some(gap) = find_gap(&wanted, &mut held.iter().copied(), MAX_GAP_PERCENT)
+        // An array beside an imputed file does not make up for a stretch that the latter lacks.
+        let gap_of = |expected: &[u32], own: &[SourceRecord]| {
+            let sparse = sparse_files(own);
+            let dense = || own.iter().filter(|it| !sparse.contains(&it.file));
+            let is_thin = |&[first, last]: &[u32; 2]| {
+                let (inside, length) =
+                    (within(own, &(first..last + 1)).len(), (last - first + 1) as usize);
+                MIN_DENSITY_RATIO * inside * (range.len() - length) < (own.len() - inside) * length
+            };
+            find_gap(expected, &mut own.iter().map(|it| it.variant), MAX_GAP_PERCENT).or_else(
+                || {
+                    find_gap(expected, &mut dense().map(|it| it.variant), MAX_GAP_PERCENT)
+                        .filter(is_thin)
+                },
+            )
+        };
+        if let Some(gap) = gap_of(&wanted, sources)
             && !warnings.lacks_much_of(&all)
         {
             let verdict = "its files lack a long stretch of one or more chromosomes, so the site \
@@ -202,7 +221,7 @@ pub(super) fn check_gaps(
             check_end(&held, &own)?;
             let gap = match (&own[..], &held[..]) {
                 ([], &[first, .., last]) => Some([first, last]),
-                _ => find_gap(&held, &mut own.iter().map(|s| s.variant), MAX_GAP_PERCENT),
+                _ => gap_of(&held, &own),
             };
             lacking += gap.map_or(0, |_| people);
             example = example.or(gap);
@@ -219,6 +238,19 @@ pub(super) fn check_gaps(
         }
     }
     Ok(())
+}
+
+/// Returns the files that are sparse within their own span, beside the one with the most `sources`.
+fn sparse_files(sources: &[SourceRecord]) -> BTreeSet<u32> {
+    let mut files = BTreeMap::<u32, (usize, Range<u32>)>::new();
+    for &SourceRecord { file, variant, .. } in sources {
+        let (count, span) = files.entry(file).or_insert((0, variant..variant));
+        (*count, span.end) = (*count + 1, variant + 1);
+    }
+    let (most, its_span) = files.values().max_by_key(|it| it.0).cloned().unwrap_or_default();
+    files
+        .retain(|_, (count, span)| MIN_DENSITY_RATIO * *count * its_span.len() < most * span.len());
+    files.into_keys().collect()
 }
 
 /// Groups the samples by the files of `sources` that have them. Returns the largest groups that are

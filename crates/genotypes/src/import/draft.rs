@@ -114,11 +114,13 @@ fn draft_alleles(
     // A file that marks only some REFs as provisional has said that those follow no rule.
     let may_declare_ref =
         reference.is_none() && !files.iter().any(|file| file.states_ref && last == 0);
+    let gains_by_ref = may_declare_ref && needs_ref || omits(Omission::UnconfirmedIndel);
     if snps.shows_other_strand() {
         None
-    } else if (first == 0) != (last == 0) && (is_contradicted || may_declare_ref && needs_ref) {
+    } else if (first == 0) != (last == 0) && (is_contradicted || gains_by_ref) {
         let advice = "Confirm that the indels have that order too, and that no step ordered the \
-                      alleles by frequency. `plink2 --ref-from-fa` restores only the SNPs' order";
+                      alleles by frequency. `plink2 --ref-from-fa` restores only the SNPs' order, \
+                      and `bcftools +fixref` cannot find the strand of A/T and C/G SNPs";
         let place = if last == 0 { "first" } else { "last" };
         Some((format!("ref = \"{place}\""), format!("{counts}. {advice}")))
     } else if is_contradicted {

@@ -66,7 +66,7 @@ impl RecordFault {
                  as they were before that step"
             }
             Self::CopiedDosages => {
-                "another record at the position has the same dosages and other calls, as after \
+                "another record at the position has the same dosages for another ALT, as after \
                  `bcftools norm -m-` on one DS for several alleles. Import the records as they were \
                  before they were joined, and merge batches only with `bcftools merge -m none`"
             }

@@ -1,6 +1,7 @@
 //! Matches the records of a site's genotype files to the variants of the list.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{DefaultHasher, Hasher};
 
 use rayon::prelude::*;
 
@@ -11,7 +12,7 @@ use crate::formats::Locator;
 use crate::overlap::alleles_clash;
 use crate::{
     AlleleMatcher, ChromosomeKey, Declarations, FileRecord, GenotypeFile, GenotypeFormat, Import,
-    InputError, ListIndex, Omission, RefEvidence, VariantList, chromosome_key,
+    InputError, ListIndex, Omission, RefEvidence, Variant, VariantList, chromosome_key,
 };
 
 /// A record of a site's files that has one variant of the list.
@@ -26,10 +27,42 @@ pub(super) struct SourceRecord {
     pub swapped: bool,
     /// Whether the record states that all its dosages run from 0 to 2.
     pub is_diploid: bool,
+    /// Whether the record is used only if its frequency shows that it is not its listed mirror.
+    pub may_be_mirror: bool,
     /// The dosage that everybody must have, if the record names only one allele.
     pub sole_dosage: Option<u8>,
     /// Why the record will be set aside. It still counts in the checks of coverage and build.
     pub omission: Option<Omission>,
+}
+
+/// A biallelic record of a VCF or BCF, which may have been split from one with several ALT alleles.
+#[derive(Clone, Copy)]
+pub(super) struct RunRecord {
+    pub at: Locator,
+    pub is_snp: bool,
+    /// A hash of its two alleles, in either order.
+    alleles: u64,
+}
+
+impl RunRecord {
+    fn new(variant: Variant, at: Locator) -> Self {
+        let hash = |allele: &str| {
+            let mut hasher = DefaultHasher::new();
+            allele.bytes().for_each(|base| hasher.write_u8(base.to_ascii_uppercase()));
+            hasher.finish()
+        };
+        let variant = variant.trimmed();
+        Self {
+            at,
+            is_snp: variant.is_snp(),
+            alleles: hash(variant.reference) ^ hash(variant.alternate),
+        }
+    }
+
+    /// Returns whether no haplotype can have the ALT of both records. One can have a SNP and an indel.
+    pub(super) fn excludes(&self, other: &Self) -> bool {
+        self.is_snp == other.is_snp && self.alleles != other.alleles
+    }
 }
 
 /// The outcome of matching one file.
@@ -44,7 +77,7 @@ pub(super) struct FileMatches {
     /// Whether any record states its REF.
     pub states_ref: bool,
     /// The runs of two or more biallelic records at one position of a VCF or BCF, in the file's order.
-    pub runs: Vec<Vec<Locator>>,
+    pub runs: Vec<Vec<RunRecord>>,
     /// The number of the file's records on each chromosome, with each ALT allele counted.
     pub records: BTreeMap<ChromosomeKey, u64>,
     /// The chromosome and position of the file's last record.
@@ -96,12 +129,16 @@ pub(super) fn match_files(
                 file,
                 at,
                 swapped,
+                may_be_mirror: false,
                 is_diploid: files[file as usize].states_diploid(at),
                 sole_dosage,
                 omission,
             });
         }
         matches.sources.sort_by_key(|source| source.variant);
+        if import.declared(file as usize).reference.is_none() {
+            matches.doubt_lone_indels(import.list);
+        }
         FileMatches { evidence: matcher.evidence(), ref_failure: matcher.ref_failure(), ..matches }
     };
     Ok(listed.into_par_iter().zip(0..files.len() as u32).map(resolve).collect())
@@ -132,7 +169,10 @@ fn list_file<'a>(
             matches.runs.extend((run.len() > 1).then(|| run.clone()));
             run.clear();
         }
-        run.extend((is_vcf && at.alternates == 1 && variant.is_placed()).then_some(at));
+        run.extend(
+            (is_vcf && at.alternates == 1 && variant.is_placed())
+                .then(|| RunRecord::new(variant, at)),
+        );
         if !list.is_anchored() {
             matches.shifted.extend(left_aligned_form(variant, list, chromosome));
         }
@@ -163,6 +203,24 @@ fn list_file<'a>(
 }
 
 impl FileMatches {
+    /// Puts each indel in doubt whose mirror the list has and the file lacks.
+    ///
+    /// PLINK 1 turns an indel into its mirror if ALT is the major allele. The genome fits both, so
+    /// later tools restore only the SNPs' REF, and state the indel's as a fact.
+    fn doubt_lone_indels(&mut self, list: &VariantList) {
+        for place in 0..self.sources.len() {
+            let variant = self.sources[place].variant;
+            let Some(mirror) = list.mirror_of(variant) else { continue };
+            if self.sources.binary_search_by_key(&mirror, |source| source.variant).is_err() {
+                let source = &mut self.sources[place];
+                source.may_be_mirror = true;
+                if list.alt_frequency(variant).and(list.alt_frequency(mirror)).is_none() {
+                    source.omission.get_or_insert(Omission::UnconfirmedIndel);
+                }
+            }
+        }
+    }
+
     /// Sets aside each record for which `reason` gives one.
     pub(super) fn leave_out(
         &mut self,

@@ -15,6 +15,7 @@ mod failures;
 mod haploid;
 mod indels;
 mod matching;
+mod missing_stretches;
 mod on_request;
 mod record_reader;
 mod report;
@@ -165,6 +166,7 @@ impl<'a> Import<'a> {
         report.note_left_out(left_out);
         warnings.warnings.clone_from(&site.warnings);
         warnings.check_left_out(left_out.iter(), variants_read, "of the variants");
+        missing_stretches::check(site, &mut warnings)?;
         Ok(ImportCheck {
             report,
             sample_ids: site.samples.ids.clone(),

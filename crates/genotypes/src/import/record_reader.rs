@@ -8,7 +8,7 @@ use super::failures::RecordFault;
 use super::haploid::Region;
 use super::matching::SourceRecord;
 use super::site_files::SiteFiles;
-use crate::formats::{DosageField, DosageReader, OddRecord, double_beside_haploid_calls};
+use crate::formats::{DosageField, DosageReader, OddRecord, Twin, double_beside_haploid_calls};
 use crate::{AlleleKind, Dosages, ImportTest, InputError, Omission, VariantList};
 
 /// A record fails the test `frequency` if it is this close to the frequency of its other reading.
@@ -77,11 +77,17 @@ impl<'a> RecordReader<'a> {
         {
             let values = present(dosages);
             let own = values.iter().sum::<f64>() / (2 * values.len()) as f64;
-            if values.len() >= MIN_PEOPLE_FOR_FREQUENCY
-                && (own - opposite).abs() <= MAX_DISTANCE_FROM_OPPOSITE
-                && (own - listed).abs() > MIN_DISTANCE_FROM_LISTED
+            let [from_listed, from_opposite] = [listed, opposite].map(|it| (own - it).abs());
+            let is_telling = values.len() >= MIN_PEOPLE_FOR_FREQUENCY;
+            if is_telling
+                && from_opposite <= MAX_DISTANCE_FROM_OPPOSITE
+                && from_listed > MIN_DISTANCE_FROM_LISTED
             {
                 return Ok(Err(Omission::OppositeFrequency));
+            } else if record.may_be_mirror
+                && !(is_telling && from_opposite > from_listed.max(MIN_DISTANCE_FROM_LISTED))
+            {
+                return Ok(Err(Omission::UnconfirmedIndel));
             }
         }
         self.site.samples.arrange(file, dosages);
@@ -122,14 +128,25 @@ impl<'a> RecordReader<'a> {
             faults.extend(calls::faults_of(values, cells, at.alternates));
         }
         let runs = &site.matches[file].runs;
-        let begun = &runs[..runs.partition_point(|run| run[0].number <= at.number)];
-        if let Some(run) = begun.last().filter(|run| run.iter().any(|it| it.number == at.number))
-            && reader.has_copied_dosages(at, run)?
+        let begun = &runs[..runs.partition_point(|run| run[0].at.number <= at.number)];
+        let mut outcome = Ok(());
+        if let Some(run) = begun.last()
+            && let Some(own) = run.iter().find(|it| it.at.number == at.number)
         {
-            faults.push(RecordFault::CopiedDosages);
+            let twins = reader.twins(at, &Vec::from_iter(run.iter().map(|it| it.at)))?;
+            let has_rival = |&(other, twin): &(usize, Twin)| {
+                twin == Twin::Uncalled && own.excludes(&run[other])
+            };
+            let has_rival = twins.iter().any(has_rival);
+            if twins.iter().any(|it| it.1 == Twin::OtherCalls) || has_rival && own.is_snp {
+                faults.push(RecordFault::CopiedDosages);
+            } else if has_rival {
+                // Panels that were phased record by record have some pairs of indels on one haplotype.
+                outcome = Err(Omission::SharedDosages);
+            }
         }
         faults.into_iter().for_each(|fault| self.note(record.file, fault));
-        Ok(Ok(()))
+        Ok(outcome)
     }
 
     fn note(&mut self, file: u32, fault: RecordFault) {
@@ -183,12 +200,9 @@ impl<'a> RecordReader<'a> {
 /// strand, and a reversed indel is its mirror.
 fn frequencies_of_readings(list: &VariantList, index: u32) -> Option<[f64; 2]> {
     let (listed, variant) = (list.alt_frequency(index)?, list.get(index));
-    let is_here = |&other: &u32| list.position(other) == variant.position;
     let reversed = match variant.kind() {
         AlleleKind::PalindromicSnp => index,
-        AlleleKind::Indel => ((0..index).rev().take_while(is_here))
-            .chain((index..list.len()).take_while(is_here))
-            .find(|&other| list.get(other).same_alleles(&variant.swapped()))?,
+        AlleleKind::Indel => list.mirror_of(index)?,
         _ => return None,
     };
     Some([listed, 1.0 - list.alt_frequency(reversed)?].map(f64::from))

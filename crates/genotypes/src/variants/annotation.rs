@@ -100,6 +100,19 @@ impl VariantList {
         )
     }
 
+    /// Returns the index of the mirror of the indel at `index`, if the list has that too.
+    pub(crate) fn mirror_of(&self, index: VariantIndex) -> Option<VariantIndex> {
+        let is_here = |&other: &u32| self.position(other) == self.position(index);
+        let is_mirror = |&other: &u32| {
+            let (own, other) = (self.get(index), self.get(other));
+            own.kind() == AlleleKind::Indel
+                && own.chromosome == other.chromosome
+                && other.same_alleles(&own.swapped())
+        };
+        let after = (index + 1..self.len()).take_while(is_here);
+        (0..index).rev().take_while(is_here).chain(after).find(is_mirror)
+    }
+
     /// Returns whether `record` is the indel at `index` of an anchored list, written further to the
     /// right. The record must be of the same chromosome, and is compared in the order that it has.
     pub fn is_slid_form(&self, index: VariantIndex, record: &Variant) -> bool {

@@ -3,11 +3,14 @@
 use std::ops::Range;
 
 use super::VariantList;
+use crate::{Overlap, alleles_clash};
 
 /// The number of a chromosome's positions that are looked up in every other list. It was not tuned.
 const MAX_POSITION_SAMPLES: usize = 100;
 /// The number of shared positions below which no list is judged to be on another build.
 const MIN_SHARED_POSITIONS: usize = 10;
+/// The clashes that lists of one build may have for every hundred equal variants. It is a judgement.
+const MAX_CLASH_PERCENT: u64 = 2;
 
 fn evenly_spaced(range: Range<u32>, most: usize) -> impl Iterator<Item = u32> {
     let step = range.len().div_ceil(most).max(1);
@@ -40,4 +43,30 @@ pub(super) fn on_another_build(parts: &[(&VariantList, Range<u32>)]) -> Vec<bool
         shared >= MIN_SHARED_POSITIONS && 10 * held < shared && 10 * own_shared < sampled
     };
     held.into_iter().zip(own).map(is_apart).collect()
+}
+
+/// Adds to `overlap` the positions at which one list's part of a chromosome has the alleles of the
+/// `others`, and those at which it has other ones. On another build, most shared positions are chance,
+/// and their alleles differ.
+pub(super) fn compare_alleles(
+    (list, range): &(&VariantList, Range<u32>),
+    others: &[&(&VariantList, Range<u32>)],
+    overlap: &mut Overlap,
+) {
+    for own in range.clone().map(|index| list.get(index)) {
+        let theirs = others.iter().flat_map(|(other, range)| {
+            other.at_position(range, own.position).map(|index| other.get(index))
+        });
+        if theirs.clone().any(|it| it.same_alleles(&own) || it.same_alleles(&own.swapped())) {
+            overlap.matched += 1;
+        } else {
+            overlap.clashes += u64::from(alleles_clash(own, theirs));
+        }
+    }
+}
+
+/// Returns whether the counts of all chromosomes show that a list is on the others' build.
+pub(super) fn shares_build(overlap: &Overlap) -> bool {
+    overlap.matched >= MIN_SHARED_POSITIONS as u64
+        && 100 * overlap.clashes <= MAX_CLASH_PERCENT * overlap.matched
 }

@@ -33,6 +33,7 @@ pub use excerpt::{
 pub use identities::IdentityProof;
 pub use loci::{GENOME_WIDE_LOG10P, Locus, MAX_LOCUS_GAP_BASES};
 pub use names::VariantNames;
+pub use union::ListUnion;
 
 /// A biallelic variant, with the fields of a VCF record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

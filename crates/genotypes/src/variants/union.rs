@@ -5,10 +5,19 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
-use super::builds::on_another_build;
+use super::annotation::Annotations;
+use super::builds::{compare_alleles, on_another_build, shares_build};
 use super::chromosome::{ChromosomeKey, HAPLOID_X, chromosome_key, is_pseudoautosomal};
 use super::{Annotation, Variant, VariantList, VariantListBuilder};
-use crate::AlleleKind;
+use crate::{AlleleKind, Overlap};
+
+/// A union of lists, with what it leaves out.
+pub struct ListUnion {
+    /// The variants.
+    pub list: VariantList,
+    /// Under a list's number, its chromosomes that seem to be on another genome build.
+    pub left_out: BTreeMap<usize, Vec<ChromosomeKey>>,
+}
 
 /// One list's variant at the position that is being merged.
 #[derive(Clone, Copy)]
@@ -62,7 +71,20 @@ impl VariantList {
     /// and D where the others have bases, is left out. The imports of those sites then stop or warn,
     /// where they would otherwise match their own mistakes.
     pub fn union(lists: &[VariantList]) -> VariantList {
-        Self { annotations: Default::default(), ..Self::merge(lists, |_, _| false) }
+        Self { annotations: Default::default(), ..Self::merge(lists, |_, _| false).list }
+    }
+
+    /// Does what [`Self::union`] does, and says which chromosomes it left out. It keeps the mark of each
+    /// indel whose REF no list states, which anchoring needs.
+    pub fn union_in_detail(lists: &[VariantList]) -> ListUnion {
+        let ListUnion { list, left_out } = Self::merge(lists, |_, _| false);
+        let mut annotations = Annotations::default();
+        for (variant, index) in list.iter().zip(0..) {
+            let is_ref_provisional =
+                list.is_ref_provisional(index) && variant.kind() == AlleleKind::Indel;
+            annotations.push(index, Annotation { is_ref_provisional, ..Annotation::default() });
+        }
+        ListUnion { list: Self { annotations, ..list }, left_out }
     }
 
     /// Does what [`Self::union`] does, but keeps a list that shares no position with the majority if
@@ -71,7 +93,7 @@ impl VariantList {
     pub(crate) fn merge(
         lists: &[VariantList],
         is_addition: impl Fn(usize, &[usize]) -> bool,
-    ) -> VariantList {
+    ) -> ListUnion {
         let lists: Vec<_> = lists.iter().map(VariantList::normalised).collect();
         let lists: Vec<&VariantList> = lists.iter().map(AsRef::as_ref).collect();
         let mut chromosomes: BTreeMap<ChromosomeKey, Vec<(String, MergeCursor)>> = BTreeMap::new();
@@ -81,14 +103,20 @@ impl VariantList {
                 chromosomes.entry(chromosome_key(&name)).or_default().push((name, cursor));
             }
         }
-        let mut union = VariantList::default();
+        let mut overlaps = vec![Overlap::default(); lists.len()];
+        let majorities =
+            Vec::from_iter(chromosomes.values().map(|it| majority_of(it, &mut overlaps)));
+        let (mut union, mut left_out) = (VariantList::default(), BTreeMap::<_, Vec<_>>::new());
         let mut locus = Vec::new();
-        for mut sites in chromosomes.into_values() {
-            let parts: Vec<_> = sites.iter().map(|(_, c)| (c.list, c.rest.clone())).collect();
-            let agreeing =
-                sites.iter().zip(on_another_build(&parts)).filter(|(_, is_apart)| !is_apart);
-            let majority = Vec::from_iter(agreeing.map(|((_, cursor), _)| cursor.number));
-            sites.retain(|(_, c)| majority.contains(&c.number) || is_addition(c.number, &majority));
+        for ((key, mut sites), majority) in chromosomes.into_iter().zip(majorities) {
+            let is_kept = |number| {
+                majority.contains(&number)
+                    || shares_build(&overlaps[number])
+                    || is_addition(number, &majority)
+            };
+            for (_, cursor) in sites.extract_if(.., |(_, cursor)| !is_kept(cursor.number)) {
+                left_out.entry(cursor.number).or_default().push(key.clone());
+            }
             let names = sites.iter().map(|(name, _)| &name[..]);
             let whole = most_common(names.clone().filter(|name| !is_pseudoautosomal(name)));
             let name = whole.or(most_common(names)).unwrap_or_default().to_owned();
@@ -114,7 +142,7 @@ impl VariantList {
                 }
             }
         }
-        union
+        ListUnion { list: union, left_out }
     }
 
     /// Returns the list as [`of_files`](Self::of_files) would have made it.
@@ -128,6 +156,19 @@ impl VariantList {
         }
         Cow::Owned(builder.finish())
     }
+}
+
+/// Returns the numbers of the lists that have the usual positions on one chromosome. The alleles of
+/// each other list are compared with theirs, and counted in its entry of `overlaps`.
+fn majority_of(sites: &[(String, MergeCursor)], overlaps: &mut [Overlap]) -> Vec<usize> {
+    let parts = Vec::from_iter(sites.iter().map(|(_, it)| (it.list, it.rest.clone())));
+    let is_apart = on_another_build(&parts);
+    let (apart, usual): (Vec<_>, Vec<_>) = (0..sites.len()).partition(|&site| is_apart[site]);
+    let others = Vec::from_iter(usual.iter().map(|&site| &parts[site]));
+    for site in apart {
+        compare_alleles(&parts[site], &others, &mut overlaps[sites[site].1.number]);
+    }
+    usual.into_iter().map(|site| sites[site].1.number).collect()
 }
 
 /// Merges all sites' variants at one position, in order of first appearance.

@@ -197,3 +197,40 @@ fn a_declared_ref_means_the_same_in_a_compressed_bim() {
     let (list, truth) = (folder.list("in.vcf"), rows(&["0 1", "2 1"]));
     assert_eq!(folder.verdict(&["in.bed"], "ref = 'last'", &list, &truth), "right");
 }
+
+#[test]
+fn a_ref_that_bcftools_forced_shows_no_strand() {
+    let (folder, list) = (Folder::new(), list_of(&["1 1 v A G", "1 2 v A T"]));
+    folder.write("genome.fa", ">1\nAAAA\n");
+    folder.write("in.vcf", small_vcf("a", &["1 1 T C GT 0/0", "1 2 T A GT 0/0"]));
+    folder.run(
+        "bcftools +fixref in.vcf -- -f genome.fa -m flip | bcftools norm -c s -f genome.fa >both.vcf
+         grep -v normCommand both.vcf >fixref.vcf
+         grep -v pluginCommand both.vcf | bcftools view -Ob -o norm.bcf",
+    );
+    for name in ["fixref.vcf", "norm.bcf"] {
+        let found = folder.verdict(&[name], "", &list, &rows(&["0", "0"]));
+        assert_eq!(found, "set aside: undeclared strand");
+    }
+}
+
+#[test]
+fn one_of_two_mirrored_indels_needs_a_declaration_or_a_telling_frequency() {
+    let folder = Folder::new();
+    let people = Vec::from_iter((0..20).map(|it| format!("p{it}"))).join(" ");
+    folder.write("in.vcf", small_vcf(&people, &[&format!("1 2 AT A GT{}", " 0/1 0/0".repeat(10))]));
+    let truth = rows(&["1 0 ".repeat(10).trim_end()]);
+    for ([own, mirror], declared, expected) in [
+        (["NA", "NA"], "", "set aside: unconfirmed indels"),
+        (["NA", "NA"], "ref = 'first'", "right"),
+        (["0.15", "0.7"], "", "set aside: unconfirmed indels"),
+        (["0.2", "0.1"], "", "right"),
+    ] {
+        let text = format!(
+            "CHROM POS ID REF ALT SHIFT AF\n1 2 d AT A 0 {own}\n1 2 i A AT 1 {mirror}\n1 9 s A C 0 NA\n"
+        );
+        let list = cofit_genotypes::VariantList::read_tsv(&folder.write("list.tsv", text)).unwrap();
+        folder.write("snp.vcf", small_vcf(&people, &[&format!("1 9 A C GT{}", " 0/1".repeat(20))]));
+        assert_eq!(folder.verdict(&["in.vcf", "snp.vcf"], declared, &list, &truth), expected);
+    }
+}

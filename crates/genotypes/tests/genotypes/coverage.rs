@@ -236,7 +236,7 @@ fn a_batchs_odd_records_are_counted_and_cost_nobody_else_a_dosage() {
         let records: Vec<_> = all.iter().map(|variant| format!("{variant} {cells}")).collect();
         site.import(&[first.clone(), site.records("two.vcf", "b c", &records)]).unwrap()
     };
-    assert_eq!(with("GT 0/1/1 1/1"), ["polyploid records"]);
+    assert_eq!(with("GT 0/1/1 1/1"), ["polyploid records", "missing stretch"]);
     assert_eq!(site.called(), [30, 0, 30]);
     assert_eq!(with("DP 7 7"), ["empty records"]);
     assert_eq!(site.called(), [30, 0, 0]);
@@ -284,4 +284,29 @@ fn a_file_that_an_earlier_release_imputed_gets_a_warning() {
     let other = site.file("other.vcf", "b", &[snps("1", 0..1), snps("X", 5000..5001)].concat());
     site.import(&[site.folder.path("in.vcf"), other]).unwrap();
     assert_eq!(site.called(), [1, 2]);
+}
+
+#[test]
+fn an_array_hides_no_gap_of_the_imputed_file_beside_it() {
+    let site = Site::new(&snps("1", 0..1500));
+    let array = site.file("array.vcf.gz", "a", &snps("1", (0..1500).step_by(15)));
+    let parts = [0..500, 500..800, 800..1500]
+        .map(|part| site.file(&format!("{}.vcf.gz", part.start), "a", &snps("1", part)));
+    assert_eq!(site.import(&[&parts[..], std::slice::from_ref(&array)].concat()).unwrap(), NONE);
+    assert_eq!(site.import(&[parts[0].clone(), parts[2].clone(), array]).unwrap(), ["gap"]);
+}
+
+#[test]
+fn a_merge_hides_no_stretch_that_a_batch_lacks() {
+    let all = snps("1", 0..3000);
+    let site = Site::new(&all);
+    let with = |is_missing: fn(usize) -> bool| {
+        let record =
+            |(k, snp)| format!("{snp} GT 0/1 {}", if is_missing(k) { "./." } else { "1/1" });
+        let records = Vec::from_iter(all.iter().enumerate().map(record));
+        site.import(&[site.records("in.vcf", "a b", &records)]).unwrap()
+    };
+    assert_eq!(with(|k| (900..1000).contains(&k)), ["missing stretch"]);
+    assert_eq!(with(|_| true), ["missing stretch"]);
+    assert_eq!(with(|k| k % 15 > 0), NONE);
 }

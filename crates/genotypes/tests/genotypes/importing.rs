@@ -22,9 +22,11 @@ fn variants_match_on_position_and_alleles_in_any_order() {
     let files = find_genotype_files(&folder.path("")).unwrap();
     let list =
         list_of(&["1 3 i A AT", "1 3 d AT A", "1 7 x A C", "2 1 y C A", "2 5 z G T", "2 9 w A G"]);
-    let report = import(&files, &list, &folder.path("store")).run().unwrap();
+    let (declarations, path) =
+        (&["", "ref = 'first'"].map(|it| folder.declared(it)), folder.path("store"));
+    let report = Import { declarations, ..import(&files, &list, &path) }.run().unwrap();
 
-    let store = Store::open(&folder.path("store")).unwrap();
+    let store = Store::open(&path).unwrap();
     assert_eq!(store.inventory().sample_ids, ["a", "b", "c", "d"]);
     let fine = format!("{} 2 0 .", 2.0 - 0.123456789);
     let expected = rows(&[". . . .", "1 . 0 2", ". . 1 2", &fine, "1.9 0.123 0 .", ". . . ."]);

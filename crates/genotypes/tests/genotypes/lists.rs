@@ -198,3 +198,33 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_union_keeps_another_platform_and_names_another_build() {
+    let snps = |positions: std::ops::Range<u32>, alleles: &str| {
+        let lines = Vec::from_iter(positions.map(|at| format!("1 {at} . {alleles}")));
+        list_of(&Vec::from_iter(lines.iter().map(String::as_str)))
+    };
+    for (alleles, length, left_out) in [("A G", 1000, vec![]), ("C G", 600, vec![2])] {
+        let lists = [snps(1..601, "A G"), snps(1..601, "A G"), snps(586..1001, alleles)];
+        let union = VariantList::union_in_detail(&lists);
+        assert_eq!(
+            (union.list.len(), Vec::from_iter(union.left_out.into_keys())),
+            (length, left_out)
+        );
+    }
+}
+
+#[test]
+fn an_indel_whose_ref_no_site_states_is_anchored_both_ways() {
+    let folder = Folder::new();
+    let text = "CHROM POS ID REF ALT PROVISIONAL_REF\n1 3 v C CAT Y\n1 8 w T TA Y\n";
+    let unknown = VariantList::read_tsv(&folder.write("site.tsv", text)).unwrap();
+    let genome = folder.write("genome.fa", ">1\nGGCATGGTCAGG\n");
+    let anchored = |lists: &[_]| {
+        lines(&VariantList::union_in_detail(lists).list.anchored_to(&genome).unwrap().0)
+    };
+    let lists = [unknown, list_of(&["1 3 v CAT C"])];
+    assert_eq!(anchored(&lists[..1]), ["1 3 v C CAT", "1 3 v CAT C", "1 8 w T TA"]);
+    assert_eq!(anchored(&lists), ["1 3 v CAT C", "1 8 w T TA"]);
+}

@@ -293,7 +293,7 @@ fn only_the_build_makes_a_position_pseudoautosomal() {
 #[test]
 fn a_table_of_sexes_names_people_as_a_phenotype_file_does() {
     let folder = Folder::new();
-    folder.write("in.vcf", small_vcf("a_a 0_b 007", &["X 5000000 A C GT 1 0/1 0"]));
+    folder.write("in.vcf", small_vcf("007 0_b a_a", &["X 5000000 A C GT 1 0/1 0"]));
     folder.write("sexes", "IID SEX\na 1\nb 2\nb 2\n7 1\n");
     assert_eq!(verdict(&folder, "in.vcf", "sex = 'sexes'", &rows(&["2 1 0"])), "right");
 }

@@ -70,7 +70,10 @@ fn an_indel_whose_ref_the_genome_leaves_provisional_is_not_taken_for_its_mirror(
     folder.run("bcftools query -f '%CHROM:%POS %REF\\n' in.vcf > ref.txt");
     folder
         .plink2("--bfile named --ref-allele force ref.txt 2 1 --make-pgen --export vcf --out out");
-    assert_eq!(["out.pgen", "out.vcf"].map(verdict), ["right"; 2]);
+    assert_eq!(["out.pgen", "out.vcf"].map(verdict), ["set aside: unconfirmed indels"; 2]);
+    let declared =
+        |name| folder.verdict(&[name], "ref = 'first'", &list, &rows(&["1 2 2 2", ". . . ."]));
+    assert_eq!(["out.pgen", "out.vcf"].map(declared), ["right"; 2]);
 }
 
 #[test]
@@ -92,10 +95,11 @@ fn a_declared_ref_keeps_mirrored_indels_and_a_false_one_stops_the_import() {
 #[test]
 fn a_provisional_indel_costs_no_other_pair() {
     let folder = Folder::new();
-    write(&folder, "in", &[&format!("1 2 A AT {RARE}"), &format!("1 5 A AT {RARE}")], 100, 30);
+    let records = ["1 2 A AT", "1 2 AT A", "1 5 A AT"].map(|it| format!("{it} {RARE}"));
+    write(&folder, "in", &records.each_ref().map(String::as_str), 100, 30);
     folder.run(r"sed -i '/^1\t5\t/s/[^\t]*\tGT/PR\tGT/' in.vcf");
     let list = list_with(&[PAIR, ["1 5 v A AT", "1 5 v AT A"]].concat(), 100);
-    let expected = rows(&["1 0 0 0", ". . . .", ". . . .", ". . . ."]);
+    let expected = rows(&["1 0 0 0", "1 0 0 0", ". . . .", ". . . ."]);
     assert_same(&folder.imported("in.vcf", &list)[..4], &expected, "stated and provisional");
 }
 

@@ -141,3 +141,18 @@ fn a_merged_batch_that_has_only_hds_stops_the_import() {
     folder.write("in.vcf", small_vcf("a b", &["1 1 A C GT:HDS:DS 0|1:0,1:1 0|1:0.25,0.5:."]));
     check(&folder, "in.vcf", &folder.list("in.vcf"), &rows(&["1 0.75"]), "stopped: fields");
 }
+
+#[test]
+fn copied_dosages_without_calls_are_not_used() {
+    let folder = Folder::new();
+    for (first, second, expected) in [
+        ("A C", "A G", "stopped: calls"),
+        ("A AT", "A ATT", "set aside: shared dosages"),
+        ("A C", "A AT", "right"),
+        ("A C", "A C", "right"),
+    ] {
+        let records = [first, second].map(|alleles| format!("1 1 {alleles} HDS 1,0 0,0.25"));
+        folder.write("in.vcf", imputed("a b", &[&records[0], &records[1]]));
+        check(&folder, "in.vcf", &folder.list("in.vcf"), &rows(&["1 0.25"; 2]), expected);
+    }
+}

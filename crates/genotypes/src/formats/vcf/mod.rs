@@ -67,6 +67,12 @@ impl Vcf {
         visit: VariantVisitor,
     ) -> Result<(), ParseError> {
         let mut bytes = Vec::new();
+        let visit = &mut |variant: crate::Variant, at: Locator| {
+            visit(
+                variant,
+                Locator { states_ref: at.states_ref && !self.header.has_forced_ref, ..at },
+            );
+        };
         loop {
             next_number(number)?;
             if stream.at_end()? {
@@ -135,8 +141,12 @@ impl DosageReader for VcfReader<'_> {
         &mut self.cells
     }
 
-    fn has_copied_dosages(&mut self, at: Locator, others: &[Locator]) -> Result<bool, InputError> {
-        self.has_twin(at, others)
+    fn twins(
+        &mut self,
+        at: Locator,
+        others: &[Locator],
+    ) -> Result<Vec<(usize, super::Twin)>, InputError> {
+        self.find_twins(at, others)
     }
 }
 

@@ -10,8 +10,8 @@ use serde::Serialize;
 
 use super::annotation::{Anchor, Annotation};
 use super::{ChromosomeKey, Variant, VariantList, VariantListBuilder, chromosome_key};
-use crate::InputError;
 use crate::input::{Compression, InputFile, InputStream};
+use crate::{AlleleKind, InputError};
 
 /// The largest share of a list, or of a chromosome's SNPs, that may fit the genome in neither order.
 /// On another build, about half of all SNPs do not fit. The value was not tuned.
@@ -58,11 +58,14 @@ pub struct AnchorReport {
     pub left_out: u64,
     /// The first of those.
     pub first_left_out: Option<String>,
+    /// The number of indels whose mirror was added, because nothing says which of the two they are.
+    pub listed_both_ways: u64,
 }
 
 impl VariantList {
     /// Returns the list with the genome's allele as REF and with left-aligned indels. An indel that
-    /// fits the genome both ways keeps its order. The FASTA file may be compressed, and needs no index.
+    /// fits the genome both ways keeps its order, and gains its mirror if its REF is provisional.
+    /// The FASTA file may be compressed, and needs no index.
     ///
     /// # Errors
     ///
@@ -78,8 +81,14 @@ impl VariantList {
             })?;
             let key = chromosome_key(&String::from_utf8_lossy(record.name()));
             let sequence: &[u8] = record.sequence().as_ref();
-            let variants = remaining.remove(&key).unwrap_or_default().map(|index| self.get(index));
-            variants.clone().for_each(|variant| anchoring.add(sequence, variant));
+            let indices = remaining.remove(&key).unwrap_or_default();
+            for index in indices.clone() {
+                anchoring.add(sequence, self.get(index));
+                if self.is_ref_provisional(index) && self.mirror_of(index).is_none() {
+                    anchoring.add_mirror(sequence, self.get(index).trimmed());
+                }
+            }
+            let variants = indices.map(|index| self.get(index));
             other_sequence = other_sequence.or_else(|| misfit_problem(&key, sequence, variants));
             let length = (key, sequence.len());
             build = build.or(BUILDS.iter().find(|build| build.lengths.contains(&length)));
@@ -112,7 +121,7 @@ impl VariantList {
             pseudoautosomal: build.map_or_else(Vec::new, |it| it.pseudoautosomal.to_vec()),
         };
         let list = Self { anchor: Some(anchor), is_reference_aligned: true, ..builder.finish() };
-        report.merged = total - misfits - u64::from(list.len());
+        report.merged = total + report.listed_both_ways - misfits - u64::from(list.len());
         Ok((list, report))
     }
 }
@@ -159,6 +168,16 @@ struct Anchoring {
 }
 
 impl Anchoring {
+    /// Adds the mirror of `variant`, if that is an indel which fits the `sequence` both ways.
+    fn add_mirror(&mut self, sequence: &[u8], variant: Variant) {
+        let fits = |allele| normalise::fits(sequence, variant.position, allele);
+        if variant.kind() == AlleleKind::Indel && fits(variant.reference) && fits(variant.alternate)
+        {
+            self.report.listed_both_ways += 1;
+            self.add(sequence, variant.swapped());
+        }
+    }
+
     /// Adds the normalised form of `variant`, given the `sequence` of its chromosome.
     fn add(&mut self, sequence: &[u8], variant: Variant) {
         let mut variant = variant.trimmed();
