@@ -554,6 +554,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [With a skipped event, an export states a false count and has no notice](skipped-event-invents-missing-row.md)
 - [`skip_witnesses` gives rows up with no record](skipped-witness-hides-rollback.md)
 - [Two slow admissions abort each other](slow-admissions-abort.md)
+- [A slow expected failure becomes a skip](slow-expected-failures-are-skipped.md)
 - [One small site makes a bound on age in days fail](small-site-refuses-bound.md)
 - [Sound dosages are left out as stale](sound-dosages-taken-for-stale.md)
 - [A sound file with haploid GP from plink2 is refused](sound-haploid-gp-refused.md)
@@ -644,9 +645,11 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [`verify` accepted a Parquet file with a false footer](verify-ignores-parquet-footer.md)
 - [`verify` accepted a text export with a hidden row](verify-misses-long-line.md)
 - [`verify` accepted a Parquet file in which other readers found invented values](verify-parses-footer-differently.md)
+- [`verify` passes a cut file without a sidecar](verify-passes-cut-file.md)
 - [A new analyst's early export never verified with an older charter](verify-rejects-new-analyst.md)
 - [`verify` rejected pandas' plain copy of a Parquet export](verify-rejects-pandas-copy.md)
 - [`verify` rejected a true copy that Polars wrote in several pages](verify-rejects-polars-page-index.md)
+- [`verify` rejects sound files](verify-rejects-sound-files.md)
 - [`verify` called a true file without a sidecar altered](verify-rejects-true-file.md)
 - [On X, a site's vote on the strand could turn on one person](vote-on-x-turns-on-one-person.md)
 - [`scan wait` gave up during a repair of the ledger](wait-ends-during-repair.md)

@@ -45,3 +45,18 @@ def test_an_output_replaces_only_a_file_of_its_own_kind(cluster, tmp_path):
         assert precious.read_bytes() == before
         for _ in range(2):
             cofit(*words, "--out", tmp_path / words[0])
+
+
+def test_a_copy_with_empty_cells_verifies_under_its_scans_name(cluster):
+    cluster.wait(scan := cluster.submit("--pheno", "height", "--name", "tall"))
+    export = cluster.results(scan)
+    assert "\tNA\t" in export.read_text()
+    export.write_text(export.read_text().replace("\tNA\t", "\t\t"))
+    cluster.run("verify", export, "--scan", "tall")
+    assert cluster.run("verify", export, "--scan", scan[:2], check=False).returncode == 1
+
+
+def test_a_file_that_was_cut_to_its_header_does_not_verify(cluster, tmp_path):
+    cluster.wait(scan := cluster.submit("--pheno", "height"))
+    (cut := tmp_path / "cut.tsv").write_text(cluster.results(scan).read_text().split("\n")[0])
+    assert "--filtered" in cluster.run("verify", cut, "--scan", scan, check=False).stderr

@@ -154,6 +154,13 @@ pub struct ScanId(pub String);
 impl ScanId {
     /// The number of hexadecimal digits in an id.
     pub const DIGITS: usize = 12;
+    /// The shortest prefix that stands for an id. Names such as `af` and `cad` are hexadecimal too.
+    pub const MIN_PREFIX_DIGITS: usize = 6;
+
+    /// Returns whether `start` is a prefix that can stand for this id.
+    pub fn has_prefix(&self, start: &str) -> bool {
+        start.len() >= Self::MIN_PREFIX_DIGITS && self.0.starts_with(start)
+    }
 
     /// Returns the id of the scan whose request has this digest.
     pub fn of(request: Digest) -> Self {

@@ -150,9 +150,6 @@ async fn wait(analyst: &mut Analyst, scans: &[String], output: &Printer) -> Resu
     status::print_outcomes(&statuses, output)
 }
 
-/// The shortest prefix that stands for an id. Names such as `af` and `cad` are hexadecimal too.
-const MIN_PREFIX_DIGITS: usize = 6;
-
 /// Expands a unique prefix or name to a scan's id. A whole id is returned without asking a
 /// coordinator, so that `scan wait` can start while none is reachable.
 pub(crate) async fn full_id(analyst: &mut Analyst, start: &str) -> Result<ScanId> {
@@ -165,14 +162,14 @@ pub(crate) async fn full_id(analyst: &mut Analyst, start: &str) -> Result<ScanId
     let mut scans = analyst.list().await?;
     scans.retain(|scan| {
         // A dry run has no variants, and has the name of the scan that it tried out.
-        (start.len() >= MIN_PREFIX_DIGITS && scan.id.0.starts_with(start))
-            || (scan.name.as_deref() == Some(start) && scan.variants > 0)
+        scan.id.has_prefix(start) || (scan.name.as_deref() == Some(start) && scan.variants > 0)
     });
     match &scans[..] {
         [scan] => Ok(scan.id.clone()),
         [] => bail!(
             "there is no scan {start}; see `cofit scan list`, and give a name or at least \
-             {MIN_PREFIX_DIGITS} digits of an id"
+             {} digits of an id",
+            ScanId::MIN_PREFIX_DIGITS
         ),
         _ => bail!(
             "{} scans are named {start} or have an id that starts so; give more of the id from `cofit scan list`",

@@ -283,7 +283,7 @@ impl<'a, L: Layout> RowChecker<'a, L> {
 fn cells_equal<L: Layout>(expected: &Cell, found: &Cell) -> bool {
     let equal = |a: f64, b: f64| a == b || (a.is_nan() && b.is_nan());
     match (expected, found) {
-        (Cell::Missing, Cell::Text(text)) => text == L::MISSING,
+        (Cell::Missing, Cell::Text(text)) => text == L::MISSING || text.is_empty(),
         (Cell::Count(count), Cell::Text(text)) => number(text) == Some(f64::from(*count)),
         (Cell::Real(real), Cell::Text(text)) => {
             number(text).is_some_and(|found| equal(*real, found))
