@@ -13,6 +13,8 @@ Admission, the search for separation, the shared-covariate test, the gate and th
 - The logistic driver's state machine, with its series, Firth's stages and error bounds, assumes independent terms. The Cox fit has its own small climb, and shares the elimination of own columns,
   the fixed-point layouts, the range vote and the penalty.
 
+[A later fix](bugs/cox-used-logistic-people.md) changed that logistic model, so that it separates no event.
+
 ## Light rounds
 
 A full round costs O(k²) for each person. A light one keeps the covariates' information from the null fit, and computes the score and the genotype's row in O(k).

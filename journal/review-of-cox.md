@@ -52,6 +52,8 @@ one without the times, one without the martingale residuals, two without the cum
 - The scan starts from the event's logistic fit. So it drops a site of cases only, and fails if one site's covariates separate a case, although a partial likelihood needs neither.
 - Relative hazards are not rescaled in each risk set. A covariate that makes them overflow, or differ by 1e8 across delayed entries, fails the scan.
 
+See the later fixes of [the people](bugs/cox-used-logistic-people.md) and [extreme values](bugs/cox-extreme-values.md).
+
 ## Faults
 
 A scan of 30,000 variants had the same rows on three threads as on one, with each of the nine nodes killed and restarted once.

@@ -60,6 +60,8 @@ def filled(values):
         "--covar y --entry age_in --full-newton",
         "--covar y --entry age_in --site-covar pc --site-cat-covar batch",
         "--covar y --x-males 0/1 --males sex=1 --build b38",
+        "--covar y --site-cat-covar ward",
+        "--covar y --cat-covar ward",
         "--covar y --coding dominant",
         f"--covar y --test wald --condition {variant_id(AUTOSOMAL[0])}",
     ],
@@ -72,6 +74,9 @@ def test_every_row_is_the_pooled_fit(consortium, model):
     if "site-covar" in model:
         own = [table.pc, table.batch == "p", table.batch == "q"]
         columns += [column * (table.site == site) * 1.0 for column in own for site in "abcd"]
+    if "ward" in model:
+        groups = [table.site == site for site in "abcd"] if "site-cat" in model else [1]
+        columns += [(table.ward == "acute") * group * 1.0 for group in groups]
     if "condition" in model:
         columns.append(study.dosages[AUTOSOMAL[0]][table.index])
         assert rows.STATUS.iloc[0] == "COLLINEAR"
@@ -167,13 +172,9 @@ def test_what_the_model_cannot_combine_with(consortium, words, cause):
     assert done.returncode != 0 and cause in done.stderr, done.stderr
 
 
-@pytest.mark.parametrize(
-    "words, cause",
-    [("--site-cat-covar ward", "events exactly"), ("--covar age_out", "order of the events")],
-)
-def test_a_model_without_an_exact_fit_fails(consortium, words, cause):
-    status = consortium[1].outcome(consortium[1].submit(*COX, *words.split()))
-    assert status["state"] == "failed" and cause in status["reason"], status
+def test_a_model_without_an_exact_fit_fails(consortium):
+    status = consortium[1].outcome(consortium[1].submit(*COX, "--covar", "age_out"))
+    assert status["state"] == "failed" and "order of the events" in status["reason"], status
 
 
 @pytest.fixture(scope="module")

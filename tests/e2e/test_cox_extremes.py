@@ -1,4 +1,4 @@
-"""However large a covariate's values, a Cox scan publishes no estimate but the pooled one."""
+"""However large a covariate's values, a Cox scan gives the pooled fit, or fails with a reason."""
 
 import re
 
@@ -88,13 +88,13 @@ def test_extreme_values_give_the_pooled_fit_or_a_reason(consortium, kind, side, 
     table = at_risk(study.table.assign(site=study.home), "age_in")
     groups = [1] if option == "--covar" else [table.site == site for site in study.sites]
     for digits in DIGITS:
-        name, is_ordinary = f"{kind}_{side}{digits}", digits == 0
+        name = f"{kind}_{side}{digits}"
         status = cluster.outcome(cluster.submit(*COX, option, name))
-        if status["state"] == "failed" and not is_ordinary:
+        if status["state"] == "failed" and digits >= 9:
             assert re.search("has extreme values|has a value that is a billion", status["reason"])
             continue
+        assert status["state"] == "complete", (name, status["reason"])
         rows = pd.read_csv(cluster.results(status["id"]), sep="\t")
         pooled = CarefulCox(table, np.column_stack([table[name] * group for group in groups]))
         expected = np.array([pooled.fit(g[table.index])[1:3] for g in study.dosages.values()])
-        fitted = rows.BETA.notna() | is_ordinary
-        assert rows[fitted][["BETA", "SE"]].to_numpy() == pytest.approx(expected[fitted], abs=1e-6)
+        assert rows[["BETA", "SE"]].to_numpy() == pytest.approx(expected, abs=1e-6), name

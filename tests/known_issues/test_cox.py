@@ -78,7 +78,6 @@ def test_three_scans_do_not_show_the_case_who_is_alone_at_risk(start, study):
         require(right < 0.8, f"{right:.0%} of one person's genotypes are shown")
 
 
-@known_issue("the null fit's relative hazards overflow")
 def test_a_first_event_with_an_extreme_covariate_is_fitted(start, study):
     table = study.table
     table.loc[0, "age_out"] = 40
@@ -87,12 +86,9 @@ def test_a_first_event_with_an_extreme_covariate_is_fitted(start, study):
         table[name] = (table.y + table.chd).round(4).mask(table.index == 0, 0.81235 * 10**digits)
     cluster = start(study.write())
     without = scan(cluster, *COX, "--site-covar", "x4", "--keep-if", "age_out>40")
-    statuses = [outcome(cluster, *COX, "--site-covar", name) for name in names]
-    fitted = [status["id"] for status in statuses if status["state"] == "complete"]
-    for scan_id in fitted:
-        rows = pd.read_csv(cluster.results(scan_id), sep="\t")
+    for name in names:
+        rows = scan(cluster, *COX, "--site-covar", name)
         assert list(rows.BETA) == pytest.approx(list(without.BETA), abs=1e-6)
-    require(len(fitted) == len(names), f"{len(fitted)} of {len(names)} scans have rows")
 
 
 def test_an_approved_value_near_1e12_does_not_drop_its_covariate(start, study):
@@ -108,23 +104,27 @@ def test_an_approved_value_near_1e12_does_not_drop_its_covariate(start, study):
     assert status["state"] == "failed" and "extreme values" in status["reason"], status
 
 
-@known_issue("a Cox scan starts from the event's logistic fit")
+def assert_pooled(rows, study, table, covariates):
+    pooled = PooledCox(table, np.column_stack(covariates))
+    expected = np.array([pooled.fit(g[table.index])[1:3] for g in study.dosages.values()])
+    assert rows[["BETA", "SE"]].to_numpy() == pytest.approx(expected, abs=1e-6)
+
+
 def test_a_small_site_whose_only_event_has_its_largest_covariate_is_fitted(start, study):
     table, here = study.table, study.at("e")
     table.loc[here, "chd"] = 1.0 * (table.y == table.y[here].max())
-    status = outcome(start(study.write()), *COX, "--site-covar", "y")
-    require(status["state"] == "complete", status.get("reason"))
+    rows = scan(start(study.write()), *COX, "--site-covar", "y")
+    table = at_risk(table.assign(site=study.home)[~here], None)
+    assert_pooled(rows, study, table, [table.y * (table.site == site) for site in "abcd"])
 
 
-@known_issue("a Cox scan starts from the event's logistic fit")
-def test_a_site_where_everybody_has_the_event_is_analysed(start, study):
-    study.table.loc[study.at("e"), "chd"] = 1
-    cluster = start(study.write())
-    status = outcome(cluster, *COX)
-    is_analysed = set(pd.read_csv(cluster.results(status["id"]), sep="\t").SITES) == {"a,b,c,d,e"}
-    told = [it for it in status["notices"] if "site e" in it and "the other sites alone" in it]
-    assert is_analysed or told, status
-    require(is_analysed, "site e is left out")
+@pytest.mark.parametrize("sites", ["e", "abcde"])
+def test_a_site_where_everybody_has_the_event_is_analysed(start, study, sites):
+    study.table.loc[study.at(sites), "chd"] = 1
+    rows = scan(start(study.write(), SMALL_GROUPS), *COX, "--covar", "y")
+    table = at_risk(study.table.assign(site=study.home), None)
+    assert set(zip(rows.N, rows.N_CASES, rows.SITES)) == {(1000, table.chd.sum(), "a,b,c,d,e")}
+    assert_pooled(rows, study, table, [table.y])
 
 
 @known_issue("people who leave before their site's first event are not analysed")

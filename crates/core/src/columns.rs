@@ -95,11 +95,15 @@ impl Columns {
     /// Restores the type's invariants after samples were removed from `analysed`.
     ///
     /// This zeroes the removed samples' numbers. In a logistic model with site intercepts, it also
-    /// removes all samples if the site is left without cases or without controls.
+    /// removes all samples if the site is left without cases or without controls. A Cox model needs no controls.
     pub fn restore_invariants(&mut self) {
-        let has = |y: f64| self.outcome.iter().zip(&self.analysed).any(|(&o, &is)| is && o == y);
+        let outcomes = || self.outcome.iter().zip(&self.analysed).filter(|it| *it.1);
         // A site's own intercept has no estimate without both a case and a control.
-        if self.site_intercepts && self.family == Family::Logistic && !(has(0.0) && has(1.0)) {
+        let has_both = || {
+            outcomes().any(|it| *it.0 > 0.0)
+                && (self.has_times() || outcomes().any(|it| *it.0 < 1.0))
+        };
+        if self.site_intercepts && self.family == Family::Logistic && !has_both() {
             self.analysed.fill(false);
         }
         self.clear_unanalysed();

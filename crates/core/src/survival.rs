@@ -56,6 +56,11 @@ impl Columns {
     pub fn set_follow_up(&mut self, times: Vec<Covariate>) {
         self.offsets.extend(TIME_KEYS.into_iter().zip(times));
     }
+
+    /// Returns whether these are the columns of a Cox model.
+    pub fn has_times(&self) -> bool {
+        self.offsets.contains_key(&TIME_KEYS[0])
+    }
 }
 
 /// Who is at risk at each of one site's distinct event times. A person is at risk after their entry, up to
@@ -110,6 +115,35 @@ impl RiskSets {
         let span =
             |sample| interval(sample).map_or(0..0, |(entry, exit)| after(entry)..after(exit));
         Self { events, spans: samples().map(span).collect() }
+    }
+
+    /// Returns the risk sets with a baseline hazard for each of the samples' `strata`. One stratum's times
+    /// follow another's.
+    pub fn stratified(&self, strata: &[usize], outcome: &[f64]) -> Self {
+        let samples = || strata.iter().copied().zip(&self.spans);
+        let with_event = samples().zip(outcome).filter(|it| *it.1 == 1.0);
+        let mut times = Vec::from_iter(with_event.map(|((stratum, it), _)| (stratum, it.end - 1)));
+        times.sort_unstable();
+        let events = times.chunk_by(|a, b| a == b).map(|tied| tied.len() as f64).collect();
+        times.dedup();
+        let index = |time| times.partition_point(|&other| other < time) as u32;
+        let spans = samples().map(|(it, span)| index((it, span.start))..index((it, span.end)));
+        Self { events, spans: spans.collect() }
+    }
+
+    /// Groups the samples that are ever at risk into periods that nobody's follow-up links.
+    pub fn periods(&self) -> Vec<Vec<usize>> {
+        let mut order = Vec::from_iter(self.spans.iter().zip(0..).filter(|it| !it.0.is_empty()));
+        order.sort_by_key(|(span, _)| span.start);
+        let (mut periods, mut end) = (Vec::<Vec<usize>>::new(), 0);
+        for (span, sample) in order {
+            match periods.last_mut().filter(|_| span.start < end) {
+                Some(period) => period.push(sample),
+                None => periods.push(vec![sample]),
+            }
+            end = end.max(span.end);
+        }
+        periods
     }
 
     /// Returns, for each time, the sum of the `values` of the samples at risk.

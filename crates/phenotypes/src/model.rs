@@ -87,8 +87,7 @@ impl ResolvedModel {
     /// It does not say which cause applies, since that could give away a site's case count.
     pub fn note_empty_sites<'a>(&mut self, sites: impl Iterator<Item = &'a SiteName>) {
         let by_model = if self.analysis.is_cox() {
-            "none or all of those at risk have the event. Unlike other Cox software, cofit leaves out a \
-             site where all have it, so the rows are the fit of the other sites alone"
+            "none of them has the event, or its site covariates predict every event exactly"
         } else {
             "a logistic model with site intercepts leaves them out, as when they are all cases or all \
              controls"

@@ -72,6 +72,12 @@ impl Elimination {
         (0..self.own).map(|j| 2.0 * libm::log(self.factor[(j, j)])).sum()
     }
 
+    /// Returns the log determinant of the block of those own columns that are not singular.
+    pub(crate) fn log_pseudo_determinant(&self) -> f64 {
+        let regular = (0..self.own).filter(|&j| !self.is_singular(j));
+        regular.map(|j| 2.0 * libm::log(self.factor[(j, j)])).sum()
+    }
+
     /// Returns the matrix of the shared columns after the own ones are regressed out of them.
     pub(crate) fn schur_complement(&self) -> PackedTriangle {
         let shared = self.factor.dimension() - self.own;

@@ -2,6 +2,10 @@
 
 use crate::linalg::BLOCK;
 
+/// The outcome of a sample that is half a case and half a control, and so can never be separated. Only null
+/// fits take it.
+pub(crate) const BOTH_CLASSES: f64 = 0.5;
+
 /// One sample's residual, weight and loss, for an outcome y with fitted probability p.
 #[derive(Clone, Copy)]
 pub struct LogisticTerms {
@@ -27,6 +31,15 @@ impl LogisticTerms {
         Self { residual: sign * miss, weight: odds * likelier * likelier, odds, margin }
     }
 
+    /// Is like [`Self::at`], but also takes an outcome of [`BOTH_CLASSES`].
+    fn at_any(predictor: f64, outcome: f64) -> Self {
+        if outcome != BOTH_CLASSES {
+            return Self::at(predictor, outcome);
+        }
+        let control = Self::at(predictor, 0.0);
+        Self { residual: outcome + control.residual, margin: -outcome * predictor.abs(), ..control }
+    }
+
     /// Returns the sample's negative log-likelihood.
     #[inline]
     pub fn loss(&self) -> f64 {
@@ -45,7 +58,7 @@ impl LogisticTerms {
             // 2^BLOCK, and is kept without its leading 1, so that tiny odds keep their digits.
             let (mut excess, mut misses) = (0.0, 0.0);
             for (i, (&predictor, &outcome)) in predictors.iter().zip(outcomes).enumerate() {
-                let terms = Self::at(predictor, outcome);
+                let terms = Self::at_any(predictor, outcome);
                 (residuals[i], weights[i]) = (terms.residual, terms.weight);
                 excess += terms.odds * (1.0 + excess);
                 misses += (-terms.margin).max(0.0);

@@ -83,7 +83,7 @@ impl LightRound<'_> {
         let (terms, by_time) =
             cast_slice_mut::<_, [W; 2]>(pairs)[..=samples + times].split_at_mut(samples);
         let terms = cast_slice_mut(terms);
-        let points = Points::<W, N>::new(variants, rows.columns.len(), codes);
+        let points = Points::<W, N>::new(variants, rows.design.columns.len(), codes);
         let mut pass = Pass::<W> { rows, terms, by_time };
         let at_events = pass.fill_risk_sets(&points);
         let growth = pass.accumulate_hazards::<N>();

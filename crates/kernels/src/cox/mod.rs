@@ -19,8 +19,6 @@ pub(crate) struct CoxRows {
     design: CoxDesign,
     /// The index in the store.
     samples: Vec<u32>,
-    columns: Vec<Vec<f64>>,
-    outcome: Vec<f64>,
     /// The factor of the dosage: a half for a hemizygous male, and otherwise one.
     scales: Vec<f64>,
     /// The same samples, for light rounds.
@@ -39,41 +37,28 @@ pub(crate) struct CoxBuffers {
 impl CoxRows {
     /// Prepares a design that is whole.
     pub(crate) fn new(design: CoxDesign, logistic: &Design) -> Self {
-        let Design { analysed, outcome, columns, males, .. } = logistic;
-        Self::from_parts(
-            design,
-            analysed,
-            outcome,
-            columns,
-            males.as_ref().map(|it| &*it.indicator),
-        )
+        let halved = logistic.males.as_ref().map(|males| &*males.indicator);
+        Self::from_parts(design, &logistic.analysed, halved)
     }
 
-    fn from_parts(
-        design: CoxDesign,
-        analysed: &[bool],
-        outcome: &[f64],
-        columns: &[Vec<f64>],
-        halved: Option<&[f64]>,
-    ) -> Self {
+    fn from_parts(design: CoxDesign, analysed: &[bool], halved: Option<&[f64]>) -> Self {
+        let CoxDesign { outcome, columns, .. } = &design;
         let (count, no_changes) = (outcome.len(), vec![0.0; columns.len()]);
         let samples = Vec::from_iter((0..).zip(analysed).filter_map(|(at, is)| is.then_some(at)));
         let scales =
             Vec::from_iter((0..count).map(|at| halved.map_or(1.0, |is| 1.0 - 0.5 * is[at])));
         Self {
-            tiles: Tiles::new(&design, &samples, outcome, &scales, columns),
+            tiles: Tiles::new(&design, &samples, &scales),
             samples,
-            columns: columns.into(),
-            outcome: outcome.into(),
             scales,
-            null_information: design.evaluate(columns, outcome, &no_changes).information,
+            null_information: design.evaluate(columns, &no_changes).information,
             design,
         }
     }
 
     /// Returns roughly how much memory the design takes.
     pub(crate) fn memory_bytes(&self) -> usize {
-        self.samples.len() * (2 * self.columns.len() + 8) * size_of::<f64>()
+        self.samples.len() * (2 * self.design.columns.len() + 8) * size_of::<f64>()
     }
 
     /// Computes all sums from their definitions. `columns` is a copy of the design's.
@@ -95,7 +80,7 @@ impl CoxRows {
             add_scaled(&mut genotype, -factor, column);
         }
         columns.push(genotype);
-        let sums = self.design.evaluate(columns, &self.outcome, &point.coefficients);
+        let sums = self.design.evaluate(columns, &point.coefficients);
         columns.pop();
         sums
     }
@@ -124,7 +109,7 @@ pub(crate) fn answer(task: &ChunkTask, buffers: &mut CoxBuffers) -> Result<Parti
         let level = task.design.level().unwrap_or(SimdLevel::Portable);
         replies.extend(places.iter().zip(dispatch(level, LightRound { rows, variants, vectors })));
     }
-    let mut columns = if full.is_empty() { Vec::new() } else { rows.columns.clone() };
+    let mut columns = if full.is_empty() { Vec::new() } else { rows.design.columns.clone() };
     for at in &full {
         task.chunk.decode(variants[*at], &mut decoded[0])?;
         replies.push((at, rows.full_round(&mut columns, &points[*at], &decoded[0])));

@@ -18,10 +18,10 @@ fn rows(rng: &mut Rng) -> CoxRows {
     data.set_follow_up(vec![exit, entry]);
     let (count, outcome) = (data.analysed_count(), data.of_analysed(&data.outcome));
     let mut column = || Vec::from_iter((0..count).map(|_| rng.f64() - 0.5));
-    let design = CoxDesign::new(RiskSets::of(&data).unwrap(), column(), 1);
     let columns =
-        Vec::from_iter((0..COLUMNS).map(|at| if at > 0 { column() } else { vec![1.0; count] }));
-    CoxRows::from_parts(design, &data.analysed, &outcome, &columns, Some(&males))
+        Vec::from_iter((0..COLUMNS).map(|at| if at > 0 { column() } else { vec![0.0; count] }));
+    let design = CoxDesign::new(RiskSets::of(&data).unwrap(), columns, outcome, column(), 1);
+    CoxRows::from_parts(design, &data.analysed, Some(&males))
 }
 
 /// Returns variants in each form of storage. The first three are at the null fit.
@@ -78,7 +78,7 @@ fn a_light_round_has_the_sums_of_a_full_one() {
     assert!(!rows.samples.len().is_multiple_of(tiles::TILE));
     for ((point, dosages), light) in variants.iter().zip(light(SimdLevel::Avx512, &rows, &variants))
     {
-        let full = numbers(&rows.full_round(&mut rows.columns.clone(), point, dosages));
+        let full = numbers(&rows.full_round(&mut rows.design.columns.clone(), point, dosages));
         assert!(full.iter().zip(&light).all(|(a, b)| (a - b).abs() < 1e-10), "{full:?} {light:?}");
     }
 }

@@ -34,13 +34,8 @@ pub(super) struct Tiles {
 
 impl Tiles {
     /// Lays out a design. The order depends on nothing else, so neither do the sums' bits.
-    pub(super) fn new(
-        design: &CoxDesign,
-        samples: &[u32],
-        outcome: &[f64],
-        scales: &[f64],
-        columns: &[Vec<f64>],
-    ) -> Self {
+    pub(super) fn new(design: &CoxDesign, samples: &[u32], scales: &[f64]) -> Self {
+        let CoxDesign { outcome, columns, .. } = design;
         let spans = Vec::from_iter(design.sets.spans.iter().map(|span| [span.start, span.end]));
         let null_risks = Vec::from_iter(design.predictor.iter().copied().map(libm::exp));
         let mut order = Vec::from_iter(0..samples.len());

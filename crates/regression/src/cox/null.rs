@@ -1,30 +1,34 @@
 //! Fits the Cox model without any variant, by Newton-Raphson with step halving.
 
-use cofit_core::{Columns, RiskSets, SecureSum};
+use cofit_core::{Columns, SecureSum};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use super::resolution::is_resolved;
-use super::{CoxDesign, MAX_LOSS_RISE};
+use super::profile::Profile;
+use super::{CoxDesign, MAX_LOSS_RISE, MAX_SQUARED_DECREMENT, MIN_LAST_LOG_DETERMINANT};
+use crate::NullModel;
 use crate::elimination::Elimination;
-use crate::linalg::{PackedTriangle, add_combination, add_scaled, dot};
+use crate::linalg::{PackedTriangle, add_scaled, dot};
 use crate::null::{MAX_INFORMATION_SHARE, add};
-use crate::{Evaluation, NullModel};
 
 /// The most steps of a fit, halved ones included. An ordinary fit takes six.
-const MAX_STEPS: usize = 80;
-/// A fit ends at this squared Newton decrement. Derived: its loss is then exact in float64.
-const MAX_SQUARED_DECREMENT: f64 = 1e-16;
+const MAX_STEPS: usize = 200;
 
-/// The pooled null fit of a Cox model, in the shared columns of the event's logistic [`NullModel`].
+/// The pooled null fit of a Cox model, in the shared columns of its logistic [`NullModel`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Encode, Decode)]
 pub struct CoxNull {
     /// The coefficients. Those of the sites' own columns are never pooled.
     #[n(0)]
     coefficients: Vec<f64>,
-    /// The information matrix after the sites' own columns are eliminated, as a packed triangle.
+    /// The information on the whitened columns after the sites' own are eliminated, as a packed triangle.
     #[n(1)]
     pub(crate) information: Vec<f64>,
+    /// The packed triangle that whitens the shared columns. Without it, they stay as they are.
+    #[n(2)]
+    whitener: Option<Vec<f64>>,
+    /// Whether some site has such extreme values that every round must be full, and every fit go on longer.
+    #[n(3)]
+    has_extremes: Option<bool>,
 }
 
 /// The reason why a Cox model has no null fit. Every site reaches the same one.
@@ -66,46 +70,64 @@ impl CoxNull {
         must_be_shared: bool,
         sum: &mut impl SecureSum,
     ) -> Result<Self, CoxError> {
-        let design = logistic.site_residuals(columns).covariates;
         let shared = logistic.coefficients.len();
-        let site =
-            Stratum::new(columns, &design, shared).expect("a Cox model's columns have times");
+        let site = Profile::new(columns, logistic.site_residuals(columns).covariates, shared);
+        let mut whitener = PackedTriangle::identity(shared);
         let mut climb = Climb::from(vec![0.0; shared]);
         for _ in 0..MAX_STEPS {
-            let fitted = site.fit_own_columns(&climb.point).map(|(_, sums)| sums);
+            let fitted = site.fit(&climb.point(), &whitener);
             // A site without sums must not send a placeholder, so the others first learn of it.
             let is_fitted_everywhere = sum.sum_i64(vec![fitted.is_none().into()]).await == [0];
-            let Some(sums) = fitted.filter(|_| is_fitted_everywhere) else {
-                climb.halve().ok_or(CoxError::NoMaximum)?;
+            let Some((mut point, sums)) = fitted.filter(|_| is_fitted_everywhere) else {
+                climb.halve()?;
                 continue;
             };
-            let elimination = Elimination::new(sums.information, design.len() - shared);
+            let elimination = Elimination::new(sums.information, site.own);
             let (score, part) = (elimination.split(&sums.score).1, elimination.schur_complement());
             let totals = add(sum, [&[sums.loss], &score[..], part.packed()].concat()).await;
             let (loss, (score, information)) = (totals[0], totals[1..].split_at(shared));
-            if !climb.accepts(loss) {
-                climb.halve().ok_or(CoxError::NoMaximum)?;
+            let pooled = PackedTriangle::try_from(information.to_vec()).expect("ours is as long");
+            let Some(factor) = pooled.cholesky().filter(|_| climb.accepts(loss)) else {
+                climb.halve()?;
+                continue;
+            };
+            let whiten = factor.inverse();
+            let score = whiten.times(score);
+            if dot(&score, &score) > MAX_SQUARED_DECREMENT {
+                whitener = whiten.compose(&whitener);
+                climb =
+                    Climb { best: climb.point(), loss, step: whitener.transposed_times(&score) };
                 continue;
             }
-            let pooled = PackedTriangle::try_from(information.to_vec()).expect("ours is as long");
-            let whiten = pooled.cholesky().ok_or(CoxError::NoMaximum)?.inverse();
-            let step = whiten.squared_times(score);
-            if dot(&step, score) > MAX_SQUARED_DECREMENT {
-                climb.advance(loss, step);
-                continue;
+            let change: f64 = (0..shared).map(|at| 2.0 * libm::log(factor[(at, at)])).sum();
+            if climb.loss.is_finite() && change < MIN_LAST_LOG_DETERMINANT {
+                break;
             }
             let slack = |i, j| MAX_INFORMATION_SHARE * pooled[(i, j)] - part[(i, j)];
             let dominates = PackedTriangle::from_fn(shared, slack).cholesky().is_none();
-            let has_fit =
-                is_resolved(columns, &site.unadjusted.sets, &design, &elimination, &whiten);
-            let objections = [!has_fit, must_be_shared && dominates].map(i64::from);
-            return match sum.sum_i64(objections.into()).await[..] {
-                [0, 0] => Ok(Self { coefficients: climb.point, information: pooled.into() }),
-                [0, _] => Err(CoxError::NotShared),
+            point.remix(&elimination.inverse_factor(&whiten));
+            let mine = [
+                !site.is_resolved(columns, &point),
+                must_be_shared && dominates,
+                !site.suits_light_rounds(&point),
+            ];
+            return match sum.sum_i64(mine.map(i64::from).into()).await[..] {
+                [0, 0, extreme] => Ok(Self {
+                    coefficients: climb.point(),
+                    information: pooled.into(),
+                    whitener: Some(whitener.into()),
+                    has_extremes: Some(extreme != 0),
+                }),
+                [0, ..] => Err(CoxError::NotShared),
                 _ => Err(CoxError::NoMaximum),
             };
         }
         Err(CoxError::NoMaximum)
+    }
+
+    /// Returns whether some site has extreme values.
+    pub(crate) fn has_extremes(&self) -> bool {
+        self.has_extremes == Some(true)
     }
 
     /// Applies the fit to the `columns` that it was fitted to, whose logistic design has these columns.
@@ -115,79 +137,39 @@ impl CoxNull {
     /// Panics if they are other columns.
     pub(crate) fn design(&self, columns: &Columns, design: &[Vec<f64>]) -> CoxDesign {
         let shared = self.coefficients.len();
-        let site = Stratum::new(columns, design, shared).expect("a Cox model's columns have times");
-        let (all, _) = site.fit_own_columns(&self.coefficients).expect("the null fit did the same");
-        let CoxDesign { sets, mut predictor, .. } = site.unadjusted;
-        add_combination(&mut predictor, &all, design);
-        CoxDesign::new(sets, predictor, design.len() - shared)
+        let whitener = self.whitener.clone().and_then(|packed| packed.try_into().ok());
+        let whitener = whitener.unwrap_or_else(|| PackedTriangle::identity(shared));
+        let site = Profile::new(columns, design.into(), shared);
+        let fitted = site.fit(&self.coefficients, &whitener).expect("the null fit did the same");
+        site.into_design(fitted.0)
     }
 }
 
-/// One site's part of the null model.
-struct Stratum<'a> {
-    /// The design in which everybody has the same hazard.
-    unadjusted: CoxDesign,
-    /// The site's own columns, followed by the shared ones.
-    columns: &'a [Vec<f64>],
-    outcome: Vec<f64>,
-}
-
-impl<'a> Stratum<'a> {
-    fn new(data: &Columns, columns: &'a [Vec<f64>], shared: usize) -> Option<Self> {
-        let outcome = data.of_analysed(&data.outcome);
-        let unadjusted =
-            CoxDesign::new(RiskSets::of(data)?, vec![0.0; outcome.len()], columns.len() - shared);
-        Some(Self { unadjusted, columns, outcome })
-    }
-
-    /// Maximises the likelihood given the `shared` coefficients. Returns all coefficients, and the sums.
-    fn fit_own_columns(&self, shared: &[f64]) -> Option<(Vec<f64>, Evaluation)> {
-        let own = self.columns.len() - shared.len();
-        let mut climb = Climb::from([&vec![0.0; own], shared].concat());
-        for _ in 0..MAX_STEPS {
-            let sums = self.unadjusted.evaluate(self.columns, &self.outcome, &climb.point);
-            if !climb.accepts(sums.loss)
-                || !sums.information.packed().iter().all(|it| it.is_finite())
-            {
-                climb.halve()?;
-                continue;
-            }
-            let elimination = Elimination::new(sums.information.clone(), own);
-            let score = elimination.split(&sums.score).0;
-            if dot(&score, &score) <= MAX_SQUARED_DECREMENT {
-                return Some((climb.point, sums));
-            }
-            climb.advance(sums.loss, elimination.solve(&score, &[]));
-        }
-        None
-    }
-}
-
-/// The point that is tried next, with the step that led there and the loss before that step.
+/// The best point so far, its loss, and the step from there that is tried next.
 struct Climb {
-    point: Vec<f64>,
-    step: Vec<f64>,
+    best: Vec<f64>,
     loss: f64,
+    step: Vec<f64>,
 }
 
 impl Climb {
-    fn from(point: Vec<f64>) -> Self {
-        Self { point, step: Vec::new(), loss: f64::INFINITY }
+    fn from(best: Vec<f64>) -> Self {
+        Self { best, loss: f64::INFINITY, step: Vec::new() }
+    }
+
+    fn point(&self) -> Vec<f64> {
+        let mut point = self.best.clone();
+        add_scaled(&mut point, 1.0, &self.step);
+        point
     }
 
     fn accepts(&self, loss: f64) -> bool {
         loss.is_finite() && loss <= self.loss + MAX_LOSS_RISE
     }
 
-    fn advance(&mut self, loss: f64, step: Vec<f64>) {
-        add_scaled(&mut self.point, 1.0, &step);
-        (self.loss, self.step) = (loss, step);
-    }
-
-    /// Takes back half of the last step, if there was one.
-    fn halve(&mut self) -> Option<()> {
+    /// Halves the step. Fails if not even the starting point had a likelihood.
+    fn halve(&mut self) -> Result<(), CoxError> {
         self.step.iter_mut().for_each(|part| *part *= 0.5);
-        add_scaled(&mut self.point, -1.0, &self.step);
-        self.loss.is_finite().then_some(())
+        self.loss.is_finite().then_some(()).ok_or(CoxError::NoMaximum)
     }
 }

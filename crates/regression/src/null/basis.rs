@@ -28,7 +28,7 @@ impl ColumnScale {
         samples: f64,
         sum: &mut impl SecureSum,
     ) -> Vec<Option<Self>> {
-        let raw = || std::iter::once(data.outcome.clone()).chain(data.covariates());
+        let raw = || std::iter::once(data.observed()).chain(data.covariates());
         let totals = add(sum, raw().map(|column| total(&column)).collect()).await;
         let centres: Vec<f64> = totals.iter().map(|total| total / samples).collect();
         let deviations = raw().zip(&centres).flat_map(|(column, centre)| {
@@ -320,7 +320,7 @@ pub(super) fn is_well_conditioned(gram: &PackedTriangle, factor: &PackedTriangle
 }
 
 /// Multiplies the columns by `mix`, in place.
-pub(super) fn mix_columns(mix: &PackedTriangle, columns: &mut [Vec<f64>]) {
+pub(crate) fn mix_columns(mix: &PackedTriangle, columns: &mut [Vec<f64>]) {
     let samples = columns.first().map_or(0, Vec::len);
     for start in (0..samples).step_by(BLOCK) {
         let block = start..samples.min(start + BLOCK);

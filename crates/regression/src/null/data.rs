@@ -5,6 +5,7 @@ use cofit_core::{Columns, Family};
 use super::own_columns::{OwnColumns, largest};
 use super::segments::ChromosomeOffset;
 use crate::linalg::{add_scaled, total};
+use crate::logistic::BOTH_CLASSES;
 
 /// The squared Newton decrement at which a fit of the own columns takes its last step. Derived:
 /// that step leaves only rounding error.
@@ -13,8 +14,15 @@ const OWN_FIT_TOLERANCE: f64 = 1e-16;
 /// enough digits for a first step.
 const MAX_STARTING_LOG_ODDS: f64 = 10.0;
 
+/// Returns the analysed samples' outcomes in the null model, where a Cox model's events have [`BOTH_CLASSES`].
+pub(super) fn null_outcome(columns: &Columns) -> Vec<f64> {
+    let unit = if columns.has_times() { BOTH_CLASSES } else { 1.0 };
+    columns.of_analysed(&columns.outcome).into_iter().map(|value| unit * value).collect()
+}
+
 /// The outcome and covariates of one site's analysed samples, on their original scales.
 pub(crate) struct AnalysedData<'a> {
+    /// The [`null_outcome`], less any offset of a quantitative trait.
     pub outcome: Vec<f64>,
     columns: &'a Columns,
     pub own: OwnColumns,
@@ -26,7 +34,7 @@ pub(crate) struct AnalysedData<'a> {
 
 impl<'a> AnalysedData<'a> {
     pub(crate) fn of(columns: &'a Columns, offset: Option<ChromosomeOffset>) -> Self {
-        let mut outcome = columns.of_analysed(&columns.outcome);
+        let mut outcome = null_outcome(columns);
         let mut logits = Vec::new();
         if let Some(ChromosomeOffset { chromosome, unit }) = offset
             && let Some(column) = columns.offsets.get(&chromosome)
@@ -43,6 +51,14 @@ impl<'a> AnalysedData<'a> {
             own: OwnColumns::of(columns),
             offset: logits,
             site_intercepts: columns.site_intercepts,
+        }
+    }
+
+    /// Returns the outcome that the variants are fitted to, in which an event is 1.
+    pub(crate) fn observed(&self) -> Vec<f64> {
+        match self.columns.has_times() {
+            true => self.columns.of_analysed(&self.columns.outcome),
+            false => self.outcome.clone(),
         }
     }
 

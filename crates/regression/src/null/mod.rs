@@ -24,11 +24,12 @@ mod site_model;
 use cofit_core::{Analysis, Columns, Family, Firth, SecureSum, Test};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::basis::mix_columns;
 use self::basis::{Basis, ColumnScale, unweighted_gram};
 use self::data::AnalysedData;
 pub use self::error::NullFitError;
 use self::leverage::LeverageMoments;
-pub(crate) use self::own_columns::OwnColumns;
+pub(crate) use self::own_columns::{OwnColumns, largest};
 pub use self::residuals::SiteResiduals;
 use self::segments::ChromosomeOffset;
 pub use self::separation::{Separation, leave_out_separated};
@@ -242,7 +243,9 @@ async fn fit_with(
         return Err(NullFitError::NoPeople);
     }
     let scales = ColumnScale::pooled(&data, samples, sum).await;
-    let outcome_scale = scales[0].ok_or(NullFitError::ConstantTrait)?;
+    // In a Cox model, everybody may have the event.
+    let of_events = columns.has_times().then_some(ColumnScale { centre: 1.0, spread: 1.0 });
+    let outcome_scale = scales[0].or(of_events).ok_or(NullFitError::ConstantTrait)?;
     let basis = Basis::orthonormal(&data, &scales[1..], samples, sum).await;
     let shared = basis.column_count();
     // Only false totals from another site can make even the intercept look collinear.

@@ -33,7 +33,7 @@ impl NullColumns {
                 let regression =
                     data.own.weighted(LogisticTerms::of_all(&predictor, &data.outcome).2);
                 regression.residualise_all(&mut shared);
-                (data.outcome.clone(), predictor, regression)
+                (data.observed(), predictor, regression)
             }
             Family::Linear => {
                 let regression = data.own.unweighted();

@@ -432,7 +432,7 @@ fn raw_size(values: &[f64]) -> f64 {
 }
 
 /// Returns the largest absolute value.
-pub(super) fn largest(values: &[f64]) -> f64 {
+pub(crate) fn largest(values: &[f64]) -> f64 {
     farthest_from(0.0, values)
 }
 

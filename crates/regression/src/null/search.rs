@@ -6,6 +6,9 @@
 //! - Positive numbers λ with Σ λ s x = 0. Then the likelihood has a maximum.
 //! - A direction d with s x·d ≥ 0 for everybody and above 0 for somebody, who is then separated.
 //!
+//! A sample of [both classes](crate::logistic::BOTH_CLASSES) has s = 0 below. It stands for a case and a
+//! control, so any move is against its outcome.
+//!
 //! This is a linear programme, and the search solves it as an interior-point method would. It takes
 //! Newton-Raphson steps on a loss whose tail is logarithmic (Nesterov's ω function), and tests each
 //! step for being either certificate. The logistic loss cannot serve, because its weights fall so
@@ -92,12 +95,13 @@ pub(super) async fn search(
         let shared = add(sum, columns.iter().map(|c| dot(c, &residuals)).collect()).await;
         let mut change = data.combine(&columns, &shared);
         add_scaled(&mut change, 1.0, &regression.newton_step(&residuals).0);
-        let moves: Vec<f64> = change.iter().zip(&signs).map(|(change, s)| change * s).collect();
+        let moves: Vec<f64> = change.iter().zip(&signs).map(towards_outcome).collect();
 
         // The normal equations say that Σ λ s x = 0 for λ = |residual| - weight × move. These are
         // the moves of the people whose λ is not safely positive.
         let terms = moves.iter().zip(regression.weights()).zip(&residuals);
-        let unsettled = terms.filter(|((moved, w), r)| *moved * *w >= 0.5 * r.abs());
+        let unsettled =
+            terms.filter(|((moved, w), r)| **moved > 0.0 && *moved * *w >= 0.5 * r.abs());
         let nearest = unsettled.map(|((&moved, _), _)| moved).fold(f64::INFINITY, f64::min);
         let rounding = ROUNDING_SHARE * basis.largest_terms(data, &shared, &change);
         let flags = [nearest.is_finite(), !total(&moves).is_finite(), all_rounding > 1.0];
@@ -148,7 +152,7 @@ pub(super) async fn search(
 /// Somebody who is n times that far on the right side may be moved back by n times the tolerance. Adding
 /// a little of the predictor would undo that move, and cost the others no more than the tolerance.
 async fn worst_misfit(predictor: &[f64], signs: &[f64], sum: &mut impl SecureSum) -> f64 {
-    let mine = predictor.iter().zip(signs).map(|(at, sign)| -at * sign).fold(1.0, f64::max);
+    let mine = predictor.iter().zip(signs).map(|it| -towards_outcome(it)).fold(1.0, f64::max);
     powers_of_two_above([mine], sum).await[0]
 }
 
@@ -191,7 +195,7 @@ pub(super) fn moves_along(data: &AnalysedData, mut shared: Vec<f64>) -> Moves {
             distance *= 4.0;
         }
     }
-    let mut moves: Vec<f64> = shared.iter().zip(&signs).map(|(change, s)| change * s).collect();
+    let mut moves: Vec<f64> = shared.iter().zip(&signs).map(towards_outcome).collect();
     // Somebody with an extreme value of a site covariate starts far out, and the errors of those who
     // are near move them in proportion. Such a move does not count.
     let near = moves.iter().zip(&at_start).filter(|(_, at)| at.abs() < MAX_NEAR_PREDICTOR);
@@ -328,6 +332,11 @@ fn step_lengths() -> impl Iterator<Item = f64> + Send {
     (0..MAX_HALVINGS).map(|halvings| libm::ldexp(1.0, -(halvings as i32)))
 }
 
+/// Returns how far a change of the predictor moves a sample with this sign towards its outcome.
+fn towards_outcome((change, &sign): (&f64, &f64)) -> f64 {
+    if sign == 0.0 { -change.abs() } else { change * sign }
+}
+
 fn signs(data: &AnalysedData) -> Vec<f64> {
     data.outcome.iter().map(|outcome| 2.0 * outcome - 1.0).collect()
 }
@@ -370,7 +379,7 @@ fn linearise<'a>(
 ) -> (Vec<f64>, OwnRegression<'a>) {
     let terms = |((at, dual), sign): ((&f64, &f64), &f64)| {
         let tail = (1.0 + at.abs()).recip();
-        let residual = sign * if sign * at > 0.0 { tail } else { 2.0 - tail };
+        let residual = (sign - at.signum()) + at.signum() * tail;
         (residual, tail * tail.max(1.0 - dual * at.signum()))
     };
     let (residuals, weights) = predictor.iter().zip(duals).zip(signs).map(terms).unzip();

@@ -13,9 +13,11 @@ use serde::{Deserialize, Serialize};
 
 use super::basis::Basis;
 use super::codes::{has_vast_site_value, with_fewest_site_codes, without_site_covariates};
+use super::data::null_outcome;
 use super::search::{Direction, Effort, Finding, Moves, moves_along, search};
 use super::sharing::{covariate_of, with_reference_levels};
 use super::{AnalysedData, NullFitError, add};
+use crate::cox::isolated_samples;
 use crate::logistic::LogisticTerms;
 
 /// A person is separated if a [`Direction`] moves them towards their outcome by more than this.
@@ -176,15 +178,17 @@ pub(super) async fn explain(
 
 /// Leaves out the people whose case status follows exactly from this site's own columns, and sets
 /// `columns.has_separated_people` if site covariates were the cause. It needs no other site.
+///
+/// In a Cox model, they are those whom an infinite coefficient leaves without any part in the likelihood.
 pub fn leave_out_separated(columns: &mut Columns) {
     columns.restore_invariants();
     if columns.family != Family::Logistic || columns.site_covariates.is_empty() {
         return;
     }
     loop {
-        let outcome = columns.of_analysed(&columns.outcome);
+        let outcome = null_outcome(columns);
         let in_level = in_level_of_one_class(columns, &outcome);
-        let moves = if in_level.contains(&true) {
+        let mut moves = if in_level.contains(&true) {
             in_level.into_iter().map(f64::from).collect()
         } else if has_vast_site_value(columns) {
             // The null fit then proves a maximum or fails.
@@ -192,7 +196,11 @@ pub fn leave_out_separated(columns: &mut Columns) {
         } else {
             moves_along_own_columns(columns)
         };
-        if !moves.iter().any(|&moved| moved > MIN_SEPARATED_MOVE) {
+        let separates = |moves: &[f64]| moves.iter().any(|&moved| moved > MIN_SEPARATED_MOVE);
+        if !separates(&moves) {
+            moves = isolated_samples(columns).into_iter().map(f64::from).collect();
+        }
+        if !separates(&moves) {
             return;
         }
         columns.has_separated_people = true;
@@ -247,7 +255,8 @@ fn in_level_of_one_class(columns: &Columns, outcome: &[f64]) -> Vec<bool> {
             columns.of_analysed(&values).iter().map(|value| (value + 0.0).to_bits()).collect();
         let mut classes = BTreeMap::<u64, [bool; 2]>::new();
         let is_categorical = levels.iter().zip(outcome).all(|(&level, &y)| {
-            classes.entry(level).or_default()[usize::from(y == 1.0)] = true;
+            let seen = classes.entry(level).or_default();
+            *seen = [seen[0] || y < 1.0, seen[1] || y > 0.0];
             classes.len() <= max_levels
         });
         for (is, level) in is_separated.iter_mut().zip(&levels).filter(|_| is_categorical) {

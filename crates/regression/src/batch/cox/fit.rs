@@ -8,13 +8,16 @@ use crate::batch::calls::GenotypeColumn;
 use crate::batch::newton::{LogFPenalty, MAX_ML_BETA_OR_SE};
 use crate::cox::MAX_LOSS_RISE;
 use crate::linalg::add_scaled;
-use crate::{NewtonPoint, SiteModel, normal_log10p};
+use crate::{CoxNull, NewtonPoint, SiteModel, normal_log10p};
 
 /// A fit ends when its last step would change the SE by at most this. That step is added to β, whose error
 /// is then far smaller.
 const MAX_SE_CHANGE: f64 = 2e-7;
 /// No fit ends at a larger Newton decrement. Derived: the likelihood ratio misses only its cube.
 const MAX_FINAL_DECREMENT: f64 = 1e-2;
+/// The same, in a scan with extreme values. One person's information can then hide how far the maximum is.
+/// Derived: with a value of 1e9, it hides no more than 1e-7 standard errors.
+const MAX_EXTREME_DECREMENT: f64 = 2e-8;
 /// Nor does one end while the covariates' step may change the likelihood ratio's root by more than this.
 const MAX_ROOT_CHANGE: f64 = 5e-7;
 /// A smaller Newton decrement than this is lost in the rounding of the sums.
@@ -46,6 +49,8 @@ pub(super) struct CoxFit {
     pub column: GenotypeColumn,
     /// Whether the next round is full.
     pub is_full: bool,
+    /// The largest Newton decrement at which the fit may end.
+    max_decrement: f64,
     is_penalised: bool,
     rounds: u32,
     /// The change of the design's coefficients since the null fit, and then β. They go with the genotype
@@ -62,10 +67,13 @@ pub(super) struct CoxFit {
 impl CoxFit {
     pub(super) fn new(model: &SiteModel, mut column: GenotypeColumn) -> Self {
         let columns = model.shape().columns;
-        column.genotype.projection_coefficients.resize(columns, 0.0);
+        // Any earlier projection was on the columns of the logistic design.
+        column.genotype.projection_coefficients = vec![0.0; columns];
+        let has_extremes = model.cox.as_ref().is_some_and(CoxNull::has_extremes);
         Self {
             column,
-            is_full: !model.null.shortcuts,
+            is_full: has_extremes || !model.null.shortcuts,
+            max_decrement: if has_extremes { MAX_EXTREME_DECREMENT } else { MAX_FINAL_DECREMENT },
             is_penalised: false,
             rounds: 0,
             coefficients: vec![0.0; columns + 1],
@@ -133,7 +141,7 @@ impl CoxFit {
         let root = (beta / se + system.score * se).abs().max(MAX_ROOT_CHANGE);
         if !self.is_penalised && (leaves_bounds || stays_wide) {
             Verdict::NeedsPenalty
-        } else if decrement <= (MAX_SE_CHANGE / (se * se)).clamp(MIN_DECREMENT, MAX_FINAL_DECREMENT)
+        } else if decrement <= (MAX_SE_CHANGE / (se * se)).clamp(MIN_DECREMENT, self.max_decrement)
             && unsettled <= 2.0 * MAX_ROOT_CHANGE * root
             && from_covariates <= MAX_SE_FROM_COVARIATES
         {

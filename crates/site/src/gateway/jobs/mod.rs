@@ -10,7 +10,6 @@ mod admitted_columns;
 mod batch;
 mod carry_over;
 mod columns;
-mod cox_plan;
 mod diploid;
 mod earlier_plans;
 mod first_choice;

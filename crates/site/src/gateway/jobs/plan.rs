@@ -11,8 +11,8 @@ use cofit_disclosure::checks::{ColumnSource, fingerprint};
 use cofit_protocol::history::{CheckedScan, Decision, HistoryUpdate, Ruling};
 use cofit_protocol::{Admitted, Certified, InputPin, Plan, SeparatedFit, SourceInputs, Verdict};
 use cofit_regression::{
-    DosageCounts, NullFitError, NullModel, dosage_if_no_carriers, first_with_few_suppliers,
-    fit_null, fit_null_if_shared, mean_if_enough_carriers, supplier_sets,
+    CoxError, CoxNull, DosageCounts, NullFitError, NullModel, dosage_if_no_carriers,
+    first_with_few_suppliers, fit_null, fit_null_if_shared, mean_if_enough_carriers, supplier_sets,
 };
 
 use super::absent_sites::{self, first_withheld_conditioning};
@@ -264,11 +264,16 @@ async fn fit(
             Err(error) if error.is_refusal() => return Ok(Verdict::Refused(error.to_string())),
             Err(error) => return Ok(Verdict::Failed(error.to_string())),
         };
-        let cox = super::cox_plan::fit(site, data, &checked.recipe, &null_model, &fitted, sum);
-        let cox = match poll_with_permit(&site.planning_permits, cox).await? {
-            Ok(cox) => cox,
-            Err(verdict) => return Ok(verdict),
-        };
+        let mut cox = None;
+        if analysis.is_cox() {
+            let fit =
+                CoxNull::fit(&null_model, &fitted, site.charter().rules.policy.has_checks(), sum);
+            match poll_with_permit(&site.planning_permits, fit).await {
+                Ok(null) => cox = Some(null),
+                Err(error @ CoxError::NotShared) => return Ok(Verdict::Refused(error.to_string())),
+                Err(error @ CoxError::NoMaximum) => return Ok(Verdict::Failed(error.to_string())),
+            }
+        }
         let permit = site.planning_permits.acquire().await;
         let digest = columns_digest(site, scan, &fitted);
         let mine =
