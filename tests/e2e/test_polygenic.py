@@ -214,6 +214,18 @@ def test_python_takes_the_keyword_and_a_repeat_has_the_same_rows(cluster, tmp_pa
     np.testing.assert_allclose(found, read(cluster, "height").BETA, rtol=1e-12)
 
 
+@pytest.mark.parametrize("option", ["--info", "--test wald", "--full-newton", "--firth 0.05"])
+def test_options_of_the_fits_do_not_change_the_offsets(cluster, option):
+    with before_any_batch(cluster):
+        scan = cluster.submit("--pheno", "disease", *MODEL, *option.split())
+        for site in SIZES:
+            offsets = kept_offsets(cluster, scan, site)
+            np.testing.assert_equal(offsets, cluster.offsets["disease"][site])
+    assert cluster.outcome(scan)["state"] == "complete"
+    rows = pd.read_csv(cluster.results(scan), sep="\t")
+    assert ("FIRTH" in set(rows.METHOD)) == ("firth" in option)
+
+
 @pytest.mark.parametrize(
     "options, words",
     [

@@ -413,7 +413,8 @@ async fn fit_nulls(
         true => fit_null_if_shared(columns, rules, sum).await?,
         false => fit_null(columns, sum).await?,
     };
-    let whole = whole.with_options(analysis);
+    // A source scan runs without the options, so they are applied after it.
+    let whole = if analysis.options.polygenic { whole } else { whole.with_options(analysis) };
     let segments = fit_segments(site, analysis, &whole, columns, sum).await?;
     Ok((whole, segments))
 }

@@ -2,6 +2,9 @@
 //!
 //! The sites first run the *source scan* under the plan without offsets. It opens just what an ordinary scan
 //! of the admitted columns would. Each site then fits its offsets, and all fit a null model for each.
+//!
+//! The source scan takes none of the options for the variants' fits. They change its last digits, which the
+//! rounding of its scores would magnify into other offsets.
 
 use std::sync::Arc;
 
@@ -34,7 +37,13 @@ pub(super) async fn complete(
     match plan.verdict {
         Verdict::Admitted(admitted) if scan.request.analysis.options.polygenic => {
             let source = VerifiedPlan::unsigned(scan.clone(), plan.sites.clone(), *admitted);
-            Ok(Plan { verdict: Box::pin(add_offsets(site, source.into(), sum)).await?, ..plan })
+            let mut verdict = Box::pin(add_offsets(site, source.into(), sum)).await?;
+            if let Verdict::Admitted(admitted) = &mut verdict {
+                for model in admitted.segment_models.iter_mut().chain([&mut admitted.null_model]) {
+                    *model = model.clone().with_options(&scan.request.analysis);
+                }
+            }
+            Ok(Plan { verdict, ..plan })
         }
         _ => Ok(plan),
     }
