@@ -271,6 +271,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A flat penalised likelihood magnified the rounding in Firth's fit](flat-firth-magnifies-rounding.md)
 - [One flipped bit in a note of the charter stopped every coordinator](flipped-charter-note-stops-ledger.md)
 - [A flipped bit in a site's note of a cancel stopped that scan for good](flipped-note-blocks-resume.md)
+- [`LOG10P` missed its bound after a second read in float32](float32-loss-had-no-slack.md)
 - [The first visit did not count float32's error in terms that cancel](float32-terms-that-cancel.md)
 - [Float32 rounded an outlier's weight to zero](float32-weight-of-an-outlier.md)
 - [A forgotten `skip_witnesses` ended the unfinished scans at a restart](forgotten-skip-ends-scans.md)

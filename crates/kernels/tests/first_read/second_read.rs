@@ -42,7 +42,7 @@ fn second_read(design: &Design, all: &[Dosages], variants: Vec<u32>, rng: &mut R
         let (base, tangent) = (jittered(beta), jittered(1.0));
         let limit = basis.summary.weight * 10f64.powi(-rng.i32(4..11));
         let (score, exact) = (dot(&basis.residuals, &g), rng.u8(..4) == 0);
-        let max_slack = [limit, 10.0 * limit];
+        let max_slack = [f64::INFINITY, limit, 10.0 * limit];
         points.push(
             SeriesPoint { mean, beta, exact, score, score_sd: 0.0, max_slack },
             &base,
@@ -80,10 +80,8 @@ fn check_row(
     let sigmas = if design.pooled.unit_se == HUGE_UNIT_SE { 0.0 } else { 6.0 };
     assert!((found.score - exact.score).abs() < tiny + sigmas * found.phi_sd[1]);
     let shifted = sum(each(&|i| w[i].max(basis.weights[i]) * delta[i] * delta[i]));
-    let linear = sum(each(&|i| basis.weights[i] * delta[i].abs()));
     let second = sum(moment(2));
-    let sizes =
-        [shifted + linear, (shifted * second).sqrt(), second, second, second + sum(moment(4))];
+    let sizes = [shifted, (shifted * second).sqrt(), second, second, second + sum(moment(4))];
     for (j, size) in sizes.into_iter().enumerate() {
         let (error, slack) = ((found.phi[j] - exact.phi[j]).abs(), found.phi_slack[j]);
         let slack = slack + sigmas * found.phi_sd[j];
@@ -160,7 +158,7 @@ fn a_second_read_is_within_its_slack_and_every_bound_holds() {
                 let rounding = if is_exact { 1e-12 } else { 3e-7 };
                 if expansion.drift < 50.0 {
                     check_row(design, &basis, &g, [&found, &exact], (row, rounding));
-                    assert!((0..2).all(|j| expansion.phi_slack[j + 1] < point.max_slack[j]));
+                    assert!((0..3).all(|j| expansion.phi_slack[j] < point.max_slack[j]));
                 }
                 if design.family == Family::Logistic {
                     let has_series = expansion.gamma_slack[0] > 0.0;
@@ -194,7 +192,7 @@ fn a_first_expansion_without_planes_is_within_its_slack_and_every_bound_holds() 
             );
             let mut points = SeriesPoints::new(basis.columns.len());
             for (row, &variant) in variants.iter().enumerate() {
-                let (mean, vectors, max_slack) = (mean_of(variant), found.row(row).1, [0.0; 2]);
+                let (mean, vectors, max_slack) = (mean_of(variant), found.row(row).1, [0.0; 3]);
                 let point =
                     SeriesPoint { mean, beta: 0.0, exact, score: 0.0, score_sd: 0.0, max_slack };
                 points.push(point, vectors.base, vectors.tangent);

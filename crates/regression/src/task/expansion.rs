@@ -177,9 +177,9 @@ pub struct SeriesPoint {
     pub score: f64,
     /// The standard deviation of the rounding error in `score`.
     pub score_sd: f64,
-    /// The limits for entries 1 and 2 of [`Expansion::phi_slack`]. The worker takes its cheapest
-    /// method that stays below both, or else reads everybody in float64.
-    pub max_slack: [f64; 2],
+    /// The limits for the first entries of [`Expansion::phi_slack`]. The worker takes its cheapest
+    /// method that stays below all, or else reads everybody in float64.
+    pub max_slack: [f64; 3],
 }
 
 /// Γ at a point, as far as an earlier expansion knows it. A read that may take this over needs no products

@@ -449,7 +449,7 @@ mod tests {
                 *entry = root * (f64::from(n) + index as f64).sin().powi(n);
             }
             (row.0.phi_degree, row.0.gamma_degree) = (5, [3, index as u8]);
-            let (beta, max_slack) = (row.0.beta, [0.0; 2]);
+            let (beta, max_slack) = (row.0.beta, [0.0; 3]);
             let point =
                 SeriesPoint { mean: 1.0, beta, exact: false, score: 0.0, score_sd: 0.0, max_slack };
             points.push(point, row.1.base, row.1.tangent);

@@ -36,7 +36,7 @@ pub(super) const fn max_drift<V: SimdVector>() -> f64 {
 }
 
 // These are the indices of the groups of accumulators.
-/// Σ p δ and Σ r g, for the null fit's probabilities and residuals.
+/// Σ p δ and Σ r g, for the null fit's probabilities and residuals. In float32, the second is Σ |p δ|.
 const LINEAR: usize = 0;
 /// The later sums of [`Terms::add_terms`].
 const TERMS: usize = LINEAR + 2;
@@ -111,7 +111,7 @@ impl<V: SimdVector> PointSums<V> {
         }
     }
 
-    /// Returns the loss's polynomial in the sources, the sizes, and Σ r g if the sums are in float64.
+    /// Returns the loss's polynomial in the sources, the sizes, and the second of the [`LINEAR`] sums.
     pub(super) fn finish(&mut self) -> (Taylor, Sizes, f64) {
         self.take_logarithms();
         let (sums, [first, second]) = (self.sums.totals(), self.leading);
@@ -299,7 +299,9 @@ impl<V: SimdVector> Terms<'_, V> {
                 product = product.mul_add(excess, product + excess);
                 linear = p.mul_add(delta, linear);
                 (drift, largest) = (drift.max(delta * delta), largest.max(h * h));
-                if !V::Real::IS_SINGLE {
+                if V::Real::IS_SINGLE {
+                    score = p.mul_add(delta.abs(), score);
+                } else {
                     score = self.tile.derived().residuals[step].part(part).mul_add(g, score);
                 }
             }

@@ -28,8 +28,8 @@ pub(super) struct Row<'a> {
     pub score: (f64, f64),
     /// Whether the sums must be in float64.
     pub is_exact: bool,
-    /// The limits for the slack of φ₁ and φ₂. A row at the null fit has none.
-    pub max_slack: Option<[f64; 2]>,
+    /// The limits for the slack of φ₀, φ₁ and φ₂. A row at the null fit has none.
+    pub max_slack: Option<[f64; 3]>,
     /// Γ, if a logistic row need not sum it.
     pub estimate: Option<&'a GammaEstimate>,
 }
@@ -147,9 +147,10 @@ impl<'a> Row<'a> {
     /// Returns whether `slack` is below this share of the row's limits. The ratio of the two limits is
     /// SE, and the later terms count as they would after a step of that size.
     pub(super) fn permits(&self, slack: &Slack, share: f64) -> bool {
-        self.max_slack.is_none_or(|[first, second]| {
+        self.max_slack.is_none_or(|[value, first, second]| {
             let se = first / second;
-            slack.phi[1] < share * first
+            slack.phi[0] <= share * value
+                && slack.phi[1] < share * first
                 && slack.phi[2] + se * (slack.phi[3] + se * slack.phi[4]) < share * second
         })
     }

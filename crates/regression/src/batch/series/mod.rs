@@ -227,17 +227,20 @@ async fn read(
 }
 
 fn series_point(scan: &Scan, fit: &SeriesFit, [score, score_sd]: [f64; 2]) -> SeriesPoint {
-    // A worker's shortcuts may take a quarter of the site's usual budget.
+    // A worker's shortcuts may take a quarter of the site's usual budget, and more of the gain's.
     let in_score = 0.16
         * scan.share(fit.is_at_point)
         * fit.information
         * scan.beta_tolerance(fit.se, !scan.uses_gain);
+    let tolerance = verdict::gain_tolerance(lanes::Lanes::splat(fit.beta.abs() / fit.se)).0[0];
+    let in_gain =
+        if scan.uses_gain { 0.5 * scan.share(fit.is_at_point) * tolerance } else { f64::INFINITY };
     SeriesPoint {
         mean: fit.column.genotype.mean,
         beta: fit.beta,
         exact: fit.is_exact,
         score,
         score_sd,
-        max_slack: [in_score, in_score / fit.se],
+        max_slack: [in_gain, in_score, in_score / fit.se],
     }
 }

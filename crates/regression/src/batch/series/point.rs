@@ -75,7 +75,7 @@ pub(super) fn points_of(scan: &Scan, fits: &[&SeriesFit], buffers: &FitBuffers) 
             let score = [rows.scalars.score.0[lane], rows.scalars.phi_sd[1].0[lane]];
             let point = super::series_point(scan, fit, score);
             points.push(point, base, tangent);
-            let [first, second] = point.max_slack.each(|limit| ESTIMATE_SHARE_OF_SLACK * limit);
+            let [_, first, second] = point.max_slack.each(|limit| ESTIMATE_SHARE_OF_SLACK * limit);
             let suffices = in_score.0[lane] < first && 0.5 * in_information.0[lane] < second;
             if suffices && !fit.is_at_point {
                 let terms = gradients[1..].iter().map(|terms| terms.each(|all| all.0[lane] as f32));
