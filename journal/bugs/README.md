@@ -550,6 +550,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [One of two simultaneous amendments was lost](simultaneous-amendments-lost.md)
 - [A site's wrong clock ends every new scan within seconds](site-clock-ends-scans.md)
 - [A site with a coded covariate recomputed a separation for the wrong people](site-code-wrong-people.md)
+- [A site of five people failed a logistic scan with `--site-pcs`](site-pc-taken-for-vast.md)
 - [The site timeout never fired, or fired for a sound site](site-timeout-counts-other-work.md)
 - [A skipped event stops the export of a complete reduced scan](skipped-event-hides-reduced-plan.md)
 - [With a skipped event, an export states a false count and has no notice](skipped-event-invents-missing-row.md)

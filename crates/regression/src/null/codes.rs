@@ -8,7 +8,7 @@
 //! Beside a *vast* value not even that can be told from rounding error. No search then leaves anybody
 //! out, and a model without a maximum fails.
 
-use cofit_core::{Columns, SecureSum, SiteValues};
+use cofit_core::{Columns, MAX_SITE_PCS, SecureSum, SiteValues, are_tied, site_pc_name};
 
 use super::basis::Basis;
 use super::{AnalysedData, add};
@@ -117,17 +117,20 @@ fn shared_ratios(basis: &Basis, data: &AnalysedData<'_>) -> impl Iterator<Item =
 }
 
 fn site_ratios(columns: &Columns) -> impl Iterator<Item = f64> {
-    columns.site_covariates.iter().map(|covariate| match &covariate.values {
+    let is_pc = |name: &str| (0..MAX_SITE_PCS).any(|index| site_pc_name(index) == name);
+    columns.site_covariates.iter().map(move |covariate| match &covariate.values {
+        // A computed component has no codes, and its equal values differ by the search's error.
+        _ if is_pc(&covariate.name) => 1.0,
         SiteValues::Numbers(values) => range_ratio(columns.of_analysed(values), None),
         SiteValues::Absent | SiteValues::Levels(_) => 1.0,
     })
 }
 
 /// Returns how many times as much `values` span, together with their `pooled_mean`, as the closest half
-/// of them. Equal values count once, since most people can have the code.
+/// of them. Values that are equal but for rounding count once, since most people can have the code.
 fn range_ratio(mut values: Vec<f64>, pooled_mean: Option<f64>) -> f64 {
     values.sort_by(f64::total_cmp);
-    values.dedup();
+    values.dedup_by(|a, b| are_tied(*a, *b));
     let [lowest, .., highest] = values[..] else { return 1.0 };
     let mean = pooled_mean.unwrap_or(lowest);
     let half = ((values.len() - 1) / 2).max(1);
