@@ -169,7 +169,9 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A site went on declining a scan after its clock was set right](corrected-clock-still-declines.md)
 - [Insertions that plink2 corrected end the doubt about those that it did not](corrected-insertions-end-doubt.md)
 - [Correcting a mistaken rotation cut the site off](corrected-rotation-cuts-site-off.md)
+- [An extreme covariate failed a Cox scan, or left it without estimates](cox-extreme-values.md)
 - [A Cox scan's report calls hazard ratios odds ratios](cox-report-says-odds-ratio.md)
+- [A Cox scan left out a site where all had the event, and failed for a separated event](cox-used-logistic-people.md)
 - [A crash in the first `initdb` leaves the replicated ledger without a primary](crash-while-founding-ledger.md)
 - [A credible set hides its gaps, or names two variants](credible-set-misleads.md)
 - [The custodian refused a renamed site](custodian-refuses-renamed-site.md)
@@ -225,6 +227,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [The request key of an earlier release's scan accepts options that select more on a new freeze](earlier-request-key-accepts-wider-options.md)
 - [An earlier store's X is published although its males are known to be halved](earlier-store-keeps-halved-males.md)
 - [A store of 0.2.0 whose files are gone was scanned without a notice](earlier-store-scanned-unnoticed.md)
+- [A few people who left before the first event held a Cox scan](early-leaver-held-cox-scan.md)
 - [One refusal of a key made a later rotation switch too early](early-refusal-spoils-rotation.md)
 - [A gateway with an emptied `state_dir` trusted a coordinator's retired key](emptied-gateway-trusts-retired-key.md)
 - [An emptied `recode.txt` is obeyed](emptied-recode-file.md)
@@ -399,6 +402,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [One site may have nearly all the analysed people](one-site-has-the-people.md)
 - [A trait of 1 and 2 runs as a quantity](one-two-trait-as-quantity.md)
 - [One wrong call ended the doubt about a third allele](one-wrong-call-keeps-third-allele.md)
+- [With `--polygenic`, options such as `--info` moved `BETA`](options-moved-polygenic-offsets.md)
 - [A person gets another family's line](other-familys-phenotype.md)
 - [After an outage, a sound site was accused of mismatched people](outage-accuses-sound-site.md)
 - [An outage withheld variants for good](outage-withholds-variants.md)
