@@ -352,6 +352,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [`--traits` and `--extract` failed on a pipe](lists-from-a-pipe.md)
 - [Three kinds of variant list were misread after the fix for quotes](lists-of-names-misread.md)
 - [A copy of a local cluster writes to the original](local-copy-writes-original.md)
+- [A local site that returns or is renamed forgets its withdrawals](local-site-forgets-withdrawals.md)
 - [`local up --ledger URL` is ignored for an existing cluster](local-up-ignores-ledger.md)
 - [`cofit local up` kept a freeze that had not compared the strands](local-up-keeps-unchecked-freeze.md)
 - [`local up` reported success on old genotypes](local-up-misses-new-genotypes.md)

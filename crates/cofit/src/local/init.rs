@@ -204,7 +204,7 @@ impl LocalCluster {
         self.directory.join("variants.tsv")
     }
 
-    fn store(&self, site: &SiteInputs) -> PathBuf {
+    pub(super) fn store(&self, site: &SiteInputs) -> PathBuf {
         self.state_dir(&site.gateway()).join("store")
     }
 
@@ -261,7 +261,10 @@ impl LocalCluster {
     /// Prints the warnings about how a site's phenotypes and withdrawals match its genotypes.
     fn check_people(&self, site: &SiteInputs, cohort: GenotypedSamples) -> Result<()> {
         let state_dir = self.state_dir(&site.gateway());
-        let list = WithdrawalList::new(None, &site.phenotypes, &state_dir, &state_dir);
+        let list = match Loaded::read(&self.config_path(&site.gateway().name)) {
+            Ok(own) => crate::withdrawals::list_of(&own),
+            Err(_) => WithdrawalList::new(None, &site.phenotypes, &state_dir, &state_dir),
+        };
         let withdrawn = match list.inspect(cohort) {
             // The remedies need a running gateway, which waits until they are applied.
             Err(error) if error.is_doubtful_withdrawal() => {
@@ -362,7 +365,18 @@ impl LocalCluster {
                     .declaring(site.declarations.clone())
             }),
         };
-        config::write(&self.config_path(&gateway.name), &settings)?;
+        let path = self.config_path(&gateway.name);
+        let settings = if path.exists() {
+            // A site that returns keeps its own choices, such as its withdrawal list.
+            let own = Loaded::<GatewayConfig>::read(&path)?.settings;
+            let GatewayConfig {
+                listen, worker_keys, store, phenotypes, genotypes, imputation, ..
+            } = settings;
+            GatewayConfig { listen, worker_keys, store, phenotypes, genotypes, imputation, ..own }
+        } else {
+            settings
+        };
+        config::write(&path, &settings)?;
         self.followed_declarations(&gateway)?;
         self.node_list.nodes.push(gateway);
 

@@ -1,11 +1,14 @@
 //! Lets sites join and leave a local cluster, as their folders appear in and vanish from its data.
 
-use anyhow::{Context, Result};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
 use cofit_core::SiteSet;
+use cofit_genotypes::Store;
 use cofit_protocol::Charter;
 use rayon::prelude::*;
 
-use super::init::{find_sites, site_folders};
+use super::init::{SiteInputs, find_sites, site_folders};
 use super::ports::PortAllocator;
 use super::{LocalCluster, LocalNode, NodeRole, UpArgs};
 use crate::charter::file;
@@ -44,6 +47,7 @@ impl LocalCluster {
         }
         let people: Vec<u64> =
             new.par_iter().map(|site| self.import(site, model.as_ref())).collect::<Result<_>>()?;
+        new.iter().try_for_each(|site| self.require_not_renamed(site, present))?;
 
         let mut ports = PortAllocator::within(args.ports.clone());
         for node in &self.node_list.nodes {
@@ -80,6 +84,27 @@ impl LocalCluster {
         })?;
         self.retain_sites(present)?;
         config::write(&self.directory.join("nodes.toml"), &self.node_list)
+    }
+
+    /// Fails if `site` has the samples of a site that is no longer `present`. Under a new name it would
+    /// forget who has withdrawn.
+    fn require_not_renamed(&self, site: &SiteInputs, present: &SiteSet) -> Result<()> {
+        let samples = |store: &Path| Some(Store::open(store).ok()?.inventory().sample_ids.clone());
+        let Some(own) = samples(&self.store(site)) else { return Ok(()) };
+        for entry in std::fs::read_dir(self.directory.join("config"))? {
+            let path = entry?.path();
+            let name = path.file_name().and_then(|it| it.to_str()?.strip_suffix("-gateway.toml"));
+            let Some(former) = name.filter(|&name| !present.contains(&name.into())) else {
+                continue;
+            };
+            ensure!(
+                samples(&Loaded::<GatewayConfig>::read(&path)?.store()).as_ref() != Some(&own),
+                "site {} has the samples of the former site {former}, and would forget its \
+                 withdrawals; name its folder {former} again",
+                site.name
+            );
+        }
+        Ok(())
     }
 
     /// Returns the gateways of the sites that have left since the last freeze. The ledger needs
