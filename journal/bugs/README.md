@@ -72,9 +72,11 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 ## Fixed
 
 - [An X that is joined to imputed autosomes has its men halved](concat-halves-men.md)
+- [A damaged record of withdrawals stopped a site, although the ledger had a copy](damaged-withdrawal-record-stays.md)
 - [A second ALT gets the first one's dosages in a file without calls](copied-dosages-without-calls.md)
 - [Men who are diploid beside haploid ones are read as women](diploid-men-read-as-women.md)
 - [Up to 1% of the haploid people can stay halved](few-halved-people-pass.md)
+- [One disk fault silently undid a confirmed `withdrawals forget`](forget-lost-with-one-file.md)
 - [`bcftools +fixref` hides a stretch of the other strand](forced-ref-hides-flips.md)
 - [A freeze compares no strands if no node names the list](freeze-skips-strands.md)
 - [A merge or an array hides a lost stretch](gap-hidden-by-merge-or-array.md)

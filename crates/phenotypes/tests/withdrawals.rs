@@ -343,3 +343,48 @@ fn a_decision_with_a_later_number_forgets_no_withdrawal_of_another_disk() {
     // The decision about an entry that the copy never had still holds.
     assert_eq!(old_disk.reconnect(&mut copy), [0]);
 }
+
+#[test]
+fn a_decision_outlives_the_loss_of_either_directory() {
+    let (mut copy, mut site) = (WithdrawalCopy::default(), Site::listing("a\n"));
+    site.write("");
+    assert_eq!(site.agree(&mut copy), [0]);
+    site.list.forget("a").unwrap();
+    assert!(site.agree(&mut copy).is_empty());
+    fs::write(site.path("history/inputs/withdrawal-decisions"), "damaged").unwrap();
+    assert!(site.agree(&mut copy).is_empty());
+    for directory in ["state", "history", "state"] {
+        fs::remove_dir_all(site.path(directory)).unwrap();
+        site.list = Site::open(&site.folder);
+        assert!(site.reconnect(&mut copy).is_empty(), "{directory}");
+    }
+
+    // A whole disk from before the decision obeys the entry, and says so.
+    for directory in ["state", "history"] {
+        fs::remove_file(site.path(directory).join("inputs/withdrawal-decisions")).unwrap();
+    }
+    site.list = Site::open(&site.folder);
+    assert_eq!(site.reconnect(&mut copy), [0]);
+    assert_eq!(site.list.obeyed_again(), ["a"]);
+}
+
+#[test]
+fn a_damaged_record_is_mended_from_memory_or_from_the_copy() {
+    let (mut copy, mut site) = (WithdrawalCopy::default(), Site::listing("a\n"));
+    site.write("");
+    assert_eq!(site.agree(&mut copy), [0]);
+    let path = site.path("history/inputs/withdrawn");
+    let (sound, time) = (fs::read(&path).unwrap(), path.metadata().unwrap().modified().unwrap());
+    let damage = || {
+        fs::write(&path, vec![0; sound.len()]).unwrap();
+        fs::File::open(&path).unwrap().set_modified(time).unwrap();
+    };
+    damage();
+    assert_eq!(site.agree(&mut copy), [0]);
+    assert_eq!(fs::read(&path).unwrap(), sound);
+
+    damage();
+    fs::remove_dir_all(site.path("state")).unwrap();
+    site.list = Site::open(&site.folder);
+    assert_eq!(site.reconnect(&mut copy), [0]);
+}

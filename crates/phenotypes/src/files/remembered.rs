@@ -23,13 +23,21 @@ pub(super) fn load<T: Stored>(path: &Path) -> Result<Option<T>, TableError> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         bytes => bytes.map_err(|error| fail(error.to_string()))?,
     };
-    let value = match bytes.split_last_chunk() {
-        Some((body, &sum)) if Digest::of_bytes(CHECKSUM_DOMAIN, body).0 == sum => {
-            T::from_stored(body)
-        }
-        _ => Err(FormatError::Damaged(T::NAME)),
-    };
+    let value = checked_body(&bytes).ok_or(FormatError::Damaged(T::NAME)).and_then(T::from_stored);
     value.map(Some).map_err(|error| fail(error.to_string()))
+}
+
+/// Returns a file's bytes without their checksum, if that is right.
+fn checked_body(bytes: &[u8]) -> Option<&[u8]> {
+    let (body, &sum) = bytes.split_last_chunk()?;
+    (Digest::of_bytes(CHECKSUM_DOMAIN, body).0 == sum).then_some(body)
+}
+
+/// Renames the file at `path` if its checksum is wrong. If that fails, [`load`] reports the damage.
+pub(super) fn set_aside_if_damaged(path: &Path) {
+    if std::fs::read(path).is_ok_and(|bytes| checked_body(&bytes).is_none()) {
+        std::fs::rename(path, path.with_extension("damaged")).ok();
+    }
 }
 
 /// Replaces the value at `path`, and returns once it is on the disk.

@@ -44,7 +44,7 @@ impl WithdrawalCopy {
     pub(super) fn restore(
         &self,
         record: &mut RememberedWithdrawals,
-        decisions: &WithdrawalDecisions,
+        decisions: &mut WithdrawalDecisions,
         was_away: bool,
     ) -> usize {
         // An entry that returns counts as a new edit, so that running jobs notice it.
@@ -56,7 +56,11 @@ impl WithdrawalCopy {
             let is_obeyed = ours.as_ref().is_some_and(|ours| !decisions.has_forgotten(text, ours));
             match (ours, forgotten) {
                 // It has been listed again, or the site has lost the operator's decision.
-                (Some(ours), Some(edit)) if is_obeyed => ours.edit = ours.edit.max(edit + 1),
+                (Some(ours), Some(edit)) if is_obeyed => {
+                    ours.edit = ours.edit.max(edit + 1);
+                    // This forgets nobody, and lets a review say that the entry is obeyed again.
+                    decisions.forgotten.entry(text.clone()).or_insert(edit);
+                }
                 (_, Some(_)) => {}
                 (Some(ours), None) if is_obeyed => ours.absorb(theirs),
                 (Some(ours), None) if !was_away && ours.edit >= theirs.edit => {}

@@ -175,8 +175,7 @@ impl RememberedWithdrawals {
     }
 }
 
-/// The operator's decisions. Only the operator's commands write them, and losing them only makes
-/// the site ask again.
+/// The operator's decisions. Only the operator's commands make them.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct WithdrawalDecisions {
     /// The entries that are right as they are, each with the doubt that this settled.
@@ -195,6 +194,18 @@ impl Stored for WithdrawalDecisions {
 }
 
 impl WithdrawalDecisions {
+    /// Adds the decisions of another copy that this one lacks.
+    pub(super) fn with(mut self, other: &Self) -> Self {
+        for (text, &doubt) in &other.confirmed {
+            self.confirmed.entry(text.clone()).or_insert(doubt);
+        }
+        for (text, &edit) in &other.forgotten {
+            let ours = self.forgotten.entry(text.clone()).or_default();
+            *ours = edit.max(*ours);
+        }
+        self
+    }
+
     /// Returns a number for a new edit of `record`, which no decision covers.
     ///
     /// It is at least the time in seconds, so that it also follows the edits on a disk that is away.

@@ -8,7 +8,6 @@ use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
-use std::time::SystemTime;
 
 use cofit_core::Digest;
 
@@ -31,7 +30,8 @@ pub struct WithdrawalList {
     usual_places: [PathBuf; 2],
     /// The two copies of the record, so that losing either directory forgets nobody.
     copies: [PathBuf; 2],
-    decisions_path: PathBuf,
+    /// The decisions that the operator's commands write, and the gateway's copy of them.
+    decision_copies: [PathBuf; 2],
     /// Where the gateway tells the operator's command which decisions the ledger has published.
     receipt_path: PathBuf,
     copy_status: CopyStatus,
@@ -43,8 +43,8 @@ pub struct WithdrawalList {
 pub(super) struct State {
     /// The record, once it has been loaded.
     pub record: Option<RememberedWithdrawals>,
-    /// Each copy's stamp, if it is known to hold `record`.
-    pub saved: [Option<Stamp>; 2],
+    /// The digest of each copy's bytes, if it is known to hold `record`.
+    pub saved: [Option<Digest>; 2],
     pub decisions: WithdrawalDecisions,
     /// The list's bytes when they were last read, and the number of each line that is not blank.
     pub last_read: Option<(Vec<u8>, BTreeMap<String, usize>)>,
@@ -64,11 +64,8 @@ impl State {
     }
 }
 
-/// A file's size and modification time.
-type Stamp = (u64, Option<SystemTime>);
-
-fn stamp(path: &Path) -> Option<Stamp> {
-    path.metadata().ok().map(|file| (file.len(), file.modified().ok()))
+fn file_digest(path: &Path) -> Option<Digest> {
+    std::fs::read(path).ok().map(|bytes| Digest::of_bytes("cofit withdrawal record", &bytes))
 }
 
 impl WithdrawalList {
@@ -85,7 +82,8 @@ impl WithdrawalList {
             is_required: path.is_some(),
             usual_places: [phenotypes, state_dir].map(|beside| beside.with_file_name(FILE_NAME)),
             copies: [history_dir, state_dir].map(|dir| remembered::folder(dir).join("withdrawn")),
-            decisions_path: remembered::folder(history_dir).join("withdrawal-decisions"),
+            decision_copies: [history_dir, state_dir]
+                .map(|dir| remembered::folder(dir).join("withdrawal-decisions")),
             receipt_path: remembered::folder(history_dir).join("published-decisions"),
             copy_status: CopyStatus::new(history_dir),
             state: Mutex::default(),
@@ -123,9 +121,12 @@ impl WithdrawalList {
     /// Fails if the list or the record of earlier entries cannot be read.
     pub fn restore(&self, copy: &WithdrawalCopy, was_away: bool) -> Result<usize, TableError> {
         let state = &mut *self.state.lock().unwrap_or_else(PoisonError::into_inner);
+        if state.record.is_none() && *copy != WithdrawalCopy::default() {
+            self.copies.iter().for_each(|path| remembered::set_aside_if_damaged(path));
+        }
         self.refresh_state(state)?;
         let mut record = state.record.clone().unwrap_or_default();
-        let restored = copy.restore(&mut record, &state.decisions, was_away);
+        let restored = copy.restore(&mut record, &mut state.decisions, was_away);
         if state.record.as_ref() != Some(&record) {
             (state.record, state.resolved, state.saved) = (Some(record), None, [None; 2]);
         }
@@ -284,7 +285,7 @@ impl WithdrawalList {
         let doubt = doubt.ok_or_else(|| self.wrong_entry("the gateway has no doubt about it"))?;
         let mut decisions = self.load_decisions();
         decisions.confirmed.insert(entry.into(), doubt);
-        remembered::save_decision(&self.decisions_path, &decisions)
+        remembered::save_decision(&self.decision_copies[0], &decisions)
     }
 
     /// Records the operator's word that an entry was a mistake, so that it withdraws nobody unless it
@@ -303,7 +304,7 @@ impl WithdrawalList {
         let known = state.record.and_then(|record| record.entries.get(entry).cloned());
         let known = known.ok_or_else(|| self.wrong_entry("it was never on the list"))?;
         if state.decisions.forgotten.insert(entry.into(), known.edit) != Some(known.edit) {
-            remembered::save_decision(&self.decisions_path, &state.decisions)?;
+            remembered::save_decision(&self.decision_copies[0], &state.decisions)?;
         }
         Ok(self.load_receipt().has_forgotten(entry, &known))
     }
@@ -353,7 +354,7 @@ impl WithdrawalList {
             return Ok(());
         }
         let unreadable = |error| self.unreadable(error);
-        let decisions = self.load_decisions();
+        let decisions = self.load_decisions().with(&state.decisions);
         let bytes = text::read_bytes(&self.path).map_err(unreadable)?;
         let is_same = state.last_read.as_ref().is_some_and(|(before, _)| *before == bytes);
         if is_same && decisions == state.decisions {
@@ -378,12 +379,13 @@ impl WithdrawalList {
         let Some(record) = state.record.as_ref().filter(|record| record.has_existed) else {
             return Ok(());
         };
+        self.save_decisions(&state.decisions);
         let [first, second] = [0, 1].map(|copy| {
             let (path, saved) = (&self.copies[copy], &mut state.saved[copy]);
-            if saved.is_none() || *saved != stamp(path) {
+            if saved.is_none() || *saved != file_digest(path) {
                 *saved = None;
                 remembered::save(path, record)?;
-                *saved = stamp(path);
+                *saved = file_digest(path);
             }
             Ok(())
         });
@@ -403,8 +405,22 @@ impl WithdrawalList {
         }
     }
 
-    /// Unreadable decisions count as none, since every decision only lifts a precaution.
+    /// Returns the union of the copies that can be read. Every decision only lifts a precaution.
     fn load_decisions(&self) -> WithdrawalDecisions {
-        remembered::load(&self.decisions_path).ok().flatten().unwrap_or_default()
+        let copies = self.decision_copies.iter().filter_map(|path| remembered::load(path).ok()?);
+        copies.fold(WithdrawalDecisions::default(), |all, copy| all.with(&copy))
+    }
+
+    /// Brings the gateway's copy of the `decisions` up to date, and replaces the operator's if it is
+    /// lost. A failure is tried again at the next call.
+    fn save_decisions(&self, decisions: &WithdrawalDecisions) {
+        let load = |path| remembered::load::<WithdrawalDecisions>(path).ok().flatten();
+        let [operators, gateways] = &self.decision_copies;
+        if load(gateways).unwrap_or_default() != *decisions {
+            remembered::save(gateways, decisions).ok();
+        }
+        if *decisions != WithdrawalDecisions::default() && load(operators).is_none() {
+            remembered::save(operators, decisions).ok();
+        }
     }
 }
