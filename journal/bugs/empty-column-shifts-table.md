@@ -15,3 +15,5 @@ Taking row names wherever they fit was rejected, since a spare separator at each
 **Cost.** Such a file must be saved with `NA`. A file with spaces is split twice.
 
 **Test.** `row_names_beside_an_empty_column_never_shift_the_table` in `crates/phenotypes/tests/readings.rs`.
+
+An outside test of the fix found that a spare separator at the end of every line but the header is now refused, although 0.3.0 read it rightly. That stays, since the text is the same as R's with an empty last column.

@@ -15,3 +15,5 @@ Refusing every point beside decimal commas was rejected, because it would also s
 **Cost.** A file with semicolons, or with a comma inside a cell, takes one more pass. A sound column with three fixed decimals and no value below 1 is refused beside a list such as `1,2`.
 
 **Test.** `a_mark_that_may_separate_thousands_stops_its_column` in `crates/phenotypes/tests/readings.rs`.
+
+An outside test of the fix found that `1,118` was still read as 1.118 beside `1,380,245.91`. Numbers with several marks now count as evidence too.

@@ -76,6 +76,9 @@ fn a_mark_that_may_separate_thousands_stops_its_column() {
         "IID;x;z\n0;2.150;1,5\n1;900;2\n",
         "IID;x\n0;2.150\n1;900\n",
         "IID;x;z\n0;2,150;1.5\n",
+        "IID;x;z\n0;2,150;1,380,245.91\n",
+        "IID\tx\tz\n0\t2.150\t1.380,5\n",
+        "IID\tx\tz\n0\t2.150\t1.380.245\n",
         "IID\tx\tz\n0\t2.150\t1,5\n",
         "IID,x,z\n0,2.150,\"1,5\"\n",
     ] {
@@ -114,10 +117,8 @@ fn spellings_of_one_number_are_labels_only_as_declared() {
         assert_eq!(["2019.1", "2019.10"].map(|it| people_with(&table, it)), [[0], [1]]);
     }
     assert_eq!(people_with(&column(&months[..1], &[]), "2019.10"), [0; 0]);
-    assert_eq!(
-        people_with(&column(&["0.50", "1.00"], &[("recode.txt", "x 0.50=0.5\n")]), "0.5"),
-        [0]
-    );
+    let merged = column(&["0.50", "1.00"], &[("recode.txt", "x 0.50=0.5\n")]);
+    assert_eq!(["0.5", "0.50"].map(|it| people_with(&merged, it)), [[0], [0]]);
     assert_eq!(people_with(&column(&["1.0", "2.0"], &[]), "2"), [1]);
 }
 

@@ -13,7 +13,9 @@ const MARKS: [char; 2] = ['.', ','];
 struct MarkUse {
     /// Whether it stands in a number where it cannot separate thousands.
     is_decimal: bool,
-    /// The index of the first line on which it could.
+    /// Whether it stands in a number where it can only separate thousands.
+    is_grouping: bool,
+    /// The index of the first line on which it could be either.
     first_unclear: Option<usize>,
 }
 
@@ -33,17 +35,35 @@ fn may_separate_thousands(number: &str, mark: char) -> bool {
     })
 }
 
+/// Returns which of the [`MARKS`] separates the thousands of a number that has several marks, such as
+/// `1,380.5` or `1.380.245`.
+fn grouping_mark(cell: &str) -> Option<usize> {
+    let (second, _) = cell.match_indices(MARKS).nth(1)?;
+    let mark = MARKS.iter().position(|&mark| may_separate_thousands(&cell[..second], mark))?;
+    let whole = cell.split(MARKS[1 - mark]).next()?;
+    let is_number = cell.replace(MARKS, "").parse::<i128>().is_ok();
+    (is_number && whole.split(MARKS[mark]).skip(1).all(|group| group.len() == 3)).then_some(mark)
+}
+
+/// Returns whether `text` has three digits between two points.
+fn has_points_around_digits(text: &str) -> bool {
+    text.split('.').any(|part| part.len() == 3 && part.bytes().all(|byte| byte.is_ascii_digit()))
+}
+
 impl TableFile {
     /// Notes each column whose numbers have two readings, and turns decimal commas into points if the
     /// file `has_semicolons`, as R's `write.csv2` and spreadsheets write it.
     pub(super) fn settle_decimal_mark(&mut self, has_semicolons: bool) {
-        if !has_semicolons && !self.text.contains(',') {
+        if !has_semicolons && !self.text.contains(',') && !has_points_around_digits(&self.text) {
             return;
         }
         let uses = self.mark_uses();
         let [has_points, has_commas] = [0, 1].map(|mark| uses.iter().any(|it| it[mark].is_decimal));
-        let is_doubted =
-            [has_commas || has_semicolons && !has_points, has_semicolons && has_points];
+        let groups = [0, 1].map(|mark| uses.iter().any(|it| it[mark].is_grouping));
+        let is_doubted = [
+            has_commas || (has_semicolons || groups[0]) && !has_points,
+            has_semicolons && (has_points || groups[1]),
+        ];
         let unclear = uses.iter().enumerate().filter_map(|(column, uses)| {
             let doubted =
                 uses.iter().zip(is_doubted).filter(|(it, doubted)| *doubted && !it.is_decimal);
@@ -60,14 +80,16 @@ impl TableFile {
         let mut uses = vec![[MarkUse::default(); 2]; self.names.len()];
         for (index, line) in self.lines.iter().enumerate() {
             for ((cell, uses), name) in self.cells(line).zip(&mut uses).zip(&self.names) {
+                if matches!(&name[..], "FID" | "IID") {
+                    continue;
+                } else if let Some(mark) = grouping_mark(cell) {
+                    uses[mark].is_grouping = true;
+                }
                 let Some(mark) = MARKS.iter().position(|&mark| cell.contains(mark)) else {
                     continue;
                 };
                 let seen = &mut uses[mark];
-                if seen.is_decimal
-                    || matches!(&name[..], "FID" | "IID")
-                    || cell.replacen(',', ".", 1).parse::<f64>().is_err()
-                {
+                if seen.is_decimal || cell.replacen(',', ".", 1).parse::<f64>().is_err() {
                     continue;
                 } else if may_separate_thousands(cell, MARKS[mark]) {
                     seen.first_unclear.get_or_insert(index);
