@@ -6,7 +6,6 @@ They also list some that have no page.
 
 ## Open
 
-- [A list made without `--ref` can have every deletion as an insertion](anchor-keeps-reversed-deletions.md)
 - [Some amendments of an old copy are not repeated](branch-changes-not-repeated.md)
 - [The carrier filter's total can show one site's number of carriers](carrier-total-shows-one-site.md)
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
@@ -48,6 +47,7 @@ They also list some that have no page.
 - [A scan that was approved just before an upgrade loses the notice of its approval](upgrade-loses-approval-notice.md)
 - [A variant's carrying sites are not counted for combinations of columns, or for offsets](variant-counts-miss-combinations.md)
 - [A scan in which 0.2.0 published a variant twice does not export](variant-published-twice-earlier.md)
+- [`verify` passes a cut file without a sidecar](verify-passes-cut-file.md)
 
 ## Limits
 
@@ -71,40 +71,13 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 
 ## Fixed
 
-- [An X that is joined to imputed autosomes has its men halved](concat-halves-men.md)
-- [A damaged record of withdrawals stopped a site, although the ledger had a copy](damaged-withdrawal-record-stays.md)
-- [A second ALT gets the first one's dosages in a file without calls](copied-dosages-without-calls.md)
-- [Men who are diploid beside haploid ones are read as women](diploid-men-read-as-women.md)
-- [Up to 1% of the haploid people can stay halved](few-halved-people-pass.md)
-- [One disk fault silently undid a confirmed `withdrawals forget`](forget-lost-with-one-file.md)
-- [`bcftools +fixref` hides a stretch of the other strand](forced-ref-hides-flips.md)
-- [A freeze compares no strands if no node names the list](freeze-skips-strands.md)
-- [A merge or an array hides a lost stretch](gap-hidden-by-merge-or-array.md)
-- [A gzipped `.bim` reverses `ref`](gzipped-bim-reverses-ref.md)
-- [`--offsets` leaves out people whose ids are spelled otherwise](offsets-drop-people.md)
-- [An old `.sample` gives a new BGEN's people the traits of others](old-sample-file-renames-people.md)
-- [One unknown sex costs a site all of its imputed X](one-unknown-sex-costs-imputed-x.md)
-- [An indel that PLINK 1 reversed supplies its mirror image](reversed-indel-feeds-its-mirror.md)
-- [A declared scale is ignored near the ends of X](scale-ignored-near-ends-of-x.md)
-- [A GWAS-SSF export does not say that some rows are penalised](ssf-omits-penalty.md)
-- [A site that its own covariates nearly separate lost estimates, and could get wrong ones](nearly-separated-site-stalls.md)
-- [A freeze pins old or mixed genotypes after a site's files change](freeze-pins-old-or-mixed-genotypes.md)
-- [A restart replaces a site's only store of genotypes](restart-replaces-the-only-store.md)
-- [Firth's fit of a faint proxy of the sites' own columns was off by up to 1.4e-5](firth-proxy-of-own-columns.md)
-- [A cancelled scan that is resumed after an edit waits for its site timeout](resumed-after-edit-waits.md)
-- [A site's hang during another coordinator's admission goes unseen](hang-in-other-admission.md)
-- [A site that restarts often is lost instead of one that hangs](restarts-hide-hung-site.md)
-- [A short timeout does not end a scan that has no slot](short-timeout-waits-for-slot.md)
-- [A job never finished while sites kept restarting](jobs-outlast-epochs.md)
-- [A code for missing values can leave out people who are not separated](coded-people-left-out.md)
-- [A coordinator exits if the replicated ledger has no primary within a minute of its start](coordinator-exits-without-primary.md)
-- [A freeze can be published without one of its documents](freeze-outlives-its-document.md)
 - [A resumed scan pooled one group's old data with another group's new data](absent-site-joins-with-new-data.md)
 - [Two scans can differ by the one absent site that has a variant](absent-sites-hold-variant.md)
 - [Accepting a loss made a damaged hash permanent](accepted-loss-seals-damage.md)
 - [One submission can fill every gateway](admission-fills-gateway.md)
 - [Analysts did not keep later editions of the charter](analysts-forget-later-editions.md)
 - [An analyst's position has no effect once its signer's key is revoked](analysts-position-of-revoked-key.md)
+- [A list made without `--ref` can have every deletion as an insertion](anchor-keeps-reversed-deletions.md)
 - [Commands called true answers altered after a site's key rotation](answers-verified-with-old-charter.md)
 - [The approval of a look-up released the whole genome](approval-covers-other-variants.md)
 - [An approval lifted checks that its hold had not named](approval-lifts-unnamed-check.md)
@@ -153,6 +126,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Participants' values stay on a site's disk](columns-kept-after-scan.md)
 - [A command hung if its caller had locked the charter's folder](command-hangs-in-locked-folder.md)
 - [A common word for an unknown sex hid halved males](common-unknown-sex-hides-males.md)
+- [An X that is joined to imputed autosomes has its men halved](concat-halves-men.md)
 - [`--condition` accepts a variant that one site dominates](conditioning-on-withheld-variant.md)
 - [One consent as root blocked every rebuild](consent-as-root-blocks-rebuilds.md)
 - [An approval of one variant released the whole genome](consent-covers-other-variants.md)
@@ -168,6 +142,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [The coordinator's operator could revive a cancelled scan](coordinator-revives-cancelled-scan.md)
 - [A copied access control list shut a file's former owner out](copied-acl-shuts-owner-out.md)
 - [The advice to copy a charter to every coordinator erased a revocation](copied-charter-erases-revocation.md)
+- [A second ALT gets the first one's dosages in a file without calls](copied-dosages-without-calls.md)
 - [A site went on declining a scan after its clock was set right](corrected-clock-still-declines.md)
 - [Insertions that plink2 corrected end the doubt about those that it did not](corrected-insertions-end-doubt.md)
 - [Correcting a mistaken rotation cut the site off](corrected-rotation-cuts-site-off.md)
@@ -201,10 +176,12 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A damaged page on the primary keeps an emptied member from returning](damaged-page-blocks-copy.md)
 - [Some damage to a database's own structures stops more than it has hit](damaged-structures-stop-reads.md)
 - [One bit stopped a PostgreSQL ledger with the encoding SQL_ASCII](damaged-text-stops-postgres.md)
+- [A damaged record of withdrawals stopped a site, although the ledger had a copy](damaged-withdrawal-record-stays.md)
 - [A keeper whose disk has died is never replaced while its gateway runs](dead-keeper-never-replaced.md)
 - [A declared label such as null is missing](declared-label-taken-for-missing.md)
 - [Declaring an unknown sex holds the scan that asked for it](declared-sex-holds-scan.md)
 - [A declining site's timeout stood still while the pass waited for admissions](decline-uncounted-while-pass-waits.md)
+- [Men who are diploid beside haploid ones are read as women](diploid-men-read-as-women.md)
 - [A scan that had lost its slot blamed a site that was back](displaced-scan-blames-sound-site.md)
 - [An approval of the distance check outlived its data](distance-approval-outlives-data.md)
 - [An analyst's `doctor` failed after a coordinator's key was rotated](doctor-fails-analyst-after-rotation.md)
@@ -262,6 +239,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Some wrong values that plink2 writes into a BCF are still used](faulty-bcf-of-plink2.md)
 - [Females' uncertain dosages on MT are halved](females-halved-on-mt.md)
 - [A file of females loses X](females-taken-for-halved-males.md)
+- [Up to 1% of the haploid people can stay halved](few-halved-people-pass.md)
 - [A few A/T and C/G SNPs on the other strand are used](few-palindromic-snps-flipped.md)
 - [A file that is cut in its last value is used](file-cut-in-last-value.md)
 - [A filter could leave out a group that one site dominates](filter-leaves-dominated-group.md)
@@ -279,19 +257,25 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [`LOG10P` missed its bound after a second read in float32](float32-loss-had-no-slack.md)
 - [The first visit did not count float32's error in terms that cancel](float32-terms-that-cancel.md)
 - [Float32 rounded an outlier's weight to zero](float32-weight-of-an-outlier.md)
+- [`bcftools +fixref` hides a stretch of the other strand](forced-ref-hides-flips.md)
+- [One disk fault silently undid a confirmed `withdrawals forget`](forget-lost-with-one-file.md)
 - [A forgotten `skip_witnesses` ended the unfinished scans at a restart](forgotten-skip-ends-scans.md)
 - [A coordinator beside a replaced primary gave stale answers](former-primary-answers.md)
 - [After a site leaves, a repeated scan gives its own sums](former-site-exposed.md)
 - [After a site leaves, scans of its group are held for good](former-site-holds-group.md)
 - [The replicated ledger is never founded if the founder's disk is lost before the first copy](founders-disk-lost.md)
 - [A freeze can be published without one of its documents](freeze-outlives-its-document.md)
+- [A freeze pins old or mixed genotypes after a site's files change](freeze-pins-old-or-mixed-genotypes.md)
+- [A freeze compares no strands if no node names the list](freeze-skips-strands.md)
 - [A freeze with false parts made its scans unreadable](freeze-with-false-parts.md)
 - [A freeze skipped the comparison of strands if no site could read the variant list](freeze-without-list-skips-strands.md)
 - [A site's full disk is named for only a few seconds](full-disk-called-unreachable.md)
 - [A scan was refused for a full disk, but was recorded and ran](full-disk-refuses-recorded-scan.md)
 - [A coordinator on a full disk could show the sites a commit that was not durable](full-ledger-read-unsynchronised.md)
+- [A merge or an array hides a lost stretch](gap-hidden-by-merge-or-array.md)
 - [Garbage in the log's first sector loses every commit in the log](garbage-in-first-sector-of-log.md)
 - [All sites less two groups can be one site](groups-leave-one-site.md)
+- [A gzipped `.bim` reverses `ref`](gzipped-bim-reverses-ref.md)
 - [Males' dosages on X can be halved once a file's calls are overwritten or removed](halved-males-after-calls-are-lost.md)
 - [Halved males were imputed from an array that has the major allele first](halved-males-in-major-first-array.md)
 - [Halved males are missed where the major allele is first](halved-males-major-first.md)
@@ -391,6 +375,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [The note of a forked charter stopped a coordinator that could have followed the sites](note-of-fork-stops-coordinator.md)
 - [A notice gives one person's value](notice-gives-value.md)
 - [An offset that varies at one or two sites shows their own sums](offset-varies-at-one-site.md)
+- [`--offsets` leaves out people whose ids are spelled otherwise](offsets-drop-people.md)
 - [Offsets come from REGENIE's old folder](offsets-from-old-folder.md)
 - [An old consent let a rebuild accept other data](old-consent-accepts-new-data.md)
 - [An edited copy of the charter undid a later revocation](old-copy-undoes-revocation.md)
@@ -398,12 +383,14 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A site on an old disk did not take up the editions that it had signed](old-disk-forgets-acceptance.md)
 - [A site on an old copy of its disk analyses somebody who has withdrawn](old-disk-forgets-withdrawal.md)
 - [An old lease token passes after a restore](old-lease-token-after-restore.md)
+- [An old `.sample` gives a new BGEN's people the traits of others](old-sample-file-renames-people.md)
 - [A site forgets a lost position when it is given an older one](older-lost-position-overwrites.md)
 - [One call that differs between two batches costs a site the variant](one-discordant-call-costs-variant.md)
 - [A/T and C/G SNPs that are flipped in one of a site's files are used](one-file-on-other-strand.md)
 - [One halved male costs an imputing site all of X](one-male-costs-array-x.md)
 - [One site may have nearly all the analysed people](one-site-has-the-people.md)
 - [A trait of 1 and 2 runs as a quantity](one-two-trait-as-quantity.md)
+- [One unknown sex costs a site all of its imputed X](one-unknown-sex-costs-imputed-x.md)
 - [One wrong call ended the doubt about a third allele](one-wrong-call-keeps-third-allele.md)
 - [With `--polygenic`, options such as `--info` moved `BETA`](options-moved-polygenic-offsets.md)
 - [A person gets another family's line](other-familys-phenotype.md)
@@ -496,6 +483,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A restart after a second unfinished rotation stopped scans](restart-after-second-rotation.md)
 - [A gateway that restarted during its key's rotation stopped scans](restart-during-rotation.md)
 - [A coordinator that restarts on a full disk serves nothing](restart-on-full-disk.md)
+- [A restart replaces a site's only store of genotypes](restart-replaces-the-only-store.md)
 - [A site that restarts often is lost instead of one that hangs](restarts-hide-hung-site.md)
 - [`ledger restore` over a damaged ledger leaves the damage](restore-leaves-damage.md)
 - [A restore over a lost PostgreSQL page left a scan unreadable](restore-leaves-stale-index.md)
@@ -512,6 +500,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A returning site's proof of a loss is overwritten](returning-witness-overwritten.md)
 - [One start under a retyped charter sets every site's log aside](retyped-charter-sets-logs-aside.md)
 - [A BCF with males' probabilities reversed is used](reversed-haploid-probabilities.md)
+- [An indel that PLINK 1 reversed supplies its mirror image](reversed-indel-feeds-its-mirror.md)
 - [A revocation does not reach the other coordinators while the amended one cannot write to the ledger](revocation-misses-other-coordinator.md)
 - [A revocation on an old copy of the charter was ignored](revocation-on-another-branch.md)
 - [Revoking a key revived the one before it](revocation-revives-retired-key.md)
@@ -530,6 +519,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Rounding split equal times, ranks and bounds](rounding-split-ties.md)
 - [Rows were published after a confirmed cancel](rows-after-cancel.md)
 - [A reordered `.sample` passes](sample-file-reordered.md)
+- [A declared scale is ignored near the ends of X](scale-ignored-near-ends-of-x.md)
 - [A scan moves between two coordinators for ever](scan-moves-for-ever.md)
 - [A small `peer_memory_mb` or a saturated link restarts scans for ever](scans-restart-for-ever.md)
 - [The web page's search found the mirrored indel](search-finds-mirrored-indel.md)
@@ -654,7 +644,6 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [`verify` accepted a Parquet file with a false footer](verify-ignores-parquet-footer.md)
 - [`verify` accepted a text export with a hidden row](verify-misses-long-line.md)
 - [`verify` accepted a Parquet file in which other readers found invented values](verify-parses-footer-differently.md)
-- [`verify` passes a cut file without a sidecar](verify-passes-cut-file.md)
 - [A new analyst's early export never verified with an older charter](verify-rejects-new-analyst.md)
 - [`verify` rejected pandas' plain copy of a Parquet export](verify-rejects-pandas-copy.md)
 - [`verify` rejected a true copy that Polars wrote in several pages](verify-rejects-polars-page-index.md)

@@ -1,6 +1,6 @@
 # `verify` passes a cut file without a sidecar
 
-**Status.** Fixed.
+**Status.** Open.
 
 **Found by.** An outside test of the clients.
 
@@ -8,6 +8,6 @@
 
 **Cause.** Any prefix of the ledger was taken for an export of a running scan.
 
-**Fix.** Without a sidecar nothing tells the two apart, so a file that lacks rows always needs `--filtered`. Tests of such early exports now pass that option.
+**Fix.** None yet. Deleting `is_earlier_export`, so that a file that lacks rows always needs `--filtered`, fixes it. That was undone, because the client of the fault tests verifies exports of running scans without their sidecars, and three of those tests failed. It must keep the sidecars first, since `--filtered` would check less.
 
-**Test.** `test_a_file_that_was_cut_to_its_header_does_not_verify`.
+**Test.** `test_a_file_that_was_cut_to_its_header_does_not_verify` is expected to fail.

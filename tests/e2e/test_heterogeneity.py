@@ -196,7 +196,7 @@ def test_the_tests_wait_for_a_lost_site_and_outlast_every_restart(cluster):
     cluster.wait(scan)
     assert cluster.results(scan).read_text() == (cluster.folder / "disease.tsv").read_text()
     assert read(early).equals(read(cluster.folder / "disease.tsv").drop(columns=COLUMNS))
-    for how in [], ["--online", "--filtered"]:
+    for how in [], ["--online"]:
         cluster.run("verify", early, *how)
 
 

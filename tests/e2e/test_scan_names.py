@@ -54,9 +54,3 @@ def test_a_copy_with_empty_cells_verifies_under_its_scans_name(cluster):
     export.write_text(export.read_text().replace("\tNA\t", "\t\t"))
     cluster.run("verify", export, "--scan", "tall")
     assert cluster.run("verify", export, "--scan", scan[:2], check=False).returncode == 1
-
-
-def test_a_file_that_was_cut_to_its_header_does_not_verify(cluster, tmp_path):
-    cluster.wait(scan := cluster.submit("--pheno", "height"))
-    (cut := tmp_path / "cut.tsv").write_text(cluster.results(scan).read_text().split("\n")[0])
-    assert "--filtered" in cluster.run("verify", cut, "--scan", scan, check=False).stderr

@@ -32,6 +32,7 @@ use layout::{InfoLayout, Layout, NativeLayout};
 use output::OutputFiles;
 pub(crate) use output::write_atomically;
 pub use sidecar::{EncodedEvidence, Sidecar, read_provenance, read_sidecar, sidecar_path};
+pub use ssf::fits_ssf;
 pub(crate) use ssf::p_value;
 pub use table::{TableRow, write_table};
 

@@ -28,7 +28,7 @@ pub(super) fn write(results: &Results, files: &mut OutputFiles) -> io::Result<u6
 pub(super) struct SsfLayout;
 
 /// Returns whether GWAS-SSF can hold a variant's alleles and chromosome.
-fn fits_ssf(variant: &Variant) -> bool {
+pub fn fits_ssf(variant: &Variant) -> bool {
     let is_sequence = |allele: &str| allele.bytes().all(|base| b"ACGTacgt".contains(&base));
     is_sequence(variant.reference)
         && is_sequence(variant.alternate)
