@@ -8,7 +8,7 @@
 
 **Cause.** cofit's header lines made everybody in the file diploid, and the joined file keeps the first header.
 
-**Fix.** The header no longer decides. Each imputed record of X states in `COFIT_DIPLOID` for how many people it runs from 0 to 2, and is taken so only while the file has no more people than that.
+**Fix.** The header no longer decides. Each imputed record of X states in `COFIT_DIPLOID` for how many people it runs from 0 to 2, and is taken so only while the file has no more people than that, records no merge, and has no declared scale. The count alone failed a review, which dropped some people and merged in as many.
 
 Naming the chromosomes in the header was rejected, since that line outlives their records. So was listing the sexes there, which would carry ids into files that should have none.
 

@@ -8,7 +8,7 @@
 
 **Cause.** Once anybody had a haploid call, everybody else counted as female. Arrays were read by the same rule.
 
-**Fix.** Sex comes only from a file that states it, or from a declaration. Without one, X and Y are set aside, and the warning names the line to add. Comparing ploidy with the phenotype file was rejected, since no column there is known to be the sex.
+**Fix.** Sex comes only from a file that states it, or from a declaration. Without one, X and Y are set aside, and the warning names the line to add. An array with haploid calls stops instead, so that an upgrade cannot replace its store by one without X. Comparing ploidy with the phenotype file was rejected, since no column there is known to be the sex.
 
 **Cost.** A sound VCF with haploid men needs one declaration. The importer's revision is 8, so each store is compared with its files again.
 

@@ -8,7 +8,7 @@
 
 **Cause.** Those commands make every REF fit the genome, and a fitting REF counted as proof of the forward strand.
 
-**Fix.** A file whose header records either command states no REF. Requiring frequencies for all A/T and C/G SNPs was rejected, since every sound imputed file would lose them under a list without frequencies, and those near one half under any.
+**Fix.** A file whose header records either command states no REF, and neither does a `.pvar` made from it. Requiring frequencies for all A/T and C/G SNPs was rejected, since every sound imputed file would lose them under a list without frequencies, and those near one half under any.
 
 **Cost.** Such a file needs declarations to keep its indels and those SNPs. A tool that drops the header still hides the step.
 

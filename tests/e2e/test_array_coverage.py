@@ -197,7 +197,8 @@ def test_x_is_imputed_only_if_a_table_gives_the_sexes(imputation, tmp_path):
     for row in (row for row in rows if row[0] == "X"):
         row[9::2] = [call[0] for call in row[9::2]]
     path.write_text("".join("\t".join(row) + "\n" for row in rows))
-    assert "X was not imputed" in cofit("impute", *files).stderr
+    refused = cofit("impute", *files, check=False)
+    assert refused.returncode != 0 and "--sex" in refused.stderr
     assert "warning" not in cofit("impute", *files, "--sex", tmp_path / "sexes.txt").stderr
     on_x = [record for record in VCF(tmp_path / "out.vcf.gz") if record.CHROM == "X"]
     assert {record.INFO["COFIT_DIPLOID"] for record in on_x} == {PEOPLE}

@@ -23,14 +23,14 @@ def name_of(archive):
 
 
 @contextmanager
-def stored_consortium(archive, scratch):
+def stored_consortium(archive, scratch, trusted=True):
     """Gives the archive's cluster, not yet started, with `fixture`, `scans` and `postgres`."""
     fixture = scratch / "fixture"
     with tarfile.open(archive) as members:
         members.extractall(fixture)
     with ExitStack() as stack:
         stack.enter_context(fixed_port_of(fixture))
-        cluster = restore(fixture, scratch)
+        cluster = restore(fixture, scratch, trusted=trusted)
         cluster.fixture, cluster.postgres = fixture, None
         cluster.scans = json.loads((fixture / "scans.json").read_text())
         if (dump := fixture / "ledger.sql").exists():

@@ -9,7 +9,8 @@ from e2e.same_fit import assert_same_fit
 from oracle import read_results
 
 from .consortia import ARCHIVES, STUDY_OPTIONS, name_of, stored_consortium
-from .fixture import files_under
+from .fixture import BUILDS, files_under
+from .test_unconfirmed_stores import check_declines
 
 
 def only(*names, but=None):
@@ -129,3 +130,27 @@ def test_its_panel_model_is_the_one_that_its_rows_name(cluster):
     audit = cofit("panel", "audit", cluster.state / "state/custodian/model", "--json")
     provenance = cluster.fixture / "expected/linear.tsv.provenance.json"
     assert json.loads(audit.stdout)["model"] in provenance.read_text()
+
+
+@pytest.fixture
+def untrusted(tmp_path):
+    with stored_consortium(BUILDS / "0.3.0/standard.tar.xz", tmp_path, trusted=False) as cluster:
+        yield cluster
+
+
+def test_a_store_whose_files_are_gone_is_kept_until_its_site_vouches_for_it(untrusted):
+    cluster = untrusted
+    for path in cluster.data.glob("sites/a/genotypes.*"):
+        path.unlink()
+    before, arguments = stored_chunks(cluster), cluster.scans["linear"]["arguments"]
+    with cluster:
+        check_declines(cluster, cluster.submit(*arguments))
+        nodes = ["a-gateway", "a-worker-1"]
+        for node in nodes:
+            cluster.kill(node)
+        cofit("import", "--gateway", cluster.config("a-gateway"), "--trust-earlier")
+        for node in nodes:
+            cluster.start(node)
+        rows = cluster.scan(*arguments).read_text()
+    assert stored_chunks(cluster) == before
+    assert_same_fit(rows, (cluster.fixture / "expected/linear.tsv").read_text())

@@ -13,6 +13,7 @@ mod plink_text;
 mod rivals;
 mod sample_ids;
 mod sexes;
+mod steps;
 mod vcf;
 
 use std::collections::BTreeSet;
@@ -27,6 +28,7 @@ pub use paths::{
 use sample_ids::SampleIds;
 pub use sexes::Sex;
 pub(crate) use sexes::SexTable;
+use steps::RecordedSteps;
 pub use vcf::{HaplotypeFile, NO_CALL, PhasedVariant};
 
 use crate::error::ParseError;
@@ -120,6 +122,7 @@ pub struct GenotypeFile {
     pub(crate) paths: Vec<PathBuf>,
     pub(crate) format: GenotypeFormat,
     pub(crate) origin: ImputationOrigin,
+    steps: RecordedSteps,
     /// Whether the format shows that the file is whole. An uncompressed VCF or BCF does not.
     pub(crate) has_end_mark: bool,
     /// Whether its variants are in a `.bim`, which has the allele that is listed as REF last.
@@ -191,8 +194,8 @@ impl GenotypeFile {
                 format!("needs its {} file; put that beside it", suffixes[0]),
             )
         };
-        let origin = match format {
-            GenotypeFormat::Bgen => ImputationOrigin::default(),
+        let (origin, steps) = match format {
+            GenotypeFormat::Bgen => Default::default(),
             _ => ImputationOrigin::read(variants.as_ref().unwrap_or(&main))?,
         };
         let has_end_mark = !matches!(format, GenotypeFormat::Vcf | GenotypeFormat::Bcf)
@@ -217,6 +220,7 @@ impl GenotypeFile {
             paths,
             format,
             origin,
+            steps,
             has_end_mark,
             has_bim,
             sexes,
@@ -263,7 +267,12 @@ impl GenotypeFile {
     }
 
     pub(crate) fn list(&self, visit: VariantVisitor) -> Result<(), InputError> {
-        self.source.list(visit)
+        self.source.list(&mut |variant, at| {
+            visit(
+                variant,
+                Locator { states_ref: at.states_ref && !self.steps.has_forced_ref, ..at },
+            );
+        })
     }
 
     /// Converts between the place of an allele as the file writes it, and as [`Self::list`] gives it.
@@ -275,6 +284,7 @@ impl GenotypeFile {
     /// That no longer holds once a merge has added people, or plink2 has read the men as haploid.
     pub(crate) fn states_diploid(&self, at: Locator) -> bool {
         self.sample_ids.len() <= at.diploid_people as usize
+            && !self.steps.is_merged
             && self.sexes.iter().all(Option::is_none)
     }
 

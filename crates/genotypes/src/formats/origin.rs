@@ -5,7 +5,7 @@ use std::io::BufRead;
 
 use cofit_core::SiteWarning;
 
-use super::without_byte_order_mark;
+use super::{RecordedSteps, without_byte_order_mark};
 use crate::error::ParseError;
 use crate::input::{Compression, InputFile, InputStream};
 use crate::{ChromosomeKey, InputError, VariantList, chromosome_key};
@@ -72,16 +72,18 @@ impl ImputationOrigin {
         has("array ploidy") && (self.models.is_empty() || has(EARLIER_IMPUTATION))
     }
 
-    /// Reads the header of a VCF, a BCF or a `.pvar`, into which plink2 copies such lines.
-    pub(super) fn read(input: &InputFile) -> Result<Self, InputError> {
+    /// Reads the header of a VCF, a BCF or a `.pvar`, into which plink2 copies such lines. It also
+    /// returns the steps that the header records.
+    pub(super) fn read(input: &InputFile) -> Result<(Self, RecordedSteps), InputError> {
         let mut stream = InputStream::random(input, Compression::of(input)?);
         let (mut origin, mut line) = (Self::default(), Vec::new());
-        let mut is_checked = false;
+        let (mut is_checked, mut steps) = (false, RecordedSteps::default());
         let mut read = || -> Result<(), ParseError> {
             if stream.fill_buf()?.starts_with(b"BCF") {
                 stream.bytes(BCF_PREAMBLE_BYTES, &mut line)?;
             }
             while stream.line(&mut line)? && without_byte_order_mark(&line).starts_with(b"##") {
+                steps.take_line(&line);
                 is_checked |= line.trim_ascii_end() == CHECKS_LINE.as_bytes();
                 origin.take_line(String::from_utf8_lossy(&line).trim_end());
             }
@@ -99,7 +101,7 @@ impl ImputationOrigin {
             let warning = SiteWarning::new(EARLIER_IMPUTATION, verdict, detail);
             origin.warnings.push(ArrayWarning { warning, chromosomes: Vec::new() });
         }
-        Ok(origin)
+        Ok((origin, steps))
     }
 
     fn take_line(&mut self, line: &str) {

@@ -25,7 +25,7 @@ pub(super) struct SourceRecord {
     pub at: Locator,
     /// Whether the record has REF and ALT the other way round from the list.
     pub swapped: bool,
-    /// Whether the record states that all its dosages run from 0 to 2.
+    /// Whether the record states that all its dosages run from 0 to 2, and no declaration overrides that.
     pub is_diploid: bool,
     /// Whether the record is used only if its frequency shows that it is not its listed mirror.
     pub may_be_mirror: bool,
@@ -130,7 +130,8 @@ pub(super) fn match_files(
                 at,
                 swapped,
                 may_be_mirror: false,
-                is_diploid: files[file as usize].states_diploid(at),
+                is_diploid: files[file as usize].states_diploid(at)
+                    && import.declared(file as usize).haploid_ds.is_none(),
                 sole_dosage,
                 omission,
             });

@@ -208,7 +208,8 @@ fn a_ref_that_bcftools_forced_shows_no_strand() {
          grep -v normCommand both.vcf >fixref.vcf
          grep -v pluginCommand both.vcf | bcftools view -Ob -o norm.bcf",
     );
-    for name in ["fixref.vcf", "norm.bcf"] {
+    folder.plink2("--vcf both.vcf --make-pgen --out both");
+    for name in ["fixref.vcf", "norm.bcf", "both.pgen"] {
         let found = folder.verdict(&[name], "", &list, &rows(&["0", "0"]));
         assert_eq!(found, "set aside: undeclared strand");
     }

@@ -270,6 +270,17 @@ fn an_imputed_record_of_x_needs_no_declaration_until_a_merge_adds_people() {
             assert_eq!(verdict(&folder, name, "", &rows(&["0 1 2", "2 1 0"])), expected);
         }
     }
+    // People were dropped, so that a merge could add others within the count.
+    let marked = vcf.replace(".\tDS", "COFIT_DIPLOID=400\tDS");
+    for (header, declared) in
+        [("##bcftools_mergeCommand=merge\n##INFO", ""), ("##INFO", "haploid_ds = '0-1'")]
+    {
+        folder.write("in.vcf", marked.replace("##INFO", header));
+        assert_eq!(
+            verdict(&folder, "in.vcf", declared, &rows(&["0 1 2", "2 2 0"])),
+            "set aside: undeclared sex"
+        );
+    }
 }
 
 #[test]

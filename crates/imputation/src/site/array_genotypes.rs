@@ -75,6 +75,19 @@ impl ArrayGenotypes {
             check_phase(&chromosomes, &calls, path)?;
             let sexes =
                 declared.sexes.clone().unwrap_or_else(|| records.sexes(declared.is_sex_by_ploidy));
+            let mut on_x = chromosomes
+                .iter()
+                .filter(|it| chromosome_key(&it.name) == ChromosomeKey::X)
+                .flat_map(|x| &x.markers);
+            // A store may have this X from an earlier release, and must not be replaced by one without.
+            if records.has_haploid_calls()
+                && !declared.settles_sex()
+                && on_x.any(|it| it.variant.is_some())
+            {
+                let problem = "has haploid calls on X, which do not show that everybody else is female; \
+                               name a table of IID and SEX with `sex = \"FILE\"`, or with --sex";
+                return Err(Error::input(path, problem));
+            }
             let sexes = Some(&sexes[..]).filter(|_| !declared.accept.contains(&ImportTest::Ploidy));
             (warnings, without_x) = ArrayChecks::run(&mut chromosomes, &mut calls, sexes)?;
         }

@@ -82,6 +82,11 @@ impl ArrayRecords {
         Ok(Self { total, records, nearby: nearby.finish(), is_haploid })
     }
 
+    /// Returns whether anybody has a haploid call on X.
+    pub(super) fn has_haploid_calls(&self) -> bool {
+        self.is_haploid.contains(&true)
+    }
+
     /// Returns the sexes of an array without a table of them. They are unknown unless the site has
     /// declared that they follow the ploidy on X.
     pub(super) fn sexes(&self, is_by_ploidy: bool) -> Vec<Option<Sex>> {

@@ -32,6 +32,11 @@ impl ArrayDeclarations {
         Ok(Self { reference, strand, sexes: sexes.transpose()?, is_sex_by_ploidy, accept })
     }
 
+    /// Returns whether the site has given the sexes, or waived the test that needs them.
+    pub(super) fn settles_sex(&self) -> bool {
+        self.sexes.is_some() || self.is_sex_by_ploidy || self.accept.contains(&ImportTest::Ploidy)
+    }
+
     /// Returns the declarations that concern alleles.
     pub(super) fn of_alleles(&self) -> Declarations {
         Declarations { reference: self.reference, strand: self.strand, ..Declarations::default() }

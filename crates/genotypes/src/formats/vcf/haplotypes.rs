@@ -93,7 +93,7 @@ impl HaplotypeFile {
                     variant,
                     unphased: calls.unphased,
                     haploid: &calls.haploid,
-                    states_ref: at.states_ref && !header.has_forced_ref,
+                    states_ref: at.states_ref && !header.steps.has_forced_ref,
                     is_multiallelic: at.alternates > 1,
                     alleles: calls.alleles.as_flattened(),
                 })?;

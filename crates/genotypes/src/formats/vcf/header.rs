@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use crate::error::ParseError;
-use crate::formats::{SampleIds, next_number, text, without_byte_order_mark};
+use crate::formats::{RecordedSteps, SampleIds, next_number, text, without_byte_order_mark};
 use crate::input::InputStream;
 
 /// Limits the memory that a malformed length can take.
@@ -16,8 +16,7 @@ pub(super) struct VcfHeader {
     pub is_binary: bool,
     /// Whether it declares one DS for each ALT allele, so that a split gives each allele its own.
     pub has_ds_per_allele: bool,
-    /// Whether it records a command that forced REF to fit the genome.
-    pub has_forced_ref: bool,
+    pub steps: RecordedSteps,
     pub lines: u32,
     pub sample_count: usize,
     /// The chromosomes' names, by the numbers that BCF records use.
@@ -63,8 +62,7 @@ impl VcfHeader {
         next_number(&mut self.lines)?;
         let line = without_byte_order_mark(line).trim_ascii_end();
         self.has_ds_per_allele |= line.starts_with(b"##FORMAT=<ID=DS,Number=A,");
-        self.has_forced_ref |=
-            line.starts_with(b"##bcftools_") && forces_ref(&String::from_utf8_lossy(line));
+        self.steps.take_line(line);
         if line.starts_with(b"#CHROM") {
             let mut samples = SampleIds::default();
             for (column, id) in (1..).zip(text(line)?.split('\t')).skip(FIXED_COLUMNS) {
@@ -96,22 +94,6 @@ impl VcfHeader {
             let number = stated.unwrap_or(self.keys.len() as u32);
             self.keys.entry(id.into()).or_insert(number);
         }
-    }
-}
-
-/// Returns whether a header line records `bcftools +fixref` or `bcftools norm --check-ref s`.
-///
-/// Those make an A/T or C/G SNP on the other strand look like a sound one, and leave a reversed indel
-/// as it is. So the file's REF no longer shows either.
-fn forces_ref(line: &str) -> bool {
-    let mut words = line.split([' ', '=', ';']);
-    match words.next() {
-        Some("##bcftools_pluginCommand") => words.any(|word| word == "fixref"),
-        Some("##bcftools_normCommand") => words.clone().zip(words.skip(1)).any(|pair| match pair {
-            ("-c" | "--check-ref", modes) => modes.contains('s'),
-            (word, _) => word.strip_prefix("-c").is_some_and(|modes| modes.contains('s')),
-        }),
-        _ => false,
     }
 }
 

@@ -67,12 +67,6 @@ impl Vcf {
         visit: VariantVisitor,
     ) -> Result<(), ParseError> {
         let mut bytes = Vec::new();
-        let visit = &mut |variant: crate::Variant, at: Locator| {
-            visit(
-                variant,
-                Locator { states_ref: at.states_ref && !self.header.has_forced_ref, ..at },
-            );
-        };
         loop {
             next_number(number)?;
             if stream.at_end()? {
