@@ -51,6 +51,24 @@ def test_a_lookup_has_each_scans_rows_of_the_named_variants(cluster, tmp_path, p
     assert read(tmp_path / "known.tsv.gz").equals(found)
 
 
+def test_a_lookup_follows_a_variant_whose_id_has_changed(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=900, variants=50)
+    known, out, listed = tmp_path / "known.txt", tmp_path / "known.tsv", data / "variants.tsv"
+    with Cluster(data, tmp_path / "state", policy="none") as cluster:
+
+        def look_up(name):
+            known.write_text(name)
+            assert "match no variant" not in cluster.run("lookup", known, "--out", out).stderr
+            return read(out)[["SCAN", "ID"]].to_numpy().tolist()
+
+        cluster.wait(first := cluster.submit("--pheno", "height"))
+        listed.write_text(listed.read_text().replace("\tsyn7\t", "\trs7\t"))
+        cluster.up()
+        assert look_up("rs7") == [[first, "syn7"]]
+        cluster.wait(second := cluster.submit("--pheno", "height"))
+        assert look_up("rs7") == look_up("syn7") == [[first, "syn7"], [second, "rs7"]]
+
+
 def test_a_lookup_of_nothing_fails_and_keeps_its_input(cluster, tmp_path):
     known = tmp_path / "known.txt"
     known.write_text("rs0\n")

@@ -96,11 +96,15 @@ fn chromosomes(text: &str) -> Result<RangeInclusive<ChromosomeKey>, String> {
     Ok(chromosome_key(first)..=end)
 }
 
-/// Returns a query for every variant that the names in a file's `text` can mean. An ID with a comma is
-/// known as one only from the list, so the query has both readings.
+/// Returns a query for every variant that the names in a file's `text` can mean.
 pub(crate) fn query_for_names(text: &str) -> VariantQuery {
-    let readings = [true, false].map(|is_id| names_by_line(text, |_| is_id));
-    VariantNames::from_iter(readings.concat().concat()).query()
+    VariantNames::from_iter(possible_names(text)).query()
+}
+
+/// Returns the names in a file's `text`. An ID with a comma is known as one only from the list, so the
+/// result has both readings.
+pub(crate) fn possible_names(text: &str) -> Vec<&str> {
+    [true, false].map(|is_id| names_by_line(text, |_| is_id)).concat().concat()
 }
 
 impl SelectionArgs {

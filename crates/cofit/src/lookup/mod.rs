@@ -1,6 +1,7 @@
 //! `cofit lookup`, which writes the published rows of some variants in every scan.
 
-use std::cell::LazyCell;
+mod names;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -8,16 +9,15 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use cofit_client::{FoundVariants, checked_rows};
 use cofit_core::{Coding, names_by_line};
-use cofit_genotypes::VariantNames;
 use cofit_protocol::analyst::{ScanState, ScanStatus};
 use cofit_report::{Results, TableRow, VariantStatus, require_replaceable, write_table};
 use serde_json::json;
 
+use self::names::in_each_freeze;
 use crate::config::AnalystProfile;
 use crate::output::Printer;
 use crate::scan::ListFile;
 use crate::scan::export::check_table_name;
-use crate::scan::selection::query_for_names;
 
 /// The most variants in a look-up. With 1,000 scans, their rows take 500 MB of memory.
 const MAX_VARIANTS: usize = 10_000;
@@ -50,7 +50,6 @@ pub(crate) async fn run(
     let lines = names_by_line(text, |_| false).len();
     ensure!(lines > 0, "{path} names no variant; put one on each line");
     ensure!(lines <= MAX_VARIANTS + 1, too_many);
-    let query = query_for_names(text);
 
     let analyst = &mut profile.analyst()?;
     let mut scans = match &args.study {
@@ -62,33 +61,22 @@ pub(crate) async fn run(
     for scan in scans.iter().filter(|scan| scan.published > 0) {
         by_freeze.entry(scan.freeze).or_default().push(scan.id.clone());
     }
-    let (mut found, mut unmatched) = (BTreeMap::new(), None::<BTreeSet<String>>);
-    let mut verified = 0;
+    // An ID may be known only to the newest freeze, on which nothing has been scanned yet.
+    let mut freezes = BTreeSet::from_iter(by_freeze.keys().copied());
+    if !freezes.is_empty() {
+        freezes.insert(analyst.current_freeze().await?.digest);
+    }
+    let (mut named, unmatched) = in_each_freeze(analyst, freezes, text).await?;
+    let (mut found, mut verified) = (BTreeMap::new(), 0);
     for (freeze, ids) in by_freeze {
-        let FoundVariants { list, indices } =
-            analyst.find_variants(freeze, Some(query.clone())).await?;
-        let listed = LazyCell::new(|| BTreeSet::from_iter(list.iter().map(|variant| variant.id)));
-        let names = VariantNames::from_iter(names_by_line(text, |it| listed.contains(it)).concat());
-        let (mut chosen, mut matched) = (Vec::new(), BTreeSet::new());
-        for (variant, index) in list.iter().zip(indices) {
-            if names.naming(&variant).inspect(|&name| _ = matched.insert(name)).count() > 0 {
-                chosen.push((variant, index));
-            }
-        }
-        ensure!(chosen.len() <= MAX_VARIANTS, too_many);
-        let lacking = names.iter().filter(|(name, number)| {
-            !matched.contains(number) && unmatched.as_ref().is_none_or(|it| it.contains(*name))
-        });
-        unmatched = Some(lacking.map(|(name, _)| name.into()).collect());
-        let (variants, indices): (Vec<_>, Vec<_>) = chosen.into_iter().unzip();
+        let FoundVariants { list, indices } = named.remove(&freeze).expect("it was asked for");
+        ensure!(indices.len() <= MAX_VARIANTS, too_many);
         if !indices.is_empty() {
-            let list = Arc::new(variants.into_iter().collect());
-            let (results, checked) = checked_rows(analyst, &ids, list, &indices).await?;
+            let (results, checked) = checked_rows(analyst, &ids, Arc::new(list), &indices).await?;
             found.extend(ids.into_iter().zip(results));
             verified += checked as u64;
         }
     }
-    let unmatched = unmatched.unwrap_or_default();
     if let Some(example) = unmatched.first() {
         let notice =
             format!("{} names in {path} match no variant, such as {example}", unmatched.len());
