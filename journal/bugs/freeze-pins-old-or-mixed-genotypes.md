@@ -1,6 +1,6 @@
 # A freeze pins old or mixed genotypes after a site's files change
 
-**Status.** Fixed, unless no site at all has received a list with new annotations.
+**Status.** Fixed.
 
 **Found by.** Outside tests of changing files, of remembered state and of the operator's tools.
 
@@ -11,9 +11,11 @@ import beside a running worker was reported as damage, a new list hung an imputa
 **Cause.** Each comparison looked at another part of a store, and a freeze compared no store with its inputs.
 
 **Fix.** `StoreInputs::compare` compares a store with its inputs, and `StoreIdentity::agrees_with` two stores. A freeze
-has the gateway and every worker do the first, and needs all to agree. The sites also compare their lists' annotations.
+has the gateway and every worker do the first, and needs all to agree. Each site's list must also have the annotations of the analyst's.
+That digest travels beside the signed request, since a new field would change the format of every stored freeze. A store
+of an earlier release that has no record of its list passes that test.
 A worker opens a replaced store again, an imputation restarts when any input changes, and an earlier release's store is
-confirmed once its files return.
+confirmed once its files return. `doctor` compares the gateway's store with the one that its workers report.
 
 **Cost.** Two stored formats changed. A node reads its files once after the upgrade, and a freeze reads any that were
 rewritten. In a freeze each site also sends the digest of its annotated variant list.

@@ -5,7 +5,7 @@ import subprocess
 from contextlib import ExitStack
 
 import pytest
-from e2e.cluster import COFIT, NO_ADMISSION, Cluster
+from e2e.cluster import COFIT, NO_ADMISSION, Cluster, until
 
 from .changing_site import GATEWAY, LAYOUTS, NODES, WORKERS, ChangingSite, new_study
 
@@ -50,6 +50,13 @@ def test_shards_must_follow_the_gateways_import(start, change):
     site.restart(*NODES)
     assert "gateway and its workers hold different versions" in site.freeze()
 
+    def doctor_names_the_cause():
+        done = site.cluster.run("doctor", site.cluster.config(GATEWAY), check=False)
+        return "workers hold different versions" in done.stdout and done
+
+    doctor = until(doctor_names_the_cause, "the site to report its workers' genotypes")
+    assert doctor.returncode and "cofit freeze" not in doctor.stdout
+
 
 def test_new_settings_need_a_restart(start):
     site = start("shared")
@@ -87,7 +94,10 @@ def test_every_site_must_have_the_lists_new_frequencies(start):
     site = start("shared")
     path = site.cluster.state / "variants.tsv"
     header, *rows = path.read_text().splitlines()
-    path.write_text("".join([f"{header}\tSHIFT\tAF\n", *(f"{row}\t0\t0.3\n" for row in rows)]))
+    new = path.with_name("anchored.tsv")
+    new.write_text("".join([f"{header}\tSHIFT\tAF\n", *(f"{row}\t0\t0.3\n" for row in rows)]))
+    assert "frequencies" in site.cluster.run("freeze", "--variants", new, check=False).stderr
+    new.replace(path)
     for other in "bc":
         site.run_import(f"{other}-gateway")
     assert "[a]" in (problem := site.freeze()) and "frequencies" in problem

@@ -89,7 +89,7 @@ fn is_small(request: &Request) -> bool {
         | Request::Charter
         | Request::WebLogin => true,
         Request::PutListPart(_)
-        | Request::Freeze(_)
+        | Request::Freeze(..)
         | Request::Traits(_)
         | Request::Rebuild(_)
         | Request::Approve(..)

@@ -248,7 +248,7 @@ impl Analyst {
             layout: list.layout(),
             parts,
         };
-        self.ask_for_done(Request::Freeze(self.sign(request))).await?;
+        self.ask_for_done(Request::Freeze(self.sign(request), list.annotated_digest())).await?;
         self.current_freeze().await
     }
 

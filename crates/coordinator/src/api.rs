@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cofit_core::{Analysis, SiteName, SiteSet};
+use cofit_core::{Analysis, Digest, SiteName, SiteSet};
 use cofit_ledger::{Entry, LedgerError, PublishedCount};
 use cofit_masking::PublicKey;
 use cofit_protocol::analyst::{
@@ -135,7 +135,7 @@ impl RequestHandler<'_> {
             Request::AcceptLoss(_) | Request::Charter | Request::Remembered(_) => {
                 unreachable!("it is answered whatever the ledger's status")
             }
-            Request::Freeze(request) => self.freeze(request).await?,
+            Request::Freeze(request, list) => self.freeze(request, list).await?,
             Request::Traits(request) => self.traits(request).await?,
             Request::WithKey(key) => {
                 let scan = view.registry.borrow().with_request_key(self.analyst, &key).cloned();
@@ -232,7 +232,7 @@ impl RequestHandler<'_> {
     /// Checks that a signed request is signed with the key of this link, which is a current one.
     fn check_signer(&self, request: &Request) -> Result<(), RequestError> {
         match request {
-            Request::Freeze(signed) => self.check_signature(signed),
+            Request::Freeze(signed, _) => self.check_signature(signed),
             Request::Submit(all) => all.iter().try_for_each(|signed| self.check_signature(signed)),
             Request::Traits(signed) => self.check_signature(signed),
             Request::ScanControl(signed) => self.check_signature(signed),
@@ -280,7 +280,7 @@ impl RequestHandler<'_> {
             .collect()
     }
 
-    async fn freeze(&self, request: Signed<FreezeRequest>) -> Response {
+    async fn freeze(&self, request: Signed<FreezeRequest>, annotated_list: Digest) -> Response {
         self.coordinator.check_room()?;
         let charter = self.coordinator.charter();
         let behind = charter.sites_behind(|edition| {
@@ -306,8 +306,12 @@ impl RequestHandler<'_> {
         let (event_key, uploaded) =
             (format!("frozen/{}", request.body.digest()), UploadedBytes::default());
         let purpose = (SiteRequest::Freeze, request.digest());
-        let mut attempts =
-            JobAttempts::new(&sites, Job::Freeze(Box::new(request)), None, &uploaded);
+        let mut attempts = JobAttempts::new(
+            &sites,
+            Job::Freeze(Box::new(request), annotated_list),
+            None,
+            &uploaded,
+        );
         let attempt = self.coordinator.epochs.attempt(&mut attempts);
         let finished =
             self.coordinator.while_answering(purpose, &sites, attempt).await?.map_err(rejected)?;

@@ -91,7 +91,7 @@ pub(crate) async fn answer(
 ) -> Response {
     let limit = match request {
         // These grow with the history of scans, so only a site's silence ends their jobs.
-        Request::Freeze(_) | Request::Rebuild(_) => Duration::from_secs(24 * 3600),
+        Request::Freeze(..) | Request::Rebuild(_) => Duration::from_secs(24 * 3600),
         Request::List
         | Request::Document(_)
         | Request::Variants(..)

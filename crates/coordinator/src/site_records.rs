@@ -210,7 +210,7 @@ impl Coordinator {
                 let is_planned =
                     |scan: RegisteredScan| scan.site_sets.iter().any(|sites| sites.contains(site));
                 report.scans.contains(id)
-                    && frozen == Some(&report.genotypes)
+                    && frozen.is_some_and(|frozen| report.genotypes.matches(frozen))
                     && self.view.scan(id).is_some_and(is_planned)
             };
             if let Some((site, _)) = stopped.borrow_and_update().iter().find(stops) {

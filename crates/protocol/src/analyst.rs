@@ -24,8 +24,9 @@ pub enum Request {
     Overview,
     /// Stores one part of a variant list in the ledger, ahead of a freeze.
     PutListPart(ByteBuf),
-    /// Asks the sites to freeze the variant list and their genotypes.
-    Freeze(Signed<FreezeRequest>),
+    /// Asks the sites to freeze the variant list and their genotypes. The digest is the list's with its
+    /// anchor and frequencies, against which every site must have imported.
+    Freeze(Signed<FreezeRequest>, Digest),
     /// Submits up to [`MAX_SUBMISSIONS`] scans. If one of them is rejected, none is submitted.
     Submit(Vec<Signed<ScanRequest>>),
     /// Asks for one scan's status.
@@ -170,7 +171,7 @@ impl Request {
     /// Returns whether the request changes what later requests see.
     pub fn has_effect(&self) -> bool {
         match self {
-            Self::Freeze(_)
+            Self::Freeze(..)
             | Self::Submit(_)
             | Self::ScanControl(_)
             | Self::Approve(..)

@@ -3,6 +3,7 @@
 use std::time::SystemTime;
 
 use cofit_core::{Digest, SiteSet};
+use cofit_disclosure::checks::GenotypeDigests;
 use serde::{Deserialize, Serialize};
 
 use crate::analyst::{FreezeSummary, SiteHealth};
@@ -24,7 +25,7 @@ pub struct HealthReport {
     /// The fingerprint by which that freeze pins the genotypes of the site that asks.
     pub frozen_genotypes: Option<Digest>,
     /// The fingerprint of the genotypes that the workers of that site read, while it is ready.
-    pub reported_genotypes: Option<Digest>,
+    pub reported_genotypes: Option<GenotypeDigests>,
     /// Those of `sites` that have accepted another branch of the charter than the coordinator's.
     pub sites_on_another_branch: SiteSet,
     /// The reason why the ledger cannot be served or written, if there is one.

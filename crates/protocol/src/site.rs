@@ -115,8 +115,9 @@ pub enum JobContext {
 /// A computation that takes some rounds of secure sums and ends in a signed record.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Job {
-    /// Produces a [`Freeze`] for this request.
-    Freeze(Box<Signed<FreezeRequest>>),
+    /// Produces a [`Freeze`] for this request, if every site has imported against the annotated variant
+    /// list that has this digest.
+    Freeze(Box<Signed<FreezeRequest>>, Digest),
     /// Fits a scan's null model, and produces a [`Plan`].
     Plan {
         /// The context that holds the scan's request.
@@ -231,8 +232,8 @@ impl SealedWithdrawals {
 /// The scans that a withdrawal at one site has stopped.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct StoppedScans {
-    /// The fingerprint of the site's present genotypes. The report holds for freezes that have it.
-    pub genotypes: Digest,
+    /// The fingerprints of the site's present genotypes. The report holds for freezes that have one.
+    pub genotypes: cofit_disclosure::checks::GenotypeDigests,
     /// The scans.
     pub scans: BTreeSet<ScanId>,
 }

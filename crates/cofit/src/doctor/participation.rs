@@ -2,13 +2,13 @@
 
 use cofit_disclosure::checks::{History, HistoryError};
 use cofit_protocol::HealthReport;
-use cofit_site::gateway::{history_secret, store_fingerprint};
+use cofit_site::gateway::{history_secret, store_fingerprints};
 use cofit_site::{StoreIdentity, StoreState};
 
 use super::{CharterMember, Findings};
 use crate::config::{GatewayConfig, Loaded};
 
-/// Checks that the newest freeze pins this site's genotypes.
+/// Checks that the gateway and its workers have the same genotypes, and that the newest freeze pins them.
 pub(super) fn frozen_genotypes(
     config: &Loaded<GatewayConfig>,
     site: &CharterMember,
@@ -22,9 +22,14 @@ pub(super) fn frozen_genotypes(
         _ => config.settings.imputation.is_some(),
     };
     let store = StoreIdentity::read(&config.store()).filter(|_| has_own_store);
-    let stored = store.and_then(|store| store_fingerprint(&site.identity, &store));
+    let stored = store.and_then(|store| store_fingerprints(&site.identity, &store));
     match stored.or(report.reported_genotypes) {
-        Some(present) if present != frozen => findings.fail(
+        Some(own) if report.reported_genotypes.is_some_and(|workers| workers != own) => findings.fail(
+            "store",
+            "the gateway and its workers hold different versions of the genotypes, so the site declines freezes",
+            "give every machine the same files, list, declarations and exclusions, and restart the nodes that had others",
+        ),
+        Some(present) if !present.matches(&frozen) => findings.fail(
             "freeze",
             "this site's genotypes or its key are not those of the freeze, so it declines every scan",
             "have an analyst run `cofit freeze`, or put the earlier ones back",

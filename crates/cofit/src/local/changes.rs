@@ -30,9 +30,12 @@ pub(super) struct LocalFreeze {
 }
 
 impl LocalFreeze {
-    /// Returns whether each of `stores` is the one that was frozen.
+    /// Returns whether each of `stores` is the one that was frozen. Releases up to 0.3.0 recorded only
+    /// the first of a store's two digests.
     pub(super) fn has_stores(&self, stores: &BTreeMap<String, String>) -> bool {
-        stores.iter().all(|(name, digest)| self.stores.get(name) == Some(digest))
+        stores.iter().all(|(name, digest)| {
+            self.stores.get(name).is_some_and(|frozen| digest.starts_with(frozen))
+        })
     }
 }
 
@@ -41,15 +44,16 @@ impl LocalCluster {
         self.node_list.nodes.iter().filter(|node| node.role == NodeRole::Gateway)
     }
 
-    /// Returns a digest of the dosages in each gateway's store, for the stores that open.
+    /// Returns a digest of the dosages and one of the FIDs, for each gateway's store that opens.
     pub(super) fn store_digests(&self) -> BTreeMap<String, String> {
         let digest = |node: &LocalNode| {
             let config = Loaded::<GatewayConfig>::read(&self.config_path(&node.name)).ok()?;
             let store = Store::open(&config.store()).ok()?;
             let held = store.inventory();
-            let digest =
+            let dosages =
                 Digest::of("cofit local store", &(held.list, &held.sample_ids, &held.chunks));
-            Some((node.name.clone(), digest.to_string()))
+            let fids = Digest::of("cofit local FIDs", &held.family_ids);
+            Some((node.name.clone(), format!("{dosages} {fids}")))
         };
         self.gateways().filter_map(digest).collect()
     }

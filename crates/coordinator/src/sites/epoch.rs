@@ -161,7 +161,7 @@ impl<'a> JobAttempts<'a> {
                 }
                 Some(Queue::History)
             }
-            Job::Freeze(request) => {
+            Job::Freeze(request, _) => {
                 scans.push(request.digest());
                 None
             }

@@ -31,7 +31,7 @@ pub use admit::{Admissions, admit};
 pub use approval::{ApprovedHold, Check, Finding, TestedVariants};
 pub use column::{Column, ColumnSource, Role, ScanDefinition, checked_columns};
 pub use evaluate::MAX_SCANS_AT_ONCE;
-pub use freeze::{FreezeVerdict, accept_freeze};
+pub use freeze::{FreezeVerdict, GenotypeDigests, accept_freeze};
 pub use history::{History, HistoryError, HistoryRecord, agree, fingerprint};
 pub use job::Submission;
 pub use rebuild::{Rebuilt, rebuild};

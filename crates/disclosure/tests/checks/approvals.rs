@@ -3,7 +3,7 @@
 use cofit_core::Digest;
 use cofit_core::Policy::{Standard, Strict};
 use cofit_disclosure::checks::{
-    CheckVerdict, FreezeVerdict, Hold, TestedVariants, accept_freeze, rebuild,
+    CheckVerdict, FreezeVerdict, GenotypeDigests, Hold, TestedVariants, accept_freeze, rebuild,
 };
 
 use crate::cohort::Model;
@@ -175,7 +175,8 @@ fn a_first_rebuild_without_one_of_a_scans_groups_does_not_carry_it_over() {
 fn a_freeze_that_changes_genotypes_needs_an_approver_and_that_sites_consent() {
     let freeze = |network: &mut Network, version: u8, is_approved| {
         let verdict = network.run(async |consortium, site, sum| {
-            let store = Digest([if site.files.index == 2 { version } else { 0 }; 32]);
+            let current = Digest([if site.files.index == 2 { version } else { 0 }; 32]);
+            let store = GenotypeDigests { current, without_fids: Digest([9; 32]) };
             accept_freeze(consortium, &mut site.history, store, is_approved, site.consents, sum)
                 .await
         });
@@ -191,6 +192,23 @@ fn a_freeze_that_changes_genotypes_needs_an_approver_and_that_sites_consent() {
     assert_eq!(freeze(network, 1, false), FreezeVerdict::Accepted(None));
     network.present = sites("abcde");
     assert_eq!(freeze(network, 1, false), FreezeVerdict::NeedsApproval { changed: sites("f") });
+}
+
+#[test]
+fn the_first_freeze_with_fids_needs_no_approval_and_records_them() {
+    let network = &mut six_sites(Standard);
+    let mut freeze = |current: u8| {
+        let store =
+            GenotypeDigests { current: Digest([current; 32]), without_fids: Digest([0; 32]) };
+        let verdict = network.run(async |consortium, site, sum| {
+            accept_freeze(consortium, &mut site.history, store, false, false, sum).await
+        });
+        verdict.unwrap()
+    };
+    // This records what an earlier release did.
+    freeze(0);
+    assert!(matches!(freeze(1), FreezeVerdict::Accepted(Some(_))));
+    assert_eq!(freeze(2), FreezeVerdict::NeedsApproval { changed: sites("abcdef") });
 }
 
 #[test]

@@ -197,7 +197,7 @@ impl Inputs {
 
 fn cohort(manifest: &SiteManifest) -> GenotypedSamples<'_> {
     GenotypedSamples {
-        digest: manifest.digest,
+        digest: manifest.digest_with_fids,
         samples: &manifest.samples,
         families: &manifest.family_ids,
     }
@@ -226,7 +226,7 @@ pub(super) async fn stamp(site: &Arc<GatewayState>) -> Digest {
         }));
         let settings = (&own.allowed_columns, own.delegates_consent, own.allows_founder_variants);
         let (genotypes, withdrawn) =
-            (site.pool.known_manifest().map(|it| it.digest), withdrawals.digest().ok());
+            (site.pool.known_manifest().map(|it| it.digest_with_fids), withdrawals.digest().ok());
         Digest::of("cofit site's inputs", &(stamps, genotypes, withdrawn, settings))
     })
     .await

@@ -117,7 +117,7 @@ impl LedgerWithdrawals {
         loop {
             // The report also has the genotypes' fingerprint. If the workers keep shards, that is
             // the only way in which `cofit doctor` can learn it.
-            let has_shards = sender.site.settings.importer.is_none();
+            let has_shards = sender.site.pool.has_own_stores();
             // Other tasks log why the list cannot be used.
             if self.agree(&sender).await.is_ok_and(|last_edit| last_edit > 0 || has_shards) {
                 let site = sender.site.clone();

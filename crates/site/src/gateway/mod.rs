@@ -54,7 +54,7 @@ use std::sync::Arc;
 
 use cofit_core::{Digest, SiteName, SiteSet};
 use cofit_disclosure::Consortium;
-use cofit_disclosure::checks::{History, HistoryError};
+use cofit_disclosure::checks::{GenotypeDigests, History, HistoryError};
 use cofit_masking::Identity;
 use cofit_phenotypes::TableError;
 use cofit_protocol::site::GatewayInstance;
@@ -262,10 +262,10 @@ pub fn history_secret(identity: &Identity) -> [u8; 32] {
     identity.keyed_digest("cofit history secret", &[]).0
 }
 
-/// Returns the fingerprint by which a freeze would pin a store, or `None` if it is only a shard.
-pub fn store_fingerprint(identity: &Identity, store: &StoreIdentity) -> Option<Digest> {
+/// Returns the fingerprints by which a freeze would pin a store, or `None` if it is only a shard.
+pub fn store_fingerprints(identity: &Identity, store: &StoreIdentity) -> Option<GenotypeDigests> {
     let manifest = SiteManifest::assemble(&[store])?;
-    Some(manifest.fingerprint(identity))
+    Some(manifest.fingerprints(identity))
 }
 
 impl GatewayState {

@@ -318,7 +318,7 @@ impl CoordinatorSession {
                 Some(MAX_PLAN_JOBS)
             }
             Job::Traits(_) => Some(MAX_TRAITS_JOBS),
-            Job::Freeze(_) | Job::History(_) | Job::Quality { .. } => Some(MAX_LARGE_JOBS),
+            Job::Freeze(..) | Job::History(_) | Job::Quality { .. } => Some(MAX_LARGE_JOBS),
         };
         let alike = self.jobs.values().filter(|job| job.limit == limit && !job.task.is_finished());
         if self.jobs.len() >= MAX_JOBS || limit.is_some_and(|limit| alike.count() >= limit) {

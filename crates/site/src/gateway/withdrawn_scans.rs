@@ -15,7 +15,6 @@ use cofit_protocol::site::StoppedScans;
 use serde::{Deserialize, Serialize};
 
 use super::decline::DeclineReason;
-use super::jobs::genotype_fingerprint;
 use super::kept_columns::KeptColumns;
 use super::worker_pool::SiteManifest;
 use super::{GatewayState, kept_columns};
@@ -64,10 +63,7 @@ pub(super) fn stopped(site: &GatewayState) -> Option<StoppedScans> {
     let scans = kept_columns::files(site)
         .filter(is_stopped)
         .filter_map(|path| kept_columns::scan_of(&path));
-    Some(StoppedScans {
-        genotypes: genotype_fingerprint(site.identity(), &manifest),
-        scans: scans.collect(),
-    })
+    Some(StoppedScans { genotypes: manifest.fingerprints(site.identity()), scans: scans.collect() })
 }
 
 /// Remembers which files have been compared with the present withdrawals, so that each is read once.

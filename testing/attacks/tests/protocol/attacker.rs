@@ -149,7 +149,7 @@ impl MaliciousCoordinator {
     /// Makes a freeze in a new epoch, and sends it to the sites.
     pub(crate) async fn freeze(&mut self) -> Result<(Epoch, SentContext), String> {
         let epoch = self.epoch(&SITES).await?;
-        let freeze = self.run(epoch, Job::Freeze(Box::new(self.freeze_request()))).await?;
+        let freeze = self.run(epoch, self.freeze_job(self.freeze_request())).await?;
         Ok((epoch, self.send_freeze(freeze.certified())))
     }
 
@@ -298,8 +298,12 @@ impl MaliciousCoordinator {
         Signed::new(request, &identity("analyst"))
     }
 
+    pub(crate) fn freeze_job(&self, request: Signed<FreezeRequest>) -> Job {
+        Job::Freeze(Box::new(request), self.testbed.list.annotated_digest())
+    }
+
     pub(crate) async fn take_freeze(&mut self, epoch: Epoch) -> Finished {
-        self.run(epoch, Job::Freeze(Box::new(self.freeze_request()))).await.unwrap()
+        self.run(epoch, self.freeze_job(self.freeze_request())).await.unwrap()
     }
 
     pub(crate) fn send_freeze(&mut self, freeze: Certified<Freeze>) -> SentContext {

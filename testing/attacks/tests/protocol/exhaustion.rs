@@ -1,6 +1,6 @@
 //! Attacks in which the coordinator tries to exhaust a gateway's memory with jobs and epochs.
 
-use cofit_protocol::site::{EpochId, Job, ToSite};
+use cofit_protocol::site::{EpochId, ToSite};
 
 use crate::attacker::{Epoch, MaliciousCoordinator};
 use crate::run;
@@ -10,10 +10,8 @@ use crate::testbed::{COMMON, SITES};
 fn a_replayed_freeze_request_runs_only_so_often_at_once() {
     run(None, async {
         let (mut attacker, epoch, plan) = MaliciousCoordinator::planned().await;
-        let (alone, job) = (
-            Epoch { sites: &SITES[..1], ..epoch },
-            Job::Freeze(Box::new(attacker.freeze_request())),
-        );
+        let (alone, job) =
+            (Epoch { sites: &SITES[..1], ..epoch }, attacker.freeze_job(attacker.freeze_request()));
         let ids: Vec<_> = (0..100).map(|_| attacker.start(alone, job.clone())).collect();
         assert_eq!(attacker.receive_reply("a", ids[99]).await.err().unwrap(), "too many jobs");
         attacker.run(epoch, plan.batch(COMMON)).await.unwrap();

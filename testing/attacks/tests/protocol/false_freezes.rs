@@ -24,10 +24,11 @@ fn a_freeze_must_name_the_parts_of_its_list() {
             (vec![other], list.identities()),
             (vec![own], list.digest()),
         ] {
-            let (list, layout) = (list.digest(), list.layout());
+            let (list, annotated, layout) = (list.digest(), list.annotated_digest(), list.layout());
             let request = FreezeRequest { nonce: [1; 16], list, identities, layout, parts };
-            let answer =
-                analyst.ask(Request::Freeze(Signed::new(request, &identity("analyst")))).await;
+            let answer = analyst
+                .ask(Request::Freeze(Signed::new(request, &identity("analyst")), annotated))
+                .await;
             assert!(matches!(answer, Err(Error::Rejected(reason)) if reason.contains("parts")));
         }
         assert_eq!(analyst.current_freeze().await.unwrap().digest, sound);

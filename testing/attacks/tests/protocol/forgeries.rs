@@ -40,7 +40,7 @@ fn a_freeze_that_no_analyst_asked_for() {
         let (mut attacker, epoch, _) = MaliciousCoordinator::frozen().await;
         let mut request = attacker.freeze_request();
         request.body.nonce = [1; 16];
-        attacker.run(epoch, Job::Freeze(Box::new(request))).await.map(drop)
+        attacker.run(epoch, attacker.freeze_job(request)).await.map(drop)
     });
 }
 

@@ -145,7 +145,10 @@ fn a_site_that_answers_every_job_with_a_huge_upload() {
                 parts: vec![keys::list_part_digest(&list.to_bytes())],
             };
             let link = dial(&testbed, "analyst").await;
-            link.sender.send(&Request::Freeze(Signed::new(request, &identity("analyst"))));
+            link.sender.send(&Request::Freeze(
+                Signed::new(request, &identity("analyst")),
+                list.annotated_digest(),
+            ));
             links.push(link);
             sleep(Duration::from_millis(10)).await;
         }

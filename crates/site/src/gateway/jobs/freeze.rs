@@ -7,11 +7,11 @@ use cofit_disclosure::{VariantCounts, dominates, take_census};
 use cofit_genotypes::VariantSummary;
 use cofit_protocol::history::HistoryOutcome;
 use cofit_protocol::{Freeze, FreezeRequest, Signed};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::history::{HistoryJobResult, HistoryRun, Interruption, unusable};
-use super::{DeclineReason, GatewayState, gather, genotype_fingerprint};
+use super::{DeclineReason, GatewayState, gather};
 use crate::ConsentRequest;
 use crate::gateway::rounds::JobHandle;
 use crate::gateway::worker_pool::SiteManifest;
@@ -24,9 +24,9 @@ pub(super) async fn accept(
     sum: &mut impl SecureSum,
 ) -> Result<HistoryJobResult, Interruption> {
     let (site, consortium) = (run.site, run.site.consortium(run.sites));
-    let store = requested_genotypes(site, request, run.sites).await?.digest;
+    let store = requested_genotypes(site, request, run.sites).await?.digests();
     let (approver, subject) =
-        (request.approver(site.charter()), Digest::of("cofit consent to a freeze", &store));
+        (request.approver(site.charter()), Digest::of("cofit consent to a freeze", &store.current));
     sum.sum_i64(vec![0]).await;
     let mut history = run.history(sum).await?;
     let verdict = accept_freeze(
@@ -79,11 +79,16 @@ use crate::gateway::context_cache::VerifiedFreeze;
 use crate::gateway::rounds::RemoteSum;
 
 /// Pins every site's genotypes, and finds which variants are eligible.
-pub(super) struct FreezeJob(pub Signed<FreezeRequest>);
+pub(super) struct FreezeJob {
+    pub request: Signed<FreezeRequest>,
+    /// The digest of the analyst's list with its anchor and frequencies. It is not signed, so a
+    /// dishonest coordinator could name an earlier version, but only one that all sites have.
+    pub annotated_list: Digest,
+}
 
 impl SiteJob for FreezeJob {
     fn subject(&self) -> Digest {
-        cofit_protocol::Signable::digest(&self.0.body)
+        cofit_protocol::Signable::digest(&self.request.body)
     }
 
     fn freeze(&self) -> Option<&VerifiedFreeze> {
@@ -97,7 +102,7 @@ impl SiteJob for FreezeJob {
 
     async fn run(&self, sites: SiteSet, sum: &mut RemoteSum) {
         let (site, handle) = (sum.sender.site.clone(), sum.handle());
-        let record = block_in_place_future(take(&site, self.0.clone(), sites, &handle, sum)).await;
+        let record = block_in_place_future(take(&site, self, sites, &handle, sum)).await;
         super::finish(sum, record).await;
     }
 }
@@ -116,25 +121,24 @@ impl std::fmt::Display for FreezeJob {
 /// Declines if no analyst signed the request, if `sites` is not the whole consortium, if the store
 /// was imported against another variant list, if the genotypes have changed since
 /// [`accept`], or if the sites' A/T and C/G SNPs are on different strands.
-pub(super) async fn take(
+async fn take(
     site: &GatewayState,
-    request: Signed<FreezeRequest>,
+    FreezeJob { request, annotated_list }: &FreezeJob,
     sites: SiteSet,
     job: &JobHandle,
     sum: &mut impl SecureSum,
 ) -> Result<Freeze, DeclineReason> {
-    let manifest = requested_genotypes(site, &request, &sites).await?;
+    let manifest = requested_genotypes(site, request, &sites).await?;
     check_identities(site, &request.body).await?;
-    let own = (
-        genotype_fingerprint(site.identity(), &manifest),
-        manifest.origin.list.unwrap_or_default(),
-    );
+    let own =
+        (manifest.fingerprints(site.identity()).current, manifest.origin.list.unwrap_or_default());
     let (genotypes, lists): (_, Vec<_>) = gather(own, sum).await.into_iter().unzip();
-    check_annotations(&sites, &lists)?;
+    check_annotations(&sites, &lists, *annotated_list)?;
     if site.charter().rules.policy.has_checks() && Defence::ChangedStores.is_enabled() {
         let consortium = site.consortium(&sites);
         let mut history = site.history.lock(&consortium, job, sum).await;
-        let verdict = accept_freeze(&consortium, &mut history, manifest.digest, false, false, sum);
+        let verdict =
+            accept_freeze(&consortium, &mut history, manifest.digests(), false, false, sum);
         if !matches!(verdict.await.map_err(unusable)?, FreezeVerdict::Accepted(_)) {
             return Err(
                 "some site's genotypes have changed without an approval; run `cofit freeze` again"
@@ -167,24 +171,33 @@ pub(super) async fn take(
     super::strand::check(site, &manifest, &sites, &eligibility, autosomes, sum).await?;
     let (terms, model) = (site.charter().terms(), site.charter().model().map(String::from));
     let models_in_use = models_in_use(site, &manifest, sum).await;
-    Ok(Freeze { request: request.body, terms, sites, genotypes, model, models_in_use, eligibility })
+    Ok(Freeze {
+        request: request.body.clone(),
+        terms,
+        sites,
+        genotypes,
+        model,
+        models_in_use,
+        eligibility,
+    })
 }
 
-/// Declines unless all `sites` have imported against a list with the same anchor and frequencies, which
-/// decide what an import sets aside. A site whose store predates that record gives the default digest.
-fn check_annotations(sites: &SiteSet, lists: &[Digest]) -> Result<(), DeclineReason> {
-    let mut users = BTreeMap::<_, Vec<_>>::new();
-    for (site, list) in sites.iter().zip(lists).filter(|(_, list)| **list != Digest::default()) {
-        users.entry(list).or_default().push(site.to_string());
-    }
-    if users.len() < 2 {
+/// Declines unless all `sites` have imported against the `wanted` anchor and frequencies, which decide
+/// what an import sets aside. A site whose store predates that record gives the default digest.
+fn check_annotations(
+    sites: &SiteSet,
+    lists: &[Digest],
+    wanted: Digest,
+) -> Result<(), DeclineReason> {
+    let behind =
+        sites.iter().zip(lists).filter(|(_, list)| ![wanted, Digest::default()].contains(list));
+    let behind: SiteSet = behind.map(|(site, _)| site.clone()).collect();
+    if behind.is_empty() {
         return Ok(());
     }
-    let users = Vec::from_iter(users.values().map(|sites| format!("[{}]", sites.join(", "))));
     Err(format!(
-        "{} have imported against versions of the variant list with different anchors or frequencies; \
-         give every site the consortium's list, and run `cofit import` there",
-        users.join(" and ")
+        "[{behind}] imported against a version of the variant list with another anchor or other \
+         frequencies; give them the list that is to be frozen, and run `cofit import` there"
     )
     .into())
 }

@@ -33,8 +33,7 @@ mod traits;
 
 use std::sync::Arc;
 
-use cofit_core::{Digest, SecureSum};
-use cofit_masking::Identity;
+use cofit_core::SecureSum;
 use cofit_protocol::history::{Basis, HistoryTask};
 use cofit_protocol::site::{Job, Reply, SignedRecords, record_sender};
 use cofit_protocol::{JobRecord, MerklePath};
@@ -62,7 +61,9 @@ pub(super) fn resolve(
             ResolvedJob::of(heterogeneity::HeterogeneityJob { plan: contexts.plan(plan)?, leads })
         }
         Job::Traits(request) => ResolvedJob::of(traits::TraitsJob(*request)),
-        Job::Freeze(request) => ResolvedJob::of(freeze::FreezeJob(*request)),
+        Job::Freeze(request, annotated_list) => {
+            ResolvedJob::of(freeze::FreezeJob { request: *request, annotated_list })
+        }
         Job::History(job) => {
             let mut scans = Vec::new();
             if let HistoryTask::Admit { freeze, candidates } = &job.task {
@@ -157,12 +158,6 @@ fn sign<R: JobRecord>(sum: &RemoteSum, records: &[R]) {
     sum.sender.reply(sum.id, Reply::Finished(SignedRecords { signature, records: sent }));
 }
 
-/// Returns the fingerprint by which a freeze pins this site's genotypes. It is keyed, so that
-/// nobody else can test a guess at the genotypes against it.
-pub(super) fn genotype_fingerprint(identity: &Identity, manifest: &SiteManifest) -> Digest {
-    manifest.fingerprint(identity)
-}
-
 /// Returns the manifest of the genotypes that `freeze` pins, or declines if the workers lack them.
 async fn frozen_genotypes(
     site: &GatewayState,
@@ -174,8 +169,9 @@ async fn frozen_genotypes(
         .index_of(&site.name)
         .and_then(|site_index| freeze.record.genotypes.get(site_index));
     let (pinned, identity) = (pinned.copied(), site.credentials.newest().identity.clone());
-    let is_frozen =
-        move |manifest: &SiteManifest| pinned == Some(genotype_fingerprint(&identity, manifest));
+    let is_frozen = move |manifest: &SiteManifest| {
+        pinned.is_some_and(|pinned| manifest.fingerprints(&identity).matches(&pinned))
+    };
     site.pool.frozen_manifest(is_frozen).await.ok_or_else(|| {
         "its genotypes or its key are no longer those of the freeze; put them back or start a \
          worker that has them, or if the change is meant, run `cofit freeze` and submit the scan again"

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use cofit_core::format::{FormatError, Stored, decode};
 use cofit_core::{CHUNK_VARIANTS, Digest, SiteWarning};
+use cofit_disclosure::checks::GenotypeDigests;
 use cofit_genotypes::{IMPORTER_VERSION, Inventory, TRUSTED_IMPORT};
 use cofit_masking::Identity;
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,8 @@ pub(crate) struct SiteManifest {
     chunks: Vec<PinnedChunk>,
     /// What the stores were imported from.
     pub origin: StoreOrigin,
+    /// A digest of `digest` and the FIDs, which also decide whose phenotypes a sample gets.
+    pub digest_with_fids: Digest,
 }
 
 impl Stored for SiteManifest {
@@ -39,9 +42,14 @@ impl Stored for SiteManifest {
 
     /// Format 1 ends before the origin, which is then unknown.
     fn from_earlier(_format: u8, body: &[u8]) -> Result<Self, FormatError> {
-        let whole = postcard::to_io(&StoreOrigin::default(), body.to_vec());
-        decode(Self::NAME, &whole.expect("our own types serialise"))
+        let whole = postcard::to_io(&<(StoreOrigin, Digest)>::default(), body.to_vec());
+        let known: Self = decode(Self::NAME, &whole.expect("our own types serialise"))?;
+        Ok(Self { digest_with_fids: with_fids(known.digest, &known.family_ids), ..known })
     }
+}
+
+fn with_fids(digest: Digest, family_ids: &[String]) -> Digest {
+    Digest::of("cofit genotypes and FIDs", &(digest, family_ids))
 }
 
 /// Says whether a manifest is the one that a job wants.
@@ -106,13 +114,20 @@ impl SiteManifest {
                 digest,
                 chunks,
                 origin,
+                digest_with_fids: with_fids(digest, &reference.inventory.family_ids),
             })
         })
     }
 
-    /// Returns the digest, keyed with the site's long-term secret.
-    pub(crate) fn fingerprint(&self, identity: &Identity) -> Digest {
-        identity.keyed_digest("cofit genotypes", &self.digest.0)
+    /// Returns the digests by which the history knows these genotypes.
+    pub(crate) fn digests(&self) -> GenotypeDigests {
+        GenotypeDigests { current: self.digest_with_fids, without_fids: self.digest }
+    }
+
+    /// Returns the digests by which a freeze pins these genotypes. They are keyed with the site's
+    /// long-term secret, so that nobody else can test a guess at the genotypes against them.
+    pub(crate) fn fingerprints(&self, identity: &Identity) -> GenotypeDigests {
+        self.digests().keyed(|digest| identity.keyed_digest("cofit genotypes", &digest.0))
     }
 
     /// Returns the warning that the site trusts an earlier release's store, if it does.

@@ -83,6 +83,8 @@ pub(super) struct WorkerPool {
 struct JoinSignals {
     /// Whether the last job that wanted a freeze's genotypes found none of them at the workers.
     lacks_frozen: AtomicBool,
+    /// Whether a worker has joined that does not read the gateway's store.
+    has_own_stores: AtomicBool,
     /// Is notified when a worker's link ends before the worker has described its store.
     failed: Notify,
     /// Changes when the gateway has replaced the store.
@@ -197,6 +199,11 @@ impl WorkerPool {
     /// Closes every worker's link, so that the workers open the store again.
     pub(super) fn disconnect_workers(&self) {
         self.joining.store_replaced.send_replace(());
+    }
+
+    /// Returns whether a worker has joined that keeps a store of its own, such as a shard.
+    pub(super) fn has_own_stores(&self) -> bool {
+        self.joining.has_own_stores.load(Ordering::Relaxed)
     }
 
     /// Returns the site's latest manifest, if there has been one.

@@ -53,6 +53,7 @@ async fn serve(
     link.receiver.set_frame_limit(MAX_FRAME_BYTES);
     let hello: WorkerHello =
         link.receiver.recv().await.inspect_err(|_| pool.joining.failed.notify_one())?;
+    let has_own_store = importer.is_none() || hello.has_files || !hello.store.is_whole();
     let is_foreign = is_foreign(&hello.store.inventory, pool, importer).await;
     let slow_workers = pool.slow_workers.borrow().clone();
     link.sender.send(&ToWorker::StoreChecked { is_foreign, slow_workers });
@@ -62,6 +63,7 @@ async fn serve(
     } else if hello.threads == 0 {
         return Err("it was only checking its settings".into());
     }
+    pool.joining.has_own_stores.fetch_or(has_own_store, Ordering::Relaxed);
     drop(pool.events.send(PoolEvent::Joined(worker, link.sender.clone(), hello.into())));
     loop {
         drop(pool.events.send(PoolEvent::Responded(worker, link.receiver.recv().await?)));
