@@ -268,6 +268,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A freeze pins old or mixed genotypes after a site's files change](freeze-pins-old-or-mixed-genotypes.md)
 - [A look-up leaves out the scans in which a variant has another ID](lookup-drops-renamed-variant.md)
 - [A site's FIDs change without a new freeze](fids-change-without-freeze.md)
+- [A gateway whose import fails or waits does not serve the ledger](import-keeps-gateway-from-ledger.md)
 - [A freeze compares no strands if no node names the list](freeze-skips-strands.md)
 - [A freeze with false parts made its scans unreadable](freeze-with-false-parts.md)
 - [A freeze skipped the comparison of strands if no site could read the variant list](freeze-without-list-skips-strands.md)

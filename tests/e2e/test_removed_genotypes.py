@@ -4,7 +4,7 @@ import pytest
 from known_issues.study import MODEL, Study, snps, variant_id, write_records
 from oracle import read_results
 
-from .cluster import NO_ADMISSION, Cluster, Failed
+from .cluster import NO_ADMISSION, Cluster, Failed, until
 
 
 def test_local_up_succeeds_unless_a_new_list_needs_the_removed_files(tmp_path):
@@ -45,9 +45,15 @@ def test_a_new_exclusion_is_refused_until_the_files_are_back(tmp_path):
         with pytest.raises(Failed) as failure:
             cluster.up()
         assert "now excluded" in failure.value.stderr
-        for command in (["doctor"], ["gateway", "--config"]):
-            result = cluster.run(*command, cluster.config("a-gateway"), check=False)
-            assert result.returncode and "now excluded" in result.stdout + result.stderr
+        doctor = cluster.run("doctor", cluster.config("a-gateway"), check=False)
+        assert doctor.returncode and "now excluded" in doctor.stdout
+        for node in cluster.nodes():
+            cluster.start(node["name"])
+        scan_id = cluster.submit(*MODEL.arguments())
+        until(lambda: cluster.log("a-gateway").count("now excluded") > 2, "three refusals")
+        until(lambda: "site a has no workers" in str(cluster.scan_status(scan_id)), "the wait")
+        assert not cluster.scan_status(scan_id)["published"]
+        cluster.run("scan", "cancel", scan_id)
 
         (tmp_path / "away").rename(genotypes)
         cluster.up()

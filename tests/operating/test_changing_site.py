@@ -1,11 +1,14 @@
 """After any change of a site's inputs, a new freeze either stops or pins the present files."""
 
+import os
 import random
 import subprocess
 from contextlib import ExitStack
 
 import pytest
 from e2e.cluster import COFIT, NO_ADMISSION, Cluster, until
+from known_issues.study import MODEL
+from oracle import compare
 
 from .changing_site import GATEWAY, LAYOUTS, NODES, WORKERS, ChangingSite, new_study
 
@@ -88,6 +91,35 @@ def test_a_late_file_does_not_replace_the_only_copy_of_the_others(start):
     assert doctor.returncode and "chr1.vcf.gz does not exist" in doctor.stdout
     assert "nothing was imported" in site.run_import(GATEWAY, check=False).stderr
     site.require_present_fit()
+
+
+def test_gateways_whose_imports_fail_or_wait_still_serve_the_ledger(tmp_path):
+    study = new_study(tmp_path)
+    with Cluster(study.data, tmp_path / "state", NO_ADMISSION) as cluster:
+        cluster.wait(scan_id := cluster.submit(*MODEL.arguments()))
+        cluster.down()
+        files = {site: study.file("genotypes.vcf.gz", site) for site in "abc"}
+        sound = {site: path.read_bytes() for site, path in files.items()}
+        for site in "ab":
+            files[site].write_bytes(sound[site][:500])
+        # Opening a pipe that nobody writes waits as a hung file server does.
+        files["c"].unlink()
+        os.mkfifo(files["c"])
+        for node in cluster.nodes():
+            cluster.start(node["name"])
+        compare(study.accept(), MODEL, cluster.results(scan_id), jobs=1).require()
+
+        def doctor():
+            return cluster.run("doctor", cluster.config(GATEWAY), check=False).stdout
+
+        until(lambda: "last import failed" in doctor(), "the failure")
+        cluster.kill("c-gateway")
+        files["c"].unlink()
+        for site, path in files.items():
+            path.write_bytes(sound[site])
+        cluster.start("c-gateway")
+        compare(study.accept(), MODEL, cluster.scan(*MODEL.arguments()), jobs=1).require()
+        assert "last import failed" not in doctor()
 
 
 def test_every_site_must_have_the_lists_new_frequencies(start):

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use cofit_genotypes::{GenotypeFile, HaplotypeFile, Inventory, Store, VariantList};
+use cofit_site::gateway::ImportFailure;
 use cofit_site::{StoreImporter, StoreState};
 
 use super::{Findings, Node, files, links, phenotypes};
@@ -74,6 +75,11 @@ pub(crate) fn gateway(config: &Loaded<GatewayConfig>, findings: &mut Findings) -
         let finding = "it is inside `state_dir`, but unlike the rest of that it cannot be rebuilt";
         findings.warn("history_dir", finding, "move it elsewhere, and back it up");
     }
+    if let Some(error) = ImportFailure::new(&state_dir).read() {
+        let finding =
+            format!("the gateway's last import failed, so the site takes part in no scan: {error}");
+        findings.fail("import", finding, "mend that, and restart the gateway");
+    }
     if settings.worker_keys.is_empty() {
         let remedy = "make a key with `cofit key new`, and list the public key that it prints";
         findings.fail("worker_keys", "no worker could join", remedy);
@@ -134,7 +140,7 @@ fn imported_store<T>(
     if let Some(store) = store {
         check_some_chunks(&store, findings);
         if let Err(error) = importer.check_exclusions() {
-            findings.fail("store", error, "the node does not start until then");
+            findings.fail("store", error, "the node takes part in no scan until then");
         }
         super::earlier_import::check(&store, importer, findings);
         let Inventory { sample_ids, variants, .. } = store.inventory();

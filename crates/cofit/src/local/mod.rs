@@ -280,6 +280,7 @@ impl LocalCluster {
                 Err(error) => bail!(error),
             }
             self.check_all_alive()?;
+            self.check_imports()?;
             tokio::time::sleep(Duration::from_millis(50)).await;
         };
         let (stores, newest) =

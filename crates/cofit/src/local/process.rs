@@ -8,6 +8,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use cofit_site::gateway::ImportFailure;
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::{LocalCluster, LocalNode};
@@ -84,6 +85,7 @@ impl LocalCluster {
     fn spawn(&self, node: &LocalNode) -> Result<Child> {
         fs::create_dir_all(self.state_dir(node))?;
         fs::create_dir_all(self.directory.join("run"))?;
+        ImportFailure::new(&self.state_dir(node)).clear();
         let child = Command::new(std::env::current_exe()?)
             .arg(node.role.name())
             .arg("--config")
@@ -112,6 +114,16 @@ impl LocalCluster {
     pub(super) fn check_all_alive(&self) -> Result<()> {
         let dead = self.node_list.nodes.iter().find(|node| self.pid_file(node).pid().is_none());
         dead.map_or(Ok(()), |node| Err(self.exit_error(node)))
+    }
+
+    /// Fails with the error of the first gateway whose import has failed. Such a gateway keeps running.
+    pub(super) fn check_imports(&self) -> Result<()> {
+        self.node_list.nodes.iter().try_for_each(|node| {
+            let Some(error) = ImportFailure::new(&self.state_dir(node)).read() else {
+                return Ok(());
+            };
+            Err(anyhow!("{} cannot import: {error} (see {})", node.name, self.log(node).display()))
+        })
     }
 
     /// Describes why a node stopped, from the last error in its log.

@@ -15,7 +15,7 @@
 //! - `site_pcs`, which computes and keeps the site's own principal components;
 //! - `quality`, which keeps what the checks of the site's data need between jobs;
 //! - `worker_pool`, which has the site's workers read the genotypes;
-//! - `store_upkeep`, which imports the genotypes again if their store is lost or out of date;
+//! - `store_upkeep`, which imports the genotypes if their store is lost or out of date;
 //! - `audit`, which logs every message before it is sent;
 //! - `copy_check`, which keeps checking the site's copy of the ledger;
 //! - `ledger_log`, which keeps the site's copy of the ledger's log.
@@ -71,11 +71,12 @@ use self::membership::Credentials;
 pub use self::membership::Membership;
 use self::quality::QualityState;
 use self::saved_rounds::RoundStore;
+pub use self::store_upkeep::ImportFailure;
 use self::worker_pool::{SiteManifest, WorkerPool};
 use crate::audit_log::AuditLog;
 use crate::blocking::run_blocking;
 use crate::ledger_copy::LedgerCopy;
-use crate::{ConsentRequest, Consents, ImporterError, StoreIdentity, StoreImporter};
+use crate::{ConsentRequest, Consents, StoreIdentity, StoreImporter};
 
 /// The most plans that compute at once, each with temporary copies of its columns. Any number may
 /// wait for a total. Tuned: it is a gateway's usual number of threads.
@@ -124,9 +125,6 @@ pub enum GatewayError {
     /// The history of scans could not be opened.
     #[error("cannot open the history of scans: {0}; check the `history_dir` setting")]
     History(HistoryError),
-    /// The genotypes could not be imported.
-    #[error(transparent)]
-    Store(#[from] ImporterError),
 }
 
 /// The state that a gateway's sessions with all coordinators share.
@@ -164,12 +162,12 @@ struct GatewayState {
 }
 
 impl Gateway {
-    /// Imports the genotypes if necessary, and then serves every coordinator for ever, connecting
-    /// again after any error. `workers` delivers the links that the site's workers open.
+    /// Serves every coordinator for ever, connecting again after any error. `workers` delivers the
+    /// links that the site's workers open, which wait until the genotypes have been imported.
     ///
     /// # Errors
     ///
-    /// Fails only at the start: if the charter does not list the key, if the import fails, or if
+    /// Fails only at the start: if the charter does not list the key, or if
     /// the history of scans cannot be opened.
     ///
     /// # Cancel safety
@@ -191,10 +189,6 @@ impl Gateway {
             as_member = as_member.up_to(removal - 1);
         }
         let name = as_member.site_using(&key).ok_or(GatewayError::NotInCharter(key))?;
-        let model = self.importer.as_ref().and_then(|importer| importer.panel_model());
-        if let Some(importer) = self.importer.clone() {
-            run_blocking(move || importer.import_if_stale()).await?;
-        }
         let (directory, secret, me) =
             (self.history_dir.join("checks"), self.history_secret(), name.clone());
         let names = as_member.names_of(&name);
@@ -232,9 +226,8 @@ impl Gateway {
         });
 
         let mut tasks = JoinSet::new();
-        tasks.spawn(scheduler);
-        tasks.spawn(store_upkeep::keep_store(site.clone(), model));
         tasks.spawn(copy_check::run(site.clone()));
+        tasks.spawn(store_upkeep::run(site.clone(), scheduler));
         tasks.spawn(site.saved_rounds.clone().keep_sweeping());
         tasks.spawn(inputs::read_at_start(site.clone()));
         tasks.spawn(inputs::watch_withdrawals(site.clone()));

@@ -1,13 +1,18 @@
-//! Imports the shared store again while the gateway runs: if it no longer opens, or if the charter
-//! pins a new panel model. Damage to single chunks is repaired by the worker pool.
+//! Imports the shared store while the gateway runs: at its start, if the store no longer opens, or if
+//! the charter pins a new panel model. Damage to single chunks is repaired by the worker pool.
+//!
+//! The gateway serves the ledger meanwhile, since the consortium's results may depend on this site's copy.
 
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use cofit_core::durable;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::GatewayState;
+use crate::StoreImporter;
 use crate::blocking::run_blocking;
 
 /// The pause after a failed import, which doubles with each further failure. The value is a choice.
@@ -15,10 +20,55 @@ const MIN_RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// The longest that the return of a site's files goes unnoticed. The value is a choice.
 const MAX_RETRY_PAUSE: Duration = Duration::from_secs(30);
 
+/// The file in which a gateway says why the import at its start has failed, until that succeeds.
+pub struct ImportFailure(PathBuf);
+
+impl ImportFailure {
+    /// Names the file of the gateway that has this `state_dir`.
+    pub fn new(state_dir: &Path) -> Self {
+        Self(state_dir.join("import-failure"))
+    }
+
+    /// Returns the import's error, if there is one.
+    pub fn read(&self) -> Option<String> {
+        std::fs::read_to_string(&self.0).ok()
+    }
+
+    /// Forgets an earlier start's error.
+    pub fn clear(&self) {
+        std::fs::remove_file(&self.0).ok();
+    }
+}
+
+/// Brings the store up to date, and then keeps it so while it runs the `worker_pool`.
+pub(super) async fn run(site: Arc<GatewayState>, worker_pool: impl Future<Output = ()>) {
+    let failure = ImportFailure::new(&site.settings.state_dir);
+    failure.clear();
+    let Some(importer) = &site.settings.importer else { return worker_pool.await };
+    let model = importer.panel_model();
+    import_at_start(importer, &failure).await;
+    tokio::join!(biased; worker_pool, keep_store(&site, importer, model));
+}
+
+/// Tries again and again to do what [`StoreImporter::import_if_stale`] does.
+async fn import_at_start(importer: &Arc<StoreImporter>, failure: &ImportFailure) {
+    let mut pause = MIN_RETRY_PAUSE;
+    loop {
+        let importer = importer.clone();
+        let Err(error) = run_blocking(move || importer.import_if_stale()).await else {
+            return failure.clear();
+        };
+        tracing::error!("the site takes part in no scan until its import succeeds: {error}");
+        // The log has the error too, if the disk is full.
+        durable::write(&failure.0, error.to_string().as_bytes()).ok();
+        sleep(pause).await;
+        pause = MAX_RETRY_PAUSE.min(2 * pause);
+    }
+}
+
 /// Keeps the store readable and up to date for ever. `model` is the panel model that was pinned
 /// before the gateway's first import.
-pub(super) async fn keep_store(site: Arc<GatewayState>, mut model: Option<String>) {
-    let Some(importer) = &site.settings.importer else { return };
+async fn keep_store(site: &GatewayState, importer: &Arc<StoreImporter>, mut model: Option<String>) {
     let mut pause = MIN_RETRY_PAUSE;
     let mut confirming = JoinSet::new();
     confirming.spawn(importer.clone().confirm_when_files_return());
