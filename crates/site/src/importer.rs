@@ -169,8 +169,11 @@ impl StoreImporter {
         Ok(is_lost)
     }
 
+    /// Replaces a store that is lost or stale, unless a pattern no longer finds one of its files. Other
+    /// absent files do not count, since the record of a lost store's files may be damaged too.
     fn import_unasked(&self, inputs: &StoreInputs) -> Result<Option<ImportReport>, ImporterError> {
-        match inputs.describe_missing().filter(|_| inputs.missing_named().is_none()) {
+        let lacks_match = inputs.missing_named().is_none() && inputs.missing_and_wanted().is_some();
+        match inputs.describe_missing().filter(|_| lacks_match) {
             Some(cause) => Err(failed(format!("nothing was imported, since {cause}"))),
             // The import itself reports a missing file that the settings name.
             None => self.import_now(inputs),

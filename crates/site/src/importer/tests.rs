@@ -131,6 +131,17 @@ fn settings_that_drop_a_removed_file_take_effect_only_on_request() {
 }
 
 #[test]
+fn a_store_whose_every_file_is_cut_short_is_imported_again() {
+    let site = Site::imported();
+    for entry in fs::read_dir(site.at("store")).unwrap() {
+        let path = entry.unwrap().path();
+        let bytes = fs::read(&path).unwrap();
+        fs::write(path, &bytes[..bytes.len().saturating_sub(5)]).unwrap();
+    }
+    assert!(site.importer().import_if_stale().unwrap().is_some());
+}
+
+#[test]
 fn a_running_node_imports_only_a_lost_store_and_then_from_the_present_files() {
     let site = Site::imported();
     let (running, before) = (site.importer(), site.importer().inventory());
