@@ -12,6 +12,7 @@ They also list some that have no page.
 - [Some sets of people that have changed are not compared with all others](changed-sets-not-all-compared.md)
 - [A conditioned row can be nearly one site's own](conditioned-row-is-one-sites.md)
 - [After a rebuild, a consented scan of women can hold the repeat of men](consented-stratum-holds-other.md)
+- [A Cox variant that reverses a covariate with a huge value can lack its estimate](cox-variant-reverses-extreme.md)
 - [The carriers by whom two scans differ can all be at one site](difference-carried-at-one-site.md)
 - [A group that one site dominates can go unnoticed](dominated-group-unnoticed.md)
 - [A dominated row that is withheld is the difference of two published ones](dominated-row-by-subtraction.md)

@@ -12,6 +12,9 @@
 If any site has extreme values, all rounds are full and each fit goes on longer, because one person's information can make a fit look converged.
 Dropping such people from the risk sets was rejected, since a variant can reverse the sign of their covariate's coefficient.
 
+A variant could also give an outlier a large hazard that the null fit did not. Its light rounds then diverged, so such a round is now taken back.
+[One case remains](cox-variant-reverses-extreme.md).
+
 From about a billion times the others' spread, the columns have too few digits, and the scan fails with that reason.
 
 **Cost:** A centred round adds each person about log T times, for T event times. It was not timed. Ordinary scans keep their light rounds.

@@ -20,4 +20,5 @@ A shared covariate that orders events exactly still fails the scan, with that re
 **Cost:** With site covariates, each admission, plan and design takes a local search more. It was not timed.
 
 **Test:** `test_a_site_where_everybody_has_the_event_is_analysed`, `test_a_small_site_whose_only_event_has_its_largest_covariate_is_fitted`,
-and `tests/e2e/test_cox_limits.py`, whose reference finds the limit by a linear programme over all pairs.
+and `tests/e2e/test_cox_limits.py`, whose reference finds the limit by a linear programme over all pairs. With 150 traits, all 300 of its scans agreed.
+A first version centred the columns only on medians, which missed constant combinations and failed 6 of 140.

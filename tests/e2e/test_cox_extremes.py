@@ -98,3 +98,28 @@ def test_extreme_values_give_the_pooled_fit_or_a_reason(consortium, kind, side, 
         pooled = CarefulCox(table, np.column_stack([table[name] * group for group in groups]))
         expected = np.array([pooled.fit(g[table.index])[1:3] for g in study.dosages.values()])
         assert rows[["BETA", "SE"]].to_numpy() == pytest.approx(expected, abs=1e-6), name
+
+
+def reversed_by_a_variant(folder, value):
+    """Returns the rows and the pooled fits, where one person has this value of a covariate whose
+    coefficient the first variant turns negative."""
+    study = Study(folder, snps(3), people=150)
+    table, (genotype, *_) = study.table, study.dosages.values()
+    table["chd"], table["age_in"] = 1.0 * (table.index % 5 == 0), 0
+    table["age_out"] = study.random.integers(50, 56, len(table))
+    genotype[:] = study.random.binomial(2, 0.25 + 0.2 * table.chd)
+    table["x"] = (table.y + 0.8 * genotype - 0.05 * table.chd).round(4)
+    table.loc[1, "x"] = value
+    declare_true_values(study.write(), ["x"])
+    with Cluster(study.data, folder / "state", NO_ADMISSION) as cluster:
+        rows = pd.read_csv(cluster.scan(*COX, "--covar", "x"), sep="\t")
+    table = at_risk(table.assign(site=study.home), "age_in")
+    pooled = CarefulCox(table, table[["x"]].to_numpy())
+    expected = [pooled.fit(g[table.index])[1:3] for g in study.dosages.values()]
+    return rows[["BETA", "SE"]].to_numpy(), np.array(expected)
+
+
+@pytest.mark.parametrize("value", [-80, -1e4])
+def test_a_variant_that_gives_an_outlier_a_large_hazard_is_fitted(tmp_path, value):
+    found, expected = reversed_by_a_variant(tmp_path, value)
+    assert found == pytest.approx(expected, abs=1e-6)

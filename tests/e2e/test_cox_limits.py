@@ -11,7 +11,7 @@ from scipy.optimize import linprog
 from .cluster import NO_ADMISSION, Cluster
 from .survival import PooledCox, at_risk
 
-TRAITS = [f"chd{number}" for number in range(8)]
+TRAITS = [f"chd{number}" for number in range(30)]
 
 
 class LimitingCox(PooledCox):
@@ -60,8 +60,9 @@ def consortium(tmp_path_factory):
 
 
 @pytest.mark.parametrize("entry", [None, "age_in"])
-@pytest.mark.parametrize("trait", TRAITS)
+@pytest.mark.parametrize("trait", [*TRAITS[:6], "chd23", "chd29"])
 def test_small_sites_with_many_covariates_give_the_limit(consortium, trait, entry):
+    """In the last two traits, a sum of two levels is constant within the strata of the limit."""
     study, cluster = consortium
     model = f"--model cox --pheno {trait} --time age_out --cat-covar ward --site-covar y,pc"
     words = [*model.split(), "--site-cat-covar", "batch", *(["--entry", entry] if entry else [])]

@@ -72,7 +72,7 @@ impl Profile {
         let (outcome, periods) = (data.of_analysed(&data.outcome), sets.periods());
         let (own, predictor) = (columns.len() - shared, vec![0.0; outcome.len()]);
         let squares = Vec::from_iter(columns.iter().map(|column| dot(column, column)));
-        columns.iter_mut().for_each(|column| centre(&periods, column));
+        columns.iter_mut().for_each(|column| remove_means(&periods, column));
         let rows = orthonormalise(&mut columns[..own], &squares);
         let entry = |i: usize, j: usize| rows.get(i).map_or(f64::from(i == j), |row| row[j]);
         let mix = PackedTriangle::from_fn(columns.len(), entry);
@@ -168,7 +168,7 @@ impl Profile {
         };
         let raw_rank = || {
             let mut raw = site_covariates(data);
-            raw.iter_mut().for_each(|values| centre(&self.periods, values));
+            raw.iter_mut().for_each(|values| remove_means(&self.periods, values));
             let products = PackedTriangle::from_fn(raw.len(), |i, j| dot(&raw[i], &raw[j]));
             let factor = Elimination::with_min_pivot_share(products, raw.len(), MIN_VARYING_SHARE);
             (0..raw.len()).filter(|&at| !factor.is_singular(at)).count()
@@ -199,6 +199,16 @@ fn centre(periods: &[Vec<usize>], values: &mut Vec<f64>) {
         samples.iter().for_each(|&sample| centred[sample] = values[sample] - median);
     }
     *values = centred;
+}
+
+/// Subtracts each period's mean. Unlike the median, that turns a constant combination of columns into zero.
+fn remove_means(periods: &[Vec<usize>], values: &mut Vec<f64>) {
+    // This leaves exactly zero of a constant column.
+    centre(periods, values);
+    for samples in periods {
+        let sum: f64 = samples.iter().map(|&sample| values[sample]).sum();
+        samples.iter().for_each(|&sample| values[sample] -= sum / samples.len() as f64);
+    }
 }
 
 /// Makes the `columns` orthonormal by Gram-Schmidt, and zeroes any of whose original `squares` only rounding

@@ -107,9 +107,16 @@ impl CoxFit {
         if self.is_penalised { LogFPenalty::at(self.beta()) } else { LogFPenalty::default() }
     }
 
-    /// Returns whether the last step may stand.
+    /// Returns whether the last step may stand. It may not if a light round's covariates explain most of the
+    /// genotype again, because their information has then changed too much since the null fit.
     pub(super) fn accepts(&self, system: &System) -> bool {
         system.loss <= self.loss + MAX_LOSS_RISE
+            && (self.is_exact() || system.shared_rest.explained < system.information)
+    }
+
+    /// Returns whether this round has the covariates' present information.
+    fn is_exact(&self) -> bool {
+        self.is_full || self.rounds == 0
     }
 
     /// Judges the fit, given the covariates' `rest`.
@@ -120,13 +127,9 @@ impl CoxFit {
     /// Tilting a risk set by e^(βg) leaves at least e^(-2|β|) of any variance. So in a light round, the
     /// true rest is at most the inverse of that times the one which the null fit's information gives.
     pub(super) fn judge(&self, system: &System, rest: Rest) -> Verdict {
-        let (beta, is_exact) = (self.beta(), self.is_full || self.rounds == 0);
+        let (beta, is_exact) = (self.beta(), self.is_exact());
         if system.information <= 0.0 {
-            return if is_exact && !self.is_penalised {
-                Verdict::NeedsPenalty
-            } else {
-                Verdict::GoOn
-            };
+            return if self.is_penalised { Verdict::GoOn } else { Verdict::NeedsPenalty };
         }
         let tilt = if is_exact { 1.0 } else { libm::exp(2.0 * beta.abs()) };
         let unsettled = tilt * rest.decrement;
