@@ -14,7 +14,7 @@ But the shared-covariate test comes before each fit, and the drug now varied at 
 each coded covariate would still vary. If it is one or two, they search again with that covariate, and use the result only if the covariate then varies at no site.
 A trace of it can then have moved nobody who stays, which is how the wrong people were left out before.
 
-Such a scan is still refused if that search does not separate everybody who has the covariate, or if the covariate that is left at two sites [has no code](uncoded-covariate-refuses-scan.md).
+Such a scan is still refused if that search does not separate everybody who has the covariate. A later fix covers a covariate that [has no code](uncoded-covariate-refuses-scan.md).
 Declare the code in `recode.txt`.
 
 **Cost.** A separation that does without a coded covariate takes one more round, which reveals those counts of sites. Rarely it takes one more search.

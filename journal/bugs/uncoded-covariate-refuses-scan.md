@@ -1,6 +1,6 @@
 # A sound scan is refused for a covariate that goes with a coded one
 
-**Status.** Open. It came with the fix for [people who were left out for a code](coded-people-left-out.md), `68aa4c1a`.
+**Status.** Fixed. It came with the fix for [people who were left out for a code](coded-people-left-out.md), `68aa4c1a`.
 
 **Found by.** An outside test of this release's fixes.
 
@@ -11,8 +11,9 @@ on the right people. With two or three such drugs, 2 of 100 drawn cohorts were r
 **Cause.** The search goes without the drug, and so leaves out only the series. The response then varies at two sites, and the shared-covariate test comes before the fit
 that would leave out all who took the drug. [The earlier fix](partial-separation-refuses-scan.md) counts the sites only for covariates that have a code.
 
-**Fix.** None yet, and none was tried. The sites would have to count for every covariate, and then choose which coded ones to put back. Declare the code in `recode.txt`.
+**Fix.** The sites count for every covariate. If only uncoded ones would be left to one or two sites, they try putting back each coded one in turn.
+As before, they use the wider separation only if what they put back then varies at no site. The 100 drawn cohorts were not run again.
 
-**Cost.** None so far.
+**Cost.** That round shows the counts of all covariates, as the next fit would. Such a scan takes further searches.
 
 **Test.** `tests/known_issues/test_codes.py::test_a_covariate_that_goes_with_a_coded_one_is_not_left_to_two_sites`.

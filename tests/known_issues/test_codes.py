@@ -31,7 +31,6 @@ def test_one_variant_does_not_keep_a_small_scan_running(start, tmp_path):
     require(completes_soon(cluster, scan), "a scan of four variants is still running")
 
 
-@known_issue("only coded covariates are counted after a partial separation", strict=False)
 def test_a_covariate_that_goes_with_a_coded_one_is_not_left_to_two_sites(start, tmp_path):
     """Only cases take the drug. Outside the series, only two sites know the response to it."""
     site, random = np.repeat(range(5), 1200), np.random.default_rng(1)
@@ -53,5 +52,5 @@ def test_a_covariate_that_goes_with_a_coded_one_is_not_left_to_two_sites(start, 
     if cluster.outcome(scan)["state"] == "held":
         cluster.approve(scan)
     status = cluster.outcome(scan)
-    require("is not shared" not in (status["reason"] or ""), status["reason"])
+    assert not status["reason"]
     assert (status["state"], status["people"]) == ("complete", (~series & ~treated).sum())

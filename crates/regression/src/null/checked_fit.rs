@@ -100,28 +100,31 @@ async fn separation_without_codes(
         }
     }
     let (mut best, mut left_out) = fewest.best()?;
-    // The next fit is refused if this leaves a covariate to one or two sites, even if that covariate
-    // would then separate everybody who has it. So such covariates are put back. If they then vary at
-    // no site, a trace of them has moved nobody who stays, and the direction is as sound as the first.
-    let mut put_back = Vec::new();
-    while !left_out.is_empty() {
-        let voters = voters_after(&best, &left_out, columns, sum).await;
-        let few = left_out.iter().zip(voters).filter(|&(_, voters)| are_too_few(voters));
-        let few = Vec::from_iter(few.map(|(&place, _)| place));
-        left_out.retain(|place| !few.contains(place));
-        put_back.extend(&few);
-        if !few.is_empty()
-            && let Some(wider @ NullFitError::Separated(_)) =
-                explained(all.without(&left_out), rate, data, columns, sum).await
-            && voters_after(&wider, &put_back, columns, sum)
-                .await
-                .iter()
-                .all(|&voters| voters == 0.0)
-        {
-            best = wider;
-        } else {
+    // The next fit is refused if this leaves a covariate to one or two sites, even if a coded one would
+    // then separate everybody who has it. So coded covariates are put back. If they then vary at no site,
+    // a trace of them has moved nobody who stays, and the direction is as sound as the first.
+    let (places, mut put_back) = (Vec::from_iter(all.covariates()), Vec::new());
+    'widen: while !left_out.is_empty() {
+        let voters = places.iter().zip(voters_after(&best, &places, columns, sum).await);
+        let mut few = Vec::from_iter(voters.filter(|it| are_too_few(it.1)).map(|it| *it.0));
+        if few.is_empty() {
             break;
         }
+        few.retain(|place| left_out.contains(place));
+        let singly = left_out.iter().map(|&place| vec![place]);
+        let trials = if few.is_empty() { singly.collect() } else { vec![few] };
+        for trial in trials {
+            let rest = Vec::from_iter(left_out.iter().copied().filter(|it| !trial.contains(it)));
+            let back = [put_back.clone(), trial].concat();
+            if let Some(wider @ NullFitError::Separated(_)) =
+                explained(all.without(&rest), rate, data, columns, sum).await
+                && voters_after(&wider, &back, columns, sum).await.iter().all(|&it| it == 0.0)
+            {
+                (best, left_out, put_back) = (wider, rest, back);
+                continue 'widen;
+            }
+        }
+        break;
     }
     Some(best)
 }
