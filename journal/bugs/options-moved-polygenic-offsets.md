@@ -12,4 +12,4 @@
 
 **Cost:** None. With `--firth` or `--full-newton`, the source scan does less work.
 
-**Test:** `test_options_of_the_fits_do_not_change_the_offsets`.
+**Test:** `test_options_of_the_fits_do_not_change_the_offsets`. Its cohort is small, so only `--firth` fails it without the fix.
