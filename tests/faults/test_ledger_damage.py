@@ -266,6 +266,15 @@ class EitherKind:
         ledger(study.url, "repair", study.old_backup)
         assert ledger(study.url, "check").stdout == ledger(study.backup, "check").stdout
 
+    def test_a_later_releases_database_is_left_alone(self, study):
+        if study.server:
+            study.alter("UPDATE watermark SET version = 3; COMMENT ON TABLE watermark IS '3'")
+        else:
+            study.alter("PRAGMA user_version = 3")
+            study.alter("PRAGMA application_id = 3")
+        started = cofit("coordinator", "--config", study.cluster.config(COORDINATOR), check=False)
+        assert "run the release" in failure(started) and not study.set_aside()
+
     def test_repeated_damage_does_not_pile_up_databases(self, study):
         for _ in range(3):
             stop_coordinator(study.cluster)
@@ -300,6 +309,12 @@ class TestEmbedded(EitherKind):
         assert "damaged" in failure(ledger(study.url, "check", check=False))
         study.check_healing()
         assert inode in [path.stat().st_ino for path in study.url.rglob("ledger.sqlite")]
+
+    @pytest.mark.parametrize("at", [18, 62, 63], ids=["file format", "schema 258", "schema 3"])
+    def test_a_database_with_a_damaged_version_is_refilled(self, study, at):
+        flip(study.url / "ledger.sqlite", at)
+        study.check_healing()
+        assert len(study.set_aside()) == 1
 
     def test_a_bad_sector_costs_no_row(self, study, tmp_path):
         disk, path = FailingDisk(tmp_path), study.url / "ledger.sqlite"
@@ -342,6 +357,11 @@ class TestPostgres(EitherKind):
             file.seek(path.stat().st_size // 2 // PAGE * PAGE)
             file.write(bytes([filling]) * PAGE)
         assert "damaged" in failure(ledger(study.url, "check", check=False))
+        study.check_healing()
+        assert len(study.set_aside()) == 1
+
+    def test_a_database_with_a_damaged_version_is_refilled(self, study):
+        study.alter("UPDATE watermark SET version = 3")
         study.check_healing()
         assert len(study.set_aside()) == 1
 

@@ -1,8 +1,6 @@
 """The ledger heals with no operator, and takes no more room than it must."""
 
 import shutil
-import sqlite3
-from contextlib import closing
 
 from disclosure.cohort import wait_for_sites
 from e2e.cluster import NO_ADMISSION, synth, until
@@ -14,13 +12,13 @@ from faults.test_keepers import (
     keepers,
     wait_for_upload,
 )
-from faults.test_ledger_damage import damage, stop_coordinator
-from faults.test_rollbacks import GATEWAYS, Consortium, revoke_the_coordinators_key
+from faults.test_ledger_damage import damage
+from faults.test_rollbacks import Consortium, revoke_the_coordinators_key
 from operating.support import restart
 from upgrade.consortia import ARCHIVES, stored_consortium
 
 from .marker import known_issue, require
-from .support import COORDINATOR, DISEASE, HEIGHT, answers_soon, finish, soon
+from .support import COORDINATOR, HEIGHT, answers_soon, finish, soon
 from .test_serving import require_served
 
 
@@ -48,24 +46,6 @@ def test_publishing_goes_on_if_the_coordinators_key_is_revoked_during_a_removal(
     require(freezes_soon(cluster), "nothing is published")
 
 
-@known_issue("an election adopts the log of the newest term, which is the second history")
-def test_a_newer_backup_brings_back_what_a_second_history_has_replaced(undo, tmp_path):
-    cluster = consortium(undo, tmp_path, 3)
-    old, lost = cluster.backup("old"), cluster.finish(*DISEASE)
-    newer = cluster.backup("newer")
-    cluster.stop(COORDINATOR, *GATEWAYS)
-    cluster.roll_back(old)
-    cluster.forget(*GATEWAYS)
-    cluster.forget_position()
-    cluster.launch(COORDINATOR, *GATEWAYS)
-    cluster.finish(*HEIGHT)
-    stop_coordinator(cluster)
-    shutil.rmtree(cluster.state / "ledger")
-    cluster.ledger("restore", newer, check=True)
-    cluster.start(COORDINATOR)
-    require_served(cluster, lost)
-
-
 @known_issue("a database is refilled only from the sites, and a log is uploaded only whole")
 def test_one_damaged_entry_of_an_earlier_ledger_costs_no_earlier_scan(undo, tmp_path):
     archive = next(it for it in ARCHIVES if it.match("e75d93ed/standard*"))
@@ -74,18 +54,6 @@ def test_one_damaged_entry_of_an_earlier_ledger_costs_no_earlier_scan(undo, tmp_
     for node in cluster.nodes():
         cluster.start(node["name"])
     require_served(cluster, cluster.scans["linear"]["id"])
-
-
-@known_issue("a damaged version looks like that of a later release")
-def test_a_database_with_a_damaged_version_is_refilled(start):
-    cluster = start()
-    scan = finish(cluster, *HEIGHT)
-    stop_coordinator(cluster)
-    with closing(sqlite3.connect(cluster.state / "ledger/ledger.sqlite")) as database:
-        (version,) = database.execute("PRAGMA user_version").fetchone()
-        database.execute(f"PRAGMA user_version = {version ^ 64}")
-    cluster.run("local", "start", "--state", cluster.state, COORDINATOR, check=False)
-    require_served(cluster, scan)
 
 
 @known_issue("a freeze follows its edition in the ledger, and that waits for the rows")

@@ -58,8 +58,10 @@ impl Analyst {
         approval.approver_of(&snapshot.request, &self.charter).map_err(Error::Rejected)?;
         match (status.hold, status.state) {
             (Some(_), _) => {}
-            (None, ScanState::Queued | ScanState::Running | ScanState::Complete) => {
-                return Ok(None);
+            (None, ScanState::Complete) => return Ok(None),
+            // The status may show an earlier approval that too few sites have stored.
+            (None, ScanState::Queued | ScanState::Running) => {
+                return self.ask_for_done(Request::Confirm).await.map(|()| None);
             }
             (None, state) => {
                 let reason = status.reason.map_or(String::new(), |reason| format!(": {reason}"));
@@ -119,6 +121,9 @@ impl Analyst {
             let cause = held.remove(&request.digest());
             causes.push(cause.ok_or_else(|| untrusted("the sites did not sign this hold"))?.cause);
             approvals.push(Request::Approve(id.clone(), approval));
+        }
+        if approvals.is_empty() {
+            approvals.push(Request::Confirm);
         }
         for approval in approvals {
             self.ask_for_done(approval).await?;

@@ -93,7 +93,8 @@ fn is_small(request: &Request) -> bool {
         | Request::Traits(_)
         | Request::Rebuild(_)
         | Request::Approve(..)
-        | Request::AcceptLoss(_)
+        | Request::Confirm
+        | Request::AcceptLoss(..)
         | Request::Batches { .. }
         | Request::Rows { .. }
         | Request::BatchesOfRows(_)
@@ -106,7 +107,7 @@ fn is_small(request: &Request) -> bool {
 fn confirms_entry(request: &Request, reply: &Reply) -> bool {
     match request {
         // Too few sites may be left to publish an acceptance.
-        Request::AcceptLoss(_) => false,
+        Request::AcceptLoss(..) => false,
         _ => request.has_effect() || matches!(reply, Reply::WithKey(Some(_))),
     }
 }
@@ -148,7 +149,7 @@ impl Analyst {
             checks.extend(self.remembered_position().map(Request::Remembered));
             // A request that may take long is sent only to a coordinator that can read the ledger.
             // A loss is accepted while none can.
-            let is_long = !is_small(request) && !matches!(request, Request::AcceptLoss(_));
+            let is_long = !is_small(request) && !matches!(request, Request::AcceptLoss(..));
             if is_long && self.may_fail_over(&Request::Freezes) {
                 checks.push(Request::Freezes);
             }

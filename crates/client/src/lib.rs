@@ -319,7 +319,21 @@ impl Analyst {
     ///
     /// Returns [`Error::Rejected`] if this analyst is no approver, or the ledger lacks nothing.
     pub async fn accept_loss(&mut self, loss: LossAcceptance) -> Result<(), Error> {
-        self.ask_for_done(Request::AcceptLoss(Signed::new(loss, &self.identity))).await
+        self.accept_loss_keeping(loss, None).await
+    }
+
+    /// Does what [`Self::accept_loss`] does. With the hash that the coordinator's refusal shows, it gives
+    /// up the sites' log for the history that has this hash.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`Self::accept_loss`] does, and if nobody has that history.
+    pub async fn accept_loss_keeping(
+        &mut self,
+        loss: LossAcceptance,
+        hash: Option<String>,
+    ) -> Result<(), Error> {
+        self.ask_for_done(Request::AcceptLoss(Signed::new(loss, &self.identity), hash)).await
     }
 
     /// Returns a scan's state and progress.

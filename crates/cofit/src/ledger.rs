@@ -38,6 +38,9 @@ pub(crate) enum LedgerCommand {
         /// Why no newer copy exists. It is kept in the ledger, and shown in every export
         #[arg(long, value_name = "TEXT")]
         reason: String,
+        /// Give up the sites' history for the one with this hash, which the coordinator's refusal shows
+        #[arg(long, value_name = "HASH")]
+        keep: Option<String>,
     },
 }
 
@@ -94,10 +97,10 @@ pub(crate) async fn run(
             let (replaced, report) = maintenance::repair(&ledger.url, &source).await?;
             print_report(&report, Some(replaced), output)
         }
-        LedgerCommand::AcceptLoss { reason } => {
+        LedgerCommand::AcceptLoss { reason, keep } => {
             let generation = LedgerGeneration(SystemTime::UNIX_EPOCH.elapsed()?.as_secs());
             let mut approver = profile.analyst()?;
-            approver.accept_loss(LossAcceptance { generation, reason }).await?;
+            approver.accept_loss_keeping(LossAcceptance { generation, reason }, keep).await?;
             let text = "the loss is recorded; scans that were unfinished must be submitted again";
             output.print(&text, &json!({ "accepted": true }))
         }

@@ -44,8 +44,8 @@ pub(crate) async fn answer(
     let handler = RequestHandler { coordinator, analyst: &analyst.name, key: &analyst.key };
     handler.check_signer(&request)?;
     let request = match request {
-        Request::AcceptLoss(acceptance) => {
-            return crate::loss::accept(coordinator, acceptance).await;
+        Request::AcceptLoss(acceptance, keep) => {
+            return crate::loss::accept(coordinator, acceptance, keep).await;
         }
         Request::Remembered(position) => {
             let heard = coordinator.hear_position(&position, &analyst.name).await;
@@ -132,7 +132,7 @@ impl RequestHandler<'_> {
                     .map_err(request_error)?;
                 Reply::Done
             }
-            Request::AcceptLoss(_) | Request::Charter | Request::Remembered(_) => {
+            Request::AcceptLoss(..) | Request::Charter | Request::Remembered(_) => {
                 unreachable!("it is answered whatever the ledger's status")
             }
             Request::Freeze(request, list) => self.freeze(request, list).await?,
@@ -145,6 +145,7 @@ impl RequestHandler<'_> {
                 Reply::WithKey(scan.map(|scan| Box::new(Signed::clone(&scan.request))))
             }
             Request::Freezes => Reply::Freezes(view.registry.borrow().freezes.clone()),
+            Request::Confirm => self.coordinator.confirm_request().await.map(|()| Reply::Done)?,
             Request::Position => {
                 let upto = *view.witnessed.borrow();
                 Reply::Position(Box::new(self.signed_position(upto).await?))
@@ -238,7 +239,7 @@ impl RequestHandler<'_> {
             Request::ScanControl(signed) => self.check_signature(signed),
             Request::Approve(_, signed) => self.check_signature(signed),
             Request::Rebuild(signed) => self.check_signature(signed),
-            Request::AcceptLoss(signed) => self.check_signature(signed),
+            Request::AcceptLoss(signed, _) => self.check_signature(signed),
             Request::Overview
             | Request::PutListPart(_)
             | Request::Status(_)
@@ -253,6 +254,7 @@ impl RequestHandler<'_> {
             | Request::WithKey(_)
             | Request::UsedKeys(_)
             | Request::Freezes
+            | Request::Confirm
             | Request::Position
             | Request::Study(_)
             | Request::Rows { .. }

@@ -73,6 +73,8 @@ pub(crate) enum LedgerEvent {
     /// An analyst submitted a scan together with the named one. It counts only if the entry before
     /// this one submitted that.
     SubmittedAfter(ScanId, Box<Signed<ScanRequest>>),
+    /// An approver chose the entries before this one over the sites' log, which ended at this position.
+    HistoryGivenUp(Box<AcceptedLoss>, LedgerPosition),
 }
 
 /// The state in which a scan ended, and the reason to show to the analyst.
@@ -132,6 +134,8 @@ pub(crate) struct ScanRegistry {
     /// The sequence number of the newest entry among `withdrawals`.
     pub last_withdrawal: u64,
     pub generation: LedgerGeneration,
+    /// The end of the sites' log, if this generation began by giving that up.
+    pub given_up: Option<LedgerPosition>,
     /// A description of each accepted or possible loss, oldest first.
     pub accepted_losses: Vec<String>,
 }
@@ -165,6 +169,8 @@ pub(crate) struct LedgerView {
     fault: Mutex<Option<String>>,
     /// Whether a check of the whole database has found that fault, so that it will not pass.
     pub is_fault_lasting: AtomicBool,
+    /// The position before an event that matches its hash but cannot be decoded.
+    pub before_unreadable: Mutex<Option<LedgerPosition>>,
     /// How often the view has been reset. Sequence numbers from before a reset may name other entries.
     resets: AtomicU64,
     /// Held while reading new events, so that each is applied once.
@@ -186,6 +192,7 @@ impl LedgerView {
             published: Mutex::default(),
             fault: Mutex::default(),
             is_fault_lasting: AtomicBool::default(),
+            before_unreadable: Mutex::default(),
             resets: AtomicU64::default(),
             registry: watch::Sender::default(),
             status: watch::Sender::default(),
@@ -435,6 +442,7 @@ impl LedgerView {
         lock(&self.final_progress).clear();
         *lock(&self.write_error) = None;
         *lock(&self.fault) = None;
+        *lock(&self.before_unreadable) = None;
         self.is_fault_lasting.store(false, SeqCst);
         published
     }
@@ -528,7 +536,10 @@ impl ScanRegistry {
             }
             LedgerEvent::CharterEdition(..) | LedgerEvent::CharterEndorsed(_) => {}
             LedgerEvent::FrozenByEarlierRelease => self.freeze = None,
-            LedgerEvent::LossAccepted(loss) => self.apply_loss(sequence, &loss, charter),
+            LedgerEvent::LossAccepted(loss) => self.apply_loss(sequence, &loss, None, charter),
+            LedgerEvent::HistoryGivenUp(loss, end) => {
+                self.apply_loss(sequence, &loss, Some(end), charter)
+            }
             LedgerEvent::PossibleLoss(loss) => self.apply_possible_loss(sequence, loss),
             LedgerEvent::Withdrawals(site, part) => {
                 self.last_withdrawal = sequence;

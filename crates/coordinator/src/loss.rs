@@ -5,20 +5,23 @@
 
 use std::time::Duration;
 
-use cofit_core::SiteSet;
+use cofit_core::{LedgerPosition, SiteSet};
 use cofit_ledger::Entry;
 use cofit_masking::PublicKey;
 use cofit_protocol::analyst::{Reply, RequestError, Response, ScanState};
-use cofit_protocol::{CharterChain, LedgerGeneration, LossAcceptance, Signed};
+use cofit_protocol::{CharterChain, LossAcceptance, Signed};
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
 
-use crate::api::{rejected, request_error};
+use crate::Coordinator;
+use crate::api::rejected;
 use crate::ledger_view::{LedgerEvent, LedgerStatus, ScanRegistry, TerminalStatus};
-use crate::{Coordinator, lock};
+use crate::replication::{Decision, Summary};
 
 const MAX_REASON_BYTES: usize = 1000;
 /// How long the approver's command waits for the coordinator to serve again.
 const RECOVERY_WAIT: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The ledger's record of an accepted loss.
 #[derive(Clone, Serialize, Deserialize)]
@@ -29,18 +32,18 @@ pub(crate) struct AcceptedLoss {
 }
 
 impl AcceptedLoss {
-    pub(crate) fn generation(&self) -> LedgerGeneration {
-        self.acceptance.body.generation
+    pub(crate) fn new(acceptance: Signed<LossAcceptance>, lost_upto: u64) -> Self {
+        Self { acceptance, lost_upto }
     }
 
-    /// Returns whether an approver of `charter` signed this, and it would end `generation`.
-    pub(crate) fn is_allowed(&self, charter: &CharterChain, generation: u64) -> bool {
-        is_from_approver(&self.acceptance, charter) && self.generation().0 > generation
-    }
-
-    pub(crate) fn entry(self) -> Entry {
-        let key = format!("loss/{}", self.generation().0);
-        LedgerEvent::LossAccepted(Box::new(self)).entry(Some(key))
+    /// Encodes the record. `given_up` is the end of the sites' log, if that is what is lost.
+    pub(crate) fn entry(self, given_up: Option<LedgerPosition>) -> Entry {
+        let key = format!("loss/{}", self.acceptance.body.generation.0);
+        let event = match given_up {
+            Some(end) => LedgerEvent::HistoryGivenUp(Box::new(self), end),
+            None => LedgerEvent::LossAccepted(Box::new(self)),
+        };
+        event.entry(Some(key))
     }
 }
 
@@ -53,47 +56,65 @@ pub(crate) enum PossibleLoss {
     SkippedWitnesses(SiteSet),
 }
 
-fn is_from_approver(acceptance: &Signed<LossAcceptance>, charter: &CharterChain) -> bool {
-    acceptance.analyst(charter).is_ok_and(|name| charter.is_approver(name))
+/// Fails unless an approver of `charter` has signed `acceptance`.
+pub(crate) fn require_approver(
+    acceptance: &Signed<LossAcceptance>,
+    charter: &CharterChain,
+) -> Result<(), RequestError> {
+    match acceptance.analyst(charter) {
+        Ok(name) if charter.is_approver(name) => Ok(()),
+        _ => Err(rejected("only an approver can accept a loss; use an approver's --profile")),
+    }
 }
 
-/// Records an approver's acceptance in a ledger that was found to be rolled back, or that too few
-/// sites are left to confirm.
-pub(crate) async fn accept(coordinator: &Coordinator, signed: Signed<LossAcceptance>) -> Response {
-    let (view, charter) = (&coordinator.view, coordinator.charter());
-    if !is_from_approver(&signed, &charter) {
-        return Err(rejected("only an approver can accept a loss; use an approver's --profile"));
-    }
+/// Has an approver's acceptance recorded in a ledger that was found to be rolled back, or that too few
+/// sites are left to confirm. `keep` is the hash of a history that is to replace the sites' log.
+pub(crate) async fn accept(
+    coordinator: &Coordinator,
+    signed: Signed<LossAcceptance>,
+    keep: Option<String>,
+) -> Response {
+    let Coordinator { view, replication, .. } = coordinator;
+    require_approver(&signed, &coordinator.charter())?;
     let LossAcceptance { generation, reason } = &signed.body;
     if reason.is_empty() || reason.len() > MAX_REASON_BYTES || reason.contains(char::is_control) {
         return Err(rejected(format!("--reason takes one line of up to {MAX_REASON_BYTES} bytes")));
     }
-    let generation = *generation;
-    if view.registry.borrow().generation != generation {
-        record(coordinator, signed).await?;
+    let (generation, deadline) = (*generation, Instant::now() + RECOVERY_WAIT);
+    let is_recorded = || view.registry.borrow().generation == generation;
+    if !replication.renew_decision(generation)? && !is_recorded() {
+        replication.propose(decision(coordinator, signed, keep)?);
     }
-    let mut status = view.status.subscribe();
-    let is_served = async { drop(status.wait_for(|now| *now == LedgerStatus::Verified).await) };
-    tokio::time::timeout(RECOVERY_WAIT, is_served).await.ok();
-    if view.registry.borrow().generation != generation {
-        let obstacle = coordinator.replication.obstacle();
-        return Err(RequestError::Unavailable(format!("the coordinator {obstacle}")));
+    while !is_recorded() || *view.status.borrow() != LedgerStatus::Verified {
+        replication.renew_decision(generation)?;
+        if Instant::now() >= deadline {
+            let obstacle = replication.obstacle();
+            return Err(RequestError::Unavailable(format!("the coordinator {obstacle}")));
+        }
+        sleep(POLL_INTERVAL).await;
     }
-    // Too few sites may be left to publish anything, so this only gives them time to store it.
-    let head = view.head.borrow().sequence;
-    view.wait_until_witnessed(head).await.map_err(request_error)?;
-    Ok(Reply::Done)
+    // Without most sites, nothing can be published until an amendment has removed them.
+    let Summary { skipped, voters, .. } = replication.summary();
+    match coordinator.confirm_request().await {
+        Err(RequestError::Unpublished(_)) if 2 * skipped.len() > voters.len() => Ok(Reply::Done),
+        confirmed => confirmed.map(|()| Reply::Done),
+    }
 }
 
-/// Appends an acceptance or, if most sites are gone, leaves it for the election that it allows.
-async fn record(
+/// Binds an acceptance to what the coordinator has found to be at stake.
+fn decision(
     coordinator: &Coordinator,
     acceptance: Signed<LossAcceptance>,
-) -> Result<(), RequestError> {
+    keep: Option<String>,
+) -> Result<Decision, RequestError> {
     let Coordinator { view, replication, .. } = coordinator;
-    let (lost, needs_approver) =
-        (replication.evidence.lost(), replication.summary().needs_approver);
-    if lost.is_none() && !needs_approver {
+    let (lost, readable_end) = (replication.lost(), view.readable_end());
+    let Summary { needs_approver, skipped, .. } = replication.summary();
+    let has_effect = match readable_end {
+        Some(_) => keep.is_some(),
+        None => lost.is_some() || needs_approver,
+    };
+    if !has_effect {
         return Err(match &*view.status.borrow() {
             LedgerStatus::Verified => rejected("the ledger lacks nothing that the sites remember"),
             LedgerStatus::Invalid(reason) => rejected(reason),
@@ -103,18 +124,12 @@ async fn record(
             )),
         });
     }
-    let lost = lost.unwrap_or_default();
-    if acceptance.body.generation <= lost.generation.max(view.registry.borrow().generation) {
-        return Err(rejected("your clock is behind the last accepted loss; set it, and try again"));
-    }
-    let lost_upto = lost.position.sequence.max(view.head.borrow().sequence + 1);
-    let loss = AcceptedLoss { lost_upto, acceptance };
-    if needs_approver {
-        *lock(&replication.approval) = Some(loss);
-    } else {
-        view.ledger.append(None, vec![loss.entry()]).await.map_err(request_error)?;
-    }
-    Ok(())
+    let other = readable_end.or(lost.map(|lost| lost.position).filter(|at| at.sequence > 0));
+    let named = |hash: String| {
+        let reason = "--keep takes the hash that `cofit scan list` shows in its refusal";
+        other.filter(|at| format!("{:.16}", at.hash) == hash).ok_or_else(|| rejected(reason))
+    };
+    Ok(Decision { acceptance, lost, waived: skipped, keep: keep.map(named).transpose()? })
 }
 
 impl ScanRegistry {
@@ -123,13 +138,17 @@ impl ScanRegistry {
         &mut self,
         sequence: u64,
         loss: &AcceptedLoss,
+        given_up: Option<LedgerPosition>,
         charter: &CharterChain,
     ) {
         let AcceptedLoss { acceptance, lost_upto } = loss;
-        let lost_upto = sequence.max(*lost_upto);
-        self.generation = acceptance.body.generation;
+        let what = match given_up {
+            Some(_) => format!("another history of the ledger, which had {lost_upto} entries"),
+            None => format!("ledger entries {sequence} to {} or later", sequence.max(*lost_upto)),
+        };
+        (self.generation, self.given_up) = (acceptance.body.generation, given_up);
         let description = format!(
-            "{} accepted the loss of ledger entries {sequence} to {lost_upto} or later: {}",
+            "{} accepted the loss of {what}: {}",
             acceptance.past_analyst(charter).unwrap_or("an approver"),
             acceptance.body.reason
         );

@@ -95,7 +95,7 @@ pub(crate) async fn answer(
         Request::List
         | Request::Document(_)
         | Request::Variants(..)
-        | Request::AcceptLoss(_)
+        | Request::AcceptLoss(..)
         | Request::Traits(_) => MAX_LARGE_REQUEST_TIME,
         _ => MAX_REQUEST_TIME,
     };
@@ -121,7 +121,7 @@ impl Coordinator {
             // These have a few short steps after their commit, such as telling the sites.
             let must_finish = matches!(
                 request,
-                Request::ScanControl(_) | Request::Approve(..) | Request::AcceptLoss(_)
+                Request::ScanControl(_) | Request::Approve(..) | Request::AcceptLoss(..)
             );
             tokio::select! {
                 biased;

@@ -1,15 +1,16 @@
 //! Reads the ledger's events in every format that a release has written, and finds elsewhere what
 //! the earlier formats lack.
 
+use cofit_core::LedgerPosition;
 use cofit_core::format::{FormatError, Stored, decode};
 use cofit_ledger::{LedgerError, RecordFilter};
 use cofit_protocol::format1::{Event, site_set};
 use cofit_protocol::{Certified, Cohort, Plan, ScanId, keys};
 
-use crate::Coordinator;
 use crate::admission::AdmissionEvent;
 use crate::ledger_view::{LedgerEvent, LedgerView, RegisteredScan, TerminalStatus};
 use crate::scan::{SiteWait, WaitCause};
+use crate::{Coordinator, lock};
 
 /// The most bytes of events that are read at once, unless a single event is larger.
 const MAX_PAGE_BYTES: usize = 8 << 20;
@@ -59,6 +60,29 @@ impl LedgerEvent {
 }
 
 impl LedgerView {
+    /// Returns the position before an event that cannot be decoded, if one has been met.
+    pub(crate) fn readable_end(&self) -> Option<LedgerPosition> {
+        *lock(&self.before_unreadable)
+    }
+
+    /// Stops serving, and fails. The entry cannot be skipped, since it may be a revocation.
+    async fn stop_at_unreadable(
+        &self,
+        sequence: u64,
+        error: FormatError,
+    ) -> Result<(), LedgerError> {
+        let end = self.position_at(sequence - 1).await?;
+        *lock(&self.before_unreadable) = Some(end);
+        let reason = format!(
+            "cannot read ledger entry {sequence}: {error}. If no newer release wrote it, revoke the \
+             key of the coordinator that did. An approver then gives up that entry and all later ones \
+             with `cofit ledger accept-loss --keep {:.16}`",
+            end.hash
+        );
+        self.invalidate(reason.clone());
+        Err(LedgerError::Unavailable(reason))
+    }
+
     /// Returns the events of a range with their sequence numbers. It reads a page at a time, so that
     /// it holds little more than what it returns.
     pub(crate) async fn read_events(
@@ -76,12 +100,10 @@ impl LedgerView {
                 let body = record.into_body().ok_or_else(|| {
                     LedgerError::Corrupt(format!("entry {sequence} does not match its hash"))
                 })?;
-                let event = LedgerEvent::from_stored(&body).map_err(|error| {
-                    let reason = format!("cannot read ledger entry {sequence}: {error}");
-                    self.invalidate(reason.clone());
-                    LedgerError::Unavailable(reason)
-                })?;
-                events.push((sequence, event.without_padding()));
+                match LedgerEvent::from_stored(&body) {
+                    Ok(event) => events.push((sequence, event.without_padding())),
+                    Err(error) => self.stop_at_unreadable(sequence, error).await?,
+                }
             }
         }
         Ok(events)

@@ -55,10 +55,14 @@ impl LedgerError {
         ))
     }
 
-    pub(crate) fn unsupported_version(found: i64, ours: i64) -> Self {
+    /// A database stores its version twice, so that damage cannot pass for a later release.
+    pub(crate) fn unknown_version(found: i64, repeated: Option<i64>, ours: i64) -> Self {
+        if repeated != Some(found) {
+            return Self::damaged(format!("its schema's version, {found}, is damaged"));
+        }
         Self::Unsuitable(format!(
             "its schema is version {found} and this program knows version {ours}; run the release \
-             of cofit that wrote it or, if there is none, move the damaged database away"
+             of cofit that wrote it"
         ))
     }
 

@@ -58,8 +58,9 @@ pub enum Request {
     Approve(ScanId, Signed<Approval>),
     /// Has the sites rebuild their histories, and check every held scan again.
     Rebuild(Signed<RebuildRequest>),
-    /// Accepts that the ledger has lost entries. Only an approver may send this.
-    AcceptLoss(Signed<LossAcceptance>),
+    /// Accepts that the ledger has lost entries. Only an approver may send this. Any text is the hash,
+    /// as the coordinator showed it, of the history to keep in place of the sites' log.
+    AcceptLoss(Signed<LossAcceptance>, Option<String>),
     /// Asks for some variants of the freeze with this digest.
     Variants(Digest, VariantQuery),
     /// Asks for the request that this analyst submitted under a request key.
@@ -86,6 +87,9 @@ pub enum Request {
     UsedKeys(Vec<String>),
     /// Asks for the certified batch that has each of these published rows.
     BatchesOfRows(Vec<(ScanId, cofit_core::VariantIndex)>),
+    /// Waits until all that the coordinator has recorded is published. It completes a command that
+    /// finds its work already done.
+    Confirm,
 }
 
 /// A change to a scan that was already submitted.
@@ -176,7 +180,8 @@ impl Request {
             | Self::ScanControl(_)
             | Self::Approve(..)
             | Self::Rebuild(_)
-            | Self::AcceptLoss(_) => true,
+            | Self::Confirm
+            | Self::AcceptLoss(..) => true,
             // A part of a list is stored, but nothing uses it until a freeze names it.
             Self::PutListPart(_)
             | Self::Overview

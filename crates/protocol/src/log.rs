@@ -48,6 +48,9 @@ pub enum FromFollower {
     Changed,
     /// Shows the position of the last [`ToFollower::Lost`]. On a new link, it precedes every reply.
     Lost(Box<Signed<WitnessedPosition>>),
+    /// Gives the site's clock on a new link, in seconds since 1970. The site refuses a term whose
+    /// generation is far ahead of it.
+    Clock(u64),
 }
 
 /// The most bytes of entries in a piece, unless one entry is larger. The value is a choice: on a

@@ -66,7 +66,7 @@ fn command(kind: u8, edits: &[u8], scan: &ScanId) -> Option<Request> {
             Some(Request::Approve(scan.clone(), signed(approval, edits)?))
         }
         6 => signed(LossAcceptance { generation: LedgerGeneration(1), reason }, edits)
-            .map(Request::AcceptLoss),
+            .map(|signed| Request::AcceptLoss(signed, None)),
         7 => Some(Request::Variants(BASELINE.freeze, postcard::from_bytes(edits).ok()?)),
         8 => edited(&Request::Batches { scan: scan.clone(), after: 0, upto: 5 }, edits),
         9 => postcard::from_bytes(edits).ok(),

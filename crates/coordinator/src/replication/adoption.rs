@@ -1,7 +1,7 @@
 //! Makes the database contain the log that an election has chosen.
 //!
 //! An empty or old database gets the entries that it lacks. A forked or damaged one is set aside
-//! first.
+//! first, but a fork among published entries waits for an approver's decision.
 
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
@@ -11,16 +11,17 @@ use cofit_ledger::LedgerError;
 use cofit_ledger::maintenance::unfinished_replacement;
 use cofit_protocol::log::MAX_PIECE_BYTES;
 use cofit_protocol::{LedgerGeneration, WitnessedPosition};
-use cofit_replication::{Status, Term};
+use cofit_replication::Status;
 use tokio::time::{Instant, sleep};
 
+use super::decision::Fork;
 use super::links::MAX_SILENCE;
+use super::refilling::Refill;
 use super::roles::YIELD_TIME;
 use super::sharing::Sharers;
 use super::{POLL_INTERVAL, Replicator};
-use crate::ledger_view::{LedgerEvent, LedgerStatus};
+use crate::ledger_view::LedgerStatus;
 use crate::lock;
-use crate::loss::PossibleLoss;
 
 /// A database counts as damaged if it fails twice within this time, without having been replaced.
 const FAULT_MEMORY: Duration = Duration::from_secs(60);
@@ -131,7 +132,7 @@ impl Replicator<'_> {
         Ok(())
     }
 
-    fn yield_lead(&mut self) {
+    pub(super) fn yield_lead(&mut self) {
         self.resign();
         self.restart_at = Some(Instant::now() + YIELD_TIME);
     }
@@ -142,7 +143,7 @@ impl Replicator<'_> {
         // Only entries that nobody has seen may give way to it.
         let keep =
             self.coordinator.replication.evidence.known_entries(&self.coordinator.view).await?;
-        if has_news && self.refill(lost.position, &sites, keep).await? {
+        if has_news && self.refill(lost.position, &sites, keep).await? == Refill::Done {
             self.restart();
         } else if self.has_rivals() {
             self.yield_lead();
@@ -157,6 +158,16 @@ impl Replicator<'_> {
     ) -> Result<(), LedgerError> {
         let view = &self.coordinator.view;
         let elected_at = *self.elected_at.get_or_insert_with(Instant::now);
+        let is_given_up = view.registry.borrow().given_up == Some(head);
+        if let Some(decision) = self.unrecorded_decision()
+            && let Some(keep) = decision.keep
+        {
+            if self.refuse_if_invalid(&decision) {
+                return Ok(());
+            }
+            return self.keep_history(decision, keep, head).await;
+        }
+        let head = if is_given_up { *view.head.borrow() } else { head };
         let is_behind = !view.has_position(head).await?;
         if is_behind {
             view.suspend();
@@ -172,16 +183,10 @@ impl Replicator<'_> {
             self.yield_lead();
             return Ok(());
         }
-        if is_behind {
-            let refilled = self.refill(head, holders, 0).await;
-            if let Err(full @ LedgerError::DiskFull(_)) = &refilled {
-                view.invalidate(format!("the ledger must be refilled from the sites, but {full}"));
-            }
-            if !refilled? {
-                self.resign();
-                return Ok(());
-            }
+        if is_behind && !self.take_elected_log(head, holders).await? {
+            return Ok(());
         }
+        lock(&self.coordinator.replication.summary).fork = None;
         if elected_at.elapsed() < HAND_OVER_TIME
             && self.links.earlier_leaders().any(|name| !self.sharers.include(name))
         {
@@ -214,11 +219,40 @@ impl Replicator<'_> {
         if own.sequence >= head.sequence && view.has_position(head).await? {
             (self.adopted, self.has_yielded) = (head.sequence, false);
             self.links.failed_refills.clear();
+            self.finish_decision();
             self.leader.lead(own, self.wanted_voters());
             tracing::info!(term = term.number, entries = own.sequence, "leads the ledger");
             self.coordinator.replication.wake.notify_one();
         }
         Ok(())
+    }
+
+    /// Refills the database up to `elected`, and returns whether it did. Otherwise the term ends.
+    async fn take_elected_log(
+        &mut self,
+        elected: LedgerPosition,
+        holders: &SiteSet,
+    ) -> Result<bool, LedgerError> {
+        let (view, replication) = (&self.coordinator.view, &self.coordinator.replication);
+        let published = self.position_to_keep().await?;
+        let fork = Fork { elected, published };
+        let refilled = match self.unrecorded_decision().filter(|it| it.lost == Some(published)) {
+            Some(decision) if self.refuse_if_invalid(&decision) => return Ok(false),
+            Some(_) => self.refill(elected, holders, 0).await,
+            None if replication.summary().fork == Some(fork) => Ok(Refill::Forked),
+            None => self.refill(elected, holders, published.position.sequence).await,
+        };
+        replication.evidence.add(published, "this coordinator".into());
+        if let Err(full @ LedgerError::DiskFull(_)) = &refilled {
+            view.invalidate(format!("the ledger must be refilled from the sites, but {full}"));
+        }
+        match refilled? {
+            Refill::Done => return Ok(true),
+            // A coordinator that shares the database may have refilled it meanwhile.
+            Refill::Forked if !view.has_position(elected).await? => self.stop_at_fork(fork),
+            Refill::Forked | Refill::Failed => self.resign(),
+        }
+        Ok(false)
     }
 
     /// Fences off the leases of earlier terms, unless the disk is full.
@@ -231,37 +265,5 @@ impl Replicator<'_> {
             Ok(_) | Err(LedgerError::DiskFull(_)) => Ok(()),
             Err(error) => Err(error),
         }
-    }
-
-    /// Records that this term does without some sites, and returns whether it may go on.
-    ///
-    /// An approver's acceptance takes two terms. The first gets the charter, which may have revoked
-    /// that approver, and records the acceptance. The second is in the generation that this begins.
-    async fn record_loss(&mut self, term: Term) -> Result<bool, LedgerError> {
-        let (view, approval) = (&self.coordinator.view, &self.coordinator.replication.approval);
-        let approved = lock(approval).clone();
-        let entry = match (self.waived.clone(), &approved) {
-            (Some(sites), None) => {
-                let key = format!("loss/skipped/{}/{}", term.number, term.nonce);
-                LedgerEvent::PossibleLoss(PossibleLoss::SkippedWitnesses(sites)).entry(Some(key))
-            }
-            (Some(_), Some(loss)) if loss.generation().0 != term.generation => {
-                if !loss.is_allowed(&self.coordinator.charter(), term.generation) {
-                    *lock(approval) = None;
-                    return Ok(false);
-                }
-                loss.clone().entry()
-            }
-            _ => {
-                *lock(approval) = None;
-                return Ok(true);
-            }
-        };
-        // A new generation voids the sites' positions, so the watermark must have them first.
-        self.coordinator.replication.evidence.newest_missing(view).await?;
-        view.ledger.append(None, vec![entry]).await?;
-        view.catch_up().await?;
-        view.registry.borrow().accepted_losses.last().inspect(|loss| tracing::error!("{loss}"));
-        Ok(approved.is_none())
     }
 }

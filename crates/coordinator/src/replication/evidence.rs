@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 
-use cofit_core::Digest;
+use cofit_core::{Digest, LedgerPosition};
 use cofit_ledger::LedgerError;
 use cofit_protocol::log::{Claim, Proof};
 use cofit_protocol::{CharterChain, LedgerGeneration, Signed, WitnessedPosition};
@@ -98,11 +98,18 @@ impl Evidence {
             0 => "an accepted loss".into(),
             _ => format!("entry {entry}"),
         };
+        let choice = match seen.position {
+            LedgerPosition { sequence: 0, .. } => String::new(),
+            LedgerPosition { hash, .. } => format!(
+                ". If such a site is back, but other entries have been published since, `--keep \
+                 {hash:.16}` gives up those instead"
+            ),
+        };
         view.invalidate(format!(
             "the ledger cannot be trusted: it was rolled back: {witness} remembers {what}, which is \
              not among its {entries} entries. Nothing is served from it: bring back a site that has \
              the newest copy of the ledger, or restore that or, if there is none, have an approver \
-             run `cofit ledger accept-loss`"
+             run `cofit ledger accept-loss`{choice}"
         ));
     }
 

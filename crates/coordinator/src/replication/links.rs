@@ -42,6 +42,7 @@ enum LinkEvent {
     Reply { reply: Reply, proofs: Vec<Proof>, _reservation: Reservation },
     Changed { _reservation: Reservation },
     Lost { position: Box<Signed<WitnessedPosition>>, _reservation: Reservation },
+    Clock { reading: (u64, Instant), _reservation: Reservation },
     Closed,
 }
 
@@ -67,6 +68,9 @@ impl<'a> LogLink<'a> {
             }
             FromFollower::Changed => self.push(LinkEvent::Changed { _reservation }),
             FromFollower::Lost(position) => self.push(LinkEvent::Lost { position, _reservation }),
+            FromFollower::Clock(seconds) => {
+                self.push(LinkEvent::Clock { reading: (seconds, Instant::now()), _reservation })
+            }
             FromFollower::Fetched(id, piece) => {
                 if let Some(waiting) = lock(&self.replication.inbox.fetches).remove(&(self.id, id))
                 {
@@ -115,6 +119,8 @@ struct OpenLink {
     is_doubted: bool,
     /// The lost position that the site was last given on this link.
     given: Option<WitnessedPosition>,
+    /// The site's clock in seconds since 1970, and when that was heard.
+    clock: Option<(u64, Instant)>,
 }
 
 impl Links {
@@ -141,6 +147,15 @@ impl Links {
         sites
             .iter()
             .any(|site| self.get(site).is_some_and(|link| link.state.is_some() && !link.is_doubted))
+    }
+
+    /// Returns the median of the sites' clocks, in seconds since 1970.
+    pub(super) fn median_clock(&self) -> Option<u64> {
+        let readings = self.open.values().filter_map(|link| link.clock);
+        let mut clocks =
+            Vec::from_iter(readings.map(|(then, at)| then.saturating_add(at.elapsed().as_secs())));
+        clocks.sort_unstable();
+        clocks.get(clocks.len() / 2).copied()
     }
 
     pub(super) fn doubted(&self) -> SiteSet {
@@ -201,8 +216,12 @@ impl Replicator<'_> {
                         led_by: None,
                         is_doubted: false,
                         given: None,
+                        clock: None,
                     };
                     self.links.open.insert(id, link);
+                }
+                LinkEvent::Clock { reading, .. } => {
+                    self.links.open.entry(id).and_modify(|link| link.clock = Some(reading));
                 }
                 LinkEvent::Closed => self.close_link(id),
                 message => messages.push((id, message)),
@@ -265,7 +284,7 @@ impl Replicator<'_> {
 
     /// Leaves the position that the ledger has lost, if there is one, with every site.
     pub(super) fn share_loss(&mut self) {
-        let Some(lost) = self.coordinator.replication.evidence.lost() else { return };
+        let Some(lost) = self.coordinator.replication.lost() else { return };
         for link in self.links.open.values_mut() {
             if link.given.replace(lost) != Some(lost) {
                 let signed = self.coordinator.signed_evidence(lost);

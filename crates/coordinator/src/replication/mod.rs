@@ -8,10 +8,12 @@
 //! - `roles` acts on the outcome of an election, and decides whether the ledger may be served;
 //! - `adoption` takes up the elected log, and sets aside a database that is forked or damaged;
 //! - `refilling` fetches the entries that the database lacks, from the `sources` that have them;
+//! - `decision` carries out an approver's decision to give up published entries;
 //! - `sharing` finds the coordinators that use the same database;
 //! - `evidence` keeps the published positions that the database must have.
 
 mod adoption;
+mod decision;
 mod evidence;
 mod links;
 mod refilling;
@@ -25,17 +27,19 @@ use std::time::Duration;
 
 use cofit_core::{Digest, SiteSet};
 use cofit_ledger::LedgerError;
+use cofit_protocol::WitnessedPosition;
 use cofit_replication::Leader;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use self::adoption::Damage;
+pub(crate) use self::decision::Decision;
+use self::decision::{Fork, PendingDecision};
 pub(crate) use self::evidence::Evidence;
 pub(crate) use self::links::LogLink;
 use self::links::{Inbox, Links};
 use self::sharing::Sharers;
 use crate::ledger_view::ScanRegistry;
-use crate::loss::AcceptedLoss;
 use crate::{Coordinator, lock};
 
 const WAITING: &str = "is waiting for the sites to confirm the ledger's position";
@@ -57,8 +61,7 @@ pub(crate) struct Replication {
     pub evidence: Evidence,
     /// The sites whose promise the operator has chosen not to wait for.
     pub skipped_sites: Mutex<SiteSet>,
-    /// An approver's acceptance of going on without them, until the ledger has it.
-    pub approval: Mutex<Option<AcceptedLoss>>,
+    decision: Mutex<Option<PendingDecision>>,
     /// The term that this process has last begun in its database.
     pub term: AtomicU64,
     summary: Mutex<Summary>,
@@ -72,6 +75,9 @@ pub(crate) struct Summary {
     obstacle: Option<String>,
     /// Whether so many sites are skipped that an approver must accept a possible loss.
     pub needs_approver: bool,
+    /// The skipped sites that alone hold up the election, or that the term does without.
+    pub skipped: SiteSet,
+    fork: Option<Fork>,
     /// Whether the sites follow a coordinator that has another database.
     pub is_standby: bool,
     /// The sites that count. A removed site is among them until its removal is published.
@@ -87,6 +93,12 @@ pub(crate) struct Summary {
 impl Replication {
     pub(crate) fn summary(&self) -> Summary {
         lock(&self.summary).clone()
+    }
+
+    /// Returns the published position that the sites' log lacks, whether or not the database has it.
+    pub(crate) fn lost(&self) -> Option<WitnessedPosition> {
+        let fork = lock(&self.summary).fork;
+        fork.map(|fork| fork.published).or(self.evidence.lost())
     }
 
     /// Says why the ledger is not verified yet, in words that follow "the coordinator".
@@ -191,6 +203,7 @@ impl Replicator<'_> {
         }
         self.last_poll = Instant::now();
         self.hear_sites();
+        self.watch_decision();
         self.reread_after_fault().await;
         let limit = if self.has_rivals() { MAX_POLL_GAP } else { Duration::MAX };
         let routine = async {
@@ -210,7 +223,7 @@ impl Replicator<'_> {
     /// Reads the database's new entries, and gives them to the leader if a round is due.
     async fn follow_database(&mut self) -> Result<(), LedgerError> {
         let view = &self.coordinator.view;
-        if !self.damage.is_found() {
+        if !self.awaits_new_database() {
             view.tolerate_full_disk(view.catch_up().await).await?;
             if self.has_rivals() {
                 self.sharers.poll(self.coordinator).await?;
@@ -221,6 +234,7 @@ impl Replicator<'_> {
         let generation = view.registry.borrow().generation.0;
         if generation > self.generation {
             self.generation = generation;
+            lock(&self.coordinator.replication.summary).fork = None;
             self.leader.raise_generation(generation);
             self.restart();
         }
@@ -253,10 +267,19 @@ impl Replicator<'_> {
         summary.lagging = without(head);
         summary.catching_up = without(*self.coordinator.view.witnessed.borrow());
         summary.voters = voters;
+        if let Some(waived) = &self.waived {
+            summary.skipped = waived.clone();
+        }
     }
 
     fn has_rivals(&self) -> bool {
         self.coordinator.has_rivals()
+    }
+
+    /// Returns whether the database cannot be read, and is about to be set aside.
+    fn awaits_new_database(&self) -> bool {
+        let end = self.coordinator.view.readable_end();
+        self.damage.is_found() || end.is_some() && self.decision().is_some_and(|it| it.keep == end)
     }
 
     /// Starts a new election.

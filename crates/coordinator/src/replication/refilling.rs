@@ -30,23 +30,35 @@ const SPAN_ENTRIES: u64 = 2048;
 /// takes 160 ms.
 const MAX_PARALLEL_FETCHES: usize = 8;
 
+/// The outcome of a refill.
+#[derive(PartialEq)]
+pub(super) enum Refill {
+    Done,
+    /// The sites did not have the entries.
+    Failed,
+    /// They lack an entry that must be kept, so the database is unchanged.
+    Forked,
+}
+
 /// A part of a site's log that has been checked.
 struct CheckedPiece {
     after: LedgerPosition,
     end: LedgerPosition,
+    /// Whether it has the position that must be kept.
+    has_kept: bool,
     /// The entries, if there was room to keep them.
     entries: Option<Vec<LogEntry>>,
 }
 
 impl Replicator<'_> {
-    /// Makes the database end at `target`, and returns whether the sites had the entries. It asks
+    /// Makes the database end at `target`, if the sites have the entries. It asks
     /// `sites` first. The database's first `keep` entries must be among those entries.
     pub(super) async fn refill(
         &mut self,
         target: LedgerPosition,
         sites: &SiteSet,
         keep: u64,
-    ) -> Result<bool, LedgerError> {
+    ) -> Result<Refill, LedgerError> {
         let (view, began) = (&self.coordinator.view, Instant::now());
         let obstacle =
             format!("is fetching the ledger's {} entries from the sites", target.sequence);
@@ -54,16 +66,19 @@ impl Replicator<'_> {
         for limit in FETCH_LIMITS {
             let mut sources = Sources::new(sites, &self.links.alive(), limit);
             for _ in 0..sources.count() {
-                if self.refill_from(&sources, target, keep).await? {
+                let outcome = self.refill_from(&sources, target, keep).await?;
+                if outcome == Refill::Forked {
+                    return Ok(outcome);
+                } else if outcome == Refill::Done {
                     let (entries, seconds) = (target.sequence, began.elapsed().as_secs_f64());
                     tracing::warn!(entries, seconds, "refilled the ledger's log");
-                    return view.catch_up().await.map(|()| true);
+                    return view.catch_up().await.map(|()| Refill::Done);
                 }
                 sources.rotate();
             }
         }
         self.links.record_failed_refill(target);
-        Ok(false)
+        Ok(Refill::Failed)
     }
 
     async fn refill_from(
@@ -71,37 +86,40 @@ impl Replicator<'_> {
         sources: &Sources,
         target: LedgerPosition,
         keep: u64,
-    ) -> Result<bool, LedgerError> {
+    ) -> Result<Refill, LedgerError> {
         let ledger = &self.coordinator.view.ledger;
         // A replaced database primary would also lack entries, but cannot commit a write.
         let own = ledger.confirm(0).await?.head;
         let shared = own.sequence.min(target.sequence);
         let Some(theirs) = self.fetch_from_any(sources, (shared, shared), &mut 0).await else {
-            return Ok(false);
+            return Ok(Refill::Failed);
         };
         let base = if theirs.after == own { own } else { LedgerPosition::default() };
         let kept = ledger.position_at(keep).await?.unwrap_or_default();
         let Some(pieces) = self.check_log(sources, [base, kept, target]).await else {
-            return Ok(false);
+            return Ok(Refill::Failed);
         };
+        if kept.sequence > base.sequence && !pieces.iter().any(|piece| piece.has_kept) {
+            return Ok(Refill::Forked);
+        }
         if base != own {
             self.set_aside("the ledger has entries that the sites' log does not have").await?;
         }
         let pieces = pieces.into_iter().map(|piece| self.with_entries(sources, piece));
         let mut pieces = stream::iter(pieces).buffered(MAX_PARALLEL_FETCHES);
         while let Some(piece) = pieces.next().await {
-            let Some(Piece { after, entries }) = piece else { return Ok(false) };
+            let Some(Piece { after, entries }) = piece else { return Ok(Refill::Failed) };
             ledger.import(after, entries).await?;
             self.coordinator.view.set_status(LedgerStatus::Unverified);
         }
-        Ok(true)
+        Ok(Refill::Done)
     }
 
     /// Returns a checked piece with its entries, which it fetches again if they were not kept.
     async fn with_entries(
         &self,
         sources: &Sources,
-        CheckedPiece { after, end, entries }: CheckedPiece,
+        CheckedPiece { after, end, entries, .. }: CheckedPiece,
     ) -> Option<Piece> {
         if let Some(entries) = entries {
             return Some(Piece { after, entries });
@@ -111,7 +129,7 @@ impl Replicator<'_> {
         (piece.after == after && piece.end() == end).then_some(piece)
     }
 
-    /// Fetches a site's log after `base`, and returns it if it leads through `kept` to `target`.
+    /// Fetches a site's log after `base`, and returns it if it leads to `target`.
     async fn check_log(
         &self,
         sources: &Sources,
@@ -134,10 +152,10 @@ impl Replicator<'_> {
                 pieces.push(piece);
             }
         }
-        (reached == target && kept.sequence < target.sequence).then_some(pieces)
+        (reached == target).then_some(pieces)
     }
 
-    /// Fetches the entries with `after < sequence <= upto`, unless they contradict `kept`. It adds
+    /// Fetches the entries with `after < sequence <= upto`, and looks for `kept` in them. It adds
     /// their size to `bytes`. The caller must check that each piece continues the one before.
     async fn fetch_span(
         &self,
@@ -151,14 +169,12 @@ impl Replicator<'_> {
             let piece = self.fetch_from_any(sources, (after, upto), &mut borrowed).await?;
             let positions = piece.positions();
             let end = *positions.last().filter(|end| end.sequence > after)?;
-            if positions.iter().any(|at| at.sequence == kept.sequence && *at != kept) {
-                return None;
-            }
             let size = piece.entries.iter().map(LogEntry::size_bytes).sum::<usize>();
             let has_room = bytes.fetch_add(size, Relaxed) + size <= MAX_BUFFERED_BYTES;
             pieces.push(CheckedPiece {
                 after: piece.after,
                 end,
+                has_kept: positions.contains(&kept),
                 entries: has_room.then_some(piece.entries),
             });
             after = end.sequence;

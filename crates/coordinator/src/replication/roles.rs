@@ -29,7 +29,8 @@ impl Replicator<'_> {
         let status = self.leader.status();
         if !matches!(status, Status::Electing { .. }) {
             self.only_skipped_since = None;
-            lock(&self.coordinator.replication.summary).needs_approver = false;
+            let mut summary = lock(&self.coordinator.replication.summary);
+            (summary.needs_approver, summary.skipped) = (false, SiteSet::default());
         }
         lock(&self.coordinator.replication.summary).is_standby &=
             matches!(status, Status::Standby { .. } | Status::Electing { .. });
@@ -38,7 +39,7 @@ impl Replicator<'_> {
             Status::Resigned => self.restart_when_due(),
             _ => {}
         }
-        if self.damage.is_found() || self.may_be_replaced() {
+        if self.awaits_new_database() || self.may_be_replaced() {
             return Ok(());
         }
         match status {
@@ -120,6 +121,7 @@ impl Replicator<'_> {
     fn start_serving(&self) {
         let replication = &self.coordinator.replication;
         replication.set_obstacle(None);
+        lock(&replication.summary).fork = None;
         lock(&replication.summary).is_standby = false;
         replication.evidence.verify_if_settled(&self.coordinator.view);
     }
@@ -132,7 +134,8 @@ impl Replicator<'_> {
             view.ledger.forget_position();
         }
         let Some((seen, witness)) = evidence.newest_missing(view).await? else {
-            if matches!(*view.status.borrow(), LedgerStatus::Invalid(_)) {
+            let is_forked = lock(&self.coordinator.replication.summary).fork.is_some();
+            if !is_forked && matches!(*view.status.borrow(), LedgerStatus::Invalid(_)) {
                 view.set_status(LedgerStatus::Unverified);
             }
             return Ok(true);
@@ -212,13 +215,15 @@ impl Replicator<'_> {
         // Half of the sites can have the only copies of an entry, even if no disk was lost.
         let is_minority = 2 * missing.len() < self.leader.voters().sites.len();
         lock(&replication.summary).needs_approver = is_skipped && !is_minority;
+        lock(&replication.summary).skipped =
+            if is_skipped { missing.clone() } else { SiteSet::default() };
         if !(is_skipped && is_minority) {
             self.only_skipped_since = None;
         } else if self.only_skipped_since.is_none() {
             tracing::warn!("waiting for the skipped sites for {SKIPPED_SITES_GRACE:?}: {missing}");
             self.only_skipped_since = Some(Instant::now());
         }
-        let is_approved = lock(&replication.approval).is_some();
+        let is_approved = self.is_waiver_approved(missing);
         let has_waited =
             self.only_skipped_since.is_some_and(|at| at.elapsed() >= SKIPPED_SITES_GRACE);
         if has_waited || (is_skipped && is_approved) {

@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use tokio_postgres::types::Type;
 
 use super::connection::{HostConnection, STATEMENT_TIMEOUT};
-use super::queries::{SCHEMA_VERSION, column, count, position};
+use super::queries::{SCHEMA_VERSION, column, count, position, unknown_version};
 use super::reads::Tables;
 use super::{standbys, url};
 use crate::claims::StoredClaims;
@@ -81,7 +81,7 @@ impl PostgresCopy {
         match unless_damaged(version)?.map(|row| column(&row, 0)).transpose()? {
             Some(1) => Ok(Self { has_digests: false, ..self }),
             Some(SCHEMA_VERSION) | None => Ok(self),
-            Some(version) => Err(LedgerError::unsupported_version(version, SCHEMA_VERSION)),
+            Some(version) => Err(unknown_version(&self.connection, version).await?),
         }
     }
 

@@ -281,8 +281,18 @@ pub(super) fn each<'a, I, T>(items: &'a [I], field: impl Fn(&'a I) -> T) -> Vec<
 async fn check_version(connection: &HostConnection) -> Result<()> {
     match column(&connection.row("SELECT version FROM cofit.watermark", &[], 0).await?, 0)? {
         SCHEMA_VERSION => Ok(()),
-        version => Err(LedgerError::unsupported_version(version, SCHEMA_VERSION)),
+        version => Err(unknown_version(connection, version).await?),
     }
+}
+
+/// Returns the error for a version that this release does not know.
+pub(super) async fn unknown_version(
+    connection: &HostConnection,
+    found: i64,
+) -> Result<LedgerError> {
+    let sql = "SELECT obj_description('cofit.watermark'::regclass, 'pg_class')";
+    let comment: Option<String> = column(&connection.row(sql, &[], 0).await?, 0)?;
+    Ok(LedgerError::unknown_version(found, comment.and_then(|it| it.parse().ok()), SCHEMA_VERSION))
 }
 
 pub(super) fn column<'a, T: FromSql<'a>>(row: &'a Row, index: usize) -> Result<T> {

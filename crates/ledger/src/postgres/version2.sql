@@ -1,6 +1,8 @@
 -- Turns version 1 of the schema, as any earlier release created it, into version 2.
 ALTER TABLE cofit.watermark ADD COLUMN term bigint NOT NULL DEFAULT 0;
 UPDATE cofit.watermark SET version = 2;
+-- Every later version must repeat its number here, or this release takes it for damage.
+COMMENT ON TABLE cofit.watermark IS '2';
 
 -- The digest of a batch's body, with which the log is read without the rows. A batch that an
 -- earlier release wrote has none. A missing body is empty in `entries`.

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rusqlite::config::DbConfig;
-use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior, ffi};
+use rusqlite::{Connection, ErrorCode, MAIN_DB, OpenFlags, TransactionBehavior, ffi};
 use serde::Serialize;
 
 use super::files::{DATABASE_FILE, LOG_FILE, LOG_INDEX_FILE};
@@ -162,6 +162,7 @@ pub(super) fn connect(path: &Path) -> Result<Connection> {
     require_contents(path)?;
     let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
     let mut connection = Connection::open_with_flags(path, flags)?;
+    let is_file_writable = !connection.is_readonly(MAIN_DB)?;
     // Closing must not checkpoint the write-ahead log, because by then its file name may belong to
     // another ledger.
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
@@ -172,7 +173,11 @@ pub(super) fn connect(path: &Path) -> Result<Connection> {
          PRAGMA cell_size_check = ON; PRAGMA journal_size_limit = 67108864;
          PRAGMA temp_store = MEMORY",
     )?;
-    if check_version(&connection)? < SCHEMA_VERSION {
+    let version = check_version(&connection)?;
+    if is_file_writable && connection.is_readonly(MAIN_DB)? {
+        return Err(LedgerError::damaged(format!("the header of {DATABASE_FILE} is damaged")));
+    }
+    if version < SCHEMA_VERSION {
         let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
         // Another process may have been first.
         if check_version(&transaction)? < SCHEMA_VERSION {
@@ -196,7 +201,11 @@ pub(super) fn check_version(connection: &Connection) -> Result<i64> {
     match connection.pragma_query_value(None, "user_version", |row| row.get(0))? {
         version @ 1..=SCHEMA_VERSION => Ok(version),
         0 => Err(LedgerError::damaged(format!("{DATABASE_FILE} is not a ledger"))),
-        version => Err(LedgerError::unsupported_version(version, SCHEMA_VERSION)),
+        version => {
+            let repeated =
+                connection.pragma_query_value(None, "application_id", |row| row.get(0))?;
+            Err(LedgerError::unknown_version(version, Some(repeated), SCHEMA_VERSION))
+        }
     }
 }
 

@@ -30,4 +30,6 @@ END;
 
 ALTER TABLE watermark ADD COLUMN term INTEGER NOT NULL DEFAULT 0;
 
+-- Every later version must repeat its number here, or this release takes it for damage.
+PRAGMA application_id = 2;
 PRAGMA user_version = 2;

@@ -59,7 +59,7 @@ fn a_coordinator_takes_no_request_under_a_former_key() {
             for request in [
                 Request::Approve(id.clone(), Signed::new(approval, &old)),
                 Request::Rebuild(rebuild_request(&old)),
-                Request::AcceptLoss(Signed::new(loss, &old)),
+                Request::AcceptLoss(Signed::new(loss, &old), None),
                 Request::Submit(vec![Signed::new(testbed.request(freeze, "height"), &old)]),
             ] {
                 link.sender.send(&request);

@@ -31,6 +31,8 @@ pub(crate) struct ScriptedFollower {
     pub proofs: Vec<Proof>,
     /// Whether the site says that it is steady, whatever it has stored.
     pub is_steady: bool,
+    /// The time that the site gives on a new link.
+    pub clock: Option<u64>,
 }
 
 /// Returns a site that has just started, and has stored nothing.
@@ -42,6 +44,7 @@ pub(crate) fn restarted() -> ScriptedFollower {
         substitute: None,
         proofs: Vec::new(),
         is_steady: false,
+        clock: None,
     }
 }
 
@@ -117,6 +120,9 @@ impl ScriptedFollower {
 pub(crate) async fn serve(site: Arc<Mutex<ScriptedFollower>>, mut link: Link, disk: Disk) {
     link.sender.send(&FromSite::Instance(GatewayInstance([0; 16])));
     link.sender.send(&FromSite::Keep(FromKeeper::Report(Vec::new(), Space::default())));
+    if let Some(seconds) = site.lock().unwrap().clock {
+        link.sender.send(&FromSite::Log(FromFollower::Clock(seconds)));
+    }
     while let Ok(message) = link.receiver.recv().await {
         if let ToSite::Log(message) = message
             && let Some(answer) = site.lock().unwrap().answer(message, disk)

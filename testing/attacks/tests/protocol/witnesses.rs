@@ -293,22 +293,70 @@ fn a_site_cannot_replace_an_entry_in_the_middle_of_a_long_log() {
     });
 }
 
-/// An open bug. See "What remains" in `journal/copying-the-log.md`.
+fn loss_at(seconds: u64) -> LossAcceptance {
+    LossAcceptance { generation: LedgerGeneration(seconds), reason: "a fire".into() }
+}
+
 #[test]
-#[should_panic(expected = "the unreadable entry stops the ledger")]
 fn the_ledger_outlives_an_unreadable_entry_that_a_coordinator_gave_the_sites() {
-    let is_served_with = |entry| {
-        run(None, async {
-            let (mut site, mut witnessing) = (site_with_a_document().await, Witnessing::new());
-            site.forge(entry, "coordinator", &witnessing.testbed.charter);
-            witnessing.connect(&SITES, site, Disk::Saves).await;
-            witnessing.serves().await.is_ok()
-        })
-    };
-    let harmless = LogEntry::Document { key: "unused".into(), body: vec![0] };
-    assert!(is_served_with(harmless), "a sound log is not served");
-    let unreadable = LogEntry::Event { key: None, body: vec![0] };
-    assert!(is_served_with(unreadable), "the unreadable entry stops the ledger");
+    run(None, async {
+        let (mut site, mut witnessing) = (site_with_a_document().await, Witnessing::new());
+        let (keep, unreadable) = (
+            format!("{:.16}", site.state().head.hash),
+            LogEntry::Event { key: None, body: vec![0] },
+        );
+        site.forge(unreadable, "coordinator", &witnessing.testbed.charter);
+        let site = witnessing.connect(&SITES, site, Disk::Saves).await;
+        let refusal = witnessing.serves().await.unwrap_err().to_string();
+        assert!(refusal.contains(&format!("--keep {keep}")), "{refusal}");
+
+        let mut approver = witnessing.testbed.analyst("approver");
+        assert!(approver.accept_loss(loss_at(1)).await.is_err(), "it does not name a history");
+        approver.accept_loss_keeping(loss_at(1), Some(keep)).await.unwrap();
+        assert!(witnessing.serves().await.is_ok() && witnessing.is_witnessed().await);
+        assert_eq!(witnessing.ledger.document("true").await, Ok(Some(vec![1])));
+        let head = witnessing.ledger.head().await.unwrap();
+        assert_eq!(site.lock().unwrap().state().head, head);
+    });
+}
+
+/// The coordinator's own clock is far ahead of both.
+#[test]
+fn an_acceptance_that_is_dated_after_the_sites_clocks_is_refused() {
+    const NOW: u64 = 1_000_000;
+    run(None, async {
+        let (mut witnessing, site) = (
+            Witnessing::new(),
+            ScriptedFollower { clock: Some(NOW), ..remembering("coordinator") },
+        );
+        witnessing.connect(&SITES, site, Disk::Saves).await;
+        let mut approver = witnessing.testbed.analyst("approver");
+        let refusal = approver.accept_loss(loss_at(NOW + 48 * 3600)).await.unwrap_err().to_string();
+        assert!(refusal.contains("hours ahead"), "{refusal}");
+        approver.accept_loss(loss_at(NOW)).await.unwrap();
+        assert!(witnessing.serves().await.is_ok());
+    });
+}
+
+#[test]
+fn a_coordinator_that_is_cut_off_records_no_acceptance() {
+    run(None, async {
+        let mut witnessing = Witnessing::new();
+        witnessing.connect(&SITES, remembering("coordinator"), Disk::Saves).await;
+        witnessing.tasks.truncate(1);
+        let head = witnessing.ledger.head().await;
+        assert!(witnessing.testbed.analyst("approver").accept_loss(loss_at(1)).await.is_err());
+        assert_eq!(witnessing.ledger.head().await, head);
+    });
+}
+
+#[test]
+fn an_acceptance_is_confirmed_only_once_it_is_published() {
+    run(None, async {
+        let mut witnessing = Witnessing::new();
+        witnessing.connect(&SITES, remembering("coordinator"), Disk::Hangs).await;
+        assert!(witnessing.testbed.analyst("approver").accept_loss(loss_at(1)).await.is_err());
+    });
 }
 
 #[test]

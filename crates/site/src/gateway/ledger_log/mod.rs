@@ -76,6 +76,7 @@ pub(super) async fn serve(
     let link = log.link_counter.fetch_add(1, Relaxed);
     log.links.lock().insert(link, sender.link.clone());
     let _listed = ListedLink(log, link);
+    sender.send(&FromSite::Log(FromFollower::Clock(stored::seconds_now())));
     let mut changes = log.leadership.subscribe();
     // What the last reply was based on, unless the coordinator has been told of a change since.
     let mut reported = None::<Leadership>;
@@ -214,6 +215,7 @@ pub(super) fn describe(message: &FromFollower) -> String {
         FromFollower::Lost(lost) => {
             format!("sent the ledger position that was once lost: {}", lost.body.position.sequence)
         }
+        FromFollower::Clock(_) => "sent its time".into(),
         FromFollower::Changed => "sent that it has news of another coordinator".into(),
     }
 }

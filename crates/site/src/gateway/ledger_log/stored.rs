@@ -113,6 +113,9 @@ impl StoredFollower {
 /// Returns whether a term's generation or number, as seconds since 1970, is more than a day ahead.
 /// Without a limit that rises, the thief of a key could take a term that nobody can ever outrank.
 fn is_future(term: Term) -> bool {
-    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-    term.generation.max(term.number) > now + 24 * 3600
+    term.generation.max(term.number) > seconds_now() + 24 * 3600
+}
+
+pub(super) fn seconds_now() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
 }

@@ -1,0 +1,81 @@
+"""If the ledger has two published histories, neither is given up until an approver chooses."""
+
+import re
+import shutil
+from types import SimpleNamespace
+
+import pytest
+from e2e.cluster import NO_ADMISSION, synth, until
+
+from .test_ledger_damage import failure, stop_coordinator, wait_until_uploaded
+from .test_rollbacks import DISEASE, GATEWAYS, HEIGHT, HUB, Consortium
+
+
+@pytest.fixture(params=[NO_ADMISSION, "standard"])
+def fork(request, tmp_path):
+    """The scan `first` is only in a backup and on one site's former disk. All nodes have `second`."""
+    data = synth(tmp_path / "data", sites=3, people=1200, variants=200)
+    with Consortium(data, tmp_path / "state", request.param) as cluster:
+        old, first = cluster.backup("old"), cluster.finish(*DISEASE)
+        rows, backup = {first: cluster.unseen_rows(first)}, cluster.backup("newer")
+        wait_until_uploaded(cluster)
+        cluster.stop(HUB, *GATEWAYS)
+        cluster.roll_back(old)
+        disk = shutil.copytree(cluster.copy_at(GATEWAYS[0]), tmp_path / "disk")
+        cluster.forget(*GATEWAYS)
+        cluster.forget_position()
+        cluster.launch(HUB, *GATEWAYS)
+        second = cluster.finish(*HEIGHT)
+        rows[second] = cluster.results(second).read_bytes()
+        yield SimpleNamespace(
+            cluster=cluster, first=first, second=second, rows=rows, backup=backup, disk=disk
+        )
+
+
+def restore_the_backup(fork):
+    stop_coordinator(fork.cluster)
+    shutil.rmtree(fork.cluster.state / "ledger")
+    fork.cluster.ledger("restore", fork.backup, check=True)
+    fork.cluster.start(HUB)
+    assert "two histories" in fork.cluster.refusal()
+    assert not (fork.cluster.state / "ledger/set-aside").exists()
+
+
+def bring_back_the_disk(fork):
+    fork.cluster.kill(GATEWAYS[0])
+    fork.cluster.forget(GATEWAYS[0])
+    fork.disk.rename(fork.cluster.copy_at(GATEWAYS[0]))
+    fork.cluster.start(GATEWAYS[0])
+    until(lambda: fork.cluster.run("scan", "list", check=False).returncode, "the loss to show")
+
+
+def keep(cluster, history, check=True):
+    words = ("ledger", "accept-loss", "--reason", "a fire", "--keep", history)
+    return cluster.as_approver(*words, check=check)
+
+
+def check_that_only(kept, fork):
+    cluster, (lost,) = fork.cluster, fork.rows.keys() - {kept}
+    assert cluster.results(kept).read_bytes() == fork.rows[kept]
+    assert "a fire" in cluster.sidecar(cluster.finish(*HEIGHT))
+    wait_until_uploaded(cluster)
+    stop_coordinator(cluster)
+    shutil.rmtree(cluster.state / "ledger")
+    cluster.start(HUB)
+    assert cluster.results(kept).read_bytes() == fork.rows[kept]
+    assert lost not in cluster.run("scan", "list").stdout
+
+
+@pytest.mark.parametrize("bring_back", [restore_the_backup, bring_back_the_disk])
+def test_an_approver_brings_back_what_a_second_history_has_replaced(fork, bring_back):
+    bring_back(fork)
+    assert "--keep takes" in failure(keep(fork.cluster, "0" * 16, check=False))
+    keep(fork.cluster, re.search(r"--keep (\w{16})", fork.cluster.refusal())[1])
+    check_that_only(fork.first, fork)
+
+
+def test_an_approver_can_keep_the_sites_history_instead(fork):
+    restore_the_backup(fork)
+    fork.cluster.accept_loss()
+    assert "lacks published entries" in failure(fork.cluster.ledger("check"))
+    check_that_only(fork.second, fork)
