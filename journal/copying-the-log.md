@@ -56,7 +56,7 @@ The first signature is passed on, so that revoking a stolen key still voids a ge
 
 ## What remains
 
-- An entry that a lying coordinator copies to the sites stays in the log. If it cannot be read, the sites must delete their copies, and the hub restore a backup.
+- An entry that a lying coordinator copies to the sites stays in the log. If it cannot be read, [an approver must give it up](bugs/unreadable-entry-stops-ledger.md).
 - A standby fetches the log only when it takes over.
 
 ## Figures

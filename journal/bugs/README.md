@@ -17,6 +17,7 @@ They also list some that have no page.
 - [A group that one site dominates can go unnoticed](dominated-group-unnoticed.md)
 - [A dominated row that is withheld is the difference of two published ones](dominated-row-by-subtraction.md)
 - [A dry run admits a scan that is then refused](dry-run-admits-refused-scan.md)
+- [An earlier release's ledger with a damaged entry is not served](earlier-ledger-with-damaged-entry.md)
 - [Under `standard`, some differences of scans still isolate a few people](few-people-in-other-differences.md)
 - [A scan on a former group is not recognised under another trait's name](former-group-under-another-name.md)
 - [Scans with a site that left under 0.1.0 do not export at first](former-sites-scans-need-old-charter.md)
@@ -177,6 +178,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A damaged page on the primary keeps an emptied member from returning](damaged-page-blocks-copy.md)
 - [Some damage to a database's own structures stops more than it has hit](damaged-structures-stop-reads.md)
 - [One bit stopped a PostgreSQL ledger with the encoding SQL_ASCII](damaged-text-stops-postgres.md)
+- [A damaged version kept a database from healing](damaged-version-is-refused.md)
 - [A damaged record of withdrawals stopped a site, although the ledger had a copy](damaged-withdrawal-record-stays.md)
 - [A keeper whose disk has died is never replaced while its gateway runs](dead-keeper-never-replaced.md)
 - [A declared label such as null is missing](declared-label-taken-for-missing.md)
@@ -237,6 +239,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A file with a false REF gives an indel's dosages to its mirror](false-ref-exchanges-mirrors.md)
 - [A header in a `.fam` shifts everyone's genotypes](fam-header-shifts-people.md)
 - [The withdrawal `0 IID` also withdraws ids that end in `_0`](family-zero-withdraws-others.md)
+- [An acceptance from a fast clock stopped the ledger](fast-clock-stops-ledger.md)
 - [Some wrong values that plink2 writes into a BCF are still used](faulty-bcf-of-plink2.md)
 - [Females' uncertain dosages on MT are halved](females-halved-on-mt.md)
 - [A file of females loses X](females-taken-for-halved-males.md)
@@ -468,6 +471,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A repair undoes a `withdrawals forget` from the time of the damage](repair-undoes-forget.md)
 - [A repair of the newest hash was taken for a rollback](repaired-hash-called-rollback.md)
 - [A repeat of an earlier release's scan did not note its dominated group](repeat-keeps-old-group-counts.md)
+- [A repeated approval was confirmed before it was published](repeated-approval-unpublished.md)
 - [Repeated rounds hid a hung site after another site's restart](repeated-rounds-hide-hang.md)
 - [A replaced coordinator that wakes ends its successor's scans](replaced-coordinator-ends-scans.md)
 - [A revocation through a link, or as root, had no effect](replaced-file-loses-link-and-owner.md)
@@ -636,6 +640,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A site of women can decline its sound X if unknown sex is coded 0 or -1 beside 1](unknown-sex-taken-for-male.md)
 - [A name in `exclude` that matches nothing is ignored](unmatched-name-in-exclude.md)
 - [Unphased calls that are written as phased are imputed](unphased-written-as-phased.md)
+- [An unreadable entry at the sites stopped the ledger for good](unreadable-entry-stops-ledger.md)
 - [Approvers and operators signed holds that they had not read](unread-hold-signed.md)
 - [A position among several damaged entries cannot be checked](unreadable-position.md)
 - [A site that could not decrypt its withdrawals only warned](unreadable-withdrawals-only-warn.md)

@@ -1,18 +1,17 @@
-# A newer backup is set aside once old disks have begun a second history
+# A newer backup was set aside once old disks had begun a second history
 
-**Status.** Open. It takes far more lost disks than [are tolerated](../../docs/limits.md#lost-disks).
+**Status.** Fixed.
 
-**Found by.** The simulation, with seeds 400400 and 400535. It swaps the database under running coordinators. `cofit ledger restore` on real processes ends the same way.
+**Found by.** The simulation, with seeds 400400 and 400535. An outside test of the operator's tools reached the same state in an upgrade.
 
-**How it showed.** The database and six of seven sites went back while the seventh was out of reach. The six elected a leader, which
-published new entries. The complete database was then put back, and was set aside and refilled from the six. When the seventh
-returned, the coordinator stopped serving, and advised bringing back such a site or restoring such a copy. Both had been done.
+**How it showed.** The database and six of seven sites went back, and published new entries. The complete database was then put back, and was set aside. In the upgrade, one start without the earlier ledger published seven entries of the charter, which then displaced the only copy of every scan.
 
-**Cause.** An election adopts the log with the highest accepted term, which is the second history. A lost position is fetched from a
-site only if no published entry has to give way to it.
+**Cause.** Adoption ignored the database's own watermark, and an acceptance could keep only the sites' log.
 
-**Fix.** None yet. Either history has published entries, so an approver would have to choose. `cofit ledger accept-loss` is the
-remaining way to serve again. The database that was set aside is kept.
+**Fix.** A verified log that lacks the database's newest published entry stops the coordinator, which changes nothing. An approver keeps either history. With `--keep`, the record names the end of the log that is given up, and only that log is passed over in the next election. Every acceptance is now recorded within an election, so a coordinator that is cut off records none, and is confirmed once it is published.
 
-**Test.** `a_second_history_is_refused_once_a_site_that_remembers_is_back` shows that nothing is served.
-`test_a_newer_backup_brings_back_what_a_second_history_has_replaced` in `tests/known_issues` is expected to fail.
+Two options were rejected by reasoning. Letting a database beat a log of only the charter's entries would undo published revocations. Letting a later generation beat every log would let a stale acceptance void entries that nobody gave up. The choice travels beside the signed acceptance, on the approver's own link, and is not signed itself: only coordinators check that signature.
+
+**Cost.** The upgrade that first started without its ledger now needs an approver, and its exports record a loss. An acceptance needs an election's quorum. If most sites are skipped, it is still confirmed before it can be published.
+
+**Test.** `tests/faults/test_two_histories.py`, and `a_coordinator_that_is_cut_off_records_no_acceptance` and `an_acceptance_is_confirmed_only_once_it_is_published` in `testing/attacks`.

@@ -11,6 +11,10 @@ them.
 
 **Fix.** None. No new scan can get such a row, and backups and repairs accept it.
 
+If the two rows differ, no export with one row for each variant is right. The sites signed both, and both were published, so choosing one changes what a reader of the other
+was told. Taking the first is no way out: the sites do not sign a batch's place in the ledger, so a coordinator could have a variant fitted on several site sets and choose
+among the results. Equal rows could be merged safely. That was not tried, and the scan's count of rows would have to allow for it.
+
 **Cost.** None so far.
 
 **Test.** `tests/known_issues/test_earlier_release.py::test_a_scan_in_which_the_earlier_release_published_a_variant_twice_exports`.
