@@ -3,7 +3,7 @@
 import subprocess
 from subprocess import PIPE
 
-from e2e.cluster import COFIT, synth, until
+from e2e.cluster import COFIT, SMALL_GROUPS, synth, until
 from e2e.settings import settings_of
 
 from .test_rollbacks import HEIGHT, Consortium
@@ -15,7 +15,7 @@ def test_a_repeated_approval_waits_for_half_of_the_sites(tmp_path):
         head, *lines = table.read_text().splitlines()
         one = next(line for line in lines if "NA" not in line.split("\t"))
         table.write_text(f"{head}\tkeep\n" + "".join(f"{it}\t{int(it != one)}\n" for it in lines))
-    with Consortium(data, tmp_path / "state", "standard") as cluster:
+    with Consortium(data, tmp_path / "state", SMALL_GROUPS) as cluster:
         group, others = sorted(settings_of(cluster.state / "charter.toml")["groups"], key=len)
         cluster.finish(*(model := (*HEIGHT, "--sites", ",".join(group))))
         scan = cluster.submit(*model, "--keep-if", "keep=1")

@@ -2,16 +2,21 @@
 
 import re
 import shutil
+import sqlite3
+from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
-from e2e.cluster import NO_ADMISSION, synth, until
+from e2e.cluster import NO_ADMISSION, SMALL_GROUPS, synth, until
+from operating.support import restart
 
 from .test_ledger_damage import failure, stop_coordinator, wait_until_uploaded
 from .test_rollbacks import DISEASE, GATEWAYS, HEIGHT, HUB, Consortium
 
+TERM = "SELECT term FROM watermark"
 
-@pytest.fixture(params=[NO_ADMISSION, "standard"])
+
+@pytest.fixture(params=[NO_ADMISSION, SMALL_GROUPS], ids=["none", "standard"])
 def fork(request, tmp_path):
     """The scan `first` is only in a backup and on one site's former disk. All nodes have `second`."""
     data = synth(tmp_path / "data", sites=3, people=1200, variants=200)
@@ -37,11 +42,18 @@ def restore_the_backup(fork):
     shutil.rmtree(fork.cluster.state / "ledger")
     fork.cluster.ledger("restore", fork.backup, check=True)
     fork.cluster.start(HUB)
-    assert "two histories" in fork.cluster.refusal()
+    assert re.search(f"two histories.*{fork.first}", fork.cluster.refusal())
     assert not (fork.cluster.state / "ledger/set-aside").exists()
 
 
 def bring_back_the_disk(fork):
+    """The second history first gets the higher term, so that it is the one that the sites elect."""
+    with closing(sqlite3.connect(fork.cluster.state.parent / "lost/ledger.sqlite")) as db:
+        (first_term,) = db.execute(TERM).fetchone()
+    while fork.cluster.value(TERM) <= first_term:
+        restart(fork.cluster, HUB)
+        fork.cluster.run("scan", "list")
+    wait_until_uploaded(fork.cluster)
     fork.cluster.kill(GATEWAYS[0])
     fork.cluster.forget(GATEWAYS[0])
     fork.disk.rename(fork.cluster.copy_at(GATEWAYS[0]))

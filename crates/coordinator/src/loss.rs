@@ -133,6 +133,14 @@ fn decision(
 }
 
 impl ScanRegistry {
+    /// Says which scans this history has, so that an approver can tell it from another.
+    pub(crate) fn describe_scans(&self) -> String {
+        match self.scans.values().max_by_key(|scan| scan.submitted) {
+            Some(newest) => format!("the scans up to {} ({} in all)", newest.id, self.scans.len()),
+            None => "no scan".into(),
+        }
+    }
+
     /// Applies the acceptance in entry `sequence`, which ends every scan that is not complete.
     pub(crate) fn apply_loss(
         &mut self,

@@ -74,9 +74,9 @@ impl LedgerView {
         let end = self.position_at(sequence - 1).await?;
         *lock(&self.before_unreadable) = Some(end);
         let reason = format!(
-            "cannot read ledger entry {sequence}: {error}. If no newer release wrote it, revoke the \
-             key of the coordinator that did. An approver then gives up that entry and all later ones \
-             with `cofit ledger accept-loss --keep {:.16}`",
+            "cannot read ledger entry {sequence} (if its coordinator lied, revoke that key, and have an \
+             approver give up this entry and all later ones with `cofit ledger accept-loss --keep \
+             {:.16}`): {error}",
             end.hash
         );
         self.invalidate(reason.clone());

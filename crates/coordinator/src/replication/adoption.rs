@@ -249,7 +249,9 @@ impl Replicator<'_> {
         match refilled? {
             Refill::Done => return Ok(true),
             // A coordinator that shares the database may have refilled it meanwhile.
-            Refill::Forked if !view.has_position(elected).await? => self.stop_at_fork(fork),
+            Refill::Forked if !view.has_position(elected).await? => {
+                self.stop_at_fork(fork, holders)
+            }
             Refill::Forked | Refill::Failed => self.resign(),
         }
         Ok(false)

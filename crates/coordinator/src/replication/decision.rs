@@ -156,14 +156,15 @@ impl Replicator<'_> {
     }
 
     /// Stops serving, and leaves the database as it is, until an approver has chosen a history.
-    pub(super) fn stop_at_fork(&mut self, fork: Fork) {
+    pub(super) fn stop_at_fork(&mut self, fork: Fork, holders: &SiteSet) {
         let LedgerPosition { sequence, hash } = fork.published.position;
         let reason = format!(
-            "the ledger cannot be trusted: it was rolled back at the sites, and has two histories: \
-             the database has published entry {sequence}, which is not among the sites' {} entries. \
-             Nothing is served until an approver gives up one of them. `cofit ledger accept-loss \
-             --keep {hash:.16}` keeps the database's history, and without --keep the sites' is kept",
-            fork.elected.sequence
+            "the ledger cannot be trusted: it was rolled back, and has two histories: the database has \
+             published entry {sequence}, which is not among the {} entries at {holders}. Nothing is \
+             served until an approver gives up one history. `cofit ledger accept-loss --keep \
+             {hash:.16}` keeps the database's, which has {}. Without --keep, that one is given up",
+            fork.elected.sequence,
+            self.coordinator.view.registry.borrow().describe_scans()
         );
         lock(&self.coordinator.replication.summary).fork = Some(fork);
         if let Some(decision) = self.decision() {
