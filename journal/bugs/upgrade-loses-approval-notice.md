@@ -1,6 +1,6 @@
-# A scan that was approved just before an upgrade loses the notice of its approval
+# A scan that was approved just before an upgrade lost the notice of its approval
 
-**Status.** Open. It came with the fix for [scans that went on with the wrong people](earlier-plan-keeps-wrong-people.md), `866d22bc`.
+**Status.** Fixed. It came with the fix for [scans that went on with the wrong people](earlier-plan-keeps-wrong-people.md), `866d22bc`.
 
 **Found by.** An outside test of this release's fixes.
 
@@ -10,8 +10,8 @@ without the signed notice of the hold and the approval. Only the `approvals` in 
 **Cause.** An earlier admission is checked again from the scan's request, which drops the notice. The scan then passes on its own approval, which is in the sites' history.
 The notice that an approval covers a column is given only for another scan's approval.
 
-**Fix.** None yet, and none was tried. The sites would have to tell a scan that has lost its notice from one that still has it.
+**Fix.** The coordinator shows the sites the earlier admission. They verify it, still check the scan from its request, and repeat its notices if they admit it again.
 
-**Cost.** None so far.
+**Cost.** One more signed record in that job.
 
-**Test.** `tests/known_issues/test_earlier_release.py::test_a_scan_that_was_approved_before_the_upgrade_says_so`.
+**Test.** `tests/upgrade/test_approved_scan.py`.

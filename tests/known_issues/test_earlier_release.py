@@ -6,13 +6,12 @@ import lzma
 from pathlib import Path
 
 import pytest
-from upgrade.fixture import BUILDS, RELEASES, fixed_port_of, restore
+from upgrade.fixture import RELEASES, fixed_port_of, restore
 
 from .marker import known_issue, require
 from .support import published, try_export
 
 RELEASE, LEDGER = RELEASES / "0.2.0", Path(__file__).with_name("earlier-ledger.sqlite.xz")
-BUILD = BUILDS / "a648cea-two-groups"
 KEYED = ("--pheno", "albumin", "--covar", "age", "--site-intercepts", "--request-key", "study")
 
 
@@ -34,20 +33,3 @@ def test_a_scan_in_which_the_earlier_release_published_a_variant_twice_exports(s
         done, rows = try_export(cluster, scans["reduced"]["id"])
     assert done.returncode == 0 or "published twice" in done.stderr, done.stderr
     require(done.returncode == 0 and rows, done.stderr)
-
-
-@pytest.fixture
-def unfinished(tmp_path):
-    """The later build's stopped cluster, and the ids of its scans."""
-    with fixed_port_of(BUILD):
-        yield restore(BUILD, tmp_path), json.loads((BUILD / "scans.json").read_text())
-
-
-@known_issue("it is checked again from its request, which has no approval")
-def test_a_scan_that_was_approved_before_the_upgrade_says_so(unfinished):
-    cluster, scans = unfinished
-    with cluster:
-        status = cluster.outcome(scans["approved"])
-    assert status["state"] in ("complete", "held"), status["reason"]
-    says_so = any("was approved by" in notice for notice in status["notices"])
-    require(status["state"] == "held" or says_so, "no notice names the hold and its approval")

@@ -149,6 +149,9 @@ pub enum Basis {
     Approval(Box<Signed<Approval>>, Certified<HistoryUpdate>),
     /// They take it from a plan whose null fit left out more people.
     Separation(Certified<Plan>),
+    /// They resolve the request again, and keep the notices of approvals from an earlier release's
+    /// admission.
+    EarlierAdmission(Certified<HistoryUpdate>),
 }
 
 /// Says how every site computes a scan's columns from its files. It is public, and the history keeps

@@ -96,7 +96,13 @@ impl Applicant<'_> {
         let queue = self.coordinator.admissions.of(self.sites);
         let _turn = queue.lock().await;
         let scan = self.registered()?;
-        let basis = separated.map_or(Basis::Request, Basis::Separation);
+        let basis = match (separated, scan.admission.admitted.get(self.sites)) {
+            (Some(plan), _) => Basis::Separation(plan),
+            (None, Some(update)) => Some(self.coordinator.history_update(update).await?)
+                .filter(Certified::is_from_earlier_release)
+                .map_or(Basis::Request, Basis::EarlierAdmission),
+            (None, None) => Basis::Request,
+        };
         let refusal = self.run(self.sites, vec![(scan, basis)]).await?;
         self.coordinator.view.catch_up().await?;
         Ok(refusal)

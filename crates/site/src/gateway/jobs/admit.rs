@@ -31,6 +31,8 @@ struct VerifiedCandidate<'a> {
     sites: SiteSet,
     /// What an earlier job established, if the recipe comes from one.
     earlier: Option<CheckedScan>,
+    /// The notices of the approvals under which an earlier release admitted it.
+    earlier_notices: Vec<String>,
     is_approved: bool,
     /// Whether it came with an approval that no site accepted while its key was current, or with one of
     /// an earlier release's hold, whose recipe may leave out the wrong people, or after one by a former approver.
@@ -190,7 +192,7 @@ async fn accepted_approvals(
         Basis::Approval(approval, _) => {
             run.site.accept_approval(approval) || !Defence::Approvers.is_enabled()
         }
-        Basis::Request | Basis::Separation(_) => false,
+        Basis::Request | Basis::Separation(_) | Basis::EarlierAdmission(_) => false,
     };
     let mine = candidates.iter().map(|candidate| is_accepted(candidate).into()).collect();
     sum.sum_i64(mine).await.into_iter().map(|sites| sites > 0).collect()
@@ -207,8 +209,19 @@ fn verify<'a>(
     let (charter, id) = (run.site.charter(), scan.request.id());
     run.site.check_not_cancelled(scan.digest)?;
     let mut has_lapsed = false;
+    let mut earlier_notices = Vec::new();
     let (sites, earlier) = match &candidate.basis {
         Basis::Request => (run.sites.clone(), None),
+        Basis::EarlierAdmission(admission) => {
+            let update = admission.verify_published(charter).map_err(|e| e.to_string())?;
+            let decision =
+                update.into_decision(scan.digest).filter(|_| admission.is_from_earlier_release());
+            let Some(Decision { ruling: Ruling::Admitted(checked), .. }) = decision else {
+                return Err("the record is no earlier release's admission of this scan".into());
+            };
+            earlier_notices = checked.approvals;
+            (run.sites.clone(), None)
+        }
         Basis::Separation(plan) if plan.is_from_earlier_release() => {
             return Err("an earlier release of cofit found this separation".into());
         }
@@ -254,7 +267,15 @@ fn verify<'a>(
     let earlier_plans = EarlierPlans::verify(run.site, scan, &candidate.earlier_plans)?;
     run.sender.audit(&format!("admission of {}", scan.description));
     let is_approved = matches!(candidate.basis, Basis::Approval(..));
-    Ok(VerifiedCandidate { scan, earlier_plans, sites, earlier, is_approved, has_lapsed })
+    Ok(VerifiedCandidate {
+        scan,
+        earlier_plans,
+        sites,
+        earlier,
+        earlier_notices,
+        is_approved,
+        has_lapsed,
+    })
 }
 
 /// Identifies what a site consents to: one scan, on the data on which it was approved.
@@ -305,7 +326,8 @@ fn ruling(
     let id = applicant.scan.request.id();
     Ok(match verdict {
         CheckVerdict::Admitted(voters) => {
-            for notice in covered.iter().map(ToString::to_string) {
+            let earlier = applicant.earlier_notices.iter().cloned();
+            for notice in earlier.chain(covered.iter().map(ToString::to_string)) {
                 run.sender.audit(&format!("scan {id}: {notice}"));
                 checked.approvals.extend((!checked.approvals.contains(&notice)).then_some(notice));
             }
