@@ -15,3 +15,4 @@ Two options were rejected by reasoning. Letting a database beat a log of only th
 **Cost.** The upgrade that first started without its ledger now needs an approver, and its exports record a loss. An acceptance needs an election's quorum. If most sites are skipped, it is still confirmed before it can be published.
 
 **Test.** `tests/faults/test_two_histories.py`, and `a_coordinator_that_is_cut_off_records_no_acceptance` and `an_acceptance_is_confirmed_only_once_it_is_published` in `testing/attacks`.
+The forked database of `tests/faults/test_disasters.py` had a published scan, so that test required this bug. It now has the same entries, unpublished, and must still heal unasked.

@@ -18,7 +18,7 @@ from operating.support import doctor, names
 from operating.test_charter import is_accepted, new_analyst, rows
 
 from .test_keepers import keepers
-from .test_ledger_damage import damage, stop_coordinator, wait_until_uploaded
+from .test_ledger_damage import damage, stop_coordinator, tables, wait_until_uploaded
 from .test_rollbacks import HUB, Consortium
 
 STANDBY, WITHDRAWING = "coordinator-2", "site01"
@@ -64,12 +64,18 @@ def stopped(cluster, gateways):
 
 
 def prepare_disks(cluster):
-    """Keeps an old copy of every disk, and a database with a scan that no site remembers."""
+    """Keeps an old copy of every disk, and a database with a scan that no site remembers.
+
+    That database has not published the scan. If it had, only an approver could give it up.
+    """
     disks, gateways = Disks(cluster), names(cluster, "gateway")
     with stopped(cluster, gateways):
         disks.keep("old", HUB, *gateways)
+        published = cluster.value("SELECT witnessed FROM watermark")
     cluster.finish(*HEIGHT)
     with stopped(cluster, gateways):
+        with tables(cluster.state / "ledger") as db:
+            db.execute("UPDATE watermark SET witnessed = ?", [published])
         disks.keep("forked", HUB)
         disks.replace("old", HUB, *gateways)
         cluster.forget_position()

@@ -3,7 +3,7 @@
 import re
 import shutil
 import sqlite3
-from contextlib import closing
+from contextlib import closing, contextmanager
 from types import SimpleNamespace
 
 import pytest
@@ -13,14 +13,17 @@ from operating.support import restart
 from .test_ledger_damage import failure, stop_coordinator, wait_until_uploaded
 from .test_rollbacks import DISEASE, GATEWAYS, HEIGHT, HUB, Consortium
 
+OTHER = "coordinator-2"
 TERM = "SELECT term FROM watermark"
 
 
-@pytest.fixture(params=[NO_ADMISSION, SMALL_GROUPS], ids=["none", "standard"])
-def fork(request, tmp_path):
+@contextmanager
+def forked(tmp_path, rules, **options):
     """The scan `first` is only in a backup and on one site's former disk. All nodes have `second`."""
     data = synth(tmp_path / "data", sites=3, people=1200, variants=200)
-    with Consortium(data, tmp_path / "state", request.param) as cluster:
+    with Consortium(data, tmp_path / "state", rules, **options) as cluster:
+        if options:
+            cluster.kill(OTHER)
         old, first = cluster.backup("old"), cluster.finish(*DISEASE)
         rows, backup = {first: cluster.unseen_rows(first)}, cluster.backup("newer")
         wait_until_uploaded(cluster)
@@ -35,6 +38,12 @@ def fork(request, tmp_path):
         yield SimpleNamespace(
             cluster=cluster, first=first, second=second, rows=rows, backup=backup, disk=disk
         )
+
+
+@pytest.fixture(params=[NO_ADMISSION, SMALL_GROUPS], ids=["none", "standard"])
+def fork(request, tmp_path):
+    with forked(tmp_path, request.param) as fork:
+        yield fork
 
 
 def restore_the_backup(fork):
@@ -91,3 +100,18 @@ def test_an_approver_can_keep_the_sites_history_instead(fork):
     fork.cluster.accept_loss()
     assert "lacks published entries" in failure(fork.cluster.ledger("check"))
     check_that_only(fork.second, fork)
+
+
+@pytest.mark.parametrize("options", [{"standby": True}, {"coordinators": 2}], ids=["own", "shared"])
+def test_a_second_coordinator_follows_the_choice(tmp_path, options):
+    with forked(tmp_path, NO_ADMISSION, **options) as fork:
+        cluster = fork.cluster
+        restore_the_backup(fork)
+        history = re.search(r"--keep (\w{16})", cluster.refusal())[1]
+        cluster.start(OTHER)
+        until(lambda: history in cluster.log(OTHER), "the other coordinator to refuse too")
+        keep(cluster, history)
+        assert cluster.results(fork.first).read_bytes() == fork.rows[fork.first]
+        wait_until_uploaded(cluster)
+        cluster.kill(HUB)
+        assert cluster.results(fork.first).read_bytes() == fork.rows[fork.first]
