@@ -125,9 +125,12 @@ fn decision(
         });
     }
     let other = readable_end.or(lost.map(|lost| lost.position).filter(|at| at.sequence > 0));
+    // Another coordinator may have shown the hash, so the client must go on to that one.
+    let refusal =
+        if coordinator.has_rivals() { RequestError::Unavailable } else { RequestError::Rejected };
     let named = |hash: String| {
         let reason = "--keep takes the hash that `cofit scan list` shows in its refusal";
-        other.filter(|at| format!("{:.16}", at.hash) == hash).ok_or_else(|| rejected(reason))
+        other.filter(|at| format!("{:.16}", at.hash) == hash).ok_or_else(|| refusal(reason.into()))
     };
     Ok(Decision { acceptance, lost, waived: skipped, keep: keep.map(named).transpose()? })
 }

@@ -129,7 +129,11 @@ impl Replicator<'_> {
         require_approver(&decision.acceptance, &self.coordinator.charter())?;
         let elected = LedgerGeneration(self.leader.term().unwrap_or_default().generation);
         let last = elected.max(decision.lost.unwrap_or_default().generation);
-        if decision.generation() <= last {
+        if decision.generation() == last {
+            let reason = "another coordinator has begun to record this; if it is gone, run the command again";
+            return Err(RequestError::Unavailable(reason.into()));
+        }
+        if decision.generation() < last {
             return Err(rejected(
                 "your clock is behind the last accepted loss; set it, and try again",
             ));
