@@ -169,6 +169,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A damaged edition of the charter still admitted a revoked key in two ways](damaged-edition-admits-revoked-key.md)
 - [A damaged event could cancel a withdrawal or a revocation](damaged-event-cancels-withdrawal.md)
 - [A damaged event hides a finished scan](damaged-event-hides-scan.md)
+- [One flipped bit refused every polygenic scan](damaged-first-choice.md)
 - [A damaged first edition of an amended charter stopped every export](damaged-first-edition-stops-exports.md)
 - [A site declines every scan if its only copy of a history record is damaged](damaged-history-record.md)
 - [PostgreSQL left out an event whose kind was damaged](damaged-kind-hides-event.md)

@@ -18,5 +18,6 @@ A variant could also give an outlier a large hazard that the null fit did not. I
 From about a billion times the others' spread, the columns have too few digits, and the scan fails with that reason.
 
 **Cost:** A centred round adds each person about log T times, for T event times. It was not timed. Ordinary scans keep their light rounds.
+In single runs on a loaded machine, `bench/cox.py --people 100000 --sites 5 --variants 1000` gave 2.2 and 9.3 core-hours before, and 1.8 and 9.7 after.
 
 **Test:** `test_a_first_event_with_an_extreme_covariate_is_fitted`. `tests/e2e/test_cox_extremes.py` now needs every estimate of a completed scan, and lets none fail up to 1e7.

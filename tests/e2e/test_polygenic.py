@@ -247,6 +247,14 @@ def test_no_stepwise_search_follows_it(cluster, tmp_path):
     assert "cannot follow a scan with --polygenic" in cluster.run(*search, check=False).stderr
 
 
+def test_a_damaged_record_of_the_chromosome_ends_is_written_again(cluster):
+    (pin,) = (cluster.state / "archive/d").rglob("chromosomes/*")
+    sound = pin.read_bytes()
+    pin.write_bytes(bytes([sound[0] ^ 1]) + sound[1:])
+    cluster.scan("--pheno", "height", *MODEL)
+    assert pin.read_bytes() == sound
+
+
 def test_one_site_that_has_seen_other_chromosome_ends_refuses(cluster):
     (pin,) = (cluster.state / "archive/d").rglob("chromosomes/*")
     pin.write_bytes(bytes(32))
