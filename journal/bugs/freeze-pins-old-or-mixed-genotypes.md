@@ -17,6 +17,11 @@ of an earlier release that has no record of its list passes that test.
 A worker opens a replaced store again, an imputation restarts when any input changes, and an earlier release's store is
 confirmed once its files return. `doctor` compares the gateway's store with the one that its workers report.
 
+A test of this fix found that a mistyped folder or `exclude` passed for a removed file, and a dropped file for another of its
+name. An absent file now counts as removed only if the import read it, and a folder as moved only if the disk shows that.
+Beside absent genotypes, a table of sexes is compared by the samples' sexes, since it is often the phenotype file. Earlier
+releases recorded no single sidecar file, so for their stores its date decides.
+
 **Cost.** Two stored formats changed. A node reads its files once after the upgrade, and a freeze reads any that were
 rewritten. In a freeze each site also sends the digest of its annotated variant list.
 

@@ -47,7 +47,7 @@ pub use dosages::{Dosages, MISSING};
 pub use error::{ImportError, InputError, StoreError};
 pub use formats::{
     ArrayWarning, DIPLOID_KEY, GenotypeFile, GenotypeFormat, HaplotypeFile, ImputationOrigin,
-    NO_CALL, PhasedVariant, Sex, expand_pattern, find_genotype_files, has_genotype_files,
+    NO_CALL, PhasedVariant, Sex, SexTable, expand_pattern, find_genotype_files, has_genotype_files,
     matches_pattern, other_model_warning, with_sidecar_files,
 };
 pub use import::{

@@ -5,10 +5,9 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf, absolute};
 
-use cofit_core::durable;
-use cofit_genotypes::matches_pattern;
+use cofit_genotypes::{expand_pattern, matches_pattern};
 
-use crate::store_source::naming;
+use crate::store_source::{naming, write_record};
 
 /// A genotype file as it was at the last import.
 pub(crate) struct ImportedFile {
@@ -43,7 +42,7 @@ pub(crate) fn write(store: &Path, files: &[PathBuf]) -> io::Result<()> {
     if std::fs::read(path(store)).is_ok_and(|earlier| earlier == text.as_bytes()) {
         return Ok(());
     }
-    durable::write(&path(store), text.as_bytes())
+    write_record(&path(store), text.as_bytes())
 }
 
 /// Reads the record, which is empty if it does not exist.
@@ -90,9 +89,31 @@ fn tail(path: &Path, pattern: &Path) -> PathBuf {
     path.iter().skip(folders).collect()
 }
 
-/// Returns whether `pattern` would name `file`, if their folder had not moved.
-pub(crate) fn would_match(pattern: &Path, file: &Path) -> bool {
-    is_match(&tail(pattern, pattern), &tail(file, pattern))
+/// Returns those of the `earlier` files that `pattern` names, or would name if their folder had not moved.
+///
+/// A mistyped folder is no move: the pattern must find a file, or more of its path must exist than of
+/// the old one.
+pub(crate) fn named_by(pattern: &Path, earlier: &[ImportedFile]) -> Vec<PathBuf> {
+    let paths = earlier.iter().map(|file| &file.path);
+    let in_place = Vec::from_iter(paths.clone().filter(|file| is_match(pattern, file)).cloned());
+    if !in_place.is_empty() {
+        return in_place;
+    }
+    let finds_file = expand_pattern(pattern).iter().any(|file| file.exists());
+    let absent_parts =
+        |path: &Path| resolved(path).ancestors().take_while(|it| !it.exists()).count();
+    let has_moved = |file: &&PathBuf| {
+        is_match(&tail(pattern, pattern), &tail(file, pattern))
+            && (finds_file || absent_parts(pattern) < absent_parts(file))
+    };
+    paths.filter(has_moved).cloned().collect()
+}
+
+/// Returns whether `file` was last written after the record in `store`.
+pub(crate) fn is_newer(file: &Path, store: &Path) -> bool {
+    let [file, record] =
+        [file, &path(store)].map(|it| it.metadata().and_then(|it| it.modified()).ok());
+    file.zip(record).is_some_and(|(file, record)| file > record)
 }
 
 /// Returns those of the `earlier` files that are gone, and whose place none of the `found` has taken.

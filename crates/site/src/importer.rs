@@ -353,7 +353,7 @@ impl StoreImporter {
             None => (Some(self.with_import(inputs, |import| import.run())?), record()?),
         };
         let store = Store::open(folder).map_err(failed)?;
-        Ok((report, StoreSource::new(store.inventory(), contents, recorded)))
+        Ok((report, inputs.source(store.inventory(), contents, recorded)))
     }
 
     /// Compares the store with its inputs, and changes nothing. It reads only those files that have
@@ -383,7 +383,8 @@ impl StoreImporter {
     /// Checks that a freeze may pin the store. An error completes a sentence about the node, and may
     /// leave the site, so it names no file.
     pub(crate) fn check_before_freeze(&self) -> Result<(), &'static str> {
-        let cause = match self.inputs().and_then(|inputs| self.compare(&inputs, true)) {
+        let state = self.check_exclusions().and_then(|()| self.compare(&self.inputs()?, true));
+        let cause = match state {
             _ if (self.has_old_settings)() => {
                 return Err("runs with earlier settings for its genotypes; restart it");
             }

@@ -1,7 +1,6 @@
-//! Finds the inputs of a store as they are now, and compares the store with them.
-//!
-//! This is the only such comparison. A node's start, `cofit import`, a freeze and `cofit doctor` all
-//! act on its [`StoreState`].
+//! Finds the inputs of a store as they are now, and describes them for its record.
+
+mod comparison;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -9,14 +8,14 @@ use std::path::{Path, PathBuf};
 use cofit_core::Digest;
 use cofit_core::durable::is_disk_fault;
 use cofit_genotypes::{
-    Declarations, Exclusions, Inventory, Shard, VariantList, expand_pattern, with_sidecar_files,
+    Declarations, Exclusions, Inventory, Sex, SexTable, Shard, VariantList, expand_pattern,
+    with_sidecar_files,
 };
 
+pub use self::comparison::StoreState;
 use crate::BoxError;
 use crate::imported_files::{self, ImportedFile};
-use crate::store_source::{
-    self, RecordedFile, RecordedInputs, SourceRecord, StoreSource, inodes, naming,
-};
+use crate::store_source::{self, RecordedFile, RecordedInputs, StoreSource, inodes, naming};
 
 /// What a node's settings say about its store.
 pub(crate) struct StoreSettings {
@@ -31,20 +30,6 @@ pub(crate) struct StoreSettings {
     pub shard: Shard,
 }
 
-/// How a store compares with its inputs.
-#[derive(Debug, PartialEq, Eq)]
-pub enum StoreState {
-    /// There is no store, or its index is damaged.
-    Lost,
-    /// Every input that is present is as it was at the import. A site may remove the others.
-    Current,
-    /// The inputs have changed, and all are present, so a new import loses nothing.
-    Stale,
-    /// Some inputs have changed while others are absent, so the store is out of date and may also be
-    /// the only copy of some genotypes. The text says which, and what to do.
-    Irreplaceable(String),
-}
-
 /// The files that a store's settings name at one moment.
 pub(crate) struct StoreInputs<'a> {
     settings: &'a StoreSettings,
@@ -56,6 +41,8 @@ pub(crate) struct StoreInputs<'a> {
     imported: Vec<ImportedFile>,
     /// Those of them that are gone, with none in their place.
     absent: Vec<PathBuf>,
+    /// Those of them that the settings still call for.
+    wanted: BTreeSet<PathBuf>,
 }
 
 impl StoreSettings {
@@ -75,7 +62,12 @@ impl StoreSettings {
             own.fold(Declarations::default(), |earlier, (_, later)| later.clone().or(&earlier))
         };
         let declarations = files.iter().map(declared).collect();
-        Ok(StoreInputs { settings: self, files, declarations, imported, absent })
+        let wanted = self
+            .patterns
+            .iter()
+            .flat_map(|it| imported_files::named_by(&it.0, &imported))
+            .collect();
+        Ok(StoreInputs { settings: self, files, declarations, imported, absent, wanted })
     }
 
     /// Reads the site's copy of the consortium's variant list.
@@ -107,6 +99,11 @@ fn portable(declared: &Declarations) -> impl serde::Serialize + use<> {
     (declared.reference, declared.strand, sex, declared.haploid_ds, declared.accept.clone())
 }
 
+/// Returns what the table of sexes at `path` says of a store's samples.
+fn sexes_in(path: &Path, held: &Inventory) -> Result<Vec<Option<Sex>>, BoxError> {
+    Ok(SexTable::read(path)?.sexes_of(&held.sample_ids, &held.family_ids))
+}
+
 /// Returns whether `path` is known not to exist. A fault of its disk does not count.
 fn is_gone(path: &Path) -> bool {
     !path.try_exists().unwrap_or_else(|error| is_disk_fault(&error))
@@ -130,12 +127,7 @@ impl StoreInputs<'_> {
         }
         let record = imported_files::path(&self.settings.store);
         let remedy = format!("put it back, or delete {} to import without it", record.display());
-        Some((self.absent.iter().find(|file| self.is_wanted(file))?, remedy))
-    }
-
-    /// Returns whether the settings still call for a file of the last import.
-    fn is_wanted(&self, file: &Path) -> bool {
-        self.settings.patterns.iter().any(|(pattern, _)| imported_files::would_match(pattern, file))
+        Some((self.absent.iter().find(|file| self.wanted.contains(*file))?, remedy))
     }
 
     /// Says which input is [missing](Self::missing), and how to get an import all the same.
@@ -148,8 +140,14 @@ impl StoreInputs<'_> {
 
     /// Returns the variant list, the exclusions and the tables of sexes.
     fn other_paths(&self) -> impl Iterator<Item = &PathBuf> {
-        let sexes = self.declarations.iter().filter_map(Declarations::sex_file);
-        [&self.settings.variant_list].into_iter().chain(&self.settings.exclude).chain(sexes)
+        [&self.settings.variant_list]
+            .into_iter()
+            .chain(&self.settings.exclude)
+            .chain(self.sex_files())
+    }
+
+    fn sex_files(&self) -> impl Iterator<Item = &PathBuf> {
+        self.declarations.iter().filter_map(Declarations::sex_file)
     }
 
     fn paths(&self) -> Vec<PathBuf> {
@@ -166,13 +164,18 @@ impl StoreInputs<'_> {
         inodes(&self.paths())
     }
 
-    /// Describes one input. It is read only if it has been written or replaced since `earlier`.
-    fn describe(&self, path: &PathBuf, earlier: &[RecordedFile]) -> Result<RecordedFile, BoxError> {
-        let (inode, size_bytes) = (inodes([path]), path.metadata().map_err(naming(path))?.len());
+    /// Returns an input's [`RecordedFile::role`].
+    fn role(&self, path: &PathBuf) -> Digest {
         let declared = self.files.iter().position(|file| file == path);
         let declared = declared.map(|index| portable(&self.declarations[index]));
         let name = path.file_name().unwrap_or_default().as_encoded_bytes();
-        let role = Digest::of("cofit input role", &(name, declared));
+        Digest::of("cofit input role", &(name, declared))
+    }
+
+    /// Describes one input. It is read only if it has been written or replaced since `earlier`.
+    fn describe(&self, path: &PathBuf, earlier: &[RecordedFile]) -> Result<RecordedFile, BoxError> {
+        let (inode, size_bytes) = (inodes([path]), path.metadata().map_err(naming(path))?.len());
+        let role = self.role(path);
         let is_same =
             |it: &&RecordedFile| (it.role, it.inode, it.size_bytes) == (role, inode, size_bytes);
         let known = earlier.iter().find(is_same).map(|it| Ok(it.contents));
@@ -203,138 +206,35 @@ impl StoreInputs<'_> {
             }
         };
         let declarations = self.settings.declaration_digests();
+        let unchanged = earlier.filter(|earlier| earlier.files == files);
+        let sexes = unchanged.map(|earlier| earlier.sexes.clone()).unwrap_or_default();
         Ok((
             self.with_declarations(contents),
-            RecordedInputs { files, list, list_inode, excluded, exclude_palindromic, declarations },
+            RecordedInputs {
+                files,
+                list,
+                list_inode,
+                excluded,
+                exclude_palindromic,
+                declarations,
+                sexes,
+            },
         ))
     }
 
-    /// Compares the store, which has the inventory `held`, with the inputs. `model` is the panel model
-    /// from which it should be imputed, if any.
-    ///
-    /// It also returns a new source for a current store, if that would save reading the files again.
-    pub(crate) fn compare(
+    /// Completes a result of [`Self::record`] for the store that has the inventory `held`.
+    pub(crate) fn source(
         &self,
         held: &Inventory,
-        model: Option<&str>,
-    ) -> Result<(StoreState, Option<StoreSource>), BoxError> {
-        let StoreSettings { store, shard, .. } = self.settings;
-        let source = StoreSource::read(store, held);
-        let other_setting = if !shard.chunks(held.variants).eq(held.chunks.iter().map(|it| it.0)) {
-            Some("`shard`")
-        } else {
-            // Release 0.1.0 recorded the model only in its fingerprint, which needs every input.
-            let is_in_fingerprint = held.panel_models.is_empty() && self.missing().is_none();
-            let is_other = |model| held.panel_models != [model] && !is_in_fingerprint;
-            model.is_some_and(is_other).then_some("the panel model")
-        };
-        let whole = match (other_setting, self.missing_named()) {
-            (None, None) => self.compare_whole(held, source.clone(), model)?,
-            _ => (StoreState::Stale, None),
-        };
-        // Files that have only been renamed are not missed.
-        let Some(missing) = self.describe_missing().filter(|_| whole.0 != StoreState::Current)
-        else {
-            return Ok(whole);
-        };
-        let changed = match other_setting {
-            Some(setting) => Some(setting.into()),
-            None => self.first_changed(held, source.as_ref().and_then(StoreSource::inputs))?,
-        };
-        let text = |changed| format!("{changed} has changed since the import, but {missing}");
-        Ok((changed.map(text).map_or(StoreState::Current, StoreState::Irreplaceable), None))
-    }
-
-    /// Does what [`Self::compare`] does, as if no file of the last import were absent.
-    fn compare_whole(
-        &self,
-        held: &Inventory,
-        source: Option<StoreSource>,
-        model: Option<&str>,
-    ) -> Result<(StoreState, Option<StoreSource>), BoxError> {
-        let StoreSettings { store, patterns, .. } = self.settings;
-        let models = [model, held.panel_models.first().map(String::as_str)];
-        let mut fingerprints = models.into_iter().filter_map(|model| self.fingerprint(model));
-        let Some(source) = source else {
-            let noted = store_source::earlier_fingerprint(store);
-            let has_wildcard = patterns.iter().any(|it| imported_files::wildcard_depth(&it.0) > 0);
-            let state = if fingerprints.any(|now| Some(now.to_string()) == noted) {
-                StoreState::Current
-            } else if noted.is_some() && has_wildcard && self.imported.is_empty() {
-                StoreState::Irreplaceable(UNRECORDED_FILES.into())
-            } else {
-                StoreState::Stale
-            };
-            return Ok((state, None));
-        };
-        let may_be_same = match &source.record {
-            SourceRecord::Combined { fingerprint } => fingerprints.any(|it| it == *fingerprint),
-            SourceRecord::Itemised(earlier) => {
-                let size = |path: PathBuf| Ok(path.metadata().map_err(naming(&path))?.len());
-                let sizes = self.paths_but_list().map(size).collect::<std::io::Result<Vec<_>>>()?;
-                sizes.into_iter().eq(earlier.files.iter().map(|file| file.size_bytes))
-            }
-        };
-        if !may_be_same {
-            return Ok((StoreState::Stale, None));
+        contents: Digest,
+        mut inputs: RecordedInputs,
+    ) -> StoreSource {
+        for path in self.sex_files() {
+            // An import without X or Y does not parse the table.
+            let read = || sexes_in(path, held).unwrap_or_default();
+            inputs.sexes.entry(self.role(path)).or_insert_with(read);
         }
-        let (contents, now) = self.record(source.inputs())?;
-        let has_same_list = match source.inputs() {
-            Some(earlier) => earlier.list == now.list,
-            None => self.settings.list()?.digest() == held.list,
-        };
-        if contents != source.contents || !has_same_list {
-            return Ok((StoreState::Stale, None));
-        }
-        let renewed = Some(StoreSource::new(held, contents, now)).filter(|it| *it != source);
-        Ok((StoreState::Current, renewed))
-    }
-
-    /// Names an input that is present and is not as it was at the import, if there is one.
-    fn first_changed(
-        &self,
-        held: &Inventory,
-        earlier: Option<&RecordedInputs>,
-    ) -> Result<Option<String>, BoxError> {
-        let StoreSettings { variant_list, exclude, exclude_palindromic, .. } = self.settings;
-        let named = |path: &PathBuf| Ok(Some(path.display().to_string()));
-        let list = (!is_gone(variant_list)).then(|| self.settings.list()).transpose()?;
-        if self.imported.iter().any(|file| !self.is_wanted(&file.path)) {
-            return Ok(Some("`files`".into()));
-        }
-        let Some(earlier) = earlier else {
-            if list.is_some_and(|list| list.digest() != held.list) {
-                return named(variant_list);
-            }
-            // Earlier releases recorded at most the size and date of each genotype file.
-            let is_known = |file| self.imported.iter().any(|it| it.looks_like(file));
-            let mut present = self.files.iter().filter(|file| !is_gone(file));
-            let changed = present.find(|file| !self.imported.is_empty() && !is_known(file));
-            return changed.map_or(Ok(None), named);
-        };
-        if earlier.declarations != self.settings.declaration_digests() {
-            return Ok(Some("a declaration".into()));
-        } else if earlier.exclude_palindromic != *exclude_palindromic {
-            return Ok(Some("`exclude_palindromic`".into()));
-        }
-        if let Some(list) = list {
-            if list.annotated_digest() != earlier.list {
-                return named(variant_list);
-            } else if let Some(file) = exclude.as_ref().filter(|file| !is_gone(file))
-                && self.settings.excluded(&list)? != earlier.excluded
-            {
-                return named(file);
-            }
-        }
-        let left_behind = self.absent.iter().flat_map(|file| with_sidecar_files(file));
-        let paths = self.paths_but_list().chain(left_behind);
-        for path in paths.filter(|path| !is_gone(path) && Some(path) != exclude.as_ref()) {
-            let now = self.describe(&path, &earlier.files)?;
-            if !earlier.files.iter().any(|it| (it.role, it.contents) == (now.role, now.contents)) {
-                return named(&path);
-            }
-        }
-        Ok(None)
+        StoreSource::new(held, contents, inputs)
     }
 
     /// Makes a digest of the inputs depend on the declarations. Without any it stays as it is, so
@@ -346,26 +246,4 @@ impl StoreInputs<'_> {
         let declared = Vec::from_iter(self.declarations.iter().map(portable));
         Digest::of("cofit declared inputs", &(digest, declared))
     }
-
-    /// Returns the digest by which earlier releases knew the inputs: of their sizes and modification
-    /// times, the declarations, the shard and the panel model.
-    fn fingerprint(&self, model: Option<&str>) -> Option<Digest> {
-        let describe = |path: PathBuf| {
-            let metadata = path.metadata().ok()?;
-            Some((metadata.len(), metadata.modified().ok()?))
-        };
-        let inputs: Vec<_> = self.paths().into_iter().map(describe).collect::<Option<_>>()?;
-        let Shard { index, count } = self.settings.shard;
-        let digest =
-            self.with_declarations(Digest::of("cofit inputs", &(inputs, index, count, model)));
-        // Without this setting the digest is that of release 0.1.0.
-        Some(match self.settings.exclude_palindromic {
-            true => Digest::of("cofit no palindromes", &digest),
-            false => digest,
-        })
-    }
 }
-
-/// Says why a store of release 0.1.0 or 0.2.0 is kept, although its patterns match other files.
-const UNRECORDED_FILES: &str = "the files have changed since an earlier release imported them, which \
-    did not record how many there were; check that none is absent, and run `cofit import`";

@@ -1,6 +1,6 @@
 //! Records which inputs a store was imported from.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use cofit_core::format::{FormatError, Stored, decode};
 use cofit_core::{Digest, durable};
-use cofit_genotypes::Inventory;
+use cofit_genotypes::{Inventory, Sex};
 
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +52,9 @@ pub(crate) struct RecordedInputs {
     pub exclude_palindromic: bool,
     /// A digest of the declarations of each entry in the settings.
     pub declarations: BTreeSet<Digest>,
+    /// What each table of sexes says of the store's samples, under that file's role. Such a table is
+    /// often the phenotype file, whose other columns change.
+    pub sexes: BTreeMap<Digest, Vec<Option<Sex>>>,
 }
 
 /// Describes one file that an import read.
@@ -90,7 +93,7 @@ impl StoreSource {
     }
 
     pub(crate) fn write(&self, folder: &Path) -> io::Result<()> {
-        durable::write(&folder.join(FILE_NAME), &self.to_stored())
+        write_record(&folder.join(FILE_NAME), &self.to_stored())
     }
 
     /// Returns the description of each input, unless an earlier release wrote the source.
@@ -105,6 +108,13 @@ impl StoreSource {
 /// Returns the fingerprint that release 0.1.0 or 0.2.0 noted in the store in `folder`, if one did.
 pub(crate) fn earlier_fingerprint(folder: &Path) -> Option<String> {
     std::fs::read_to_string(folder.join(FILE_NAME)).ok()
+}
+
+/// Replaces a small file in a store. A node and `cofit import` may do so at once, and take turns if the
+/// file system can lock a folder.
+pub(crate) fn write_record(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let _turn = File::open(durable::folder_of(path)).inspect(|folder| drop(folder.lock()));
+    durable::write(path, bytes).map_err(naming(path))
 }
 
 fn store_digest(held: &Inventory) -> Digest {

@@ -26,8 +26,7 @@ pub use paths::{
     with_sidecar_files,
 };
 use sample_ids::SampleIds;
-pub use sexes::Sex;
-pub(crate) use sexes::SexTable;
+pub use sexes::{Sex, SexTable};
 use steps::RecordedSteps;
 pub use vcf::{HaplotypeFile, NO_CALL, PhasedVariant};
 

@@ -32,13 +32,18 @@ impl Sex {
 }
 
 /// A table with the columns `IID` and `SEX`, and perhaps `FID`, such as a `.psam`.
-pub(crate) struct SexTable {
+pub struct SexTable {
     /// The sex under each FID and IID. It is `None` where two lines disagree.
     sexes: BTreeMap<(String, String), Option<Sex>>,
 }
 
 impl SexTable {
-    pub(crate) fn read(path: &Path) -> Result<Self, InputError> {
+    /// Reads the table at `path`.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the file cannot be read, or lacks a column or a cell.
+    pub fn read(path: &Path) -> Result<Self, InputError> {
         let (input, mut text) = (InputFile::open(path)?, Vec::new());
         DecodeReaderBytes::new(InputStream::sequential(&input, Compression::of(&input)?))
             .read_to_end(&mut text)
@@ -69,7 +74,7 @@ impl SexTable {
     }
 
     /// Returns the sex of each sample of a file. `families` has their FIDs, or is empty.
-    pub(crate) fn sexes_of(&self, samples: &[String], families: &[String]) -> Vec<Option<Sex>> {
+    pub fn sexes_of(&self, samples: &[String], families: &[String]) -> Vec<Option<Sex>> {
         let (people, sexes): (Vec<_>, Vec<_>) =
             self.sexes.iter().map(|((family, id), &sex)| ((&family[..], &id[..]), sex)).unzip();
         Matches::new(&people, samples, families).lines.iter().map(|&line| sexes[line?]).collect()

@@ -131,6 +131,65 @@ fn settings_that_drop_a_removed_file_take_effect_only_on_request() {
 }
 
 #[test]
+fn a_mistyped_folder_or_exclusion_is_no_removed_file() {
+    let site = Site::imported();
+    assert_irreplaceable(&site.importer_of("typo/chr*.bed"), "`files`");
+    assert_irreplaceable(&site.importer().excluding(Some(site.at("typo")), false), "`exclude`");
+    site.remove("chr1.bed");
+    site.remove("chr2.bed");
+    assert_irreplaceable(&site.importer_of("typo/chr*.bed"), "`files`");
+}
+
+#[test]
+fn a_dropped_file_is_not_taken_for_another_of_its_name() {
+    let site = Site::imported();
+    fs::create_dir(site.at("late")).unwrap();
+    for ending in ["bed", "bim", "fam"] {
+        fs::rename(site.at(&format!("chr2.{ending}")), site.at(&format!("late/chr1.{ending}")))
+            .unwrap();
+    }
+    let both = vec![site.at("chr1.bed"), site.at("late/chr1.bed")];
+    StoreImporter::new(both, site.at("list"), site.at("store"), Shard::WHOLE)
+        .import_on_request()
+        .unwrap();
+    fs::remove_dir_all(site.at("late")).unwrap();
+    assert_irreplaceable(&site.importer_of("chr1.bed"), "run `cofit import`");
+    assert!(site.importer_of("chr1.bed").import_on_request().unwrap().is_some());
+}
+
+#[test]
+fn beside_an_absent_file_a_table_of_sexes_changes_only_with_a_sex() {
+    let site = Site::imported();
+    site.write("sexes", "IID SEX\np 1\n");
+    let sex = Some(cofit_genotypes::SexSource::File(site.at("sexes")));
+    let importer = site.importer().declaring(&Declarations { sex, ..Default::default() });
+    importer.import_if_stale().unwrap();
+    site.remove("chr1.bed");
+    for same in ["IID SEX height\np 1 180\nq 2 170\n", "IID SEX\nq 2\n"] {
+        site.write("sexes", same);
+        assert_eq!(kept_state(&importer), StoreState::Current);
+    }
+    site.write("sexes", "IID SEX\np 2\n");
+    assert_irreplaceable(&importer, "sexes has changed");
+}
+
+#[test]
+fn a_store_without_a_source_notices_new_exclusions_and_an_edited_sidecar_file() {
+    let site = Site::imported();
+    site.remove("store/imported-from");
+    site.remove("chr1.bed");
+    assert_eq!(site.importer().check_before_freeze(), Ok(()));
+    site.write("exclude", "2\n");
+    assert!(
+        site.importer().excluding(Some(site.at("exclude")), false).check_before_freeze().is_err()
+    );
+    site.write("chr2.fam", "0 q\n");
+    let later = std::time::SystemTime::now() + Duration::from_secs(1);
+    fs::File::open(site.at("chr2.fam")).unwrap().set_modified(later).unwrap();
+    assert_irreplaceable(&site.importer(), "chr2.fam has changed");
+}
+
+#[test]
 fn a_store_whose_every_file_is_cut_short_is_imported_again() {
     let site = Site::imported();
     for entry in fs::read_dir(site.at("store")).unwrap() {

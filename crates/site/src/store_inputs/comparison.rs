@@ -1,0 +1,198 @@
+//! Compares a store with its inputs.
+//!
+//! This is the only such comparison. A node's start, `cofit import`, a freeze and `cofit doctor` all
+//! act on its [`StoreState`].
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use cofit_core::Digest;
+use cofit_genotypes::{Inventory, Shard, with_sidecar_files};
+
+use super::{StoreInputs, StoreSettings, is_gone, sexes_in};
+use crate::store_source::{self, RecordedInputs, SourceRecord, StoreSource, naming};
+use crate::{BoxError, imported_files};
+
+/// How a store compares with its inputs.
+#[derive(Debug, PartialEq, Eq)]
+pub enum StoreState {
+    /// There is no store, or its index is damaged.
+    Lost,
+    /// Every input that is present is as it was at the import. A site may remove the others.
+    Current,
+    /// The inputs have changed, and all are present, so a new import loses nothing.
+    Stale,
+    /// Some inputs have changed while others are absent, so the store is out of date and may also be
+    /// the only copy of some genotypes. The text says which, and what to do.
+    Irreplaceable(String),
+}
+
+impl StoreInputs<'_> {
+    /// Compares the store, which has the inventory `held`, with the inputs. `model` is the panel model
+    /// from which it should be imputed, if any.
+    ///
+    /// It also returns a new source for a current store, if that would save reading the files again.
+    pub(crate) fn compare(
+        &self,
+        held: &Inventory,
+        model: Option<&str>,
+    ) -> Result<(StoreState, Option<StoreSource>), BoxError> {
+        let StoreSettings { store, shard, .. } = self.settings;
+        let source = StoreSource::read(store, held);
+        let other_setting = if !shard.chunks(held.variants).eq(held.chunks.iter().map(|it| it.0)) {
+            Some("`shard`")
+        } else {
+            // Release 0.1.0 recorded the model only in its fingerprint, which needs every input.
+            let is_in_fingerprint = held.panel_models.is_empty() && self.missing().is_none();
+            let is_other = |model| held.panel_models != [model] && !is_in_fingerprint;
+            model.is_some_and(is_other).then_some("the panel model")
+        };
+        let whole = match (other_setting, self.missing_named()) {
+            (None, None) => self.compare_whole(held, source.clone(), model)?,
+            _ => (StoreState::Stale, None),
+        };
+        // Files that have only been renamed are not missed.
+        let Some(missing) = self.describe_missing().filter(|_| whole.0 != StoreState::Current)
+        else {
+            return Ok(whole);
+        };
+        let changed = match other_setting {
+            Some(setting) => Some(setting.into()),
+            None => self.first_changed(held, source.as_ref().and_then(StoreSource::inputs))?,
+        };
+        let text = |changed| format!("{changed} has changed since the import, but {missing}");
+        Ok((changed.map(text).map_or(StoreState::Current, StoreState::Irreplaceable), None))
+    }
+
+    /// Does what [`Self::compare`] does, as if no file of the last import were absent.
+    fn compare_whole(
+        &self,
+        held: &Inventory,
+        source: Option<StoreSource>,
+        model: Option<&str>,
+    ) -> Result<(StoreState, Option<StoreSource>), BoxError> {
+        let StoreSettings { store, patterns, .. } = self.settings;
+        let models = [model, held.panel_models.first().map(String::as_str)];
+        let mut fingerprints = models.into_iter().filter_map(|model| self.fingerprint(model));
+        let Some(source) = source else {
+            let noted = store_source::earlier_fingerprint(store);
+            let has_wildcard = patterns.iter().any(|it| imported_files::wildcard_depth(&it.0) > 0);
+            let state = if fingerprints.any(|now| Some(now.to_string()) == noted) {
+                StoreState::Current
+            } else if noted.is_some() && has_wildcard && self.imported.is_empty() {
+                StoreState::Irreplaceable(UNRECORDED_FILES.into())
+            } else {
+                StoreState::Stale
+            };
+            return Ok((state, None));
+        };
+        let may_be_same = match &source.record {
+            SourceRecord::Combined { fingerprint } => fingerprints.any(|it| it == *fingerprint),
+            SourceRecord::Itemised(earlier) => {
+                let size = |path: PathBuf| Ok(path.metadata().map_err(naming(&path))?.len());
+                let sizes = self.paths_but_list().map(size).collect::<std::io::Result<Vec<_>>>()?;
+                sizes.into_iter().eq(earlier.files.iter().map(|file| file.size_bytes))
+            }
+        };
+        if !may_be_same {
+            return Ok((StoreState::Stale, None));
+        }
+        let (contents, now) = self.record(source.inputs())?;
+        let has_same_list = match source.inputs() {
+            Some(earlier) => earlier.list == now.list,
+            None => self.settings.list()?.digest() == held.list,
+        };
+        if contents != source.contents || !has_same_list {
+            return Ok((StoreState::Stale, None));
+        }
+        let renewed = Some(self.source(held, contents, now)).filter(|it| *it != source);
+        Ok((StoreState::Current, renewed))
+    }
+
+    /// Names an input that is present and is not as it was at the import, if there is one.
+    fn first_changed(
+        &self,
+        held: &Inventory,
+        earlier: Option<&RecordedInputs>,
+    ) -> Result<Option<String>, BoxError> {
+        let StoreSettings { variant_list, exclude, exclude_palindromic, .. } = self.settings;
+        let named = |path: &PathBuf| Ok(Some(path.display().to_string()));
+        let list = (!is_gone(variant_list)).then(|| self.settings.list()).transpose()?;
+        if self.imported.iter().any(|file| !self.wanted.contains(&file.path)) {
+            return Ok(Some("`files`".into()));
+        }
+        let Some(earlier) = earlier else {
+            if list.is_some_and(|list| list.digest() != held.list) {
+                return named(variant_list);
+            }
+            // Earlier releases recorded at most the size and date of each genotype file.
+            let is_known = |file| self.imported.iter().any(|it| it.looks_like(file));
+            let present = self.files.iter().filter(|file| !is_gone(file));
+            let changed = present.clone().find(|file| !self.imported.is_empty() && !is_known(file));
+            let mut sidecars = present
+                .flat_map(|file| with_sidecar_files(file))
+                .filter(|it| !self.files.contains(it));
+            let edited = sidecars.find(|file| imported_files::is_newer(file, &self.settings.store));
+            return changed.or(edited.as_ref()).map_or(Ok(None), named);
+        };
+        if earlier.declarations != self.settings.declaration_digests() {
+            return Ok(Some("a declaration".into()));
+        } else if earlier.exclude_palindromic != *exclude_palindromic {
+            return Ok(Some("`exclude_palindromic`".into()));
+        }
+        if let Some(list) = list {
+            if list.annotated_digest() != earlier.list {
+                return named(variant_list);
+            } else if let Some(file) = exclude.as_ref().filter(|file| !is_gone(file))
+                && self.settings.excluded(&list)? != earlier.excluded
+            {
+                return named(file);
+            }
+        }
+        // Only a file that the import read can have been removed since. Another is a new setting.
+        let was_read = |path| earlier.files.iter().any(|it| it.role == self.role(path));
+        if exclude.iter().chain(self.sex_files()).any(|path| is_gone(path) && !was_read(path)) {
+            return Ok(Some("`exclude` or `sex`".into()));
+        }
+        let left_behind = self.absent.iter().flat_map(|file| with_sidecar_files(file));
+        let paths = BTreeSet::from_iter(self.paths_but_list().chain(left_behind)).into_iter();
+        for path in paths.filter(|path| !is_gone(path) && Some(path) != exclude.as_ref()) {
+            let now = self.describe(&path, &earlier.files)?;
+            if earlier.files.iter().any(|it| (it.role, it.contents) == (now.role, now.contents)) {
+                continue;
+            }
+            let Some(before) = earlier.sexes.get(&now.role) else { return named(&path) };
+            // Somebody whose line has been taken out keeps the sex that was imported.
+            if sexes_in(&path, held)?
+                .iter()
+                .zip(before)
+                .any(|(now, before)| now.is_some() && now != before)
+            {
+                return named(&path);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the digest by which earlier releases knew the inputs: of their sizes and modification
+    /// times, the declarations, the shard and the panel model.
+    fn fingerprint(&self, model: Option<&str>) -> Option<Digest> {
+        let describe = |path: PathBuf| {
+            let metadata = path.metadata().ok()?;
+            Some((metadata.len(), metadata.modified().ok()?))
+        };
+        let inputs: Vec<_> = self.paths().into_iter().map(describe).collect::<Option<_>>()?;
+        let Shard { index, count } = self.settings.shard;
+        let digest =
+            self.with_declarations(Digest::of("cofit inputs", &(inputs, index, count, model)));
+        // Without this setting the digest is that of release 0.1.0.
+        Some(match self.settings.exclude_palindromic {
+            true => Digest::of("cofit no palindromes", &digest),
+            false => digest,
+        })
+    }
+}
+
+/// Says why a store of release 0.1.0 or 0.2.0 is kept, although its patterns match other files.
+const UNRECORDED_FILES: &str = "the files have changed since an earlier release imported them, which \
+    did not record how many there were; check that none is absent, and run `cofit import`";
