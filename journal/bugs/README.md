@@ -6,6 +6,8 @@ They also list some that have no page.
 
 ## Open
 
+- [A site that recomputes its sets of people loses those of conditional scans](admission-forgets-conditional-scans.md)
+- [`audit check` passes a log that has lost its newest lines](audit-check-misses-cut.md)
 - [Some amendments of an old copy are not repeated](branch-changes-not-repeated.md)
 - [The carrier filter's total can show one site's number of carriers](carrier-total-shows-one-site.md)
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
@@ -13,6 +15,7 @@ They also list some that have no page.
 - [A conditioned row can be nearly one site's own](conditioned-row-is-one-sites.md)
 - [After a rebuild, a consented scan of women can hold the repeat of men](consented-stratum-holds-other.md)
 - [A Cox variant that reverses a covariate with a huge value can lack its estimate](cox-variant-reverses-extreme.md)
+- [A flipped bit in the record of listed people stops every scan](damaged-record-of-listed-people.md)
 - [The carriers by whom two scans differ can all be at one site](difference-carried-at-one-site.md)
 - [A group that one site dominates can go unnoticed](dominated-group-unnoticed.md)
 - [A dominated row that is withheld is the difference of two published ones](dominated-row-by-subtraction.md)
@@ -22,9 +25,14 @@ They also list some that have no page.
 - [A scan on a former group is not recognised under another trait's name](former-group-under-another-name.md)
 - [Scans with a site that left under 0.1.0 do not export at first](former-sites-scans-need-old-charter.md)
 - [A frozen coordinator blocks the others of an embedded ledger](frozen-coordinator-blocks-others.md)
+- [Repeating an interrupted `scan submit` can run the scan twice](interrupted-submit-runs-twice.md)
 - [A key that is installed while its node is stopped is used at once](key-installed-while-stopped.md)
+- [The largest site passes the rules on 90%](largest-site-passes-share-rules.md)
+- [A gateway's log can quote a participant's value](log-quotes-value.md)
 - [Under `standard`, a lost set of people counts as far from every other](lost-set-counts-as-far.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
+- [Analysts do not follow the only coordinator to a new address](moved-coordinator-strands-analysts.md)
+- [A conditional scan of an earlier list holds scans after every withdrawal](old-conditional-scan-holds.md)
 - [A site on an old disk may not recover its charter](old-disk-cannot-connect.md)
 - [One variant can keep a scan running for minutes](one-variant-takes-minutes.md)
 - [A scan can fail as "cannot be fitted accurately" if a site's only case has a code for missing values](only-case-has-a-code.md)
@@ -33,20 +41,23 @@ They also list some that have no page.
 - [A coordinator that restarts while PostgreSQL's disk is full serves nothing](postgres-restart-on-full-disk.md)
 - [Under `standard`, a rare trait may be analysed at only three or four sites](rare-trait-at-few-sites.md)
 - [Readers cannot follow some changes of the charter](readers-need-new-charter.md)
+- [A rebuild forgets the people of a scan that it cannot recompute](rebuild-forgets-people.md)
 - [The first rebuild takes the present files for those of 0.1.0](rebuild-trusts-present-files.md)
+- [A registered site covariate can give one site's own scan of it](registered-site-covariate-shows-site.md)
 - [After most nodes restart, one lost site blocks all results](restart-needs-every-site.md)
 - [A coordinator cannot restart if root has filled the ledger's disk](restart-on-disk-filled-by-root.md)
+- [A restored coordinator refuses sites that have rotated their keys](restored-coordinator-refuses-sites.md)
 - [A replaced key can work for longer than it should](retired-keys-linger.md)
 - [Root follows some links that another user has planted](root-follows-planted-links.md)
 - [A row can be nearly one site's own where the other large sites lack the variant](row-dominated-where-sites-lack-variant.md)
-- [A newer backup is set aside once old disks have begun a second history](second-history-outranks-backup.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
+- [The check of sex goes by a column's name](sex-check-goes-by-name.md)
 - [Three sites that leave are not counted at each variant](sites-that-leave-together.md)
+- [A scan that is planned without a withdrawn person fails for that person](stale-stop-note.md)
 - [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
 - [Some tests check less than they seem to](tests-that-check-too-little.md)
 - [The null fit's total weight can give each site's number of cases](total-weight-shows-cases.md)
-- [A sound scan is refused for a covariate that goes with a coded one](uncoded-covariate-refuses-scan.md)
-- [A scan that was approved just before an upgrade loses the notice of its approval](upgrade-loses-approval-notice.md)
+- [A freeze of unchanged files makes the same `study submit` fail](unchanged-freeze-breaks-study.md)
 - [A variant's carrying sites are not counted for combinations of columns, or for offsets](variant-counts-miss-combinations.md)
 - [A scan in which 0.2.0 published a variant twice does not export](variant-published-twice-earlier.md)
 - [`verify` passes a cut file without a sidecar](verify-passes-cut-file.md)
@@ -246,6 +257,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A file of females loses X](females-taken-for-halved-males.md)
 - [Up to 1% of the haploid people can stay halved](few-halved-people-pass.md)
 - [A few A/T and C/G SNPs on the other strand are used](few-palindromic-snps-flipped.md)
+- [A site's FIDs change without a new freeze](fids-change-without-freeze.md)
 - [A file that is cut in its last value is used](file-cut-in-last-value.md)
 - [A filter could leave out a group that one site dominates](filter-leaves-dominated-group.md)
 - [A filter can name a person](filter-names-person.md)
@@ -271,9 +283,6 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [The replicated ledger is never founded if the founder's disk is lost before the first copy](founders-disk-lost.md)
 - [A freeze can be published without one of its documents](freeze-outlives-its-document.md)
 - [A freeze pins old or mixed genotypes after a site's files change](freeze-pins-old-or-mixed-genotypes.md)
-- [A look-up leaves out the scans in which a variant has another ID](lookup-drops-renamed-variant.md)
-- [A site's FIDs change without a new freeze](fids-change-without-freeze.md)
-- [A gateway whose import fails or waits does not serve the ledger](import-keeps-gateway-from-ledger.md)
 - [A freeze compares no strands if no node names the list](freeze-skips-strands.md)
 - [A freeze with false parts made its scans unreadable](freeze-with-false-parts.md)
 - [A freeze skipped the comparison of strands if no site could read the variant list](freeze-without-list-skips-strands.md)
@@ -301,6 +310,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [An id that R wrote as `1e+05` drops its person](id-in-scientific-notation.md)
 - [Damage at a running site is never noticed, and then costs its whole log](idle-site-loses-log.md)
 - [An import took a failed read for something that is absent](import-ignores-failed-read.md)
+- [A gateway whose import fails or waits does not serve the ledger](import-keeps-gateway-from-ledger.md)
 - [An import kept the old store after several failed calls of `stat`](import-keeps-store-after-failed-stats.md)
 - [Warnings of an import get lost](import-warnings-lost.md)
 - [Imputation misreads indels of a panel or an array that has the major allele first](imputation-misreads-major-indels.md)
@@ -354,6 +364,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [`local up` overwrites the only charter](local-up-overwrites-charter.md)
 - [A log names a person with a genotype](log-names-person.md)
 - [A look-up waits for its analyst's long scans](look-up-waits.md)
+- [A look-up leaves out the scans in which a variant has another ID](lookup-drops-renamed-variant.md)
 - [A damaged event or an unfinished scan's damaged batch holds up scans](lost-event-stops-scans.md)
 - [With three sites, a lost key can hold every later scan](lost-key-holds-every-scan.md)
 - [Lost lines go unnoticed after a new import](lost-lines-after-import.md)
@@ -536,6 +547,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A sound scan with two coded covariates was refused](second-coded-covariate-refuses-scan.md)
 - [A second coordinator serves nothing on a full embedded ledger](second-coordinator-on-full-disk.md)
 - [`covariates.csv` beside `covariates.tsv` is ignored](second-covariate-file-ignored.md)
+- [A newer backup is set aside once old disks have begun a second history](second-history-outranks-backup.md)
 - [A second probe on the other strand is subtracted as a third allele](second-probe-spoils-snp.md)
 - [A second record in one file does not fill the first one's missing calls](second-record-calls-lost.md)
 - [A region of a panel can be released twice](second-release-of-region.md)
@@ -632,6 +644,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A sound site said that its disk was full when a coordinator died](two-writes-share-temporary-file.md)
 - [Under a list that is not anchored, an insertion can be read as the listed deletion](unanchored-list-takes-mirror.md)
 - [Under a T2T list that is not anchored, the second pseudoautosomal region counts as X](unanchored-t2t-second-region.md)
+- [A sound scan is refused for a covariate that goes with a coded one](uncoded-covariate-refuses-scan.md)
 - [A `!=` filter whose label nobody has left nobody out](unequal-filter-excludes-nobody.md)
 - [A `!=` filter stopped a reduced scan](unequal-filter-stops-rerun.md)
 - [A member that returns with an unfinished founding never starts](unfinished-log-returns.md)
@@ -641,12 +654,13 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A site of women can decline its sound X if unknown sex is coded 0 or -1 beside 1](unknown-sex-taken-for-male.md)
 - [A name in `exclude` that matches nothing is ignored](unmatched-name-in-exclude.md)
 - [Unphased calls that are written as phased are imputed](unphased-written-as-phased.md)
-- [An unreadable entry at the sites stopped the ledger for good](unreadable-entry-stops-ledger.md)
 - [Approvers and operators signed holds that they had not read](unread-hold-signed.md)
+- [An unreadable entry at the sites stopped the ledger for good](unreadable-entry-stops-ledger.md)
 - [A position among several damaged entries cannot be checked](unreadable-position.md)
 - [A site that could not decrypt its withdrawals only warned](unreadable-withdrawals-only-warn.md)
 - [Panel variants with a shared first base are never imputed](untrimmed-panel-variants-lost.md)
 - [A consortium whose members had changed under 0.1.0 could not scan after the upgrade](upgrade-after-members-changed.md)
+- [A scan that was approved just before an upgrade loses the notice of its approval](upgrade-loses-approval-notice.md)
 - [A charter of 0.1.0 with two sites did not load](upgrade-of-two-sites.md)
 - [Consents that 0.2.0 had used stayed valid after the upgrade](used-consent-outlives-upgrade.md)
 - [A VCF that is cut between records is imported](vcf-cut-between-records.md)
