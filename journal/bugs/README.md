@@ -315,6 +315,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Warnings of an import get lost](import-warnings-lost.md)
 - [Imputation misreads indels of a panel or an array that has the major allele first](imputation-misreads-major-indels.md)
 - [A site that imputes on another build adds nothing](imputing-on-another-build.md)
+- [Some incomplete ledgers still passed for whole ones](incomplete-ledgers-called-sound.md)
 - [A file of indels alone has mirrored indels exchanged](indel-file-mirrored.md)
 - [A site can lose all its indels](indels-lost-unnoticed.md)
 - [An interrupted backup could later set witnessed entries aside](interrupted-backup-sets-aside-witnessed.md)

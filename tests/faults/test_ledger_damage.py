@@ -256,11 +256,13 @@ class EitherKind:
         ledger(tmp_path, "repair", study.url)
         ledger(study.url, "backup", tmp_path)
 
-    def test_an_interrupted_repair_fails_every_check_until_it_is_finished(self, study):
+    def test_an_interrupted_repair_fails_every_check_until_it_is_finished(self, study, tmp_path):
         study.alter("UPDATE entries SET body = hash WHERE name LIKE 'frozen/%'")
         ledger(study.url, "repair", study.old_backup)
         study.undo_copying()
         assert "lacks published entries" in failure(ledger(study.url, "check", check=False))
+        for words in (("restore", study.old_backup), ("backup", tmp_path)):
+            assert "lacks published entries" in failure(ledger(study.url, *words, check=False))
         advice = doctor(study.cluster.config(COORDINATOR))["set aside"]
         assert "may have the only copy" in advice and "delete" not in advice
         ledger(study.url, "repair", study.old_backup)
@@ -333,8 +335,26 @@ class TestEmbedded(EitherKind):
         shutil.copy(study.old_backup / "ledger.sqlite", backup)
         assert "last entry" in failure(ledger(backup, "check", check=False))
         assert "last entry" in failure(ledger(tmp_path / "new", "restore", backup, check=False))
+        assert "last entry" in failure(ledger(backup, "repair", study.old_backup, check=False))
+        assert "last entry" in failure(ledger(study.old_backup, "backup", backup, check=False))
         ledger(study.url, "backup", backup)
         assert ledger(backup, "check").stdout == ledger(study.backup, "check").stdout
+
+    def test_a_repair_that_cannot_tell_the_ledgers_end_fails(self, study):
+        flip(study.url / "ledger.sqlite", 0)
+        assert "damaged" in failure(ledger(study.url, "repair", study.old_backup, check=False))
+        assert not study.set_aside()
+
+    def test_an_interrupted_repair_of_the_watermark_fails_the_check(self, study):
+        study.alter("DROP TABLE watermark")
+        ledger(study.url, "repair", study.old_backup)
+        study.undo_copying()
+        assert "lacks published entries" in failure(ledger(study.url, "check", check=False))
+
+    def test_a_restore_that_stops_early_fails_the_check(self, study, tmp_path):
+        damage(study.url, "name LIKE 'submission/%'")
+        failure(ledger(tmp_path / "new", "restore", study.url, check=False))
+        assert "last entry" in failure(ledger(tmp_path / "new", "check", check=False))
 
     def test_a_backup_refuses_a_url_and_the_ledger_itself(self, study, tmp_path):
         url = f"postgres://cofit:secret@127.0.0.1:{free_port()}/cofit"

@@ -102,6 +102,19 @@ def test_an_approver_can_keep_the_sites_history_instead(fork):
     check_that_only(fork.second, fork)
 
 
+def test_a_repair_does_not_revive_the_history_that_was_given_up(tmp_path):
+    with forked(tmp_path, NO_ADMISSION) as fork:
+        restore_the_backup(fork)
+        (cluster := fork.cluster).accept_loss()
+        cluster.results(fork.second)
+        chosen = cluster.backup("chosen")
+        stop_coordinator(cluster)
+        for file in (cluster.state / "ledger").glob("ledger.sqlite*"):
+            file.unlink()
+        cluster.ledger("restore", tmp_path / "old")
+        assert "different histories" in failure(cluster.ledger("repair", chosen))
+
+
 @pytest.mark.parametrize("options", [{"standby": True}, {"coordinators": 2}], ids=["own", "shared"])
 def test_a_second_coordinator_follows_the_choice(tmp_path, options):
     with forked(tmp_path, NO_ADMISSION, **options) as fork:

@@ -8,6 +8,7 @@ use std::path::Path;
 use cofit_core::{LedgerPosition, LogEntry};
 
 use super::check::check_database;
+use super::set_aside::{coverage, require_finished};
 use super::walk::{MAX_PAGE_BYTES, MAX_PAGE_ENTRIES, Walk};
 use super::{
     CheckReport, Coverage, LedgerCopy, check, find_body, require_current, salvage,
@@ -15,7 +16,7 @@ use super::{
 };
 use crate::error::unless_damaged;
 use crate::record::BATCH;
-use crate::sqlite::record_head;
+use crate::sqlite::{forget_head, record_head};
 use crate::{Ledger, LedgerError, LedgerRecord, Location, MissingBody, Result};
 
 /// The most bodies that are filled in by one commit.
@@ -61,6 +62,7 @@ pub async fn backup(source: &LedgerCopy, directory: &Path) -> Result<LedgerPosit
     record_head(directory, target.head().await?)?;
     let head = fill_and_check(source, &*target, destination, "the backup").await?;
     require_current(source).await?;
+    require_finished(source).await?;
     if head.sequence == 0 {
         let reason = "the database is empty; back up that of the coordinator that leads";
         return Err(LedgerError::Unsuitable(reason.into()));
@@ -79,9 +81,20 @@ pub async fn backup(source: &LedgerCopy, directory: &Path) -> Result<LedgerPosit
 pub async fn restore(backup: &LedgerCopy, url: &str) -> Result<LedgerPosition> {
     let destination = Location::parse(url)?;
     require_another_place(backup, destination)?;
+    // A new ledger whose restore is interrupted must not pass for a whole one.
+    if let Location::Directory(directory) = destination
+        && matches!(LedgerCopy::open_at(destination).await, Err(LedgerError::Absent(_)))
+    {
+        record_head(directory, backup.0.head().await?)?;
+    }
     let target = destination.open().await?;
     replay(backup, &*target).await?;
-    fill_and_check(backup, &*target, destination, "the restored ledger").await
+    let head = fill_and_check(backup, &*target, destination, "the restored ledger").await?;
+    if let Location::Directory(directory) = destination {
+        forget_head(directory)?;
+    }
+    require_finished(&LedgerCopy::open_at(destination).await?).await?;
+    Ok(head)
 }
 
 /// Adds a copy's newer entries to a ledger of any kind, and returns the new head.
@@ -123,9 +136,18 @@ pub async fn repair(url: &str, source: &LedgerCopy) -> Result<(usize, CheckRepor
     let location = Location::parse(url)?;
     let damaged = LedgerCopy::open_at(location).await?;
     let found = check_database(&damaged).await?;
-    let unfinished = set_aside_databases(&damaged).await?.into_iter();
-    let unfinished = unfinished.filter(|old| matches!(old.coverage, Coverage::Unfinished(_)));
-    let unfinished = Vec::from_iter(unfinished.filter_map(|old| old.copy));
+    let mut unfinished = Vec::new();
+    for old in set_aside_databases(&damaged).await? {
+        let (Coverage::Unfinished(_), Some(copy)) = (old.coverage, old.copy) else { continue };
+        if coverage(source, &copy).await == Ok(Coverage::Forked) {
+            return Err(LedgerError::Unsuitable(format!(
+                "the backup and the database in {} have different histories; if the loss of that \
+                 database's was accepted, move it to an archive and restore the backup",
+                old.name
+            )));
+        }
+        unfinished.push(copy);
+    }
     if found.is_usable() && !unfinished.is_empty() {
         finish_rebuild(&*location.open().await?, &unfinished, source).await?;
     } else if found.is_usable() && !found.missing_bodies.is_empty() {
@@ -140,7 +162,11 @@ pub async fn repair(url: &str, source: &LedgerCopy) -> Result<(usize, CheckRepor
 /// Sets a damaged database aside, and writes a new one from it and from `source`.
 async fn rebuild(location: Location<'_>, damaged: LedgerCopy, source: &LedgerCopy) -> Result<()> {
     let target = location.start()?;
+    let recorded = unless_damaged(damaged.0.recorded_head().await)?.unwrap_or_default();
     let place = target.set_aside().await?;
+    if let (Location::Directory(directory), 1..) = (location, recorded.sequence) {
+        record_head(directory, recorded)?;
+    }
     tracing::warn!("the damaged database was set aside in {place}");
     let damaged = match location {
         // The connection follows the file. A new one may read a damaged page differently.
@@ -170,7 +196,8 @@ async fn can_rebuild(
     source: &LedgerCopy,
 ) -> Result<bool> {
     let mut chain = Chain::new(&[damaged, source], LedgerPosition::default(), u64::MAX).await?;
-    let witnessed = unless_damaged(damaged.0.witnessed().await)?.unwrap_or(0);
+    let witnessed = unless_damaged(damaged.0.witnessed().await)?;
+    let recorded = unless_damaged(damaged.0.recorded_head().await)?.unwrap_or_default().sequence;
     let (own, mut has_head) = (damaged.record(head.sequence).await?, false);
     while let Some(record) = chain.next().await? {
         // Either the head's hash or its number may be what is damaged.
@@ -178,8 +205,10 @@ async fn can_rebuild(
             && own.as_ref().is_none_or(|own| own.previous == record.previous);
         has_head |= record.position.hash == head.hash || is_in_its_place;
     }
-    // If the head cannot be read, only the watermark says how far the ledger went.
-    Ok(has_head || (head.sequence == 0 && chain.last.sequence >= witnessed))
+    // If the head cannot be read, only the watermark or a backup's record says how far the ledger went.
+    let is_end_known = witnessed.is_some() || recorded > 0;
+    let reaches_end = is_end_known && chain.last.sequence >= witnessed.unwrap_or(0);
+    Ok((has_head || (head.sequence == 0 && reaches_end)) && chain.last.sequence >= recorded)
 }
 
 /// Returns whether `backup` ends in unpublished entries, and `source` has published others instead.

@@ -6,6 +6,7 @@
 use cofit_core::LedgerPosition;
 
 use super::{LedgerCopy, find_body};
+use crate::error::unless_damaged;
 use crate::{Ledger, LedgerError, LedgerRecord, MissingBody, Result};
 
 /// How far before its watermark a database is searched for a sound entry. The value is a choice: it
@@ -72,8 +73,11 @@ async fn open_all(ledger: &LedgerCopy) -> Result<Vec<(String, Option<LedgerCopy>
     Ok(copies)
 }
 
-async fn coverage(ledger: &LedgerCopy, old: &LedgerCopy) -> Result<Coverage> {
-    let published = old.0.witnessed().await?.min(old.0.head().await?.sequence);
+/// Returns how much `ledger` has of what `old` has published.
+pub(super) async fn coverage(ledger: &LedgerCopy, old: &LedgerCopy) -> Result<Coverage> {
+    let last = unless_damaged(old.0.head().await)?.map(|head| head.sequence);
+    let bounds = unless_damaged(old.0.witnessed().await)?.into_iter().chain(last);
+    let Some(published) = bounds.min() else { return Ok(Coverage::Unknown) };
     let (newest, head) = (newest_sound(old, published).await?, ledger.0.head().await?);
     let shared = newest_sound(old, newest.sequence.min(head.sequence)).await?;
     let in_its_place = newest_sound(ledger, shared.sequence).await?;
@@ -119,6 +123,15 @@ pub async fn unfinished_replacement(
         Coverage::Unfinished(published) => Some((database.name, published)),
         _ => None,
     }))
+}
+
+/// Fails if `ledger` has only the beginning of a database that it was to replace.
+pub(super) async fn require_finished(ledger: &LedgerCopy) -> Result<()> {
+    let databases = unless_damaged(set_aside_databases(ledger).await)?.unwrap_or_default();
+    let unfinished = databases.iter().find(|old| matches!(old.coverage, Coverage::Unfinished(_)));
+    unfinished
+        .and_then(SetAside::problem)
+        .map_or(Ok(()), |problem| Err(LedgerError::Corrupt(problem)))
 }
 
 /// Deletes the databases that `ledger` has replaced wholly, except for the newest, which shows what

@@ -67,13 +67,21 @@ pub(super) fn set_aside_folders(directory: &Path) -> Vec<PathBuf> {
     folders
 }
 
-/// Records beside a backup that it must contain `head`.
+/// Records beside a backup that it must contain `head`, unless it must contain a later entry.
 pub(crate) fn record_head(directory: &Path, head: LedgerPosition) -> Result<()> {
+    if recorded_head(directory).is_ok_and(|earlier| earlier.sequence > head.sequence) {
+        return Ok(());
+    }
     let (lock, draft) = (lock(directory)?, directory.join("draft-head"));
     fs::write(&draft, super::encode(&head))?;
     File::open(&draft)?.sync_all()?;
     fs::rename(draft, directory.join(HEAD_FILE))?;
     Ok(lock.sync_all()?)
+}
+
+/// Removes what [`record_head`] wrote.
+pub(crate) fn forget_head(directory: &Path) -> Result<()> {
+    Ok(unless_absent(fs::remove_file(directory.join(HEAD_FILE)))?)
 }
 
 /// Returns the position that [`record_head`] wrote, or that of the empty ledger.

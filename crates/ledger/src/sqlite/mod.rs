@@ -26,7 +26,7 @@ use crate::{
     BodyState, Confirmed, Entry, Lease, Ledger, LedgerError, LedgerRecord, Location, MissingBody,
     PublishedCount, RecordFilter, Result,
 };
-pub(crate) use files::record_head;
+pub(crate) use files::{forget_head, record_head};
 use helper::RequestQueue;
 pub use helper::run_helper_if_asked;
 pub(crate) use maintenance::{SqliteCopy, in_thread};
