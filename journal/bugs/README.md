@@ -13,30 +13,36 @@ They also list some that have no page.
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
 - [Some sets of people that have changed are not compared with all others](changed-sets-not-all-compared.md)
 - [A conditioned row can be nearly one site's own](conditioned-row-is-one-sites.md)
+- [The rules on conditioning ignore earlier lists](conditioning-rules-ignore-earlier-lists.md)
 - [After a rebuild, a consented scan of women can hold the repeat of men](consented-stratum-holds-other.md)
 - [A Cox variant that reverses a covariate with a huge value can lack its estimate](cox-variant-reverses-extreme.md)
 - [A flipped bit in the record of listed people stops every scan](damaged-record-of-listed-people.md)
 - [The carriers by whom two scans differ can all be at one site](difference-carried-at-one-site.md)
 - [A group that one site dominates can go unnoticed](dominated-group-unnoticed.md)
 - [A dominated row that is withheld is the difference of two published ones](dominated-row-by-subtraction.md)
+- [The drafts of `site check` can go round in a circle](drafts-go-round.md)
 - [A dry run admits a scan that is then refused](dry-run-admits-refused-scan.md)
 - [An earlier release's ledger with a damaged entry is not served](earlier-ledger-with-damaged-entry.md)
 - [Under `standard`, some differences of scans still isolate a few people](few-people-in-other-differences.md)
 - [A scan on a former group is not recognised under another trait's name](former-group-under-another-name.md)
 - [Scans with a site that left under 0.1.0 do not export at first](former-sites-scans-need-old-charter.md)
 - [A frozen coordinator blocks the others of an embedded ledger](frozen-coordinator-blocks-others.md)
+- [A half-submitted study is stuck after a freeze](half-submitted-study-stuck.md)
 - [Repeating an interrupted `scan submit` can run the scan twice](interrupted-submit-runs-twice.md)
 - [A key that is installed while its node is stopped is used at once](key-installed-while-stopped.md)
 - [The largest site passes the rules on 90%](largest-site-passes-share-rules.md)
+- [`local up` cannot remove a site once another has deleted its imported files](local-removal-needs-all-files.md)
 - [A gateway's log can quote a participant's value](log-quotes-value.md)
 - [Under `standard`, a lost set of people counts as far from every other](lost-set-counts-as-far.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
 - [Analysts do not follow the only coordinator to a new address](moved-coordinator-strands-analysts.md)
+- [Sites whose names and keys change together count as new](name-and-key-changed-together.md)
 - [A conditional scan of an earlier list holds scans after every withdrawal](old-conditional-scan-holds.md)
 - [A site on an old disk may not recover its charter](old-disk-cannot-connect.md)
 - [One variant can keep a scan running for minutes](one-variant-takes-minutes.md)
 - [A scan can fail as "cannot be fitted accurately" if a site's only case has a code for missing values](only-case-has-a-code.md)
 - [The week's scans may no longer return overnight on the same machines](overnight-not-measured-again.md)
+- [The web page does not say that a locus was conditioned in other people](page-lacks-caveat-on-people.md)
 - [An exact total shows a part that only one site has](part-of-total-from-one-site.md)
 - [A coordinator that restarts while PostgreSQL's disk is full serves nothing](postgres-restart-on-full-disk.md)
 - [Under `standard`, a rare trait may be analysed at only three or four sites](rare-trait-at-few-sites.md)
@@ -44,6 +50,7 @@ They also list some that have no page.
 - [A rebuild forgets the people of a scan that it cannot recompute](rebuild-forgets-people.md)
 - [The first rebuild takes the present files for those of 0.1.0](rebuild-trusts-present-files.md)
 - [A registered site covariate can give one site's own scan of it](registered-site-covariate-shows-site.md)
+- [A renamed local site whose samples have changed forgets its withdrawals](renamed-local-site-with-other-samples.md)
 - [After most nodes restart, one lost site blocks all results](restart-needs-every-site.md)
 - [A coordinator cannot restart if root has filled the ledger's disk](restart-on-disk-filled-by-root.md)
 - [A restored coordinator refuses sites that have rotated their keys](restored-coordinator-refuses-sites.md)
@@ -54,6 +61,8 @@ They also list some that have no page.
 - [The check of sex goes by a column's name](sex-check-goes-by-name.md)
 - [Three sites that leave are not counted at each variant](sites-that-leave-together.md)
 - [A scan that is planned without a withdrawn person fails for that person](stale-stop-note.md)
+- [A scan of one ancestry says that a sound site's alleles are reversed](stratum-accuses-sound-site.md)
+- [A study's dry run admits rows that are then held](study-dry-run-misses-holds.md)
 - [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
 - [Some tests check less than they seem to](tests-that-check-too-little.md)
 - [The null fit's total weight can give each site's number of cases](total-weight-shows-cases.md)

@@ -79,3 +79,18 @@ def test_a_rebuild_settles_a_withdrawal_despite_a_conditional_scan_of_an_old_lis
     status = cluster.outcome(cluster.submit(*MODEL))
     assert status["state"] in ("held", "complete"), status
     require(status["state"] == "complete", status["reason"])
+
+
+@known_issue("a conditioning variant is compared only with those of the same list")
+def test_a_near_copy_of_a_conditioning_variant_is_still_refused_after_a_new_list(start, tmp_path):
+    study, (first, copy) = Study(tmp_path, VARIANTS), VARIANTS[8:10]
+    study.dosages[first][::300] = 0
+    study.dosages[copy] = study.dosages[first] + (study.table.index % 300 == 0)
+    finish(cluster := start(study.write(), STANDARD), *MODEL, *CONDITION)
+
+    def state():
+        return cluster.outcome(cluster.submit(*MODEL, "--condition", variant_id(copy)))["state"]
+
+    assert state() == "refused"
+    lengthen_list(cluster, study)
+    require(state() != "complete", "two conditioning variants differ in five people")

@@ -33,3 +33,15 @@ def test_an_unused_column_with_sex_in_its_name_accuses_no_site(start, tmp_path):
     study.table["sex_hormone_use"] = study.random.binomial(1, 0.1, 2500)
     said = notices(start(study.write(), STANDARD), "--covar", "sex")
     require("sex" not in said, said)
+
+
+@known_issue("a site's frequencies in all of its people are compared with those of the stratum")
+def test_a_scan_of_one_ancestry_does_not_accuse_a_sound_site(start, tmp_path):
+    study = Study(tmp_path, snps(400), people=[3400, *[330] * 4])
+    place = study.table.groupby(study.home).cumcount().to_numpy()
+    is_african = place < np.where(study.at("a"), 680, 30)
+    study.table["ancestry"] = np.where(is_african, "AFR", "EUR")
+    for marker in snps(400)[::10]:
+        study.dosages[marker] = 1.0 * study.random.binomial(2, np.where(is_african, 0.3, 0.15))
+    said = notices(start(study.write(), STANDARD), "--stratum", "ancestry=AFR")
+    require("wrong sign" not in said, said)

@@ -1,0 +1,13 @@
+# The web page does not say that a locus was conditioned in other people
+
+**Status.** Open.
+
+**Found by.** An outside test of analyses while the data change.
+
+**How it showed.** `--stepwise` gave that notice, and the page showed the same signals without a caveat. It first showed after withdrawals, which now stop the search. It still shows if all carriers of a lead are cases.
+
+**Cause.** Only the command compares a step's people with those of its scan.
+
+**Fix.** None yet. The comparison could move into `Region`, whose caveats both use.
+
+**Test.** `test_the_page_says_that_a_locus_was_conditioned_in_other_people` is expected to fail.

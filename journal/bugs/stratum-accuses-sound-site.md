@@ -1,0 +1,13 @@
+# A scan of one ancestry says that a sound site's alleles are reversed
+
+**Status.** Open.
+
+**Found by.** An outside test of the analyses.
+
+**How it showed.** A mostly European site had 85% of an African stratum. The scan's notice said that its effects had the wrong sign, although all sites had the same frequencies within the stratum.
+
+**Cause.** `frequency_pairs` subtracts the frequency among all of the site's people from the pooled one among the analysed.
+
+**Fix.** None yet. The site could count among the analysed, or abstain if a scan leaves out most of its people.
+
+**Test.** `test_a_scan_of_one_ancestry_does_not_accuse_a_sound_site` is expected to fail.
