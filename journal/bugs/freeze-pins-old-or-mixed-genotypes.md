@@ -22,6 +22,9 @@ name. An absent file now counts as removed only if the import read it, and a fol
 Beside absent genotypes, a table of sexes is compared by the samples' sexes, since it is often the phenotype file. Earlier
 releases recorded no single sidecar file, so for their stores its date decides.
 
+Seed 14 of the random test found that a worker with corrected ids was turned away, while another stood in for it with the
+old ones. Such a worker now stops a freeze too. A freeze cannot see the files of a worker that is not running.
+
 **Cost.** Two stored formats changed. A node reads its files once after the upgrade, and a freeze reads any that were
 rewritten. In a freeze each site also sends the digest of its annotated variant list.
 

@@ -61,6 +61,16 @@ def test_shards_must_follow_the_gateways_import(start, change):
     assert doctor.returncode and "cofit freeze" not in doctor.stdout
 
 
+def test_a_stand_in_does_not_hide_a_worker_with_corrected_ids(start):
+    site = start("both")
+    site.correct_ids()
+    site.deliver(WORKERS[1])
+    site.restart(WORKERS[1])
+    until(lambda: "others read them from" in site.cluster.log(GATEWAY), "a stand-in")
+    until(lambda: "not ready" not in str(site.freeze()), "the site to be ready")
+    assert "workers hold different versions" in str(site.freeze())
+
+
 def test_new_settings_need_a_restart(start):
     site = start("shared")
     site.exclude_another()

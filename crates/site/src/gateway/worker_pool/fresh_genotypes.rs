@@ -3,9 +3,13 @@
 //! Scans read whichever store their freeze pins, however the files have changed since. A new freeze
 //! needs more: the gateway and all workers must have one version, which is that of their present inputs.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use super::scheduler::PoolEvent;
 use super::{SiteManifest, WORKERS_DISAGREE, WorkerPool, or_pending};
@@ -16,6 +20,29 @@ use crate::blocking::run_blocking;
 const GATEWAY_DISAGREES: &str = "the site's gateway and its workers hold different versions of \
     its genotypes; give every machine the same files, list, declarations and exclusions, and restart \
     the nodes that had others";
+
+/// A worker that was turned away counts as stopped after this time. It tries again every second, and
+/// the margin is a choice.
+const MAX_REJOIN_PAUSE: Duration = Duration::from_secs(10);
+
+/// When each worker was last turned away, unless it has joined since. Such a worker may be the only one
+/// with the site's corrected sample ids, while others stand in for it with the old ones.
+#[derive(Default)]
+pub(super) struct TurnedAway(Mutex<BTreeMap<String, Instant>>);
+
+impl TurnedAway {
+    /// Notes the outcome of a worker's attempt to join.
+    pub(super) fn note(&self, name: &str, is_turned_away: bool) {
+        let mut workers = self.0.lock();
+        workers.retain(|other, last| other != name && last.elapsed() < MAX_REJOIN_PAUSE);
+        workers.extend(is_turned_away.then(|| (name.into(), Instant::now())));
+    }
+
+    /// Returns whether such a worker is still running.
+    fn any(&self) -> bool {
+        self.0.lock().values().any(|last| last.elapsed() < MAX_REJOIN_PAUSE)
+    }
+}
 
 impl WorkerPool {
     /// Returns the site's genotypes, or says what to restart or import first. `importer` is the gateway's.
@@ -55,7 +82,7 @@ impl WorkerPool {
             answer
                 .map_err(|problem| format!("a worker, which its gateway's log names, {problem}"))?;
         }
-        if *self.has_disagreement.borrow() {
+        if *self.has_disagreement.borrow() || self.joining.turned_away.any() {
             return Err(WORKERS_DISAGREE.into());
         }
         Ok(self.known_manifest().filter(|now| before.is_some_and(|before| before == *now)))

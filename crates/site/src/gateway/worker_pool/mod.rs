@@ -85,6 +85,8 @@ struct JoinSignals {
     lacks_frozen: AtomicBool,
     /// Whether a worker has joined that does not read the gateway's store.
     has_own_stores: AtomicBool,
+    /// The workers with other samples or another list, which the scheduler never sees.
+    turned_away: fresh_genotypes::TurnedAway,
     /// Is notified when a worker's link ends before the worker has described its store.
     failed: Notify,
     /// Changes when the gateway has replaced the store.

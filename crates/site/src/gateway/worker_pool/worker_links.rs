@@ -55,6 +55,9 @@ async fn serve(
         link.receiver.recv().await.inspect_err(|_| pool.joining.failed.notify_one())?;
     let has_own_store = importer.is_none() || hello.has_files || !hello.store.is_whole();
     let is_foreign = is_foreign(&hello.store.inventory, pool, importer).await;
+    if hello.threads > 0 {
+        pool.joining.turned_away.note(&hello.name, is_foreign);
+    }
     let slow_workers = pool.slow_workers.borrow().clone();
     link.sender.send(&ToWorker::StoreChecked { is_foreign, slow_workers });
     if is_foreign {
