@@ -93,6 +93,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 
 ## Fixed
 
+- [A busy site confirms writes to files that were cut or overwritten under it](busy-site-misses-overwritten-files.md)
 - [A resumed scan pooled one group's old data with another group's new data](absent-site-joins-with-new-data.md)
 - [Two scans can differ by the one absent site that has a variant](absent-sites-hold-variant.md)
 - [Accepting a loss made a damaged hash permanent](accepted-loss-seals-damage.md)
@@ -265,6 +266,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Females' uncertain dosages on MT are halved](females-halved-on-mt.md)
 - [A file of females loses X](females-taken-for-halved-males.md)
 - [Up to 1% of the haploid people can stay halved](few-halved-people-pass.md)
+- [After a flipped bit in its write-ahead log, a keeper can claim batches that it lacks](mark-outlasts-bodies.md)
 - [A few A/T and C/G SNPs on the other strand are used](few-palindromic-snps-flipped.md)
 - [A site's FIDs change without a new freeze](fids-change-without-freeze.md)
 - [A file that is cut in its last value is used](file-cut-in-last-value.md)

@@ -1,8 +1,9 @@
 """A site notices damage to its copy of the ledger by itself, and gives up nothing that is sound."""
 
+import os
 import shutil
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 from e2e.cluster import until
@@ -78,6 +79,33 @@ def test_an_idle_site_finds_a_flipped_bit_and_gets_the_entry_again(cluster):
     flip(copy_of(cluster, "site01") / "log.sqlite", min(entries))
     until(lambda: "damaged after entry 0" in cluster.log("site01-gateway"), "the check")
     until(lambda: entries_at(cluster, "site01") >= entries, "the entry")
+
+
+@pytest.mark.parametrize("damage", ["cut", "flipped", "old"])
+@pytest.mark.parametrize("gateway", ["running", "killed"])
+def test_a_site_gets_back_what_its_write_ahead_logs_lose(cluster, gateway, damage):
+    folder = copy_of(cluster, "site01")
+    old = {file: file.read_bytes() for file in folder.glob("*.sqlite*")}
+    cluster.wait(cluster.submit("--pheno", "height"))
+    wait_for_upload(cluster)
+    entries, bodies = entries_at(cluster, "site01"), kept_bodies(folder)
+    if gateway == "killed":
+        cluster.kill("site01-gateway")
+    for file, content in old.items():
+        if damage == "old":
+            file.write_bytes(content)
+        elif file.name.endswith("-wal") and damage == "cut":
+            os.truncate(file, 3 * PAGE_BYTES)
+        elif file.name.endswith("-wal"):
+            for offset, byte in list(enumerate(file.read_bytes()))[5000::5000]:
+                overwrite(file, offset, bytes([byte ^ 1]))
+    cluster.up()
+
+    def is_whole():
+        with suppress(sqlite3.DatabaseError):
+            return entries_at(cluster, "site01") >= entries and kept_bodies(folder) >= bodies
+
+    until(is_whole, "the entries and the rows")
 
 
 def test_three_logs_that_each_lack_another_entry_refill_the_coordinator(cluster):

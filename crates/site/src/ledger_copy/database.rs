@@ -6,15 +6,18 @@ use cofit_core::durable::folder_of;
 use parking_lot::Mutex;
 use rusqlite::Connection;
 use rusqlite::backup::Backup;
+use rusqlite::config::DbConfig;
 
 use super::error::{CopyError, unless_damaged};
-use super::files::{self, OpenFiles, Readable};
+use super::files::{self, OpenFiles, Readable, Stamp};
 use super::health::Health;
 use super::salvage::Table;
 
 /// How many checks in a row must fail before bad sectors, or a deleted file that cannot be copied,
 /// are given up. The value is a choice: a failing database is checked about once a second.
 const MAX_FAILED_CHECKS: u32 = 60;
+/// The size beyond which a write first empties the write-ahead log. It is SQLite's default.
+const MAX_WAL_BYTES: u64 = 4 << 20;
 
 /// The tables of a database.
 pub(super) struct Schema {
@@ -52,6 +55,8 @@ enum Damage {
 struct OpenDatabase {
     connection: Connection,
     files: OpenFiles,
+    /// The files as this connection's last write left them.
+    stamp: Option<Stamp>,
 }
 
 impl Database {
@@ -80,9 +85,7 @@ impl Database {
     ) -> Result<T, CopyError> {
         self.run(|session| {
             self.health.verdict().fault.map_or(Ok(()), Err)?;
-            let open = session.open()?;
-            open.require_files()?;
-            open.try_twice(work)
+            session.open()?.write(work)
         })
     }
 
@@ -150,7 +153,7 @@ impl Session {
             configured => configured,
         };
         let files = self.path.as_deref().map(OpenFiles::open).transpose()?.unwrap_or_default();
-        let open = self.open.insert(OpenDatabase { connection, files });
+        let open = self.open.insert(OpenDatabase { connection, files, stamp: None });
         configured.map(|()| open)
     }
 
@@ -173,11 +176,10 @@ impl Session {
             self.rebuild(&path)?;
         }
         let (schema, open) = (self.schema, self.open()?);
-        open.require_files()?;
         if starts_pass {
             open.files.drop_cached_pages();
         }
-        open.try_twice(|connection| probe(connection, schema).and_then(|()| verify(connection)))
+        open.write(|connection| probe(connection, schema).and_then(|()| verify(connection)))
     }
 
     /// Returns whether the database is damaged both before and after the disk has read all of it.
@@ -251,17 +253,35 @@ impl OpenDatabase {
         unless_damaged(work(&mut self.connection))?.map_or_else(|| work(&mut self.connection), Ok)
     }
 
-    fn require_files(&self) -> Result<(), CopyError> {
-        match self.files.have_moved()? {
-            true => Err(CopyError::Damaged("its file was deleted or replaced".into())),
-            false => Ok(()),
+    /// Runs `work`, if the files are still as this connection left them. SQLite would append to a
+    /// write-ahead log that was cut or overwritten, but could not read that again after a crash.
+    fn write<T>(
+        &mut self,
+        mut work: impl FnMut(&mut Connection) -> Result<T, CopyError>,
+    ) -> Result<T, CopyError> {
+        if self.files.have_moved()? {
+            return Err(CopyError::Damaged("its file was deleted or replaced".into()));
         }
+        let found = self.files.stamp()?;
+        if self.stamp.is_some_and(|left| left != found) {
+            self.connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+            let problem = "its file was cut or overwritten";
+            return Err(CopyError::Unavailable(problem.into()));
+        }
+        // A process that was killed may have left a commit that it never synced.
+        let must_empty = self.stamp.is_none() || found.wal_bytes > MAX_WAL_BYTES;
+        let result = self.try_twice(|connection| {
+            if must_empty {
+                empty_wal(connection)?;
+            }
+            work(connection)
+        });
+        self.stamp = self.files.stamp().ok();
+        result
     }
 
-    fn examine(&self, schema: &Schema) -> Result<(), CopyError> {
-        self.require_files()?;
-        configure(&self.connection, schema)?;
-        probe(&self.connection, schema)?;
+    fn examine(&mut self, schema: &Schema) -> Result<(), CopyError> {
+        self.write(|it| configure(it, schema).and_then(|()| probe(it, schema)))?;
         require_integrity(&self.connection)
     }
 }
@@ -270,11 +290,11 @@ fn configure(connection: &Connection, schema: &Schema) -> Result<(), CopyError> 
     // The exclusive lock keeps a second gateway out. It also lets the write-ahead log do without
     // shared memory, which network file systems lack. Without the check of cells, only a write would
     // find that one overlaps the end of its page.
-    connection.execute_batch(
-        "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL;
-         PRAGMA synchronous = FULL; PRAGMA journal_size_limit = 8000000;
-         PRAGMA cell_size_check = ON;",
-    )?;
+    connection.execute_batch(&format!(
+        "PRAGMA locking_mode = EXCLUSIVE; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;
+         PRAGMA wal_autocheckpoint = 0; PRAGMA journal_size_limit = {MAX_WAL_BYTES};
+         PRAGMA cell_size_check = ON;"
+    ))?;
     // With this set by damage, a write would put SQLite's map of pages over a table.
     if connection.pragma_query_value(None, "auto_vacuum", |row| row.get(0))? {
         return Err(CopyError::Damaged("its header has changed".into()));
@@ -284,14 +304,18 @@ fn configure(connection: &Connection, schema: &Schema) -> Result<(), CopyError> 
     Ok(transaction.commit()?)
 }
 
-/// Syncs a write that changes nothing, forgets the cached pages, and checks the tables' definitions.
+/// Moves the write-ahead log into the database, since one bad frame silently undoes all later ones.
 ///
-/// It first empties the write-ahead log, where one bad frame would silently undo all later ones.
+/// It then syncs a write that changes nothing, which voids the old frames. SQLite's own checkpoints
+/// leave them valid, so that damage could bring back some old pages among the new.
+fn empty_wal(connection: &Connection) -> rusqlite::Result<()> {
+    connection.execute_batch("PRAGMA wal_checkpoint(RESTART); PRAGMA user_version = 0;")
+}
+
+/// Syncs a write, forgets the cached pages, and checks the tables' definitions.
 fn probe(connection: &Connection, schema: &Schema) -> Result<(), CopyError> {
-    connection.execute_batch(
-        "PRAGMA wal_checkpoint(RESTART); PRAGMA user_version = 0;
-         PRAGMA shrink_memory; PRAGMA writable_schema = RESET;",
-    )?;
+    empty_wal(connection)?;
+    connection.execute_batch("PRAGMA shrink_memory; PRAGMA writable_schema = RESET;")?;
     let expected = Connection::open_in_memory()?;
     expected.execute_batch(schema.statements)?;
     let found = definitions(connection)?;

@@ -19,6 +19,14 @@ const MAX_BAD_BLOCKS: u64 = 16;
 #[derive(Default)]
 pub(super) struct OpenFiles(Vec<(PathBuf, File)>);
 
+/// The sizes of both files, and the write-ahead log's header, which changes whenever that is emptied.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Stamp {
+    database_bytes: u64,
+    pub wal_bytes: u64,
+    header: [u8; 32],
+}
+
 /// How much of a database the disk can read.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Readable {
@@ -57,6 +65,17 @@ impl OpenFiles {
             }
         }
         Ok(false)
+    }
+
+    pub(super) fn stamp(&self) -> io::Result<Stamp> {
+        let mut stamp = Stamp::default();
+        if let [(_, database), (_, wal)] = &self.0[..] {
+            stamp.database_bytes = database.metadata()?.len();
+            stamp.wal_bytes = wal.metadata()?.len();
+            let length = stamp.header.len().min(stamp.wal_bytes as usize);
+            wal.read_exact_at(&mut stamp.header[..length], 0)?;
+        }
+        Ok(stamp)
     }
 
     pub(super) fn size_bytes(&self) -> io::Result<u64> {

@@ -1,4 +1,5 @@
 use std::fs;
+use std::path::PathBuf;
 
 use cofit_core::{Digest, LedgerPosition, LogEntry};
 use cofit_protocol::keeping::{BatchList, RowSet};
@@ -209,6 +210,86 @@ fn a_crash_at_any_step_of_a_repair_loses_nothing() {
         }
         assert_eq!(count_held(&open(&folder), &texts), [2, 2]);
     }
+}
+
+/// Keeps a body, and moves the mark on by one.
+fn keep_and_mark(rows: &RowStore, body: &str) {
+    assert_eq!(rows.keep(&[(row_set(), body)]), Ok(true));
+    let mark = rows.row_sets().unwrap()[0].1;
+    let next_mark = LedgerPosition { sequence: mark.sequence + 1, ..mark };
+    rows.check(&BatchList { set: row_set(), digests: Vec::new(), mark, next_mark }).unwrap();
+}
+
+fn files_of_rows(folder: &tempfile::TempDir) -> [PathBuf; 2] {
+    ["ledger/rows.sqlite", "ledger/rows.sqlite-wal"].map(|name| folder.path().join(name))
+}
+
+#[test]
+fn no_mark_outlasts_its_bodies_in_a_damaged_write_ahead_log() {
+    let (original, mut texts) = (tempfile::tempdir().unwrap(), Vec::new());
+    let running = open(&original);
+    let mut keep = |size| {
+        texts.push(format!("{}{}", texts.len(), "x".repeat(size)));
+        assert_eq!(running.rows.keep(&[(row_set(), &texts[texts.len() - 1])]), Ok(true));
+    };
+    keep(1);
+    heal(&running);
+    keep(1);
+    keep(1);
+    keep_and_mark(&running.rows, "marked");
+    // By default, SQLite copies a log of this size into the database, and leaves it valid.
+    keep(5_000_000);
+
+    let [database, log] = files_of_rows(&original).map(|path| fs::read(path).unwrap());
+    for at in (1000..40_000).step_by(4000) {
+        let (folder, mut flipped) = (tempfile::tempdir().unwrap(), log.clone());
+        flipped[at] ^= 1;
+        fs::create_dir(folder.path().join(FOLDER)).unwrap();
+        for (path, bytes) in files_of_rows(&folder).iter().zip([&database, &flipped]) {
+            fs::write(path, bytes).unwrap();
+        }
+        let restarted = open(&folder);
+        heal(&restarted);
+        let is_marked = restarted.rows.row_sets().unwrap()[0].1.sequence > 0;
+        assert!(!is_marked || count_held(&restarted, &texts[..3])[1] == 3, "byte {at}");
+    }
+}
+
+#[test]
+fn a_write_ahead_log_that_is_cut_under_the_store_costs_only_its_own_rows() {
+    let (folder, texts) = (tempfile::tempdir().unwrap(), ["first", "second"]);
+    let copy = open(&folder);
+    fill(&copy, &texts);
+    heal(&copy);
+    keep_and_mark(&copy.rows, "unlucky");
+    fs::write(&files_of_rows(&folder)[1], "").unwrap();
+    assert!(copy.rows.keep(&[(row_set(), "late")]).is_err());
+    heal(&copy);
+    assert_eq!(count_held(&copy, &texts), [2, 2]);
+    assert_eq!(copy.rows.row_sets().unwrap(), [(row_set(), LedgerPosition::default())]);
+}
+
+#[test]
+fn rows_that_go_back_under_the_store_are_reported_as_lost() {
+    let folder = tempfile::tempdir().unwrap();
+    let copy = open(&folder);
+    keep_and_mark(&copy.rows, "early");
+    heal(&copy);
+    let backup = files_of_rows(&folder).map(|path| (fs::read(&path).unwrap(), path));
+    keep_and_mark(&copy.rows, "late");
+    heal(&copy);
+    let verdicts = copy.rows.health().subscribe();
+    backup.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    heal(&copy);
+    assert!(verdicts.has_changed().unwrap());
+    keep_and_mark(&copy.rows, "later");
+
+    let killed = tempfile::tempdir().unwrap();
+    fs::create_dir(killed.path().join(FOLDER)).unwrap();
+    for (from, to) in files_of_rows(&folder).iter().zip(files_of_rows(&killed)) {
+        fs::copy(from, to).unwrap();
+    }
+    assert_eq!(count_held(&open(&killed), &["early", "later"])[1], 2);
 }
 
 #[test]
