@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use cofit_client::Analyst;
 use cofit_coordinator::Coordinator;
-use cofit_core::durable;
+use cofit_core::{SiteSet, durable};
 use cofit_masking::Identity;
 use cofit_protocol::{CharterChain, HealthReport, Member};
 use cofit_site::gateway::{Gateway, Membership};
@@ -20,6 +20,7 @@ use tempfile::TempDir;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
+use crate::copy_files::CopyFiles;
 use crate::dataset::{COORDINATORS, Dataset, FIRST_SITES, NEW_ANALYST, SITES, identity, scratch};
 use crate::flaky_ledger::{Database, FlakyLedger};
 use crate::network::{SimulatedDialer, SimulatedNetwork};
@@ -42,6 +43,10 @@ pub(crate) struct Cluster {
     pub members: BTreeMap<&'static str, Membership>,
     /// Each site's copy of the ledger. A gateway takes its own from here when it starts.
     ledger_copies: Mutex<BTreeMap<&'static str, Arc<LedgerCopy>>>,
+    /// The files of those copies that are not in memory, for each run of their gateways.
+    copy_files: Mutex<BTreeMap<&'static str, Vec<CopyFiles>>>,
+    /// What a coordinator has in `skip_witnesses` when it starts.
+    skipped: Mutex<SiteSet>,
     pub network: Arc<SimulatedNetwork>,
     /// Each coordinator's database.
     pub databases: [Database; 2],
@@ -75,7 +80,7 @@ impl Cluster {
         let mut charter = dataset
             .charter(if dataset.has_loci { &SITES[..9] } else { FIRST_SITES }, rng.usize(1..=2));
         let mut has_standby = false;
-        if scenario == Scenario::LostDisks {
+        if scenario.loses_databases() {
             let sites = match rng.u8(..16) {
                 _ if dataset.has_loci => 9,
                 0 => 14,
@@ -107,6 +112,8 @@ impl Cluster {
             databases: [database.clone(), if has_standby { Database::default() } else { database }],
             has_standby,
             ledger_copies: Mutex::default(),
+            copy_files: Mutex::default(),
+            skipped: Mutex::default(),
             retired: Mutex::default(),
             freezing: Default::default(),
             file_fault: Default::default(),
@@ -138,6 +145,9 @@ impl Cluster {
         }
         fs::copy(self.dataset.phenotypes(site), self.phenotypes(site))?;
         self.replace_copy(site, LedgerCopy::in_memory());
+        if self.scenario == Scenario::DamagedCopies {
+            lock(&self.copy_files).insert(site, vec![CopyFiles::empty()]);
+        }
         fs::write(self.withdrawals(site), "")
     }
 
@@ -157,6 +167,11 @@ impl Cluster {
         let copy = Arc::new(copy);
         lock(&self.trace).saved_positions.follow(site, copy.clone());
         lock(&self.ledger_copies).insert(site, copy);
+    }
+
+    /// Returns the folder of a site's copy of the ledger. It changes when the gateway is killed.
+    pub(crate) fn copy_folder(&self, site: &str) -> PathBuf {
+        lock(&self.copy_files)[site].last().expect("the site is installed").folder()
     }
 
     pub(crate) fn snapshot_of_copy(&self, site: &str) -> LedgerCopy {
@@ -237,6 +252,15 @@ impl Cluster {
 
     pub(crate) fn kill(&self, node: &str) {
         lock(&self.running).remove(node);
+        if let Some(runs) = lock(&self.copy_files).get_mut(node) {
+            runs.push(CopyFiles::duplicate(&runs[runs.len() - 1].folder()));
+        }
+    }
+
+    /// Kills a site for good, and lets the coordinators do without it from their next start.
+    pub(crate) fn skip(&self, site: &str) {
+        self.retire(site);
+        *lock(&self.skipped) = [site.into()].into_iter().collect();
     }
 
     /// Kills a node for good.
@@ -264,7 +288,7 @@ impl Cluster {
     /// Starts every node of the newest charter that is not running.
     pub(crate) fn ensure_all_running(&self) {
         self.coordinators().iter().for_each(|coordinator| self.ensure_running(coordinator));
-        let workers = if self.scenario == Scenario::LostDisks { 1 } else { 2 };
+        let workers = if self.scenario.loses_databases() { 1 } else { 2 };
         for site in self.member_sites() {
             if !lock(&self.ledger_copies).contains_key(site) {
                 self.install(site).expect("scratch is writable");
@@ -289,7 +313,7 @@ impl Cluster {
         let ledger = FlakyLedger {
             server,
             damaged,
-            acknowledged: (self.scenario == Scenario::LostDisks).then(Mutex::default),
+            acknowledged: self.scenario.loses_databases().then(Mutex::default),
             node: node.to_owned(),
             network: self.network.clone(),
             trace: self.trace.clone(),
@@ -303,6 +327,7 @@ impl Cluster {
         let links = self.network.listen(node, incarnation, Some(identity.clone()));
         let coordinator = Coordinator::new(charter, identity, Arc::new(ledger));
         let coordinator = coordinator.expect("it is in the charter");
+        coordinator.skip_witnesses(lock(&self.skipped).clone());
         lock(&self.processes).insert(node.into(), Arc::downgrade(&coordinator));
         spawn(coordinator.run(links))
     }
@@ -314,6 +339,8 @@ impl Cluster {
     }
 
     fn gateway(&self, site: &str) -> AbortOnDrop<()> {
+        let reopened = lock(&self.copy_files).get(site).and_then(|runs| Some(runs.last()?.open()));
+        reopened.into_iter().for_each(|copy| self.replace_copy(site, copy));
         let membership = self.members[site].clone();
         let dialer = Arc::new(self.dialer(site, membership.identity.clone()));
         let reads_withdrawals = self.bug != Some(InjectedBug::IgnoredWithdrawals);

@@ -25,6 +25,7 @@ mod amendments;
 mod checkers;
 mod client;
 mod cluster;
+mod copy_files;
 mod cox;
 mod dataset;
 mod earlier_release;
@@ -75,9 +76,15 @@ enum Scenario {
     LostSite,
     /// Its coordinators and sites lose their disks. This is never drawn, but asked for.
     LostDisks,
+    /// The files of its sites' copies of the ledger are damaged. This too must be asked for.
+    DamagedCopies,
 }
 
 impl Scenario {
+    fn loses_databases(self) -> bool {
+        matches!(self, Self::LostDisks | Self::DamagedCopies)
+    }
+
     /// Draws a scenario, or returns the one in which `bug` shows.
     fn draw(rng: &mut Rng, bug: Option<InjectedBug>) -> Self {
         match (bug, rng.u8(..16)) {
@@ -133,6 +140,8 @@ pub enum InjectedBug {
     EveryDiskLost,
     /// Six of seven sites go back and publish a second history, and the seventh never objects.
     SecondHistoryServed,
+    /// No coordinator runs in the time that a site has to get back what damage has cost it.
+    CopyNeverMended,
 }
 
 /// The result of running one schedule.
@@ -167,6 +176,15 @@ pub fn simulate_lost_disks(
     simulate_scenario(dataset, Scenario::LostDisks, (seed, Rng::with_seed(seed)), bug)
 }
 
+/// Does what [`simulate`] does, for a schedule in which the sites' copies of the ledger are damaged.
+pub fn simulate_damaged_copies(
+    dataset: &Arc<Dataset>,
+    seed: u64,
+    bug: Option<InjectedBug>,
+) -> SimulationReport {
+    simulate_scenario(dataset, Scenario::DamagedCopies, (seed, Rng::with_seed(seed)), bug)
+}
+
 /// Does what [`simulate`] does, for a schedule that has only random faults.
 pub fn simulate_faults(
     dataset: &Arc<Dataset>,
@@ -187,6 +205,7 @@ fn simulate_scenario(
         lock(&cluster.trace).count(&format!("scenario: {scenario:?}"));
         let ran = match scenario {
             Scenario::LostDisks => lost_disks::run(&cluster, rng).await,
+            Scenario::DamagedCopies => lost_disks::damaged_copies::run(&cluster, rng).await,
             _ => run(&cluster, rng).await,
         };
         if ran.is_err()
@@ -197,7 +216,7 @@ fn simulate_scenario(
         }
         let mut trace = std::mem::take(&mut *lock(&cluster.trace));
         trace.stuck = ran.err();
-        if scenario == Scenario::LostDisks {
+        if scenario.loses_databases() {
             trace.forget_unpublished_commits();
         }
         SimulationReport {

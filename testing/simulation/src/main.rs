@@ -7,7 +7,9 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use clap::Parser;
-use cofit_simulation::{Dataset, simulate, simulate_faults, simulate_lost_disks};
+use cofit_simulation::{
+    Dataset, simulate, simulate_damaged_copies, simulate_faults, simulate_lost_disks,
+};
 use tokio::time::Instant;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::fmt::time::FormatTime;
@@ -27,6 +29,9 @@ struct Args {
     /// Run the schedules in which coordinators and sites lose their disks
     #[arg(long)]
     lost_disks: bool,
+    /// Run the schedules in which the files of the sites' copies of the ledger are damaged
+    #[arg(long, conflicts_with = "lost_disks")]
+    damaged_copies: bool,
     /// Run genome-wide scans that test heterogeneity, at nine sites
     #[arg(long)]
     loci: bool,
@@ -79,6 +84,7 @@ fn main() -> ExitCode {
     let [next, passed, failed] = [0; 3].map(AtomicU64::new);
     let totals = Mutex::new(BTreeMap::new());
     let simulate = match (args.lost_disks, args.loci || args.polygenic) {
+        _ if args.damaged_copies => simulate_damaged_copies,
         (true, _) => simulate_lost_disks,
         (_, true) => simulate_faults,
         _ => simulate,

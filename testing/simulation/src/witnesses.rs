@@ -26,7 +26,7 @@ impl SavedPositions {
 
     fn refresh(&mut self) {
         for (site, copy) in &self.copies {
-            let head = copy.log.head().expect("memory is readable");
+            let Ok(head) = copy.log.head() else { continue };
             for sequence in (1..=head.sequence).rev() {
                 let Ok(Some(position)) = copy.log.position_at(sequence) else { continue };
                 if !self

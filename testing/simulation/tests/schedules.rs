@@ -1,9 +1,10 @@
-//! Runs the first 232 fault schedules and 64 of lost disks, and shows that each checker can fail.
+//! Runs the first schedules of each kind, and shows that each checker can fail.
 
 use std::sync::Arc;
 
 use cofit_simulation::{
-    Dataset, InjectedBug, Promise, simulate, simulate_faults, simulate_lost_disks,
+    Dataset, InjectedBug, Promise, simulate, simulate_damaged_copies, simulate_faults,
+    simulate_lost_disks,
 };
 
 fn keeps_every_promise(dataset: &Arc<Dataset>, seeds: std::ops::Range<u64>) {
@@ -83,6 +84,31 @@ fn the_first_schedules_of_lost_disks_keep_every_promise() {
             scope.spawn(move || keeps_what_disks_lose(dataset, first..first + 16));
         }
     });
+}
+
+#[test]
+fn the_first_schedules_of_damaged_copies_keep_every_promise() {
+    let dataset = &Dataset::new();
+    std::thread::scope(|scope| {
+        for first in (0..48).step_by(12) {
+            scope.spawn(move || {
+                for seed in first..first + 12 {
+                    let violations = simulate_damaged_copies(dataset, seed, None).violations;
+                    assert!(violations.is_empty(), "seed {seed}: {violations:?}");
+                }
+            });
+        }
+    });
+}
+
+#[test]
+fn a_copy_that_is_never_mended_is_noticed() {
+    let (dataset, bug) = (&Dataset::new(), Some(InjectedBug::CopyNeverMended));
+    for lack in ["entries", "copies at"] {
+        let mut violations =
+            (0..64).flat_map(|seed| simulate_damaged_copies(dataset, seed, bug).violations);
+        assert!(violations.any(|it| it.promise == Promise::Kept && it.what.contains(lack)));
+    }
 }
 
 #[test]

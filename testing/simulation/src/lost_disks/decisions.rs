@@ -39,20 +39,26 @@ pub(super) async fn make_and_check(disks: &mut Disks<'_>) -> Result<(), &'static
         _ => lose_spare_sites(disks).await,
     }
     until_publishing(cluster).await?;
+    require_same_exports(cluster, before).await;
+    Ok(())
+}
+
+type Exports = BTreeMap<ScanId, Result<Vec<(f64, f64)>, String>>;
+
+pub(super) async fn require_same_exports(cluster: &Cluster, before: Exports) {
     let after = exports(cluster).await;
     if let Some((id, _)) = before.iter().find(|&(id, export)| after[id] != *export) {
         let errors = [&before, &after].map(|exports| exports[id].as_ref().err());
         lock(&cluster.trace).losses.push(format!("the export of {id} has changed: {errors:?}"));
     }
-    Ok(())
 }
 
-async fn exports(cluster: &Cluster) -> BTreeMap<ScanId, Result<Vec<(f64, f64)>, String>> {
+pub(super) async fn exports(cluster: &Cluster) -> Exports {
     client::export_all(cluster).await;
     lock(&cluster.trace).exports.clone()
 }
 
-async fn until_all_have_caught_up(cluster: &Cluster) -> Result<(), &'static str> {
+pub(super) async fn until_all_have_caught_up(cluster: &Cluster) -> Result<(), &'static str> {
     let caught_up = async {
         while !cluster.health().await.is_some_and(|report| {
             report.sites_without_log.is_empty()

@@ -4,6 +4,7 @@
 //! decision, and meets a disaster at the moment when that is confirmed. At most a quarter of the
 //! sites are ever behind at once, so nothing may be lost.
 
+pub(crate) mod damaged_copies;
 mod decisions;
 mod disaster;
 mod disks;

@@ -107,7 +107,7 @@ async fn next_copier(cluster: &Cluster) -> String {
     lock(&cluster.trace).last_copier.clone()
 }
 
-async fn lose_databases(disks: &mut Disks<'_>) {
+pub(super) async fn lose_databases(disks: &mut Disks<'_>) {
     for (index, coordinator) in disks.cluster.coordinators().iter().enumerate() {
         disks.cluster.kill(coordinator);
         disks.spoil_database(index, DatabaseFault::Empty).await;
@@ -115,20 +115,20 @@ async fn lose_databases(disks: &mut Disks<'_>) {
 }
 
 /// Holds back the frames between exactly these pairs of a site and another node.
-fn hold(cluster: &Cluster, pairs: &[(&str, &str)]) {
+pub(super) fn hold(cluster: &Cluster, pairs: &[(&str, &str)]) {
     tracing::info!("FAULT: cut {pairs:?}");
     let held = pairs.iter().flat_map(|&(a, b)| [(a.into(), b.into()), (b.into(), a.into())]);
     cluster.network.conditions.send_modify(|now| now.held = held.collect());
 }
 
 /// Does what [`hold`] does, and resets those sites' links.
-fn cut(cluster: &Cluster, pairs: &[(&str, &str)]) {
+pub(super) fn cut(cluster: &Cluster, pairs: &[(&str, &str)]) {
     hold(cluster, pairs);
     pairs.iter().for_each(|(site, _)| reset(cluster, site));
 }
 
 /// Sends a request to one coordinator or to any, and returns whether it was confirmed.
-async fn try_request(cluster: &Cluster, coordinator: Option<&'static str>) -> bool {
+pub(super) async fn try_request(cluster: &Cluster, coordinator: Option<&'static str>) -> bool {
     let (id, priority) = {
         let trace = lock(&cluster.trace);
         (trace.scans.keys().next().expect("a scan has run").clone(), trace.published.len() as i32)
