@@ -166,6 +166,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A copied access control list shut a file's former owner out](copied-acl-shuts-owner-out.md)
 - [The advice to copy a charter to every coordinator erased a revocation](copied-charter-erases-revocation.md)
 - [A second ALT gets the first one's dosages in a file without calls](copied-dosages-without-calls.md)
+- [A running coordinator whose write-ahead log was cut never heals](cut-wal-stops-coordinator.md)
 - [A site went on declining a scan after its clock was set right](corrected-clock-still-declines.md)
 - [Insertions that plink2 corrected end the doubt about those that it did not](corrected-insertions-end-doubt.md)
 - [Correcting a mistaken rotation cut the site off](corrected-rotation-cuts-site-off.md)

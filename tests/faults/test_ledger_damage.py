@@ -398,6 +398,19 @@ class TestPostgres(EitherKind):
         assert "disk is full" in said and "quota" in said
 
 
+def test_a_write_ahead_log_that_is_cut_under_the_coordinator_is_healed(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=1500, variants=200)
+    with Cluster(data, tmp_path / "state") as cluster:
+        cluster.wait(scan := cluster.submit("--pheno", "height"))
+        export, folder = cluster.results(scan).read_bytes(), cluster.state / "ledger"
+        # Like any of the coordinator's own connections, this one keeps the log's index alive.
+        with closing(sqlite3.connect(folder / "ledger.sqlite", timeout=60)) as db:
+            db.executescript("UPDATE watermark SET writes = writes + 1")
+            (folder / "ledger.sqlite-wal").write_bytes(b"")
+            assert cluster.results(scan).read_bytes() == export
+        cluster.wait(cluster.submit("--pheno", "height"))
+
+
 def test_rows_that_no_site_has_cost_only_themselves_until_a_repair(tmp_path):
     with new_study(tmp_path, "embedded") as study:
         cluster, out = study.cluster, tmp_path / "height.tsv"

@@ -279,6 +279,10 @@ impl From<rusqlite::Error> for LedgerError {
             | ErrorCode::ConstraintViolation => Self::damaged(reason),
             // The statements are fixed, so one that is invalid has met a damaged schema.
             _ if failure.extended_code.get() == ffi::SQLITE_ERROR => Self::damaged(reason),
+            // The write-ahead log is shorter than its index says, and waiting does not mend that.
+            _ if failure.extended_code.get() == ffi::SQLITE_IOERR_SHORT_READ => {
+                Self::damaged(format!("{LOG_FILE} was cut short"))
+            }
             _ => Self::Unavailable(reason),
         }
     }
