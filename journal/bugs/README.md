@@ -493,6 +493,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Renaming a site made its earlier results unreadable](renamed-site-hides-results.md)
 - [Renamed sites forget their history of scans](renamed-sites-forget-history.md)
 - [A repair damaged a sound entry for good](repair-breaks-repeated-key.md)
+- [The check and repair of a site's copy missed three kinds of damage](repair-of-copy-misses-damage.md)
 - [A repair undoes a `withdrawals forget` from the time of the damage](repair-undoes-forget.md)
 - [A repair of the newest hash was taken for a rollback](repaired-hash-called-rollback.md)
 - [A repeat of an earlier release's scan did not note its dominated group](repeat-keeps-old-group-counts.md)

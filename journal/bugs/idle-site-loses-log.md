@@ -18,6 +18,6 @@ save traffic, but the existing mismatch needs no new rule at the leader. If nobo
 as empty in the next election, as it did at once before. A published position still stops a ledger that lacks it.
 
 **Cost.** A sync and up to 4 MB of reads for each database every ten seconds. A site is not ready during a rebuild, which needs room for a second copy.
-A stopped site still loses a file whose header is damaged, and its promise if that row is. Either counts as a lost disk.
+A site still loses a table whose root page is damaged, and a stopped one its log's head and promise if that row is. Either counts as a lost disk.
 
 **Test.** The first three tests in `tests/faults/test_site_copies.py`, and `crates/site/src/ledger_copy/tests.rs`.

@@ -9,7 +9,7 @@ use rusqlite::backup::Backup;
 use rusqlite::config::DbConfig;
 
 use super::error::{CopyError, unless_damaged};
-use super::files::{self, OpenFiles, Readable, Stamp};
+use super::files::{self, OpenFiles, PAGE_BYTES, Readable, Stamp};
 use super::health::Health;
 use super::salvage::Table;
 
@@ -208,14 +208,17 @@ impl Session {
     fn rebuild(&mut self, path: &Path) -> Result<(), CopyError> {
         files::create_folder(path)?;
         let (draft, name) = (files::clear_draft(path)?, path.display());
-        let needed_bytes = self.open()?.files.size_bytes()?;
+        let (schema, open) = (self.schema, self.open()?);
+        let needs_patch = unless_damaged(require_first_page(open, schema))?.is_none();
+        let needed_bytes = open.files.size_bytes()? * if needs_patch { 2 } else { 1 };
         let disk = rustix::fs::statvfs(folder_of(path)).map_err(std::io::Error::from)?;
         if disk.f_bavail.saturating_mul(disk.f_frsize) < needed_bytes {
             let megabytes = needed_bytes.div_ceil(1_000_000);
             let problem = format!("{name} is damaged, and its repair needs {megabytes} MB of room");
             return Err(CopyError::Unavailable(problem));
         }
-        let rows = self.salvage_into(&draft).inspect_err(|_| drop(files::clear_draft(path)))?;
+        let rows = self.salvage_into(&draft, needs_patch);
+        let rows = rows.inspect_err(|_| drop(files::clear_draft(path)))?;
         files::commit_draft(&draft, path)?;
         tracing::warn!(rows, "rebuilt {name} from all that was sound in it");
         (self.open, self.damage) = (None, None);
@@ -223,24 +226,32 @@ impl Session {
     }
 
     /// Copies sound rows until a pass finds no more, so that a read which fails once costs none.
-    fn salvage_into(&mut self, draft: &Path) -> Result<u64, CopyError> {
+    ///
+    /// If the file `needs_patch`, this also reads a copy of it that has a sound first page.
+    fn salvage_into(&mut self, draft: &Path, needs_patch: bool) -> Result<u64, CopyError> {
         let (to, schema, mut copied) = (Connection::open(draft)?, self.schema, None);
         to.execute_batch("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF;")?;
         to.execute_batch(schema.statements)?;
+        let mut patched = None;
+        if needs_patch {
+            let copy = Connection::open(self.open()?.files.copy_with_first_page_of(draft)?)?;
+            patched.insert(copy).execute_batch("PRAGMA locking_mode = EXCLUSIVE")?;
+        }
         to.execute_batch("BEGIN")?;
         to.execute_batch(schema.before_salvage)?;
         while copied.replace(to.total_changes()) != Some(to.total_changes()) {
-            let from = &self.open()?.connection;
-            // This lets SQLite read the other tables if one definition is damaged.
-            unless_damaged(from.execute_batch("PRAGMA writable_schema = ON"))?;
-            for table in schema.tables {
-                table.salvage(from, &to)?;
+            for from in [&self.open()?.connection].into_iter().chain(&patched) {
+                // This lets SQLite read the other tables if one definition is damaged.
+                unless_damaged(from.execute_batch("PRAGMA writable_schema = ON"))?;
+                for table in schema.tables {
+                    table.salvage(from, &to)?;
+                }
             }
             self.require_readable()?;
         }
         to.execute_batch(schema.after_salvage)?;
         to.execute_batch("COMMIT")?;
-        require_integrity(&to).map(|()| copied.unwrap_or_default())
+        require_integrity(&to, None).map(|()| copied.unwrap_or_default())
     }
 }
 
@@ -271,6 +282,7 @@ impl OpenDatabase {
         // A process that was killed may have left a commit that it never synced.
         let must_empty = self.stamp.is_none() || found.wal_bytes > MAX_WAL_BYTES;
         let result = self.try_twice(|connection| {
+            require_every_page(connection, found)?;
             if must_empty {
                 empty_wal(connection)?;
             }
@@ -282,7 +294,7 @@ impl OpenDatabase {
 
     fn examine(&mut self, schema: &Schema) -> Result<(), CopyError> {
         self.write(|it| configure(it, schema).and_then(|()| probe(it, schema)))?;
-        require_integrity(&self.connection)
+        require_integrity(&self.connection, None)
     }
 }
 
@@ -297,7 +309,7 @@ fn configure(connection: &Connection, schema: &Schema) -> Result<(), CopyError> 
     ))?;
     // With this set by damage, a write would put SQLite's map of pages over a table.
     if connection.pragma_query_value(None, "auto_vacuum", |row| row.get(0))? {
-        return Err(CopyError::Damaged("its header has changed".into()));
+        return Err(changed_header());
     }
     let transaction = connection.unchecked_transaction()?;
     transaction.execute_batch(schema.statements)?;
@@ -316,6 +328,29 @@ fn empty_wal(connection: &Connection) -> rusqlite::Result<()> {
 fn probe(connection: &Connection, schema: &Schema) -> Result<(), CopyError> {
     empty_wal(connection)?;
     connection.execute_batch("PRAGMA shrink_memory; PRAGMA writable_schema = RESET;")?;
+    require_definitions(connection, schema)
+}
+
+/// Fails if damage to the first page hides any table, or the end of the file.
+fn require_first_page(open: &OpenDatabase, schema: &Schema) -> Result<(), CopyError> {
+    require_definitions(&open.connection, schema)?;
+    require_every_page(&open.connection, open.files.stamp()?)
+}
+
+/// Fails if the header counts fewer pages than the file has. A checkpoint would cut off the others.
+fn require_every_page(connection: &Connection, files: Stamp) -> Result<(), CopyError> {
+    let pages: u32 = connection.pragma_query_value(None, "page_count", |row| row.get(0))?;
+    match u64::from(pages) * PAGE_BYTES as u64 >= files.database_bytes {
+        true => Ok(()),
+        false => Err(changed_header()),
+    }
+}
+
+fn changed_header() -> CopyError {
+    CopyError::Damaged("its header has changed".into())
+}
+
+fn require_definitions(connection: &Connection, schema: &Schema) -> Result<(), CopyError> {
     let expected = Connection::open_in_memory()?;
     expected.execute_batch(schema.statements)?;
     let found = definitions(connection)?;
@@ -330,8 +365,12 @@ fn definitions(connection: &Connection) -> rusqlite::Result<Vec<String>> {
     query.query_map([], |row| Ok(row.get::<_, String>(0)?.split_whitespace().collect()))?.collect()
 }
 
-/// Fails unless SQLite finds the whole file well formed.
-pub(super) fn require_integrity(connection: &Connection) -> Result<(), CopyError> {
-    let finding: String = connection.query_row("PRAGMA integrity_check(1)", [], |it| it.get(0))?;
+/// Fails unless SQLite finds one table well formed, or else the whole file.
+pub(super) fn require_integrity(
+    connection: &Connection,
+    table: Option<&str>,
+) -> Result<(), CopyError> {
+    let check = format!("PRAGMA integrity_check({})", table.unwrap_or("1"));
+    let finding: String = connection.query_row(&check, [], |it| it.get(0))?;
     if finding == "ok" { Ok(()) } else { Err(CopyError::Damaged(finding.replace('\n', " "))) }
 }

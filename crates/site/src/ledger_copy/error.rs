@@ -2,7 +2,7 @@
 
 use std::io;
 
-use rusqlite::ErrorCode;
+use rusqlite::{ErrorCode, ffi};
 
 /// The reason why a site's copy of the ledger could not be read or written.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -20,7 +20,11 @@ impl From<rusqlite::Error> for CopyError {
     fn from(error: rusqlite::Error) -> Self {
         // The statements are fixed, so only damage gives a wrong type (which has no code), a
         // missing column (`Unknown`) or a repeated key. One bit of its header makes a file read-only.
+        let extended = error.sqlite_error().map(|error| error.extended_code.get());
         match error.sqlite_error_code() {
+            _ if extended == Some(ffi::SQLITE_IOERR_SHORT_READ) => {
+                Self::Damaged("its file was cut short".into())
+            }
             None
             | Some(
                 ErrorCode::DatabaseCorrupt

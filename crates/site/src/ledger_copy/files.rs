@@ -1,7 +1,8 @@
 //! Watches the two files of a SQLite database, and exchanges them for a rebuilt one.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Read, Seek};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
@@ -9,6 +10,12 @@ use cofit_core::durable::folder_of;
 
 /// The unit in which a disk fails to read.
 const BLOCK_BYTES: usize = 4096;
+/// SQLite's default, which every copy has.
+pub(super) const PAGE_BYTES: usize = 4096;
+/// Where SQLite's header has the number of pages. Zero means that the file's size decides.
+const PAGE_COUNT_BYTES: Range<usize> = 28..32;
+/// The extensions of the files that [`OpenFiles::copy_with_first_page_of`] makes.
+const PATCHED: [&str; 2] = ["sqlite-patched", "sqlite-patched-wal"];
 /// The most unreadable blocks that pass for bad sectors. The value is a choice. With more, the whole
 /// disk is taken to be failing.
 const MAX_BAD_BLOCKS: u64 = 16;
@@ -22,7 +29,7 @@ pub(super) struct OpenFiles(Vec<(PathBuf, File)>);
 /// The sizes of both files, and the write-ahead log's header, which changes whenever that is emptied.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(super) struct Stamp {
-    database_bytes: u64,
+    pub database_bytes: u64,
     pub wal_bytes: u64,
     header: [u8; 32],
 }
@@ -82,6 +89,21 @@ impl OpenFiles {
         self.0.iter().map(|(_, file)| Ok(file.metadata()?.len())).sum()
     }
 
+    /// Copies the files beside the `empty` database, and gives the copy that one's first page, which
+    /// has only the header and the tables' definitions. It returns the copy's path.
+    pub(super) fn copy_with_first_page_of(&self, empty: &Path) -> io::Result<PathBuf> {
+        let paths = PATCHED.map(|extension| empty.with_extension(extension));
+        for (mut file, path) in self.0.iter().map(|(_, file)| file).zip(&paths) {
+            file.rewind()?;
+            io::copy(&mut file, &mut File::create(path)?)?;
+        }
+        let (mut page, [path, _]) = ([0; PAGE_BYTES], paths);
+        File::open(empty)?.read_exact(&mut page)?;
+        page[PAGE_COUNT_BYTES].fill(0);
+        File::options().write(true).open(&path)?.write_all_at(&page, 0)?;
+        Ok(path)
+    }
+
     /// Asks the operating system to forget its cached pages, which would hide damage to the disk.
     pub(super) fn drop_cached_pages(&self) {
         #[cfg(target_os = "linux")]
@@ -119,12 +141,19 @@ pub(super) fn create_folder(database: &Path) -> io::Result<()> {
 
 /// Returns the path at which a replacement of `database` is built, and removes an unfinished one.
 pub(super) fn clear_draft(database: &Path) -> io::Result<PathBuf> {
+    remove_patched(database)?;
     let draft = database.with_extension("sqlite-draft");
     unless_missing(fs::remove_file(&draft)).map(|_| draft)
 }
 
+fn remove_patched(database: &Path) -> io::Result<()> {
+    let remove = |extension| unless_missing(fs::remove_file(database.with_extension(extension)));
+    PATCHED.into_iter().try_for_each(|extension| remove(extension).map(drop))
+}
+
 /// Syncs a finished draft, and marks it as the replacement of `database`.
 pub(super) fn commit_draft(draft: &Path, database: &Path) -> io::Result<()> {
+    remove_patched(database)?;
     File::open(draft)?.sync_all()?;
     fs::rename(draft, database.with_extension("sqlite-rebuilt"))?;
     File::open(folder_of(database))?.sync_all()

@@ -237,9 +237,15 @@ impl LogStore {
             (stored, Some(_)) if stored == known.state => {}
             (_, Some((head, state))) => write_state(connection, *head, state)?,
         }
+        if known.state.is_none() && read_position(connection, 1)?.is_some() {
+            tracing::error!(
+                "the signed head of the site's copy of the ledger's log is damaged; the log counts \
+                 as empty until a coordinator has sent it again"
+            );
+        }
         let gap = find_gap(connection, known.head())?;
         if let Some(Gap { sound_upto, .. }) = gap.filter(|_| gap != known.gap) {
-            require_integrity(connection)?;
+            require_integrity(connection, None)?;
             tracing::error!(
                 "the site's copy of the ledger's log is damaged after entry {sound_upto}; it keeps \
                  the sound entries, and a coordinator sends the others again"

@@ -8,7 +8,7 @@ use cofit_protocol::keeping::{BatchList, RowSet, Space};
 use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension, Row, params};
 
-use super::database::{Database, Schema};
+use super::database::{Database, Schema, require_integrity};
 use super::error::unless_damaged;
 use super::salvage::Table;
 use super::{CopyError, Health, MAX_CHECKED_BYTES};
@@ -172,6 +172,8 @@ impl RowStore {
     }
 
     fn verify_after(&self, from: &Connection, mut pass: Pass) -> Result<Option<Pass>, CopyError> {
+        // Damage here can keep the marks from being forgotten.
+        require_integrity(from, Some("row_sets"))?;
         let mut next =
             from.prepare_cached("SELECT id, digest FROM bodies WHERE id > ?1 ORDER BY id")?;
         let read = |row: &Row| Ok((row.get(0)?, Digest(row.get(1)?)));

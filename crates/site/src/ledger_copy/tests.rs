@@ -173,6 +173,59 @@ fn a_copy_works_again_after_any_byte_of_its_header_or_schema_is_damaged() {
     }
 }
 
+/// Fills a store, changes its closed file, and returns the folder.
+fn filled_and_changed(
+    name: &str,
+    texts: &[String],
+    change: impl Fn(&mut Vec<u8>),
+) -> tempfile::TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    fill(&open(&folder), texts);
+    let mut bytes = fs::read(folder.path().join(name)).unwrap();
+    change(&mut bytes);
+    fs::write(folder.path().join(name), bytes).unwrap();
+    folder
+}
+
+#[test]
+fn damage_to_the_first_page_costs_no_row() {
+    let texts = Vec::from_iter((0..40).map(|number| format!("text {number:0900}")));
+    // These are the magic string, the size of a page, their number, and the tables' definitions.
+    for (at, byte) in [(0, 0), (16, 32), (31, 6), (100, 0), (4000, 0)] {
+        for name in FILE_NAMES {
+            let folder = filled_and_changed(name, &texts, |bytes| bytes[at] = byte);
+            let copy = open(&folder);
+            heal(&copy);
+            assert_eq!(count_held(&copy, &texts), [40, 40], "byte {at} of {name}");
+        }
+    }
+}
+
+#[test]
+fn a_check_finds_damage_among_the_marks() {
+    for bit in 0..4 {
+        // This byte begins the first cell pointer of `row_sets`.
+        let folder =
+            filled_and_changed(FILE_NAMES[1], &["first".into()], |it| it[4104] ^= 1 << bit);
+        assert!(matches!(open(&folder).rows.verify(), Err(CopyError::Damaged(_))), "bit {bit}");
+    }
+}
+
+#[test]
+fn a_database_that_is_cut_beside_its_write_ahead_log_is_rebuilt() {
+    let (folder, texts) = (tempfile::tempdir().unwrap(), ["first".into(), "x".repeat(50_000)]);
+    let copy = open(&folder);
+    fill(&copy, &texts);
+    heal(&copy);
+    for name in FILE_NAMES {
+        let file = fs::File::options().write(true).open(folder.path().join(name));
+        file.unwrap().set_len(30_000).unwrap();
+    }
+    assert!(copy.log.verify().is_err() && copy.rows.verify().is_err());
+    heal(&copy);
+    assert_eq!(count_held(&copy, &texts), [1, 1]);
+}
+
 #[test]
 fn deleted_files_take_no_write_and_are_rebuilt_whole() {
     for only_write_ahead_logs in [false, true] {
