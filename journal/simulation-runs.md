@@ -106,3 +106,19 @@ the last 10,100 at `a620313b`, and the rest on builds in between.
 
 The five wrong rules were planted again, and were caught at these seeds of lost disks: no terms at 30, replies that outlive their links at 0, a restarted site that counts at once at 17,
 one that counts once it is shown the log at 18, and a term that outlives its database at 49.
+
+## Damaged copies
+
+No earlier schedule could show [damage at an idle site](bugs/idle-site-loses-log.md), since the sites' copies were in memory. With `--damaged-copies` they are files,
+which are flipped, zeroed, cut, deleted or out of reach, one at a time. Sites are killed during repairs, and after an idle minute the copies in the files are counted.
+Each schedule ends with lost databases, and either a damaged entry at every site or a skipped site. Single reads and syncs do not fail here; `tests/faults` covers those.
+
+Seed 415 found [a cut file that never healed](bugs/repair-of-copy-misses-damage.md). We also planted five earlier bugs, and ran the first 48 schedules on each:
+
+| planted bug | schedules that failed |
+|---|---|
+| An idle site checks nothing. | 33 |
+| A rebuild keeps no row. | 17 |
+| A refill reads one site only. | 16 |
+| A keeper with a dead disk is never replaced. | 4 |
+| Any sites can elect a leader while one is skipped. | 1 |

@@ -196,6 +196,7 @@ impl Consortium {
                 history_dir: home.join("history"),
                 withdrawn: Some(home.join("withdrawn")),
                 importer: None,
+                variant_list: Some(fixture::variant_list()),
                 peer_memory_bytes: 1 << 26,
                 ledger_copy: cofit_site::ledger_copy::LedgerCopy::in_memory().into(),
             };

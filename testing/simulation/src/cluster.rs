@@ -356,6 +356,7 @@ impl Cluster {
             withdrawn: reads_withdrawals.then(|| self.withdrawals(site)),
             ledger_copy: lock(&self.ledger_copies)[site].clone(),
             importer: None,
+            variant_list: Some(self.dataset.list.clone()),
         };
         let running = gateway.run(dialer, self.network.listen(site, 0, None));
         spawn(async { panic!("a gateway stopped: {}", running.await.unwrap_err()) })

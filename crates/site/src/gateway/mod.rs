@@ -108,6 +108,9 @@ pub struct Gateway {
     /// Imports and repairs a store that the workers share. It is `None` if each worker maintains
     /// its own.
     pub importer: Option<Arc<StoreImporter>>,
+    /// The variant list of a store that the caller has written itself, as the simulation does. A
+    /// freeze needs it to compare strands. With `None`, it comes from an importer.
+    pub variant_list: Option<cofit_genotypes::VariantList>,
     /// The most memory that one coordinator's contexts, jobs and messages may take. A coordinator
     /// that exceeds it is disconnected.
     pub peer_memory_bytes: usize,

@@ -289,6 +289,7 @@ impl Testbed {
                 .or_insert_with(|| LedgerCopy::in_memory().into())
                 .clone(),
             importer: None,
+            variant_list: Some(self.list.clone()),
         };
         let gateway = gateway.run(gateway_dialer, self.network.listen(key));
         let worker = Worker {

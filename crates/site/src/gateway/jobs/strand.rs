@@ -9,6 +9,7 @@ use cofit_qc::{StrandVariant, StrandVerdict, compare_strands};
 use super::{DeclineReason, GatewayState, gather};
 use crate::blocking::run_blocking;
 use crate::gateway::worker_pool::SiteManifest;
+use crate::importer::palindromes_in;
 
 const REMEDY: &str = "should put its genotype files on the forward strand, or set \
     `exclude_palindromic = true` under `[genotypes]` (if it imputes, name those SNPs in its \
@@ -80,7 +81,8 @@ async fn agree_on_palindromes(
     sum: &mut impl SecureSum,
 ) -> Result<Vec<u8>, DeclineReason> {
     let (importer, list) = (site.settings.importer.clone(), manifest.list);
-    let own = match run_blocking(move || importer?.palindromes(list)).await {
+    let given = site.settings.variant_list.as_ref().and_then(|it| palindromes_in(it, list));
+    let own = match run_blocking(move || given.or_else(|| importer?.palindromes(list))).await {
         Some(own) => Some(own),
         None => site.pool.palindromes(manifest).await,
     };
