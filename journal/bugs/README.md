@@ -55,6 +55,7 @@ They also list some that have no page.
 - [A coordinator cannot restart if root has filled the ledger's disk](restart-on-disk-filled-by-root.md)
 - [A restored coordinator refuses sites that have rotated their keys](restored-coordinator-refuses-sites.md)
 - [A replaced key can work for longer than it should](retired-keys-linger.md)
+- [A revoked key can read for a moment after `charter revoke` returns](revoked-key-reads-briefly.md)
 - [Root follows some links that another user has planted](root-follows-planted-links.md)
 - [A row can be nearly one site's own where the other large sites lack the variant](row-dominated-where-sites-lack-variant.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
@@ -93,7 +94,6 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 
 ## Fixed
 
-- [A busy site confirms writes to files that were cut or overwritten under it](busy-site-misses-overwritten-files.md)
 - [A resumed scan pooled one group's old data with another group's new data](absent-site-joins-with-new-data.md)
 - [Two scans can differ by the one absent site that has a variant](absent-sites-hold-variant.md)
 - [Accepting a loss made a damaged hash permanent](accepted-loss-seals-damage.md)
@@ -136,6 +136,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [One triploid call or an empty record drops a batch's dosages](batch-records-dropped-uncounted.md)
 - [A true batch was taken for a code, and two neighbouring codes for values](batch-taken-for-code.md)
 - [A BCF whose GP or HDS is text gives hard calls](bcf-text-probabilities-skipped.md)
+- [A busy site confirms writes to files that were cut or overwritten under it](busy-site-misses-overwritten-files.md)
 - [Two links could overwrite a site's note of a cancel](cancel-note-overwritten.md)
 - [A confirmed cancel or resume was undone](cancel-or-resume-undone.md)
 - [A cancel under a new key never reached the sites](cancel-under-new-key-lost.md)
@@ -166,7 +167,6 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A copied access control list shut a file's former owner out](copied-acl-shuts-owner-out.md)
 - [The advice to copy a charter to every coordinator erased a revocation](copied-charter-erases-revocation.md)
 - [A second ALT gets the first one's dosages in a file without calls](copied-dosages-without-calls.md)
-- [A running coordinator whose write-ahead log was cut never heals](cut-wal-stops-coordinator.md)
 - [A site went on declining a scan after its clock was set right](corrected-clock-still-declines.md)
 - [Insertions that plink2 corrected end the doubt about those that it did not](corrected-insertions-end-doubt.md)
 - [Correcting a mistaken rotation cut the site off](corrected-rotation-cuts-site-off.md)
@@ -179,6 +179,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [The custodian served a retired or revoked key](custodian-serves-retired-key.md)
 - [A file that lacks some `REFUSED` rows verifies against the ledger](cut-refused-rows-verify.md)
 - [A cut that leaves the last value its old length is missed](cut-value-of-the-old-length.md)
+- [A running coordinator whose write-ahead log was cut never heals](cut-wal-stops-coordinator.md)
 - [Damage at the end of the embedded ledger's log loses its last commits](damage-at-end-of-log.md)
 - [A damaged scan fails `verify` and downloads of other scans](damage-blocks-other-scans.md)
 - [A revoked analyst could export rows while the ledger was damaged](damage-hides-revocation.md)
@@ -267,7 +268,6 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Females' uncertain dosages on MT are halved](females-halved-on-mt.md)
 - [A file of females loses X](females-taken-for-halved-males.md)
 - [Up to 1% of the haploid people can stay halved](few-halved-people-pass.md)
-- [After a flipped bit in its write-ahead log, a keeper can claim batches that it lacks](mark-outlasts-bodies.md)
 - [A few A/T and C/G SNPs on the other strand are used](few-palindromic-snps-flipped.md)
 - [A site's FIDs change without a new freeze](fids-change-without-freeze.md)
 - [A file that is cut in its last value is used](file-cut-in-last-value.md)
@@ -384,6 +384,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A file or panel with the major allele first loses some sound indels](major-first-loses-indels.md)
 - [A site loses a sound SNP whose third allele is the major one](major-third-allele-costs-snp.md)
 - [A keeper counts for batches that it lacks, if its mark is beyond the ledger's head](mark-beyond-head.md)
+- [After a flipped bit in its write-ahead log, a keeper can claim batches that it lacks](mark-outlasts-bodies.md)
 - [A merged batch that has only HDS in some records was missing there](merged-batch-loses-hds.md)
 - [Males of a merged batch without calls were halved on X](merged-batch-without-calls-halved.md)
 - [-9 in a categorical covariate drops people with no warning](minus-nine-level-unreported.md)
