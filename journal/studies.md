@@ -67,7 +67,7 @@ not for which column or against which scan. A column that is near another then s
 A site that does not delegate is still asked, and the scan waits for it. But its request quotes only the hold that was approved. Under `strict` the
 distance check held the filtered scan. Rows of one study were not tried there.
 
-**The fix, in part.** A finding now has the other column of its pair. For each near pair of an approved scan with another scan, one more round counts the sites
+**A first fix,** which [a list of differences](bugs/approval-covers-unlisted-pairs.md) has replaced. A finding now has the other column of its pair. For each near pair of an approved scan with another scan, one more round counts the sites
 at which the two differ although no approved hold singled them out (`checks/unnamed.rs`). If there is one, the scan is held again, naming the other scan.
 Each such approval adds a site, so the holds end. A job with no such pair takes no further round. The other rules were rejected by reasoning alone:
 

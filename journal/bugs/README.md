@@ -95,6 +95,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 
 ## Fixed
 
+- [An approval of the pair check covered pairs that no hold had named](approval-covers-unlisted-pairs.md)
 - [A resumed scan pooled one group's old data with another group's new data](absent-site-joins-with-new-data.md)
 - [Two scans can differ by the one absent site that has a variant](absent-sites-hold-variant.md)
 - [Accepting a loss made a damaged hash permanent](accepted-loss-seals-damage.md)
@@ -646,6 +647,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Beside decimal commas, 2.150 is read as 2.15](thousands-point-read-as-decimal.md)
 - [Three analysing sites suffice, whatever the groups' size](three-analysing-sites.md)
 - [Rows are published with no more copies than the disks that may be lost](three-copies-of-nine.md)
+- [One correction at each of three sites needed no consent](three-corrections-pass.md)
 - [A `P` below 1e-308 misleads some readers of the text export](tiny-p-breaks-readers.md)
 - [A text copy of a Parquet export did not verify if a `P` was under 1e-300](tiny-p-in-a-copy.md)
 - [A trait that varies at one site is published](trait-varies-at-one-site.md)

@@ -137,6 +137,10 @@ def test_an_outlier_and_a_scan_of_few_people_run_once_approved(cluster):
     cluster.run("scan", "cancel", nobody["id"])
     for scan_id in (outlier, few["id"]):
         cluster.approve(scan_id)
+    assert cluster.outcome(few["id"])["state"] == "held", "the size check lifted the others"
+    for check in ("distance check", "outlier check", "share check"):
+        if check in (cluster.outcome(few["id"])["reason"] or ""):
+            cluster.approve(few["id"])
     cluster.run("scan", "wait", outlier, few["id"])
     passes(cluster, "y14")
 

@@ -62,6 +62,12 @@ def test_edited_files_are_checked_and_fitted_again(cluster, first):
     correct(cluster, "a", "y")
     is_held(cluster, "pair check", "y")
     correct(cluster, "cdef", "y")
+    is_held(cluster, "for all but a few people", "y")
+
+    def correct_many(table):
+        table.loc[:20, "y"] += 0.5
+
+    edit(cluster, "abcdef", correct_many)
     again = passes(cluster, "y")
     assert not is_reused(cluster, again)
     assert not rows(cluster, first).BETA.equals(rows(cluster, again).BETA)

@@ -88,7 +88,8 @@ impl Analyst {
     }
 
     /// Approves these holds of a study's scans, and returns the cause of each as the sites signed it.
-    /// Every hold is verified before the first approval is sent.
+    /// Every hold is verified before the first approval is sent. One that lists a difference of a few
+    /// people must be approved by itself, so it is skipped and gives `None`.
     ///
     /// # Errors
     ///
@@ -99,7 +100,7 @@ impl Analyst {
         study: &str,
         holds: &[(ScanId, Digest)],
         reason: &str,
-    ) -> Result<Vec<String>, Error> {
+    ) -> Result<Vec<Option<String>>, Error> {
         let (mut updates, mut first) = (BTreeMap::new(), None);
         let (mut approvals, mut causes, mut rows) = (Vec::new(), Vec::new(), BTreeSet::new());
         for (id, hold) in holds {
@@ -118,9 +119,12 @@ impl Analyst {
                 Entry::Occupied(known) => known.into_mut(),
                 Entry::Vacant(place) => place.insert(self.holds_in(*hold).await?),
             };
-            let cause = held.remove(&request.digest());
-            causes.push(cause.ok_or_else(|| untrusted("the sites did not sign this hold"))?.cause);
-            approvals.push(Request::Approve(id.clone(), approval));
+            let SignedHold { cause, checked } = held
+                .remove(&request.digest())
+                .ok_or_else(|| untrusted("the sites did not sign this hold"))?;
+            let is_routine = checked.findings.0.open.iter().all(|it| it.few_people != Some(true));
+            causes.push(is_routine.then_some(cause));
+            approvals.extend(is_routine.then(|| Request::Approve(id.clone(), approval)));
         }
         if approvals.is_empty() {
             approvals.push(Request::Confirm);

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use cofit_client::Analyst;
-use cofit_protocol::ScanId;
 use cofit_protocol::analyst::{ScanState, ScanStatus};
 use serde_json::json;
 
@@ -39,12 +38,21 @@ pub(super) async fn run(
     let named = signed.iter().map(|scan| (scan.id.clone(), seen[&scan.id.0]));
     let causes = analyst.approve_study(study, &Vec::from_iter(named), reason).await?;
 
-    let line = |(scan, cause): (&&ScanStatus, &String)| {
-        format!("Approved {} ({}; {}), which was {cause}\n\n", name(scan), scan.id, scan.model)
-    };
-    let mut text: String = signed.iter().zip(&causes).map(line).collect();
-    let approved: Vec<&ScanId> = signed.iter().map(|scan| &scan.id).collect();
-    if approved.is_empty() && unseen.is_empty() {
+    let (mut text, mut approved, mut skipped) = (String::new(), Vec::new(), Vec::new());
+    for (scan, cause) in signed.into_iter().zip(causes) {
+        let Some(cause) = cause else {
+            skipped.push(format!("{} ({})", name(scan), scan.id));
+            continue;
+        };
+        text += &format!(
+            "Approved {} ({}; {}), which was {cause}\n\n",
+            name(scan),
+            scan.id,
+            scan.model
+        );
+        approved.push(&scan.id);
+    }
+    if present.is_empty() {
         eprintln!("notice: no scan of study {study} is held, so there was nothing to approve");
     }
     let is_decided = |scan: &ScanStatus| scan.hold.is_none() || scan.state.has_ended();
@@ -66,6 +74,12 @@ pub(super) async fn run(
         "these scans were not approved, since you have not been shown their holds: {}; read \
          `cofit study status {study}`, and approve again",
         Vec::from_iter(unseen.into_iter().map(name)).join(", ")
+    );
+    ensure!(
+        skipped.is_empty(),
+        "these scans were not approved, since each could expose under ten people: {}; read each \
+         one's `cofit scan status ID`, and approve it by itself with `cofit scan approve ID`",
+        skipped.join(", ")
     );
     Ok(())
 }

@@ -17,12 +17,12 @@ use super::history::{
     Body, EntryRef, Event, History, HistoryEntry, HistoryError, HistoryRecord, PrivatePart, View,
 };
 use super::job::{CheckJob, Submission, Target};
+use super::listed_pairs::list_pairs;
 use super::messages::gather_within;
 use super::outlier::find_outliers;
 use super::pair::{Comparer, Pairs};
 use super::share::{Shares, SiteSizes, find_exposures};
 use super::trait_versions;
-use super::unnamed::unnamed_pairs;
 use super::verdict::{Cause, CheckResult, CheckVerdict, Hold};
 use crate::Consortium;
 
@@ -78,11 +78,11 @@ pub async fn admit(
     // Each check is run only on the scans that have passed those before it.
     let outside = former_sites::outside_job(&job, sum).await?;
     let mut pairs = Pairs::sum(&job, &outside, sum).await;
-    let unnamed_pairs = &unnamed_pairs(&job, &pairs, sum).await;
+    let mut listed_pairs = list_pairs(&job, &pairs, source, sum).await;
     let approved_distances = &approved_distances(&job, &pairs, sum).await;
     let mut evidence = CheckTotals {
         pairs: &pairs,
-        unnamed_pairs,
+        listed_pairs: &listed_pairs,
         approved_distances,
         distances: None,
         outliers: None,
@@ -122,11 +122,14 @@ pub async fn admit(
         )
         .await
     };
-    pairs.note_isolating(unequal.few_sites.iter().chain(&unequal.few_people).copied());
-    pairs.close_versions = unequal.few_people;
+    if !(unequal.few_sites.is_empty() && unequal.few_people.is_empty()) {
+        pairs.note_isolating(unequal.few_sites.iter().chain(&unequal.few_people).copied());
+        pairs.close_versions = unequal.few_people;
+        listed_pairs = list_pairs(&job, &pairs, source, sum).await;
+    }
     let evidence = CheckTotals {
         pairs: &pairs,
-        unnamed_pairs,
+        listed_pairs: &listed_pairs,
         approved_distances,
         distances: distances.as_ref(),
         outliers: Some(&outliers),

@@ -1,9 +1,8 @@
 //! What an approval names: the checks that its scan failed, and that scan's variants.
 //!
-//! An approval lifts only those checks, so a later one can hold the scan again. There are three
+//! An approval lifts only those checks, so a later one can hold the scan again. There are two
 //! exceptions:
 //!
-//! - A hold by the size check stands for all the checks.
 //! - A column whose outliers are approved, or which is approved although it is zero at nearly every
 //!   site, needs no approval of its shares, but only the exposed sites' consent.
 //! - A column that sites consent to in the pair check needs no approval of its distance.
@@ -32,7 +31,7 @@ pub struct ApprovedHold {
 }
 
 /// A check that can hold a scan.
-#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, Encode, Decode)]
 #[cbor(index_only)]
 pub enum Check {
     /// Enough people are analysed, at enough sites.
@@ -53,7 +52,7 @@ pub enum Check {
 }
 
 /// One thing that a hold names, and that an approval of it therefore lifts.
-#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Encode, Decode)]
 pub struct Finding {
     /// The check that failed.
     #[n(0)]
@@ -64,6 +63,9 @@ pub struct Finding {
     /// The other column of a failed pair, if the hold named one.
     #[n(2)]
     pub earlier: Option<Earlier>,
+    /// `Some(true)` if the pair may differ in under ten people at a site.
+    #[n(3)]
+    pub few_people: Option<bool>,
 }
 
 impl Cause {
@@ -73,20 +75,18 @@ impl Cause {
             check,
             column: Some((name.into(), role)),
             earlier: None,
+            few_people: None,
         };
         let each = |check, columns: &[(String, Role)]| {
             Vec::from_iter(columns.iter().map(|(name, role)| finding(check, name, *role)))
         };
         match self {
-            Self::TooFewPeople => vec![Finding { check: Check::Size, column: None, earlier: None }],
-            Self::Pair { column, role, earlier } => {
-                vec![Finding {
-                    earlier: Some(earlier.clone()),
-                    ..finding(Check::Pair, column, *role)
-                }]
+            Self::TooFewPeople => {
+                vec![Finding { check: Check::Size, column: None, earlier: None, few_people: None }]
             }
-            Self::SiteSets { column, role } => {
-                vec![finding(Check::Pair, column, *role)]
+            Self::Pair { column, role, listed, .. } | Self::SiteSets { column, role, listed } => {
+                // A pair to which only sites outside the job object is not among those listed.
+                [&[finding(Check::Pair, column, *role)], &listed[..]].concat()
             }
             Self::Distance { column, role, others } => {
                 each(Check::Distance, &[&[(column.clone(), *role)], &others[..]].concat())
@@ -117,23 +117,18 @@ impl Check {
 impl ApprovedHold {
     /// Returns whether the approval lifts `check`, for `column` if one is given.
     ///
-    /// A scan that is too small cannot be given the other checks, so its hold names them all. Leaving
-    /// people out makes new differences between sites, which no earlier hold can have named.
+    /// Leaving people out makes new differences between sites, which no earlier hold can have named.
     pub(crate) fn lifts(&self, check: Check, column: Option<&ColumnSpec>) -> bool {
         let column = column.map(|spec| (spec.name.clone(), spec.role));
-        let lifts = |found: &Finding| {
-            found.check == Check::Size
-                || found.check == check && (column.is_none() || column == found.column)
-        };
+        let lifts =
+            |found: &Finding| found.check == check && (column.is_none() || column == found.column);
         (check != Check::Pair || self.recipe.is_none()) && self.findings.iter().any(lifts)
     }
 
-    /// Returns the columns that the approved holds named as equal to `column` at nearly every site.
-    pub(crate) fn paired_with(&self, column: &ColumnSpec) -> impl Iterator<Item = &Earlier> {
+    /// Returns whether an approved hold listed the pair of `column` and `earlier`.
+    pub(crate) fn lists_pair(&self, column: &ColumnSpec, earlier: &Earlier) -> bool {
         let column = Some((column.name.clone(), column.role));
-        let findings = self.findings.iter().filter(move |found| found.column == column);
-        let named = findings.filter_map(|found| found.earlier.as_ref());
-        named.filter(|earlier| !matches!(earlier, Earlier::Version { .. }))
+        self.findings.iter().any(|it| it.column == column && it.earlier.as_ref() == Some(earlier))
     }
 }
 

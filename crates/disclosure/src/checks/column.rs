@@ -4,6 +4,9 @@ use cofit_core::{Analysis, Columns, Covariate, RiskSets, SiteCovariate, SiteSet,
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
+const WHO_IS_ANALYSED: &str = "who is analysed";
+const AMONG_MALES: &str = " among males";
+
 /// What a column does in its scan, which decides how it is checked.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode,
@@ -64,6 +67,18 @@ impl Column {
 }
 
 impl ColumnSpec {
+    /// Returns whether this column says who is analysed in `other`, which is of the same scan.
+    pub(crate) fn gives_people_of(&self, other: &Self) -> bool {
+        let suffix = if other.name.ends_with(AMONG_MALES) { AMONG_MALES } else { "" };
+        match other.role {
+            Role::Analysed => self == other,
+            _ => {
+                self.role == Role::Analysed
+                    && self.name.strip_prefix(WHO_IS_ANALYSED) == Some(suffix)
+            }
+        }
+    }
+
     /// Describes the built-in column that is one for every person.
     pub(crate) fn everyone() -> Self {
         Self { name: "everyone".into(), role: Role::Analysed, registered: false }
@@ -145,7 +160,7 @@ pub fn checked_columns(
         )
     });
     let mut all = vec![
-        column("who is analysed".into(), Role::Analysed, analysed),
+        column(WHO_IS_ANALYSED.into(), Role::Analysed, analysed),
         column(analysis.phenotype.clone(), Role::Outcome, columns.outcome),
     ];
     all.extend(of_times.into_iter().flatten());
@@ -167,7 +182,7 @@ pub fn checked_columns(
     }));
     if let Some(male) = columns.male {
         let of_males = |whole: &Column| Column {
-            name: format!("{}{}", whole.name, if whole.registered { "" } else { " among males" }),
+            name: format!("{}{}", whole.name, if whole.registered { "" } else { AMONG_MALES }),
             values: (whole.values.iter().zip(&male))
                 .map(|(&value, &male)| if male == 1.0 { value } else { 0.0 })
                 .collect(),

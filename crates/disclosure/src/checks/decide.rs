@@ -7,12 +7,13 @@ use std::collections::BTreeSet;
 
 use cofit_core::SiteSet;
 
-use super::approval::Check;
+use super::approval::{Check, Finding};
 use super::column::Role;
 use super::coverage;
 use super::distance::{self, Distances};
 use super::history::Standing;
 use super::job::{CheckJob, Scan, Target};
+use super::listed_pairs::ListedPairs;
 use super::outlier::{Outliers, approved_versions};
 use super::pair::Pairs;
 use super::share::{Exposure, Shares};
@@ -24,8 +25,7 @@ static NO_VOTERS_NEEDED: Voters = Voters(Vec::new());
 #[derive(Clone, Copy)]
 pub(crate) struct CheckTotals<'a> {
     pub(crate) pairs: &'a Pairs,
-    /// The pairs of approved scans that their approvals [do not cover](super::unnamed).
-    pub(crate) unnamed_pairs: &'a BTreeSet<(usize, Target)>,
+    pub(crate) listed_pairs: &'a ListedPairs,
     /// The columns that an earlier approval exempts from the distance check.
     pub(crate) approved_distances: &'a BTreeSet<usize>,
     pub(crate) distances: Option<&'a Distances>,
@@ -124,36 +124,45 @@ impl Decider<'_> {
 
     fn check_pairs(&self, scan: &Scan) -> Result<(), Cause> {
         let pairs = self.evidence.pairs;
-        let cause = |column: usize, earlier| {
-            let spec = &self.job.columns[column].spec;
-            Cause::Pair { column: spec.name.clone(), role: spec.role, earlier }
-        };
-        let is_unnamed = |pair: &(usize, Target)| self.evidence.unnamed_pairs.contains(pair);
-        if let Some((column, target)) = self.visible_pairs(scan).find(is_unnamed) {
-            return Err(cause(column, self.job.earlier(scan, target)));
-        }
+        let listed = self.evidence.listed_pairs;
+        let mut unapproved =
+            self.visible_pairs(scan).filter(|it| listed.contains_key(it)).peekable();
         let mut failing =
             self.visible_pairs(scan).filter(|&(c, t)| !pairs.pair(c, t).passes()).peekable();
-        let Some(&(column, target)) = failing.peek() else { return Ok(()) };
-        if scan.is_exempt_from(Check::Pair, None) {
+        let is_approved = scan.is_exempt_from(Check::Pair, None);
+        let first = if is_approved { unapproved.peek() } else { failing.peek() };
+        let Some(&(column, target)) = first else {
+            if failing.peek().is_none() {
+                return Ok(());
+            }
             let needs_absent = failing.any(|(_, target)| pairs.involves_absent_site(target));
             let absent =
                 if needs_absent { self.job.consortium.absent_sites() } else { SiteSet::default() };
             return Err(Cause::Consent { sites: SiteSet::default(), absent });
-        }
+        };
+        let spec = |column: usize| {
+            let spec = &self.job.columns[column].spec;
+            (spec.name.clone(), spec.role)
+        };
+        let listed = Vec::from_iter(unapproved.map(|(column, target)| Finding {
+            check: Check::Pair,
+            column: Some(spec(column)),
+            earlier: Some(self.job.earlier(scan, target)),
+            few_people: listed[&(column, target)].then_some(true),
+        }));
+        let (name, role) = spec(column);
         let is_close_version = pairs.close_versions.contains(&(column, target));
         if !pairs.pair(column, target).is_near() && !is_close_version {
-            let spec = &self.job.columns[column].spec;
-            return Err(Cause::SiteSets { column: spec.name.clone(), role: spec.role });
+            return Err(Cause::SiteSets { column: name, role, listed });
         }
         // A column that nearly every site lacks fails against many others, but zero explains it best.
         let zero = pairs.pair(column, Target::Zero);
-        let target = if zero.is_near() && !zero.passes() { Target::Zero } else { target };
-        let earlier = match self.job.earlier(scan, target) {
+        let is_rare = !is_approved && zero.is_near() && !zero.passes();
+        let earlier = match self.job.earlier(scan, if is_rare { Target::Zero } else { target }) {
             Earlier::Scan { scan, column } if is_close_version => Earlier::Version { scan, column },
             earlier => earlier,
         };
-        Err(cause(column, earlier))
+        Err(Cause::Pair { column: name, role, earlier, listed })
     }
 
     /// Returns a column's votes, or `None` if it needs none, as a site covariate or by an approval.

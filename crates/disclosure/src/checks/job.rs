@@ -99,7 +99,7 @@ impl Scan<'_> {
         approval.is_some_and(|approval| approval.lifts(check, column))
     }
 
-    /// Returns whether this site agrees to the differences that the scan makes.
+    /// Returns whether this site agrees to the differences that the scan's approved holds list.
     pub(crate) fn has_consent(&self) -> bool {
         self.is_exempt_from(Check::Pair, None)
             && self.submission.approval.as_ref().is_some_and(|approval| approval.consent)
@@ -248,6 +248,28 @@ impl<'a> CheckJob<'a> {
     pub(crate) fn people_of(&self, column: usize) -> usize {
         let is_people = |column: &NewColumn| column.spec.role == Role::Analysed;
         self.columns[..=column].iter().rposition(is_people).expect("a scan starts with its people")
+    }
+
+    /// Returns the column that says who is analysed in `target`, if there is one.
+    pub(crate) fn people_in(&self, target: Target) -> Option<Target> {
+        let entries = &self.view.entries;
+        match target {
+            Target::Zero => None,
+            Target::Column(index) => Some(Target::Column(self.people_of(index))),
+            Target::Entry(index) => {
+                let analysis = |at: usize| entries[at].scan().map(|it| (&it.recipe, &it.sites));
+                let is_people = |&at: &usize| {
+                    entries[at].entry.spec.gives_people_of(&entries[index].entry.spec)
+                        && analysis(at) == analysis(index)
+                };
+                (0..=index).rfind(is_people).map(Target::Entry)
+            }
+        }
+    }
+
+    /// Returns whether `target` is in the history whatever becomes of the job's scans.
+    pub(crate) fn is_admitted(&self, target: Target) -> bool {
+        !matches!(target, Target::Column(index) if self.columns[index].scan.is_some())
     }
 
     /// Returns whether a column is computed in the same way as one with `spec` in `scan`.

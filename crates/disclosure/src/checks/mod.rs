@@ -16,6 +16,7 @@ mod freeze;
 mod history;
 mod job;
 mod leverage;
+mod listed_pairs;
 mod messages;
 mod outlier;
 mod pair;
@@ -24,7 +25,6 @@ mod screen;
 mod share;
 mod site_sets;
 mod trait_versions;
-mod unnamed;
 mod verdict;
 
 pub use admit::{Admissions, admit};

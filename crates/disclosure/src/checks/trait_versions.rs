@@ -82,12 +82,17 @@ pub(crate) async fn isolating(
                 .or_insert_with(|| spread_of(&job.view.entries[index], source).unwrap_or_default()),
         };
         let own = job.columns[column].summary.spread;
-        let people =
-            (own.people == other.people).then(|| differing_people(job, column, target, source));
-        (
-            (column, weight_of_difference(own, other)),
-            people.flatten().unwrap_or(MIN_DIFFERING_PEOPLE) as i64,
-        )
+        // An edit of the same people's values leaves no trace of how many it changed.
+        let if_unknown = || {
+            let theirs = job.people_in(target);
+            let comparer = Comparer::new(job, job.people_of(column));
+            if theirs.is_some_and(|it| comparer.compare(it)[1]) { MIN_DIFFERING_PEOPLE } else { 1 }
+        };
+        let people = match own.people == other.people {
+            true => differing_people(job, column, target, source).unwrap_or_else(if_unknown),
+            false => MIN_DIFFERING_PEOPLE,
+        };
+        ((column, weight_of_difference(own, other)), people as i64)
     };
     let (weights, people): (Vec<_>, _) = versions.iter().map(weigh).unzip();
     let (dominated, people) = side_by_side(
@@ -103,9 +108,9 @@ pub(crate) async fn isolating(
     }
 }
 
-/// Counts this site's people in whom two versions differ, up to the number that is enough. Returns `None`
+/// Counts this site's people in whom two columns differ, up to the number that is enough. Returns `None`
 /// if today's files no longer yield the earlier one.
-fn differing_people(
+pub(crate) fn differing_people(
     job: &CheckJob,
     column: usize,
     target: Target,
@@ -113,9 +118,14 @@ fn differing_people(
 ) -> Option<usize> {
     let values = |target| {
         let (scan, spec) = match target {
-            Target::Zero => return None,
-            Target::Column(at) => (&job.scan_of(at)?.submission.scan, &job.columns[at].spec),
-            Target::Entry(at) => (job.view.entries[at].scan()?, &job.view.entries[at].entry.spec),
+            Target::Zero => return Some(vec![0.0; source.people().len()]),
+            Target::Column(at) => {
+                (job.scan_of(at).map(|it| &it.submission.scan), &job.columns[at].spec)
+            }
+            Target::Entry(at) => (job.view.entries[at].scan(), &job.view.entries[at].entry.spec),
+        };
+        let Some(scan) = scan else {
+            return Some(source.withdrawn().iter().map(|&is_out| f64::from(!is_out)).collect());
         };
         let columns = source.scan(&scan.recipe, source.withdrawn()).ok()?;
         Some(columns.into_iter().find(|it| it.spec() == *spec)?.values)

@@ -7,7 +7,7 @@ use cofit_core::{Digest, Expression, Policy, SiteName, SiteSet, VariantIndex};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use super::approval::Check;
+use super::approval::{Check, Finding};
 use super::column::Role;
 use crate::{MIN_SITES, VariantEligibility};
 
@@ -128,6 +128,8 @@ pub enum Cause {
         role: Role,
         /// The column from which it differs.
         earlier: Earlier,
+        /// The pairs that an approval would cover.
+        listed: Vec<Finding>,
     },
     /// With scans on other site sets, a column gives a sum over only one or two sites.
     SiteSets {
@@ -135,6 +137,8 @@ pub enum Cause {
         column: String,
         /// The column's role.
         role: Role,
+        /// The pairs that an approval would cover.
+        listed: Vec<Finding>,
     },
     /// A column is too close to a linear combination of earlier ones.
     Distance {
@@ -233,10 +237,10 @@ impl fmt::Display for Hold {
                 f,
                 "{}who is analysed is too few people, or people at too few sites, so the results \
                  could expose any of them. Check the filters and which sites have the columns \
-                 (`cofit traits`), or {APPROVE}, which lifts the other checks too",
+                 (`cofit traits`), or an approver can pass the scan on to the other checks",
                 Check::Size.heading(),
             ),
-            Cause::Pair { column, role, earlier } => {
+            Cause::Pair { column, role, earlier, listed } => {
                 write!(f, "{}{} ", Check::Pair.heading(), describe(column, *role))?;
                 match earlier {
                     Earlier::Zero => write!(f, "is zero or absent at nearly every site"),
@@ -253,26 +257,34 @@ impl fmt::Display for Hold {
                         write!(f, "is the same as this scan's {other} at nearly every site")
                     }
                 }?;
-                write!(f, ", so the results could expose a site or a person. ")?;
+                write!(
+                    f,
+                    "{}, so the results could expose a site or a person. ",
+                    describe_pairs(listed)
+                )?;
                 if matches!(earlier, Earlier::Everyone | Earlier::Scan { .. }) {
                     write!(f, "{REBUILD} {LEFT} ")?;
                     if *role == Role::Analysed {
                         write!(f, "{SEPARATED} ")?;
                     }
                 }
+                if matches!(earlier, Earlier::Version { .. }) {
+                    write!(f, "{REBUILD} ")?;
+                }
                 if *role == Role::Covariate {
                     write!(f, "{UNSHARE} ")?;
                 }
                 write!(f, "Otherwise {APPROVE}, and the sites that differ must then consent")
             }
-            Cause::SiteSets { column, role } => write!(
+            Cause::SiteSets { column, role, listed } => write!(
                 f,
-                "{}{} has been scanned on other sets of sites, and subtracting the scans could \
+                "{}{} has been scanned on other sets of sites{}, and subtracting the scans could \
                  expose one or two sites, which supply nearly all of the difference or \
                  have changed groups. Use the same --sites and filters as before, or {APPROVE}, and \
                  the sites that differ must then consent",
                 Check::Pair.heading(),
                 describe(column, *role),
+                describe_pairs(listed),
             ),
             Cause::Share { columns } => {
                 let fault = |(column, role, how): &(String, Role, Concentration)| {
@@ -348,6 +360,29 @@ impl fmt::Display for Hold {
                 write!(f, "approved, but held until the sites that it singles out consent: {all}")
             }
         }
+    }
+}
+
+/// Returns the part of a hold's text that lists its pairs.
+fn describe_pairs(listed: &[Finding]) -> String {
+    let pair = |Finding { column, earlier, few_people, .. }: &Finding| {
+        let other = match earlier.as_ref()? {
+            Earlier::Zero => "zero".into(),
+            Earlier::Everyone => "everyone".into(),
+            Earlier::SameScan(column) => format!("this scan's {column}"),
+            Earlier::Scan { scan, column } | Earlier::Version { scan, column } => {
+                format!("scan {scan} ({column})")
+            }
+        };
+        let extent =
+            if *few_people == Some(true) { ", perhaps in under ten people at a site" } else { "" };
+        column
+            .as_ref()
+            .map(|(name, role)| format!("{} from {other}{extent}", describe(name, *role)))
+    };
+    match Vec::from_iter(listed.iter().filter_map(pair)).join("; ") {
+        none if none.is_empty() => none,
+        pairs => format!(" [differences: {pairs}]"),
     }
 }
 

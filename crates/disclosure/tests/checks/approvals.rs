@@ -57,9 +57,18 @@ fn a_tiny_scan_runs_once_approved_and_consented_to() {
     network.add("clinic", |_, site, person| f64::from(site == 1 && person < 8));
     let tiny = Model::of("age").keep("clinic", 1.0..2.0);
     network.sites[1].consents = false;
-    assert_eq!(network.approve(&tiny), "consent b; absent ");
+    let mut submission = network.submission(&tiny);
+    for check in ["size", "pair who is analysed: Zero"] {
+        let hold = network.decide(std::slice::from_ref(&submission)).remove(0);
+        assert_eq!(summary(&hold.verdict), check);
+        submission = approved(&submission, &hold);
+    }
+    let submission = [submission];
+    assert_eq!(summary(&network.decide(&submission)[0].verdict), "consent b; absent ");
     network.sites[1].consents = true;
-    assert_eq!(network.approve(&tiny), "admitted");
+    let hold = network.decide(&submission).remove(0);
+    assert_eq!(summary(&hold.verdict), "outlier age");
+    assert_eq!(summary(&network.decide(&[approved(&submission[0], &hold)])[0].verdict), "admitted");
 }
 
 #[test]
@@ -278,5 +287,38 @@ fn an_approval_stands_for_a_former_site_only_at_its_own_variants() {
     let hold = network.decide(std::slice::from_ref(&one)).remove(0);
     assert_eq!(summary(&network.decide(&[approved(&one, &hold)])[0].verdict), "admitted");
     assert_eq!(network.approve(&Model::of("y")), "admitted");
+    assert_eq!(network.check(&Model::of("y")), "admitted");
+}
+
+#[test]
+fn two_scans_that_are_held_for_one_site_need_an_approval_of_their_own_difference() {
+    let mut network = six_sites(Standard);
+    network.column(0, "y")[..500].fill(f64::NAN);
+    network.copy("y", "less");
+    network.column(0, "less")[600] = f64::NAN;
+    let text = |verdict: &CheckVerdict| match verdict {
+        CheckVerdict::Held(hold) => hold.to_string(),
+        other => summary(other),
+    };
+    let both = ["y", "less"].map(|name| {
+        let submission = network.submission(&Model::of(name));
+        let hold = network.decide(std::slice::from_ref(&submission)).remove(0);
+        assert!(!text(&hold.verdict).contains("under ten"));
+        approved(&submission, &hold)
+    });
+    let decisions = network.decide(&both);
+    assert_eq!(text(&decisions[0].verdict), "admitted");
+    let hold = text(&decisions[1].verdict);
+    assert!(hold.contains("from scan scan1 (who is analysed), perhaps in under ten"), "{hold}");
+    assert_eq!(text(&network.decide(&[approved(&both[1], &decisions[1])])[0].verdict), "admitted");
+}
+
+#[test]
+fn a_correction_at_each_of_three_sites_needs_a_rebuild() {
+    let mut network = six_sites(Standard);
+    assert_eq!(network.check(&Model::of("y")), "admitted");
+    (0..3).for_each(|site| network.flip(site, "y", 7));
+    assert!(network.check(&Model::of("y")).starts_with("pair y: Version"));
+    network.rebuild(&[]);
     assert_eq!(network.check(&Model::of("y")), "admitted");
 }

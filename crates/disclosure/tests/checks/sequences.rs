@@ -10,7 +10,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use cofit_core::Policy::{self, Standard, Strict};
-use cofit_disclosure::checks::{Check, Earlier, Finding};
+use cofit_disclosure::checks::Finding;
 use cofit_disclosure::checks::{CheckVerdict, HistoryError, Submission, agree};
 
 use self::auditor::Auditor;
@@ -62,14 +62,10 @@ fn consortium(policy: Policy, sites: usize, seed: u64) -> Network {
 
 /// Returns whether a scan may be held for `new` although the findings in `lifted` are approved.
 ///
-/// It may for a check that none of them names, and a hold by the size check names them all. It also
-/// may for a new pair with another scan, up to one pair for each site.
-fn needs_own_approval(new: &Finding, lifted: &[Finding], sites: usize) -> bool {
-    let names = |check| lifted.iter().any(|old| old.check == check);
-    let is_new_pair = matches!(new.earlier, Some(Earlier::Scan { .. }))
-        && !lifted.contains(new)
-        && lifted.iter().filter(|old| old.earlier.is_some()).count() < sites;
-    !names(Check::Size) && (!names(new.check) || is_new_pair)
+/// It may for a check that none of them names, and for a pair that none of them lists.
+fn needs_own_approval(new: &Finding, lifted: &[Finding]) -> bool {
+    lifted.iter().all(|old| old.check != new.check)
+        || new.earlier.is_some() && !lifted.contains(new)
 }
 
 impl Sequence {
@@ -168,8 +164,8 @@ impl Sequence {
                     let is_agreed =
                         submission.approval.is_some() && self.consents.iter().all(|&is| is);
                     let lifted = submission.approval.as_ref().map_or(&[][..], |it| &it.findings);
-                    let is_new = (hold.cause.findings().first())
-                        .is_some_and(|new| needs_own_approval(new, lifted, self.consents.len()));
+                    let is_new =
+                        hold.cause.findings().iter().any(|new| needs_own_approval(new, lifted));
                     if is_agreed && !hold.approval_lapsed && !is_new {
                         return Err(format!("{model:?} is held although all agree: {hold}"));
                     }

@@ -240,7 +240,7 @@ impl<'a> Sets<'a> {
     ) -> BTreeSet<Combination> {
         let is_near = |term| self.pairs.pair(column, term).is_near();
         let earlier: BTreeSet<Target> = self.earlier(column).collect();
-        let is_consented = earlier.iter().any(|&term| self.is_admitted(term) && is_near(term));
+        let is_consented = earlier.iter().any(|&term| self.job.is_admitted(term) && is_near(term));
         if is_consented && self.rebuilt_repeat(column).is_none() {
             return BTreeSet::new();
         }
@@ -254,7 +254,7 @@ impl<'a> Sets<'a> {
     fn consented_here(&self, column: usize) -> Vec<Target> {
         let comparer = Comparer::new(self.job, column);
         let is_consented = |&term: &Target| {
-            self.is_admitted(term)
+            self.job.is_admitted(term)
                 && self.pairs.pair(column, term).is_near()
                 && comparer.compare(term)[0]
         };
@@ -309,7 +309,7 @@ impl<'a> Sets<'a> {
             let isolates_sites = sites < MIN_SITES && self.is_on_one_site_set(column, &terms);
             if people < MIN_DIFFERING_PEOPLE || terms.len() > 1 && isolates_sites {
                 is_far = false;
-                may_pass_alone &= !terms.iter().all(|&t| self.is_admitted(t));
+                may_pass_alone &= !terms.iter().all(|&t| self.job.is_admitted(t));
                 let may_combine = |&term: &Target| self.pairs.changes.may_combine(self.job, term);
                 let is_excuse = people == 0 && !rests_on_change && terms.iter().all(may_combine);
                 combinations.extend(is_excuse.then_some(terms));
@@ -317,11 +317,6 @@ impl<'a> Sets<'a> {
         }
         may_pass_alone |= !combinations.is_empty();
         Distance { voters: is_far.then(Voters::default), combinations, may_pass_alone }
-    }
-
-    /// Returns whether a set is in the history whatever becomes of the job's scans.
-    fn is_admitted(&self, term: Target) -> bool {
-        !matches!(term, Target::Column(index) if self.job.columns[index].scan.is_some())
     }
 
     /// Returns whether `terms` cover the same sites as a column. The rules for privacy groups apply to

@@ -278,9 +278,10 @@ fn verify<'a>(
     })
 }
 
-/// Identifies what a site consents to: one scan, on the data on which it was approved.
+/// Identifies what a site consents to: one scan and its approved pairs, on the data on which it was approved.
 fn consent_subject(checked: &CheckedScan) -> Digest {
-    Digest::of("cofit consent to a scan", &checked.fingerprints)
+    let pairs = checked.findings.0.approved.iter().filter(|it| it.check == checks::Check::Pair);
+    Digest::of("cofit consent to a scan", &(&checked.fingerprints, Vec::from_iter(pairs)))
 }
 
 fn submission(
