@@ -162,12 +162,21 @@ fn a_falsified_copy_of_the_withdrawals_neither_adds_nor_removes_one() {
         let genuine = attacker.withdrawals["c"].clone();
         let mut altered = genuine.clone();
         altered.iter_mut().for_each(|part| part.0[70] ^= 1);
-        for (site, parts) in [("c", Vec::new()), ("c", altered), ("b", genuine)] {
+        let show = |attacker: &mut MaliciousCoordinator, site: &str, parts: Vec<_>| {
             attacker.send_to(&[site], &ToSite::Withdrawals(parts.clone()));
-            attacker.withdrawals.insert(site.into(), parts.clone());
+            attacker.withdrawals.insert(site.into(), parts);
+        };
+        for (site, parts) in [("c", altered), ("b", genuine)] {
+            // A part that the site cannot read could be a withdrawal that its disk has lost.
+            show(&mut attacker, site, parts);
+            let request = attacker.testbed.request(freeze.digest, "height");
+            let declined = attacker.scan(epoch, freeze, request).await.err().expect("the scan ran");
+            assert!(declined.contains("withdrawals that this site cannot read"), "{declined}");
+
+            show(&mut attacker, site, Vec::new());
             assert_eq!(people(&mut attacker).await, SITES.len() * SAMPLES_PER_SITE - 1);
             // Only the site with a withdrawal has anything to send again.
-            assert_eq!(attacker.withdrawals[site].len() > parts.len(), site == "c");
+            assert_eq!(attacker.withdrawals[site].is_empty(), site != "c");
         }
     });
 }
