@@ -32,6 +32,8 @@ def cluster(tmp_path_factory):
         table = read_phenotypes(site)
         # One person lacks this covariate, so the sites hold a scan that would leave them out.
         table["lacked"] = table.PC1.mask((table.index == 0) & (index == 0))
+        # Forty lack this one, which is enough for a study's approval to cover the hold.
+        table["gappy"] = table.PC1.mask((table.index < 40) & (index == 1))
         table["height/age"], table["unused"] = table.height / table.age, 1
         # Only two sites have this trait, so the sites refuse its shared covariates.
         table["scarce"] = table.PC2 if index < 2 else None
@@ -211,7 +213,7 @@ def test_waiting_outlasts_a_killed_coordinator(cluster, analyst):
 def test_a_study_is_checked_approved_and_exported(cluster, tmp_path):
     (tmp_path / "sound.csv").write_text("name,pheno\nplain,height\n")
     (tmp_path / "plan.csv").write_text(
-        'name,pheno,covar\nplain,height,\nheld,height,"age,lacked"\n'
+        'name,pheno,covar\nplain,height,\nheld,height,"age,gappy"\n'
     )
     script = f"""
         study = consortium.submit_study("plan.csv", name="py", covar=["age", "sex"], info=True)
