@@ -170,7 +170,7 @@ fn a_falsified_copy_of_the_withdrawals_neither_adds_nor_removes_one() {
             // A part that the site cannot read could be a withdrawal that its disk has lost.
             show(&mut attacker, site, parts);
             let request = attacker.testbed.request(freeze.digest, "height");
-            let declined = attacker.scan(epoch, freeze, request).await.err().expect("the scan ran");
+            let declined = attacker.scan(epoch, freeze, request).await.expect_err("the scan ran");
             assert!(declined.contains("withdrawals that this site cannot read"), "{declined}");
 
             show(&mut attacker, site, Vec::new());
