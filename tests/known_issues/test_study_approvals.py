@@ -4,7 +4,8 @@ import pytest
 from disclosure.test_studies import approve, outcome, submit
 from e2e.cluster import SMALL_GROUPS, Failed
 
-from .study import Study
+from .marker import known_issue, require
+from .study import Study, variant_id
 
 PLAN = "name pheno\nfirst y\n"
 
@@ -40,3 +41,19 @@ def test_an_approval_does_not_cover_a_pair_of_two_held_rows(start, tmp_path):
     with pytest.raises(Failed, match="could expose under ten people: less"):
         approve(cluster)
     assert outcome(cluster) == {"first": "complete", "less": "held"}
+
+
+@known_issue("a consent covers the other column of its pair at every variant")
+def test_a_look_up_is_not_widened_by_the_approval_of_a_later_scan(start, tmp_path):
+    study = Study(tmp_path, sites=6)
+    study.table["y"] = study.table.y.mask(study.table.index % 4 == 0)
+    study.table["less"] = study.table.y.mask(study.table.index == 3)
+    cluster = start(study.write(), SMALL_GROUPS)
+    (one := tmp_path / "one.txt").write_text(variant_id(next(iter(study.dosages))) + "\n")
+    cluster.wait(cluster.submit("--pheno", "less", "--extract", one))
+    whole = cluster.submit("--pheno", "y")
+    assert cluster.outcome(whole)["state"] == "held"
+    cluster.approve(whole)
+    cluster.wait(whole)
+    widened = cluster.outcome(cluster.submit("--pheno", "less"))
+    require(widened["state"] != "complete", "two scans of every variant differ in one person")
