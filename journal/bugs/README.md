@@ -12,6 +12,7 @@ They also list some that have no page.
 - [The carrier filter's total can show one site's number of carriers](carrier-total-shows-one-site.md)
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
 - [Some sets of people that have changed are not compared with all others](changed-sets-not-all-compared.md)
+- [`ledger check` passes some ledgers that lack their end](check-passes-older-ledger.md)
 - [A conditioned row can be nearly one site's own](conditioned-row-is-one-sites.md)
 - [The rules on conditioning ignore earlier lists](conditioning-rules-ignore-earlier-lists.md)
 - [After a rebuild, a consented scan of women can hold the repeat of men](consented-stratum-holds-other.md)
@@ -96,7 +97,6 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 
 ## Fixed
 
-- [An approval of the pair check covered pairs that no hold had named](approval-covers-unlisted-pairs.md)
 - [A resumed scan pooled one group's old data with another group's new data](absent-site-joins-with-new-data.md)
 - [Two scans can differ by the one absent site that has a variant](absent-sites-hold-variant.md)
 - [Accepting a loss made a damaged hash permanent](accepted-loss-seals-damage.md)
@@ -106,6 +106,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A list made without `--ref` can have every deletion as an insertion](anchor-keeps-reversed-deletions.md)
 - [Commands called true answers altered after a site's key rotation](answers-verified-with-old-charter.md)
 - [The approval of a look-up released the whole genome](approval-covers-other-variants.md)
+- [An approval of the pair check covered pairs that no hold had named](approval-covers-unlisted-pairs.md)
 - [An approval lifted checks that its hold had not named](approval-lifts-unnamed-check.md)
 - [An approved scan was held again when its null fit left people out](approval-lost-by-separation.md)
 - [An approval can be missing from audit logs](approval-missing-from-audit.md)
