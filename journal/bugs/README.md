@@ -24,6 +24,7 @@ They also list some that have no page.
 - [A dominated row that is withheld is the difference of two published ones](dominated-row-by-subtraction.md)
 - [The drafts of `site check` can go round in a circle](drafts-go-round.md)
 - [A dry run admits a scan that is then refused](dry-run-admits-refused-scan.md)
+- [An earlier accepted loss voids a later history](earlier-acceptance-voids-later-history.md)
 - [An earlier release's ledger with a damaged entry is not served](earlier-ledger-with-damaged-entry.md)
 - [A look-up that ran before an approved scan can be widened to the genome](earlier-look-up-widens.md)
 - [Under `standard`, some differences of scans still isolate a few people](few-people-in-other-differences.md)
