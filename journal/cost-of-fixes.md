@@ -1,0 +1,16 @@
+# What the fixes since 0.3.0 cost
+
+The two programs took turns, three times each, on an idle AMD EPYC with 32 cores and AVX2:
+
+    .venv/bin/python bench/week.py 'week borealis own' --variants 2048 --people 200000 --seed 1 --turns 1 --check 2
+
+| median, and range | f9afd1f4 | 4d09dc55 |
+|---|---|---|
+| CPU for each dosage, ns | 5.06 (5.02–5.53) | 5.33 (5.17–5.47) |
+| the workers' part, ns | 3.27 (3.23–3.31) | 3.50 (3.42–3.51) |
+| bytes up for each row and site | 41.8 | 41.8 |
+| CPU of admissions and null fits, s | 49.8 (48.8–51.3) | 48.3 (47.6–51.1) |
+
+The totals' ranges overlap, but the workers took 7% more. The likely cause is that more second reads use float64, to keep `LOG10P` within its bound. That fix was not timed alone.
+
+The cohort is a third of the week's, so these figures are not those of [the manual](../docs/performance.md). Fixes after 4d09dc55 were not timed.
