@@ -1,6 +1,6 @@
 # A few people who left before the first event held a Cox scan
 
-**Status:** Fixed.
+**Status:** Open.
 
 **Found by:** [The review of Cox regression](../review-of-cox.md#smaller-faults).
 
@@ -8,11 +8,8 @@
 
 **Cause:** People at risk at no event were not analysed. The hold was right, since the scan's allele frequencies differed from everybody's by their genotypes.
 
-**Fix:** They stay, as in `coxph`, unless they are over a tenth of their site. The check of the cumulative hazards still holds times that single them out.
+**Fix:** None. One was tried and undone: such people stayed, as in `coxph`, unless they were over a tenth of their site.
+An outside test of that fix found two leaks. Two scans whose risk sets differed in one person at each of three sites ran unheld, and gave 200 of 200 genotypes of one of them. And the people who stayed counted as carriers, so rows of one carrier at risk were published.
+Keeping them but not counting them was rejected, since two scans' counts of carriers would differ by their rare variants.
 
-They then count as carriers, which is why their share is limited. Keeping them but not counting them was rejected, since two scans' counts of carriers would differ by their rare variants.
-A site that loses over a tenth can still differ from an earlier scan in a few people, and is then rightly held. Those 15 scans were not run again.
-
-**Cost:** `N`, the frequencies and the fill of missing dosages can differ from release 0.3.0's.
-
-**Test:** `test_one_person_who_leaves_early_does_not_hold_a_scan` and `test_times_that_only_take_one_person_out_of_a_logistic_scan_are_held`.
+**Test:** `test_one_person_who_leaves_early_does_not_hold_a_scan` is expected to fail.

@@ -17,3 +17,5 @@ its table if the ledger has no scan left at all.
 copying changes them. A look-up that replaces a file makes one more request.
 
 **Test.** `tests/faults/test_last_copies.py`.
+
+An outside test of the fix found that `lookup` still emptied its table if the loss had left no scan. It now replaces nothing then (`test_a_ledger_without_scans_does_not_empty_a_look_up`).

@@ -35,14 +35,13 @@ def cohort(folder, people):
 
 
 def at_risk(table, entry):
-    """Drops the people at risk at no event time of their `site`, if they are over a tenth of it."""
+    """Keeps the people who are at risk at one of the event times of their `site`."""
     table = table.assign(start=table[entry] if entry else -np.inf).query("start < age_out")
     table = table[table.chd.notna()]
     events = table[table.chd == 1]
     site, start, end = (table[name].to_numpy()[:, None] for name in ("site", "start", "age_out"))
     time = events.age_out.to_numpy()
-    ever = ((site == events.site.to_numpy()) & (start < time) & (time <= end)).any(axis=1)
-    return table[ever | (table.assign(never=~ever).groupby("site").never.transform("mean") <= 0.1)]
+    return table[((site == events.site.to_numpy()) & (start < time) & (time <= end)).any(axis=1)]
 
 
 class PooledCox:

@@ -59,3 +59,12 @@ def test_a_file_from_before_the_loss_stays_until_it_is_moved(cluster, name):
         kept.rename(kept.with_name(f"kept-{kept.name}"))
     write(cluster, name)
     assert path.exists()
+
+
+def test_a_ledger_without_scans_does_not_empty_a_look_up(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=900, variants=20)
+    (tmp_path / "names.txt").write_text("syn1\n")
+    (table := tmp_path / "known.tsv").write_text("lost rows\n")
+    with Cluster(data, tmp_path / "state", policy="none") as cluster:
+        assert "was left as it is" in write(cluster, table.name, check=False).stderr
+    assert table.read_text() == "lost rows\n"

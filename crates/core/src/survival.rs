@@ -8,10 +8,6 @@ use crate::{Analysis, Columns, Covariate, Expression, Family, Firth, are_tied};
 /// Plans pin the columns' bytes, so a new field would invalidate the plans of earlier releases.
 const TIME_KEYS: [u8; 2] = [254, 255];
 
-/// The largest share of a site's analysed people who may be at risk at no event's time. They count as
-/// carriers although they add nothing to a fit, so the value is part of the disclosure rules.
-const MAX_SHARE_NEVER_AT_RISK: f64 = 0.1;
-
 impl Analysis {
     /// Returns whether the variants are fitted by Cox regression.
     pub fn is_cox(&self) -> bool {
@@ -84,24 +80,15 @@ impl RiskSets {
         Some(Self::new(&columns.analysed, &columns.outcome, exit?, entry))
     }
 
-    /// Removes from `analysed` everybody who has no follow-up, and those at risk at no event's time unless they
-    /// are few. Without a few people, the allele frequencies would differ from other scans' by their genotypes.
+    /// Removes from `analysed` everybody who lacks a time, or is at risk at no event's time.
     pub fn keep_those_at_risk(
         analysed: &mut [bool],
         outcome: &[f64],
         exit: &Covariate,
         entry: Option<&Covariate>,
     ) {
-        (0..).zip(&mut *analysed).for_each(|(at, is)| *is &= follow_up(exit, entry, at).is_some());
         let spans = Self::new(analysed, outcome, exit, entry).spans;
-        let never = spans.iter().filter(|span| span.is_empty()).count();
-        if never as f64 > MAX_SHARE_NEVER_AT_RISK * spans.len() as f64 {
-            analysed
-                .iter_mut()
-                .filter(|is| **is)
-                .zip(spans)
-                .for_each(|(is, it)| *is = !it.is_empty());
-        }
+        analysed.iter_mut().filter(|is| **is).zip(spans).for_each(|(is, it)| *is = !it.is_empty());
     }
 
     fn new(
@@ -111,7 +98,11 @@ impl RiskSets {
         entry: Option<&Covariate>,
     ) -> Self {
         let samples = || (0..analysed.len()).filter(|&sample| analysed[sample]);
-        let interval = |sample| follow_up(exit, entry, sample);
+        let interval = |sample: usize| {
+            let entry = entry.map_or(f64::NEG_INFINITY, |entry| entry.values[sample]);
+            Some((entry, exit.values[sample]))
+                .filter(|(entry, exit)| entry < exit && !are_tied(*entry, *exit))
+        };
         let with_event = samples().filter(|&sample| outcome[sample] == 1.0);
         let mut times = Vec::from_iter(with_event.filter_map(interval).map(|(_, exit)| exit));
         times.sort_unstable_by(f64::total_cmp);
@@ -185,13 +176,6 @@ impl RiskSets {
         places.zip(hazards).for_each(|((place, _), hazard)| *place = hazard);
         all
     }
-}
-
-/// Returns a sample's entry and exit, if it has both and the exit is later.
-fn follow_up(exit: &Covariate, entry: Option<&Covariate>, sample: usize) -> Option<(f64, f64)> {
-    let entry = entry.map_or(f64::NEG_INFINITY, |entry| entry.values[sample]);
-    Some((entry, exit.values[sample]))
-        .filter(|&(entry, exit)| entry < exit && !are_tied(entry, exit))
 }
 
 #[cfg(test)]

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use cofit_client::{FoundVariants, checked_rows};
 use cofit_core::{Coding, names_by_line};
 use cofit_protocol::analyst::{ScanState, ScanStatus};
@@ -107,8 +107,11 @@ pub(crate) async fn run(
         found.contains_key(&scan.id) && scan.coding != Coding::Additive.to_string()
     };
     let coding = scans.iter().any(is_coded).then_some("CODING");
-    if let (Some(scan), true) = (scans.first(), args.out.is_file()) {
+    if args.out.metadata().is_ok_and(|file| file.is_file() && file.len() > 0) {
         // Every scan's provenance names all of the ledger's accepted losses.
+        let scan = scans.first().with_context(|| {
+            format!("there is no scan to look in, so {} was left as it is", args.out.display())
+        })?;
         let snapshot = cofit_client::snapshot(analyst, &scan.id).await?;
         let provenance = cofit_client::provenance(&analyst.charter, &snapshot);
         require_replaceable(&Results::new(Arc::default(), provenance), &args.out)?;
