@@ -8,7 +8,7 @@
 
 **Cause.** The record had two copies at the site, and the decisions only one. A record without its decision reads as a new withdrawal.
 
-**Fix.** The gateway keeps the decisions in memory and in `state_dir` too, and writes a lost copy again.
+**Fix.** The gateway keeps the decisions in memory and in `state_dir` too, and writes a lost or outdated copy again.
 A whole disk from before the decision still obeys the entry, since [the person may have withdrawn while it served](returning-disk-cancels-withdrawal.md). `cofit withdrawals review` now lists such an entry.
 
 **Cost.** A few more small files are read with the list.

@@ -369,6 +369,22 @@ fn a_decision_outlives_the_loss_of_either_directory() {
 }
 
 #[test]
+fn an_old_copy_of_the_decisions_is_brought_up_to_date() {
+    let mut site = Site::listing("a\na21\n");
+    site.write("");
+    site.list.forget("a").unwrap();
+    let path = site.path("history/inputs/withdrawal-decisions");
+    let old = fs::read(&path).unwrap();
+    site.list.forget("a21").unwrap();
+    site.write("");
+    fs::write(&path, old).unwrap();
+    site.write("");
+    fs::remove_dir_all(site.path("state")).unwrap();
+    site.list = Site::open(&site.folder);
+    assert_eq!(site.write(""), Some((vec![], false)));
+}
+
+#[test]
 fn a_damaged_record_is_mended_from_memory_or_from_the_copy() {
     let (mut copy, mut site) = (WithdrawalCopy::default(), Site::listing("a\n"));
     site.write("");

@@ -411,16 +411,14 @@ impl WithdrawalList {
         copies.fold(WithdrawalDecisions::default(), |all, copy| all.with(&copy))
     }
 
-    /// Brings the gateway's copy of the `decisions` up to date, and replaces the operator's if it is
-    /// lost. A failure is tried again at the next call.
+    /// Adds the `decisions` to each copy that lacks one. A failure is tried again at the next call.
     fn save_decisions(&self, decisions: &WithdrawalDecisions) {
-        let load = |path| remembered::load::<WithdrawalDecisions>(path).ok().flatten();
-        let [operators, gateways] = &self.decision_copies;
-        if load(gateways).unwrap_or_default() != *decisions {
-            remembered::save(gateways, decisions).ok();
-        }
-        if *decisions != WithdrawalDecisions::default() && load(operators).is_none() {
-            remembered::save(operators, decisions).ok();
+        let load =
+            |path| remembered::load::<WithdrawalDecisions>(path).ok().flatten().unwrap_or_default();
+        // The operator may have made another since they were read.
+        let all = load(&self.decision_copies[0]).with(decisions);
+        for path in self.decision_copies.iter().filter(|path| load(path) != all) {
+            remembered::save(path, &all).ok();
         }
     }
 }
