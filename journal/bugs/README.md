@@ -27,6 +27,7 @@ They also list some that have no page.
 - [An earlier accepted loss voids a later history](earlier-acceptance-voids-later-history.md)
 - [An earlier release's ledger with a damaged entry is not served](earlier-ledger-with-damaged-entry.md)
 - [A look-up that ran before an approved scan can be widened to the genome](earlier-look-up-widens.md)
+- [Another scan's export replaces the last copy of rows that no keeper has](export-replaces-rows-that-no-keeper-has.md)
 - [Under `standard`, some differences of scans still isolate a few people](few-people-in-other-differences.md)
 - [A scan on a former group is not recognised under another trait's name](former-group-under-another-name.md)
 - [Scans with a site that left under 0.1.0 do not export at first](former-sites-scans-need-old-charter.md)
@@ -71,6 +72,7 @@ They also list some that have no page.
 - [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
 - [Some tests check less than they seem to](tests-that-check-too-little.md)
 - [The null fit's total weight can give each site's number of cases](total-weight-shows-cases.md)
+- [Two Cox scans whose times rank a few people differently show one person's genotypes](two-cox-times-show-one-person.md)
 - [A freeze of unchanged files makes the same `study submit` fail](unchanged-freeze-breaks-study.md)
 - [A variant's carrying sites are not counted for combinations of columns, or for offsets](variant-counts-miss-combinations.md)
 - [A scan in which 0.2.0 published a variant twice does not export](variant-published-twice-earlier.md)

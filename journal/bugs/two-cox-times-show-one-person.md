@@ -1,0 +1,15 @@
+# Two Cox scans whose times rank a few people differently show one person's genotypes
+
+**Status.** Open.
+
+**Found by.** An outside test of the disclosure checks.
+
+**How it showed.** Two columns of times put everyone in the same order, but for one person at each of three sites, whom the second censored just after the first events. Under `standard` both scans were published without an approval. The difference of their scores gave 200 of 200 genotypes of one of the three, with a few weights that were fitted on the true genotypes.
+
+**Cause.** From reading the code: the three are still at risk at some event, so both scans analyse the same people. The comparison of two scans holds a difference at one site, but passes one at three.
+
+**Fix.** None yet, and none was tried. The check could count the people who carry the difference of the martingale residuals.
+
+**Cost.** None so far.
+
+**Test.** None yet.
