@@ -12,4 +12,4 @@
 
 **Cost.** None so far.
 
-**Test.** None yet.
+**Test.** `test_another_scans_export_spares_rows_that_no_keeper_has` is expected to fail.

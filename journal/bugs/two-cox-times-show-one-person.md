@@ -12,4 +12,4 @@
 
 **Cost.** None so far.
 
-**Test.** None yet.
+**Test.** `test_two_columns_of_times_do_not_show_one_persons_genotypes` is expected to fail.
