@@ -33,6 +33,7 @@ They also list some that have no page.
 - [Scans with a site that left under 0.1.0 do not export at first](former-sites-scans-need-old-charter.md)
 - [A frozen coordinator blocks the others of an embedded ledger](frozen-coordinator-blocks-others.md)
 - [A half-submitted study is stuck after a freeze](half-submitted-study-stuck.md)
+- [An approval can cover a difference of one person that its hold did not mark](hold-misses-few-people.md)
 - [Repeating an interrupted `scan submit` can run the scan twice](interrupted-submit-runs-twice.md)
 - [A key that is installed while its node is stopped is used at once](key-installed-while-stopped.md)
 - [The largest site passes the rules on 90%](largest-site-passes-share-rules.md)

@@ -42,3 +42,5 @@ further gaps. Each of the first seven was seen to fail with its defence removed.
 **Cost.** None so far.
 
 **Test.** None can exist: this is a fault of the tests themselves.
+
+A review of the tests that changed after 0.3.0 found three that cover less. The fork in `test_disasters.py` is now unpublished, so no test takes a revocation or a running scan through a published one. `test_strands.py` no longer has a wholly flipped site among diverse ancestries. `second_read.rs` shows only that the slack is finite.
