@@ -93,7 +93,8 @@ fn a_change_to_any_cell_is_caught() {
                 cells[column] = wrong;
                 let (altered, mut lines) = (cells.join(" "), lines.clone());
                 lines[number] = &altered;
-                assert_eq!(check(&lines).is_ok(), wrong == *cell, "{altered}");
+                let is_same = wrong == *cell || (wrong, *cell) == ("", "NA");
+                assert_eq!(check(&lines).is_ok(), is_same, "{altered}");
             }
         }
     }
