@@ -40,7 +40,9 @@ def main() -> str | None:
     with tempfile.TemporaryDirectory() as scratch:
         size = {name: getattr(options, name) for name in ("sites", "people", "variants")}
         programs = enumerate(path.resolve() for path in (options.old, options.cofit) if path)
-        data = {it: synth(Path(scratch, str(n)), it, preset="borealis", **size) for n, it in programs}
+        data = {
+            it: synth(Path(scratch, str(n)), it, preset="borealis", **size) for n, it in programs
+        }
         for program in list(data) * options.turns:
             folder = Path(tempfile.mkdtemp(dir=scratch))
             with fresh_cluster(program, data[program], folder, threads=1, policy="none") as cluster:

@@ -83,7 +83,9 @@ def refit_polygenic(data: Data, model: Model, rows: list[dict], offsets: Offsets
                 report.problems.append(f"{site} has offsets for people whom it must not analyse")
         design.y = plain.y - unit * np.array(pooled)
         options = {"min_carriers": model.min_carriers, "jobs": 1, "groups": model.groups}
-        for row, wanted in zip(part, expected_rows(data, design, [*map(_variant, part)], **options)):
+        for row, wanted in zip(
+            part, expected_rows(data, design, [*map(_variant, part)], **options)
+        ):
             _check_row(row, wanted, design, report)
     return report
 

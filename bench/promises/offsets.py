@@ -37,7 +37,9 @@ class KeptOffsets:
         for name in NAME.finditer(stored):
             people = ord(name[2]) - 128 + 128 * ord(name[3])
             if name.end() + 8 * people <= len(stored):
-                offsets[name[1].decode()] = np.frombuffer(stored, "<f8", people, name.end()).tolist()
+                offsets[name[1].decode()] = np.frombuffer(
+                    stored, "<f8", people, name.end()
+                ).tolist()
         # A file from an old disk can be seen before it is copied whole.
         if len(offsets) >= 22:
             text = json.dumps(offsets).encode()

@@ -48,7 +48,6 @@ They also list some that have no page.
 - [One variant can keep a scan running for minutes](one-variant-takes-minutes.md)
 - [A scan can fail as "cannot be fitted accurately" if a site's only case has a code for missing values](only-case-has-a-code.md)
 - [The week's scans may no longer return overnight on the same machines](overnight-not-measured-again.md)
-- [The web page does not say that a locus was conditioned in other people](page-lacks-caveat-on-people.md)
 - [An exact total shows a part that only one site has](part-of-total-from-one-site.md)
 - [A coordinator that restarts while PostgreSQL's disk is full serves nothing](postgres-restart-on-full-disk.md)
 - [Under `standard`, a rare trait may be analysed at only three or four sites](rare-trait-at-few-sites.md)
@@ -443,6 +442,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A mistyped `--out` replaces a site's data](output-replaces-own-input.md)
 - [Padding inside quotes makes another label](padded-quoted-labels.md)
 - [The web page freezes when a scan's first viewer is revoked](page-follows-first-viewer.md)
+- [The web page does not say that a locus was conditioned in other people](page-lacks-caveat-on-people.md)
 - [A/T and C/G SNPs on the other strand are used](palindromic-snps-flipped.md)
 - [A site that imputes counts the panel's third allele with REF](panel-third-allele.md)
 - [`verify` accepted a Parquet footer with false encodings](parquet-encodings-unchecked.md)
@@ -464,6 +464,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Three GP values on a record with two ALTs are read as haploid](probabilities-read-as-haploid.md)
 - [Another allele was subtracted from a SNP's ALT](probe-subtracted-from-alt.md)
 - [One provisional indel costs a file its mirrored indels](provisional-indel-costs-mirrors.md)
+- [A proxy replaces a withheld variant that the lead masks](proxy-replaces-masked-variant.md)
 - [`--chr PAR1` scanned all of X](pseudoautosomal-name-selects-all-of-x.md)
 - [The Python package misreads four outcomes](python-misreads-outcomes.md)
 - [Python reads no result while an event is damaged](python-needs-list-of-scans.md)
@@ -567,6 +568,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A small `peer_memory_mb` or a saturated link restarts scans for ever](scans-restart-for-ever.md)
 - [The web page's search found the mirrored indel](search-finds-mirrored-indel.md)
 - [The page's search showed only the first variant of an ID or a position](search-hides-second-allele.md)
+- [`--stepwise` breaks ties by chance, and its probabilities are approximate](search-trusts-approximate-rows.md)
 - [A sound scan with two coded covariates was refused](second-coded-covariate-refuses-scan.md)
 - [A second coordinator serves nothing on a full embedded ledger](second-coordinator-on-full-disk.md)
 - [`covariates.csv` beside `covariates.tsv` is ignored](second-covariate-file-ignored.md)

@@ -1,6 +1,6 @@
 # The web page does not say that a locus was conditioned in other people
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of analyses while the data change.
 
@@ -8,6 +8,6 @@
 
 **Cause.** Only the command compares a step's people with those of its scan.
 
-**Fix.** None yet. The comparison could move into `Region`, whose caveats both use.
+**Fix.** `Region` compares the people of its scans, and both the command and the page print its caveats.
 
-**Test.** `test_the_page_says_that_a_locus_was_conditioned_in_other_people` is expected to fail.
+**Test.** `test_the_page_says_that_a_locus_was_conditioned_in_other_people` in `tests/e2e/test_signals.py`.

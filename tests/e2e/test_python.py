@@ -212,9 +212,7 @@ def test_waiting_outlasts_a_killed_coordinator(cluster, analyst):
 
 def test_a_study_is_checked_approved_and_exported(cluster, tmp_path):
     (tmp_path / "sound.csv").write_text("name,pheno\nplain,height\n")
-    (tmp_path / "plan.csv").write_text(
-        'name,pheno,covar\nplain,height,\nheld,height,"age,gappy"\n'
-    )
+    (tmp_path / "plan.csv").write_text('name,pheno,covar\nplain,height,\nheld,height,"age,gappy"\n')
     script = f"""
         study = consortium.submit_study("plan.csv", name="py", covar=["age", "sex"], info=True)
         try:

@@ -12,8 +12,8 @@ from known_issues.study import Study, snps, variant_id
 from scipy import special, stats
 from threadpoolctl import threadpool_limits
 
-from .browser import Browser, login_link
-from .cluster import Cluster, Failed
+from .browser import Browser, fetch, login_link, sign_in
+from .cluster import Cluster, Failed, until
 from .cohorts import declare, write_sexes
 from .survival import PooledCox, at_risk
 
@@ -128,9 +128,7 @@ def pooled_signals(study, trait, region):
 def assert_same_signals(table, expected):
     for row, (lead, members, pips) in zip(table.itertuples(), expected, strict=True):
         assert (row.ID, row.CREDIBLE_SET.split(",")) == (lead, members)
-        # A logistic CHISQ is promised only to 1e-4 of its size, and half its error enters the odds.
-        tolerance = 1e-4 if row.METHOD == "OLS" else 1e-3
-        assert list(map(float, row.PIP.split(","))) == pytest.approx(pips, abs=tolerance)
+        assert list(map(float, row.PIP.split(","))) == pytest.approx(pips, abs=1e-4)
 
 
 @pytest.mark.parametrize("trait", ["y", "ill"])
@@ -203,6 +201,35 @@ def test_a_step_is_the_scans_own_model_with_one_more_variant(cluster, tmp_path, 
     cluster.run("verify", export := cluster.results(step))
     by_hand = pd.read_csv(cluster.scan(*model, "--condition", lead), sep="\t")
     assert list(pd.read_csv(export, sep="\t").CHISQ.dropna()) == list(by_hand.CHISQ.dropna())
+
+
+@pytest.mark.parametrize("effect", [0.25, 1.5])
+def test_exact_copies_of_a_variant_are_tied_in_a_logistic_scan(tmp_path, effect):
+    copies = snps(100)
+    study = Study(tmp_path, copies + snps(30, "2"), people=2000)
+    dosages = study.dosages[copies[0]]
+    study.dosages |= dict.fromkeys(copies, dosages) | dict.fromkeys(copies[1::2], 2 - dosages)
+    study.table["ill"] = 1 * (study.table.y + effect * dosages > 0.5)
+    with Cluster(study.write(), tmp_path / "state") as cluster:
+        cluster.wait(scan := cluster.submit("--pheno", "ill", "--covar", "age"))
+        (signal,) = stepwise(cluster, scan, tmp_path)[0].itertuples()
+    assert (signal.ID, signal.PIP.split(",")) == (variant_id(copies[0]), ["0.010000"] * 100)
+
+
+def test_the_page_says_that_a_locus_was_conditioned_in_other_people(tmp_path):
+    study, is_carrier = Study(tmp_path, people=800), np.arange(4000) % 100 == 0
+    study.dosages[snps(1)[0]] = 1.0 * is_carrier
+    study.table["ill"] = 1 * (is_carrier | (study.table.y > 1))
+    with Cluster(study.write(), tmp_path / "state") as cluster:
+        cluster.wait(scan := cluster.submit("--pheno", "ill"))
+        assert "conditioned in other people" in stepwise(cluster, scan, tmp_path)[1]
+        address, token = sign_in(cluster)
+
+        def locus():
+            status, body = fetch(f"{address}/api/scans/{scan}/signals?locus=1", token)
+            return status == 200 and json.loads(body)
+
+        assert "other people" in " ".join(until(locus, "the page to have the locus")["caveats"])
 
 
 def test_the_strict_policy_is_refused(tmp_path):

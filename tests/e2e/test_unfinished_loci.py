@@ -52,7 +52,7 @@ def search(tmp_path_factory):
 @pytest.mark.parametrize(
     "locus, leads, reason",
     [
-        (1, 1, "a conditional scan withheld an associated variant"),
+        (1, 1, "a conditional scan withheld a variant"),
         (2, 1, "a lead is still associated given the variant in its place"),
         (3, 2, "the sites refused a scan"),
     ],
@@ -69,3 +69,18 @@ def test_a_variant_that_was_refused_as_too_rare_does_not_block_its_neighbour(sea
     table, notices = search
     assert list(table.CREDIBLE_SET[table.LOCUS == "4"]) == [variant_id(LOCI[3][0])]
     assert "locus 4" not in notices
+
+
+def test_a_proxy_does_not_replace_a_withheld_variant_that_the_lead_masks(tmp_path):
+    lead, masked, proxy, *_ = variants = snps(30)
+    study = Study(tmp_path, variants, people=800)
+    dosages, row = study.dosages, np.arange(4000)
+    dosages[masked] = 1.0 * (study.at("bcde") & (row % 10 == 0))
+    dosages[lead] = 1.0 * (study.at("abc") & (row % 5 == 0))
+    dosages[proxy] = dosages[masked] + (row % 50 == 1)
+    study.table["y"] += 2 * dosages[lead] - 0.8 * dosages[masked]
+    with Cluster(study.write(), tmp_path / "state") as cluster:
+        cluster.wait(scan := cluster.submit("--pheno", "y"))
+        table, notices = stepwise(cluster, scan, tmp_path)
+    assert list(table.ID) == [variant_id(lead)] and table.CREDIBLE_SET.isna().all()
+    assert "is unfinished, because a conditional scan withheld a variant" in notices

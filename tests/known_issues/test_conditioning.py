@@ -2,7 +2,6 @@
 
 import numpy as np
 import pandas as pd
-from e2e.test_signals import stepwise
 
 from .marker import known_issue, require
 from .study import Study, snps, variant_id
@@ -95,30 +94,3 @@ def test_a_variant_that_was_refused_for_its_sites_does_not_block_its_neighbour(s
     cluster = start(study.write(), STANDARD)
     assert state(cluster, ONE, "--covar", "centre") == "refused"
     require(state(cluster, OTHER, "--covar", "centre") == "complete", "both variants are refused")
-
-
-@known_issue("a withheld variant stops the search only if it is associated without conditioning")
-def test_a_set_is_not_given_without_a_withheld_variant_that_the_lead_masks(start, tmp_path):
-    study = Study(tmp_path, VARIANTS, people=800)
-    dosages, row = study.dosages, np.arange(4000)
-    dosages[OTHER] = 1.0 * (study.at("bcde") & (row % 10 == 0))
-    dosages[ONE] = 1.0 * (study.at("abc") & (row % 5 == 0))
-    dosages[THIRD] = dosages[OTHER] + (row % 50 == 1)
-    study.table["y"] += 2 * dosages[ONE] - 0.8 * dosages[OTHER]
-    cluster = start(study.write(), STANDARD)
-    cluster.wait(scan := cluster.submit("--pheno", "y"))
-    table, notices = stepwise(cluster, scan, tmp_path)
-    assert "withheld" in notices
-    require(variant_id(THIRD) not in list(table.CREDIBLE_SET), "a proxy is alone in its set")
-
-
-@known_issue("the search takes a difference in the last digit of CHISQ as real", strict=False)
-def test_exact_copies_of_a_variant_are_tied_in_a_logistic_scan(start, tmp_path):
-    copies = snps(100)
-    study = Study(tmp_path, copies + snps(30, "2"), people=2000)
-    study.dosages.update(dict.fromkeys(copies, study.dosages[ONE]))
-    study.table["ill"] = 1 * (study.table.y + 0.25 * study.dosages[ONE] > 0.5)
-    cluster = start(study.write(), STANDARD)
-    cluster.wait(scan := cluster.submit("--pheno", "ill", "--covar", "age"))
-    (probabilities,) = stepwise(cluster, scan, tmp_path)[0].PIP.str.split(",")
-    require(probabilities == ["0.010000"] * 100, f"the copies have {sorted(set(probabilities))}")

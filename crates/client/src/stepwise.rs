@@ -58,16 +58,18 @@ pub fn member_name(list: &VariantList, index: VariantIndex) -> String {
     }
 }
 
-/// Returns the request that scans `region` with the model of `source`, which is a [`pinned_request`],
-/// conditioning on `given` as well.
+/// Returns the request for the next step of `region`. It has the model of `source`, which is a
+/// [`pinned_request`], and conditions on `given` as well.
 pub fn conditional_request(
     source: &ScanRequest,
     list: &VariantList,
     region: &Region,
     given: &Conditioning,
 ) -> ScanRequest {
-    let variants = Selection::from_iter(region.variants.iter().copied());
+    let step = region.step(given);
+    let variants = Selection::from_iter(step.variants);
     let mut analysis = source.analysis.clone();
+    analysis.full_newton |= step.is_refit;
     let named = |&variant: &_| NamedVariant { variant, name: variant_name(list, variant) };
     analysis.conditioning.extend(given.iter().map(named));
     (analysis.options.heterogeneity, analysis.options.case_frequencies) = (false, false);

@@ -3,6 +3,9 @@
 //!
 //! Nothing here runs a scan. [`Region::signals`] names the conditional scans that it lacks, and its caller
 //! adds them and asks again.
+//!
+//! An ordinary row's chi-square is approximate, and a set's odds are exponential in it. So wherever
+//! several variants contend for a signal, they are fitted again exactly.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
@@ -27,6 +30,13 @@ const MAX_VARIANCE_INFLATION: f64 = 10.0;
 const PRIOR_Z_VARIANCE: f64 = 50.0;
 /// The posterior probability that a credible set reaches.
 const COVERAGE: f64 = 0.95;
+/// A variant contends for a signal if its log odds against the best one are above minus this. A
+/// thousand others then have under 0.04% of the probability.
+const CONTENDING_LOG_ODDS: f64 = 15.0;
+/// The relative error that the promised accuracy of `LOG10P` allows an ordinary row's chi-square.
+const ORDINARY_ERROR: f64 = 1e-4;
+/// Exact fits are tied if their log odds are within this of even.
+const TIED_LOG_ODDS: f64 = 1e-6;
 /// A variant that is called in a smaller share of the people can lose to a proxy that has more calls.
 const MIN_CALL_RATE: f64 = 0.9;
 
@@ -36,19 +46,40 @@ pub type Conditioning = Vec<VariantIndex>;
 /// One or more neighbouring loci with their flanks, and the scans of them so far.
 pub struct Region {
     /// The variants that have an estimate in the unconditioned scan, in ascending order.
-    pub variants: Vec<VariantIndex>,
+    variants: Vec<VariantIndex>,
+    /// That scan's estimates of `variants`.
+    unconditioned: Vec<Estimate>,
+    /// The numbers of people and cases that the scans have analysed.
+    cohorts: BTreeSet<(u32, Option<u32>)>,
     /// Whether the region is in the MHC, and so gets only its lead.
     is_mhc: bool,
     /// Whether the unconditioned scan left out a variant of the region, or failed to fit one.
     has_gaps: bool,
     /// Whether a significant variant is called in under 90% of the people.
     has_low_call_rate: bool,
-    /// Each scan's estimates of `variants`, or why the search cannot go on from that scan.
-    scans: BTreeMap<Conditioning, Result<Vec<Option<Estimate>>, &'static str>>,
-    /// Whether a conditional scan has withheld a row or failed to fit one.
-    lacks_rows: bool,
+    scans: BTreeMap<Conditioning, Scan>,
     /// The variant to condition on in place of a lead that is nearly identical to it.
     substitutes: BTreeMap<VariantIndex, VariantIndex>,
+}
+
+/// What is known of a region's variants, given some of them.
+#[derive(Default)]
+struct Scan {
+    estimates: Vec<Option<Estimate>>,
+    /// Whether the contenders have been fitted again.
+    is_refitted: bool,
+    /// Whether a row was withheld or could not be fitted.
+    lacks_rows: bool,
+    /// Why the search cannot go on from this scan.
+    obstacle: Option<&'static str>,
+}
+
+/// The scan that a region needs next, for some conditioning variants.
+pub struct Step {
+    /// The variants to fit, in ascending order.
+    pub variants: Vec<VariantIndex>,
+    /// Whether they need exact fits.
+    pub is_refit: bool,
 }
 
 /// An association that remains when conditioning on the earlier ones of its region.
@@ -122,62 +153,75 @@ impl Region {
                     f64::from(calls.samples) < MIN_CALL_RATE * f64::from(sites.people)
                 })
         });
-        let estimates = variants.iter().map(|&it| row(it).estimate()).collect();
-        let scans = BTreeMap::from([(Vec::new(), Ok(estimates))]);
-        let substitutes = BTreeMap::new();
+        let estimates = Vec::from_iter(variants.iter().map(|&it| row(it).estimate()));
         Self {
+            unconditioned: estimates.iter().flatten().copied().collect(),
+            cohorts: variants.iter().filter_map(|&it| cohort(row(it))).collect(),
             variants,
             is_mhc,
             has_gaps,
             has_low_call_rate,
-            scans,
-            lacks_rows: false,
-            substitutes,
+            scans: BTreeMap::from([(Vec::new(), Scan { estimates, ..Scan::default() })]),
+            substitutes: BTreeMap::new(),
         }
     }
 
-    /// Adds the scan that conditions on `given`. `row` is asked for each of [`Self::variants`], by its
-    /// place among those and its number.
+    /// Describes the scan on `given` that [`Self::signals`] has asked for.
+    pub fn step(&self, given: &Conditioning) -> Step {
+        match self.scans.get(given) {
+            None => Step { variants: self.variants.clone(), is_refit: false },
+            Some(scan) => Step { variants: self.contenders(scan, given), is_refit: true },
+        }
+    }
+
+    /// Adds the scan of [`Self::step`]. `row` is asked for each of its variants, by its place among
+    /// those and its number.
     ///
-    /// The search stops here if a proxy would take the place of a better variant. That happens if an
-    /// associated variant is withheld or does not converge, or if a substitute leaves its lead associated.
+    /// The search stops here if a proxy could take the place of a better variant. That happens if a row
+    /// is missing while anything may still be associated, or if a substitute leaves its lead associated.
     pub fn add_scan<'a>(
         &mut self,
         given: Conditioning,
         row: impl Fn(u32, VariantIndex) -> VariantStatus<'a>,
     ) {
-        let is_associated =
-            |it: Option<Estimate>| it.is_some_and(|it| it.log10p > MIN_SIGNAL_LOG10P);
-        let unconditioned = self.scans[&Vec::new()].iter().flatten();
-        let (mut estimates, mut obstacle) = (Vec::new(), None);
-        for ((place, &variant), &before) in (0..).zip(&self.variants).zip(unconditioned) {
-            let row = row(place, variant);
+        let Step { variants, is_refit } = self.step(&given);
+        let mut scan = self.scans.remove(&given).unwrap_or_default();
+        scan.estimates.resize(self.variants.len(), None);
+        scan.is_refitted = is_refit;
+        let mut may_have_signal = false;
+        for (place, variant) in (0..).zip(variants) {
+            let (row, at) =
+                (row(place, variant), self.variants.partition_point(|&it| it < variant));
             // A given variant needs no row. It has none if it separates all of its carriers.
             let is_unknown = matches!(
                 row,
                 VariantStatus::Published(_, Outcome::Withheld(_) | Outcome::NoConvergence(_))
             ) && !given.contains(&variant);
+            let known = if is_unknown { Some(self.unconditioned[at]) } else { row.estimate() };
+            let is_associated = known.is_some_and(|it| it.log10p > MIN_SIGNAL_LOG10P);
             let is_replaced = self.substitutes.get(&variant).is_some_and(|it| given.contains(it));
-            if is_unknown && is_associated(before) {
-                obstacle =
-                    Some("a conditional scan withheld an associated variant or could not fit it");
-            } else if is_replaced && is_associated(row.estimate()) {
-                obstacle = Some("a lead is still associated given the variant in its place");
+            if is_replaced && is_associated {
+                scan.obstacle = Some("a lead is still associated given the variant in its place");
             }
-            self.lacks_rows |= is_unknown;
-            estimates.push(row.estimate());
+            may_have_signal |= is_associated;
+            scan.lacks_rows |= is_unknown;
+            scan.estimates[at] = row.estimate();
+            self.cohorts.extend(cohort(row));
         }
-        self.scans.insert(given, obstacle.map_or(Ok(estimates), Err));
+        if scan.lacks_rows && may_have_signal {
+            scan.obstacle = Some("a conditional scan withheld a variant or could not fit it");
+        }
+        self.scans.insert(given, scan);
     }
 
     /// Notes that the sites refused the scan that conditions on `given`.
     pub fn add_refusal(&mut self, given: Conditioning) {
-        self.scans.insert(given, Err("the sites refused a scan"));
+        self.scans.entry(given).or_default().obstacle = Some("the sites refused a scan");
     }
 
     /// Notes that the scan that conditions on `given` could not be fitted.
     pub fn add_failure(&mut self, given: Conditioning) {
-        self.scans.insert(given, Err("a conditional scan failed"));
+        self.scans.entry(given).or_default().obstacle = Some("a conditional scan failed");
     }
 
     /// Returns the region's signals, in the order in which they were found.
@@ -190,21 +234,24 @@ impl Region {
         let mut leads = Vec::new();
         while leads.len() < MAX_SIGNALS {
             let given = self.conditioning(leads.iter());
-            match self.scans.get(&given) {
-                None if !self.is_mhc => return Err(vec![given]),
-                None | Some(Err(_)) => return Ok(leads.into_iter().map(without_set).collect()),
-                Some(Ok(scan)) => match self.next_lead(scan, &given) {
-                    Some(lead) => leads.push(lead),
-                    None => break,
-                },
+            let Some(scan) = self.scans.get(&given) else { return Err(vec![given]) };
+            let lead = self.next_lead(scan, &given);
+            if self.is_mhc || scan.obstacle.is_some() {
+                leads.extend(lead.filter(|_| given.is_empty()));
+                return Ok(leads.into_iter().map(without_set).collect());
+            }
+            match lead {
+                Some(_) if self.is_awaited(&given) => return Err(vec![given]),
+                Some(lead) => leads.push(lead),
+                None => break,
             }
         }
         let others = |lead| self.conditioning(leads.iter().filter(|&&other| other != lead));
         let needed = leads.iter().map(|&lead| others(lead));
-        let missing = Vec::from_iter(needed.filter(|given| !self.scans.contains_key(given)));
+        let missing = Vec::from_iter(needed.filter(|given| self.is_awaited(given)));
         let signal = |&lead: &VariantIndex| match &self.scans[&others(lead)] {
-            Ok(scan) => Signal { lead, credible_set: self.credible_set(scan) },
-            Err(_) => without_set(lead),
+            scan if scan.lacks_rows || scan.obstacle.is_some() => without_set(lead),
+            scan => Signal { lead, credible_set: self.credible_set(scan) },
         };
         if missing.is_empty() { Ok(leads.iter().map(signal).collect()) } else { Err(missing) }
     }
@@ -226,7 +273,7 @@ impl Region {
         signals: &[Signal],
         name: impl Fn(VariantIndex) -> String,
     ) -> Vec<String> {
-        let obstacles = BTreeSet::from_iter(self.scans.values().filter_map(|it| it.as_ref().err()));
+        let obstacles = BTreeSet::from_iter(self.scans.values().filter_map(|it| it.obstacle));
         let caveats = [
             (self.is_mhc, "is in the MHC, so it has only its lead"),
             (
@@ -234,8 +281,13 @@ impl Region {
                 "has variants that the scan left out or could not fit, which no set can hold",
             ),
             (
-                self.lacks_rows && obstacles.is_empty(),
+                self.scans.values().any(|it| it.lacks_rows) && obstacles.is_empty(),
                 "was searched without some variants, which a conditional scan withheld or could not fit",
+            ),
+            (
+                self.cohorts.len() > 1,
+                "was conditioned in other people than the scan analysed, without those whose case \
+                 status its leads predict exactly",
             ),
             (signals.len() == MAX_SIGNALS, "may have more signals than the ten that are sought"),
             (
@@ -263,32 +315,51 @@ impl Region {
         given
     }
 
-    /// Iterates over the variants that `scan` fitted, each with its estimate and its variance inflation.
-    fn fitted(
-        &self,
-        scan: &[Option<Estimate>],
-    ) -> impl Iterator<Item = (VariantIndex, Estimate, f64)> {
-        let unconditioned = self.scans[&Vec::new()].iter().flatten();
-        let rows = self.variants.iter().zip(scan).zip(unconditioned);
-        rows.filter_map(|((&variant, &now), &before)| {
-            Some((variant, now?, (now?.se / before?.se).powi(2)))
+    /// Returns whether the scan on `given` has yet to run, or to have its contenders fitted again.
+    fn is_awaited(&self, given: &Conditioning) -> bool {
+        self.scans.get(given).is_none_or(|scan| {
+            !scan.is_refitted && scan.obstacle.is_none() && self.contenders(scan, given).len() > 1
         })
     }
 
-    fn next_lead(&self, scan: &[Option<Estimate>], given: &Conditioning) -> Option<VariantIndex> {
-        let candidates = self.fitted(scan).filter(|&(variant, _, inflation)| {
-            inflation < MAX_VARIANCE_INFLATION && !given.contains(&self.covariate_for(variant))
-        });
-        // Of several that are equal, `min_by` returns the first.
-        let (lead, best, _) = candidates.min_by(|a, b| b.1.chisq.total_cmp(&a.1.chisq))?;
-        (best.log10p > MIN_SIGNAL_LOG10P).then_some(lead)
+    /// Iterates over the variants that `scan` fitted, each with its estimate and its variance inflation.
+    fn fitted(&self, scan: &Scan) -> impl Iterator<Item = (VariantIndex, Estimate, f64)> {
+        let rows = self.variants.iter().zip(&scan.estimates).zip(&self.unconditioned);
+        rows.filter_map(|((&variant, &now), before)| {
+            Some((variant, now?, (now?.se / before.se).powi(2)))
+        })
     }
 
-    fn credible_set(&self, scan: &[Option<Estimate>]) -> Vec<(VariantIndex, f64)> {
-        let mut set = Vec::from_iter(self.fitted(scan).map(|(variant, estimate, inflation)| {
+    /// Returns the variants that may lead a further signal, each with its log likelihood ratio.
+    fn candidates(&self, scan: &Scan, given: &Conditioning) -> Vec<(VariantIndex, f64)> {
+        let candidates = self.fitted(scan).filter(|&(variant, estimate, inflation)| {
+            estimate.log10p > MIN_SIGNAL_LOG10P
+                && inflation < MAX_VARIANCE_INFLATION
+                && !given.contains(&self.covariate_for(variant))
+        });
+        candidates.map(|(variant, estimate, _)| (variant, estimate.chisq / 2.0)).collect()
+    }
+
+    fn log_bayes_factors(&self, scan: &Scan) -> Vec<(VariantIndex, f64)> {
+        Vec::from_iter(self.fitted(scan).map(|(variant, estimate, inflation)| {
             let ratio = PRIOR_Z_VARIANCE / inflation;
             (variant, 0.5 * (estimate.chisq * ratio / (1.0 + ratio) - libm::log1p(ratio)))
-        }));
+        }))
+    }
+
+    /// Returns the variants whose exact fits could change the lead or the set, in ascending order.
+    fn contenders(&self, scan: &Scan, given: &Conditioning) -> Vec<VariantIndex> {
+        let margin = |best: f64| CONTENDING_LOG_ODDS + 2.0 * ORDINARY_ERROR * best;
+        let rankings = [self.candidates(scan, given), self.log_bayes_factors(scan)];
+        Vec::from_iter(BTreeSet::from_iter(rankings.iter().flat_map(|it| near_best(it, margin))))
+    }
+
+    fn next_lead(&self, scan: &Scan, given: &Conditioning) -> Option<VariantIndex> {
+        near_best(&self.candidates(scan, given), |_| TIED_LOG_ODDS).next()
+    }
+
+    fn credible_set(&self, scan: &Scan) -> Vec<(VariantIndex, f64)> {
+        let mut set = self.log_bayes_factors(scan);
         set.sort_by(|a, b| b.1.total_cmp(&a.1));
         let largest = set.first().map_or(0.0, |it| it.1);
         set.iter_mut().for_each(|it| it.1 = libm::exp(it.1 - largest));
@@ -296,7 +367,7 @@ impl Region {
         set.iter_mut().for_each(|it| it.1 /= total);
         let (mut covered, mut last) = (0.0, 0.0);
         set.retain(|&(_, probability)| {
-            let is_needed = covered < COVERAGE || probability >= last;
+            let is_needed = covered < COVERAGE || probability >= last * (1.0 - TIED_LOG_ODDS);
             if is_needed {
                 (covered, last) = (covered + probability, probability);
             }
@@ -306,16 +377,31 @@ impl Region {
     }
 }
 
+/// Iterates over the variants whose score is within `margin(best)` of the best one.
+fn near_best(
+    scores: &[(VariantIndex, f64)],
+    margin: impl Fn(f64) -> f64,
+) -> impl Iterator<Item = VariantIndex> {
+    let best = scores.iter().map(|it| it.1).fold(f64::MIN, f64::max);
+    let least = best - margin(best);
+    scores.iter().filter(move |it| it.1 >= least).map(|it| it.0)
+}
+
+fn cohort(row: VariantStatus) -> Option<(u32, Option<u32>)> {
+    row.site_set().map(|sites| (sites.people, sites.cases))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// Builds a scan from each variant's chi-square and standard error.
-    fn scan(rows: &[(f64, f64)]) -> Vec<Option<Estimate>> {
+    /// Builds an exact scan from each variant's chi-square and standard error.
+    fn scan(rows: &[(f64, f64)]) -> Scan {
         let method = cofit_core::Method::Firth;
         let estimate =
             |&(chisq, se)| Estimate { beta: 0.0, se, chisq, log10p: chisq / 4.0, method };
-        rows.iter().map(estimate).map(Some).collect()
+        let estimates = rows.iter().map(estimate).map(Some).collect();
+        Scan { estimates, is_refitted: true, ..Scan::default() }
     }
 
     fn region(rows: &[(f64, f64)]) -> Region {
@@ -324,8 +410,9 @@ mod tests {
             is_mhc: false,
             has_gaps: false,
             has_low_call_rate: false,
-            scans: BTreeMap::from([(Vec::new(), Ok(scan(rows)))]),
-            lacks_rows: false,
+            scans: BTreeMap::from([(Vec::new(), scan(rows))]),
+            unconditioned: scan(rows).estimates.into_iter().flatten().collect(),
+            cohorts: BTreeSet::new(),
             substitutes: BTreeMap::new(),
         }
     }
@@ -334,15 +421,25 @@ mod tests {
     fn the_first_of_tied_variants_leads_and_all_are_in_the_set() {
         let mut region = region(&[(5000.0, 1.0); 32]);
         assert_eq!(region.signals(), Err(vec![vec![0]]));
-        region.scans.insert(vec![0], Ok(vec![None; 32]));
+        region.scans.insert(vec![0], Scan::default());
         let credible_set = (0..32).map(|variant| (variant, 1.0 / 32.0)).collect();
         assert_eq!(region.signals(), Ok(vec![Signal { lead: 0, credible_set }]));
     }
 
     #[test]
+    fn only_contenders_are_fitted_again_and_a_failure_keeps_the_lead() {
+        let mut region = region(&[(90.0, 1.0), (30.0, 1.0), (91.0, 1.0)]);
+        region.scans.values_mut().for_each(|scan| scan.is_refitted = false);
+        assert_eq!(region.signals(), Err(vec![Vec::new()]));
+        assert_eq!(region.step(&Vec::new()).variants, [0, 2]);
+        region.add_failure(Vec::new());
+        assert_eq!(region.signals(), Ok(vec![Signal { lead: 2, credible_set: Vec::new() }]));
+    }
+
+    #[test]
     fn a_proxy_of_an_earlier_signal_is_passed_over() {
         let mut region = region(&[(90.0, 1.0), (80.0, 1.0), (30.0, 1.0)]);
-        region.scans.insert(vec![0], Ok(scan(&[(0.0, 99.0), (60.0, 3.2), (30.0, 3.1)])));
+        region.scans.insert(vec![0], scan(&[(0.0, 99.0), (60.0, 3.2), (30.0, 3.1)]));
         assert_eq!(region.signals(), Err(vec![vec![0, 2]]));
     }
 

@@ -61,7 +61,8 @@ pub(crate) async fn describe(
                 }
                 ScanState::Failed => region.add_failure(given),
                 _ => {
-                    let found = rows(&mut client, &scan.id, list, &region.variants).await?;
+                    let found =
+                        rows(&mut client, &scan.id, list, &region.step(&given).variants).await?;
                     region.add_scan(given, |place, _| found.get(place));
                 }
             }

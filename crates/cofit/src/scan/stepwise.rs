@@ -149,7 +149,8 @@ impl Search<'_> {
     }
 
     fn key(&self, step: &Step) -> String {
-        let asked = (&self.regions[step.region].variants, &step.given, step.attempt);
+        let scan = self.regions[step.region].step(&step.given);
+        let asked = (scan.variants, scan.is_refit, &step.given, step.attempt);
         format!("stepwise-{}/{:.24}", self.id, Digest::of("cofit pinned step", &asked))
     }
 
@@ -178,15 +179,6 @@ impl Search<'_> {
         );
         let (rows, ..) = analyst.results_as_of(scan).await?;
         ensure!(rows.published() == request.variants.count(), cofit_client::Error::MissingRows);
-        let people = |results: &Results| results.full_site_set().map(|it| (it.people, it.cases));
-        if people(&rows) != people(self.results) {
-            self.notices.insert(format!(
-                "locus {} was conditioned in other people than scan {} analysed, without those whose \
-                 case status its leads predict exactly",
-                step.region + 1,
-                self.id
-            ));
-        }
         self.regions[step.region].add_scan(step.given, |place, variant| {
             rows.get(if rows.whole_list.is_some() { place } else { variant })
         });
