@@ -74,7 +74,7 @@ pub use sum::{SecureSum, in_lockstep, side_by_side};
 pub use survival::RiskSets;
 pub use tagged::Tagged;
 pub use thresholds::{DisclosureThresholds, MIN_SITE_SHARE, Policy};
-pub use ties::are_tied;
+pub use ties::{are_tied, without_rounding_error};
 pub use warning::SiteWarning;
 pub use withholding::{WithheldCounts, WithholdingRule};
 

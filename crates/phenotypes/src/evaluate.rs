@@ -1,6 +1,6 @@
 //! Computes expressions and filters from one site's phenotype table.
 
-use cofit_core::{Condition, Expression, Filter, Operator, are_tied};
+use cofit_core::{Condition, Expression, Filter, Operator, are_tied, without_rounding_error};
 
 use crate::table::MAX_ABS_VALUE;
 use crate::{PhenotypeTable, TableError};
@@ -53,6 +53,17 @@ fn apply(operator: Operator, left: f64, right: f64) -> f64 {
         Operator::Raise if left.is_nan() || right.is_nan() => f64::NAN,
         Operator::Raise => libm::pow(left, right),
     }
+}
+
+/// Gives the `analysed` samples one value if only rounding tells theirs apart. A fit would otherwise
+/// scale those errors up to a variable.
+pub(crate) fn level_if_constant(mut values: Vec<f64>, analysed: &[bool]) -> Vec<f64> {
+    let mut own = values.iter().zip(analysed).filter(|it| *it.1).map(|it| *it.0);
+    if let Some(first) = own.next().filter(|&first| own.all(|it| are_tied(first, it))) {
+        let constant = without_rounding_error(first);
+        values.iter_mut().zip(analysed).filter(|it| *it.1).for_each(|it| *it.0 = constant);
+    }
+    values
 }
 
 /// Returns whether each sample meets `filter`.

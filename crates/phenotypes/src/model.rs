@@ -9,7 +9,7 @@ use cofit_core::{
 use serde::{Deserialize, Serialize};
 
 use crate::definitions::recorded_formula;
-use crate::evaluate::{evaluate, meets};
+use crate::evaluate::{evaluate, level_if_constant, meets};
 use crate::resolve::ANALYSES_NOBODY;
 use crate::table::TableErrorKind;
 use crate::{PhenotypeTable, TableError, offsets, residuals};
@@ -281,7 +281,7 @@ fn build(
     // Ranks can only be taken now that it is known who is analysed.
     let finish = |text: &String, unranked: Vec<f64>| match parse(table, text)? {
         expression if expression.has_rint() => evaluate(&expression, table, samples, &analysed),
-        _ => Ok(unranked),
+        _ => Ok(level_if_constant(unranked, &analysed)),
     };
     let outcome = finish(&analysis.phenotype, outcome)?;
     let mut covariates = Vec::new();

@@ -5,6 +5,8 @@
 
 use std::collections::BTreeMap;
 
+use cofit_core::without_rounding_error;
+
 use super::cell::{code_of, is_fraction, label_of, lost_labels};
 use super::dictionary::{Entry, Levels};
 use super::problem::BrokenRule;
@@ -20,7 +22,8 @@ impl PhenotypeTable {
         samples: &[String],
     ) -> Result<Vec<Option<String>>, TableError> {
         if let Some(values) = self.derive(name, samples)? {
-            return Ok(values.iter().map(|value| label_of(value.to_string().as_bytes())).collect());
+            let values = values.into_iter().map(without_rounding_error);
+            return Ok(values.map(|value| label_of(value.to_string().as_bytes())).collect());
         }
         let label = self.label_reader(name);
         self.gather(name, samples, |file, column, line| {
