@@ -32,9 +32,7 @@ They also list some that have no page.
 - [A scan on a former group is not recognised under another trait's name](former-group-under-another-name.md)
 - [Scans with a site that left under 0.1.0 do not export at first](former-sites-scans-need-old-charter.md)
 - [A frozen coordinator blocks the others of an embedded ledger](frozen-coordinator-blocks-others.md)
-- [A half-submitted study is stuck after a freeze](half-submitted-study-stuck.md)
 - [An approval can cover a difference of one person that its hold did not mark](hold-misses-few-people.md)
-- [Repeating an interrupted `scan submit` can run the scan twice](interrupted-submit-runs-twice.md)
 - [A key that is installed while its node is stopped is used at once](key-installed-while-stopped.md)
 - [The largest site passes the rules on 90%](largest-site-passes-share-rules.md)
 - [`local up` cannot remove a site once another has deleted its imported files](local-removal-needs-all-files.md)
@@ -73,10 +71,8 @@ They also list some that have no page.
 - [Some tests check less than they seem to](tests-that-check-too-little.md)
 - [The null fit's total weight can give each site's number of cases](total-weight-shows-cases.md)
 - [Two Cox scans whose times rank a few people differently show one person's genotypes](two-cox-times-show-one-person.md)
-- [A freeze of unchanged files makes the same `study submit` fail](unchanged-freeze-breaks-study.md)
 - [A variant's carrying sites are not counted for combinations of columns, or for offsets](variant-counts-miss-combinations.md)
 - [A scan in which 0.2.0 published a variant twice does not export](variant-published-twice-earlier.md)
-- [`verify` passes a cut file without a sidecar](verify-passes-cut-file.md)
 
 ## Limits
 
@@ -312,6 +308,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Garbage in the log's first sector loses every commit in the log](garbage-in-first-sector-of-log.md)
 - [All sites less two groups can be one site](groups-leave-one-site.md)
 - [A gzipped `.bim` reverses `ref`](gzipped-bim-reverses-ref.md)
+- [A half-submitted study is stuck after a freeze](half-submitted-study-stuck.md)
 - [Males' dosages on X can be halved once a file's calls are overwritten or removed](halved-males-after-calls-are-lost.md)
 - [Halved males were imputed from an array that has the major allele first](halved-males-in-major-first-array.md)
 - [Halved males are missed where the major allele is first](halved-males-major-first.md)
@@ -339,6 +336,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A site can lose all its indels](indels-lost-unnoticed.md)
 - [An interrupted backup could later set witnessed entries aside](interrupted-backup-sets-aside-witnessed.md)
 - [An interrupted repair left an empty ledger that checked as sound](interrupted-repair-says-sound.md)
+- [Repeating an interrupted `scan submit` can run the scan twice](interrupted-submit-runs-twice.md)
 - [A job never finished while sites kept restarting](jobs-outlast-epochs.md)
 - [After a site joined, every trait was held on the other group](joining-site-holds-group-scans.md)
 - [Sites that have yet to start block results](joining-sites-block-results.md)
@@ -560,6 +558,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A rotation on an old copy of the charter was ignored if the member had rotated since](rotation-on-old-copy-ignored.md)
 - [Readers could not follow keys that were rotated while gateways were stopped](rotation-while-stopped-strands-readers.md)
 - [Scans that ran together filled missing dosages with a rounded mean](rounded-mean-in-scan-groups.md)
+- [Rounding errors split labels and small differences, and are fitted as a covariate](rounding-errors-become-data.md)
 - [Rounding split equal times, ranks and bounds](rounding-split-ties.md)
 - [Rows were published after a confirmed cancel](rows-after-cancel.md)
 - [A reordered `.sample` passes](sample-file-reordered.md)
@@ -670,6 +669,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A sound site said that its disk was full when a coordinator died](two-writes-share-temporary-file.md)
 - [Under a list that is not anchored, an insertion can be read as the listed deletion](unanchored-list-takes-mirror.md)
 - [Under a T2T list that is not anchored, the second pseudoautosomal region counts as X](unanchored-t2t-second-region.md)
+- [A freeze of unchanged files makes the same `study submit` fail](unchanged-freeze-breaks-study.md)
 - [A sound scan is refused for a covariate that goes with a coded one](uncoded-covariate-refuses-scan.md)
 - [A `!=` filter whose label nobody has left nobody out](unequal-filter-excludes-nobody.md)
 - [A `!=` filter stopped a reduced scan](unequal-filter-stops-rerun.md)
@@ -694,6 +694,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [`verify` accepted a Parquet file with a false footer](verify-ignores-parquet-footer.md)
 - [`verify` accepted a text export with a hidden row](verify-misses-long-line.md)
 - [`verify` accepted a Parquet file in which other readers found invented values](verify-parses-footer-differently.md)
+- [`verify` passes a cut file without a sidecar](verify-passes-cut-file.md)
 - [A new analyst's early export never verified with an older charter](verify-rejects-new-analyst.md)
 - [`verify` rejected pandas' plain copy of a Parquet export](verify-rejects-pandas-copy.md)
 - [`verify` rejected a true copy that Polars wrote in several pages](verify-rejects-polars-page-index.md)

@@ -1,6 +1,6 @@
 # A half-submitted study is stuck after a freeze
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the clients.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `Analyst::study` refuses a partial study to every caller, and [a study cannot change its freeze](unchanged-freeze-breaks-study.md).
 
-**Fix.** None yet. Only its approval need be refused. The other commands could handle the rows that exist, and then fail.
+**Fix.** Only its approval is refused. `study status`, `wait` and `export` handle the rows that exist, and then fail with the number that is lacking. After a new freeze, the rest must be another study.
 
-**Test.** `test_a_study_that_was_interrupted_before_a_freeze_exports_what_ran` is expected to fail.
+**Test.** `test_a_study_that_was_interrupted_before_a_freeze_exports_what_ran` in `tests/e2e/test_repeated_commands.py`.

@@ -1,6 +1,6 @@
 # Repeating an interrupted `scan submit` can run the scan twice
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the clients.
 
@@ -8,6 +8,6 @@
 
 **Cause.** The automatic request key is forgotten before the id is printed. `AutomaticKey::new` also hashes the freeze, and drops the error of its write.
 
-**Fix.** None yet. The key should be forgotten last, leave out the freeze, and be kept in the user's own folder.
+**Fix.** The key is forgotten last, leaves out the freeze, and is then treated like one that the user gave. Where the charter's folder cannot be written, the command prints the key before it submits, and a repeat must pass it.
 
-**Test.** `test_a_scan_whose_id_could_not_be_printed_is_not_submitted_twice` is expected to fail.
+**Test.** `test_a_scan_whose_id_could_not_be_printed_is_not_submitted_twice` in `tests/e2e/test_repeated_commands.py`.

@@ -11,7 +11,7 @@ freeze, and no notice.
 
 **Fix.** A name that a freeze does not know stands there for the position and alleles that it has in the other freezes,
 including the newest. A freeze that knows the name keeps its own meaning. Across a change of both ID and genome build,
-nothing links the two records.
+nothing links the two records, so the command names the scans whose list lacks a variant.
 
 **Cost.** One request for the newest freeze, and one more query of each freeze that lacks a name which another has.
 

@@ -1,6 +1,6 @@
 # A freeze of unchanged files makes the same `study submit` fail
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of analyses while the data change.
 
@@ -8,6 +8,6 @@
 
 **Cause.** Every freeze has a new digest, which `StudyRow::label` includes.
 
-**Fix.** None yet. `freeze` could return the present freeze if nothing has changed, and a known study's rows could be resolved on its own freeze.
+**Fix.** A known study's rows are resolved on its own freeze, as a request key's are, and a notice says that the freeze is an earlier one. `--stepwise` still needs a scan of the present freeze, as its manual says, since no new scan runs on another.
 
-**Test.** `test_a_study_can_be_submitted_again_after_a_freeze_of_unchanged_files` is expected to fail.
+**Test.** `test_a_study_can_be_submitted_again_after_a_freeze_of_unchanged_files` in `tests/e2e/test_repeated_commands.py`.

@@ -1,6 +1,6 @@
 # `verify` passes a cut file without a sidecar
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the clients.
 
@@ -8,6 +8,6 @@
 
 **Cause.** Any prefix of the ledger was taken for an export of a running scan.
 
-**Fix.** None yet. Deleting `is_earlier_export`, so that a file that lacks rows always needs `--filtered`, fixes it. That was undone, because the client of the fault tests verifies exports of running scans without their sidecars, and three of those tests failed. It must keep the sidecars first, since `--filtered` would check less.
+**Fix.** `is_earlier_export` is deleted, so a file that lacks rows of the ledger needs its sidecar or `--filtered`. A first attempt was undone, because the fault tests' client verified running scans' exports without sidecars. It now checks each one against its sidecar, and then its rows against the ledger.
 
-**Test.** `test_a_file_that_was_cut_to_its_header_does_not_verify` is expected to fail.
+**Test.** `test_a_file_without_a_sidecar_that_was_cut_between_batches_does_not_verify` in `tests/e2e/test_verifying.py`.

@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import re
 
 import pandas as pd
 import pytest
@@ -67,6 +68,12 @@ def test_a_lookup_follows_a_variant_whose_id_has_changed(tmp_path):
         assert look_up("rs7") == [[first, "syn7"]]
         cluster.wait(second := cluster.submit("--pheno", "height"))
         assert look_up("rs7") == look_up("syn7") == [[first, "syn7"], [second, "rs7"]]
+        listed.write_text(re.sub(r".*\tsyn8\t.*\n", "", listed.read_text()))
+        cluster.up()
+        cluster.wait(third := cluster.submit("--pheno", "height"))
+        known.write_text("syn7\nsyn8\n")
+        notices = cluster.run("lookup", known, "--out", out).stderr
+        assert f"{third}, lacks 1 of the names, such as syn8" in notices and second not in notices
 
 
 def test_a_lookup_of_nothing_fails_and_keeps_its_input(cluster, tmp_path):

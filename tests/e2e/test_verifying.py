@@ -245,7 +245,8 @@ def test_an_early_ssf_export_verifies_online_although_it_leaves_out_some_alleles
                 cluster.hold_midway(scan, WORKER)
             cluster.run("scan", "results", scan, "--out", out, "--format", "ssf")
         cluster.wait(scan)
-        assert json.loads(cluster.run("verify", out, "--online", "--json").stdout)["lacking"] > 0
+    done = cluster.run("verify", out, "--online", "--filtered", "--json")
+    assert json.loads(done.stdout)["lacking"] > 0
 
 
 def test_a_new_analyst_exports_only_what_verifies_with_the_earlier_charter(tmp_path):
@@ -302,3 +303,13 @@ def test_refused_rows_of_variants_that_were_not_asked_for_do_not_verify(tmp_path
         padded.write_text("".join(whole[:2] + part[1:-1]))
         done = cluster.run("verify", padded, "--scan", scan, check=False)
         assert done.returncode and "no such result" in done.stderr
+
+
+def test_a_file_without_a_sidecar_that_was_cut_between_batches_does_not_verify(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=900, variants=5000)
+    with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
+        lines = cluster.results(scan := finish(cluster, *HEIGHT)).read_text().splitlines(True)
+        for rows in range(0, 5000, 512):
+            (cut := tmp_path / "cut.tsv").write_text("".join(lines[: rows + 1]))
+            done = cluster.run("verify", cut, "--scan", scan, check=False)
+            assert done.returncode != 0 and "--filtered" in done.stderr

@@ -89,16 +89,22 @@ class Client:
         with tempfile.TemporaryDirectory() as folder:
             out = Path(folder) / "results.tsv"
             call = self._call(["scan", "results", scan, "--out", out], timeout_s)
-            call.export = self.record.add_export(out.read_bytes()) if call.ok else None
+            if call.ok:
+                call.export = self.record.add_export(out.read_bytes())
+                self.record.add_sidecar(scan, call.export, Path(f"{out}.provenance.json"))
         self.record.add(call)
         if call.ok:
             self.verify(scan, call.export)
         return call.export
 
     def verify(self, scan, export):
-        with tempfile.NamedTemporaryFile(suffix=".tsv") as file:
-            Path(file.name).write_bytes(self.record.export(export))
-            call = self._call(["verify", file.name, "--scan", scan])
+        """Checks that an export is whole by its sidecar, and that the ledger has its rows."""
+        with tempfile.TemporaryDirectory() as folder:
+            (file := Path(folder) / "results.tsv").write_bytes(self.record.export(export))
+            Path(f"{file}.provenance.json").symlink_to(self.record.sidecar_path(scan, export))
+            call = self._call(words := ["verify", file, "--scan", scan])
+            if call.ok:
+                call = self._call([*words, "--online", "--filtered"])
         call.export = export
         self.record.add(call)
         return call.ok

@@ -93,6 +93,14 @@ class Record:
                 self._export_path(name).write_bytes(gzip.compress(content, compresslevel=1))
         return name
 
+    def add_sidecar(self, scan, export, source):
+        with self._lock:
+            if not (path := self.sidecar_path(scan, export)).exists():
+                path.write_bytes(source.read_bytes())
+
+    def sidecar_path(self, scan, export):
+        return self.folder.resolve() / "exports" / f"{export}.{scan}.json"
+
     def setup(self):
         return json.loads((self.folder / "setup.json").read_text())
 

@@ -53,6 +53,7 @@ pub use reader::{
 };
 pub use results::read_results;
 pub use spool::BatchSpool;
+pub use study::require_whole_study;
 
 /// The largest part in which a variant list is uploaded. It is well under the limit on a request,
 /// and takes a few seconds on a slow link.

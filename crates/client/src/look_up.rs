@@ -24,20 +24,25 @@ fn requests_for_excerpt(freeze: Digest, query: &VariantQuery) -> Vec<Request> {
 }
 
 impl Analyst {
-    /// Returns the request that this analyst submitted under a request key, with its freeze.
+    /// Returns the request that this analyst submitted under a request key.
+    ///
+    /// # Errors
+    ///
+    /// Fails if no coordinator answers.
+    pub async fn request_with_key(
+        &mut self,
+        key: &str,
+    ) -> Result<Option<Box<Signed<ScanRequest>>>, Error> {
+        Ok(ask!(self, Request::WithKey(key.into()), WithKey))
+    }
+
+    /// Fetches and verifies the outline of a freeze.
     ///
     /// # Errors
     ///
     /// Returns [`Error::Untrusted`] if the freeze does not verify.
-    pub async fn request_with_key(
-        &mut self,
-        key: &str,
-    ) -> Result<Option<(Box<Signed<ScanRequest>>, FreezeOutline)>, Error> {
-        let Some(request) = ask!(self, Request::WithKey(key.into()), WithKey) else {
-            return Ok(None);
-        };
-        let outline = freeze(self, request.body.freeze).await?;
-        Ok(Some((request, outline)))
+    pub async fn freeze_outline(&mut self, digest: Digest) -> Result<FreezeOutline, Error> {
+        freeze(self, digest).await
     }
 
     /// Fetches and verifies the variants of a freeze that `query` asks for, with some others. Without

@@ -5,26 +5,42 @@ use cofit_protocol::analyst::{Request, ScanStatus};
 use crate::{Analyst, Error, ask};
 
 impl Analyst {
-    /// Returns the status of each scan of a study, or else of its latest dry run, in their order.
+    /// Returns the status of each submitted scan of a study, or else of its latest dry run, in their
+    /// order. There are none if the name is free.
     ///
     /// # Errors
     ///
-    /// Returns [`Error::Rejected`] if there is no such study, or if only a part of it was submitted.
-    /// A study can gain scans until it has them all, so nobody should approve it before.
+    /// Fails if no coordinator answers.
+    pub async fn scans_of_study(&mut self, name: &str) -> Result<Vec<ScanStatus>, Error> {
+        Ok(ask!(self, Request::Study(name.into()), List))
+    }
+
+    /// Returns the [scans of a study](Self::scans_of_study) that has them all.
+    ///
+    /// # Errors
+    ///
+    /// Fails as [`require_whole_study`] does.
     pub async fn study(&mut self, name: &str) -> Result<Vec<ScanStatus>, Error> {
-        let scans = ask!(self, Request::Study(name.into()), List);
-        match scans.first().and_then(|scan| scan.study.as_ref()) {
-            Some(place) if place.rows as usize == scans.len() => Ok(scans),
-            Some(place) => Err(Error::Rejected(format!(
-                "only {} of the {} scans of study {name} have been submitted; {} adds the rest by \
-                 repeating `cofit study submit`",
-                scans.len(),
-                place.rows,
-                scans[0].analyst
-            ))),
-            None => {
-                Err(Error::Rejected(format!("there is no study {name}; see `cofit scan list`")))
-            }
-        }
+        let scans = self.scans_of_study(name).await?;
+        require_whole_study(name, &scans).map(|()| scans)
+    }
+}
+
+/// Checks that `scans` are all of a study. It can gain scans until then, so nobody should approve it.
+///
+/// # Errors
+///
+/// Returns [`Error::Rejected`] if there is no such study, or if only a part of it was submitted.
+pub fn require_whole_study(name: &str, scans: &[ScanStatus]) -> Result<(), Error> {
+    match scans.first().and_then(|scan| scan.study.as_ref()) {
+        Some(place) if place.rows as usize == scans.len() => Ok(()),
+        Some(place) => Err(Error::Rejected(format!(
+            "only {} of the {} scans of study {name} have been submitted; {} adds the rest by \
+             repeating `cofit study submit`, or after a new freeze as another study",
+            scans.len(),
+            place.rows,
+            scans[0].analyst
+        ))),
+        None => Err(Error::Rejected(format!("there is no study {name}; see `cofit scan list`"))),
     }
 }

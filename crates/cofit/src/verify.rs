@@ -5,16 +5,12 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use cofit_client::{
-    Analyst, CheckedBatch, CoordinatorApi, EvidenceError, ProvenExport, prove, read_results,
-    snapshot,
-};
-use cofit_core::{ExtraColumn, Outcome, Row};
-use cofit_genotypes::VariantList;
+use cofit_client::{CoordinatorApi, EvidenceError, ProvenExport, prove};
+use cofit_core::ExtraColumn;
 use cofit_protocol::{CharterChain, ScanId};
 use cofit_report::{
-    Checked, Mismatch, Results, Sidecar, VariantStatus, compare, fits_ssf, has_column,
-    read_provenance, read_sidecar, sidecar_path,
+    Checked, Mismatch, Results, Sidecar, VariantStatus, compare, has_column, read_provenance,
+    read_sidecar, sidecar_path,
 };
 use serde_json::json;
 
@@ -141,8 +137,8 @@ fn warn_of_mixture(notice: Option<&str>) {
 
 fn removed(file: &Path, lacking: u64, id: &ScanId) -> String {
     format!(
-        "{}: its rows are right, but {lacking} of scan {id} were removed from it; \
-         if that was meant, pass --filtered",
+        "{}: its rows are right, but {lacking} of scan {id} were removed from it, or published \
+         after it was exported; if that was meant, pass --filtered",
         file.display()
     )
 }
@@ -173,7 +169,7 @@ async fn against_ledger(
     let mut nearest: Option<Mismatch> = None;
     let mut unreadable = None;
     // Several scans of one model can have the file's rows, and more besides.
-    let (mut wider, mut cut) = (Vec::new(), None);
+    let mut cut = Vec::new();
     for id in candidates {
         let mut results = match analyst.results(&id).await {
             Err(error @ cofit_client::Error::Unavailable(_)) => return Err(error.into()),
@@ -194,28 +190,21 @@ async fn against_ledger(
                 if let lacking @ 1.. = lacking_beside_refusals(&results, &checked)
                     && !args.filtered
                 {
-                    cut = cut.into_iter().chain([(lacking, id)]).min_by_key(|(rows, _)| *rows);
+                    cut.push((lacking, id));
                     continue;
                 }
                 let mixture = results.provenance.mixture().map(String::from);
                 if checked.lacking == 0 || args.filtered {
                     return print_match(&id, checked, mixture, output);
                 }
-                wider.push((id, checked, mixture));
+                cut.push((checked.lacking, id));
             }
             Err(mismatch) => {
                 nearest = nearest.into_iter().chain([mismatch]).max_by_key(|m| m.rows_matched)
             }
         }
     }
-    wider.sort_by_key(|(_, checked, _)| checked.lacking);
-    for (id, checked, mixture) in &wider {
-        if is_earlier_export(&mut analyst, id, &args.file, checked).await? {
-            return print_match(id, *checked, mixture.clone(), output);
-        }
-    }
-    let wider = wider.into_iter().map(|(id, checked, _)| (checked.lacking, id));
-    if let Some((lacking, id)) = wider.chain(cut).min_by_key(|(rows, _)| *rows) {
+    if let Some((lacking, id)) = cut.into_iter().min_by_key(|(rows, _)| *rows) {
         let doubt = unreadable.map_or_else(String::new, |error| format!("\n{error:#}"));
         bail!("{}{doubt}", removed(&args.file, lacking, &id));
     }
@@ -258,32 +247,4 @@ fn print_match(
     }
     let object = json!({ "id": id, "rows": rows, "lacking": lacking, "superseded": superseded });
     output.print(&text, &object)
-}
-
-/// Returns whether a file that lacks rows was exported while the scan was still running. Such a
-/// file holds exactly the batches up to some position in the ledger.
-async fn is_earlier_export(
-    analyst: &mut Analyst,
-    id: &ScanId,
-    file: &Path,
-    &Checked { rows, has_every_status, .. }: &Checked,
-) -> Result<bool> {
-    let mut ssf_list = None;
-    if !has_every_status {
-        let freeze = snapshot(analyst, id).await?.request.body.freeze;
-        ssf_list = Some(analyst.variant_list(freeze).await?);
-    }
-    let is_held = |row: &&Row| {
-        ssf_list.as_ref().is_none_or(|list: &VariantList| {
-            matches!(row.outcome, Outcome::Fitted(..)) && fits_ssf(&list.get(row.variant))
-        })
-    };
-    let mut seen = 0;
-    let earlier = read_results(analyst, id, |batch: CheckedBatch| {
-        seen += batch.rows.iter().filter(is_held).count() as u64;
-        seen >= rows
-    });
-    Ok(rows == 0
-        || compare_with_ledger(&mut earlier.await?.0, file)
-            .is_ok_and(|checked| checked.lacking == 0))
 }

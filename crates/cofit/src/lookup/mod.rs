@@ -13,7 +13,7 @@ use cofit_protocol::analyst::{ScanState, ScanStatus};
 use cofit_report::{Results, TableRow, VariantStatus, require_replaceable, write_table};
 use serde_json::json;
 
-use self::names::in_each_freeze;
+use self::names::{Named, in_each_freeze};
 use crate::config::AnalystProfile;
 use crate::output::Printer;
 use crate::scan::ListFile;
@@ -69,7 +69,17 @@ pub(crate) async fn run(
     let (mut named, unmatched) = in_each_freeze(analyst, freezes, text).await?;
     let (mut found, mut verified) = (BTreeMap::new(), 0);
     for (freeze, ids) in by_freeze {
-        let FoundVariants { list, indices } = named.remove(&freeze).expect("it was asked for");
+        let Named { variants: FoundVariants { list, indices }, absent } =
+            named.remove(&freeze).expect("it was asked for");
+        if let Some(example) = absent.first() {
+            eprintln!(
+                "notice: the variant list of {} scans, such as {}, lacks {} of the names, such as \
+                 {example}. If it is of another genome build, add their positions on that build",
+                ids.len(),
+                ids[0],
+                absent.len()
+            );
+        }
         ensure!(indices.len() <= MAX_VARIANTS, too_many);
         if !indices.is_empty() {
             let (results, checked) = checked_rows(analyst, &ids, Arc::new(list), &indices).await?;

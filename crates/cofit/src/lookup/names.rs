@@ -16,16 +16,23 @@ use crate::scan::selection::possible_names;
 /// The variants that each name means, as `CHROM:POS:REF:ALT`.
 type Meanings = BTreeMap<String, BTreeSet<String>>;
 
+/// What the names mean in one freeze.
+pub(super) struct Named {
+    pub variants: FoundVariants,
+    /// The names that mean nothing here, although another freeze knows them.
+    pub absent: Vec<String>,
+}
+
 /// Returns each freeze's variants that `text` names, and the names that no freeze knows.
 pub(super) async fn in_each_freeze(
     analyst: &mut Analyst,
     freezes: BTreeSet<Digest>,
     text: &str,
-) -> Result<(BTreeMap<Digest, FoundVariants>, BTreeSet<String>)> {
+) -> Result<(BTreeMap<Digest, Named>, BTreeSet<String>)> {
     let (mut named, mut by_freeze) = (BTreeMap::new(), BTreeMap::new());
     for freeze in freezes {
         let (variants, meanings) = in_freeze(analyst, freeze, text, &[]).await?;
-        named.insert(freeze, variants);
+        named.insert(freeze, Named { variants, absent: Vec::new() });
         by_freeze.insert(freeze, meanings);
     }
     let mut anywhere = Meanings::new();
@@ -35,9 +42,14 @@ pub(super) async fn in_each_freeze(
     for (freeze, meanings) in &by_freeze {
         let lacking =
             anywhere.iter().filter(|(name, _)| meanings.get(*name).is_none_or(BTreeSet::is_empty));
-        let places = Vec::from_iter(lacking.flat_map(|(_, places)| places).map(String::as_str));
+        let places =
+            Vec::from_iter(lacking.clone().flat_map(|(_, places)| places).map(String::as_str));
         if !places.is_empty() {
-            named.insert(*freeze, in_freeze(analyst, *freeze, text, &places).await?.0);
+            let (variants, here) = in_freeze(analyst, *freeze, text, &places).await?;
+            let is_here = |place: &String| here.get(place).is_some_and(|it| !it.is_empty());
+            let absent = lacking.filter(|(_, it)| !it.is_empty() && !it.iter().any(is_here));
+            let absent = absent.map(|(name, _)| name.clone()).collect();
+            named.insert(*freeze, Named { variants, absent });
         }
     }
     let is_unknown = |name: &String| {

@@ -21,6 +21,7 @@ use cofit_protocol::analyst::{ScanControl, ScanState};
 pub(crate) use follow::follow;
 pub(crate) use list_file::ListFile;
 pub(crate) use model::expand_ranges;
+pub(crate) use submit::requests_on_earlier;
 pub use submit::{SubmitArgs, requests};
 
 use crate::config::AnalystProfile;

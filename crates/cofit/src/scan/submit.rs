@@ -85,26 +85,33 @@ fn parse_timeout(text: &str) -> Result<Duration, String> {
 /// Submits the scans and prints their ids. For a dry run it prints the sites' verdicts instead.
 pub(crate) async fn run(analyst: &mut Analyst, args: &SubmitArgs, output: &Printer) -> Result<()> {
     let phenotypes = args.phenotypes()?;
-    // Every trait's key is checked before anything is submitted.
-    let (mut earlier, mut current) = (Vec::new(), None);
-    let used = used_keys(analyst, args, &phenotypes).await?;
-    for phenotype in &phenotypes {
-        earlier.push(earlier_scan(analyst, args, &used, phenotype, phenotypes.len() == 1).await?);
-    }
-    if earlier.contains(&None) {
-        current = Some(requests(analyst, args).await?);
-    }
+    let mut current = match args.request_key {
+        Some(_) => None,
+        None => Some(requests(analyst, args).await?),
+    };
     let is_kept = args.request_key.is_none() && !args.dry_run;
     let neighbour = analyst.position_file.as_deref().filter(|_| is_kept);
     let automatic = AutomaticKey::new(current.as_deref().unwrap_or_default(), neighbour);
     let key = args.request_key.as_ref().unwrap_or(&automatic.key).clone();
+    // Every trait's key is checked before anything is submitted.
+    let used = match args.request_key.is_some() || automatic.is_repeated {
+        true => used_keys(analyst, &key, &phenotypes).await?,
+        false => Vec::new(),
+    };
+    let (mut earlier, is_alone) = (Vec::new(), phenotypes.len() == 1);
+    for phenotype in &phenotypes {
+        earlier.push(earlier_scan(analyst, args, &key, &used, phenotype, is_alone).await?);
+    }
+    if current.is_none() && earlier.contains(&None) {
+        current = Some(requests(analyst, args).await?);
+    }
     analyst.request_lifetime = Some(args.expires_in);
     let mut new = Vec::new();
     for (phenotype, _) in phenotypes.iter().zip(&earlier).filter(|(_, id)| id.is_none()) {
         let request = current.iter().flatten().find(|one| one.analysis.phenotype == *phenotype);
         let mut request = request.context("the file of traits changed; submit again")?.clone();
         request.labels.request_key =
-            Some(if phenotypes.len() == 1 { key.clone() } else { format!("{key}/{phenotype}") });
+            Some(if is_alone { key.clone() } else { format!("{key}/{phenotype}") });
         new.push(request);
     }
     let (mut ids, mut failure) = (Vec::new(), None);
@@ -128,7 +135,6 @@ pub(crate) async fn run(analyst: &mut Analyst, args: &SubmitArgs, output: &Print
         Some(error) => return Err(stopped(error, &scans, &key)),
         None => {}
     }
-    automatic.forget();
     if !args.dry_run && std::io::stderr().is_terminal() {
         eprintln!("Submitted. The sites may still hold it: follow it with `cofit scan wait ID`.");
     }
@@ -140,18 +146,15 @@ pub(crate) async fn run(analyst: &mut Analyst, args: &SubmitArgs, output: &Print
             output.print(&table(rows), &json!({ "ids": ids }))
         }
         (_, true) => give_verdicts(analyst, scans.iter().map(|(_, id)| id), output).await,
-    }
+    }?;
+    automatic.forget();
+    Ok(())
 }
 
 /// Returns the forms of the command's request key that earlier scans have.
-async fn used_keys(
-    analyst: &mut Analyst,
-    args: &SubmitArgs,
-    phenotypes: &[String],
-) -> Result<Vec<String>> {
-    let Some(key) = &args.request_key else { return Ok(Vec::new()) };
+async fn used_keys(analyst: &mut Analyst, key: &str, phenotypes: &[String]) -> Result<Vec<String>> {
     let with_traits = phenotypes.iter().map(|phenotype| format!("{key}/{phenotype}"));
-    Ok(analyst.used_keys(with_traits.chain([key.clone()]).collect()).await?)
+    Ok(analyst.used_keys(with_traits.chain([key.into()]).collect()).await?)
 }
 
 /// Returns the scan of this trait that already has the command's request key, if there is one.
@@ -162,20 +165,20 @@ async fn used_keys(
 async fn earlier_scan(
     analyst: &mut Analyst,
     args: &SubmitArgs,
+    key: &str,
     used_keys: &[String],
     phenotype: &str,
     is_alone: bool,
 ) -> Result<Option<ScanId>> {
-    let Some(key) = &args.request_key else { return Ok(None) };
     let mut failure = None;
     // A trait that was submitted alone has the key itself, and one of several has KEY/TRAIT.
     for (stored, may_be_another_trait) in
-        [(format!("{key}/{phenotype}"), true), (key.clone(), !is_alone)]
+        [(format!("{key}/{phenotype}"), true), (key.into(), !is_alone)]
     {
         if !used_keys.contains(&stored) {
             continue;
         }
-        let Some((earlier, freeze)) = analyst.request_with_key(&stored).await? else { continue };
+        let Some(earlier) = analyst.request_with_key(&stored).await? else { continue };
         if may_be_another_trait && earlier.body.analysis.phenotype != phenotype {
             continue;
         }
@@ -184,9 +187,7 @@ async fn earlier_scan(
             "that request key belongs to scan {id}, which has another model, other sites, other \
              variants or another rule for lost sites; choose a new key"
         );
-        let summary = FreezeSummary { digest: earlier.body.freeze, variants: freeze.variants };
-        let sites = args.sites_among(freeze.sites);
-        let asked = match requests_on(analyst, args, summary, sites).await {
+        let asked = match requests_on_earlier(analyst, args, earlier.body.freeze).await {
             Err(error) if !error.is::<Error>() => {
                 failure = Some(error.context(differs));
                 continue;
@@ -204,7 +205,7 @@ async fn earlier_scan(
                 }
                 false => differs,
             }
-        } else if is_reworded == Some(false) || !is_replaced(analyst, summary).await? {
+        } else if is_reworded == Some(false) || !is_replaced(analyst, earlier.body.freeze).await? {
             return Ok(Some(id));
         } else if is_reworded.is_some() {
             differs
@@ -220,8 +221,8 @@ async fn earlier_scan(
 }
 
 /// Returns whether `freeze` is no longer the one that new scans get.
-async fn is_replaced(analyst: &mut Analyst, freeze: FreezeSummary) -> Result<bool> {
-    Ok(analyst.overview().await?.freeze.is_none_or(|current| current.digest != freeze.digest))
+async fn is_replaced(analyst: &mut Analyst, freeze: Digest) -> Result<bool> {
+    Ok(analyst.overview().await?.freeze.is_none_or(|current| current.digest != freeze))
 }
 
 /// Adds to a failed submission's error which scans exist all the same, and how to submit the others
@@ -289,6 +290,17 @@ pub async fn requests(analyst: &mut Analyst, args: &SubmitArgs) -> Result<Vec<Sc
     let sites = args.sites_among(analyst.charter.site_set());
     analyst.charter.check_site_set(&sites).map_err(|problem| anyhow!("--sites: {problem}"))?;
     requests_on(analyst, args, freeze, sites).await
+}
+
+/// Builds the requests that the options meant on an earlier freeze, with the sites of that time.
+pub(crate) async fn requests_on_earlier(
+    analyst: &mut Analyst,
+    args: &SubmitArgs,
+    digest: Digest,
+) -> Result<Vec<ScanRequest>> {
+    let freeze = analyst.freeze_outline(digest).await?;
+    let summary = FreezeSummary { digest, variants: freeze.variants };
+    requests_on(analyst, args, summary, args.sites_among(freeze.sites)).await
 }
 
 /// Builds one request for each trait, on this freeze and these sites.

@@ -31,16 +31,26 @@ impl AutomaticKey {
     /// file beside `neighbour`, if that folder can be written.
     pub(super) fn new(requests: &[ScanRequest], neighbour: Option<&Path>) -> Self {
         let fresh = format!("{:0KEY_LENGTH$x}", u128::from_le_bytes(fresh_nonce()));
-        // Commands that are worded differently but ask for the same are one submission.
+        // Commands that are worded differently but ask for the same are one submission, on any freeze.
         let without_nonce = |request: &ScanRequest| {
             let mut request = request.clone();
             (request.nonce, request.labels.selection_options) = ([0; 16], None);
+            request.freeze = Digest([0; 32]);
             request
         };
         let requests: Vec<_> = requests.iter().map(without_nonce).collect();
         let digest = Digest::of("cofit unconfirmed submission", &requests);
         let path = neighbour.map(|file| file.with_extension(format!("unconfirmed-{digest:.16}")));
-        let kept = path.and_then(|path| Self::kept_in(path, &fresh).ok());
+        let kept = match path.map(|path| Self::kept_in(path, &fresh)) {
+            Some(Err(error)) if error.kind() != io::ErrorKind::WouldBlock => {
+                eprintln!(
+                    "notice: cannot write beside the charter: {error}. If this command is \
+                     interrupted, repeat it with --request-key {fresh}"
+                );
+                None
+            }
+            kept => kept.and_then(Result::ok),
+        };
         kept.unwrap_or(Self { key: fresh, is_repeated: false, file: None })
     }
 

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
-use cofit_client::Analyst;
+use cofit_client::{Analyst, require_whole_study};
 use cofit_protocol::StudyRow;
 use cofit_protocol::analyst::{ScanState, ScanStatus};
 use serde_json::{Map, json};
@@ -76,16 +76,18 @@ pub(crate) async fn run(
     match command {
         StudyCommand::Submit(args) => submit::run(analyst, *args, output).await,
         StudyCommand::Status { study: StudyName { name }, unread } => {
-            let scans = analyst.study(&name).await?;
+            let scans = submitted(analyst, &name).await?;
             if !unread {
                 note_shown(analyst, &name, &scans);
             }
-            show(&name, &scans)
+            show(&name, &scans)?;
+            Ok(require_whole_study(&name, &scans)?)
         }
         StudyCommand::Wait(StudyName { name }) => {
             let scans = status::follow(analyst, &name, |scan| scan.state.has_ended()).await?;
             note_shown(analyst, &name, &scans);
             show(&name, &scans)?;
+            require_whole_study(&name, &scans)?;
             ensure!(scans.iter().all(is_complete), "study {name} has {}", status::tally(&scans));
             Ok(())
         }
@@ -96,6 +98,18 @@ pub(crate) async fn run(
             export_all(analyst, &study.name, &out, &format, output).await
         }
     }
+}
+
+/// Returns the scans of a study that has any, although its submission may have been interrupted.
+async fn submitted(
+    analyst: &mut Analyst,
+    study: &str,
+) -> Result<Vec<ScanStatus>, cofit_client::Error> {
+    let scans = analyst.scans_of_study(study).await?;
+    if scans.is_empty() {
+        require_whole_study(study, &scans)?;
+    }
+    Ok(scans)
 }
 
 /// Returns whether a scan has all its rows. A dry run has none.
@@ -111,7 +125,7 @@ async fn export_all(
     format: &FormatArgs,
     output: &Printer,
 ) -> Result<()> {
-    let scans = analyst.study(study).await?;
+    let scans = submitted(analyst, study).await?;
     let extension = match format.format {
         None | Some(ExportFormat::Tsv) => "tsv",
         Some(ExportFormat::Ssf) => "tsv.gz",
@@ -145,6 +159,7 @@ async fn export_all(
         }
     }
     output.print(&text, &json!({ "scans": files }))?;
+    problems.extend(require_whole_study(study, &scans).err().map(|error| error.to_string()));
     ensure!(problems.is_empty(), problems.join("\n"));
     Ok(())
 }

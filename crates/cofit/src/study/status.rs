@@ -86,7 +86,7 @@ pub(super) async fn follow(
     analyst.retry_timeout = MAX_UNREPORTED_OUTAGE;
     loop {
         let asked = tokio::time::Instant::now();
-        match analyst.study(study).await {
+        match super::submitted(analyst, study).await {
             Err(error @ Error::Unavailable(_)) => print_once(format!("still trying: {error}")),
             Err(error) => return Err(error.into()),
             Ok(scans) if scans.iter().all(&is_done) => {

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use cofit_client::Analyst;
+use cofit_client::{Analyst, require_whole_study};
+use cofit_core::Digest;
 use cofit_protocol::analyst::{ScanState, ScanStatus};
 use cofit_protocol::{ScanRequest, StudyRow};
 use serde_json::{Map, Value, json};
@@ -11,7 +12,7 @@ use serde_json::{Map, Value, json};
 use super::options::ScanOptions;
 use super::{file, status};
 use crate::output::{Printer, table};
-use crate::scan::{ListFile, requests};
+use crate::scan::{ListFile, requests, requests_on_earlier};
 
 /// The text that follows the options in `cofit study submit --help`.
 pub(super) const EXAMPLE: &str = "\
@@ -48,10 +49,11 @@ pub(super) async fn run(
     let study = &args.name;
     StudyRow::check_name(study).map_err(|problem| anyhow!("--name: {problem}"))?;
     let path = args.file.path.display();
+    let earlier = if args.dry_run { None } else { earlier_freeze(analyst, study).await? };
     let (mut all, mut lifetimes) = (Vec::new(), Vec::new());
     for row in file::parse(args.file.text()?).with_context(|| path.to_string())? {
         let place = format!("{path}: line {}", row.line);
-        let (request, lifetime) = request(analyst, row, &args).await.context(place)?;
+        let (request, lifetime) = request(analyst, row, &args, earlier).await.context(place)?;
         all.push(request);
         lifetimes.push(lifetime);
     }
@@ -67,6 +69,11 @@ pub(super) async fn run(
         scans.extend(next.iter().map(|it| it.labels.name.clone().unwrap_or_default()).zip(ids));
     }
     let ids = Map::from_iter(scans.iter().map(|(name, id)| (name.clone(), Value::from(&*id.0))));
+    if earlier.is_some() {
+        eprintln!(
+            "notice: study {study} is of an earlier freeze; a new name scans the present one"
+        );
+    }
     if !args.dry_run {
         let rows = scans.into_iter().map(|(name, id)| [id.0, name]);
         return output.print(&table(rows), &json!({ "scans": ids }));
@@ -84,14 +91,32 @@ pub(super) async fn run(
     Ok(())
 }
 
+/// Returns the freeze of a study that was submitted before the present one. It keeps that freeze, on
+/// which it can gain no scans.
+async fn earlier_freeze(analyst: &mut Analyst, study: &str) -> Result<Option<Digest>> {
+    let scans = analyst.scans_of_study(study).await?;
+    match scans.first().filter(|scan| scan.variants > 0) {
+        Some(scan) if scan.freeze != analyst.current_freeze().await?.digest => {
+            require_whole_study(study, &scans)?;
+            Ok(Some(scan.freeze))
+        }
+        _ => Ok(None),
+    }
+}
+
 /// Builds a row's request as `cofit scan submit` would, and returns it with its lifetime.
 async fn request(
     analyst: &mut Analyst,
     row: file::Row,
     study: &StudySubmitArgs,
+    earlier_freeze: Option<Digest>,
 ) -> Result<(ScanRequest, Duration)> {
     let args = row.options.parse(&study.options)?;
-    let Ok([mut request]) = <[_; 1]>::try_from(requests(analyst, &args).await?) else {
+    let requests = match earlier_freeze {
+        Some(freeze) => requests_on_earlier(analyst, &args, freeze).await?,
+        None => requests(analyst, &args).await?,
+    };
+    let Ok([mut request]) = <[_; 1]>::try_from(requests) else {
         anyhow::bail!("its pheno names several traits; give each a row");
     };
     request.analysis.check_size().map_err(anyhow::Error::msg)?;
