@@ -245,8 +245,8 @@ def test_an_early_ssf_export_verifies_online_although_it_leaves_out_some_alleles
                 cluster.hold_midway(scan, WORKER)
             cluster.run("scan", "results", scan, "--out", out, "--format", "ssf")
         cluster.wait(scan)
-    done = cluster.run("verify", out, "--online", "--filtered", "--json")
-    assert json.loads(done.stdout)["lacking"] > 0
+        done = cluster.run("verify", out, "--online", "--filtered", "--json")
+        assert json.loads(done.stdout)["lacking"] > 0
 
 
 def test_a_new_analyst_exports_only_what_verifies_with_the_earlier_charter(tmp_path):
