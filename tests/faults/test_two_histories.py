@@ -17,14 +17,28 @@ OTHER = "coordinator-2"
 TERM = "SELECT term FROM watermark"
 
 
+def lose_a_scan(cluster, backup):
+    cluster.results(cluster.finish(*HEIGHT))
+    cluster.stop(HUB, *GATEWAYS)
+    cluster.roll_back(backup)
+    shutil.rmtree(cluster.state.parent / "lost")
+    cluster.forget(*GATEWAYS)
+    cluster.launch(HUB, *GATEWAYS)
+    cluster.refusal()
+    cluster.accept_loss()
+
+
 @contextmanager
-def forked(tmp_path, rules, **options):
+def forked(tmp_path, rules, follows_loss=False, **options):
     """The scan `first` is only in a backup and on one site's former disk. All nodes have `second`."""
     data = synth(tmp_path / "data", sites=3, people=1200, variants=200)
     with Consortium(data, tmp_path / "state", rules, **options) as cluster:
         if options:
             cluster.kill(OTHER)
-        old, first = cluster.backup("old"), cluster.finish(*DISEASE)
+        old = cluster.backup("old")
+        if follows_loss:
+            lose_a_scan(cluster, old)
+        first = cluster.finish(*DISEASE)
         rows, backup = {first: cluster.unseen_rows(first)}, cluster.backup("newer")
         wait_until_uploaded(cluster)
         cluster.stop(HUB, *GATEWAYS)
@@ -63,10 +77,15 @@ def bring_back_the_disk(fork):
         restart(fork.cluster, HUB)
         fork.cluster.run("scan", "list")
     wait_until_uploaded(fork.cluster)
+    swap_the_disk(fork)
+
+
+def swap_the_disk(fork, *stopped):
     fork.cluster.kill(GATEWAYS[0])
     fork.cluster.forget(GATEWAYS[0])
     fork.disk.rename(fork.cluster.copy_at(GATEWAYS[0]))
-    fork.cluster.start(GATEWAYS[0])
+    for node in GATEWAYS[0], *stopped:
+        fork.cluster.start(node)
     until(lambda: fork.cluster.run("scan", "list", check=False).returncode, "the loss to show")
 
 
@@ -93,6 +112,28 @@ def test_an_approver_brings_back_what_a_second_history_has_replaced(fork, bring_
     assert "--keep takes" in failure(keep(fork.cluster, "0" * 16, check=False))
     keep(fork.cluster, re.search(r"--keep (\w{16})", fork.cluster.refusal())[1])
     check_that_only(fork.first, fork)
+
+
+@pytest.mark.parametrize("database", ["kept", "lost"])
+@pytest.mark.parametrize("choice", ["first", "second"])
+def test_an_earlier_acceptance_does_not_give_up_a_later_history(tmp_path, database, choice):
+    with forked(tmp_path, NO_ADMISSION, follows_loss=True) as fork:
+        wait_until_uploaded(cluster := fork.cluster)
+        if database == "kept":
+            swap_the_disk(fork)
+        else:
+            stop_coordinator(cluster)
+            shutil.rmtree(cluster.state / "ledger")
+            # After a restart, an election needs every site.
+            cluster.stop(*GATEWAYS[1:])
+            swap_the_disk(fork, *GATEWAYS[1:], HUB)
+        history = re.search(r"--keep (\w{16})", cluster.refusal())[1]
+        assert not (cluster.state / "ledger/set-aside").exists()
+        if choice == "second":
+            keep(cluster, history)
+        else:
+            cluster.accept_loss()
+        check_that_only(getattr(fork, choice), fork)
 
 
 def test_an_approver_can_keep_the_sites_history_instead(fork):

@@ -39,8 +39,8 @@ use cofit_genotypes::VariantList;
 use cofit_masking::Identity;
 use cofit_protocol::analyst::{FreezeSummary, Overview, Reply, Request, ScanControl, ScanStatus};
 use cofit_protocol::{
-    CharterChain, FreezeRequest, LossAcceptance, ScanId, ScanRequest, Signable, Signed,
-    VerificationError, keys,
+    CharterChain, FreezeRequest, LossAcceptance, LossDecision, ScanId, ScanRequest, Signable,
+    Signed, VerificationError, keys,
 };
 use cofit_transport::{Dial, Link};
 
@@ -334,7 +334,8 @@ impl Analyst {
         loss: LossAcceptance,
         hash: Option<String>,
     ) -> Result<(), Error> {
-        self.ask_for_done(Request::AcceptLoss(Signed::new(loss, &self.identity), hash)).await
+        let decision = LossDecision { acceptance: loss, keep: hash };
+        self.ask_for_done(Request::AcceptLoss(Signed::new(decision, &self.identity))).await
     }
 
     /// Returns a scan's state and progress.

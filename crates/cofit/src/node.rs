@@ -199,6 +199,7 @@ pub fn configured_gateway(config: &Loaded<GatewayConfig>) -> Result<Gateway> {
         allowed_columns: settings.allowed_columns.clone(),
         history_dir: config.path(&settings.history_dir),
         variant_list: None,
+        clock_start: None,
         ledger_copy: Arc::new(LedgerCopy::new(
             &config.path(&settings.history_dir),
             settings.ledger_quota_bytes(),

@@ -44,9 +44,7 @@ pub(crate) async fn answer(
     let handler = RequestHandler { coordinator, analyst: &analyst.name, key: &analyst.key };
     handler.check_signer(&request)?;
     let request = match request {
-        Request::AcceptLoss(acceptance, keep) => {
-            return crate::loss::accept(coordinator, acceptance, keep).await;
-        }
+        Request::AcceptLoss(signed) => return crate::loss::accept(coordinator, signed).await,
         Request::Remembered(position) => {
             let heard = coordinator.hear_position(&position, &analyst.name).await;
             return heard.map(|()| Reply::Done).map_err(request_error);
@@ -239,7 +237,7 @@ impl RequestHandler<'_> {
             Request::ScanControl(signed) => self.check_signature(signed),
             Request::Approve(_, signed) => self.check_signature(signed),
             Request::Rebuild(signed) => self.check_signature(signed),
-            Request::AcceptLoss(signed, _) => self.check_signature(signed),
+            Request::AcceptLoss(signed) => self.check_signature(signed),
             Request::Overview
             | Request::PutListPart(_)
             | Request::Status(_)

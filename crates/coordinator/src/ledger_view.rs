@@ -27,7 +27,7 @@ use crate::admission::{AdmissionEvent, HistoryIndex, ScanAdmission};
 use crate::charter::RecordedCharter;
 use crate::control::ScanControls;
 use crate::lock;
-use crate::loss::{AcceptedLoss, PossibleLoss};
+use crate::loss::{AcceptedLoss, DecidedLoss, PossibleLoss};
 use crate::scan::SiteWait;
 
 /// The longest wait for the sites to store a write. It is short because most of them may be
@@ -60,7 +60,7 @@ pub(crate) enum LedgerEvent {
     CharterEndorsed(Endorsement),
     /// The history of scans grew, or a scan came further through admission.
     Admission(AdmissionEvent),
-    /// An approver accepted that the entries before this one are all that survive.
+    /// An approver accepted that the entries before this one are all that survive, with a release up to 0.3.0.
     LossAccepted(Box<AcceptedLoss>),
     /// Quality control gave a scan these notices, after its last row.
     Noticed(ScanId, Vec<String>),
@@ -73,8 +73,8 @@ pub(crate) enum LedgerEvent {
     /// An analyst submitted a scan together with the named one. It counts only if the entry before
     /// this one submitted that.
     SubmittedAfter(ScanId, Box<Signed<ScanRequest>>),
-    /// An approver chose the entries before this one over the sites' log, which ended at this position.
-    HistoryGivenUp(Box<AcceptedLoss>, LedgerPosition),
+    /// An approver decided to go on with the entries before this one.
+    LossDecided(Box<DecidedLoss>),
 }
 
 /// The state in which a scan ended, and the reason to show to the analyst.
@@ -134,6 +134,8 @@ pub(crate) struct ScanRegistry {
     /// The sequence number of the newest entry among `withdrawals`.
     pub last_withdrawal: u64,
     pub generation: LedgerGeneration,
+    /// The number of the term in which this generation was decided on.
+    pub decided_in: u64,
     /// The end of the sites' log, if this generation began by giving that up.
     pub given_up: Option<LedgerPosition>,
     /// A description of each accepted or possible loss, oldest first.
@@ -536,10 +538,8 @@ impl ScanRegistry {
             }
             LedgerEvent::CharterEdition(..) | LedgerEvent::CharterEndorsed(_) => {}
             LedgerEvent::FrozenByEarlierRelease => self.freeze = None,
-            LedgerEvent::LossAccepted(loss) => self.apply_loss(sequence, &loss, None, charter),
-            LedgerEvent::HistoryGivenUp(loss, end) => {
-                self.apply_loss(sequence, &loss, Some(end), charter)
-            }
+            LedgerEvent::LossAccepted(loss) => self.apply_accepted_loss(sequence, &loss, charter),
+            LedgerEvent::LossDecided(loss) => self.apply_decided_loss(sequence, &loss, charter),
             LedgerEvent::PossibleLoss(loss) => self.apply_possible_loss(sequence, loss),
             LedgerEvent::Withdrawals(site, part) => {
                 self.last_withdrawal = sequence;

@@ -9,7 +9,7 @@ use cofit_core::{LedgerPosition, SiteSet};
 use cofit_ledger::Entry;
 use cofit_masking::PublicKey;
 use cofit_protocol::analyst::{Reply, RequestError, Response, ScanState};
-use cofit_protocol::{CharterChain, LossAcceptance, Signed};
+use cofit_protocol::{CharterChain, LossAcceptance, LossDecision, Signed};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -23,7 +23,7 @@ const MAX_REASON_BYTES: usize = 1000;
 const RECOVERY_WAIT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-/// The ledger's record of an accepted loss.
+/// The ledger's record of a loss that was accepted with a release up to 0.3.0.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct AcceptedLoss {
     acceptance: Signed<LossAcceptance>,
@@ -31,19 +31,22 @@ pub(crate) struct AcceptedLoss {
     lost_upto: u64,
 }
 
-impl AcceptedLoss {
-    pub(crate) fn new(acceptance: Signed<LossAcceptance>, lost_upto: u64) -> Self {
-        Self { acceptance, lost_upto }
-    }
+/// The ledger's record of an approver's decision.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct DecidedLoss {
+    pub decision: Signed<LossDecision>,
+    /// The newest missing entry that the coordinator knew of.
+    pub lost_upto: u64,
+    /// The end of the sites' log, if that is what is lost.
+    pub given_up: Option<LedgerPosition>,
+    /// The number of the term that recorded this. What later terms publish is not given up.
+    pub term: u64,
+}
 
-    /// Encodes the record. `given_up` is the end of the sites' log, if that is what is lost.
-    pub(crate) fn entry(self, given_up: Option<LedgerPosition>) -> Entry {
-        let key = format!("loss/{}", self.acceptance.body.generation.0);
-        let event = match given_up {
-            Some(end) => LedgerEvent::HistoryGivenUp(Box::new(self), end),
-            None => LedgerEvent::LossAccepted(Box::new(self)),
-        };
-        event.entry(Some(key))
+impl DecidedLoss {
+    pub(crate) fn entry(self) -> Entry {
+        let key = format!("loss/{}", self.decision.body.acceptance.generation.0);
+        LedgerEvent::LossDecided(Box::new(self)).entry(Some(key))
     }
 }
 
@@ -56,34 +59,30 @@ pub(crate) enum PossibleLoss {
     SkippedWitnesses(SiteSet),
 }
 
-/// Fails unless an approver of `charter` has signed `acceptance`.
+/// Fails unless an approver of `charter` has signed `decision`.
 pub(crate) fn require_approver(
-    acceptance: &Signed<LossAcceptance>,
+    decision: &Signed<LossDecision>,
     charter: &CharterChain,
 ) -> Result<(), RequestError> {
-    match acceptance.analyst(charter) {
+    match decision.analyst(charter) {
         Ok(name) if charter.is_approver(name) => Ok(()),
         _ => Err(rejected("only an approver can accept a loss; use an approver's --profile")),
     }
 }
 
 /// Has an approver's acceptance recorded in a ledger that was found to be rolled back, or that too few
-/// sites are left to confirm. `keep` is the hash of a history that is to replace the sites' log.
-pub(crate) async fn accept(
-    coordinator: &Coordinator,
-    signed: Signed<LossAcceptance>,
-    keep: Option<String>,
-) -> Response {
+/// sites are left to confirm.
+pub(crate) async fn accept(coordinator: &Coordinator, signed: Signed<LossDecision>) -> Response {
     let Coordinator { view, replication, .. } = coordinator;
     require_approver(&signed, &coordinator.charter())?;
-    let LossAcceptance { generation, reason } = &signed.body;
+    let LossAcceptance { generation, reason } = &signed.body.acceptance;
     if reason.is_empty() || reason.len() > MAX_REASON_BYTES || reason.contains(char::is_control) {
         return Err(rejected(format!("--reason takes one line of up to {MAX_REASON_BYTES} bytes")));
     }
     let (generation, deadline) = (*generation, Instant::now() + RECOVERY_WAIT);
     let is_recorded = || view.registry.borrow().generation == generation;
     if !replication.renew_decision(generation)? && !is_recorded() {
-        replication.propose(decision(coordinator, signed, keep)?);
+        replication.propose(decision(coordinator, signed)?);
     }
     while !is_recorded() || *view.status.borrow() != LedgerStatus::Verified {
         replication.renew_decision(generation)?;
@@ -93,10 +92,14 @@ pub(crate) async fn accept(
         }
         sleep(POLL_INTERVAL).await;
     }
-    // Without most sites, nothing can be published until an amendment has removed them.
-    let Summary { skipped, voters, .. } = replication.summary();
-    match coordinator.confirm_request().await {
-        Err(RequestError::Unpublished(_)) if 2 * skipped.len() > voters.len() => Ok(Reply::Done),
+    let confirmed = coordinator.confirm_request().await;
+    // Without most sites, nothing can be published until an amendment has removed them. A record that
+    // all the others have stored is found by every later election without them.
+    let Summary { skipped, voters, holders, .. } = replication.summary();
+    let is_with_all = 2 * skipped.len() > voters.len()
+        && voters.difference(&skipped).all(|site| holders.contains(site));
+    match confirmed {
+        Err(RequestError::Unpublished(_)) if is_with_all => Ok(Reply::Done),
         confirmed => confirmed.map(|()| Reply::Done),
     }
 }
@@ -104,9 +107,9 @@ pub(crate) async fn accept(
 /// Binds an acceptance to what the coordinator has found to be at stake.
 fn decision(
     coordinator: &Coordinator,
-    acceptance: Signed<LossAcceptance>,
-    keep: Option<String>,
+    signed: Signed<LossDecision>,
 ) -> Result<Decision, RequestError> {
+    let keep = signed.body.keep.clone();
     let Coordinator { view, replication, .. } = coordinator;
     let (lost, readable_end) = (replication.lost(), view.readable_end());
     let Summary { needs_approver, skipped, .. } = replication.summary();
@@ -132,7 +135,7 @@ fn decision(
         let reason = "--keep takes the hash that `cofit scan list` shows in its refusal";
         other.filter(|at| format!("{:.16}", at.hash) == hash).ok_or_else(|| refusal(reason.into()))
     };
-    Ok(Decision { acceptance, lost, waived: skipped, keep: keep.map(named).transpose()? })
+    Ok(Decision { signed, lost, waived: skipped, keep: keep.map(named).transpose()? })
 }
 
 impl ScanRegistry {
@@ -144,26 +147,48 @@ impl ScanRegistry {
         }
     }
 
-    /// Applies the acceptance in entry `sequence`, which ends every scan that is not complete.
-    pub(crate) fn apply_loss(
+    /// Applies an earlier release's acceptance, which has no term but the approver's date.
+    pub(crate) fn apply_accepted_loss(
         &mut self,
         sequence: u64,
-        loss: &AcceptedLoss,
-        given_up: Option<LedgerPosition>,
+        AcceptedLoss { acceptance, lost_upto }: &AcceptedLoss,
         charter: &CharterChain,
     ) {
-        let AcceptedLoss { acceptance, lost_upto } = loss;
-        let what = match given_up {
-            Some(_) => format!("another history of the ledger, which had {lost_upto} entries"),
-            None => format!("ledger entries {sequence} to {} or later", sequence.max(*lost_upto)),
-        };
-        (self.generation, self.given_up) = (acceptance.body.generation, given_up);
-        let description = format!(
-            "{} accepted the loss of {what}: {}",
-            acceptance.past_analyst(charter).unwrap_or("an approver"),
-            acceptance.body.reason
+        (self.decided_in, self.given_up) =
+            (acceptance.body.generation.0.saturating_mul(1000), None);
+        self.apply_loss(
+            [sequence, *lost_upto],
+            &acceptance.body,
+            acceptance.past_analyst(charter).ok(),
         );
-        self.record_loss(description);
+    }
+
+    /// Applies the decision in entry `sequence`.
+    pub(crate) fn apply_decided_loss(
+        &mut self,
+        sequence: u64,
+        DecidedLoss { decision, lost_upto, given_up, term }: &DecidedLoss,
+        charter: &CharterChain,
+    ) {
+        (self.decided_in, self.given_up) = (*term, *given_up);
+        let approver = decision.past_analyst(charter).ok();
+        self.apply_loss([sequence, *lost_upto], &decision.body.acceptance, approver);
+    }
+
+    /// Begins the acceptance's generation, which ends every scan that is not complete.
+    fn apply_loss(
+        &mut self,
+        [sequence, lost_upto]: [u64; 2],
+        LossAcceptance { generation, reason }: &LossAcceptance,
+        approver: Option<&str>,
+    ) {
+        let what = match self.given_up {
+            Some(_) => format!("another history of the ledger, which had {lost_upto} entries"),
+            None => format!("ledger entries {sequence} to {} or later", sequence.max(lost_upto)),
+        };
+        self.generation = *generation;
+        let approver = approver.unwrap_or("an approver");
+        self.record_loss(format!("{approver} accepted the loss of {what}: {reason}"));
     }
 
     /// Applies the possible loss in entry `sequence`, which also ends those scans.

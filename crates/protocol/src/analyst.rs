@@ -11,7 +11,7 @@ use serde_bytes::ByteBuf;
 
 use crate::history::{Approval, RebuildReport, RebuildRequest};
 use crate::{
-    CharterChain, ControlRequest, FreezeRequest, LossAcceptance, ScanId, ScanRequest, Signed,
+    CharterChain, ControlRequest, FreezeRequest, LossDecision, ScanId, ScanRequest, Signed,
 };
 
 /// The most scans in one [`Request::Submit`]. It bounds the work of comparing their request keys.
@@ -58,9 +58,8 @@ pub enum Request {
     Approve(ScanId, Signed<Approval>),
     /// Has the sites rebuild their histories, and check every held scan again.
     Rebuild(Signed<RebuildRequest>),
-    /// Accepts that the ledger has lost entries. Only an approver may send this. Any text is the hash,
-    /// as the coordinator showed it, of the history to keep in place of the sites' log.
-    AcceptLoss(Signed<LossAcceptance>, Option<String>),
+    /// Accepts that the ledger has lost entries. Only an approver may send this.
+    AcceptLoss(Signed<LossDecision>),
     /// Asks for some variants of the freeze with this digest.
     Variants(Digest, VariantQuery),
     /// Asks for the request that this analyst submitted under a request key.

@@ -48,8 +48,8 @@ pub enum FromFollower {
     Changed,
     /// Shows the position of the last [`ToFollower::Lost`]. On a new link, it precedes every reply.
     Lost(Box<Signed<WitnessedPosition>>),
-    /// Gives the site's clock on a new link, in seconds since 1970. The site refuses a term whose
-    /// generation is far ahead of it.
+    /// Gives the site's clock on a new link, in milliseconds since 1970. Terms are numbered by it, and
+    /// the site refuses one whose generation is far ahead of it.
     Clock(u64),
 }
 

@@ -17,7 +17,7 @@ pub struct LedgerGeneration(pub u64);
 /// A position up to which the ledger is published. Sites and analysts remember it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WitnessedPosition {
-    /// A position of an earlier generation is void, since its loss has been accepted.
+    /// A position of an earlier generation is void, unless it was published after the acceptance.
     pub generation: LedgerGeneration,
     /// The entry and its hash.
     pub position: LedgerPosition,
@@ -77,4 +77,22 @@ impl Stored for LossAcceptance {
 
 impl Signable for LossAcceptance {
     const DOMAIN: &'static str = "cofit loss acceptance";
+}
+
+/// An acceptance with the approver's choice of a history. Releases up to 0.3.0 signed only the first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LossDecision {
+    /// The acceptance of the loss.
+    pub acceptance: LossAcceptance,
+    /// The hash, as the coordinator showed it, of a history to keep in place of the sites' log.
+    pub keep: Option<String>,
+}
+
+impl Stored for LossDecision {
+    const NAME: &'static str = "the decision on a loss";
+    const FORMAT: u8 = 2;
+}
+
+impl Signable for LossDecision {
+    const DOMAIN: &'static str = "cofit loss decision";
 }

@@ -27,7 +27,8 @@ pub struct Term {
     /// sites which were given up cannot outrank the others if they return.
     #[n(0)]
     pub generation: u64,
-    /// One more than the highest number that the coordinator heard of.
+    /// When the term began, in milliseconds since 1970, but at least one more than the highest number
+    /// that the coordinator heard of. So it rises even if every disk goes back, as a count would not.
     #[n(1)]
     pub number: u64,
     /// A random number, so that no two attempts share a term although none is kept on disk.

@@ -6,7 +6,8 @@ use cofit_core::Filter;
 use cofit_protocol::analyst::{Request, ScanControl};
 use cofit_protocol::history::{Approval, RebuildRequest};
 use cofit_protocol::{
-    ControlRequest, LedgerGeneration, LossAcceptance, ScanId, Signable, Signed, TraitsRequest,
+    ControlRequest, LedgerGeneration, LossAcceptance, LossDecision, ScanId, Signable, Signed,
+    TraitsRequest,
 };
 use tokio::time::{sleep, timeout};
 
@@ -65,8 +66,10 @@ fn command(kind: u8, edits: &[u8], scan: &ScanId) -> Option<Request> {
             let approval = Approval { scan: BASELINE.freeze, hold: BASELINE.freeze, reason };
             Some(Request::Approve(scan.clone(), signed(approval, edits)?))
         }
-        6 => signed(LossAcceptance { generation: LedgerGeneration(1), reason }, edits)
-            .map(|signed| Request::AcceptLoss(signed, None)),
+        6 => {
+            let acceptance = LossAcceptance { generation: LedgerGeneration(1), reason };
+            signed(LossDecision { acceptance, keep: None }, edits).map(Request::AcceptLoss)
+        }
         7 => Some(Request::Variants(BASELINE.freeze, postcard::from_bytes(edits).ok()?)),
         8 => edited(&Request::Batches { scan: scan.clone(), after: 0, upto: 5 }, edits),
         9 => postcard::from_bytes(edits).ok(),

@@ -198,6 +198,7 @@ impl Consortium {
                 importer: None,
                 variant_list: Some(fixture::variant_list()),
                 peer_memory_bytes: 1 << 26,
+                clock_start: None,
                 ledger_copy: cofit_site::ledger_copy::LedgerCopy::in_memory().into(),
             };
             let gateway = gateway.run(dialer(site), network.listen(identity(site).public()));

@@ -34,6 +34,8 @@ pub(crate) struct Cluster {
     pub dataset: Arc<Dataset>,
     pub scenario: Scenario,
     pub bug: Option<InjectedBug>,
+    /// The instant from which the sites' clocks count.
+    began: Instant,
     pub first_charter: Arc<CharterChain>,
     /// The analysts' copy of the charter, which is not kept up to date.
     pub analysts_charter: Mutex<Arc<CharterChain>>,
@@ -126,6 +128,7 @@ impl Cluster {
             dataset,
             scenario,
             bug,
+            began: Instant::now(),
             trace,
         };
         if scenario == Scenario::Upgrade && bug != Some(InjectedBug::EmptiedByUpgrade) {
@@ -355,6 +358,7 @@ impl Cluster {
             history_dir: self.history_dir(site),
             withdrawn: reads_withdrawals.then(|| self.withdrawals(site)),
             ledger_copy: lock(&self.ledger_copies)[site].clone(),
+            clock_start: Some(self.began),
             importer: None,
             variant_list: Some(self.dataset.list.clone()),
         };

@@ -15,6 +15,7 @@ use cofit_replication::Status;
 use tokio::time::{Instant, sleep};
 
 use super::decision::Fork;
+use super::evidence::Publication;
 use super::links::MAX_SILENCE;
 use super::refilling::Refill;
 use super::roles::YIELD_TIME;
@@ -68,9 +69,12 @@ impl Replicator<'_> {
     /// Forgets what was read from the database, but not what it must contain.
     async fn reset_view(&self) {
         let (view, evidence) = (&self.coordinator.view, &self.coordinator.replication.evidence);
-        evidence.add(view.reset().await, "this coordinator".into());
+        let (term, head) =
+            (self.coordinator.replication.term.load(SeqCst), Some(*view.head.borrow()));
+        evidence
+            .add(Publication { seen: view.reset().await, term, head }, "this coordinator".into());
         for state in self.links.states() {
-            evidence.add(WitnessedPosition::published_in(state), "a site".into());
+            evidence.add(Publication::known_to(state), "a site".into());
         }
     }
 
@@ -83,7 +87,9 @@ impl Replicator<'_> {
             {
                 self.heal(head).await?
             }
-            (Status::Adopt { head, holders }, _) => self.adopt_log(head, &holders).await?,
+            (Status::Adopt { head, holders }, _) => {
+                self.adopt_log(self.links.in_newest_generation(head), &holders).await?
+            }
             (Status::Leading | Status::Behind { .. }, Some(lost)) => self.rescue(lost).await?,
             _ => return Ok(()),
         }
@@ -234,7 +240,9 @@ impl Replicator<'_> {
         holders: &SiteSet,
     ) -> Result<bool, LedgerError> {
         let (view, replication) = (&self.coordinator.view, &self.coordinator.replication);
-        let published = self.position_to_keep().await?;
+        let own = self.own_publication().await?;
+        let published =
+            if self.may_be_given_up(own) { WitnessedPosition::default() } else { own.seen };
         let fork = Fork { elected, published };
         let refilled = match self.unrecorded_decision().filter(|it| it.lost == Some(published)) {
             Some(decision) if self.refuse_if_invalid(&decision) => return Ok(false),
@@ -242,7 +250,7 @@ impl Replicator<'_> {
             None if replication.summary().fork == Some(fork) => Ok(Refill::Forked),
             None => self.refill(elected, holders, published.position.sequence).await,
         };
-        replication.evidence.add(published, "this coordinator".into());
+        replication.evidence.add(own, "this coordinator".into());
         if let Err(full @ LedgerError::DiskFull(_)) = &refilled {
             view.invalidate(format!("the ledger must be refilled from the sites, but {full}"));
         }

@@ -9,16 +9,17 @@ use std::time::{Duration, SystemTime};
 use cofit_core::{LedgerPosition, SiteSet};
 use cofit_ledger::{Entry, LedgerError};
 use cofit_protocol::analyst::RequestError;
-use cofit_protocol::{LedgerGeneration, LossAcceptance, Signed, WitnessedPosition};
+use cofit_protocol::{LedgerGeneration, LossDecision, Signed, WitnessedPosition};
 use cofit_replication::Term;
 use tokio::time::Instant;
 
+use super::evidence::Publication;
 use super::refilling::Refill;
 use super::{Replication, Replicator};
 use crate::api::rejected;
 use crate::ledger_view::LedgerEvent;
 use crate::lock;
-use crate::loss::{AcceptedLoss, PossibleLoss, require_approver};
+use crate::loss::{DecidedLoss, PossibleLoss, require_approver};
 
 /// How long a decision waits for its election after the approver's command last asked. The value is a
 /// choice: it is the time for which a client keeps trying.
@@ -29,7 +30,7 @@ const MAX_CLOCK_LEAD_S: u64 = 12 * 3600;
 /// An approver's acceptance, with what was at stake when it came.
 #[derive(Clone)]
 pub(crate) struct Decision {
-    pub acceptance: Signed<LossAcceptance>,
+    pub signed: Signed<LossDecision>,
     /// The published position that the sites' log lacks.
     pub lost: Option<WitnessedPosition>,
     /// The sites to do without.
@@ -40,7 +41,7 @@ pub(crate) struct Decision {
 
 impl Decision {
     fn generation(&self) -> LedgerGeneration {
-        self.acceptance.body.generation
+        self.signed.body.acceptance.generation
     }
 }
 
@@ -126,7 +127,7 @@ impl Replicator<'_> {
     }
 
     fn validate(&self, decision: &Decision) -> Result<(), RequestError> {
-        require_approver(&decision.acceptance, &self.coordinator.charter())?;
+        require_approver(&decision.signed, &self.coordinator.charter())?;
         let elected = LedgerGeneration(self.leader.term().unwrap_or_default().generation);
         let last = elected.max(decision.lost.unwrap_or_default().generation);
         if decision.generation() == last {
@@ -139,7 +140,7 @@ impl Replicator<'_> {
             ));
         }
         let own_clock = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-        let now = self.links.median_clock().unwrap_or_else(own_clock);
+        let now = self.links.median_clock_ms().map_or_else(own_clock, |now| now / 1000);
         match decision.generation().0.saturating_sub(now) {
             ..=MAX_CLOCK_LEAD_S => Ok(()),
             lead => Err(rejected(format!(
@@ -150,13 +151,24 @@ impl Replicator<'_> {
         }
     }
 
-    /// Returns the database's newest published entry, unless its loss has been accepted.
-    pub(super) async fn position_to_keep(&self) -> Result<WitnessedPosition, LedgerError> {
+    /// Returns the database's newest published entry.
+    pub(super) async fn own_publication(&self) -> Result<Publication, LedgerError> {
         let view = &self.coordinator.view;
         let known = self.coordinator.replication.evidence.known_entries(view).await?;
-        let published = view.witnessed_form(view.position_at(known).await?);
-        let is_void = self.links.states().any(|it| it.accepted.generation > published.generation.0);
-        Ok(if is_void { WitnessedPosition::default() } else { published })
+        let seen = view.witnessed_form(view.position_at(known).await?);
+        // A restored backup has no term, so nothing shows that it is older than any decision.
+        let term = match view.ledger.term().await? {
+            0 => self.leader.term().unwrap_or_default().number,
+            term => term,
+        };
+        Ok(Publication { seen, term, head: Some(*view.head.borrow()) })
+    }
+
+    /// Returns whether a site's log has a decision that can be later than `own`. Only that log says
+    /// whether it is, so `own` must be kept as evidence.
+    pub(super) fn may_be_given_up(&self, own: Publication) -> bool {
+        let mut terms = self.links.states().map(|state| state.accepted);
+        terms.any(|term| term.generation > own.seen.generation.0 && term.number > own.term)
     }
 
     /// Stops serving, and leaves the database as it is, until an approver has chosen a history.
@@ -198,8 +210,7 @@ impl Replicator<'_> {
         if view.has_position(elected).await? {
             *lock(&self.coordinator.replication.decision) = None;
         } else if !self.refuse_if_invalid(&decision) {
-            let loss = AcceptedLoss::new(decision.acceptance, elected.sequence);
-            self.append_loss(loss.entry(Some(elected))).await?;
+            self.append_decision(decision, elected.sequence, Some(elected)).await?;
         }
         self.restart();
         Ok(())
@@ -219,10 +230,14 @@ impl Replicator<'_> {
                 *lock(&replication.decision) = None;
                 return Ok(true);
             }
-            if decision.keep.is_none() && !self.refuse_if_invalid(&decision) {
+            let meant = decision.lost.unwrap_or_default().position;
+            if decision.keep.is_none() && meant.sequence > 0 && view.has_position(meant).await? {
+                let reason = "the ledger now lacks other entries than when the command began, so nothing \
+                              was given up; see `cofit scan list`, and decide again";
+                self.refuse(&decision, rejected(reason));
+            } else if decision.keep.is_none() && !self.refuse_if_invalid(&decision) {
                 let lost_upto = missing.map_or(0, |(seen, _)| seen.position.sequence);
-                let loss = AcceptedLoss::new(decision.acceptance, lost_upto);
-                self.append_loss(loss.entry(None)).await?;
+                self.append_decision(decision, lost_upto, None).await?;
             }
             return Ok(false);
         }
@@ -243,6 +258,17 @@ impl Replicator<'_> {
 
     pub(super) fn is_waiver_approved(&self, sites: &SiteSet) -> bool {
         self.decision().is_some_and(|decision| sites.is_subset(&decision.waived))
+    }
+
+    async fn append_decision(
+        &self,
+        Decision { signed: decision, .. }: Decision,
+        lost_upto: u64,
+        given_up: Option<LedgerPosition>,
+    ) -> Result<(), LedgerError> {
+        let elected = self.leader.term().unwrap_or_default().number;
+        let term = self.coordinator.view.ledger.term().await?.max(elected);
+        self.append_loss(DecidedLoss { decision, lost_upto, given_up, term }.entry()).await
     }
 
     async fn append_loss(&self, entry: Entry) -> Result<(), LedgerError> {

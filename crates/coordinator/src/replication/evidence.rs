@@ -4,6 +4,9 @@
 //! it has the position again, or records that an approver has accepted the loss. Meanwhile every
 //! site is given the position, so that no other coordinator serves that ledger, nor this one after a
 //! restart.
+//!
+//! An acceptance gives up only what earlier terms published. If every disk goes back to before it, later
+//! terms publish in the old generation again, and only another acceptance can give that up.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
@@ -12,6 +15,7 @@ use cofit_core::{Digest, LedgerPosition};
 use cofit_ledger::LedgerError;
 use cofit_protocol::log::{Claim, Proof};
 use cofit_protocol::{CharterChain, LedgerGeneration, Signed, WitnessedPosition};
+use cofit_replication::SiteState;
 
 use crate::ledger_view::{LedgerStatus, LedgerView};
 use crate::{Coordinator, lock};
@@ -22,7 +26,33 @@ const MAX_POSITIONS: usize = 256;
 
 type Key = (LedgerGeneration, u64, Digest);
 /// A position, with who remembers it and any signature that they have shown.
-type Testimony = (WitnessedPosition, String, Option<Proof>);
+type Testimony = (Publication, String, Option<Proof>);
+
+/// A published position, with what its witness knows of the log that had it.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Publication {
+    pub seen: WitnessedPosition,
+    /// The number of the last term that led with that log, or zero if it is not known.
+    pub term: u64,
+    /// The end of that log.
+    pub head: Option<LedgerPosition>,
+}
+
+impl Publication {
+    /// Returns the newest one that a site with this state knows.
+    pub(super) fn known_to(state: &SiteState) -> Self {
+        // A term of another generation would let a site pass off a void position as a later one.
+        let is_dated = state.accepted.generation == state.generation;
+        let term = if is_dated { state.accepted.number } else { 0 };
+        Self { seen: WitnessedPosition::published_in(state), term, head: Some(state.head) }
+    }
+}
+
+impl From<WitnessedPosition> for Publication {
+    fn from(seen: WitnessedPosition) -> Self {
+        Self { seen, ..Self::default() }
+    }
+}
 
 /// The published positions that have not been found in the database yet.
 #[derive(Default)]
@@ -37,23 +67,26 @@ fn key(seen: WitnessedPosition) -> Key {
 }
 
 impl Evidence {
-    pub(super) fn add(&self, seen: WitnessedPosition, witness: String) {
-        self.insert(seen, witness, None);
+    pub(super) fn add(&self, known: impl Into<Publication>, witness: String) {
+        self.insert(known.into(), witness, None);
     }
 
-    fn insert(&self, seen: WitnessedPosition, witness: String, proof: Option<Proof>) {
+    fn insert(&self, known: Publication, witness: String, proof: Option<Proof>) {
         let mut unsettled = lock(&self.unsettled);
-        unsettled.entry(key(seen)).or_insert((seen, witness, proof));
+        let (kept, ..) = unsettled.entry(key(known.seen)).or_insert((known, witness, proof));
+        if known.term > kept.term {
+            *kept = known;
+        }
         if unsettled.len() > MAX_POSITIONS {
             unsettled.pop_first();
         }
     }
 
     /// An invented position looks like a lost one, so the witness's description names the signer.
-    pub(super) fn add_signed(&self, seen: WitnessedPosition, witness: &str, by: (Proof, &str)) {
+    pub(super) fn add_signed(&self, known: Publication, witness: &str, by: (Proof, &str)) {
         let (proof @ Proof { signer, .. }, name) = by;
         let witness = format!("{witness}, with the signature of {name} (key {signer}),");
-        self.insert(seen, witness, Some(proof));
+        self.insert(known, witness, Some(proof));
     }
 
     /// Returns the newest position that is not settled. The watermark takes the place of any newer
@@ -63,16 +96,23 @@ impl Evidence {
         view: &LedgerView,
     ) -> Result<Option<(WitnessedPosition, String)>, LedgerError> {
         loop {
+            let generation = view.registry.borrow().generation;
             let newest = lock(&self.unsettled).last_key_value().map(|(_, newest)| newest.clone());
             match newest {
-                Some((seen, ..)) if view.settles(seen).await? => {
+                Some((known @ Publication { seen, .. }, ..)) if view.settles(known).await? => {
                     if view.witnessed_form(seen.position) == seen {
                         view.publish(seen.position.sequence).await?;
                     }
                     lock(&self.unsettled).remove(&key(seen));
                     lock(&self.lost).take_if(|lost| *lost == seen);
                 }
-                missing => return Ok(missing.map(|(seen, witness, _)| (seen, witness))),
+                // Sites and other coordinators are shown no term, so it joins the present generation.
+                Some((Publication { seen, .. }, witness, _)) if seen.generation < generation => {
+                    self.add(view.witnessed_form(seen.position), witness);
+                    lock(&self.unsettled).remove(&key(seen));
+                    lock(&self.lost).take_if(|lost| *lost == seen);
+                }
+                missing => return Ok(missing.map(|(known, witness, _)| (known.seen, witness))),
             }
         }
     }
@@ -81,7 +121,7 @@ impl Evidence {
     pub(super) async fn known_entries(&self, view: &LedgerView) -> Result<u64, LedgerError> {
         let mut known = *view.witnessed.borrow();
         let positions: Vec<_> =
-            lock(&self.unsettled).values().map(|(seen, ..)| seen.position).collect();
+            lock(&self.unsettled).values().map(|(known, ..)| known.seen.position).collect();
         for position in positions {
             if position.sequence > known && view.has_position(position).await? {
                 known = position.sequence;
@@ -128,10 +168,18 @@ impl Evidence {
 }
 
 impl LedgerView {
-    /// Returns whether the ledger has `seen`, or records that its loss was accepted.
-    async fn settles(&self, seen: WitnessedPosition) -> Result<bool, LedgerError> {
-        let generation = self.registry.borrow().generation;
-        Ok(seen.generation < generation
+    /// Returns whether the ledger records a decision that covers the loss of `known`.
+    pub(super) fn gives_up(&self, known: Publication) -> bool {
+        let registry = self.registry.borrow();
+        let is_named = known.head.is_some() && known.head == registry.given_up;
+        known.seen.generation < registry.generation
+            && (known.term <= registry.decided_in || is_named)
+    }
+
+    /// Returns whether the ledger has `known`, or gives it up.
+    async fn settles(&self, known: Publication) -> Result<bool, LedgerError> {
+        let (seen, generation) = (known.seen, self.registry.borrow().generation);
+        Ok(self.gives_up(known)
             || seen.generation == generation && self.has_position(seen.position).await?)
     }
 }
@@ -168,9 +216,10 @@ impl Coordinator {
         let (view, charter) = (&self.view, self.charter());
         let Some(by) = self.proof_of(signed, &charter) else { return Ok(()) };
         let is_verified = *view.status.borrow() == LedgerStatus::Verified;
+        let known = Publication::from(signed.body);
         let failed = |error| view.invalidate_if_corrupt(error);
-        if !(is_verified && view.settles(signed.body).await.map_err(failed)?) {
-            self.replication.evidence.add_signed(signed.body, &format!("analyst {analyst}"), by);
+        if !(is_verified && view.settles(known).await.map_err(failed)?) {
+            self.replication.evidence.add_signed(known, &format!("analyst {analyst}"), by);
             view.suspend();
             self.replication.wake.notify_one();
         }

@@ -10,12 +10,13 @@ use cofit_core::{Digest, LedgerPosition, SiteName, SiteSet};
 use cofit_ledger::LedgerError;
 use cofit_protocol::log::{Claim, FromFollower, MAX_PIECE_BYTES, Piece, Proof, ToFollower};
 use cofit_protocol::site::ToSite;
-use cofit_protocol::{CharterChain, Signed, WitnessedPosition};
+use cofit_protocol::{CharterChain, LedgerGeneration, Signed, WitnessedPosition};
 use cofit_replication::{Action, Leader, Reply, ReplyBody, Request, SiteState, Status};
 use cofit_transport::{Reservation, Sender};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
+use super::evidence::Publication;
 use super::{POLL_INTERVAL, Replication, Replicator};
 use crate::lock;
 
@@ -68,8 +69,8 @@ impl<'a> LogLink<'a> {
             }
             FromFollower::Changed => self.push(LinkEvent::Changed { _reservation }),
             FromFollower::Lost(position) => self.push(LinkEvent::Lost { position, _reservation }),
-            FromFollower::Clock(seconds) => {
-                self.push(LinkEvent::Clock { reading: (seconds, Instant::now()), _reservation })
+            FromFollower::Clock(now_ms) => {
+                self.push(LinkEvent::Clock { reading: (now_ms, Instant::now()), _reservation })
             }
             FromFollower::Fetched(id, piece) => {
                 if let Some(waiting) = lock(&self.replication.inbox.fetches).remove(&(self.id, id))
@@ -119,7 +120,7 @@ struct OpenLink {
     is_doubted: bool,
     /// The lost position that the site was last given on this link.
     given: Option<WitnessedPosition>,
-    /// The site's clock in seconds since 1970, and when that was heard.
+    /// The site's clock in milliseconds since 1970, and when that was heard.
     clock: Option<(u64, Instant)>,
 }
 
@@ -149,11 +150,12 @@ impl Links {
             .any(|site| self.get(site).is_some_and(|link| link.state.is_some() && !link.is_doubted))
     }
 
-    /// Returns the median of the sites' clocks, in seconds since 1970.
-    pub(super) fn median_clock(&self) -> Option<u64> {
+    /// Returns the median of the sites' clocks, in milliseconds since 1970.
+    pub(super) fn median_clock_ms(&self) -> Option<u64> {
         let readings = self.open.values().filter_map(|link| link.clock);
-        let mut clocks =
-            Vec::from_iter(readings.map(|(then, at)| then.saturating_add(at.elapsed().as_secs())));
+        let mut clocks = Vec::from_iter(
+            readings.map(|(then, at)| then.saturating_add(at.elapsed().as_millis() as u64)),
+        );
         clocks.sort_unstable();
         clocks.get(clocks.len() / 2).copied()
     }
@@ -170,6 +172,16 @@ impl Links {
     /// Iterates over the last report on each link.
     pub(super) fn states(&self) -> impl Iterator<Item = &SiteState> {
         self.open.values().filter_map(|link| link.state.as_ref())
+    }
+
+    /// Returns `elected`, unless a site that was too slow for the election has a log of a later generation.
+    /// Every election must offer an approver the same history, whichever sites answer first.
+    pub(super) fn in_newest_generation(&self, elected: LedgerPosition) -> LedgerPosition {
+        let logs = self.states().filter(|it| !self.failed_refills.contains_key(&it.head.hash));
+        let holders = self.states().filter(|it| it.head == elected);
+        let generation = holders.map(|it| it.accepted.generation).max().unwrap_or(u64::MAX);
+        let later = logs.filter(|it| it.accepted.generation > generation);
+        later.max_by_key(|it| (it.accepted, it.head.sequence)).map_or(elected, |it| it.head)
     }
 
     /// Returns the length of a site's log, as it has reported it to a standby.
@@ -227,6 +239,7 @@ impl Replicator<'_> {
                 message => messages.push((id, message)),
             }
         }
+        self.leader.set_time(self.links.median_clock_ms().unwrap_or_default());
         for (id, message) in messages {
             match message {
                 LinkEvent::Reply { reply, proofs, .. } => self.hear(id, reply, &proofs, &charter),
@@ -253,7 +266,8 @@ impl Replicator<'_> {
             let published = WitnessedPosition::published_in(state);
             if let Some(signed) = Claim::Published(published).proof_in(proofs, charter) {
                 let witness = format!("site {}", link.site);
-                self.coordinator.replication.evidence.add_signed(published, &witness, signed);
+                let evidence = &self.coordinator.replication.evidence;
+                evidence.add_signed(Publication::known_to(state), &witness, signed);
             }
         }
         // Whoever has left the lead to another need not wait once that one has it.
@@ -278,7 +292,7 @@ impl Replicator<'_> {
             && let Some(by) = self.coordinator.proof_of(position, charter)
         {
             let witness = format!("site {}", link.site);
-            self.coordinator.replication.evidence.add_signed(position.body, &witness, by);
+            self.coordinator.replication.evidence.add_signed(position.body.into(), &witness, by);
         }
     }
 
@@ -331,9 +345,17 @@ impl Replicator<'_> {
             self.send_plain_requests();
             match self.links.actions.front().cloned() {
                 None => return Ok(()),
-                Some(Action::Verify { site, position }) => {
-                    let is_contained = self.coordinator.view.ledger.contains(position).await?;
-                    self.leader.verified(&site, is_contained);
+                Some(Action::Verify { site, position, generation }) => {
+                    let state = self.links.get(&site).and_then(|link| link.state.as_ref());
+                    let seen =
+                        WitnessedPosition { generation: LedgerGeneration(generation), position };
+                    let known = Publication {
+                        seen,
+                        ..state.map(Publication::known_to).unwrap_or_default()
+                    };
+                    let view = &self.coordinator.view;
+                    let is_settled = view.gives_up(known) || view.ledger.contains(position).await?;
+                    self.leader.verified(&site, is_settled);
                 }
                 Some(Action::Send { site, request }) => {
                     let range = request.entries().unwrap_or_default();

@@ -82,6 +82,8 @@ pub(crate) struct Summary {
     pub is_standby: bool,
     /// The sites that count. A removed site is among them until its removal is published.
     pub voters: SiteSet,
+    /// The voters that have stored all of the database's entries in this term.
+    pub holders: SiteSet,
     /// The voters that lack some of the database's entries, or do not count yet.
     pub lagging: SiteSet,
     /// The voters that lack some of the published entries, or do not count yet.
@@ -264,6 +266,8 @@ impl Replicator<'_> {
             let lacks = |site| !leader.is_steady(site) || held(site) < Some(entries);
             voters.iter().filter(|&site| lacks(site)).cloned().collect()
         };
+        summary.holders =
+            voters.iter().filter(|site| leader.stored(site) >= Some(head)).cloned().collect();
         summary.lagging = without(head);
         summary.catching_up = without(*self.coordinator.view.witnessed.borrow());
         summary.voters = voters;

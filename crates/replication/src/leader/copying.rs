@@ -154,12 +154,12 @@ impl Copying {
     }
 
     fn first_progress(&self, state: &SiteState, serial: u64) -> Progress {
-        let is_void = state.generation < self.term.generation || state.published.sequence == 0;
+        let is_empty = state.published.sequence == 0;
         Progress {
             stored: None,
             after: state.head.sequence.min(self.head.sequence),
             step_back: SEARCH_FACTOR,
-            check: if is_void { Check::Passed } else { Check::Due(state.published) },
+            check: if is_empty { Check::Passed } else { Check::Due(state.published) },
             copy: None,
             first_serial: serial,
             first_head: self.head.sequence,

@@ -50,12 +50,13 @@ impl Election {
         links: &Links,
         presumed: &Voters,
         serial: u64,
+        now_ms: u64,
     ) -> Option<Adoption> {
         let Some(term) = self.term else {
             let is_free =
                 |link: &Link| link.report.as_ref().is_some_and(|report| !report.follows_rival);
             if self.is_quorum(links, presumed, is_free) {
-                (self.term, self.round_start) = (Some(self.next_term(links)), serial);
+                (self.term, self.round_start) = (Some(self.next_term(links, now_ms)), serial);
             }
             return None;
         };
@@ -93,8 +94,8 @@ impl Election {
             || (!needed.is_empty() && needed.iter().all(|site| is_steady(site).is_some()))
     }
 
-    fn next_term(&self, links: &Links) -> Term {
-        let first = Term { generation: self.generation, number: 1, nonce: self.nonce };
+    fn next_term(&self, links: &Links, now_ms: u64) -> Term {
+        let first = Term { generation: self.generation, number: now_ms.max(1), nonce: self.nonce };
         states(links.values()).fold(first, |term, state| Term {
             generation: term.generation.max(state.generation).max(state.promised.generation),
             number: term.number.max(state.promised.number.saturating_add(1)),

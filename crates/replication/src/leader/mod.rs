@@ -23,6 +23,8 @@ pub struct Leader {
     serial: u64,
     /// The newest generation that this coordinator knows.
     generation: u64,
+    /// The time, in milliseconds since 1970.
+    now_ms: u64,
     /// The sites of the coordinator's charter.
     sites: SiteSet,
     /// The voters at the end of this leader's last term.
@@ -67,12 +69,14 @@ pub enum Action {
         /// The message.
         request: Request,
     },
-    /// Tell [`Leader::verified`] whether the database has a position.
+    /// Tell [`Leader::verified`] whether the database has a position, or records its loss.
     Verify {
         /// The site that knows the position to be published.
         site: SiteName,
         /// The position to look for.
         position: LedgerPosition,
+        /// The generation in which it was published.
+        generation: u64,
     },
 }
 
@@ -118,7 +122,15 @@ impl Leader {
     /// out of date, since what the sites have stored takes precedence.
     pub fn new(nonce: u64, generation: u64, sites: SiteSet) -> Self {
         let phase = Phase::Electing(Election::new(nonce, generation, SiteSet::default()));
-        Self { links: Links::new(), serial: 0, generation, sites, last_voters: None, phase }
+        Self {
+            links: Links::new(),
+            serial: 0,
+            generation,
+            now_ms: 0,
+            sites,
+            last_voters: None,
+            phase,
+        }
     }
 
     /// Starts a new election. It must be called whenever the database lacks anything that was
@@ -134,10 +146,15 @@ impl Leader {
         self.enter(Phase::Electing(Election::new(nonce, self.generation, waived)));
     }
 
-    /// Sets the generation of later elections. A higher one makes void what the sites know to be
-    /// published.
+    /// Sets the generation of later elections. Only a higher one can make void what the sites know to
+    /// be published.
     pub fn raise_generation(&mut self, generation: u64) {
         self.generation = self.generation.max(generation);
+    }
+
+    /// Sets the time by which the next term is numbered, in milliseconds since 1970.
+    pub fn set_time(&mut self, now_ms: u64) {
+        self.now_ms = now_ms;
     }
 
     /// Ends the term, and tells the sites that they may follow another coordinator.
@@ -237,7 +254,9 @@ impl Leader {
         match &mut self.phase {
             Phase::Electing(election) => {
                 let presumed = presumed_voters(&self.links, &self.last_voters, &self.sites);
-                if let Some(adoption) = election.advance(&self.links, &presumed, self.serial) {
+                if let Some(adoption) =
+                    election.advance(&self.links, &presumed, self.serial, self.now_ms)
+                {
                     self.generation = adoption.term.generation;
                     self.phase = Phase::Adopting(adoption);
                 }
@@ -250,8 +269,11 @@ impl Leader {
     /// Returns the next thing to do. An idle leader sends nothing.
     pub fn poll(&mut self) -> Option<Action> {
         for (site, link) in &mut self.links {
-            if let Some(position) = link.progress.as_mut().and_then(Progress::start_check) {
-                return Some(Action::Verify { site: site.clone(), position });
+            if let Some(report) = &link.report
+                && let Some(position) = link.progress.as_mut().and_then(Progress::start_check)
+            {
+                let generation = report.state.generation;
+                return Some(Action::Verify { site: site.clone(), position, generation });
             }
         }
         let has_quorum = self.has_quorum();

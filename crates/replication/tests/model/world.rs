@@ -271,8 +271,9 @@ impl World {
         let Coordinator { leader, database, .. } = &mut self.coordinators[index];
         while let Some(action) = leader.poll() {
             match action {
-                Action::Verify { site, position } => {
-                    leader.verified(&site, database.contains(position))
+                Action::Verify { site, position, generation } => {
+                    let is_void = leader.term().is_some_and(|term| generation < term.generation);
+                    leader.verified(&site, is_void || database.contains(position))
                 }
                 Action::Send { site, request } => {
                     let piece = request.entries().map_or(&[][..], |(after, upto)| {

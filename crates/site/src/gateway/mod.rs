@@ -98,6 +98,8 @@ pub struct Gateway {
     pub history_dir: PathBuf,
     /// The site's copy of the ledger, which is under `history_dir` except in simulations.
     pub ledger_copy: Arc<LedgerCopy>,
+    /// The instant from which a simulation counts the site's time. With `None`, the system's clock is read.
+    pub clock_start: Option<tokio::time::Instant>,
     /// Whether the site consents to whatever an approver signs, without asking its operator.
     pub delegates_consent: bool,
     /// Whether the site consents to rows for which it has nearly all the minor alleles.

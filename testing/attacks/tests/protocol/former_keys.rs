@@ -7,7 +7,9 @@ use cofit_protocol::history::{
     Approval, Basis, HistoryOutcome, HistoryTask, HistoryUpdate, RebuildRequest, Ruling,
 };
 use cofit_protocol::site::ToSite;
-use cofit_protocol::{ControlRequest, LedgerGeneration, LossAcceptance, ScanId, Signed};
+use cofit_protocol::{
+    ControlRequest, LedgerGeneration, LossAcceptance, LossDecision, ScanId, Signed,
+};
 
 use crate::access::connect;
 use crate::attacker::{MaliciousCoordinator, signed};
@@ -59,7 +61,10 @@ fn a_coordinator_takes_no_request_under_a_former_key() {
             for request in [
                 Request::Approve(id.clone(), Signed::new(approval, &old)),
                 Request::Rebuild(rebuild_request(&old)),
-                Request::AcceptLoss(Signed::new(loss, &old), None),
+                Request::AcceptLoss(Signed::new(
+                    LossDecision { acceptance: loss, keep: None },
+                    &old,
+                )),
                 Request::Submit(vec![Signed::new(testbed.request(freeze, "height"), &old)]),
             ] {
                 link.sender.send(&request);

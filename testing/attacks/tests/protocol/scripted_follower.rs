@@ -121,7 +121,7 @@ pub(crate) async fn serve(site: Arc<Mutex<ScriptedFollower>>, mut link: Link, di
     link.sender.send(&FromSite::Instance(GatewayInstance([0; 16])));
     link.sender.send(&FromSite::Keep(FromKeeper::Report(Vec::new(), Space::default())));
     if let Some(seconds) = site.lock().unwrap().clock {
-        link.sender.send(&FromSite::Log(FromFollower::Clock(seconds)));
+        link.sender.send(&FromSite::Log(FromFollower::Clock(1000 * seconds)));
     }
     while let Ok(message) = link.receiver.recv().await {
         if let ToSite::Log(message) = message

@@ -283,6 +283,7 @@ impl Testbed {
             history_dir: self.path(site, "history"),
             withdrawn: Some(self.path(site, "withdrawn")),
             peer_memory_bytes: self.peer_memory_bytes,
+            clock_start: None,
             ledger_copy: self
                 .ledger_copies
                 .entry(site)

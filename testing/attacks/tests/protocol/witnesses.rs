@@ -9,7 +9,8 @@ use cofit_core::LogEntry;
 use cofit_ledger::{Entry, Ledger, MemoryLedger};
 use cofit_protocol::analyst::{Reply, Request};
 use cofit_protocol::{
-    Charter, CharterChain, Coordinator, LedgerGeneration, LossAcceptance, Member,
+    Charter, CharterChain, Coordinator, LedgerGeneration, LossAcceptance, LossDecision, Member,
+    Signed,
 };
 use cofit_transport::{AbortOnDrop, Live, spawn};
 use tokio::time::sleep;
@@ -356,6 +357,32 @@ fn an_acceptance_is_confirmed_only_once_it_is_published() {
         let mut witnessing = Witnessing::new();
         witnessing.connect(&SITES, remembering("coordinator"), Disk::Hangs).await;
         assert!(witnessing.testbed.analyst("approver").accept_loss(loss_at(1)).await.is_err());
+    });
+}
+
+#[test]
+fn without_most_sites_an_acceptance_is_confirmed_only_once_all_the_others_have_it() {
+    for (disk, is_confirmed) in [(Disk::Hangs, false), (Disk::Saves, true)] {
+        run(None, async {
+            let mut witnessing = Witnessing::start(Testbed::without_admission(), &SITES[2..]);
+            witnessing.connect(&SITES[..1], restarted(), Disk::Saves).await;
+            witnessing.connect(&SITES[1..2], restarted(), disk).await;
+            let outcome = witnessing.testbed.analyst("approver").accept_loss(loss_at(1)).await;
+            assert_eq!(outcome.is_ok(), is_confirmed, "{outcome:?}");
+        });
+    }
+}
+
+#[test]
+fn the_history_to_keep_is_signed_with_the_acceptance() {
+    run(None, async {
+        let mut witnessing = Witnessing::new();
+        witnessing.connect(&SITES, remembering("coordinator"), Disk::Saves).await;
+        let decision = LossDecision { acceptance: loss_at(1), keep: Some("0".repeat(16)) };
+        let mut signed = Signed::new(decision, &identity("approver"));
+        signed.body.keep = None;
+        let outcome = witnessing.testbed.analyst("approver").ask(Request::AcceptLoss(signed)).await;
+        assert!(outcome.is_err() && witnessing.reports_a_rollback().await);
     });
 }
 

@@ -76,7 +76,8 @@ pub(super) async fn serve(
     let link = log.link_counter.fetch_add(1, Relaxed);
     log.links.lock().insert(link, sender.link.clone());
     let _listed = ListedLink(log, link);
-    sender.send(&FromSite::Log(FromFollower::Clock(stored::seconds_now())));
+    let now = sender.site.settings.clock_start.map_or_else(stored::now, |start| start.elapsed());
+    sender.send(&FromSite::Log(FromFollower::Clock(now.as_millis() as u64)));
     let mut changes = log.leadership.subscribe();
     // What the last reply was based on, unless the coordinator has been told of a change since.
     let mut reported = None::<Leadership>;

@@ -1,7 +1,7 @@
 //! Applies the rules of replication to the site's disk. Every function here blocks.
 
 use std::path::Path;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, UNIX_EPOCH};
 
 use cofit_protocol::CharterChain;
 use cofit_protocol::log::{Claim, FromFollower, Piece, Proof};
@@ -110,12 +110,17 @@ impl StoredFollower {
     }
 }
 
-/// Returns whether a term's generation or number, as seconds since 1970, is more than a day ahead.
-/// Without a limit that rises, the thief of a key could take a term that nobody can ever outrank.
+/// Returns whether a term's generation or number is too far ahead. Without a limit that rises, the thief
+/// of a key could take a term that nobody can ever outrank.
+///
+/// A number never falls, so its limit is a thousand times the present. Clocks that were once wrong
+/// would otherwise stop the ledger when they are set.
 fn is_future(term: Term) -> bool {
-    term.generation.max(term.number) > seconds_now() + 24 * 3600
+    let tomorrow = now() + Duration::from_secs(24 * 3600);
+    term.generation > tomorrow.as_secs() || u128::from(term.number) > 1000 * tomorrow.as_millis()
 }
 
-pub(super) fn seconds_now() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
+/// Returns the time since 1970.
+pub(super) fn now() -> Duration {
+    UNIX_EPOCH.elapsed().unwrap_or_default()
 }
