@@ -1,9 +1,12 @@
-"""After an accepted loss, no command replaces a file that may hold the lost rows."""
+"""No command replaces a file that may hold rows which the ledger has lost."""
 
 import shutil
 
 import pytest
 from e2e.cluster import Cluster, synth, until
+
+from .test_keepers import consortium, copy_of, wait_for_upload
+from .test_site_copies import SITES
 
 COMMANDS = {
     "export.tsv": ("scan", "results", "height"),
@@ -68,3 +71,26 @@ def test_a_ledger_without_scans_does_not_empty_a_look_up(tmp_path):
     with Cluster(data, tmp_path / "state", policy="none") as cluster:
         assert "was left as it is" in write(cluster, table.name, check=False).stderr
     assert table.read_text() == "lost rows\n"
+
+
+def test_another_scans_output_spares_rows_that_no_keeper_has(tmp_path):
+    with consortium(tmp_path, 3) as cluster:
+        cluster.wait(lost := cluster.submit("--pheno", "height"))
+        last_copy = cluster.results(lost, tmp_path / "export.tsv").read_bytes()
+        wait_for_upload(cluster)
+        cluster.down()
+        shutil.rmtree(cluster.state / "ledger")
+        for site in SITES:
+            for path in copy_of(cluster, site).glob("rows.sqlite*"):
+                path.unlink()
+        for node in cluster.nodes():
+            cluster.start(node["name"])
+        scans = [cluster.submit("--pheno", "height", "--covar", it) for it in ("age", "sex")]
+        for scan in scans:
+            cluster.wait(scan)
+            cluster.results(scan, tmp_path / "replaceable.tsv")
+        for command in "results", "loci":
+            words = "scan", command, scans[0], "--out", tmp_path / "export.tsv"
+            refused = cluster.run(*words, check=False)
+            assert refused.returncode and "may be the last copy" in refused.stderr
+            assert (tmp_path / "export.tsv").read_bytes() == last_copy

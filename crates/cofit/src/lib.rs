@@ -24,6 +24,7 @@ mod exporter;
 mod genotype_settings;
 mod genotypes;
 mod history;
+mod last_copy;
 mod ledger;
 mod local;
 mod lookup;

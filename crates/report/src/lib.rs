@@ -39,9 +39,9 @@ pub mod signals;
 pub mod summary;
 
 pub use export::{
-    Checked, EncodedEvidence, Format, Mismatch, Sidecar, TableRow, compare, fits_ssf, has_column,
-    read_provenance, read_sidecar, require_replaceable, safe_destination, sidecar_path,
-    stream_bgzipped_tsv, write_export, write_table,
+    Checked, EncodedEvidence, Format, Mismatch, Sidecar, TableRow, compare, exported_scans,
+    fits_ssf, has_column, read_provenance, read_sidecar, require_replaceable, safe_destination,
+    sidecar_path, stream_bgzipped_tsv, write_export, write_table,
 };
 pub use genes::{Gene, Genes};
 pub use page::{Page, Report, rounded};

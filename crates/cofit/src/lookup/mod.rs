@@ -10,11 +10,12 @@ use anyhow::{Context, Result, ensure};
 use cofit_client::{FoundVariants, checked_rows};
 use cofit_core::{Coding, names_by_line};
 use cofit_protocol::analyst::{ScanState, ScanStatus};
-use cofit_report::{Results, TableRow, VariantStatus, require_replaceable, write_table};
+use cofit_report::{Results, TableRow, VariantStatus, write_table};
 use serde_json::json;
 
 use self::names::{Named, in_each_freeze};
 use crate::config::AnalystProfile;
+use crate::last_copy::require_replaceable;
 use crate::output::Printer;
 use crate::scan::ListFile;
 use crate::scan::export::check_table_name;
@@ -124,7 +125,7 @@ pub(crate) async fn run(
         })?;
         let snapshot = cofit_client::snapshot(analyst, &scan.id).await?;
         let provenance = cofit_client::provenance(&analyst.charter, &snapshot);
-        require_replaceable(&Results::new(Arc::default(), provenance), &args.out)?;
+        require_replaceable(analyst, &Results::new(Arc::default(), provenance), &args.out).await?;
     }
     write_table(&args.out, (&["SCAN", "NAME", "TRAIT"], coding.as_slice()), &all, rows)?;
     let counts = all.iter().map(|results| results.published()).filter(|&count| count > 0);

@@ -9,10 +9,11 @@ use cofit_client::{Analyst, snapshot};
 use cofit_core::RowCounts;
 use cofit_protocol::ScanId;
 use cofit_protocol::analyst::{ScanState, Snapshot};
-use cofit_report::{Format, Report, Results, require_replaceable, safe_destination, write_export};
+use cofit_report::{Format, Report, Results, safe_destination, write_export};
 use serde_json::json;
 
 use super::{ScanIdArg, full_id};
+use crate::last_copy::{has_lost_rows, require_replaceable};
 use crate::output::Printer;
 
 /// The options of `cofit scan results`.
@@ -135,7 +136,8 @@ pub(crate) async fn export(
         ExportFormat::Parquet => Format::Parquet,
         ExportFormat::Ssf => Format::Ssf,
     };
-    let out = safe_destination(&results, asked, missing.is_some());
+    let lacks_rows = missing.is_some() || has_lost_rows(analyst, &results, asked).await?;
+    let out = safe_destination(&results, asked, lacks_rows);
     let rows =
         write_export(&results, kind, &out, |digest| analyst.sign_evidence(evidence, digest))?;
     let RowCounts { estimates, withheld, .. } = results.counts();
@@ -203,7 +205,9 @@ pub(crate) async fn report(
         let beside = path.with_file_name(format!("{stem}-qq.{}", extension(&path)));
         outputs.extend([(Some(&report.manhattan), path), (Some(&report.qq), beside)]);
     }
-    outputs.iter().try_for_each(|(_, path)| require_replaceable(&results, path))?;
+    for (_, path) in &outputs {
+        require_replaceable(analyst, &results, path).await?;
+    }
     for (figure, path) in &outputs {
         match figure {
             None => report.write_html(path)?,

@@ -7,11 +7,12 @@ use cofit_client::Analyst;
 use cofit_client::stepwise::member_name;
 use cofit_report::signals::Signal;
 use cofit_report::summary::{GENOME_WIDE_LOG10P, loci};
-use cofit_report::{Genes, Results, TableRow, require_replaceable, write_table};
+use cofit_report::{Genes, Results, TableRow, write_table};
 use serde_json::json;
 
 use super::export::{check_table_name, print_notices, require_rows};
 use super::{ScanIdArg, full_id, stepwise};
+use crate::last_copy::require_replaceable;
 use crate::output::Printer;
 
 /// The options of `cofit scan loci`.
@@ -40,7 +41,7 @@ pub(super) async fn run(analyst: &mut Analyst, args: LociArgs, output: &Printer)
     let id = full_id(analyst, &args.scan.id).await?;
     require_rows(analyst, &id).await?;
     let results = analyst.results(&id).await?;
-    require_replaceable(&results, &args.out)?;
+    require_replaceable(analyst, &results, &args.out).await?;
     print_notices(&results, &id);
     let loci = match args.stepwise {
         true => stepwise::signals(analyst, &id, &results).await?,

@@ -1,5 +1,6 @@
 //! Decides whether an output may replace a file, which could be the last copy of published rows.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -34,9 +35,20 @@ fn may_be_last_copy(results: &Results, path: &Path) -> bool {
         file.published <= results.published()
             && (is_later || provenance.field("state") == Some("complete"))
     };
-    let names = [path.into(), path.canonicalize().unwrap_or_default()];
-    let described: Vec<Described> = names.iter().filter_map(|it| read_description(it)).collect();
+    let described = descriptions(path);
     !described.iter().all(is_replaceable) || (described.is_empty() && losses().next().is_some())
+}
+
+/// Reads what the file says of itself, under this name and under that of a link's target.
+fn descriptions(path: &Path) -> Vec<Described> {
+    let names = [path.into(), path.canonicalize().unwrap_or_default()];
+    names.iter().filter_map(|it| read_description(it)).collect()
+}
+
+/// Returns each scan of which the file at `path` says that it is an export, with its number of rows.
+pub fn exported_scans(path: &Path) -> BTreeSet<(String, u64)> {
+    let described = if has_contents(path) { descriptions(path) } else { Vec::new() };
+    described.into_iter().map(|file| (file.scan, file.published)).collect()
 }
 
 fn has_contents(path: &Path) -> bool {
@@ -59,9 +71,9 @@ pub fn safe_destination(results: &Results, path: &Path, lacks_rows: bool) -> Pat
 ///
 /// # Errors
 ///
-/// Fails if the file that is there may have rows that the ledger has lost.
-pub fn require_replaceable(results: &Results, path: &Path) -> io::Result<()> {
-    if has_contents(path) && may_be_last_copy(results, path) {
+/// Fails if [`safe_destination`] would choose another name.
+pub fn require_replaceable(results: &Results, path: &Path, lacks_rows: bool) -> io::Result<()> {
+    if safe_destination(results, path, lacks_rows) != path {
         return Err(io::Error::other(format!(
             "{} was left as it is, since it may be the last copy of rows that the ledger has lost; \
              move it, or choose another name",

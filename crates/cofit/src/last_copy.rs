@@ -1,0 +1,43 @@
+//! Asks whether the ledger can still give the rows of an export that an output would replace.
+
+use std::path::Path;
+
+use anyhow::Result;
+use cofit_client::{Analyst, Error, snapshot};
+use cofit_protocol::ScanId;
+use cofit_report::{Results, exported_scans};
+
+/// Returns whether `path` is an export with rows that the ledger has published and cannot give.
+///
+/// Only fetching them shows that. The `fetched` rows need not be fetched again, and a scan that the
+/// ledger does not list is left to the rule on accepted losses.
+pub(crate) async fn has_lost_rows(
+    analyst: &mut Analyst,
+    fetched: &Results,
+    path: &Path,
+) -> Result<bool> {
+    for (scan, exported) in exported_scans(path) {
+        let is_at_hand = scan == fetched.provenance.scan && exported <= fetched.published();
+        let id = ScanId(scan);
+        if is_at_hand || !analyst.list().await?.iter().any(|scan| scan.id == id) {
+            continue;
+        }
+        let snapshot = snapshot(analyst, &id).await?;
+        match analyst.results_as_of(snapshot).await {
+            Ok((results, _, None)) if results.published() >= exported => {}
+            Err(error @ Error::Unavailable(_)) => return Err(error.into()),
+            _ => return Ok(true),
+        }
+    }
+    Ok(false)
+}
+
+/// Fails if a report, a figure or a table of `results` would replace the last copy of some rows.
+pub(crate) async fn require_replaceable(
+    analyst: &mut Analyst,
+    results: &Results,
+    path: &Path,
+) -> Result<()> {
+    let lacks_rows = has_lost_rows(analyst, results, path).await?;
+    Ok(cofit_report::require_replaceable(results, path, lacks_rows)?)
+}
