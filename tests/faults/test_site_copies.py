@@ -23,6 +23,7 @@ from .test_keepers import (
 
 HUB, SITES = "coordinator-1", ["site01", "site02", "site03"]
 PAGE_BYTES = 4096
+INNER_TABLE_PAGE = 5
 
 
 @pytest.fixture
@@ -172,4 +173,35 @@ def test_a_start_under_a_retyped_charter_costs_no_site_its_log(cluster):
         for name in nodes:
             cluster.start(name)
         cluster.run("scan", "list")
+    assert cluster.results(cluster.kept).read_bytes() == cluster.export
+
+
+def zero_the_heads_checksum(folder):
+    file = folder / "log.sqlite"
+    [(checksum,)] = read_copy(file, "SELECT checksum FROM state")
+    overwrite(file, file.read_bytes().index(checksum), bytes(len(checksum)))
+
+
+def zero_the_root_pages(folder):
+    """A small table has only a root, with the rows themselves, so only the state's may be a leaf."""
+    zeroed = set()
+    for file in folder.glob("*.sqlite"):
+        for name, page in read_copy(file, "SELECT name, rootpage FROM sqlite_schema"):
+            offset = (page - 1) * PAGE_BYTES
+            if name == "state" or file.read_bytes()[offset] == INNER_TABLE_PAGE:
+                overwrite(file, offset, bytes(PAGE_BYTES))
+                zeroed.add(name)
+    assert "entries" in zeroed
+
+
+@pytest.mark.parametrize("damage", [zero_the_heads_checksum, zero_the_root_pages])
+def test_sound_entries_outlast_a_damaged_head_at_every_site(cluster, damage):
+    stop(cluster)
+    for site in SITES:
+        damage(copy_of(cluster, site))
+    shutil.rmtree(cluster.state / "ledger")
+    # An analyst who remembers a position could bring the entries back without a head.
+    (cluster.state / "charter.toml.position").unlink()
+    for node in cluster.nodes():
+        cluster.start(node["name"])
     assert cluster.results(cluster.kept).read_bytes() == cluster.export

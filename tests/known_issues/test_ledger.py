@@ -10,12 +10,10 @@ from faults.test_keepers import (
     fill,
     hold_up_a_removal,
     keepers,
-    read_copy,
     wait_for_upload,
 )
 from faults.test_ledger_damage import damage
 from faults.test_rollbacks import Consortium, revoke_the_coordinators_key
-from faults.test_site_copies import SITES, overwrite, stop
 from operating.support import restart
 from upgrade.consortia import ARCHIVES, stored_consortium
 
@@ -95,20 +93,3 @@ def test_a_keeper_that_returns_after_it_was_replaced_leaves_five_copies(start, t
     cluster.start(gateway)
     wait_for_upload(cluster)
     require(soon(lambda: len(keepers(cluster, scan)) == 5), "six sites keep the rows")
-
-
-@known_issue("a log without its signed head counts as empty")
-def test_sound_entries_outlast_a_damaged_head_at_every_site(undo, tmp_path):
-    cluster = consortium(undo, tmp_path, 3)
-    cluster.wait(scan := cluster.submit(*HEIGHT))
-    wait_for_upload(cluster)
-    stop(cluster)
-    for file in (copy_of(cluster, site) / "log.sqlite" for site in SITES):
-        [(checksum,)] = read_copy(file, "SELECT checksum FROM state")
-        overwrite(file, file.read_bytes().index(checksum), bytes(len(checksum)))
-    shutil.rmtree(cluster.state / "ledger")
-    # An analyst who remembers a position can bring the entries back, but only by coming first.
-    (cluster.state / "charter.toml.position").unlink()
-    for node in cluster.nodes():
-        cluster.start(node["name"])
-    require_served(cluster, scan)

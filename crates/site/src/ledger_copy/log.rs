@@ -11,7 +11,11 @@ use super::database::{Database, Schema, require_integrity};
 use super::salvage::Table;
 use super::{CopyError, Health, MAX_CHECKED_BYTES};
 
-/// `state` has one row. Its checksum covers the head, so that a lost tail is noticed.
+/// The tables that each have the state on a page of their own, since no election heeds a log without it.
+const STATE_TABLES: [&str; 2] = ["state", "spare_state"];
+
+/// A state's table has one row. Its checksum covers the head, so that a lost tail is noticed. A new
+/// table goes last, so that the others have the same root pages in every file.
 const SCHEMA: Schema = Schema {
     statements: "
     CREATE TABLE IF NOT EXISTS state (id INTEGER PRIMARY KEY CHECK (id = 1),
@@ -19,11 +23,14 @@ const SCHEMA: Schema = Schema {
     CREATE TABLE IF NOT EXISTS entries (sequence INTEGER PRIMARY KEY,
         hash BLOB NOT NULL, content BLOB NOT NULL, checksum BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS set_aside (sequence INTEGER NOT NULL,
-        hash BLOB NOT NULL, content BLOB NOT NULL, checksum BLOB NOT NULL);",
+        hash BLOB NOT NULL, content BLOB NOT NULL, checksum BLOB NOT NULL);
+    CREATE TABLE IF NOT EXISTS spare_state (id INTEGER PRIMARY KEY CHECK (id = 1),
+        sequence INTEGER NOT NULL, hash BLOB NOT NULL, content BLOB NOT NULL, checksum BLOB NOT NULL);",
     tables: &[
         Table { name: "state", is_numbered: false, is_sound: |row| checked(row, 1).is_some() },
         Table { name: "entries", is_numbered: true, is_sound: |row| checked(row, 0).is_some() },
         Table { name: "set_aside", is_numbered: false, is_sound: |row| checked(row, 0).is_some() },
+        Table { name: "spare_state", is_numbered: false, is_sound: |row| checked(row, 1).is_some() },
     ],
     before_salvage: "CREATE UNIQUE INDEX salvaged ON set_aside (hash)",
     after_salvage: "DROP INDEX salvaged",
@@ -55,11 +62,13 @@ pub struct Gap {
     pub last_unproven: u64,
 }
 
+type HeadAndState = (LedgerPosition, Vec<u8>);
+
 /// What this process has learnt about its log.
 #[derive(Default)]
 struct Known {
     /// The head and the state, as they were last read or written.
-    state: Option<(LedgerPosition, Vec<u8>)>,
+    state: Option<HeadAndState>,
     gap: Option<Gap>,
     /// The revision of the database's health at which the whole log was last read.
     surveyed: Option<u64>,
@@ -217,7 +226,8 @@ impl LogStore {
                 is_next && bytes < MAX_CHECKED_BYTES
             })?;
             known.checked_upto = if last < upto { last } else { 0 };
-            if (last < upto && bytes < MAX_CHECKED_BYTES) || read_state(connection)? != known.state
+            if (last < upto && bytes < MAX_CHECKED_BYTES)
+                || read_states(connection)?.iter().any(|stored| *stored != known.state)
             {
                 self.health().record_loss();
             }
@@ -232,10 +242,13 @@ impl LogStore {
         if known.surveyed == revision {
             return Ok(());
         }
-        match (read_state(connection)?, &known.state) {
-            (stored, None) => known.state = stored,
-            (stored, Some(_)) if stored == known.state => {}
-            (_, Some((head, state))) => write_state(connection, *head, state)?,
+        if known.state.is_none() {
+            known.state = read_state(connection)?;
+        }
+        if let Some((head, state)) = &known.state
+            && read_states(connection)?.iter().any(|stored| *stored != known.state)
+        {
+            write_state(connection, *head, state)?;
         }
         if known.state.is_none() && read_position(connection, 1)?.is_some() {
             tracing::error!(
@@ -297,7 +310,9 @@ fn write_row(
 }
 
 fn write_state(to: &Connection, head: LedgerPosition, state: &[u8]) -> Result<(), CopyError> {
-    write_row(to, "REPLACE INTO state VALUES (1, ?1, ?2, ?3, ?4)", head, state)
+    STATE_TABLES.iter().try_for_each(|table| {
+        write_row(to, &format!("REPLACE INTO {table} VALUES (1, ?1, ?2, ?3, ?4)"), head, state)
+    })
 }
 
 /// Reads the four columns from `first` on, unless they fail their checksum.
@@ -309,10 +324,18 @@ fn checked<'a>(row: &'a Row, first: usize) -> Option<(LedgerPosition, &'a [u8])>
     (checksum(position, content) == bytes(3)?).then_some((position, content))
 }
 
-fn read_state(connection: &Connection) -> Result<Option<(LedgerPosition, Vec<u8>)>, CopyError> {
+fn read_state(connection: &Connection) -> Result<Option<HeadAndState>, CopyError> {
+    Ok(read_states(connection)?.into_iter().flatten().next())
+}
+
+fn read_states(connection: &Connection) -> Result<Vec<Option<HeadAndState>>, CopyError> {
     let read = |row: &Row| Ok(checked(row, 1).map(|(head, state)| (head, state.to_vec())));
-    let mut query = connection.prepare_cached("SELECT * FROM state WHERE id = 1")?;
-    Ok(query.query_row([], read).optional()?.flatten())
+    let read_table = |table| {
+        let mut query =
+            connection.prepare_cached(&format!("SELECT * FROM {table} WHERE id = 1"))?;
+        Ok(query.query_row([], read).optional()?.flatten())
+    };
+    STATE_TABLES.into_iter().map(read_table).collect()
 }
 
 fn read_position(

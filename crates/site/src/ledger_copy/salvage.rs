@@ -2,11 +2,15 @@
 
 use rusqlite::{Connection, Params, Row, params_from_iter};
 
+use super::database::require_integrity;
 use super::error::{CopyError, unless_damaged};
 
 /// How many row ids in a row may be missing before a table is taken to have ended. Derived: an inner
 /// page of a B-tree leads to about 400 leaves, which have fewer than 80 rows each.
 const MAX_MISSING_ROWS: u32 = 32_000;
+/// The most rows that are read from one page. No leaf has as many, so it only cuts inner pages short.
+const MAX_PAGE_ROWS: u32 = 128;
+const REREAD_SCHEMA: &str = "PRAGMA writable_schema = RESET; PRAGMA writable_schema = ON";
 
 /// What a rebuild needs to know about a table.
 pub(super) struct Table {
@@ -20,7 +24,8 @@ pub(super) struct Table {
 impl Table {
     /// Copies the sound rows that `to` lacks.
     ///
-    /// A scan ends at the first bad page, so each numbered row is sought by its id.
+    /// A scan ends at the first bad page, so each numbered row is sought by its id. A bad page may be an
+    /// inner one, which hides sound leaves, so every page is then read by itself as well.
     pub(super) fn salvage(&self, from: &Connection, to: &Connection) -> Result<(), CopyError> {
         let all = format!("SELECT * FROM {}", self.name);
         if self.is_numbered {
@@ -29,10 +34,32 @@ impl Table {
                 id += 1_i64;
                 missing = if self.copy(from, to, &one, [id])? { 0 } else { missing + 1 };
             }
+            if unless_damaged(require_integrity(from, None))?.is_none() {
+                self.copy_leaves(from, to)?;
+            }
         } else {
             self.copy(from, to, &all, [])?;
         }
         Ok(())
+    }
+
+    /// Makes each page in turn the table's root, in a transaction that never reaches the disk. The rows
+    /// of other tables fail their checksums.
+    fn copy_leaves(&self, from: &Connection, to: &Connection) -> Result<(), CopyError> {
+        let name = self.name;
+        let query = format!("SELECT * FROM {name} NOT INDEXED LIMIT {MAX_PAGE_ROWS}");
+        let copy_page = |page: u32| {
+            let _rolled_back = from.unchecked_transaction()?;
+            from.execute_batch(&format!(
+                "UPDATE sqlite_schema SET rootpage = {page} WHERE name = '{name}'; {REREAD_SCHEMA}"
+            ))?;
+            self.copy(from, to, &query, [])
+        };
+        let pages = from.pragma_query_value(None, "page_count", |row| row.get(0));
+        let copied = (2..=unless_damaged(pages)?.unwrap_or(0))
+            .try_for_each(|page| unless_damaged(copy_page(page)).map(drop));
+        unless_damaged(from.execute_batch(REREAD_SCHEMA))?;
+        copied
     }
 
     /// Copies the sound rows that a query gives before any damage, and returns whether it gave any.

@@ -115,6 +115,20 @@ fn a_check_finds_a_damaged_entry_and_the_log_keeps_all_else() {
 }
 
 #[test]
+fn each_copy_of_the_state_is_mended_from_the_other() {
+    let folder = tempfile::tempdir().unwrap();
+    fill(&open(&folder), &["first"]);
+    // Release 0.3.0 had no spare.
+    for change in
+        ["DROP TABLE spare_state", "DELETE FROM state", "UPDATE spare_state SET sequence = 9"]
+    {
+        let file = rusqlite::Connection::open(folder.path().join(FILE_NAMES[0]));
+        file.unwrap().execute_batch(change).unwrap();
+        assert_eq!(open(&folder).log.load(), Ok((Some(b"the state".into()), None)), "{change}");
+    }
+}
+
+#[test]
 fn entries_of_another_log_do_not_close_a_gap() {
     let (folder, texts) = (tempfile::tempdir().unwrap(), ["first", "unlucky", "third"]);
     fill(&open(&folder), &texts);
@@ -127,15 +141,15 @@ fn entries_of_another_log_do_not_close_a_gap() {
 }
 
 #[test]
-fn a_bad_leaf_page_costs_only_its_own_rows() {
+fn a_bad_page_costs_only_its_own_rows() {
     const PAGE_BYTES: usize = 4096;
     let texts = Vec::from_iter((0..40).map(|number| format!("text {number:0900}")));
     let original = tempfile::tempdir().unwrap();
     fill(&open(&original), &texts);
     for (store, name) in FILE_NAMES.into_iter().enumerate() {
         let bytes = fs::read(original.path().join(name)).unwrap();
-        let is_leaf = |(_, page): &(usize, &[u8])| matches!(page[0], 0x0a | 0x0d);
-        for (number, page) in bytes.chunks(PAGE_BYTES).enumerate().filter(is_leaf) {
+        let is_in_tree = |(_, page): &(usize, &[u8])| matches!(page[0], 0x02 | 0x05 | 0x0a | 0x0d);
+        for (number, page) in bytes.chunks(PAGE_BYTES).enumerate().filter(is_in_tree) {
             let (folder, mut damaged) = (tempfile::tempdir().unwrap(), bytes.clone());
             damaged[number * PAGE_BYTES..][..PAGE_BYTES].fill(0);
             fs::create_dir(folder.path().join(FOLDER)).unwrap();
@@ -145,6 +159,7 @@ fn a_bad_leaf_page_costs_only_its_own_rows() {
             heal(&copy);
             let lost = page.windows(6).filter(|found| found == b"text 0").count();
             assert_eq!(count_held(&copy, &texts)[store], 40 - lost, "page {number} of {name}");
+            assert_eq!(copy.log.load().unwrap().0, Some(b"the state".into()), "page {number}");
         }
     }
 }
