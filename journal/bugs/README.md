@@ -143,6 +143,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Two links could overwrite a site's note of a cancel](cancel-note-overwritten.md)
 - [A confirmed cancel or resume was undone](cancel-or-resume-undone.md)
 - [A cancel under a new key never reached the sites](cancel-under-new-key-lost.md)
+- [`ledger check` passed a damaged index of PostgreSQL](check-passes-damaged-index.md)
 - [`ledger check` passes on a rolled-back PostgreSQL whose disk is full](check-passes-on-full-postgres.md)
 - [A clock that went back hid the notes of the charter](clock-hides-charter-note.md)
 - [A code among the true values of a second file fills a missing value](code-among-values-in-second-file.md)

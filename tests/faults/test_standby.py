@@ -46,6 +46,7 @@ def test_a_backup_of_a_former_leader_fails_until_it_leads_again(cluster, tmp_pat
     cluster.start(HUB)
     back_up = lambda: cluster.ledger("backup", tmp_path / "backup")
     until(lambda: "a standby's database" in back_up().stderr, "the backup to fail")
+    assert "a standby's database" in cluster.ledger("check").stderr
     cluster.kill(STANDBY)
     cluster.results(scan)
     until(lambda: back_up().returncode == 0, "the backup to succeed")

@@ -78,7 +78,7 @@ pub(crate) async fn run(
         .ok();
     match command {
         LedgerCommand::Check(ledger) => {
-            let report = maintenance::check(&LedgerCopy::open(&ledger.url).await?).await?;
+            let report = maintenance::check_complete(&LedgerCopy::open(&ledger.url).await?).await?;
             print_report(&report, None, output)
         }
         LedgerCommand::Backup(CopyArgs { backup, ledger }) => {

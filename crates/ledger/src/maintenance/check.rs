@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use cofit_core::{Digest, LedgerPosition};
 
-use super::LedgerCopy;
 use super::set_aside::{SetAside, delete_replaced, set_aside_databases};
 use super::walk::{MAX_PAGE_ENTRIES, Walk};
+use super::{LedgerCopy, require_current};
 use crate::claims::damaged_claims;
 use crate::record::BATCH;
 use crate::{BodyState, Ledger, LedgerError, MissingBody, Result};
@@ -29,7 +29,7 @@ pub struct CheckReport {
     structural_damage: Option<String>,
     /// The batches that lack their body, or for which an earlier release stored no digest.
     bodies_to_note: Vec<BodyState>,
-    /// A sentence for each database that was set aside with published entries which this one lacks.
+    /// A sentence for each sign that other copies have published entries which this one lacks.
     left_behind: Vec<String>,
 }
 
@@ -92,6 +92,25 @@ pub async fn check(copy: &LedgerCopy) -> Result<CheckReport> {
     let mut report = check_database(copy).await?;
     let set_aside = report.unless_damaged(set_aside_databases(copy).await)?;
     report.left_behind = set_aside.iter().flatten().filter_map(SetAside::problem).collect();
+    Ok(report)
+}
+
+/// Does what [`check`] does, for a database that is to stand for the whole ledger. An empty one does not,
+/// nor a standby's that is behind, although neither is damaged.
+///
+/// # Errors
+///
+/// Fails as [`check`] does.
+pub async fn check_complete(copy: &LedgerCopy) -> Result<CheckReport> {
+    let mut report = check(copy).await?;
+    match report.unless_damaged(require_current(copy).await) {
+        Err(LedgerError::Unsuitable(reason)) => report.left_behind.push(reason),
+        Err(error) => return Err(error),
+        Ok(_) if report.head.sequence == 0 && report.is_usable() => {
+            report.left_behind.push("it is empty".into())
+        }
+        Ok(_) => {}
+    }
     Ok(report)
 }
 

@@ -8,10 +8,11 @@ use std::path::Path;
 use cofit_core::{LedgerPosition, LogEntry};
 
 use super::check::check_database;
+use super::marks::{mark_restore, restored_length};
 use super::set_aside::{coverage, require_finished};
 use super::walk::{MAX_PAGE_BYTES, MAX_PAGE_ENTRIES, Walk};
 use super::{
-    CheckReport, Coverage, LedgerCopy, check, find_body, require_current, salvage,
+    CheckReport, Coverage, LedgerCopy, check_complete, find_body, require_current, salvage,
     set_aside_databases,
 };
 use crate::error::unless_damaged;
@@ -81,19 +82,17 @@ pub async fn backup(source: &LedgerCopy, directory: &Path) -> Result<LedgerPosit
 pub async fn restore(backup: &LedgerCopy, url: &str) -> Result<LedgerPosition> {
     let destination = Location::parse(url)?;
     require_another_place(backup, destination)?;
-    // A new ledger whose restore is interrupted must not pass for a whole one.
-    if let Location::Directory(directory) = destination
-        && matches!(LedgerCopy::open_at(destination).await, Err(LedgerError::Absent(_)))
-    {
-        record_head(directory, backup.0.head().await?)?;
-    }
     let target = destination.open().await?;
+    if backup.contains(target.head().await?).await? {
+        mark_restore(&*target, backup.0.head().await?.sequence).await?;
+    }
     replay(backup, &*target).await?;
-    let head = fill_and_check(backup, &*target, destination, "the restored ledger").await?;
+    let head = fill_and_check(backup, &*target, destination, "the restored ledger").await;
+    require_finished(&LedgerCopy::open_at(destination).await?).await?;
+    let head = head?;
     if let Location::Directory(directory) = destination {
         forget_head(directory)?;
     }
-    require_finished(&LedgerCopy::open_at(destination).await?).await?;
     Ok(head)
 }
 
@@ -155,7 +154,7 @@ pub async fn repair(url: &str, source: &LedgerCopy) -> Result<(usize, CheckRepor
     } else if !found.is_usable() && can_rebuild(&damaged, found.head, source).await? {
         rebuild(location, damaged, source).await?;
     }
-    let report = check(&LedgerCopy::open_at(location).await?).await?;
+    let report = check_complete(&LedgerCopy::open_at(location).await?).await?;
     Ok((found.damaged_entries().len().saturating_sub(report.damaged_entries().len()), report))
 }
 
@@ -163,7 +162,9 @@ pub async fn repair(url: &str, source: &LedgerCopy) -> Result<(usize, CheckRepor
 async fn rebuild(location: Location<'_>, damaged: LedgerCopy, source: &LedgerCopy) -> Result<()> {
     let target = location.start()?;
     let recorded = unless_damaged(damaged.0.recorded_head().await)?.unwrap_or_default();
+    let restored = restored_length(&damaged).await?;
     let place = target.set_aside().await?;
+    mark_restore(&*target, restored).await?;
     if let (Location::Directory(directory), 1..) = (location, recorded.sequence) {
         record_head(directory, recorded)?;
     }
@@ -198,6 +199,9 @@ async fn can_rebuild(
     let mut chain = Chain::new(&[damaged, source], LedgerPosition::default(), u64::MAX).await?;
     let witnessed = unless_damaged(damaged.0.witnessed().await)?;
     let recorded = unless_damaged(damaged.0.recorded_head().await)?.unwrap_or_default().sequence;
+    // If the head cannot be read, only the watermark or a backup's record says how far the ledger went.
+    let is_end_known = witnessed.is_some() || recorded > 0;
+    let recorded = recorded.max(restored_length(damaged).await?);
     let (own, mut has_head) = (damaged.record(head.sequence).await?, false);
     while let Some(record) = chain.next().await? {
         // Either the head's hash or its number may be what is damaged.
@@ -205,8 +209,6 @@ async fn can_rebuild(
             && own.as_ref().is_none_or(|own| own.previous == record.previous);
         has_head |= record.position.hash == head.hash || is_in_its_place;
     }
-    // If the head cannot be read, only the watermark or a backup's record says how far the ledger went.
-    let is_end_known = witnessed.is_some() || recorded > 0;
     let reaches_end = is_end_known && chain.last.sequence >= witnessed.unwrap_or(0);
     Ok((has_head || (head.sequence == 0 && reaches_end)) && chain.last.sequence >= recorded)
 }

@@ -5,8 +5,8 @@
 
 mod check;
 mod copy;
+mod marks;
 mod set_aside;
-mod standby;
 mod walk;
 
 use std::path::Path;
@@ -14,10 +14,10 @@ use std::path::Path;
 use async_trait::async_trait;
 use cofit_core::{LedgerPosition, LogEntry};
 
-pub use check::{CheckReport, check, scrub};
+pub use check::{CheckReport, check, check_complete, scrub};
 pub use copy::{backup, repair, replay, restore};
+pub use marks::{mark_as_behind, require_current};
 pub use set_aside::{Coverage, SetAside, salvage, set_aside_databases, unfinished_replacement};
-pub use standby::{mark_as_behind, require_current};
 
 use crate::claims::StoredClaims;
 use crate::error::unless_damaged;
@@ -97,7 +97,8 @@ impl LedgerCopy {
         Ok(page.unwrap_or_default().pop())
     }
 
-    /// Fails if the copy ends before its own watermark, or before the end that a backup recorded.
+    /// Fails if the copy ends before its own watermark, or before the end that a backup or a restore
+    /// recorded.
     async fn require_its_end(&self) -> Result<()> {
         // The head is read last, since a ledger in use grows.
         let (witnessed, recorded) = (self.0.witnessed().await?, self.0.recorded_head().await?);
@@ -110,6 +111,12 @@ impl LedgerCopy {
             let entry = recorded.sequence;
             return Err(LedgerError::damaged(format!(
                 "the backup's last entry, {entry}, is missing"
+            )));
+        }
+        let restored = marks::restored_length(self).await?;
+        if restored > self.0.head().await?.sequence {
+            return Err(LedgerError::damaged(format!(
+                "a restore has not finished, so the backup's last entry, {restored}, is missing"
             )));
         }
         Ok(())
@@ -156,8 +163,8 @@ pub(crate) trait CopyReader: Send + Sync {
         Ok(LedgerPosition::default())
     }
 
-    /// Returns whether a lease with this name was ever taken.
-    async fn has_lease(&self, name: &str) -> Result<bool>;
+    /// Returns the name of every lease that was ever taken.
+    async fn lease_names(&self) -> Result<Vec<String>>;
 
     async fn set_aside_names(&self) -> Result<Vec<String>>;
 

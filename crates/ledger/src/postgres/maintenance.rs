@@ -5,9 +5,9 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use cofit_core::LedgerPosition;
 use tokio::time::Instant;
-use tokio_postgres::types::Type;
 
 use super::connection::{HostConnection, STATEMENT_TIMEOUT};
+use super::indexes::INDEXES;
 use super::queries::{SCHEMA_VERSION, column, count, position, unknown_version};
 use super::reads::Tables;
 use super::{standbys, url};
@@ -18,22 +18,6 @@ use crate::{LedgerError, LedgerRecord, Location, RecordFilter, Result};
 
 /// The amount of data from which the time limit of a statement that reads a whole table is derived.
 const WHOLE_TABLE_BYTES: usize = 1 << 31;
-/// Reads that between them use every table and index, but for the entries' bodies.
-const PROBES: [&str; 8] = [
-    "SELECT ctid FROM cofit.entries",
-    "SELECT sequence FROM cofit.entries ORDER BY sequence",
-    "SELECT sequence FROM cofit.entries WHERE kind = 'event' ORDER BY sequence",
-    "SELECT sequence FROM cofit.entries ORDER BY kind, name, sequence",
-    "SELECT name FROM cofit.entries WHERE kind <> 'batch' ORDER BY kind, name",
-    "SELECT bits FROM cofit.claims ORDER BY scan, word, sequence",
-    "SELECT token FROM cofit.leases ORDER BY name",
-    "SELECT version FROM cofit.watermark",
-];
-
-const DIGEST_PROBES: [&str; 2] = [
-    "SELECT digest FROM cofit.body_digests ORDER BY sequence",
-    "SELECT sequence FROM cofit.body_digests WHERE is_missing ORDER BY sequence",
-];
 
 /// A read-only connection to the primary or to a replica.
 #[derive(Clone)]
@@ -116,9 +100,9 @@ impl CopyReader for PostgresCopy {
         self.tables().claims(scan, self.head().await?.sequence).await
     }
 
-    async fn has_lease(&self, name: &str) -> Result<bool> {
-        let sql = format!("SELECT EXISTS (SELECT FROM {}.leases WHERE name = $1)", self.schema);
-        column(&self.connection.row(&sql, &[(&name, Type::TEXT)], 0).await?, 0)
+    async fn lease_names(&self) -> Result<Vec<String>> {
+        let sql = format!("SELECT name FROM {}.leases", self.schema);
+        self.connection.rows(&sql, &[], 0).await?.iter().map(|row| column(row, 0)).collect()
     }
 
     async fn set_aside_names(&self) -> Result<Vec<String>> {
@@ -137,19 +121,14 @@ impl CopyReader for PostgresCopy {
         self.connection.script(&format!("DROP SCHEMA {name} CASCADE"), WHOLE_TABLE_BYTES).await
     }
 
-    /// PostgreSQL reports damage to its own pages as errors, if it has data checksums.
     async fn check_structure(&self) -> Result<()> {
-        for probe in PROBES.iter().chain(DIGEST_PROBES.iter().filter(|_| self.has_digests)) {
-            let sql = format!("SELECT count(probe) FROM ({probe} OFFSET 0) AS probe");
-            self.connection.row(&sql, &[], WHOLE_TABLE_BYTES).await?;
+        self.connection.row("SELECT version FROM cofit.watermark", &[], 0).await?;
+        for index in INDEXES.iter().filter(|it| self.has_digests || it.table != "body_digests") {
+            let sql = format!("SELECT pg_relation_size('cofit.{}')", index.table);
+            let bytes = count(&self.connection.row(&sql, &[], 0).await?, 0)? as usize;
+            self.connection.script(&index.check(), bytes.max(WHOLE_TABLE_BYTES)).await?;
         }
-        // After a page was lost, an index still points at its places, which new rows then take.
-        let [table, by_sequence, by_name] = [PROBES[0], PROBES[1], PROBES[3]]
-            .map(|probe| format!("(SELECT count(*) FROM ({probe} OFFSET 0) AS probe)"));
-        let sql = format!("SELECT {table} = ALL (ARRAY[{by_sequence}, {by_name}])");
-        let is_same = self.connection.row(&sql, &[], WHOLE_TABLE_BYTES).await?;
-        let damage = "an index of the entries has other rows than their table";
-        if column(&is_same, 0)? { Ok(()) } else { Err(LedgerError::damaged(damage)) }
+        Ok(())
     }
 
     async fn hangs(&self) -> Result<bool> {

@@ -1,6 +1,7 @@
 //! The back end on PostgreSQL, which finds the primary again after a failover.
 
 mod connection;
+mod indexes;
 mod log;
 mod maintenance;
 mod queries;

@@ -156,9 +156,12 @@ impl CopyReader for SqliteCopy {
         in_thread(move || files::recorded_head(&directory)).await
     }
 
-    async fn has_lease(&self, name: &str) -> Result<bool> {
-        let (sql, name) = ("SELECT EXISTS (SELECT 1 FROM leases WHERE name = ?1)", name.to_owned());
-        self.read(move |db| Ok(db.query_row(sql, [&name], |row| row.get(0))?)).await
+    async fn lease_names(&self) -> Result<Vec<String>> {
+        self.read(|db| {
+            let mut query = db.prepare("SELECT name FROM leases")?;
+            Ok(query.query_map([], |row| row.get(0))?.collect::<Result<_, _>>()?)
+        })
+        .await
     }
 
     async fn open_set_aside(&self, name: &str) -> Result<Box<dyn CopyReader>> {

@@ -1,0 +1,53 @@
+//! Marks a database that lacks its end, so that nobody takes it for the whole ledger.
+//!
+//! A mark is the name of a lease, and so is not copied with the entries. A standby's names the watermark,
+//! and lapses when that rises. A restore's names the backup's length, and lapses when that is reached.
+
+use std::time::Duration;
+
+use super::LedgerCopy;
+use crate::error::unless_damaged;
+use crate::{Ledger, LedgerError, Result};
+
+const RESTORE_PREFIX: &str = "restore/";
+
+fn mark(witnessed: u64) -> String {
+    format!("behind/{witnessed}")
+}
+
+/// Notes in a database that the sites have published entries which it lacks.
+///
+/// # Errors
+///
+/// Fails if the database cannot be written.
+pub async fn mark_as_behind(ledger: &dyn Ledger) -> Result<()> {
+    ledger.lease(&mark(ledger.witnessed().await?), "standby", Duration::ZERO).await.map(drop)
+}
+
+/// Requires that no coordinator has found `copy` to be behind the sites.
+///
+/// # Errors
+///
+/// Returns [`LedgerError::Unsuitable`] if one has.
+pub async fn require_current(copy: &LedgerCopy) -> Result<()> {
+    let witnessed = copy.0.witnessed().await?;
+    if copy.0.lease_names().await?.contains(&mark(witnessed)) {
+        return Err(LedgerError::Unsuitable(format!(
+            "this is a standby's database, which lacks what was published after entry {witnessed}; \
+             use the database of the coordinator that leads"
+        )));
+    }
+    Ok(())
+}
+
+/// Notes in a database that a restore is to give it `length` entries.
+pub(super) async fn mark_restore(ledger: &dyn Ledger, length: u64) -> Result<()> {
+    ledger.lease(&format!("{RESTORE_PREFIX}{length}"), "restore", Duration::ZERO).await.map(drop)
+}
+
+/// Returns the most entries that any restore was to give `copy`.
+pub(super) async fn restored_length(copy: &LedgerCopy) -> Result<u64> {
+    let names = unless_damaged(copy.0.lease_names().await)?.unwrap_or_default();
+    let lengths = names.iter().filter_map(|name| name.strip_prefix(RESTORE_PREFIX)?.parse().ok());
+    Ok(lengths.max().unwrap_or(0))
+}
