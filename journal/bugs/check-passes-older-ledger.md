@@ -8,7 +8,7 @@
 
 **Cause.** The check ignored a standby's mark, and only a restore into a new directory [recorded its end](incomplete-ledgers-called-sound.md) first.
 
-**Fix.** Every restore first notes the backup's length in the database, as the name of a lease, and a shorter database counts as damaged. `ledger check` and `ledger repair` also fail on a standby's database that is behind, and on an empty one. A new table was rejected, since it would change both schemas.
+**Fix.** Every restore first notes the backup's length in the database, as the name of a lease, and a shorter database fails every check, backup and repair. `ledger check` and `ledger repair` also fail on a standby's database that is behind, and on an empty one. A new table was rejected, since it would change both schemas.
 
 **Cost.** After a restore from a backup that has a damaged entry, the check fails until the ledger is as long as that backup.
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use cofit_core::{Digest, LedgerPosition};
 
+use super::marks::unfinished_restore;
 use super::set_aside::{SetAside, delete_replaced, set_aside_databases};
 use super::walk::{MAX_PAGE_ENTRIES, Walk};
 use super::{LedgerCopy, require_current};
@@ -83,7 +84,8 @@ impl CheckReport {
 }
 
 /// Checks every entry against its hash and its neighbours, and all that is derived from the entries.
-/// The ledger may be in use. It must also have all that any database which it replaced had published.
+/// The ledger may be in use. It must also have all that any database which it replaced had published,
+/// and all of any backup that was restored into it.
 ///
 /// # Errors
 ///
@@ -92,6 +94,7 @@ pub async fn check(copy: &LedgerCopy) -> Result<CheckReport> {
     let mut report = check_database(copy).await?;
     let set_aside = report.unless_damaged(set_aside_databases(copy).await)?;
     report.left_behind = set_aside.iter().flatten().filter_map(SetAside::problem).collect();
+    report.left_behind.extend(unfinished_restore(copy).await?);
     Ok(report)
 }
 

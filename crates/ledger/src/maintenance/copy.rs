@@ -61,9 +61,10 @@ pub async fn backup(source: &LedgerCopy, directory: &Path) -> Result<LedgerPosit
         replay(source, &*target).await?;
     }
     record_head(directory, target.head().await?)?;
-    let head = fill_and_check(source, &*target, destination, "the backup").await?;
-    require_current(source).await?;
+    let head = fill_and_check(source, &*target, destination, "the backup").await;
     require_finished(source).await?;
+    let head = head?;
+    require_current(source).await?;
     if head.sequence == 0 {
         let reason = "the database is empty; back up that of the coordinator that leads";
         return Err(LedgerError::Unsuitable(reason.into()));
@@ -90,6 +91,7 @@ pub async fn restore(backup: &LedgerCopy, url: &str) -> Result<LedgerPosition> {
     let head = fill_and_check(backup, &*target, destination, "the restored ledger").await;
     require_finished(&LedgerCopy::open_at(destination).await?).await?;
     let head = head?;
+    require_finished(backup).await?;
     if let Location::Directory(directory) = destination {
         forget_head(directory)?;
     }

@@ -51,3 +51,11 @@ pub(super) async fn restored_length(copy: &LedgerCopy) -> Result<u64> {
     let lengths = names.iter().filter_map(|name| name.strip_prefix(RESTORE_PREFIX)?.parse().ok());
     Ok(lengths.max().unwrap_or(0))
 }
+
+/// Says what `copy` lacks, if a restore into it has not finished.
+pub(super) async fn unfinished_restore(copy: &LedgerCopy) -> Result<Option<String>> {
+    let (length, head) = (restored_length(copy).await?, unless_damaged(copy.0.head().await)?);
+    Ok(head.is_some_and(|head| head.sequence < length).then(|| {
+        format!("a restore has not finished, so the backup's last entry, {length}, is missing (run it again)")
+    }))
+}

@@ -97,8 +97,7 @@ impl LedgerCopy {
         Ok(page.unwrap_or_default().pop())
     }
 
-    /// Fails if the copy ends before its own watermark, or before the end that a backup or a restore
-    /// recorded.
+    /// Fails if the copy ends before its own watermark, or before the end that a backup recorded.
     async fn require_its_end(&self) -> Result<()> {
         // The head is read last, since a ledger in use grows.
         let (witnessed, recorded) = (self.0.witnessed().await?, self.0.recorded_head().await?);
@@ -111,12 +110,6 @@ impl LedgerCopy {
             let entry = recorded.sequence;
             return Err(LedgerError::damaged(format!(
                 "the backup's last entry, {entry}, is missing"
-            )));
-        }
-        let restored = marks::restored_length(self).await?;
-        if restored > self.0.head().await?.sequence {
-            return Err(LedgerError::damaged(format!(
-                "a restore has not finished, so the backup's last entry, {restored}, is missing"
             )));
         }
         Ok(())

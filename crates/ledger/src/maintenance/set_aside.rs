@@ -5,6 +5,7 @@
 
 use cofit_core::LedgerPosition;
 
+use super::marks::unfinished_restore;
 use super::{LedgerCopy, find_body};
 use crate::error::unless_damaged;
 use crate::{Ledger, LedgerError, LedgerRecord, MissingBody, Result};
@@ -125,12 +126,13 @@ pub async fn unfinished_replacement(
     }))
 }
 
-/// Fails if `ledger` has only the beginning of a database that it was to replace.
+/// Fails if `ledger` has only the beginning of a database that it was to replace, or of a backup.
 pub(super) async fn require_finished(ledger: &LedgerCopy) -> Result<()> {
     let databases = unless_damaged(set_aside_databases(ledger).await)?.unwrap_or_default();
     let unfinished = databases.iter().find(|old| matches!(old.coverage, Coverage::Unfinished(_)));
     unfinished
         .and_then(SetAside::problem)
+        .or(unfinished_restore(ledger).await?)
         .map_or(Ok(()), |problem| Err(LedgerError::Corrupt(problem)))
 }
 
