@@ -139,6 +139,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [One triploid call or an empty record drops a batch's dosages](batch-records-dropped-uncounted.md)
 - [A true batch was taken for a code, and two neighbouring codes for values](batch-taken-for-code.md)
 - [A BCF whose GP or HDS is text gives hard calls](bcf-text-probabilities-skipped.md)
+- [A busy site counted as failing its checks](busy-site-fails-checks.md)
 - [A busy site confirms writes to files that were cut or overwritten under it](busy-site-misses-overwritten-files.md)
 - [Two links could overwrite a site's note of a cancel](cancel-note-overwritten.md)
 - [A confirmed cancel or resume was undone](cancel-or-resume-undone.md)
@@ -468,6 +469,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [The Python package misreads four outcomes](python-misreads-outcomes.md)
 - [Python reads no result while an event is damaged](python-needs-list-of-scans.md)
 - [Python showed a notice only for the first scan of a loop](python-warns-once.md)
+- [A lost query hung a polygenic scan](query-replaced-in-queue.md)
 - [A queued scan inherits an old loss, and loses a sound site early](queued-scan-inherits-old-loss.md)
 - [Scans beyond the running slots wait several timeouts](queued-scans-have-no-timeout.md)
 - [PostgreSQL's exceeded quota counted as damage](quota-counts-as-damage.md)
@@ -622,6 +624,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A worker with older files keeps a site if it lacks somebody who has withdrawn](stale-worker-doubts-withdrawal.md)
 - [A worker with older files takes a site over in the middle of a scan](stale-worker-takes-over-mid-scan.md)
 - [A worker with older files takes a site over](stale-worker-takes-over.md)
+- [After a read error, a stand-in was never given some chunks](stand-in-shuns-chunks.md)
 - [A complete scan had no rows on the restored copy of a damaged ledger](stand-ins-count-as-no-rows.md)
 - [Backups of a former leader succeeded and gained nothing](standby-backup-is-stale.md)
 - [A standby does not learn of an edition that only the log has](standby-lacks-logged-edition.md)
@@ -670,6 +673,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A sound site said that its disk was full when a coordinator died](two-writes-share-temporary-file.md)
 - [Under a list that is not anchored, an insertion can be read as the listed deletion](unanchored-list-takes-mirror.md)
 - [Under a T2T list that is not anchored, the second pseudoautosomal region counts as X](unanchored-t2t-second-region.md)
+- [A worker's replies had no bound, and could block its site](unbounded-worker-replies.md)
 - [A freeze of unchanged files makes the same `study submit` fail](unchanged-freeze-breaks-study.md)
 - [A sound scan is refused for a covariate that goes with a coded one](uncoded-covariate-refuses-scan.md)
 - [A `!=` filter whose label nobody has left nobody out](unequal-filter-excludes-nobody.md)

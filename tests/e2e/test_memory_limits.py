@@ -2,8 +2,10 @@
 they cannot."""
 
 import re
+from pathlib import Path
 
 import numpy as np
+import pandas as pd
 import pytest
 from operating.support import restart
 
@@ -101,3 +103,31 @@ def test_wide_scans_are_admitted_a_few_at_a_time(data, tmp_path):
         cluster.run("scan", "submit", *model, "--dry-run")
         sizes = re.findall(r"checking (\d+) scans", audit_log(cluster, GATEWAY))
         assert max(map(int, sizes)) <= 9
+
+
+def peak_mb(cluster, name):
+    status = Path(f"/proc/{cluster.node(name=name)['pid']}/status").read_text()
+    return int(re.search(r"VmHWM:\s*(\d+)", status)[1]) * 1024 / 1e6
+
+
+def test_a_site_stays_within_its_memory_although_one_batchs_sums_exceed_it(tmp_path):
+    data = synth(tmp_path / "data", sites=3, people=3400, variants=128)
+    random, traits = np.random.default_rng(1), [f"event{index}" for index in range(8)]
+    for path in sorted(data.glob("sites/*/phenotypes.tsv")):
+        table = pd.read_csv(path, sep="\t", dtype=str, keep_default_na=False)
+        levels = 200 if len(table) > 1000 else 3
+        table["batch"] = [f"b{index % levels}" for index in range(len(table))]
+        table["time"] = random.integers(1, 10, len(table))
+        for trait in traits:
+            others = (random.random(len(table) - 2 * levels) < 0.3).astype(int)
+            table[trait] = [1] * levels + [0] * levels + list(others)
+        table.to_csv(path, sep="\t", index=False)
+    with Cluster(data, tmp_path / "state", NO_ADMISSION, workers=1) as cluster:
+        amend(cluster.config(WORKER), memory_mb=150)
+        restart(cluster, WORKER)
+        limit(cluster, "site01-gateway", 300)
+        model = ["--model", "cox", "--time", "time", "--site-cat-covar", "batch"]
+        submitted = cluster.run("scan", "submit", "--pheno", *traits, *model).stdout.splitlines()
+        assert [cluster.outcome(line.split()[0])["state"] for line in submitted] == ["complete"] * 8
+        assert peak_mb(cluster, WORKER) < 150
+        assert peak_mb(cluster, "site01-gateway") < 300

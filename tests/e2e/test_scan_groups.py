@@ -165,8 +165,8 @@ def test_thirty_scans_that_end_together_all_get_their_quality_control(cluster):
         cluster.signal(WORKER, SIGCONT)
     for scan in scans:
         assert "could not be compared" not in str(cluster.outcome(scan)["notices"])
-    for node in cluster.nodes(role="coordinator"):
-        assert "too many jobs" not in cluster.log(node["name"])
+    for log in cluster.state.glob("state/*/audit/*.log"):
+        assert "it has too many such jobs" not in log.read_text()
 
 
 def test_a_long_scans_jobs_take_several_batches_and_give_the_same_rows(tmp_path):

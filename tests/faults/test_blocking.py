@@ -10,6 +10,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 from datetime import datetime
+from itertools import combinations
 from pathlib import Path
 
 import pytest
@@ -17,6 +18,7 @@ from e2e.cluster import (
     COFIT,
     HANG_TIMEOUT_S,
     NO_ADMISSION,
+    SMALL_GROUPS,
     Cluster,
     pause,
     paused,
@@ -30,6 +32,12 @@ from .rig import signal_all
 from .stages import LOGISTIC, export, submit
 
 COORDINATOR, HEIGHT = "coordinator-1", ("--pheno", "height")
+BUSY = "it has too many such jobs"
+
+
+def audit_log(cluster, site):
+    days = Path(cluster.node(name=f"{site}-gateway")["state_dir"], "audit").glob("*.log")
+    return "".join(day.read_text() for day in days)
 
 
 @contextmanager
@@ -178,8 +186,7 @@ def file_system_hangs(file, mount):
 
 def test_a_hung_file_system_stops_neither_the_traits_nor_the_scans_of_other_sites(tmp_path):
     def lists_begun():
-        days = Path(cluster.node(name="site01-gateway")["state_dir"], "audit").iterdir()
-        return sum(day.read_text().count("is the list of traits") for day in days)
+        return audit_log(cluster, "site01").count("is the list of traits")
 
     data = synth(tmp_path / "data", sites=6, people=3000, variants=200)
     with Cluster(data, tmp_path / "state", NO_ADMISSION) as cluster:
@@ -194,7 +201,7 @@ def test_a_hung_file_system_stops_neither_the_traits_nor_the_scans_of_other_site
             listed = json.loads(cluster.run("traits", "--json").stdout)
         assert listed["absent_sites"] == other
         assert "height" in [trait["name"] for trait in listed["traits"]]
-        assert "too many jobs" not in cluster.log("site01-gateway")
+        assert BUSY not in audit_log(cluster, "site01")
 
 
 def test_a_scan_leaves_a_coordinator_whose_link_to_one_site_keeps_breaking(new_rig):
@@ -222,3 +229,14 @@ def test_a_cancelled_and_resumed_scan_still_checks_the_sites(tmp_path):
     assert status["state"] == "complete"
     assert any("site02" in notice for notice in status["notices"]), status["notices"]
     assert not any("restarted" in notice for notice in status["notices"])
+
+
+def test_scans_on_more_site_sets_than_a_gateway_admits_at_once_all_complete(tmp_path):
+    data = synth(tmp_path / "data", sites=18, people=9000, variants=50)
+    with Cluster(data, tmp_path / "state", SMALL_GROUPS, workers=1) as cluster:
+        first, *others = sorted(cluster.status()["groups"])
+        sets = [sum(some, first) for count in (2, 3) for some in combinations(others, count)]
+        with paused(cluster.node(name=f"{first[0]}-gateway")["pid"]):
+            scans = [cluster.submit(*HEIGHT, "--sites", ",".join(sites)) for sites in sets]
+        assert [cluster.outcome(scan)["state"] for scan in scans] == ["complete"] * 20
+        assert any(BUSY in audit_log(cluster, site) for site in first)

@@ -1,4 +1,4 @@
-//! Defines the unit in which a site says how many scans its memory holds.
+//! Defines the units in which a site says how many scans and rows its memory holds.
 
 use cofit_core::Analysis;
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,8 @@ pub const MAX_DRIVEN_SCANS: usize = MAX_SLOTS + 128;
 pub const MAX_MODELS_PER_PLAN: usize = 4;
 /// The columns of a usual model. A narrower one counts the same, and a wider one in proportion.
 pub const USUAL_MODEL_COLUMNS: usize = 16;
+/// The largest [`RowRoom`]. No coordinator has more rows in flight.
+const MAX_ROW_ROOM: usize = 1 << 22;
 
 /// The number of usual models that fit in a site's memory.
 ///
@@ -40,6 +42,24 @@ impl Room {
     pub fn needed_by(analysis: &Analysis, columns: usize) -> f64 {
         let models = MAX_MODELS_PER_PLAN.min(1 + analysis.segments.len());
         (models * columns.max(USUAL_MODEL_COLUMNS)) as f64 / USUAL_MODEL_COLUMNS as f64
+    }
+}
+
+/// The number of one scan's unfinished rows that fit in a gateway's memory. Like [`Room`], it is a power of two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowRoom {
+    exponent: u8,
+}
+
+impl RowRoom {
+    /// Rounds a number of `rows` down. One row always fits.
+    pub fn of(rows: u64) -> Self {
+        Self { exponent: rows.clamp(1, MAX_ROW_ROOM as u64).ilog2() as u8 }
+    }
+
+    /// Returns the number of rows.
+    pub fn rows(self) -> usize {
+        1 << MAX_ROW_ROOM.ilog2().min(self.exponent.into())
     }
 }
 

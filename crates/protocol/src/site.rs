@@ -281,6 +281,12 @@ pub enum Reply {
     /// The site lacks the rounds that the job should replay, or they no longer hold. The job should
     /// start afresh, and the site is not at fault.
     CannotResume,
+    /// The site already runs as many jobs of this kind as it may. The job should start again later, and
+    /// the site is not at fault.
+    Busy,
+    /// The gateway has no memory for a batch job's rows at present. The job should start again later, or
+    /// in smaller parts. This gives the room for each member's rows, if they had the gateway to themselves.
+    NoRoom(Vec<crate::room::RowRoom>),
 }
 
 /// A site's signature on all of a job's records.

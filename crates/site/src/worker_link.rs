@@ -4,6 +4,9 @@
 /// covariates fits.
 pub(crate) const MAX_FRAME_BYTES: usize = 1 << 30;
 
+/// Requests, designs and replies wait while this much is queued on their link, which would end at 1 GiB.
+pub(crate) const MAX_QUEUED_BYTES: usize = 256 << 20;
+
 /// Identifies one connection from a worker. A worker that reconnects gets a new, higher id.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct WorkerId(pub u64);

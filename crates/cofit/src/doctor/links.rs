@@ -103,6 +103,7 @@ pub(crate) async fn gateway(
             name: "doctor".into(),
             threads: 0,
             room: cofit_protocol::room::Room::ASSUMED,
+            lane_bytes: 0,
             store,
             has_files: false,
         });

@@ -12,6 +12,7 @@ use std::time::Duration;
 use cofit_core::{SiteName, SiteSet};
 use cofit_masking::{KeyShare, Masked};
 use cofit_protocol::history::HistoryTask;
+use cofit_protocol::room::RowRoom;
 use cofit_protocol::site::{
     DeclineReason, EpochId, Job, JobId, Reply, Resumption, SignedRecords, ToSite, record_sender,
 };
@@ -29,6 +30,10 @@ use crate::lock;
 const MAX_FAILED_CHECKS: u32 = 5;
 /// The pause before such a retry, which is multiplied by the number of failures so far.
 const FAILED_CHECK_PAUSE: Duration = Duration::from_millis(200);
+/// The pause after a site was too busy for a job, which is multiplied by the number of such answers so far.
+const BUSY_PAUSE: Duration = Duration::from_millis(200);
+/// The longest such pause.
+const MAX_BUSY_PAUSE: Duration = Duration::from_secs(10);
 /// With more site sets than this, the epochs that no job is setting up are dropped from the cache.
 const MAX_IDLE_EPOCHS: usize = 32;
 
@@ -73,12 +78,19 @@ pub(crate) struct AttemptHistory {
     /// The rounds that every site has saved, if the last attempt was interrupted after any.
     saved: Option<Resumption>,
     failed_checks: u32,
+    busy_answers: u32,
     overruns: JobOverruns,
     /// The size of one site's upload in each round so far, in bytes.
     pub upload_bytes: Vec<usize>,
 }
 
 impl AttemptHistory {
+    /// Notes that a site was too busy for the job, and gives it some time.
+    async fn wait_while_busy(&mut self) {
+        self.busy_answers += 1;
+        tokio::time::sleep(MAX_BUSY_PAUSE.min(BUSY_PAUSE * self.busy_answers)).await;
+    }
+
     /// Returns the history of a job whose first failed computation is final.
     pub(crate) fn without_retries() -> Self {
         Self { failed_checks: MAX_FAILED_CHECKS, ..Self::default() }
@@ -112,6 +124,9 @@ pub(crate) enum JobFailure {
     /// The failures of some members of a scan group, by their index in the job. It has at least one.
     #[error("a site declined some of a job's scans")]
     OfMembers(Vec<(usize, JobFailure)>),
+    /// A batch job did not fit in a gateway, which has this room for each member's rows. No scan fails for it.
+    #[error("a site has no memory for a job's rows")]
+    NoRoom(Vec<RowRoom>),
 }
 
 impl JobFailure {
@@ -226,6 +241,14 @@ impl EpochManager {
             ExchangeError::ConnectionClosed
             | ExchangeError::GaveWay
             | ExchangeError::CannotResume => {
+                return Ok(None);
+            }
+            ExchangeError::NoRoom(rooms) if matches!(attempts.job, Job::Batch { .. }) => {
+                attempts.history.wait_while_busy().await;
+                JobFailure::NoRoom(rooms)
+            }
+            ExchangeError::Busy | ExchangeError::NoRoom(_) => {
+                attempts.history.wait_while_busy().await;
                 return Ok(None);
             }
             ExchangeError::Declined(site, reason) => JobFailure::declined(site, reason),

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use cofit_core::SiteName;
+use cofit_protocol::room::RowRoom;
 use cofit_protocol::site::{AnyId, DeclineReason, Reply, ToSite};
 use cofit_transport::{Frame, Reservation};
 use tokio::sync::mpsc;
@@ -38,6 +39,10 @@ pub(crate) enum ExchangeError {
     GaveWay,
     /// Some site cannot replay the rounds of the job's earlier attempts.
     CannotResume,
+    /// A site has no room for another job of this kind at present.
+    Busy,
+    /// A site has no memory for a batch job's rows, and has this room for each member's.
+    NoRoom(Vec<RowRoom>),
     /// A site declined to take part.
     Declined(SiteName, DeclineReason),
     /// A site declined these members of a scan group, which it names by their index in the job.
@@ -116,6 +121,8 @@ impl Exchange {
                         sanitise(reason)
                     )));
                 }
+                Reply::Busy => return Err(ExchangeError::Busy),
+                Reply::NoRoom(rooms) => return Err(ExchangeError::NoRoom(rooms)),
                 Reply::GaveWay => return Err(ExchangeError::GaveWay),
                 Reply::CannotResume => return Err(ExchangeError::CannotResume),
                 Reply::AwaitsOthers(awaits_others) => {

@@ -5,6 +5,7 @@
 mod expansion;
 mod inputs;
 mod packed;
+mod size;
 mod sums;
 
 use std::sync::Arc;

@@ -112,7 +112,12 @@ fn update_metrics(message: &FromSite) {
             counter!("cofit_jobs_total", "outcome" => "declined").increment(1)
         }
         Reply::CheckFailed(_) => counter!("cofit_jobs_total", "outcome" => "broken").increment(1),
-        Reply::KeyShares(_) | Reply::AwaitsOthers(_) | Reply::GaveWay | Reply::CannotResume => {}
+        Reply::KeyShares(_)
+        | Reply::AwaitsOthers(_)
+        | Reply::GaveWay
+        | Reply::CannotResume
+        | Reply::Busy
+        | Reply::NoRoom(_) => {}
     }
 }
 
@@ -162,6 +167,14 @@ fn describe(message: &FromSite) -> String {
         }
         Reply::AwaitsOthers(true) => "that it waits behind a job that waits for others".into(),
         Reply::AwaitsOthers(false) => "that it no longer waits for others".into(),
+        Reply::Busy => "that it has too many such jobs at present".into(),
+        Reply::NoRoom(rooms) => {
+            let rows = Vec::from_iter(rooms.iter().map(|room| room.rows().to_string()));
+            format!(
+                "that the job does not fit, and its room for each scan's rows: {}",
+                rows.join(", ")
+            )
+        }
         Reply::GaveWay => "that another job goes first".into(),
         Reply::CannotResume => "that it cannot go on from its saved rounds".into(),
         Reply::Declined(reason) => format!("a refusal: {reason}"),

@@ -41,6 +41,7 @@ mod null_fits;
 mod polygenic;
 mod quality;
 mod rounds;
+mod row_memory;
 mod saved_rounds;
 mod session;
 mod site_pcs;
@@ -200,8 +201,12 @@ impl Gateway {
         let history =
             run_blocking(move || History::open_renamed(&directory, secret, me, names)).await;
         let history = history.map_err(GatewayError::History)?;
-        let (pool, scheduler) =
-            WorkerPool::new(workers, self.importer.clone(), self.state_dir.join("shards"));
+        let (pool, scheduler) = WorkerPool::new(
+            workers,
+            self.importer.clone(),
+            self.state_dir.join("shards"),
+            self.peer_memory_bytes,
+        );
         let mut instance = [0; 16];
         getrandom::fill(&mut instance).expect("the operating system gives random bytes");
         let site = Arc::new(GatewayState {

@@ -21,6 +21,7 @@ use super::decline::DeclineReason;
 use super::failed_read::FailedRead;
 use super::inputs::last_withdrawal;
 use super::ledger_withdrawals::LedgerWithdrawals;
+use super::row_memory::RowBudget;
 use super::saved_rounds::{CannotResume, RoundFile, SavedRounds};
 
 /// Estimates a job's memory from its upload. Between rounds it keeps the total, and about as much
@@ -46,6 +47,7 @@ pub(super) struct RemoteSum {
     /// Counts the job's memory against the coordinator's budget, in proportion to its largest
     /// upload so far.
     pub reservation: Option<Reservation>,
+    pub row_budget: Arc<RowBudget>,
     /// The withdrawal list's last edit when the job began, if the job is one that honours them.
     pub withdrawals: Option<u32>,
     pub ledger_withdrawals: Arc<LedgerWithdrawals>,

@@ -25,11 +25,12 @@ use super::kept_columns;
 use super::ledger_log;
 use super::ledger_withdrawals::LedgerWithdrawals;
 use super::rounds::{PendingTotal, RemoteSum};
+use super::row_memory::RowBudget;
 use super::saved_rounds::{RoundFile, SavedRounds};
 use crate::BoxError;
 use crate::backoff::link_gauge;
 
-/// The most epochs in a session. Like the next two limits, it is far above what an honest
+/// The most epochs in a session. Like the next limit, it is far above what an honest
 /// coordinator needs, and only bounds what a dishonest one can make the gateway hold.
 const MAX_EPOCHS: usize = 256;
 /// The most jobs in a session, counting finished ones that the coordinator has not ended.
@@ -84,6 +85,7 @@ pub(super) async fn serve(
         ledger_withdrawals,
         to_log,
         contexts: ContextCache::default(),
+        row_budget: RowBudget::new(site.settings.peer_memory_bytes).into(),
         expiry: kept_columns::Expiry::default(),
         epochs: BTreeMap::new(),
         jobs: BTreeMap::new(),
@@ -125,6 +127,7 @@ struct CoordinatorSession {
     ledger_withdrawals: Arc<LedgerWithdrawals>,
     to_log: mpsc::UnboundedSender<(ToFollower, Reservation)>,
     contexts: ContextCache,
+    row_budget: Arc<RowBudget>,
     expiry: kept_columns::Expiry,
     to_keeper: tokio::sync::mpsc::UnboundedSender<super::keeper::NumberedRequest>,
     epochs: BTreeMap<EpochId, EpochMembership>,
@@ -232,12 +235,15 @@ impl CoordinatorSession {
             ToSite::Suspend(id) => return drop(self.jobs.remove(&id)),
         };
         if let Err(error) = handled {
-            tracing::warn!(coordinator = %self.sender.coordinator, "rejected a message: {error}");
-            // This site's clock may be wrong, which its operator can fix while the scan waits.
-            let reply = match error {
+            let reply = match &error {
+                Rejection::Busy => return self.sender.reply(id, Reply::Busy),
+                // This site's clock may be wrong, which its operator can fix while the scan waits.
                 Rejection::Expired => Reply::Declined(DeclineReason::Expired),
-                Rejection::Invalid(error) => self.sender.site.settings.membership.rejection(error),
+                Rejection::Invalid(text) => {
+                    self.sender.site.settings.membership.rejection(text.clone())
+                }
             };
+            tracing::warn!(coordinator = %self.sender.coordinator, "rejected a message: {error}");
             self.sender.reply(id, reply);
         }
     }
@@ -322,7 +328,7 @@ impl CoordinatorSession {
         };
         let alike = self.jobs.values().filter(|job| job.limit == limit && !job.task.is_finished());
         if self.jobs.len() >= MAX_JOBS || limit.is_some_and(|limit| alike.count() >= limit) {
-            return Err("too many jobs".into());
+            return Err(Rejection::Busy);
         }
         let job = super::jobs::resolve(&self.contexts, &self.sender, job)?;
         let masking = keys.start_job(id, job.subject).map_err(|e| e.to_string())?;
@@ -346,6 +352,7 @@ impl CoordinatorSession {
             is_replaying: Arc::new((resume.rounds > 0).into()),
             pending_total: pending_total.clone(),
             reservation: None,
+            row_budget: self.row_budget.clone(),
             withdrawals: None,
             ledger_withdrawals: self.ledger_withdrawals.clone(),
         };

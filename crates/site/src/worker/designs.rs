@@ -4,12 +4,15 @@
 //! kept waiting. A prepared design is kept while all of them fit in the worker's memory. Any further one
 //! is prepared again for each request, which is slow, so the worker says so.
 //!
+//! A *wide* design, such as one with a hundred levels, cannot be prepared within a thread's working memory.
+//! The others leave room for preparing one, and threads take turns at using it.
+//!
 //! A part that the gateway no longer names stays for a while as a *spare*. If the gateway sends it again, as
 //! after its restart, nothing has to be prepared or read again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use cofit_core::Digest;
@@ -26,6 +29,8 @@ use super::read_ahead::ReadAhead;
 const UNLINKED_RETENTION: Duration = Duration::from_secs(15 * 60);
 /// How long a part outlives its last scan. It covers the longest pause before a declined scan runs again.
 const FORGOTTEN_RETENTION: Duration = Duration::from_secs(60);
+/// Preparing a design takes about this many copies of its columns, the result included.
+const PREPARATION_COPIES: usize = 5;
 
 /// The parts of models that the gateway has sent.
 pub(super) struct Designs {
@@ -45,8 +50,15 @@ pub(super) struct Designs {
 }
 
 /// The memory of a worker's designs, and its limit.
+#[derive(Default)]
 struct DesignBudget {
     max_bytes: AtomicUsize,
+    /// The working memory that each thread has beside that.
+    thread_bytes: AtomicUsize,
+    /// The room for preparing the widest design, or zero if none is wide.
+    wide_bytes: AtomicUsize,
+    /// Is held by the thread that uses that room.
+    wide_turn: Mutex<()>,
     /// The parts that they are computed from.
     part_bytes: AtomicUsize,
     prepared_bytes: AtomicUsize,
@@ -56,7 +68,9 @@ struct DesignBudget {
 
 impl DesignBudget {
     fn used_bytes(&self) -> usize {
-        self.part_bytes.load(Relaxed) + self.prepared_bytes.load(Relaxed)
+        self.part_bytes.load(Relaxed)
+            + self.prepared_bytes.load(Relaxed)
+            + self.wide_bytes.load(Relaxed)
     }
 }
 
@@ -66,9 +80,7 @@ pub(super) type ResolvedTask = FitTask<Arc<HeldDesign>>;
 impl Designs {
     /// Creates an empty set of designs, which has no memory until it is [resized](Self::resize).
     pub(super) fn new(read_ahead: Arc<ReadAhead>) -> Self {
-        let (max_bytes, part_bytes, prepared_bytes, has_warned) = Default::default();
-        let budget = Arc::new(DesignBudget { max_bytes, part_bytes, prepared_bytes, has_warned });
-        let (covariates, ancestries, by_id) = Default::default();
+        let (budget, covariates, ancestries, by_id) = Default::default();
         let (forgotten, unlinked, withdrawals, outdated) = Default::default();
         Self {
             budget,
@@ -83,8 +95,9 @@ impl Designs {
         }
     }
 
-    /// Sets the memory that the designs may take.
-    pub(super) fn resize(&self, max_bytes: usize) {
+    /// Sets the memory that the designs may take, and the working memory of each thread.
+    pub(super) fn resize(&self, max_bytes: usize, thread_bytes: usize) {
+        self.budget.thread_bytes.store(thread_bytes, Relaxed);
         self.budget.max_bytes.store(max_bytes, Relaxed);
     }
 
@@ -99,12 +112,15 @@ impl Designs {
             ModelPart::Inputs(inputs) => {
                 let covariates =
                     inputs.covariates.iter().map(|id| self.covariates.get(id).cloned());
+                let bytes = PREPARATION_COPIES * size_of::<f64>() * inputs.design_numbers;
+                let is_wide = bytes > self.budget.thread_bytes.load(Relaxed);
                 let design = HeldDesign {
                     id,
                     covariates: covariates.collect::<Option<_>>()?,
                     ancestry: self.ancestries.get(&inputs.ancestry)?.clone(),
                     inputs,
                     prepared: Mutex::default(),
+                    wide_bytes: if is_wide { bytes } else { 0 },
                     early_reads: EarlyReads::default(),
                     budget: self.budget.clone(),
                 };
@@ -180,6 +196,8 @@ impl Designs {
         let own = self.by_id.values().flat_map(|it| it.inputs.columns.numbers()).map(Vec::len);
         let numbers: usize = covariates.chain(ancestries).chain(own).sum();
         self.budget.part_bytes.store(numbers * size_of::<f64>(), Relaxed);
+        let widest = self.by_id.values().map(|it| it.wide_bytes).max();
+        self.budget.wide_bytes.store(widest.unwrap_or(0), Relaxed);
     }
 
     /// Estimates the memory that the designs take.
@@ -209,8 +227,18 @@ pub(super) struct HeldDesign {
     ancestry: Arc<Ancestry>,
     /// The prepared design if it is kept, with the bytes that the budget counts for it.
     prepared: Mutex<Option<(Arc<PreparedDesign>, usize)>>,
+    /// The room that preparing it needs if it is wide, or else zero.
+    wide_bytes: usize,
     pub early_reads: EarlyReads,
     budget: Arc<DesignBudget>,
+}
+
+/// Says for how long a thread may use a prepared design.
+pub(super) enum Retention<'a> {
+    /// The design is kept for later tasks.
+    Kept,
+    /// It must be dropped, together with this, before the thread prepares another.
+    Passing { _turn: Option<MutexGuard<'a, ()>> },
 }
 
 impl Drop for HeldDesign {
@@ -228,16 +256,21 @@ impl HeldDesign {
 
     /// Returns the layout that tasks read, and whether it is kept for later tasks. Preparing it takes
     /// many passes over all samples.
-    pub(super) fn prepared(&self) -> (Arc<PreparedDesign>, bool) {
+    pub(super) fn prepared(&self) -> (Arc<PreparedDesign>, Retention<'_>) {
         let (mut kept, budget) = (self.prepared.lock().expect("no holder panicked"), &self.budget);
+        let _turn = (kept.is_none() && self.wide_bytes > 0)
+            .then(|| budget.wide_turn.lock().expect("no holder panicked"));
         let (prepared, counted) =
             kept.take().unwrap_or_else(|| (PreparedDesign::new(self.design()).into(), 0));
         // A design grows when a task first needs another of its layouts.
         let bytes = prepared.memory_bytes();
-        budget.prepared_bytes.fetch_add(bytes.wrapping_sub(counted), Relaxed);
-        if budget.used_bytes() <= budget.max_bytes.load(Relaxed) {
+        let is_alone =
+            budget.prepared_bytes.fetch_add(bytes.wrapping_sub(counted), Relaxed) == counted;
+        // Preparing the only wide design again would take more memory than keeping it.
+        if budget.used_bytes() <= budget.max_bytes.load(Relaxed) || is_alone && self.wide_bytes > 0
+        {
             *kept = Some((prepared.clone(), bytes));
-            return (prepared, true);
+            return (prepared, Retention::Kept);
         }
         budget.prepared_bytes.fetch_sub(bytes, Relaxed);
         metrics::counter!("cofit_worker_designs_dropped_total").increment(1);
@@ -248,7 +281,7 @@ impl HeldDesign {
                 bytes.div_ceil(1_000_000)
             );
         }
-        (prepared, false)
+        (prepared, Retention::Passing { _turn })
     }
 
     /// Computes the design, with the same bits as at the gateway.

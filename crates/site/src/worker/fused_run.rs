@@ -8,7 +8,7 @@ use cofit_kernels::{ChunkTask, EarlyRead, KernelError, PreparedDesign, Scratch};
 use cofit_regression::{Partials, Task, Work};
 use tokio::sync::oneshot;
 
-use super::designs::ResolvedTask;
+use super::designs::{ResolvedTask, Retention};
 use super::messages::{MAX_SCANS_READ_EARLY, PinnedChunk, TaskOutput};
 
 /// Leads to whoever waits for a request's outputs.
@@ -94,13 +94,13 @@ fn answer_all(
         group.iter().flat_map(|(chunk, fit)| fit.tasks.iter().map(move |it| (chunk, fit, it)));
     let (mut tasks, mut run, mut outputs) = (tasks.peekable(), Vec::new(), Vec::new());
     while let Some((chunk, fit, queued)) = tasks.next() {
-        let (design, is_kept) = queued.asked.design.prepared();
+        let (design, retention) = queued.asked.design.prepared();
         let mut one = RunningTask { chunk, pinned: fit.chunk, queued, design, beside: None };
         if fit.tasks.len() <= MAX_SCANS_READ_EARLY && queued.asked.design.early_reads.has_room() {
             one.beside = EarlyRead::task_beside(&one.on_chunk(queued.rest()));
         }
         run.push(one);
-        if !is_kept || tasks.peek().is_none() {
+        if !matches!(retention, Retention::Kept) || tasks.peek().is_none() {
             let jobs = Vec::from_iter(run.iter().flat_map(RunningTask::jobs));
             let mut replies = cofit_kernels::run_fused(&jobs, scratch)?.into_iter();
             outputs.extend(run.drain(..).filter_map(|one| one.finish(&mut replies)));

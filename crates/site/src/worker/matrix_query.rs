@@ -85,6 +85,14 @@ impl MatrixQuery {
         }
     }
 
+    /// Returns roughly how much memory the query and its answer take together.
+    pub(crate) fn exchange_bytes(&self) -> usize {
+        let variants: usize = self.parts.iter().map(|part| part.variants.len()).sum();
+        let dosages = if let MatrixWork::Dosages(at) = &*self.work { at.len() } else { 0 };
+        let numbers = (self.people.len() + variants) * self.vector_count().max(1);
+        numbers * size_of::<f64>() + variants * dosages
+    }
+
     /// Answers the query. This blocks the thread.
     pub(super) fn answer(&self, source: &ChunkSource) -> Result<MatrixAnswer, BoxError> {
         let (samples, count) = (self.people.len(), self.vector_count());

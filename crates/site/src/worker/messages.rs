@@ -194,6 +194,8 @@ pub struct WorkerHello {
     pub threads: u32,
     /// The number of scans that its memory holds.
     pub room: cofit_protocol::room::Room,
+    /// The memory that it has for the unanswered requests of one kind, with their replies.
+    pub lane_bytes: usize,
     /// What the worker's store holds, and what it was imported from.
     pub store: crate::StoreIdentity,
     /// Whether it still has the genotype files, and so can stand in for another shard.

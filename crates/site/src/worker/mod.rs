@@ -39,7 +39,7 @@ use self::read_ahead::ReadAhead;
 use self::store_watch::StoreWatch;
 use crate::backoff::{Backoff, link_gauge};
 use crate::blocking::run_blocking;
-use crate::worker_link::MAX_FRAME_BYTES;
+use crate::worker_link::{MAX_FRAME_BYTES, MAX_QUEUED_BYTES};
 use crate::{BoxError, StoreImporter};
 
 /// The memory that a thread needs beside the designs and the chunk cache: for the chunks that it reads,
@@ -48,6 +48,19 @@ const WORKING_BYTES_PER_THREAD_AND_SAMPLE: usize = 1200;
 /// The memory of a usual model for each sample, with a margin that leaves some for the chunk cache.
 /// `journal/slots.md` has the measurements.
 const MODEL_BYTES_PER_SAMPLE: usize = 256;
+/// The memory of the program itself, with what its allocator has yet to return. An idle worker takes 32 MB.
+const PROGRAM_BYTES: usize = 64 << 20;
+/// The memory of a thread whatever the site's size, most of it for the accumulators of Newton-Raphson rounds.
+const FIXED_BYTES_PER_THREAD: usize = 32 << 20;
+/// Requests and replies may take one part in this many of a worker's memory.
+const MESSAGE_PARTS: usize = 8;
+/// They take no more than this for each thread, which is enough to keep it busy.
+const MAX_MESSAGE_BYTES_PER_THREAD: usize = 128 << 20;
+/// Those of one kind may take one part in this many of that. Two kinds can be large at once, and each
+/// message also has an encoded copy.
+const LANE_PARTS: usize = 4;
+/// How long a reply waits while the link is full.
+const FULL_LINK_PAUSE: Duration = Duration::from_millis(50);
 
 const UNKNOWN_DESIGN: &str = "the gateway named a design that it has not sent";
 /// How often the worker looks for spare designs to drop.
@@ -144,16 +157,21 @@ impl Worker {
         let samples = context.source.store.inventory().sample_ids.len();
         let working_bytes = WORKING_BYTES_PER_THREAD_AND_SAMPLE * self.threads as usize * samples;
         // Dropping designs would not make up for a limit that is far too low for the threads.
-        let max_bytes = self.memory_bytes - working_bytes.min(self.memory_bytes / 2);
+        let left_bytes = self.memory_bytes - working_bytes.min(self.memory_bytes / 2);
+        let message_bytes = (self.memory_bytes / MESSAGE_PARTS)
+            .min(MAX_MESSAGE_BYTES_PER_THREAD * self.threads as usize);
         sender.send(&WorkerHello {
             name: self.name.clone(),
             threads: self.threads,
-            room: Room::of(max_bytes, MODEL_BYTES_PER_SAMPLE * samples),
+            room: Room::of(left_bytes, MODEL_BYTES_PER_SAMPLE * samples),
+            lane_bytes: message_bytes / LANE_PARTS,
             store: watch.identity.clone(),
             has_files: self.importer.as_ref().is_some_and(|importer| importer.has_files()),
         });
 
-        designs.lock().resize(max_bytes);
+        let fixed_bytes = PROGRAM_BYTES + FIXED_BYTES_PER_THREAD * self.threads as usize;
+        let max_bytes = left_bytes.saturating_sub(fixed_bytes + message_bytes).max(left_bytes / 4);
+        designs.lock().resize(max_bytes, WORKING_BYTES_PER_THREAD_AND_SAMPLE * samples);
         let mut borrowed = BTreeMap::new();
         let mut running = JoinSet::new();
         running.spawn(watch.clone().confirm_when_files_return());
@@ -235,6 +253,9 @@ impl Worker {
                 let _busy = busy;
                 let response = context.execute(request, chunk, kind).await;
                 if response.outputs.is_ok() || watch.is_unchanged().await {
+                    while sender.backlog_bytes() >= MAX_QUEUED_BYTES {
+                        tokio::time::sleep(FULL_LINK_PAUSE).await;
+                    }
                     sender.send(&response);
                 }
             });

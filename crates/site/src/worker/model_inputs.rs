@@ -22,6 +22,8 @@ pub struct ModelInputs {
     pub ancestry: PartId,
     /// What the gateway has found out about the design, and the secret that rounds its columns.
     pub choices: DesignChoices,
+    /// The design's samples times its columns.
+    pub design_numbers: usize,
 }
 
 /// Iterates over the names and values of the numeric covariates, the shared ones first.

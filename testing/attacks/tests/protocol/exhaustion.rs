@@ -1,6 +1,6 @@
 //! Attacks in which the coordinator tries to exhaust a gateway's memory with jobs and epochs.
 
-use cofit_protocol::site::{EpochId, ToSite};
+use cofit_protocol::site::{EpochId, Reply, ToSite};
 
 use crate::attacker::{Epoch, MaliciousCoordinator};
 use crate::run;
@@ -13,7 +13,7 @@ fn a_replayed_freeze_request_runs_only_so_often_at_once() {
         let (alone, job) =
             (Epoch { sites: &SITES[..1], ..epoch }, attacker.freeze_job(attacker.freeze_request()));
         let ids: Vec<_> = (0..100).map(|_| attacker.start(alone, job.clone())).collect();
-        assert_eq!(attacker.receive_reply("a", ids[99]).await.err().unwrap(), "too many jobs");
+        assert!(matches!(attacker.receive_reply("a", ids[99]).await, Ok(Reply::Busy)));
         attacker.run(epoch, plan.batch(COMMON)).await.unwrap();
     });
 }

@@ -28,6 +28,7 @@ use crate::blocking::block_in_place_future;
 use crate::gateway::context_cache::{ContextCache, VerifiedFreeze};
 use crate::gateway::models::ModelChoice;
 use crate::gateway::rounds::RemoteSum;
+use crate::gateway::row_memory::{BatchMemory, RowMemory, WorkersWithinMemory};
 use crate::gateway::worker_pool::SharedModel;
 use crate::worker::messages::Urgency;
 
@@ -81,7 +82,9 @@ impl SiteJob for BatchJob {
 
     async fn run(&self, sites: SiteSet, sum: &mut RemoteSum) {
         let site = sum.sender.site.clone();
-        let records = self.fit(&site, &sites, sum).await;
+        let rows = self.members.iter().map(|member| member.variants.count());
+        let memory = BatchMemory::new(sum.row_budget.clone(), sum.handle(), rows);
+        let records = self.fit(&site, &sites, memory, sum).await;
         super::finish_group(sum, records).await;
     }
 }
@@ -148,13 +151,15 @@ impl BatchJob {
     ///
     /// Declines the members whose variants are not part of their plan, or whose plan no longer agrees
     /// with the site's files, allowed columns or withdrawals.
-    pub(super) async fn fit(
+    async fn fit(
         &self,
         site: &GatewayState,
         sites: &SiteSet,
+        memory: BatchMemory,
         sum: &mut impl SecureSum,
     ) -> Result<Vec<Batch>, Declines> {
-        let members = self.members.iter().zip(self.rows(site, sites, sum).await?);
+        let members =
+            self.members.iter().zip(self.rows(site, sites, RowMemory::Batch(memory), sum).await?);
         Ok(members
             .map(|(member, (rows, frequencies))| member.record(site, sites, rows, &frequencies))
             .collect())
@@ -174,7 +179,8 @@ impl BatchJob {
             has_own_planes: false,
         });
         let job = Self { members: members.collect(), budget: IterationBudget::UntilConverged };
-        let fitted = job.rows(site, &plan.sites, sum).await;
+        let memory = RowMemory::Link(plan.scan.link.clone(), None);
+        let fitted = job.rows(site, &plan.sites, memory, sum).await;
         let fitted = fitted.map_err(|mut declines| match declines.swap_remove(0).1 {
             // The next attempt pins the planes afresh.
             DeclineReason::PlanesChanged => {
@@ -192,6 +198,7 @@ impl BatchJob {
         &self,
         site: &GatewayState,
         sites: &SiteSet,
+        mut memory: RowMemory,
         sum: &mut impl SecureSum,
     ) -> Result<Vec<(Vec<Row>, CaseFrequencies)>, Declines> {
         let _rows = self.members[0].plan.scan.link.reserve(ROW_STATE_BYTES * self.row_count());
@@ -235,7 +242,13 @@ impl BatchJob {
             let members: Vec<_> = members
                 .map(|(shared, variants)| GroupMember { model: &shared.model, variants })
                 .collect();
-            let (rules, mut workers) = (&site.charter().rules, session.workers(&models));
+            let rules = &site.charter().rules;
+            let mut workers = WorkersWithinMemory {
+                workers: session.workers(&models),
+                memory: &mut memory,
+                models: &models,
+                indices: &indices,
+            };
             let fitted = fit_group(&members, rules, self.budget, sum, &mut workers).await;
             let fitted = fitted.map_err(|GroupError { member, cause }| {
                 let failed = member.map_or(&indices[..], |member| &indices[member..=member]);

@@ -96,6 +96,7 @@ pub(super) async fn build(
         columns,
         covariates,
         ancestry: ancestry_part.id,
+        design_numbers: model.shape().samples * model.shape().columns,
         choices: model.design_choices(),
     };
     parts.push(ancestry_part);

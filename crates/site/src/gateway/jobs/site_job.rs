@@ -14,6 +14,7 @@ use crate::gateway::context_cache::{VerifiedFreeze, VerifiedScan};
 use crate::gateway::inputs;
 use crate::gateway::rounds::RemoteSum;
 use crate::gateway::worker_pool::SiteManifest;
+use crate::gateway::worker_pool::crashes::watch_crashes;
 
 /// One kind of job, whose contexts have been verified. It is displayed in the audit log.
 ///
@@ -118,7 +119,12 @@ async fn supervise(job: impl SiteJob, subject: Digest, sites: SiteSet, sum: Remo
             tracing::error!("declined a job: {reason}");
             sender.reply(id, job.decline_for_chunk(chunk, reason));
         }
-        () = run_to_end(&job, subject, sites, sum) => {}
+        outcome = watch_crashes(Box::pin(run_to_end(&job, subject, sites, sum))) => {
+            if let Err(reason) = outcome {
+                tracing::error!("declined a job: {reason}");
+                sender.reply(id, Reply::Declined(reason.into()));
+            }
+        }
     }
 }
 

@@ -89,7 +89,13 @@ impl Loans {
             let (reply, copy) = oneshot::channel();
             self.in_transit.insert(chunk, (id, copy));
             let kind = TaskKind::Describe(ChunkQuery::Copy);
-            tasks.push(PendingTask { priority: u64::MAX, chunk, kind, reply });
+            tasks.push(PendingTask {
+                priority: u64::MAX,
+                chunk,
+                kind,
+                reply,
+                losses: Default::default(),
+            });
         }
         tasks
     }

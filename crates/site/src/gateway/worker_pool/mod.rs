@@ -5,6 +5,7 @@
 //! says which genotypes the workers hold between them. Where they hold shards, [`loans`] moves
 //! chunks to the idle ones, and [`stand_ins`] shares out those of an absent one.
 
+pub(super) mod crashes;
 pub(super) mod dosage_matrix;
 mod fresh_genotypes;
 mod loans;
@@ -38,6 +39,7 @@ use partial_sum_cache::PartialSumCache;
 use parts::SharedPart;
 use scheduler::{PoolEvent, Scheduler};
 use task::{PendingTask, TaskKind};
+use worker_state::MAX_TASK_BYTES;
 
 use crate::StoreImporter;
 use crate::worker::messages::{
@@ -125,9 +127,10 @@ impl WorkerPool {
         links: mpsc::Receiver<Link>,
         importer: Option<Arc<StoreImporter>>,
         manifest_path: std::path::PathBuf,
+        peer_memory_bytes: usize,
     ) -> (Self, impl Future<Output = ()>) {
         let (events, inbox) = mpsc::unbounded_channel();
-        let scheduler = Scheduler::new(importer.clone(), manifest_path);
+        let scheduler = Scheduler::new(importer.clone(), manifest_path, peer_memory_bytes);
         let pool = scheduler.pool(events);
         let accepting = worker_links::accept(links, pool.clone(), importer);
         (pool, async move {
@@ -394,7 +397,7 @@ fn pending_tasks(
 ) -> (Vec<PendingTask>, impl Future<Output = Vec<TaskOutput>>) {
     let pending_task = |(chunk, kind)| {
         let (reply, output) = oneshot::channel();
-        (PendingTask { priority, chunk, kind, reply }, output)
+        (PendingTask { priority, chunk, kind, reply, losses: crashes::Losses::of_job() }, output)
     };
     let (tasks, pending): (Vec<_>, Vec<_>) = tasks.into_iter().map(pending_task).unzip();
     (tasks, async {
@@ -451,7 +454,13 @@ impl BatchSession {
 impl GroupWorkers for GroupSession<'_> {
     async fn run(&mut self, tasks: Vec<(usize, Task)>) -> Vec<Partials> {
         let Self(session, models) = self;
-        let tasks = tasks.into_iter().map(|(member, task)| {
+        let mut piece_counts = Vec::with_capacity(tasks.len());
+        let pieces = tasks.into_iter().flat_map(|(member, task)| {
+            let pieces = task.split(models[member].model.shape(), MAX_TASK_BYTES);
+            piece_counts.push(pieces.len());
+            pieces.into_iter().map(move |piece| (member, piece))
+        });
+        let tasks = pieces.map(|(member, task)| {
             let design = models[member].clone();
             let key = Digest::of("cofit task", &(design.key, &task));
             session.cache_keys.push(key);
@@ -463,7 +472,10 @@ impl GroupWorkers for GroupSession<'_> {
             TaskOutput::Partials(partials) => partials,
             _ => unreachable!("the scheduler checks every output against its task"),
         };
-        session.pool.submit(session.priority, tasks).await.into_iter().map(partials).collect()
+        let mut replies =
+            session.pool.submit(session.priority, tasks).await.into_iter().map(partials);
+        let join = |count| Partials::join(replies.by_ref().take(count)).expect("checked replies");
+        piece_counts.into_iter().map(join).collect()
     }
 }
 

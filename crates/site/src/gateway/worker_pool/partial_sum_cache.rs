@@ -10,12 +10,16 @@ use cofit_regression::Partials;
 
 use crate::worker::messages::TaskOutput;
 
-/// The cache's size limit, beyond which the oldest entries are evicted.
+/// The cache's largest size.
 const MAX_BYTES: usize = 384 << 20;
+/// It takes at most one part in this many of the gateway's `peer_memory_mb`.
+const MEMORY_PARTS: usize = 8;
 
 /// A first-in, first-out cache of partial sums, keyed by the digest of a plan and a task.
 #[derive(Default)]
 pub(super) struct PartialSumCache {
+    /// The oldest entries are evicted beyond this size.
+    max_bytes: usize,
     /// Each entry's insertion number and sums.
     partials: BTreeMap<Digest, (u64, Partials)>,
     by_age: BTreeMap<u64, Digest>,
@@ -24,6 +28,10 @@ pub(super) struct PartialSumCache {
 }
 
 impl PartialSumCache {
+    pub(super) fn new(peer_memory_bytes: usize) -> Self {
+        Self { max_bytes: MAX_BYTES.min(peer_memory_bytes / MEMORY_PARTS), ..Self::default() }
+    }
+
     /// Returns the partial sums of `task`, if they are cached.
     pub(super) fn get(&self, task: &Digest) -> Option<TaskOutput> {
         self.partials.get(task).map(|(_, partials)| TaskOutput::Partials(partials.clone()))
@@ -37,7 +45,7 @@ impl PartialSumCache {
         self.bytes += partials.size_bytes();
         self.by_age.insert(self.insertions, task);
         self.partials.insert(task, (self.insertions, partials.clone()));
-        while self.bytes > MAX_BYTES
+        while self.bytes > self.max_bytes
             && let Some((_, &oldest)) = self.by_age.first_key_value()
         {
             self.remove(&oldest);

@@ -52,6 +52,11 @@ impl TaskGroup {
         Self { priority, chunk, lane, tasks: vec![task] }
     }
 
+    /// Keeps the first `count` tasks, and returns a group of the others if there are any.
+    pub(super) fn split_off(&mut self, count: usize) -> Option<Self> {
+        (count < self.tasks.len()).then(|| Self { tasks: self.tasks.split_off(count), ..*self })
+    }
+
     /// Returns whether the two groups have a task in common.
     pub(super) fn overlaps(&self, other: &Self) -> bool {
         self.chunk == other.chunk && self.tasks.iter().any(|id| other.tasks.contains(id))
@@ -67,8 +72,8 @@ pub(super) struct TaskQueue {
     fit_priorities: BTreeMap<(Lane, PinnedChunk), u64>,
 }
 
-/// Groups by priority and chunk, each with the earliest time at which it may be sent.
-type TaskGroups = BTreeMap<(u64, PinnedChunk), (TaskGroup, Instant)>;
+/// Groups by priority, chunk and a query's task, each with the earliest time at which it may be sent.
+type TaskGroups = BTreeMap<(u64, PinnedChunk, Option<TaskId>), (TaskGroup, Instant)>;
 
 impl TaskQueue {
     /// Queues a group to be sent at `not_before` or later. A group of fits is merged with any that
@@ -77,7 +82,7 @@ impl TaskQueue {
     pub(super) fn push(&mut self, mut group: TaskGroup, mut not_before: Instant) {
         let groups = self.groups.entry(group.lane).or_default();
         let priority = self.fit_priorities.get(&(group.lane, group.chunk));
-        let queued = priority.and_then(|&priority| groups.remove(&(priority, group.chunk)));
+        let queued = priority.and_then(|&priority| groups.remove(&(priority, group.chunk, None)));
         if let Some((queued, queued_not_before)) = queued {
             group.tasks.extend(queued.tasks);
             group.tasks.sort_unstable();
@@ -88,7 +93,8 @@ impl TaskQueue {
         if group.lane.is_for_fits() {
             self.fit_priorities.insert((group.lane, group.chunk), group.priority);
         }
-        groups.insert((group.priority, group.chunk), (group, not_before));
+        let query = group.tasks.first().copied().filter(|_| !group.lane.is_for_fits());
+        groups.insert((group.priority, group.chunk, query), (group, not_before));
     }
 
     /// Removes the first group in `lane` that is due and that `is_eligible` accepts.
@@ -128,7 +134,23 @@ impl TaskQueue {
             });
         }
         self.fit_priorities.retain(|&(lane, chunk), &mut priority| {
-            self.groups[&lane].contains_key(&(priority, chunk))
+            self.groups[&lane].contains_key(&(priority, chunk, None))
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_query_about_one_chunk_is_queued_once() {
+        let (mut queue, now) = (TaskQueue::default(), Instant::now());
+        let chunk = PinnedChunk { number: 0, digest: Default::default() };
+        for task in [1, 2, 1] {
+            queue.push(TaskGroup::new(0, chunk, Lane::Queries, TaskId(task)), now);
+        }
+        let groups = std::iter::from_fn(|| queue.pop(now, Lane::Queries, |_| true));
+        assert_eq!(Vec::from_iter(groups.map(|group| group.tasks[0].0)), [1, 2]);
     }
 }

@@ -1,9 +1,9 @@
 //! Assigns the gateway's tasks to its workers.
 //!
-//! Tasks on the same chunk are sent as one request, so that the chunk is read once. If a worker
-//! disconnects or a request fails, the tasks are queued again. If a request is overdue, a second
-//! worker gets a copy (speculative execution), and the first response is used. A worker
-//! that runs out of work borrows a chunk from a busy one.
+//! Tasks on the same chunk are sent as one request, so that the chunk is read once, as far as the
+//! worker has memory for the request and its reply. If a worker disconnects or a request fails, the
+//! tasks are queued again. If a request is overdue, a second worker gets a copy (speculative
+//! execution), and the first response is used. A worker that runs out of work borrows a chunk from a busy one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -24,7 +24,7 @@ use super::model_registry::ModelRegistry;
 use super::partial_sum_cache::PartialSumCache;
 use super::queue::{Lane, TaskGroup, TaskId, TaskQueue};
 use super::stand_ins::StandIns;
-use super::task::{PendingTask, TaskKind};
+use super::task::{PendingTask, TaskKind, next_request};
 use super::worker_state::{InFlightRequest, WorkerState, compare_speeds, share_stores};
 use crate::blocking::run_blocking;
 use crate::worker::messages::{
@@ -100,7 +100,11 @@ pub(super) struct Scheduler {
 impl Scheduler {
     /// Creates a scheduler with no workers and no tasks. It keeps its shards' manifest at
     /// `manifest_path`.
-    pub(super) fn new(importer: Option<Arc<StoreImporter>>, manifest_path: PathBuf) -> Self {
+    pub(super) fn new(
+        importer: Option<Arc<StoreImporter>>,
+        manifest_path: PathBuf,
+        peer_memory_bytes: usize,
+    ) -> Self {
         Self {
             workers: BTreeMap::new(),
             pending: BTreeMap::new(),
@@ -112,7 +116,7 @@ impl Scheduler {
             silence: watch::Sender::new(false),
             models: Arc::default(),
             last_id: 0,
-            cache: Arc::default(),
+            cache: Arc::new(PartialSumCache::new(peer_memory_bytes).into()),
             manifest: watch::Sender::new(None),
             capacity: watch::Sender::new(0),
             workers_room: watch::Sender::default(),
@@ -197,10 +201,12 @@ impl Scheduler {
                 let Some(state) = self.workers.remove(&worker) else { return };
                 state.publish_speed(f64::NAN);
                 share_stores(&mut self.workers);
-                state
-                    .requests
-                    .into_values()
-                    .for_each(|request| self.queue.push(request.group, now));
+                for InFlightRequest { group, .. } in state.requests.into_values() {
+                    for &id in &group.tasks {
+                        self.pending.entry(id).and_modify(|task| task.losses.add());
+                    }
+                    self.queue.push(group, now);
+                }
                 self.refresh_manifest(now);
             }
             PoolEvent::Withdrawals(digest) => {
@@ -344,7 +350,7 @@ impl Scheduler {
         // A chunk that this worker has failed on goes to one that has failed less, if there is one.
         let failures = self.workers[&worker].failures.iter();
         let avoided: BTreeSet<_> = failures
-            .filter(|&(&chunk, &count)| count > self.fewest_failures(chunk))
+            .filter(|&(&chunk, &count)| self.has_better_reader(chunk, count, now))
             .map(|(&chunk, _)| chunk)
             .collect();
         let state = &self.workers[&worker];
@@ -362,7 +368,7 @@ impl Scheduler {
                 && reader_ahead(&self.workers, &self.pending, group)
                     .is_none_or(|it| it == worker || state.borrowed.contains(group.chunk))
         };
-        let mut lanes = Lane::ALL.into_iter().filter(|&lane| state.has_free_slot(lane));
+        let mut lanes = Lane::ALL.into_iter().filter(|&lane| state.has_free_slot(lane, now));
         let group = lanes.find_map(|lane| self.queue.pop(now, lane, is_eligible));
         let Some(mut group) = group else { return false };
         group.tasks.retain(|id| self.pending.get(id).is_some_and(|task| !task.reply.is_closed()));
@@ -371,6 +377,10 @@ impl Scheduler {
         }
 
         let state = self.workers.get_mut(&worker).expect("a listed worker");
+        let (count, bytes) = next_request(group.tasks.iter().map(|id| &self.pending[id]), state);
+        if let Some(rest) = group.split_off(count) {
+            self.queue.push(rest, now);
+        }
         let fits = || group.tasks.iter().filter_map(|id| self.pending[id].kind.fit());
         if !fits().all(|task| state.provide(&task.design)) {
             self.queue.push(group, now + DESIGN_PAUSE);
@@ -387,13 +397,23 @@ impl Scheduler {
         let scans = tasks.len().max(state.scans_ahead_of(group.lane)).max(1);
         let samples = state.store.inventory.sample_ids.len();
         let slots = if tasks.is_empty() { 1.0 } else { messages::share_of_slot(variants, samples) };
-        state.sender.send(&match &self.pending[&group.tasks[0]].kind {
+        let first = &self.pending[&group.tasks[0]];
+        state.sender.send(&match &first.kind {
             TaskKind::Describe(query) => ToWorker::Describe(request_id, group.chunk, query.clone()),
             &TaskKind::Fit { urgency, .. } => {
                 ToWorker::Fit(request_id, group.chunk, urgency, tasks)
             }
         });
-        let request = InFlightRequest { group, slots, scans, work, sent: now, overdue_since: None };
+        let request = InFlightRequest {
+            group,
+            slots,
+            bytes,
+            is_suspect: first.losses.is_suspect(),
+            scans,
+            work,
+            sent: now,
+            overdue_since: None,
+        };
         state.start(request_id, request);
         true
     }
@@ -445,6 +465,12 @@ impl Scheduler {
                 self.unreadable.send(chunk.number).ok();
             }
         }
+    }
+
+    /// Returns whether a worker that answers can read `chunk`, and has had fewer `failures` on it.
+    fn has_better_reader(&self, chunk: PinnedChunk, failures: u32, now: Instant) -> bool {
+        let mut readers = self.workers.values().filter(|it| it.can_read(chunk) && !it.is_hung(now));
+        readers.any(|it| it.failures.get(&chunk).is_none_or(|&count| count < failures))
     }
 
     /// Returns the fewest failures on `chunk` among the workers that have it.

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use cofit_core::Digest;
+use cofit_core::{CHUNK_VARIANTS, Digest};
 use cofit_regression::Work;
 use tokio::sync::oneshot;
 
+use super::crashes::Losses;
 use super::queue::Lane;
 use super::worker_state::WorkerState;
 use super::{SharedModel, SiteManifest};
@@ -19,6 +20,25 @@ pub(super) struct PendingTask {
     pub kind: TaskKind,
     /// Receives the result. Dropping the receiver cancels the task.
     pub reply: oneshot::Sender<TaskOutput>,
+    pub losses: Losses,
+}
+
+/// Returns how many of the first `tasks` make the next request to `worker`, and the bytes of that request
+/// with its reply. The first task is taken whatever its size.
+pub(super) fn next_request<'a>(
+    tasks: impl Iterator<Item = &'a PendingTask>,
+    worker: &WorkerState,
+) -> (usize, usize) {
+    let (mut count, mut bytes, mut has_suspect) = (0, 0, false);
+    for task in tasks {
+        let with_it = bytes + task.kind.exchange_bytes(worker.store.inventory.sample_ids.len());
+        has_suspect |= task.losses.is_suspect();
+        if count > 0 && (has_suspect || with_it > worker.max_request_bytes()) {
+            break;
+        }
+        (count, bytes) = (count + 1, with_it);
+    }
+    (count, bytes)
 }
 
 /// What a task computes.
@@ -35,6 +55,16 @@ impl TaskKind {
             Self::Describe(ChunkQuery::Copy) => Lane::Copies,
             Self::Describe(_) => Lane::Queries,
             Self::Fit { urgency, .. } => Lane::Fits(urgency),
+        }
+    }
+
+    /// Returns roughly how much memory the task and its output take, in a store of `samples`.
+    fn exchange_bytes(&self, samples: usize) -> usize {
+        match self {
+            Self::Fit { task, .. } => task.task.exchange_bytes(task.design.model.shape()),
+            Self::Describe(ChunkQuery::Matrix(query)) => query.exchange_bytes(),
+            Self::Describe(ChunkQuery::Copy) => CHUNK_VARIANTS as usize * samples,
+            Self::Describe(_) => samples * size_of::<f64>(),
         }
     }
 

@@ -19,11 +19,12 @@ use crate::worker::messages::{
     self, PartId, PinnedChunk, RequestId, StoreShare, ToWorker, Urgency, WorkerHello,
     WorkerResponse,
 };
-use crate::worker_link::WorkerId;
+use crate::worker_link::{MAX_QUEUED_BYTES, WorkerId};
 
-/// Designs wait while this much is queued on a worker's link. A scan group's designs together could
-/// exceed what a link may queue.
-const MAX_DESIGN_BACKLOG_BYTES: usize = 256 << 20;
+/// The most bytes of a request with its reply. The first reads of a full scan group of usual models fit.
+const MAX_REQUEST_BYTES: usize = 16 << 20;
+/// A task is divided if it takes more than this with its reply. Every worker is taken to have room for one.
+pub(super) const MAX_TASK_BYTES: usize = 4 << 20;
 
 /// A worker that leaves an overdue request unanswered for this long counts as absent. The value is a
 /// choice: a mistake only makes other workers open the genotype files.
@@ -37,6 +38,8 @@ pub(super) struct WorkerState {
     pub sender: Sender,
     pub threads: u32,
     pub room: Room,
+    /// A lane gets no further request while those in flight take this much with their replies.
+    lane_bytes: usize,
     pub store: StoreIdentity,
     /// Where the answer to each unanswered [`ToWorker::CheckStore`] goes.
     pub store_checks: BTreeMap<RequestId, oneshot::Sender<Result<(), String>>>,
@@ -68,6 +71,10 @@ pub(super) struct InFlightRequest {
     pub group: TaskGroup,
     /// The fraction of one of the worker's slots that the request takes.
     pub slots: f64,
+    /// The memory that it takes with its reply.
+    pub bytes: usize,
+    /// Whether its task may be what has ended earlier workers.
+    pub is_suspect: bool,
     /// The number of scans that its tasks serve, where a scan counts once for each task, or that of
     /// the work that it may have to wait for.
     pub scans: usize,
@@ -86,6 +93,7 @@ impl WorkerState {
             sender,
             threads: hello.threads.clamp(1, 4096),
             room: hello.room,
+            lane_bytes: hello.lane_bytes.max(MAX_TASK_BYTES),
             store: hello.store,
             store_checks: BTreeMap::new(),
             parts: BTreeSet::new(),
@@ -106,8 +114,17 @@ impl WorkerState {
     /// Returns whether the worker may be sent another request in `lane`.
     ///
     /// A worker with an overdue request is limited to one request a thread, over all lanes. It can
-    /// always be asked for copies, which are how it gets rid of work.
-    pub(super) fn has_free_slot(&self, lane: Lane) -> bool {
+    /// still be asked for copies, which are how it gets rid of work. No request follows one that is
+    /// suspected of ending workers, unless that hangs instead.
+    pub(super) fn has_free_slot(&self, lane: Lane, now: Instant) -> bool {
+        let in_lane = self.requests.values().filter(|request| request.group.lane == lane);
+        let has_suspect = self.requests.values().any(|request| request.is_suspect);
+        if in_lane.map(|request| request.bytes).sum::<usize>() >= self.lane_bytes
+            || self.sender.backlog_bytes() >= MAX_QUEUED_BYTES
+            || has_suspect && lane != Lane::Copies && !self.is_hung(now)
+        {
+            return false;
+        }
         if self.is_stuck() && lane != Lane::Copies {
             return self.requests.len() < self.threads as usize;
         }
@@ -118,6 +135,11 @@ impl WorkerState {
             messages::slots(self.threads)
         };
         self.slots_taken(|other| other == lane) < slots as f64
+    }
+
+    /// Returns the most bytes that a request of several tasks may take with its reply.
+    pub(super) fn max_request_bytes(&self) -> usize {
+        (self.lane_bytes / self.threads as usize).clamp(MAX_TASK_BYTES, MAX_REQUEST_BYTES)
     }
 
     /// Returns whether the worker has nothing to follow what its threads are computing, although it
@@ -205,7 +227,7 @@ impl WorkerState {
             return true;
         }
         for part in &model.parts {
-            if self.sender.backlog_bytes() >= MAX_DESIGN_BACKLOG_BYTES {
+            if self.sender.backlog_bytes() >= MAX_QUEUED_BYTES {
                 return false;
             } else if self.parts.insert(part.id) {
                 let bytes = part.frame.size_bytes() as u64;

@@ -10,6 +10,7 @@
 //! - A variant that exhausts its job's budget of rounds is deferred to the next [`Stage`].
 //! - A job whose computation keeps failing is halved, first by scans and then by variants. A variant
 //!   that still fails alone is refused: its scan ends without that row, and can be resumed.
+//! - A job that is too large for a gateway's memory is dissolved, and its variants are deferred to smaller ones.
 //!
 //! `journal/hard-rows.md` gives the reasons.
 
@@ -23,6 +24,7 @@ use std::time::Duration;
 
 use cofit_core::VariantIndex;
 use cofit_protocol::Selection;
+use cofit_protocol::room::RowRoom;
 use cofit_protocol::site::IterationBudget;
 use tokio::time::Instant;
 
@@ -113,6 +115,8 @@ struct JobWork {
     stage: Stage,
     parts: Parts,
     /// The bytes that a site is expected to upload for it.
+    upload_bytes: usize,
+    /// The bytes for which it counts in the window. They are more if a gateway has little room for its rows.
     bytes: usize,
 }
 
@@ -144,7 +148,12 @@ impl JobWork {
             }
             parts => <[_; 2]>::from(parts.split_at(parts.len() / 2)).map(<[_]>::to_vec),
         };
-        halves.map(|parts| Self { stage: self.stage, parts, bytes: self.bytes / 2 })
+        halves.map(|parts| Self {
+            stage: self.stage,
+            parts,
+            upload_bytes: self.upload_bytes / 2,
+            bytes: self.bytes / 2,
+        })
     }
 }
 
@@ -254,7 +263,7 @@ impl Schedule {
         let Some(Job { lane, work, .. }) = self.remove_job(serial) else { return };
         self.window.count_finished(now);
         if lane == Lane::Batches {
-            self.window.count_uploads(work.bytes, round_bytes);
+            self.window.count_uploads(work.upload_bytes, round_bytes);
         }
         for (id, deferred) in deferred {
             if let Some(pass) = self.pass_of(id) {
@@ -359,6 +368,7 @@ impl Schedule {
             JobFailure::CheckFailed(_) | JobFailure::Miscomputed(..) => {
                 return self.halve_or_refuse(serial, failure);
             }
+            JobFailure::NoRoom(rooms) => return self.make_room(serial, &rooms),
             // A site stops all its jobs when its withdrawal list changes. The next attempt names the
             // scans that this concerns.
             JobFailure::Declined(..) if !job.was_declined => return job.was_declined = true,
@@ -369,6 +379,19 @@ impl Schedule {
             failure => job.work.members().map(|id| (id, failure.clone())).collect(),
         };
         failed.into_iter().for_each(|(id, failure)| self.end_scan(id, Ending::Failed(failure)));
+    }
+
+    /// Notes a gateway's room for the rows of each of a job's members. If the job is then too large, its
+    /// variants go into new jobs. Otherwise it only has to run again.
+    fn make_room(&mut self, serial: JobSerial, rooms: &[RowRoom]) {
+        let Job { pass, work, .. } = &self.jobs[&serial];
+        if self.passes.get_mut(pass).is_some_and(|pass| !pass.fits_in(work, rooms))
+            && let Some(Job { work, .. }) = self.remove_job(serial)
+        {
+            for (id, variants) in work.parts {
+                self.pass_of(id).into_iter().for_each(|it| it.take_back(id, work.stage, &variants));
+            }
+        }
     }
 
     /// Replaces a job whose computation keeps failing by its halves, or refuses its only row.

@@ -16,6 +16,8 @@ struct Sites {
     schedule: Schedule,
     /// The rounds that a row needs, or how any job that has it fails.
     fit: fn(Row) -> Result<u32, JobFailure>,
+    /// The rows of scan `A` that a gateway can hold at once, if they are few.
+    room_for_a: Option<usize>,
     start: Instant,
     round: u32,
     /// The jobs in an attempt, by the round in which it ends.
@@ -55,7 +57,18 @@ impl Sites {
         }
         let (running, published, ended) = Default::default();
         let freed_slots = Vec::new();
-        Self { schedule, fit, start, round: 0, running, attempts: 0, published, freed_slots, ended }
+        Self {
+            schedule,
+            fit,
+            room_for_a: None,
+            start,
+            round: 0,
+            running,
+            attempts: 0,
+            published,
+            freed_slots,
+            ended,
+        }
     }
 
     fn now(&self) -> Instant {
@@ -67,6 +80,11 @@ impl Sites {
             match action {
                 Action::Attempt { job, budget, parts, confirms_failure } => {
                     assert!(confirms_failure || rows(&parts).count() > 1);
+                    if let Some(failure) = self.lack_of_room(&parts) {
+                        self.schedule.end_attempt(job, AttemptEnd::Failed(failure), self.now());
+                        assert!(!self.schedule.jobs.contains_key(&job), "it would never fit");
+                        continue;
+                    }
                     let budget = match budget {
                         IterationBudget::FirstPass => FIRST_PASS_ROUNDS,
                         IterationBudget::NewtonRounds(max) => max,
@@ -84,6 +102,13 @@ impl Sites {
                 }
             }
         }
+    }
+
+    fn lack_of_room(&self, parts: &Parts) -> Option<JobFailure> {
+        let (room, running) = (self.room_for_a?, self.running.values().map(|(_, parts)| parts));
+        let needed = running.chain([parts]).flat_map(rows).filter(|&(id, _)| id == A).count();
+        let room_of = |&(id, _): &_| RowRoom::of(if id == A { room as u64 } else { u64::MAX });
+        (needed > room).then(|| JobFailure::NoRoom(parts.iter().map(room_of).collect()))
     }
 
     /// Runs until both scans have ended.
@@ -217,4 +242,12 @@ fn a_job_runs_again_without_the_scan_that_a_site_declines() {
     let sites = sites.run();
     assert!(matches!(sites.ended[&A].1, Ending::Failed(JobFailure::Declined(..))));
     assert!(sites.unpublished(2).iter().all(|&(id, _)| id == A));
+}
+
+#[test]
+fn a_scan_for_which_a_gateway_has_little_room_ends_without_holding_up_another() {
+    let sites = Sites { room_for_a: Some(256), ..Sites::new(40, |_| Ok(3)) }.run();
+    assert_eq!(sites.unpublished(40), []);
+    assert!(sites.ended.values().all(|(_, ending)| matches!(ending, Ending::Finished)));
+    assert!(10 * sites.ended[&B].0 < sites.ended[&A].0);
 }

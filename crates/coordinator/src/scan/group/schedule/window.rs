@@ -25,7 +25,7 @@ const FAULT_DURATION: Duration = Duration::from_millis(500);
 /// No job starts while each site is expected to upload this much for those in flight. That is 64
 /// batches of thirty scans with twelve covariates. With the shortest rows it is two million rows, for
 /// which a gateway needs about 1.5 GB.
-const MAX_BYTES_IN_FLIGHT: usize = 96 << 20;
+pub(super) const MAX_BYTES_IN_FLIGHT: usize = 96 << 20;
 /// The factor by which uploads are taken to exceed their estimate, until some have been seen. A small
 /// cohort's rows need more rounds: thirty scans of 20,000 people sent 4.5 times the estimate.
 const INITIAL_UPLOAD_FACTOR: f64 = 4.0;

@@ -1,5 +1,6 @@
 //! Shows in virtual time that a slow worker with a shard of its own costs its site only its share.
 
+mod failing_workers;
 mod model_site;
 
 use model_site::{ModelSite, Speeds, job_cost};

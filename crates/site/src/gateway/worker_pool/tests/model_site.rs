@@ -47,17 +47,10 @@ pub(super) struct ModelSite {
 impl ModelSite {
     /// Starts a site that has the chunks for this many jobs.
     pub(super) async fn start(workers: u32, jobs: u32, speeds: Speeds) -> Self {
-        let (events, inbox) = mpsc::unbounded_channel();
-        let folder = tempfile::tempdir().unwrap();
-        let scheduler = Scheduler::new(None, folder.path().join("manifest"));
-        let pool = scheduler.pool(events);
-        tokio::spawn(async move {
-            let _folder = folder;
-            scheduler.run(inbox).await;
-        });
+        let pool = start_pool();
         for index in 0..workers {
             let shard = shard(index, workers, jobs * CHUNKS_PER_JOB);
-            tokio::spawn(serve(index, shard, speeds, pool.events.clone()));
+            tokio::spawn(serve(index, shard, speeds, pool.clone()));
         }
         let models = register_models(&pool).await;
         Self { pool, models, jobs }
@@ -99,7 +92,31 @@ pub(super) fn job_cost() -> Duration {
     VISITS.iter().map(|&(_, ms)| Duration::from_millis((CHUNKS_PER_JOB * ms).into())).sum()
 }
 
-fn shard(index: u32, shards: u32, chunks: u32) -> Inventory {
+/// Starts a pool without workers.
+pub(super) fn start_pool() -> WorkerPool {
+    let (events, inbox) = mpsc::unbounded_channel();
+    let folder = tempfile::tempdir().unwrap();
+    let scheduler = Scheduler::new(None, folder.path().join("manifest"), usize::MAX);
+    let pool = scheduler.pool(events);
+    tokio::spawn(async move {
+        let _folder = folder;
+        scheduler.run(inbox).await;
+    });
+    pool
+}
+
+/// Adds a worker of one thread to the pool. Returns the gateway's end of its link, and then its own.
+pub(super) fn join(pool: &WorkerPool, id: u64, inventory: Inventory, has_files: bool) -> [Link; 2] {
+    let ends: [_; 2] = tokio::io::duplex(1 << 20).into();
+    let ends = ends.map(|end| Link::over(end, Identity::generate().public()));
+    let (name, room) = (id.to_string(), Room::of(1 << 30, 1));
+    let store = crate::StoreIdentity { inventory, origin: Default::default() };
+    let hello = WorkerHello { name, threads: 1, room, lane_bytes: 32 << 20, store, has_files };
+    drop(pool.events.send(PoolEvent::Joined(WorkerId(id), ends[0].sender.clone(), hello.into())));
+    ends
+}
+
+pub(super) fn shard(index: u32, shards: u32, chunks: u32) -> Inventory {
     Inventory {
         list: Digest::default(),
         variants: chunks * CHUNK_VARIANTS,
@@ -138,19 +155,9 @@ async fn register_models(pool: &WorkerPool) -> Vec<Arc<SharedModel>> {
 }
 
 /// Joins the pool, and answers its requests.
-async fn serve(
-    index: u32,
-    inventory: Inventory,
-    speeds: Speeds,
-    events: mpsc::UnboundedSender<PoolEvent>,
-) {
+async fn serve(index: u32, inventory: Inventory, speeds: Speeds, pool: WorkerPool) {
     let (id, start) = (WorkerId(index.into()), Instant::now());
-    let ends: [_; 2] = tokio::io::duplex(1 << 20).into();
-    let [near, mut far] = ends.map(|end| Link::over(end, Identity::generate().public()));
-    let (name, room) = (index.to_string(), Room::of(1 << 30, 1));
-    let store = crate::StoreIdentity { inventory, origin: Default::default() };
-    let hello = WorkerHello { name, threads: 1, room, store, has_files: false };
-    drop(events.send(PoolEvent::Joined(id, near.sender.clone(), hello.into())));
+    let [_near, mut far] = join(&pool, id.0, inventory, false);
     let thread = Arc::new(Semaphore::new(1));
     while let Ok(message) = far.receiver.recv().await {
         let (request, tasks) = match message {
@@ -158,7 +165,7 @@ async fn serve(
             ToWorker::Describe(request, ..) => (request, None),
             _ => continue,
         };
-        let (thread, events) = (thread.clone(), events.clone());
+        let (thread, events) = (thread.clone(), pool.events.clone());
         tokio::spawn(async move {
             let outputs = Ok(if let Some(tasks) = tasks {
                 let _permit = thread.acquire().await;

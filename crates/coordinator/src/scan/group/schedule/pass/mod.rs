@@ -7,24 +7,29 @@
 //! A batch gets only a few rounds, so that slowly converging variants do not delay the rest. Those
 //! are deferred, and gathered into jobs with larger budgets. Such a job has only one scan, which
 //! therefore never waits for another's hard rows.
+//!
+//! A scan is *wide* if a gateway has room for fewer of its rows than the window would hold, as with hundreds of
+//! site columns. Each row then counts for the share of the window that it takes of that room.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use cofit_core::VariantIndex;
+use cofit_protocol::room::RowRoom;
 use cofit_protocol::site::{IterationBudget, MAX_GROUP_MEMBERS};
 use cofit_protocol::{BATCH_VARIANTS, Selection};
 use tokio::time::Instant;
 
 use super::load::{Lane, Load};
 use super::stage::Stage;
+use super::window::MAX_BYTES_IN_FLIGHT;
 use super::{Ending, JobWork, MemberId};
 use crate::sites::JobFailure;
 
 /// For how long after its first job a pass still pauses for scans that are being admitted. It covers
 /// a script that submits its scans with one command each.
 const MAX_PAUSE_AGE: Duration = Duration::from_secs(5);
-/// A job takes no further member once a site is expected to upload this much for it.
+/// A job takes no further member once it counts for this much in the window.
 const MAX_JOB_BYTES: usize = 8 << 20;
 /// Nor does it once a round would be this large if every row needed full Newton-Raphson rounds. This
 /// is half of the largest message that a link accepts.
@@ -85,9 +90,30 @@ struct StageWork {
     waiting: Vec<VariantIndex>,
     /// The number of jobs whose rows are not yet in the ledger.
     jobs: usize,
+    /// What a row counts for in the window because of a gateway's room, or zero if none has run out.
+    room_bytes: usize,
 }
 
 impl ScanInPass {
+    /// Returns what one row counts for in the window.
+    fn row_bytes(&self, stage: Stage) -> usize {
+        self.stages[stage.index()].room_bytes.max((self.work.row_bytes)(stage.budget()))
+    }
+
+    fn is_wide(&self, stage: Stage) -> bool {
+        self.row_bytes(stage) > (self.work.row_bytes)(stage.budget())
+    }
+
+    /// Returns the list of variants for which a job at `stage` had no room.
+    fn excess(&mut self, stage: Stage) -> &mut Vec<VariantIndex> {
+        &mut self.stages[stage.max(Stage::FIRST_PASS.next()).index()].waiting
+    }
+
+    /// Returns whether the scan's first pass should wait until jobs have taken what it had no room for.
+    fn is_ahead_of_its_excess(&self) -> bool {
+        self.is_wide(Stage::FIRST_PASS) && self.is_due(Stage::FIRST_PASS.next())
+    }
+
     /// Returns whether the scan has nothing left in its first `count` stages.
     fn has_finished_stages(&self, count: usize) -> bool {
         self.work.batches.is_empty()
@@ -101,16 +127,16 @@ impl ScanInPass {
             || (waiting > 0 && self.has_finished_stages(stage.index()))
     }
 
-    /// Returns as many of `variants` as fit in one round of full Newton-Raphson, and defers the rest.
-    /// Only a model with hundreds of columns has any.
+    /// Returns as many of `variants` as fit in one round of full Newton-Raphson and in a job's share of
+    /// the gateways, and defers the rest. Only a model with hundreds of columns has any.
     fn defer_excess(&mut self, stage: Stage, variants: Selection) -> Selection {
         let row_bytes = (self.work.row_bytes)(IterationBudget::UntilConverged);
-        let max_rows = (MAX_ROUND_BYTES / row_bytes.max(1)).max(1);
+        let with_room = MAX_JOB_BYTES / self.stages[stage.index()].room_bytes.max(1);
+        let max_rows = (MAX_ROUND_BYTES / row_bytes.max(1)).min(with_room).max(1);
         if variants.count() <= max_rows as u64 {
             return variants;
         }
-        let stage = stage.max(Stage::FIRST_PASS.next());
-        self.stages[stage.index()].waiting.extend(variants.iter().skip(max_rows));
+        self.excess(stage).extend(variants.iter().skip(max_rows));
         variants.iter().take(max_rows).collect()
     }
 
@@ -177,6 +203,7 @@ impl Pass {
     fn runnable(&self) -> impl Iterator<Item = (MemberId, &ScanInPass)> {
         let may_run = |scan: &ScanInPass| {
             !scan.work.batches.is_empty()
+                && !scan.is_ahead_of_its_excess()
                 && (!scan.work.is_on_trial || scan.stages[Stage::FIRST_PASS.index()].jobs == 0)
         };
         let left = self.scans.iter().filter(move |(_, scan)| may_run(scan));
@@ -188,7 +215,9 @@ impl Pass {
     pub(super) fn next_batch(&mut self, now: Instant) -> Option<JobWork> {
         let mut work = self.take_batch(now)?;
         let is_long = |(_, scan): (_, &ScanInPass)| {
-            scan.work.batches.len() >= MIN_BATCHES_TO_BUNDLE && !scan.work.is_on_trial
+            scan.work.batches.len() >= MIN_BATCHES_TO_BUNDLE
+                && !scan.work.is_on_trial
+                && !scan.is_wide(Stage::FIRST_PASS)
         };
         let has_short_rows = work.bytes <= MAX_BUNDLED_ROW_BYTES * work.rows() as usize;
         let may_bundle = has_short_rows && work.members().all(|id| is_long((id, &self.scans[&id])));
@@ -198,6 +227,7 @@ impl Pass {
             && let Some(more) = self.take_batch(now)
         {
             work.parts.extend(more.parts);
+            work.upload_bytes += more.upload_bytes;
             work.bytes += more.bytes;
         }
         Some(work)
@@ -226,10 +256,11 @@ impl Pass {
     }
 
     /// Takes deferred variants that are due, from the scan and stage that have the fewest jobs. Unless
-    /// the window `has_room`, they must have none.
+    /// the window `has_room`, they must have none, and the scan must not be wide.
     pub(super) fn next_deferred(&mut self, has_room: bool) -> Option<JobWork> {
         let due = self.scans.iter().flat_map(|(&id, scan)| {
-            let stages = Stage::deferred().filter(|&stage| scan.is_due(stage));
+            let may_run = move |stage| scan.is_due(stage) && (has_room || !scan.is_wide(stage));
+            let stages = Stage::deferred().filter(move |&stage| may_run(stage));
             stages.map(move |stage| (scan.stages[stage.index()].jobs, stage, id))
         });
         let (_, stage, id) = due.min().filter(|&(jobs, ..)| has_room || jobs == 0)?;
@@ -247,7 +278,7 @@ impl Pass {
         stage: Stage,
         take: impl Fn(&mut ScanInPass) -> Selection,
     ) -> JobWork {
-        let (mut parts, mut bytes, mut worst_bytes) = (Vec::new(), 0, 0);
+        let (mut parts, mut bytes, mut upload_bytes, mut worst_bytes) = (Vec::new(), 0, 0, 0);
         for id in ids.iter().take(MAX_GROUP_MEMBERS) {
             let has_room = bytes < MAX_JOB_BYTES && worst_bytes < MAX_ROUND_BYTES;
             let Some(scan) = self.scans.get_mut(id).filter(|_| has_room) else {
@@ -256,12 +287,13 @@ impl Pass {
             let variants = take(scan);
             let variants = scan.defer_excess(stage, variants);
             let rows = variants.count() as usize;
-            bytes += rows * (scan.work.row_bytes)(stage.budget());
+            bytes += rows * scan.row_bytes(stage);
+            upload_bytes += rows * (scan.work.row_bytes)(stage.budget());
             worst_bytes += rows * (scan.work.row_bytes)(IterationBudget::UntilConverged);
             parts.push((*id, variants));
         }
         parts.sort_by_key(|(id, _)| self.scans[id].work.submitted);
-        JobWork { stage, parts, bytes }
+        JobWork { stage, parts, upload_bytes, bytes }
     }
 
     /// Counts a job until [`Self::remove_job`] is called for it.
@@ -277,6 +309,26 @@ impl Pass {
         for id in work.members() {
             self.scans.entry(id).and_modify(|scan| scan.stages[work.stage.index()].jobs -= 1);
         }
+    }
+
+    /// Notes a gateway's room for the rows of each member of `work`, which holds for later stages too.
+    /// Returns whether the work is still as small as a new job, and counts for as much as that would.
+    pub(super) fn fits_in(&mut self, work: &JobWork, rooms: &[RowRoom]) -> bool {
+        let (mut bytes, mut room_bytes) = (0, 0);
+        for ((id, variants), room) in work.parts.iter().zip(rooms) {
+            let Some(scan) = self.scans.get_mut(id) else { continue };
+            for stage in &mut scan.stages[work.stage.index()..] {
+                stage.room_bytes = stage.room_bytes.max(MAX_BYTES_IN_FLIGHT / room.rows());
+            }
+            bytes += variants.count() as usize * scan.row_bytes(work.stage);
+            room_bytes += variants.count() as usize * scan.stages[work.stage.index()].room_bytes;
+        }
+        bytes <= work.bytes && (room_bytes <= 2 * MAX_JOB_BYTES || work.rows() == 1)
+    }
+
+    /// Defers the variants of a job at `stage` that was too large.
+    pub(super) fn take_back(&mut self, id: MemberId, stage: Stage, variants: &Selection) {
+        self.scans.entry(id).and_modify(|scan| scan.excess(stage).extend(variants.iter()));
     }
 
     /// Notes that a scan's rows from a job at `stage` are in the ledger, apart from the `deferred` ones.
