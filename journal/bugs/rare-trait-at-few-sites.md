@@ -1,6 +1,6 @@
 # Under `standard`, a rare trait may be analysed at only three or four sites
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A review of the rules for one site's sums.
 
@@ -9,8 +9,9 @@
 
 **Cause.** The share check counts a site that has the trait but no case, [on purpose](three-analysing-sites.md).
 
-**Fix.** Counting only the sites with cases closes it, and `strict` does so. Under `standard` that would often hold an ordinary trait with 1 case in 500.
+**Fix.** Only the sites that analyse five people count, under either policy. `people_of_one_class` is deleted.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** In a consortium of five or more sites, a trait with cases at only three or four needs an approval and those sites' consent, once.
 
-**Test.** `a_rare_trait_with_cases_at_three_sites_needs_their_consent` in `crates/disclosure/tests/checks/sharing.rs`, which is expected to fail.
+**Test.** `a_rare_trait_with_cases_at_three_sites_needs_their_consent` in `crates/disclosure/tests/checks/sharing.rs`, and
+`test_a_trait_that_few_sites_supply_runs_only_with_their_consent` in `tests/disclosure/test_one_site.py`.

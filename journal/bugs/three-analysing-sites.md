@@ -11,9 +11,7 @@
 **Fix.** The share check asks for `min_group_size` sites with five people each, unless the consortium is smaller than that. Fewer sites need an
 approval and their own consent, which lasts as long as the same people are analysed.
 
-Under `standard`, a site that has the trait but no case counts, although its intercept leaves it out. Otherwise a trait with 1 case in 500 would often
-be held. The three or four sites that have cases are then [as exposed as a consortium of that size](few-sites-solve.md), which is
-[an open bug](rare-trait-at-few-sites.md).
+Under `standard`, a site that had the trait but no case counted at first, although its intercept left it out. That was [a bug of its own](rare-trait-at-few-sites.md).
 
 **Cost.** A trait that only three or four sites have is held until they consent.
 

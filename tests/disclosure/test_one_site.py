@@ -30,8 +30,9 @@ def draw(folder):
     table["weight"] = (70 + 9 * normal()) * np.where(at("ab"), 1000, 1)
     table["array"] = np.where(at("ab"), 3, 2)
     table["centre"] = np.where(at("abc"), 7, 5)
-    # Only four sites have a case, and the others are left out by their intercepts.
-    table["rare"] = np.where(row % 11 > 0, (row % 400 == 399) & at("abcd"), np.nan)
+    # Sites without a case are left out by their intercepts.
+    table["rare"] = np.where(row % 11 > 0, (row % 400 == 399) & at(FIRST), np.nan)
+    table["rare_at_four"] = np.where(row % 13 > 0, (row % 400 == 398) & at("abcd"), np.nan)
     for variant in NOT_HELD:
         study.dosages[variant][at("ghij")] = np.nan
     for variant in NOT_CARRIED:
@@ -79,6 +80,7 @@ def assert_withheld(found, *variants):
         ("filled", "the trait filled varies almost only at one or two sites"),
         ("lopsided", "who is analysed is almost only people of one or two sites"),
         ("at_three", "who is analysed is at fewer sites than a privacy group has"),
+        ("rare_at_four", "who is analysed is at fewer sites than a privacy group has"),
     ],
 )
 def test_a_trait_that_few_sites_supply_runs_only_with_their_consent(cluster, trait, reason):

@@ -43,6 +43,7 @@ pub mod optional_field;
 pub mod people;
 mod row;
 mod row_counts;
+pub mod shares;
 mod sites;
 pub mod sum;
 mod survival;

@@ -56,8 +56,7 @@ pub use files::{
 };
 pub use input_digest::input_digest;
 pub use model::{
-    OF_ONE_CLASS, ResolvedModel, columns, columns_with_site_pcs, count_left_out, has_level, levels,
-    values,
+    ResolvedModel, columns, columns_with_site_pcs, count_left_out, has_level, levels, values,
 };
 pub use resolve::{resolve_model, resolve_model_again, resolve_model_counting_sites};
 pub use table::{PhenotypeTable, TableCopy, TableError, ValueProblem};

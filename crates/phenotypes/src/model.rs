@@ -209,9 +209,6 @@ pub fn count_left_out(
     Ok(build(table, samples, model, withdrawn, &[])?.1)
 }
 
-/// The reason that [`count_left_out`] gives for the people of a site that has only one class.
-pub const OF_ONE_CLASS: &str = "at a site without both cases and controls";
-
 fn build(
     table: &PhenotypeTable,
     samples: &[String],
@@ -333,7 +330,7 @@ fn build(
     };
     columns.set_follow_up(times);
     columns.restore_invariants();
-    count(OF_ONE_CLASS, &columns.analysed);
+    count("at a site without both cases and controls", &columns.analysed);
     if analysis.options.rint_residuals {
         let levels = Vec::from_iter(shared_labels.iter().map(|labels| level_numbers(labels)));
         columns.outcome = residuals::ranks(&columns, analysis.covariates.len(), &levels);

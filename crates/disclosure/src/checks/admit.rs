@@ -21,7 +21,7 @@ use super::listed_pairs::list_pairs;
 use super::messages::gather_within;
 use super::outlier::find_outliers;
 use super::pair::{Comparer, Pairs};
-use super::share::{Shares, SiteSizes, find_exposures};
+use super::share::{Shares, find_exposures};
 use super::trait_versions;
 use super::verdict::{Cause, CheckResult, CheckVerdict, Hold};
 use crate::Consortium;
@@ -97,27 +97,15 @@ pub async fn admit(
     };
     evidence.distances = distances.as_ref();
     let columns = passing_columns(&job, evidence);
-    let (outliers, sizes) = {
-        let (job, pairs, tested, values) = (&job, &pairs, &columns, evaluator.values.as_ref());
-        let people = source.people().len();
-        side_by_side(
-            sum,
-            |mut sum| async move { find_outliers(job, pairs, tested.clone(), values, &mut sum).await },
-            |mut sum| async move { SiteSizes::sum(job, tested, people, &mut sum).await },
-        )
-        .await
-    };
+    let outliers = find_outliers(&job, &pairs, columns, evaluator.values.as_ref(), sum).await;
     evidence.outliers = Some(&outliers);
     let (shares, unequal) = {
-        let (job, pairs, sizes, weighed) =
-            (&job, &pairs, &sizes, &columns_to_weigh(&job, evidence));
+        let (job, pairs, weighed) = (&job, &pairs, &columns_to_weigh(&job, evidence));
         side_by_side(
             sum,
+            |mut sum| async move { find_exposures(job, pairs, weighed.clone(), &mut sum).await },
             |mut sum| async move {
-                find_exposures(job, pairs, weighed.clone(), sizes, source, &mut sum).await
-            },
-            |mut sum| async move {
-                trait_versions::isolating(job, pairs, weighed, sizes, source, &mut sum).await
+                trait_versions::isolating(job, pairs, weighed, source, &mut sum).await
             },
         )
         .await

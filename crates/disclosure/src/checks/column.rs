@@ -113,11 +113,6 @@ pub trait ColumnSource: Sync {
     /// Returns a message for the analyst if the files do not yield the columns.
     fn scan(&self, recipe: &[u8], left_out: &[bool]) -> Result<Vec<Column>, String>;
 
-    /// Returns how many people a scan leaves out because they are all cases or all controls.
-    fn people_of_one_class(&self, _recipe: &[u8]) -> usize {
-        0
-    }
-
     /// Returns a registered column for everyone, with NaN for those who lack a value.
     ///
     /// # Errors

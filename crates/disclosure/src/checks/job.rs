@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use cofit_core::defence::Defence;
+use cofit_core::shares::MIN_ANALYSED_PEOPLE;
 use cofit_core::{Digest, Policy, SecureSum, SiteSet};
 
 use super::approval::{ApprovedHold, Check, TestedVariants};
@@ -14,10 +15,6 @@ use super::screen::similar_entries;
 use super::verdict::{Cause, CheckVerdict, Earlier, Hold};
 use crate::counts::count_sites;
 use crate::{Consortium, MIN_SITES};
-
-/// The number of people that three sites must each analyse. A smaller scan is held with one fixed
-/// message before its columns are compared, or a filter could be used to look up one person.
-pub(crate) const MIN_ANALYSED_PEOPLE: usize = 5;
 
 /// The most pairs of columns that one job compares, unless its first scan alone has more. The scans
 /// beyond that are left for a later job. The counts of a pair take one to two bytes.
@@ -158,6 +155,7 @@ impl<'a> CheckJob<'a> {
             if let Some(failure) = &evaluated.failure {
                 scan.early_verdict = Some(CheckVerdict::Failed(failure.clone()));
             } else if large_sites < MIN_SITES && !scan.is_exempt_from(Check::Size, None) {
+                // The message is fixed, and no column is compared, or a filter could look up one person.
                 scan.early_verdict = Some(scan.held(Cause::TooFewPeople));
             } else if !job.has_room_for(&(start..start + evaluated.specs.len())) {
                 scan.early_verdict = Some(CheckVerdict::Deferred);

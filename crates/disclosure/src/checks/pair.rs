@@ -95,7 +95,7 @@ impl PairTotals {
 pub(crate) struct ColumnTotals {
     /// For each privacy group, at how many sites the column varies or, if it does at none of them, is
     /// not zero. A site's constant hides nothing beside another's values, as its allele counts cancel.
-    /// A group in which one site has nearly all the people or the trait counts as that site alone.
+    /// A group in which one or two sites have nearly all the people or the trait counts as those alone.
     pub(crate) nonzero: Vec<usize>,
     /// Whether the column has more than two values.
     pub(crate) is_quantitative: bool,
@@ -165,7 +165,7 @@ impl<'a> Comparer<'a> {
 }
 
 impl Pairs {
-    /// Compares every column of the job with everything before it, in up to four rounds. `outside` has
+    /// Compares every column of the job with everything before it, in up to five rounds. `outside` has
     /// each record's sites that are not in the job.
     pub(crate) async fn sum(
         job: &CheckJob<'_>,
@@ -380,7 +380,7 @@ pub(crate) fn sites_in_group(totals: [usize; 3]) -> usize {
     match totals {
         [nonzero, 0, 0] => nonzero,
         [_, varying, 0] => varying,
-        _ => 1,
+        [_, _, dominating] => dominating,
     }
 }
 

@@ -4,35 +4,25 @@
 //! own mean. A site that fills the trait with a constant thus has no weight, and one that uses too
 //! small a unit has nearly all. A column that fails needs the consent of the sites that it exposes.
 //!
+//! The pair check sees a registered site covariate only over everyone. So here each site at which it varies
+//! among the analysed people weighs one, and the same rule asks for three of them or none.
+//!
 //! Like the outlier check, this runs before the columns are in the history, so it opens only totals of
 //! rounded weights, and votes.
 
 use std::collections::BTreeMap;
 
 use cofit_core::defence::Defence;
-use cofit_core::{MIN_SITE_SHARE, SecureSum};
+use cofit_core::shares::{MIN_ANALYSED_PEOPLE, Share, rounded, site_weight};
+use cofit_core::{SecureSum, side_by_side};
 
 use super::approval::Check;
-use super::column::{ColumnSource, Role, ScanDefinition};
-use super::job::{CheckJob, MIN_ANALYSED_PEOPLE, NewColumn, Target};
+use super::column::Role;
+use super::job::{CheckJob, NewColumn, Target};
 use super::pair::{Comparer, Pairs};
 use super::verdict::Concentration;
 use crate::counts::count_sites;
 use crate::{Consortium, MIN_SITES};
-
-/// The most that one site may weigh, as a multiple of all the others together. That is 90%.
-const MAX_ODDS: f64 = 9.0;
-/// The ratio between neighbouring values to which weights are rounded.
-const GRID_RATIO: f64 = 1.2;
-/// The largest weight that is added. It is far inside the range of a secure sum.
-const MAX_WEIGHT: f64 = 1e66;
-/// A site's vote for a share that counts in full. A smaller share gets a part of it, rounded down.
-const FULL_VOTE: i64 = 16;
-/// How much more than is needed of a scan three sites must have of the genotyped people, for the
-/// consortium to count as balanced.
-const BALANCE_MARGIN: f64 = 4.0;
-/// In an unbalanced consortium, a site counts in full with this part of its share of the genotyped.
-const MIN_PART_OF_OWN_SHARE: f64 = 0.1;
 
 /// The results of the share check. Each column that was tested has an entry, which is `None` if it passed.
 pub(crate) struct Shares(pub(crate) BTreeMap<usize, Option<Exposure>>);
@@ -48,117 +38,71 @@ pub(crate) struct Exposure {
     pub(crate) needs_my_consent: bool,
 }
 
-/// This site's part of one column.
-struct Part {
-    /// Its share of the column's weight, or `None` if no site has any.
-    share: Option<f64>,
-    /// Its share of the genotyped people at the scan's sites.
-    genotyped: f64,
-    /// Whether it counts towards the number of sites that a scan needs.
-    has_people: bool,
+/// How one sum is divided among the sites.
+#[derive(Clone, Copy)]
+struct Division {
+    own: Share,
+    has_dominant_site: bool,
+    counting_sites: usize,
 }
 
-impl Part {
-    /// Returns whether this site outweighs all others. A site that has most of the genotyped people
-    /// may do so in proportion, or a consortium with one huge site could run nothing.
-    fn dominates(&self) -> bool {
-        let (share, genotyped) = (self.share.unwrap_or(0.0), self.genotyped.max(0.5));
-        share * (1.0 - genotyped) > MAX_ODDS * (1.0 - share) * genotyped
+impl Division {
+    /// Adds the sites' rounded `weights`, and then counts the dominant and the counting sites of each.
+    async fn of_each(weights: Vec<f64>, sum: &mut impl SecureSum) -> Vec<Self> {
+        let totals = sum.sum_f64(weights.clone()).await;
+        let shares = weights.into_iter().zip(totals).map(|(own, all)| Share::of(own, all - own));
+        let shares = Vec::from_iter(shares);
+        let votes = shares.iter().flat_map(|&share| [share == Share::Dominant, share.counts()]);
+        let votes = count_sites(votes.collect(), sum).await;
+        let division = |(own, &[dominant, counting_sites]): (Share, &[usize; 2])| Self {
+            own,
+            has_dominant_site: dominant > 0,
+            counting_sites,
+        };
+        shares.into_iter().zip(votes.as_chunks().0).map(division).collect()
     }
 
-    /// Returns the share from which this site counts in full.
-    fn full_share(&self, is_balanced: bool) -> f64 {
-        let own = MIN_SITE_SHARE.min(MIN_PART_OF_OWN_SHARE * self.genotyped);
-        if is_balanced || own == 0.0 { MIN_SITE_SHARE } else { own }
+    /// Returns whether one or two sites have nearly all of the sum.
+    fn is_dominated(self) -> bool {
+        self.has_dominant_site || (1..MIN_SITES).contains(&self.counting_sites)
     }
-}
 
-/// For each weighed column, this site's share of the genotyped people at its scan's sites, and whether
-/// those sites are balanced. Neither depends on the column's values, so no check need come first.
-#[derive(Default)]
-pub(crate) struct SiteSizes(BTreeMap<usize, (f64, bool)>);
-
-impl SiteSizes {
-    /// Compares this site's number of genotyped `people` with the others', in two rounds.
-    pub(crate) async fn sum(
-        job: &CheckJob<'_>,
-        columns: &[usize],
-        people: usize,
-        sum: &mut impl SecureSum,
-    ) -> Self {
-        let tested = tested_columns(job, columns);
-        if tested.is_empty() {
-            return Self::default();
-        }
-        let genotyped =
-            |&column: &usize| on_grid(own_scan(job, column).map_or(0, |_| people) as f64);
-        let mine = Vec::from_iter(tested.iter().map(genotyped));
-        let shares =
-            Vec::from_iter(pool(mine, sum).await.into_iter().map(|share| share.unwrap_or(0.0)));
-        let votes = shares.iter().map(|&share| vote(share, BALANCE_MARGIN * MIN_SITE_SHARE));
-        let are_balanced = sum.sum_i64(votes.collect()).await.into_iter().map(are_enough);
-        Self(tested.into_iter().zip(shares.into_iter().zip(are_balanced)).collect())
+    /// Returns whether this site is one of them.
+    fn exposes_me(self) -> bool {
+        self.own == Share::Dominant || self.own.counts() && self.counting_sites < MIN_SITES
     }
 }
 
-fn tested_columns(job: &CheckJob, columns: &[usize]) -> Vec<usize> {
-    let is_tested =
-        |&column: &usize| is_weighed(&job.columns[column]) && Defence::MinSampleCount.is_enabled();
-    columns.iter().copied().filter(is_tested).collect()
-}
-
-/// Returns a column's scan, if this site is in it.
-fn own_scan<'a>(job: &'a CheckJob, column: usize) -> Option<&'a ScanDefinition> {
-    let scan = job.scan_of(column).map(|scan| &scan.submission.scan);
-    scan.filter(|scan| scan.sites.contains(job.consortium.me))
-}
-
-/// Adds the sites' weights, and returns this site's share of each total that is not zero.
-async fn pool(mine: Vec<f64>, sum: &mut impl SecureSum) -> Vec<Option<f64>> {
-    let totals = sum.sum_f64(mine.clone()).await;
-    let share = |(mine, total): (f64, f64)| (total > 0.0).then(|| (mine / total).min(1.0));
-    Vec::from_iter(mine.into_iter().zip(totals).map(share))
-}
-
-fn vote(share: f64, full: f64) -> i64 {
-    (FULL_VOTE as f64 * (share / full).min(1.0)) as i64
-}
-
-fn are_enough(votes: i64) -> bool {
-    votes >= MIN_SITES as i64 * FULL_VOTE
-}
-
-/// Tests who is analysed and the trait among the job's `columns`, in at most three rounds.
+/// Tests those of the job's `columns` that are weighed, in at most three rounds.
 pub(crate) async fn find_exposures(
     job: &CheckJob<'_>,
     pairs: &Pairs,
     columns: Vec<usize>,
-    sizes: &SiteSizes,
-    source: &impl ColumnSource,
     sum: &mut impl SecureSum,
 ) -> Shares {
     let mut shares = Shares(columns.iter().map(|&column| (column, None)).collect());
-    let tested = tested_columns(job, &columns);
-    if tested.is_empty() {
+    let weighed = columns.into_iter().filter_map(|at| Some((at, weight(&job.columns[at])?)));
+    let (tested, weights): (Vec<usize>, Vec<f64>) = weighed.unzip();
+    if tested.is_empty() || !Defence::MinSampleCount.is_enabled() {
         return shares;
     }
-    let parts = pool_weights(job, &tested, sizes, source, sum).await;
-    let full_share = |index: usize| parts[index].full_share(sizes.0[&tested[index]].1);
-    let votes = parts.iter().enumerate().flat_map(|(index, part)| {
-        let capped = vote(part.share.unwrap_or(0.0), full_share(index));
-        [part.dominates().into(), capped, part.has_people.into()]
-    });
-    let votes = sum.sum_i64(votes.collect()).await;
+    let has_people =
+        |column: usize| job.columns[column].summary.spread.people >= MIN_ANALYSED_PEOPLE;
+    let mine = tested.iter().map(|&column| needed_sites(job, column) > 0 && has_people(column));
+    let mine = Vec::from_iter(mine);
+    let (divisions, with_people) = side_by_side(
+        sum,
+        |mut sum| async move { Division::of_each(weights, &mut sum).await },
+        |mut sum| async move { count_sites(mine, &mut sum).await },
+    )
+    .await;
 
     let mut failed = Vec::new();
-    for (index, &[dominating, capped, with_people]) in votes.as_chunks().0.iter().enumerate() {
-        let (column, part) = (tested[index], &parts[index]);
-        let Some(share) = part.share else { continue };
-        let (concentration, is_exposed) = if with_people < needed_sites(job, column) as i64 {
-            (Concentration::FewSites, share > 0.0)
-        } else if dominating > 0 || !are_enough(capped) {
-            let counts_in_full = !are_enough(capped) && share >= full_share(index);
-            (Concentration::Dominated, part.dominates() || counts_in_full)
+    for ((column, division), with_people) in tested.into_iter().zip(divisions).zip(with_people) {
+        let (concentration, is_exposed) = if (1..needed_sites(job, column)).contains(&with_people) {
+            (Concentration::FewSites, has_people(column))
+        } else if division.is_dominated() {
+            (Concentration::Dominated, division.exposes_me())
         } else {
             continue;
         };
@@ -196,99 +140,56 @@ impl Shares {
     }
 }
 
-/// Says for each of `columns` whether this site outweighs the rest of its privacy group, so that a
-/// scan without the group would show nearly this site's own sum. It takes a round if there are several.
+/// Says for each of `columns` whether this site, alone or else with one other, has nearly all of its privacy
+/// group's people or trait. A scan without the group would show their sum. It takes two rounds if there
+/// are several groups.
 pub(crate) async fn dominates_its_group(
     consortium: &Consortium<'_>,
     columns: &[NewColumn],
     sum: &mut impl SecureSum,
 ) -> Vec<bool> {
     let Consortium { groups, me, .. } = *consortium;
-    let weighed = Vec::from_iter((0..columns.len()).filter(|&column| is_weighed(&columns[column])));
+    let weighed = columns.iter().enumerate().filter(|(_, column)| is_people_or_trait(column));
+    let weighed = Vec::from_iter(weighed.filter_map(|(at, column)| Some((at, weight(column)?))));
     let mut dominates = vec![false; columns.len()];
     if groups.len() < 2 || weighed.is_empty() {
         return dominates;
     }
-    let in_each_group = |&column: &usize| {
-        groups
-            .iter()
-            .map(move |group| if group.contains(me) { weight(&columns[column]) } else { 0.0 })
+    let in_each_group = |&(_, weight): &(usize, f64)| {
+        groups.iter().map(move |group| if group.contains(me) { weight } else { 0.0 })
     };
-    let mine = Vec::from_iter(weighed.iter().flat_map(in_each_group));
-    let totals = sum.sum_f64(mine.clone()).await;
-    for (index, (mine, total)) in mine.into_iter().zip(totals).enumerate() {
-        dominates[weighed[index / groups.len()]] |= mine > 0.0 && mine > MAX_ODDS * (total - mine);
+    let divisions = Division::of_each(weighed.iter().flat_map(in_each_group).collect(), sum).await;
+    for (index, division) in divisions.into_iter().enumerate() {
+        dominates[weighed[index / groups.len()].0] |= match division.has_dominant_site {
+            true => division.own == Share::Dominant,
+            false => division.exposes_me(),
+        };
     }
     dominates
 }
 
-/// Says whether one or two sites have nearly all of each weight, in two rounds like the first two of
-/// [`find_exposures`]. Each of `weights` names the column whose scan it belongs to.
-pub(crate) async fn are_dominated(
-    weights: &[(usize, f64)],
-    sizes: &SiteSizes,
-    sum: &mut impl SecureSum,
-) -> Vec<bool> {
+/// Says whether one or two sites have nearly all of each of the `weights`, in two rounds.
+pub(crate) async fn are_dominated(weights: &[f64], sum: &mut impl SecureSum) -> Vec<bool> {
     if !Defence::MinSampleCount.is_enabled() {
         return vec![false; weights.len()];
     }
-    let shares = pool(weights.iter().map(|it| on_grid(it.1)).collect(), sum).await;
-    let votes = weights.iter().zip(&shares).flat_map(|((column, _), &share)| {
-        let (genotyped, is_balanced) = sizes.0[column];
-        let part = Part { share, genotyped, has_people: true };
-        [part.dominates().into(), vote(share.unwrap_or(0.0), part.full_share(is_balanced))]
-    });
-    let votes = sum.sum_i64(votes.collect()).await;
-    let fails = |(&[dominating, capped], share): (&[i64; 2], Option<f64>)| {
-        share.is_some() && (dominating > 0 || !are_enough(capped))
-    };
-    votes.as_chunks().0.iter().zip(shares).map(fails).collect()
+    let divisions = Division::of_each(weights.iter().copied().map(rounded).collect(), sum).await;
+    divisions.into_iter().map(Division::is_dominated).collect()
 }
 
-fn is_weighed(NewColumn { scan, spec, .. }: &NewColumn) -> bool {
-    scan.is_some() && matches!(spec.role, Role::Analysed | Role::Outcome)
+fn is_people_or_trait(column: &NewColumn) -> bool {
+    matches!(column.spec.role, Role::Analysed | Role::Outcome)
 }
 
-/// Returns this site's rounded weight in a column.
-fn weight(column: &NewColumn) -> f64 {
-    let spread = &column.summary.spread;
-    let each = match column.spec.role {
-        _ if spread.people < MIN_ANALYSED_PEOPLE => 0.0,
-        Role::Analysed => 1.0,
-        _ => spread.deviation.powi(2),
-    };
-    on_grid(spread.people as f64 * each)
-}
-
-fn on_grid(weight: f64) -> f64 {
-    GRID_RATIO.powf(weight.min(MAX_WEIGHT).log(GRID_RATIO).round())
-}
-
-/// Adds the sites' rounded weights, and returns this site's part of each column.
-async fn pool_weights(
-    job: &CheckJob<'_>,
-    columns: &[usize],
-    sizes: &SiteSizes,
-    source: &impl ColumnSource,
-    sum: &mut impl SecureSum,
-) -> Vec<Part> {
-    let weights = columns.iter().map(|&column| weight(&job.columns[column]));
-    let shares = pool(weights.collect(), sum).await;
-    let part = |(index, &column): (usize, &usize)| {
-        // A rare trait often has no case at a site, and an ordinary scan must not be held for that.
-        let people = match (job.columns[column].summary.spread.people, own_scan(job, column)) {
-            (0, Some(scan)) if !job.is_strict() && needed_sites(job, column) > 0 => {
-                source.people_of_one_class(&scan.recipe)
-            }
-            (people, _) => people,
-        };
-        Part {
-            share: shares[index],
-            genotyped: sizes.0[&column].0,
-            has_people: people >= MIN_ANALYSED_PEOPLE,
-        }
-    };
-    columns.iter().enumerate().map(part).collect()
+/// Returns this site's rounded weight in a column, or `None` if no site weighs that column.
+fn weight(NewColumn { scan, spec, summary }: &NewColumn) -> Option<f64> {
+    let spread = &summary.spread;
+    match spec.role {
+        _ if scan.is_none() => None,
+        Role::Analysed => Some(site_weight(spread.people, 1.0)),
+        Role::Outcome => Some(site_weight(spread.people, spread.deviation.powi(2))),
+        role => (role.is_local() && spec.registered).then(|| (spread.min < spread.max).into()),
+    }
 }
 
 /// Returns how many sites must have people, if `column` is the first of its scan, and otherwise zero.

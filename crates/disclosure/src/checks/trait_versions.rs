@@ -15,7 +15,7 @@ use super::history::Known;
 use super::job::{CheckJob, Target};
 use super::outlier::Spread;
 use super::pair::{Comparer, Pairs};
-use super::share::{SiteSizes, are_dominated};
+use super::share::are_dominated;
 use crate::MIN_SITES;
 
 /// Returns the pairs of traits that may be versions, each with whether this site shows that they are.
@@ -50,7 +50,6 @@ pub(crate) async fn isolating(
     job: &CheckJob<'_>,
     pairs: &Pairs,
     columns: &[usize],
-    sizes: &SiteSizes,
     source: &impl ColumnSource,
     sum: &mut impl SecureSum,
 ) -> IsolatingVersions {
@@ -72,7 +71,7 @@ pub(crate) async fn isolating(
     let mut recomputed = BTreeMap::new();
     let weigh = |&(column, target): &(usize, Target)| {
         if !Comparer::new(job, column).compare(target)[1] {
-            return ((column, 0.0), 0);
+            return (0.0, 0);
         }
         let other = match target {
             Target::Zero => Spread::default(),
@@ -92,12 +91,12 @@ pub(crate) async fn isolating(
             true => differing_people(job, column, target, source).unwrap_or_else(if_unknown),
             false => MIN_DIFFERING_PEOPLE,
         };
-        ((column, weight_of_difference(own, other)), people as i64)
+        (weight_of_difference(own, other), people as i64)
     };
     let (weights, people): (Vec<_>, _) = versions.iter().map(weigh).unzip();
     let (dominated, people) = side_by_side(
         sum,
-        |mut sum| async move { are_dominated(&weights, sizes, &mut sum).await },
+        |mut sum| async move { are_dominated(&weights, &mut sum).await },
         |mut sum| async move { sum.sum_i64(people).await },
     )
     .await;

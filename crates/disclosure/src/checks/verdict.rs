@@ -299,11 +299,16 @@ impl fmt::Display for Hold {
                 };
                 write!(
                     f,
-                    "{}{}, so the results could expose those sites' own sums. Look at `cofit \
-                     traits`, and ask the sites whether they use one unit and write NA for a \
-                     missing value. Otherwise {APPROVE}, and those sites must then consent",
+                    "{}{}, so the results could expose those sites' own sums. {}. Otherwise \
+                     {APPROVE}, and those sites must then consent",
                     Check::Share.heading(),
                     Vec::from_iter(columns.iter().map(fault)).join(" and "),
+                    if columns.iter().all(|(_, role, _)| role.is_local()) {
+                        "Leave the covariate out"
+                    } else {
+                        "Look at `cofit traits`, and ask the sites whether they use one unit and \
+                         write NA for a missing value"
+                    },
                 )
             }
             Cause::Distance { column, role, others } => write!(

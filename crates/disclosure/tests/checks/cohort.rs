@@ -148,11 +148,6 @@ impl ColumnSource for Files {
         self.columns_of(&postcard::from_bytes(recipe).unwrap(), left_out)
     }
 
-    fn people_of_one_class(&self, recipe: &[u8]) -> usize {
-        let model: Model = postcard::from_bytes(recipe).unwrap();
-        self.column(&model.outcome).map_or(0, |all| all.iter().filter(|y| !y.is_nan()).count())
-    }
-
     fn registered(&self, name: &str, _: Role) -> Result<Vec<f64>, String> {
         Ok(self.column(name)?.into_owned())
     }

@@ -126,7 +126,10 @@ fn the_outlier_check_covers_columns_with_two_values() {
     for name in ["three", "product", "batch"] {
         assert_eq!(network.check(&Model::of("y").and(name)), format!("outlier {name}"));
     }
-    assert_eq!(network.check(&Model::of("three")), "outlier three");
+    assert_eq!(
+        network.check(&Model::of("three")),
+        "outlier three; share who is analysed: FewSites"
+    );
     let models = ["twelve", "constant"].map(|name| Model::of("y").and(name));
     assert_eq!(network.check_all(&models), ["admitted"; 2]);
 }

@@ -93,23 +93,52 @@ fn a_scan_needs_people_at_as_many_sites_as_a_group_has_and_not_nearly_all_at_one
 
 #[test]
 fn uneven_consortia_and_rare_traits_are_not_held() {
-    for sizes in [&[100, 2000, 50_000][..], &[40_000, 40_000, 150], &[1000; 8]] {
+    for sizes in [&[1000, 9000, 50_000][..], &[40_000, 40_000, 1000], &[1000; 8]] {
         let mut network = Network::new(Standard, sizes, 1);
         add_trait(&mut network, "height", |_| usize::MAX);
-        network.add("rare", |_, site, person| f64::from(person % 500 == 0 && site < 3));
+        network.add("rare", |_, site, person| f64::from(person % 500 == 0 && site < 5));
         let models = ["height", "rare"].map(Model::of);
         assert_eq!(network.check_all(&models), ["admitted"; 2], "{sizes:?}");
         assert_eq!(network.check(&Model::of("height").of_sex(0)), "admitted");
     }
 }
 
-/// The outlier check holds it, and not the test that a sum is shared.
 #[test]
-fn a_trait_with_only_three_cases_needs_just_an_approval() {
+fn the_limits_do_not_depend_on_how_many_people_the_sites_have_genotyped() {
+    for (sizes, exposed) in [([500, 500, 9100], "c"), ([20_000, 20_000, 190], "a,b")] {
+        let mut network = Network::new(Standard, &sizes, 1);
+        add_trait(&mut network, "height", |_| usize::MAX);
+        network.sites.iter_mut().for_each(|site| site.consents = false);
+        assert_eq!(network.approve(&Model::of("height")), format!("consent {exposed}; absent "));
+        network.sites.iter_mut().for_each(|site| site.consents = true);
+        assert_eq!(network.approve(&Model::of("height")), "admitted");
+        assert_eq!(network.check(&Model::of("height").and("age")), "admitted");
+    }
+}
+
+#[test]
+fn a_registered_site_covariate_must_vary_among_the_analysed_at_three_sites_or_none() {
+    let held = "share statin: Dominated";
+    for (varying, verdict) in [(0, "admitted"), (1, held), (2, held), (3, "admitted")] {
+        let mut network = six_sites(Standard);
+        network.sites.iter_mut().for_each(|site| site.files.registered.push("statin".into()));
+        network.add("statin", |_, _, person| f64::from(person % 5 == 0));
+        let has_ldl = |site, person: usize| site < varying || !person.is_multiple_of(5);
+        network.add("ldl", |r, site, at| if has_ldl(site, at) { r.normal() } else { f64::NAN });
+        let model = Model { site_covariates: vec!["statin".into()], ..Model::of("ldl") };
+        assert_eq!(network.check(&model), verdict);
+        if verdict == held {
+            assert_eq!(network.approve(&model), "admitted");
+            assert_eq!(network.check(&model), "admitted");
+        }
+    }
+}
+
+#[test]
+fn one_approval_covers_the_outliers_and_the_few_sites_of_a_trait_with_three_cases() {
     let mut network = Network::new(Standard, &[500; 8], 1);
     network.add("rare", |_, site, person| f64::from(person == 0 && site < 3));
-    network.sites.iter_mut().for_each(|site| site.consents = false);
-    assert_eq!(network.check(&Model::of("rare")), "outlier rare");
+    assert_eq!(network.check(&Model::of("rare")), "outlier rare; share who is analysed: FewSites");
     assert_eq!(network.approve(&Model::of("rare")), "admitted");
 }
 
@@ -158,6 +187,14 @@ fn a_group_is_not_left_out_if_one_of_its_sites_has_nearly_all_its_people() {
         let verdict = network.check_on(order[1], &Model::of("ldl"));
         assert!(verdict.contains("who is analysed"), "{order:?}: {verdict}");
     }
+}
+
+#[test]
+fn a_group_is_not_left_out_if_two_of_its_sites_have_nearly_all_its_trait() {
+    let mut network = three_groups();
+    network.add("ldl", |r, site, _| r.normal() * if site < 8 { 1.0 } else { 0.05 });
+    assert_eq!(network.check(&Model::of("ldl")), "admitted");
+    assert!(network.check_on("abcdef", &Model::of("ldl")).starts_with("pair ldl"));
 }
 
 /// Returns three groups, of which one site has nearly all the last one's people with `ldl`.
@@ -284,13 +321,12 @@ fn a_variant_needs_three_holders_or_none_among_the_sites_at_which_two_scans_diff
     }
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "only three sites are analysed")]
 fn a_rare_trait_with_cases_at_three_sites_needs_their_consent() {
     let mut network = Network::new(Standard, &[1000; 8], 1);
     network.add("rare", |_, site, person| f64::from(person % 100 == 0 && site < 3));
-    assert_ne!(network.check(&Model::of("rare")), "admitted", "only three sites are analysed");
+    network.sites.iter_mut().for_each(|site| site.consents = false);
+    assert_eq!(network.approve(&Model::of("rare")), "consent a,b,c; absent ");
 }
 
 /// A known issue.

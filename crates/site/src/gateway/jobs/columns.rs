@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cofit_core::format::Stored;
 use cofit_core::{Analysis, Columns, Covariate, Digest, Expression, NamedVariant, VariantIndex};
 use cofit_disclosure::checks::{Column, ColumnSource, Role, checked_columns};
-use cofit_phenotypes::{OF_ONE_CLASS, columns_with_site_pcs};
+use cofit_phenotypes::columns_with_site_pcs;
 use cofit_protocol::history::Recipe;
 use cofit_protocol::{OnSiteLoss, SeparatedFit};
 use cofit_regression::leave_out_separated;
@@ -240,15 +240,6 @@ impl ColumnSource for SiteData {
     fn scan(&self, recipe: &[u8], left_out: &[bool]) -> Result<Vec<Column>, String> {
         let recipe = Recipe::from_stored(recipe).map_err(|e| e.to_string())?;
         self.to_checked(recipe.model.analysis(), self.columns_without(&recipe, left_out)?)
-    }
-
-    fn people_of_one_class(&self, recipe: &[u8]) -> usize {
-        let Ok(recipe) = Recipe::from_stored(recipe) else { return 0 };
-        let (table, people) = (&self.inputs.table, self.people());
-        let counts =
-            cofit_phenotypes::count_left_out(table, people, &recipe.model, self.withdrawn());
-        let counts = counts.inspect_err(|error| self.failed_read.note(error));
-        counts.into_iter().flatten().find(|it| it.0 == OF_ONE_CLASS).map_or(0, |it| it.1)
     }
 
     fn registered(&self, name: &str, role: Role) -> Result<Vec<f64>, String> {
