@@ -20,12 +20,12 @@ admitted by consent to a difference from an earlier one, because it could never 
 
 Under `standard`, [a changed set no longer excuses another trait's stratum](held-stratum-excuses-another.md) if part of the combination leaves a few people.
 
-The rest is open. `standard` solves the fits of later sets for the changed one, which works because it counts people.
-The votes of `strict` would need a second factorisation without the changed column. Testing everyone could hold every
-scan of a complete trait after a routine withdrawal.
+`strict` now also applies the test of `standard` to a changed set, beside its votes. That compares it with later sets, and tests one that was first admitted by consent.
+
+The rest is open. Testing everyone could hold every scan of a complete trait after a routine withdrawal.
 
 **Cost.** Nothing changes without a consent. In the test of routine rebuilds after a consent, none of 48 repeats is held, before or after. If
 [men are held for a consented scan of women](consented-stratum-holds-other.md), women can now be held with them, and an approval releases each until the next rebuild.
 
 **Test.** `an_earlier_consent_does_not_excuse_a_stratum_that_a_rebuild_has_changed` in `crates/disclosure/tests/checks/changes.rs`.
-`a_changed_stratum_is_compared_with_later_ones_under_strict` there is expected to fail.
+`a_changed_stratum_is_compared_with_later_ones_under_strict` is there too.

@@ -10,9 +10,10 @@ then passes, and the difference is nearly that site's own sum. By reading, so do
 **Cause.** Only an admission notes which groups are dominated, and it weighs columns, not their differences. A scan without a group cannot ask that
 group's sites.
 
-**Fix.** A rebuild could count again, but its record has no place for new counts of old entries, so that needs a new format. Presuming that every old
-entry is dominated would refuse the reruns of all earlier traits. Weighing a difference needs the earlier trait's values, which `standard` does not keep.
+**Fix.** If no group of an entry's time lies wholly outside the job, its weight there is unknown. A scan that equals it at the job's sites is then held, until the column has been admitted in today's groups.
 
-**Cost.** None so far, since nothing has changed.
+Entries of 0.2.0 remain, since nothing in a record says that its groups were not weighed. Presuming that of every old entry would refuse the reruns of all earlier traits.
 
-**Test.** `a_dominated_group_is_noticed_without_a_repeat_of_the_earlier_scan` in `crates/disclosure/tests/checks/sharing.rs`, which is expected to fail.
+**Cost.** After a group is divided, an earlier trait must be scanned on all sites before it can be on some.
+
+**Test.** `a_dominated_group_is_noticed_without_a_repeat_of_the_earlier_scan` and `a_group_can_be_left_out_once_the_trait_has_been_weighed_in_it` in `crates/disclosure`.

@@ -1,6 +1,6 @@
 # Sites whose names and keys change together count as new
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** The fix for changes in separate amendments, which left this case.
 
@@ -8,6 +8,8 @@
 
 **Cause.** [A site follows itself through the editions](new-keys-and-names-hide-withdrawal.md) by its key or its name, and such an amendment leaves neither.
 
-**Fix.** None yet. An amendment could have to say whether such a site is new.
+**Fix.** Such a site still counts as one that left and one that joined. But [three that have left no longer hide each other](sites-that-leave-together.md), so the repeat is held.
 
-**Test.** `test_a_withdrawal_holds_a_repeat_after_names_and_keys_changed_together` is expected to fail.
+**Cost.** One approval for each earlier trait. Changing names and keys in separate amendments avoids that.
+
+**Test.** `test_a_withdrawal_holds_a_repeat_after_names_and_keys_changed_together`.

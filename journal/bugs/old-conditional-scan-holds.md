@@ -1,6 +1,6 @@
 # A conditional scan of an earlier list holds scans after every withdrawal
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of analyses while the data change.
 
@@ -8,6 +8,8 @@
 
 **Cause.** A rebuild [cannot recompute that scan's people](rebuild-forgets-people.md). Its entry keeps the first digest, which differs from later scans' at just the site of the withdrawal.
 
-**Fix.** None yet. Besides keeping the people, a rebuild must find the conditioning variant in the new list.
+**Fix.** A rebuild computes that scan's other columns without the variant, and takes the withdrawn out of the variant's stored dosages. It need not find the variant in the new list.
 
-**Test.** `test_a_rebuild_settles_a_withdrawal_despite_a_conditional_scan_of_an_old_list` is expected to fail.
+**Cost.** Under `standard`, earlier releases stored no dosages. A step that conditions on such a variant again, after a new list and a withdrawal, still needs an approval.
+
+**Test.** `test_a_rebuild_settles_a_withdrawal_despite_a_conditional_scan_of_an_old_list`.

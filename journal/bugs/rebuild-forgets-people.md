@@ -1,6 +1,6 @@
 # A rebuild forgets the people of a scan that it cannot recompute
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of analyses while the data change.
 
@@ -10,6 +10,10 @@ Men ran unheld, and the three exports gave 200 of 200 genotypes of that person. 
 **Cause.** If a recipe fails, `Evaluator::recompute` gives nothing for any of its columns, not even for who is analysed. `update_span` then deletes the stored set.
 `SiteData::complete_cases` fails for a missing column, and for a conditional recipe of another list.
 
-**Fix.** None yet. A rebuild could keep a set that it cannot recompute, less the withdrawn. Sets would have to be stored by pseudonym, to outlast a freeze.
+**Fix.** Both policies now store the values of every shared column. Where a rebuild cannot recompute one, it keeps the stored values, takes the withdrawn out, and records their digest.
+The store lists its people by pseudonym, so it is converted when the samples change, and no longer deleted.
 
-**Test.** `test_a_renamed_covariate_does_not_erase_the_people_of_a_scan` and `test_a_new_list_does_not_erase_the_people_of_a_conditional_scan` are expected to fail.
+**Cost.** Under `standard`, a site now keeps eight bytes for each person and distinct column, or one bit if the column is binary. [The measurements](../unknown-means-held.md) have the rest.
+A column is still forgotten if the disk and the files have both lost it, and the site then consents to a rebuild.
+
+**Test.** `test_a_renamed_covariate_does_not_erase_the_people_of_a_scan`, `test_a_new_list_does_not_erase_the_people_of_a_conditional_scan`, and `stored_values.rs` in `crates/disclosure`.

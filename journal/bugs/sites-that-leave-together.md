@@ -1,6 +1,6 @@
 # Three sites that leave are not counted at each variant
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A review of the rules for one site's sums.
 
@@ -10,9 +10,8 @@ them held or carried, the two scans differ by that site's own sum.
 **Cause.** [Three former sites hide each other](former-site-exposed.md) in the pair check. The rule for each variant needs the census or the sites
 themselves, and the new census does not include them.
 
-**Fix.** None yet. An approval for each earlier trait would hold every repeat after a whole group has left, and protect no variant once it is given.
-The sites would have to keep the former census, and could still not ask who carries a variant.
+**Fix.** Sites that have left no longer hide each other. A repeat without them needs an approval, however many they are.
 
-**Cost.** None so far, since nothing has changed.
+**Cost.** One approval for each earlier trait that is scanned again. The approved scan still shows a former site's sum at a variant that only it had, as it does after one site has left.
 
-**Test.** `three_sites_that_leave_together_are_counted_at_each_variant` in `crates/disclosure/tests/checks/membership.rs`, which is expected to fail.
+**Test.** `a_repeat_needs_an_approval_after_three_sites_have_left_together` in `crates/disclosure/tests/checks/membership.rs`.

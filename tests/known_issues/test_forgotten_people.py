@@ -39,7 +39,6 @@ def lengthen_list(cluster, study):
     cluster.rebuild()
 
 
-@known_issue("a rebuild drops the people of a conditional scan of another list")
 def test_a_new_list_does_not_erase_the_people_of_a_conditional_scan(start, tmp_path):
     study = one_without_sex(tmp_path)
     scan_all_but_men(cluster := start(study.write(), STANDARD), *CONDITION)
@@ -47,7 +46,6 @@ def test_a_new_list_does_not_erase_the_people_of_a_conditional_scan(start, tmp_p
     require_men_held(cluster)
 
 
-@known_issue("a rebuild drops the people of a scan whose covariate is gone")
 def test_a_renamed_covariate_does_not_erase_the_people_of_a_scan(start, tmp_path):
     study = one_without_sex(tmp_path)
     scan_all_but_men(cluster := start(study.write(), STANDARD), "--covar", "bmi")
@@ -57,7 +55,6 @@ def test_a_renamed_covariate_does_not_erase_the_people_of_a_scan(start, tmp_path
     require_men_held(cluster)
 
 
-@known_issue("an admission recomputes earlier scans without their conditioning dosages")
 def test_reordered_samples_do_not_erase_the_people_of_a_conditional_scan(start, tmp_path):
     study = one_without_sex(tmp_path)
     scan_all_but_men(cluster := start(study.write(), STANDARD), *CONDITION)
@@ -69,7 +66,6 @@ def test_reordered_samples_do_not_erase_the_people_of_a_conditional_scan(start, 
     require_men_held(cluster)
 
 
-@known_issue("a rebuild cannot take the withdrawn out of a conditional scan of another list")
 def test_a_rebuild_settles_a_withdrawal_despite_a_conditional_scan_of_an_old_list(start, tmp_path):
     study = Study(tmp_path, VARIANTS)
     finish(cluster := start(study.write(), STANDARD), *MODEL, *CONDITION)

@@ -6,7 +6,7 @@ from e2e.settings import amend
 from operating.support import restart
 from operating.test_charter_history import install_key, key_of
 
-from .marker import known_issue, require
+from .marker import require
 from .support import HEIGHT, amend_charter, finish, new_key, public_key
 
 
@@ -22,7 +22,6 @@ def replace_name_and_key(cluster, site):
     cluster.start(gateway)
 
 
-@known_issue("nothing links a site to its past if one amendment replaces its name and its key")
 def test_a_withdrawal_holds_a_repeat_after_names_and_keys_changed_together(start):
     finish(cluster := start(rules=SMALL_GROUPS, sites=4), *HEIGHT)
     for site in SITES:

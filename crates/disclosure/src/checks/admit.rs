@@ -75,6 +75,11 @@ pub async fn admit(
         CheckJob::new(consortium, &view, submissions, &evaluated, everyone, fingerprint_of, sum)
             .await;
 
+    if let Some(values) = &evaluator.values {
+        let new = job.columns.iter().map(|column| column.summary.digests.used);
+        values.retain(view.stored_digests().chain(new))?;
+    }
+
     // Each check is run only on the scans that have passed those before it.
     let outside = former_sites::outside_job(&job, sum).await?;
     let mut pairs = Pairs::sum(&job, &outside, sum).await;
@@ -192,7 +197,10 @@ fn enter_columns(
         let Some(standing) = &outcome.standings[index] else { continue };
         // A repeat needs an entry too unless it is a duplicate, or the version that was scanned
         // between two rebuilds would be forgotten.
-        let totals = pairs.column(index);
+        let mut totals = pairs.column(index);
+        for &(_, group) in pairs.site_sets.split_groups.range((index, 0)..(index + 1, 0)) {
+            totals.nonzero[group] = totals.nonzero[group].min(1);
+        }
         let known = totals.duplicate_of.map(|entry| &job.view.entries[entry]);
         let known = known.filter(|known| {
             // Release 0.2.0 did not note a dominated group, so its entry can have higher counts.

@@ -88,7 +88,7 @@ impl Cause {
                 // A pair to which only sites outside the job object is not among those listed.
                 [&[finding(Check::Pair, column, *role)], &listed[..]].concat()
             }
-            Self::Distance { column, role, others } => {
+            Self::Distance { column, role, others, .. } => {
                 each(Check::Distance, &[&[(column.clone(), *role)], &others[..]].concat())
             }
             Self::Outlier { columns } => each(Check::Outlier, columns),

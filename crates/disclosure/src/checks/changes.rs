@@ -17,7 +17,7 @@ use crate::counts::count_sites;
 pub(crate) struct Changes {
     /// For each entry, whether it says who is analysed, and a rebuild has changed that at some site.
     is_rebuilt: Vec<bool>,
-    /// For each entry, whether it has the people of one or two sites that have left.
+    /// For each entry, whether it has the people of a site that has left.
     has_former_sites: Vec<bool>,
     /// Whether today's everyone differs from an earlier everyone by one or two sites.
     has_other_members: bool,
@@ -51,7 +51,7 @@ impl Changes {
         let has_former_sites = entries
             .iter()
             .zip(outside)
-            .map(|(known, outside)| known.sites().is_disjoint(&absent) && is_few(outside.differs));
+            .map(|(known, outside)| known.sites().is_disjoint(&absent) && outside.differs > 0);
         let has_former_sites: Vec<bool> = has_former_sites.collect();
         Self {
             is_rebuilt: totals[..entries.len()].iter().map(|&sites| sites > 0).collect(),

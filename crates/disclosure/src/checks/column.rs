@@ -106,12 +106,16 @@ pub trait ColumnSource: Sync {
     fn withdrawn(&self) -> &[bool];
 
     /// Returns a scan's columns without the people in `left_out`, starting with who is analysed.
-    /// The recipe may be that of a scan from long ago.
     ///
     /// # Errors
     ///
     /// Returns a message for the analyst if the files do not yield the columns.
     fn scan(&self, recipe: &[u8], left_out: &[bool]) -> Result<Vec<Column>, String>;
+
+    /// Returns those columns of a scan in the history that the files still yield, which may be none.
+    fn earlier_scan(&self, recipe: &[u8], left_out: &[bool]) -> Vec<Column> {
+        self.scan(recipe, left_out).unwrap_or_default()
+    }
 
     /// Returns a registered column for everyone, with NaN for those who lack a value.
     ///

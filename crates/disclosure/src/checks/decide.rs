@@ -10,7 +10,7 @@ use cofit_core::SiteSet;
 use super::approval::{Check, Finding};
 use super::column::Role;
 use super::coverage;
-use super::distance::{self, Distances};
+use super::distance::{self, Distances, Scope};
 use super::history::Standing;
 use super::job::{CheckJob, Scan, Target};
 use super::listed_pairs::ListedPairs;
@@ -86,6 +86,7 @@ impl Decider<'_> {
     fn admit(&mut self, scan: &Scan) -> Result<Voters, CheckVerdict> {
         self.check_pairs(scan).map_err(|cause| scan.held(cause))?;
         let (mut all_voters, mut too_close) = (Voters::default(), Vec::new());
+        let mut lost = None;
         for column in scan.columns.clone() {
             // The hold names every column that fails, so that one approval can cover them all.
             let voters = match self.voters(scan, column) {
@@ -96,6 +97,7 @@ impl Decider<'_> {
                 Err(_) => {
                     let spec = &self.job.columns[column].spec;
                     too_close.push((spec.name.clone(), spec.role));
+                    lost = lost.or_else(|| self.evidence.distances?.of(column)?.lost);
                     None
                 }
             };
@@ -104,7 +106,8 @@ impl Decider<'_> {
         }
         if let [(column, role), others @ ..] = &too_close[..] {
             let (column, role, others) = (column.clone(), *role, others.to_vec());
-            return Err(scan.held(Cause::Distance { column, role, others }));
+            let lost = lost.map(|target| self.job.earlier(scan, target));
+            return Err(scan.held(Cause::Distance { column, role, others, lost }));
         }
         self.check_outliers(scan)?;
         self.check_shares(scan)?;
@@ -168,7 +171,7 @@ impl Decider<'_> {
     /// Returns a column's votes, or `None` if it needs none, as a site covariate or by an approval.
     fn voters(&self, scan: &Scan, column: usize) -> Result<Option<Voters>, NoVoters> {
         let spec = &self.job.columns[column].spec;
-        let applies = distance::applies_to(self.job.consortium.rules.policy, spec.role);
+        let applies = Scope::of(self.job.consortium.rules.policy).has(spec.role);
         let Some(distances) = self.evidence.distances.filter(|_| applies) else {
             return Ok(Standing::exempt(spec).voters);
         };

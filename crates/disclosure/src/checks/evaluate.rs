@@ -1,18 +1,18 @@
 //! Reduces a site's columns to the few numbers that the checks need.
 //!
 //! A scan's values are dropped as soon as they are summarised, so memory does not grow with the
-//! number of scans in a job. Those that the distance check needs go to the [`Values`] on disk first.
+//! number of scans in a job. Those of shared columns go to the [`Values`] on disk first.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
-use cofit_core::{Digest, Policy, SecureSum, SiteSet};
+use cofit_core::{Digest, SecureSum, SiteSet};
 use rayon::prelude::*;
 
 use super::column::{Column, ColumnSource, ColumnSpec, Role, ScanDefinition};
 use super::digest::{ColumnDigest, Digester, Digests, Pseudonym, analysed_of};
-use super::distance::{self, Scale, Values};
-use super::history::{History, HistoryError, Known, View};
+use super::distance::{Scale, Scope};
+use super::history::{History, HistoryError, Known, Values, View};
 use super::leverage;
 use super::messages::gather_within;
 use super::outlier::Spread;
@@ -23,7 +23,7 @@ use crate::Consortium;
 pub(crate) struct Summary {
     /// The digests of the column, or of a registered covariate over everyone.
     pub(crate) digests: Digests,
-    /// The scale of the same values, under the strict policy.
+    /// The scale of the same values, if the column is shared.
     pub(crate) scale: Scale,
     /// The spread of the values among the analysed people.
     pub(crate) spread: Spread,
@@ -75,16 +75,10 @@ impl<'a> Evaluator<'a> {
                 accepted[*position] = accepted[*position] && withdrawals.contains(pseudonym);
             }
         }
-        let mut values = None;
-        for (policy, cache) in
-            [(Policy::Strict, &history.values), (Policy::Standard, &history.people)]
-        {
-            if policy == consortium.rules.policy {
-                values = Some(cache.open(digester.people_digest(), accepted.len())?);
-            } else {
-                cache.clear()?;
-            }
-        }
+        let values = match consortium.rules.policy.has_checks() {
+            true => Some(history.values.open(&digester)?),
+            false => history.values.clear().map(|()| None)?,
+        };
         Ok(Self { consortium, source, digester, accepted, values, registered: Mutex::default() })
     }
 
@@ -175,7 +169,7 @@ impl<'a> Evaluator<'a> {
         let by_source: Vec<_> = by_source.into_iter().collect();
         let computed = in_batches(&by_source, |(source, indices)| match source {
             Ok(recipe) => {
-                let columns = self.source.scan(recipe, left_out).unwrap_or_default();
+                let columns = self.source.earlier_scan(recipe, left_out);
                 let digest = |&index: &usize| {
                     let mut columns = columns.iter().zip(analysed_of(&columns));
                     let ColumnSpec { name, role, .. } = &entries[index].entry.spec;
@@ -201,6 +195,39 @@ impl<'a> Evaluator<'a> {
             indices.iter().zip(computed).for_each(|(&index, digest)| digests[index] = digest);
         }
         digests
+    }
+
+    /// Recomputes the values of those `entries` that the disk lacks, and returns the digests of those
+    /// that the site's files no longer give.
+    pub(crate) fn restore<'k>(
+        &self,
+        entries: impl IntoIterator<Item = &'k Known<'k>>,
+    ) -> BTreeSet<ColumnDigest> {
+        let is_stored = |digest| self.values.as_ref().is_some_and(|values| values.has(digest));
+        let is_lost = |known: &&Known| known.current.is_some_and(|digest| !is_stored(digest));
+        let mut lost = Vec::from_iter(entries.into_iter().filter(is_lost));
+        for with_pending in [false, true] {
+            self.recompute(&lost, with_pending);
+            lost.retain(is_lost);
+        }
+        if let Some(known) = lost.first() {
+            tracing::warn!(
+                "the stored values of {} are lost and the files no longer give them, which can hold \
+                 new scans; consent to a `cofit history rebuild`",
+                known.entry.spec.name
+            );
+        }
+        lost.iter().filter_map(|known| known.current).collect()
+    }
+
+    /// Takes everybody who has withdrawn out of an entry's stored values, stores the result, and returns
+    /// its digest. Returns `None` if the values are not stored.
+    pub(crate) fn without_withdrawn(&self, known: &Known) -> Option<ColumnDigest> {
+        let stored = self.values.as_ref()?;
+        let (values, mean) = stored.read_without(known.current?, self.source.withdrawn())?;
+        let digest = self.digester.digest(Role::Covariate, &values, &[]);
+        stored.write(digest, &values, mean);
+        Some(digest)
     }
 
     /// Returns the columns of a recipe whose smallest or largest value, or whose rarest level, the
@@ -282,19 +309,14 @@ impl<'a> Evaluator<'a> {
         Summary { digests, scale, varies: min < max, ..Summary::default() }
     }
 
-    /// Returns whether the values of the columns with `role` are kept for the distance check.
-    pub(crate) fn stores(&self, role: Role) -> bool {
-        distance::applies_to(self.consortium.rules.policy, role)
+    /// Returns the columns to which the policy applies the distance check.
+    pub(crate) fn scope(&self) -> Scope {
+        Scope::of(self.consortium.rules.policy)
     }
 
-    /// Returns whether the policy is strict.
-    pub(crate) fn is_strict(&self) -> bool {
-        self.consortium.rules.policy == Policy::Strict
-    }
-
-    /// Keeps the values for the distance check, if that applies to them, and returns their scale.
+    /// Keeps the values of a shared column, and returns their scale.
     fn store(&self, digest: ColumnDigest, role: Role, values: &[f64], analysed: &[f64]) -> Scale {
-        let Some(cache) = self.values.as_ref().filter(|_| self.stores(role)) else {
+        let Some(cache) = self.values.as_ref().filter(|_| !role.is_local()) else {
             return Scale::default();
         };
         let spread = Spread::of(role, values, analysed);

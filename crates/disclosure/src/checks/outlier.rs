@@ -12,8 +12,7 @@ use cofit_core::SecureSum;
 
 use super::column::Role;
 use super::coverage;
-use super::distance::Values;
-use super::history::Known;
+use super::history::{Known, Values};
 use super::job::CheckJob;
 use super::pair::Pairs;
 use crate::counts::count_sites;

@@ -389,12 +389,9 @@ pub(crate) fn sites_in_group(totals: [usize; 3]) -> usize {
 ///
 /// Only each group's number of such sites is known. If the groups have changed since, the fewest
 /// possible are counted and the most possible object. Sites that are known to have left do not count,
-/// since the census no longer says which variants they hold. Three of them hide each other, and add nothing.
+/// since the census no longer says which variants they hold.
 fn outside_totals(known: &Known, outside: &SiteSet, have_left: bool) -> PairTotals {
     let [fewest, objects] = sites_among(&known.body.groups, &known.entry.nonzero, outside);
-    if have_left && fewest >= MIN_SITES {
-        return PairTotals::default();
-    }
     let counts = if have_left { 0 } else { fewest };
     PairTotals { differs: objects, counts, objects, isolates: false }
 }

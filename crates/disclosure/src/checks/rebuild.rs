@@ -10,7 +10,7 @@ use super::distance::update_span;
 use super::evaluate::Evaluator;
 use super::history::{
     Body, Event, History, HistoryEntry, HistoryError, HistoryRecord, Known, PrivatePart, Standing,
-    View, agree,
+    Values, View, agree,
 };
 use super::job::NewColumn;
 use super::messages::gather;
@@ -36,7 +36,8 @@ pub struct Rebuilt {
 ///
 /// A site that `consents` keeps both the original and the recomputed digests, and from then
 /// on counts either as unchanged. It also replaces the stored values, which
-/// erases those of people who have withdrawn. `consents` is asked once the files have been read, so
+/// erases those of people who have withdrawn. A column that the files no longer yield keeps its other
+/// stored values. `consents` is asked once the files have been read, so
 /// that it can tell whether they are still those to which the operator consented.
 ///
 /// Each `request` is applied once, so a replay returns the first result. `carry_over` lists scans
@@ -61,7 +62,11 @@ pub async fn rebuild(
     let view = View::of(history);
     let evaluator = Evaluator::new(consortium, history, &view, source)?;
     let entries: Vec<&Known> = view.entries.iter().collect();
-    let recomputed = evaluator.recompute(&entries, true);
+    let mut recomputed = evaluator.recompute(&entries, true);
+    for (known, digest) in entries.iter().zip(&mut recomputed) {
+        *digest = digest.or_else(|| evaluator.without_withdrawn(known));
+    }
+    evaluator.values.as_ref().map(Values::check_writes).transpose()?;
     let changed =
         entries.iter().zip(&recomputed).filter(|(known, digest)| known.current != **digest);
     let changed_here: BTreeSet<String> =
@@ -104,7 +109,8 @@ pub async fn rebuild(
     let view = View::of(history);
     let evaluator = Evaluator::new(consortium, history, &view, source)?;
     if let Some(values) = &evaluator.values {
-        update_span(&view, &[], &evaluator, values)?;
+        update_span(&view, evaluator.scope(), &[], &evaluator, values)?;
+        values.retain(view.stored_digests())?;
     }
     Ok(Rebuilt::of(record, changed_here.into_iter().collect()))
 }

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cofit_core::{SecureSum, SiteSet};
 
 use super::column::Role;
-use super::job::{CheckJob, Target};
+use super::job::{CheckJob, NewColumn, Target};
 use super::pair::{Comparer, Pairs};
 use crate::MIN_SITES;
 use crate::counts::count_sites;
@@ -26,6 +26,9 @@ pub(crate) struct SiteSets {
     pub(crate) equal_where_shared: BTreeSet<(usize, Target)>,
     /// The pairs that complete a combination of just one or two sites.
     pub(crate) isolating: BTreeSet<(usize, Target)>,
+    /// Each column and privacy group of which a version on former groups leaves one or two sites. The
+    /// column's entry counts the group as one site, since a later job without it cannot compare the two.
+    pub(crate) split_groups: BTreeSet<(usize, usize)>,
 }
 
 /// A column on another site set that differs from the new one at fewer than three shared sites.
@@ -73,16 +76,52 @@ pub(crate) async fn compare(
     found.equal_where_shared.extend(alike.iter().filter(|it| it.1 == 0).map(|it| it.0));
     for of_one_column in alike.chunk_by(|a, b| a.0.0 == b.0.0) {
         let column = of_one_column[0].0.0;
+        let versions = of_one_column.iter().map(|&((_, target), differing)| Version {
+            target,
+            is_evident: is_evident(job, &everyone, column, target, differing),
+        });
+        let versions = Vec::from_iter(versions);
         if !is_repeat(job, pairs, column) {
-            let versions = of_one_column.iter().map(|&((_, target), differing)| Version {
-                target,
-                is_evident: is_evident(job, &everyone, column, target, differing),
-            });
-            let isolating = isolating(job, pairs, &everyone, column, &Vec::from_iter(versions));
-            found.isolating.extend(isolating.into_iter().map(|target| (column, target)));
+            let isolating = isolating(job, pairs, &everyone, column, &versions);
+            let all = isolating.into_iter().chain(unweighed(job, pairs, column, &versions));
+            found.isolating.extend(all.map(|target| (column, target)));
+        }
+        let NewColumn { scan, spec, .. } = &job.columns[column];
+        for (index, group) in job.consortium.groups.iter().enumerate() {
+            let splits = |version: &Version| {
+                let rest = group.difference(sites_of(job, &everyone, version.target)).count();
+                version.is_evident && rest < group.len() && (1..MIN_SITES).contains(&rest)
+            };
+            if scan.is_some() && !spec.registered && versions.iter().any(splits) {
+                found.split_groups.insert((column, index));
+            }
         }
     }
     found
+}
+
+/// Returns those of the `versions` whose part outside the job may be nearly one site's own, for all
+/// that is known: the groups have been divided since, and no later version has been weighed in today's.
+fn unweighed(job: &CheckJob, pairs: &Pairs, column: usize, versions: &[Version]) -> Vec<Target> {
+    let (present, absent) = (job.consortium.sites, job.consortium.absent_sites());
+    let mut unweighed = Vec::new();
+    for &Version { target, .. } in versions {
+        let Target::Entry(index) = target else { continue };
+        let known = &job.view.entries[index];
+        let is_comparable = matches!(known.entry.spec.role, Role::Analysed | Role::Outcome)
+            && known.scan().is_some()
+            && pairs.involves_absent_site(target)
+            && pairs.differing_in_job(column, target) < MIN_SITES;
+        let mut groups = known.body.groups.iter().zip(&known.entry.nonzero);
+        if !is_comparable {
+            continue;
+        } else if groups.any(|(group, &count)| group.is_disjoint(present) && count > 0) {
+            unweighed.retain(|_| !absent.is_subset(known.sites()));
+        } else {
+            unweighed.push(target);
+        }
+    }
+    unweighed
 }
 
 /// Returns whether an admitted scan has had the column, so that it allows no new combination.

@@ -148,6 +148,8 @@ pub enum Cause {
         role: Role,
         /// The name and the role of each further such column.
         others: Vec<(String, Role)>,
+        /// An earlier set of people that a site has lost, if that is why a column fails.
+        lost: Option<Earlier>,
     },
     /// One person, or a few, carry too much of a column.
     Outlier {
@@ -211,6 +213,19 @@ pub enum Earlier {
         #[n(1)]
         column: String,
     },
+}
+
+impl fmt::Display for Earlier {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Zero => f.write_str("zero"),
+            Self::Everyone => f.write_str("everyone"),
+            Self::SameScan(column) => write!(f, "this scan's {column}"),
+            Self::Scan { scan, column } | Self::Version { scan, column } => {
+                write!(f, "scan {scan} ({column})")
+            }
+        }
+    }
 }
 
 const LAPSED: &str = "the approval has lapsed, because a site's data changed after the hold; ";
@@ -311,7 +326,18 @@ impl fmt::Display for Hold {
                     },
                 )
             }
-            Cause::Distance { column, role, others } => write!(
+            Cause::Distance { column, role, others, lost: Some(lost) } => write!(
+                f,
+                "{}{}{} cannot be compared with {lost}, whose people a site has lost, so the results \
+                 could expose a few people. An approver can replace what was lost with `cofit \
+                 history rebuild`. Otherwise {APPROVE}",
+                Check::Distance.heading(),
+                describe(column, *role),
+                String::from_iter(
+                    others.iter().map(|it| format!(" and {}", describe(&it.0, it.1)))
+                ),
+            ),
+            Cause::Distance { column, role, others, lost: None } => write!(
                 f,
                 "{}{} is carried by too few people, or differs in too few from a combination of \
                  columns already scanned, {}so the results could expose them. {}{} Otherwise {APPROVE}",
@@ -371,14 +397,7 @@ impl fmt::Display for Hold {
 /// Returns the part of a hold's text that lists its pairs.
 fn describe_pairs(listed: &[Finding]) -> String {
     let pair = |Finding { column, earlier, few_people, .. }: &Finding| {
-        let other = match earlier.as_ref()? {
-            Earlier::Zero => "zero".into(),
-            Earlier::Everyone => "everyone".into(),
-            Earlier::SameScan(column) => format!("this scan's {column}"),
-            Earlier::Scan { scan, column } | Earlier::Version { scan, column } => {
-                format!("scan {scan} ({column})")
-            }
-        };
+        let other = earlier.as_ref()?;
         let extent =
             if *few_people == Some(true) { ", perhaps in under ten people at a site" } else { "" };
         column

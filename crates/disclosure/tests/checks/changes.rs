@@ -72,9 +72,7 @@ fn a_changed_stratum_is_compared_with_a_later_one_that_has_not_changed() {
     assert_eq!(verdict_on_more_men(Standard), HELD);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the strata leave one person")]
 fn a_changed_stratum_is_compared_with_later_ones_under_strict() {
     assert_eq!(verdict_on_more_men(Strict), HELD, "the strata leave one person");
 }
@@ -241,9 +239,7 @@ fn a_consented_stratum_and_the_others_go_on_after_routine_rebuilds() {
     }
 }
 
-/// A known issue: under `standard`, a site that has lost a set takes every other to be far from it.
 #[test]
-#[should_panic(expected = "the strata leave three people")]
 fn a_lost_disk_and_an_edit_do_not_let_strata_leave_three_people() {
     let women_after = |loses_disk: bool, edits: bool| {
         let mut network = six_sites(Standard);

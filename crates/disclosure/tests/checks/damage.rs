@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use cofit_core::Policy::{Standard, Strict};
-use cofit_disclosure::checks::HistoryError;
+use cofit_disclosure::checks::{History, HistoryError};
 
 use crate::cohort::Model;
 use crate::network::{Network, Site, Stopped};
@@ -173,7 +173,7 @@ fn a_rebuild_erases_a_withdrawn_persons_values() {
 }
 
 #[test]
-fn a_change_of_policy_keeps_the_history_and_stores_values_only_under_strict() {
+fn a_change_of_policy_keeps_the_history_and_stores_values_only_for_checks() {
     let mut network = six_sites(Standard);
     network.copy("y", "near");
     (0..6).for_each(|site| network.flip(site, "near", 0));
@@ -185,8 +185,9 @@ fn a_change_of_policy_keeps_the_history_and_stores_values_only_under_strict() {
     );
     let values = network.sites[0].directory.join("values");
     assert!(values.exists());
-    network.rules.policy = Standard;
-    assert_eq!(network.check(&Model::of("near")), "admitted");
+    History::delete_values(&network.sites[0].directory, Standard).unwrap();
+    assert!(values.exists());
+    History::delete_values(&network.sites[0].directory, "none".parse().unwrap()).unwrap();
     assert!(!values.exists());
 }
 

@@ -11,6 +11,7 @@ mod network;
 mod one_person;
 mod sequences;
 mod sharing;
+mod stored_values;
 mod strict;
 
 use cofit_core::{Policy, SiteName, SiteSet};

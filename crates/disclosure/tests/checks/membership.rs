@@ -1,7 +1,6 @@
 //! Scans on former privacy groups hold later ones only if they have a column in common.
 
 use cofit_core::Policy::Standard;
-use cofit_disclosure::checks::{CheckVerdict, Voters};
 
 use crate::cohort::Model;
 use crate::network::Network;
@@ -54,7 +53,7 @@ fn a_scan_on_a_group_that_a_site_has_joined_holds_only_its_own_trait() {
     }
     // All sites, less the former second group, less the first, are the new site.
     network.assert_admits("abcdefg", "old");
-    assert!(network.check_on("abc", &Model::of("old")).starts_with("site sets"));
+    assert_eq!(network.check_on("abc", &Model::of("old")), "pair who is analysed: scan9");
 }
 
 #[test]
@@ -78,9 +77,7 @@ fn a_site_that_changes_its_name_still_counts_in_earlier_scans() {
     network.assert_admits("abc", "old");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the three scans leave the new site")]
 fn a_trait_on_a_former_group_does_not_show_the_new_site_under_another_name() {
     let mut network = consortium(&["abc", "def"]);
     network.assert_admits("def", "old");
@@ -91,15 +88,23 @@ fn a_trait_on_a_former_group_does_not_show_the_new_site_under_another_name() {
     assert_ne!(verdict, "admitted", "the three scans leave the new site");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "no variant is withheld for the sites that have left")]
-fn three_sites_that_leave_together_are_counted_at_each_variant() {
+fn a_repeat_needs_an_approval_after_three_sites_have_left_together() {
     let mut network = consortium(&["abcd", "efg"]);
     network.assert_admits("abcdefg", "old");
     network.regroup(&["abcd"]);
-    let submission = network.submission(&Model::of("old"));
-    let verdict = network.decide(&[submission]).remove(0).verdict;
-    let is_unrestricted = verdict == CheckVerdict::Admitted(Voters::default());
-    assert!(!is_unrestricted, "no variant is withheld for the sites that have left");
+    assert_eq!(network.approve(&Model::of("old").and("age")), "admitted");
+    network.assert_admits("abcd", "old");
+    network.assert_admits("abcd", "first");
+}
+
+#[test]
+fn a_group_can_be_left_out_once_the_trait_has_been_weighed_in_it() {
+    let mut network = consortium(&["abcdefg"]);
+    network.assert_admits("abcdefg", "old");
+    network.regroup(&["abcd", "efg"]);
+    assert!(network.check_on("abcd", &Model::of("old")).starts_with("site sets"));
+    network.assert_admits("abcd", "first");
+    network.assert_admits("abcdefg", "old");
+    network.assert_admits("abcd", "old");
 }

@@ -98,7 +98,7 @@ fn a_filter_must_omit_nobody_or_ten_people_also_after_the_stored_sets_are_lost()
         }
         assert_eq!(network.check(&Model::of("height")), "admitted");
         for site in &mut network.sites {
-            std::fs::remove_dir_all(site.directory.join("people")).unwrap();
+            std::fs::remove_dir_all(site.directory.join("values")).unwrap();
             site.restart();
         }
         assert_eq!(network.check(&Model::of("height").keep("age", -99.0..199.0)), expected);

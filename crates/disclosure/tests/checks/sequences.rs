@@ -10,7 +10,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use cofit_core::Policy::{self, Standard, Strict};
-use cofit_disclosure::checks::Finding;
+use cofit_disclosure::checks::{Check, Earlier, Finding};
 use cofit_disclosure::checks::{CheckVerdict, HistoryError, Submission, agree};
 
 use self::auditor::Auditor;
@@ -20,6 +20,8 @@ use crate::network::{Network, Site, Stopped, approved};
 
 const STEPS: usize = 40;
 const PEOPLE: usize = 400;
+/// Sequences in which a site loses a set of people that its files no longer give.
+const SEEDS_WITH_LOST_SETS: [u64; 2] = [37, 39];
 const TRAITS: [&str; 4] = ["complete", "gappy", "partial", "score"];
 
 /// An error that is planted in the damaged consortium, to show that the test catches it.
@@ -60,12 +62,19 @@ fn consortium(policy: Policy, sites: usize, seed: u64) -> Network {
     network
 }
 
-/// Returns whether a scan may be held for `new` although the findings in `lifted` are approved.
+/// Returns whether a scan may be held for the `new` findings although those in `lifted` are approved.
 ///
-/// It may for a check that none of them names, and for a pair that none of them lists.
-fn needs_own_approval(new: &Finding, lifted: &[Finding]) -> bool {
-    lifted.iter().all(|old| old.check != new.check)
-        || new.earlier.is_some() && !lifted.contains(new)
+/// It may for a check that none of them names. It also may for pairs with other scans, none of which is
+/// approved, up to one such hold for each site.
+fn needs_own_approval(new: &[Finding], lifted: &[Finding], sites: usize) -> bool {
+    let [first, pairs @ ..] = new else { return false };
+    let is_new_pair = |pair: &Finding| {
+        matches!(pair.earlier, Some(Earlier::Scan { .. } | Earlier::Version { .. }))
+            && !lifted.contains(pair)
+    };
+    let holds = lifted.iter().filter(|old| old.check == Check::Pair && old.earlier.is_none());
+    lifted.iter().all(|old| old.check != first.check)
+        || !pairs.is_empty() && pairs.iter().all(is_new_pair) && holds.count() < sites
 }
 
 impl Sequence {
@@ -165,7 +174,7 @@ impl Sequence {
                         submission.approval.is_some() && self.consents.iter().all(|&is| is);
                     let lifted = submission.approval.as_ref().map_or(&[][..], |it| &it.findings);
                     let is_new =
-                        hold.cause.findings().iter().any(|new| needs_own_approval(new, lifted));
+                        needs_own_approval(&hold.cause.findings(), lifted, self.consents.len());
                     if is_agreed && !hold.approval_lapsed && !is_new {
                         return Err(format!("{model:?} is held although all agree: {hold}"));
                     }
@@ -259,13 +268,13 @@ impl Sequence {
 fn no_sequence_breaks_a_promise() {
     let range = std::env::var("SEEDS").unwrap_or("0..18".into());
     let (start, end) = range.split_once("..").expect("SEEDS is a range");
-    let seeds = start.parse::<u64>().unwrap()..end.parse().unwrap();
-    let count = seeds.end - seeds.start;
+    let seeds = (start.parse::<u64>().unwrap()..end.parse().unwrap()).chain(SEEDS_WITH_LOST_SETS);
+    let count = seeds.clone().count();
     for policy in [Standard, Strict] {
         let run = |seed| Sequence::run(policy, seed, Planted::Nothing);
         let admitted = seeds.clone().map(run).sum::<Result<usize, _>>().unwrap();
         println!("{policy}: {admitted} scans admitted in {count} sequences");
-        assert!(admitted > 5 * count as usize, "too few scans were admitted to test anything");
+        assert!(admitted > 5 * count, "too few scans were admitted to test anything");
     }
 }
 

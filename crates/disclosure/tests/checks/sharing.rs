@@ -329,9 +329,7 @@ fn a_rare_trait_with_cases_at_three_sites_needs_their_consent() {
     assert_eq!(network.approve(&Model::of("rare")), "consent a,b,c; absent ");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the two scans differ by nearly one site")]
 fn a_dominated_group_is_noticed_without_a_repeat_of_the_earlier_scan() {
     let mut network = dominated_group();
     let groups = std::mem::replace(&mut network.groups, vec![network.present.clone()]);

@@ -5,13 +5,12 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::factor::Factor;
-use super::span::{Span, update_span};
-use super::values::{Values, Vector};
+use super::span::{Scope, Span, update_span};
 use super::{has_relative_threshold, must_retest};
 use crate::checks::column::Role;
 use crate::checks::digest::ColumnDigest;
 use crate::checks::evaluate::Evaluator;
-use crate::checks::history::HistoryError;
+use crate::checks::history::{HistoryError, Values, Vector};
 use crate::checks::job::{CheckJob, Target};
 use crate::checks::pair::Pairs;
 
@@ -54,13 +53,8 @@ impl<'a> Voter<'a> {
         values: &'a Values<'a>,
     ) -> Result<Self, HistoryError> {
         let new: Vec<_> = columns.iter().map(|&c| job.columns[c].summary.digests.used).collect();
-        Ok(Self {
-            job,
-            pairs,
-            values,
-            span: update_span(job.view, &new, evaluator, values)?,
-            columns,
-        })
+        let span = update_span(job.view, Scope::Shared, &new, evaluator, values)?;
+        Ok(Self { job, pairs, values, span: span.lost.is_empty().then_some(span), columns })
     }
 
     /// Returns this site's ballot on each column, given with its threshold.

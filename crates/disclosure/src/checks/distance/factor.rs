@@ -11,8 +11,7 @@ use ndarray::{Array2, ArrayView1, s};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::values::Vector;
-use crate::checks::history::HistoryError;
+use crate::checks::history::{HistoryError, Vector};
 
 /// How many columns are in memory at once, on each side of a product.
 const BATCH_COLUMNS: usize = 64;

@@ -5,24 +5,23 @@
 //! column that is exactly a combination of earlier ones at every site, as women are everyone less
 //! men, reveals nothing new and passes too.
 //!
-//! The standard policy applies a narrower check to who is analysed, which is in [`people`].
+//! The standard policy applies a narrower check to who is analysed, which is in [`people`]. The strict
+//! policy adds that for a set which a rebuild has changed, since a vote compares it only with earlier ones.
 
 mod ballot;
 mod factor;
 mod people;
 mod span;
-mod values;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cofit_core::{Policy, SecureSum, SiteSet};
+use cofit_core::{SecureSum, SiteSet};
 
 use self::ballot::{Combination, Voter};
-pub(crate) use self::span::update_span;
-pub(crate) use self::values::{ValueCache, Values};
+pub(crate) use self::span::{KeptFactors, Scope, update_span};
 use super::column::Role;
 use super::evaluate::Evaluator;
-use super::history::HistoryError;
+use super::history::{HistoryError, Values};
 use super::job::{CheckJob, Target};
 use super::messages::gather_within;
 use super::outlier::Spread;
@@ -38,11 +37,6 @@ const MIN_RESIDUAL_PEOPLE: f64 = 50.0;
 const MIN_RESIDUAL_SHARE: f64 = 0.0025;
 /// Each site rounds a column's weight down to a multiple of this before it is pooled.
 const WEIGHT_STEP_PEOPLE: f64 = 100.0;
-
-/// Returns whether the distance check applies to the columns with `role`.
-pub(crate) fn applies_to(policy: Policy, role: Role) -> bool {
-    if policy == Policy::Strict { !role.is_local() } else { role == Role::Analysed }
-}
 
 /// Returns whether a column that repeats `target` must be tested all the same, against the columns
 /// before that one.
@@ -70,17 +64,23 @@ pub(crate) fn must_retest(job: &CheckJob, pairs: &Pairs, column: usize, target: 
     let lacks_votes = job.is_strict()
         && known.scan().is_some_and(|scan| Some(&scan.id) != own)
         && known.voters().is_some_and(|voters| voters.0.is_empty());
-    let has_other_people = job.columns[column].spec.role == Role::Analysed
-        && known.voters().is_some()
-        && pairs.changes.is_rebuilt(target);
-    // A strict vote is impossible for a set that was admitted by consent to a difference from an earlier
-    // one. The standard policy counts people, and can leave that difference out.
-    let rests_on_consent = match job.is_strict() {
-        true => totals.clone().take_while(|pair| pair.differs > 0).any(|pair| pair.is_near()),
-        false => pairs.pair(column, Target::Zero).is_near(),
-    };
     lacks_votes && !totals.clone().any(|pair| pair.is_near())
-        || has_other_people && !rests_on_consent
+        || has_other_people(job, pairs, column, target)
+}
+
+/// Returns whether `target` lent its votes to other people than a rebuild has since made of it.
+fn has_other_people(job: &CheckJob, pairs: &Pairs, column: usize, target: Target) -> bool {
+    job.columns[column].spec.role == Role::Analysed
+        && matches!(target, Target::Entry(index) if job.view.entries[index].voters().is_some())
+        && pairs.changes.is_rebuilt(target)
+        && !pairs.pair(column, Target::Zero).is_near()
+}
+
+/// Returns whether a column was first admitted by consent to a difference from an earlier one, so that
+/// it could never get three votes.
+fn rests_on_consent(pairs: &Pairs, column: usize) -> bool {
+    let totals = pairs.notable_targets(column).map(|target| pairs.pair(column, target));
+    totals.take_while(|pair| pair.differs > 0).any(|pair| pair.is_near())
 }
 
 /// How much one person's difference in a column amounts to at this site.
@@ -121,10 +121,12 @@ pub(crate) struct Distance {
     pub(crate) combinations: Vec<Vec<Target>>,
     /// Whether it might pass if the job's earlier scans were not there.
     pub(crate) may_pass_alone: bool,
+    /// An earlier set that a site has lost, if the column fails for want of a comparison with it.
+    pub(crate) lost: Option<Target>,
 }
 
 impl Distances {
-    /// Applies the check to these `columns` of the job, in at most four rounds.
+    /// Applies the check to these `columns` of the job.
     pub(crate) async fn sum(
         job: &CheckJob<'_>,
         pairs: &Pairs,
@@ -134,15 +136,45 @@ impl Distances {
         sum: &mut impl SecureSum,
     ) -> Result<Self, HistoryError> {
         let everyone = (0..job.columns.len()).filter(|&column| job.columns[column].scan.is_none());
-        let applies =
-            |&c: &usize| applies_to(job.consortium.rules.policy, job.columns[c].spec.role);
+        let applies = |&c: &usize| evaluator.scope().has(job.columns[c].spec.role);
         let columns: Vec<usize> = everyone.chain(columns.iter().copied().filter(applies)).collect();
-        if !job.is_strict() {
-            return people::sum(job, pairs, &columns, evaluator, values, sum).await;
-        }
         let (tested, indices) = choose_tested(job, pairs, &columns);
+        if !job.is_strict() {
+            let results = people::sum(job, pairs, &columns, &tested, evaluator, values, sum);
+            return Ok(Self { results: results.await?, indices });
+        }
+        let mut results = Self::vote(job, pairs, &columns, &tested, evaluator, values, sum).await?;
+        let is_changed = |&column: &usize| {
+            pairs.notable_targets(column).any(|target| {
+                pairs.pair(column, target).differs == 0
+                    && has_other_people(job, pairs, column, target)
+            })
+        };
+        let changed = Vec::from_iter(tested.into_iter().filter(is_changed));
+        let sets = columns.into_iter().filter(|&c| job.columns[c].spec.role == Role::Analysed);
+        let sets = Vec::from_iter(sets);
+        let counted = people::sum(job, pairs, &sets, &changed, evaluator, values, sum).await?;
+        for (column, counted) in changed.into_iter().zip(counted) {
+            let fails = counted.voters.is_none() && counted.combinations.is_empty();
+            if fails || rests_on_consent(pairs, column) {
+                results[indices[&column]] = counted;
+            }
+        }
+        Ok(Self { results, indices })
+    }
+
+    /// Has the sites vote on the `tested` ones of these `columns`, in at most four rounds.
+    async fn vote(
+        job: &CheckJob<'_>,
+        pairs: &Pairs,
+        columns: &[usize],
+        tested: &[usize],
+        evaluator: &Evaluator<'_>,
+        values: &Values<'_>,
+        sum: &mut impl SecureSum,
+    ) -> Result<Vec<Distance>, HistoryError> {
         if tested.is_empty() {
-            return Ok(Self { results: Vec::new(), indices });
+            return Ok(Vec::new());
         }
         let weights = tested.iter().map(|&column| {
             let weight = job.columns[column].summary.scale.weight;
@@ -157,7 +189,7 @@ impl Distances {
             .map(|w| MIN_RESIDUAL_PEOPLE.max(MIN_RESIDUAL_SHARE * WEIGHT_STEP_PEOPLE * w as f64));
         let tests: Vec<(usize, f64)> = tested.iter().copied().zip(thresholds).collect();
 
-        let voter = Voter::new(job, pairs, &columns, evaluator, values)?;
+        let voter = Voter::new(job, pairs, columns, evaluator, values)?;
         let ballots = gather_within(voter.ballots(&tests)?, usual_bytes(tests.len()), sum).await?;
         if ballots.iter().any(|ballots| ballots.len() != tests.len()) {
             return Err(HistoryError::Peer);
@@ -190,9 +222,10 @@ impl Distances {
                 voters: (voters.len() >= MIN_SITES).then(|| Voters(vec![voters])),
                 may_pass_alone: might_get_votes || !combinations.is_empty(),
                 combinations,
+                lost: None,
             }
         });
-        Ok(Self { results: results.collect(), indices })
+        Ok(results.collect())
     }
 
     /// Returns a column's result, or `None` if it was not tested.

@@ -5,6 +5,9 @@
 //! proposes the combination that least squares finds among its own people, and all sites then count
 //! the people in whom the new set differs from it. Unlike a vote, that holds a scan only if the
 //! subtraction really works, however small the consortium is.
+//!
+//! A site that has lost an earlier set can neither propose it nor count. A new set then passes only if
+//! three other sites find it far from all combinations, or if it is an exact one of the remaining sets.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,20 +16,19 @@ use std::sync::{Arc, OnceLock};
 use cofit_core::{SecureSum, SiteSet};
 
 use super::ballot::{Combination, MAX_TERMS};
-use super::span::{Span, update_span};
-use super::values::{Values, Vector};
-use super::{Distance, Distances, choose_tested, usual_bytes};
+use super::span::{Scope, Span, update_span};
+use super::{Distance, usual_bytes};
 use crate::MIN_SITES;
 use crate::checks::column::Role;
 use crate::checks::digest::ColumnDigest;
 use crate::checks::evaluate::Evaluator;
-use crate::checks::history::HistoryError;
+use crate::checks::history::{HistoryError, Values, Vector};
 use crate::checks::job::{CheckJob, Target};
 use crate::checks::messages::gather_within;
 use crate::checks::pair::{Comparer, Pairs};
 use crate::checks::site_sets::sites_of;
 use crate::checks::verdict::Voters;
-use crate::counts::Counts;
+use crate::counts::{Counts, count_sites};
 
 /// The fewest people whom a difference of scans may isolate. The value is a policy choice.
 pub(crate) const MIN_DIFFERING_PEOPLE: usize = 10;
@@ -43,28 +45,29 @@ struct Sets<'a> {
     pairs: &'a Pairs,
     /// The sets that may be subtracted from a new one, in the order of [`CheckJob::targets`].
     terms: Vec<Target>,
-    span: Option<Span>,
+    span: Span,
     /// One bit for each person, for each set that this site still has.
     bits: BTreeMap<ColumnDigest, Arc<[u8]>>,
     /// Each set of the history that is close to a combination of those before it, with that combination.
     history_fits: OnceLock<Vec<(usize, Fit)>>,
 }
 
-/// Applies the check to those of `columns` that say who is analysed, in at most three rounds.
+/// Applies the check to the `tested` ones of these `columns`, which all say who is analysed. It takes at
+/// most three rounds, and one more if a set is lost.
 pub(super) async fn sum(
     job: &CheckJob<'_>,
     pairs: &Pairs,
     columns: &[usize],
+    tested: &[usize],
     evaluator: &Evaluator<'_>,
     values: &Values<'_>,
     sum: &mut impl SecureSum,
-) -> Result<Distances, HistoryError> {
-    let new: Vec<_> = columns.iter().map(|&c| job.columns[c].summary.digests.used).collect();
-    let span = update_span(job.view, &new, evaluator, values)?;
-    let (tested, indices) = choose_tested(job, pairs, columns);
+) -> Result<Vec<Distance>, HistoryError> {
     if tested.is_empty() {
-        return Ok(Distances { results: Vec::new(), indices });
+        return Ok(Vec::new());
     }
+    let new: Vec<_> = columns.iter().map(|&c| job.columns[c].summary.digests.used).collect();
+    let span = update_span(job.view, Scope::People, &new, evaluator, values)?;
     let sets = Sets::new(job, pairs, columns, span, values);
     let mine = Vec::from_iter(tested.iter().map(|&column| sets.propose(column)));
     let proposals = gather_within(mine, usual_bytes(tested.len()), sum).await?;
@@ -85,12 +88,21 @@ pub(super) async fn sum(
             counts.push(people.min(1));
         }
     }
+    sets.terms.iter().for_each(|&term| counts.push(sets.is_lost(term).into()));
     let totals = counts.sum(sum).await;
-    let mut totals = (0..).map(|index| [0, 1].map(|field| totals.get(2 * index + field)));
+    let mut fields = (0..).map(|index| [0, 1].map(|field| totals.get(2 * index + field)));
+    let mut losses = sets.terms.iter().zip(2 * candidates.iter().flatten().count()..);
     let results = tested.iter().zip(candidates);
     let results =
-        results.map(|(&column, all)| sets.judge(column, all.into_iter().zip(&mut totals)));
-    Ok(Distances { results: results.collect(), indices })
+        results.map(|(&column, all)| sets.judge(column, all.into_iter().zip(&mut fields)));
+    let mut results = Vec::from_iter(results);
+    if let Some((&lost, _)) = losses.find(|&(_, at)| totals.get(at) > 0) {
+        let far = count_sites(tested.iter().map(|&it| sets.is_far_here(it)).collect(), sum).await;
+        for (result, _) in results.iter_mut().zip(far).filter(|it| it.1 < MIN_SITES) {
+            result.lost = result.voters.take().map(|_| lost);
+        }
+    }
+    Ok(results)
 }
 
 impl<'a> Sets<'a> {
@@ -98,7 +110,7 @@ impl<'a> Sets<'a> {
         job: &'a CheckJob<'a>,
         pairs: &'a Pairs,
         columns: &[usize],
-        span: Option<Span>,
+        span: Span,
         values: &Values,
     ) -> Self {
         // The sites outside the job cannot say what is left of a set that has their people.
@@ -108,12 +120,26 @@ impl<'a> Sets<'a> {
         });
         let entries = entries.map(|(index, _)| Target::Entry(index));
         let terms = entries.chain(columns.iter().copied().map(Target::Column)).collect();
-        let stored = span.iter().flat_map(|span| &span.digests);
+        let stored = span.digests.iter();
         let bits = stored.filter_map(|&digest| match values.read(digest).ok()? {
             Vector::Bits(bits) => Some((digest, bits)),
             Vector::Reals(_) => None,
         });
         Self { job, pairs, terms, bits: bits.collect(), span, history_fits: OnceLock::new() }
+    }
+
+    fn is_lost(&self, term: Target) -> bool {
+        self.digest(term).is_some_and(|digest| self.span.lost.contains(&digest))
+    }
+
+    /// Returns whether this site has all earlier sets, and finds no combination of them near a column.
+    fn is_far_here(&self, column: usize) -> bool {
+        let position = self.span.positions[&self.job.columns[column].summary.digests.used];
+        let own = self.digest(Target::Column(column));
+        !self.terms.iter().any(|&term| self.is_lost(term))
+            && self.earlier(column).all(|term| self.digest(term) != own)
+            && is_far(&self.span, position)
+            && self.propose(column).is_empty()
     }
 
     /// Returns the first entry that a column repeats, if a rebuild has changed that set.
@@ -155,7 +181,7 @@ impl<'a> Sets<'a> {
     /// proposal takes those that are at most sites, and another those that are most like the column.
     /// Each is also made with a preference for the sets that no change of members has affected.
     fn propose(&self, column: usize) -> BTreeSet<Combination> {
-        let Some(span) = &self.span else { return BTreeSet::new() };
+        let span = &self.span;
         let position = span.positions[&self.job.columns[column].summary.digests.used];
         let mut fits = Vec::from_iter(close_fit(span, position));
         if self.rebuilt_repeat(column).is_some() {
@@ -262,7 +288,7 @@ impl<'a> Sets<'a> {
     }
 
     /// Returns in how many of this site's people a column differs from a combination, up to
-    /// [`MIN_DIFFERING_PEOPLE`]. It returns that limit if a set is lost and the files no longer give it.
+    /// [`MIN_DIFFERING_PEOPLE`]. It returns that limit if a set is lost, which [`sum`] makes up for.
     fn differing_people(&self, column: usize, terms: &Combination) -> usize {
         self.differing(Target::Column(column), terms)
     }
@@ -316,7 +342,7 @@ impl<'a> Sets<'a> {
             }
         }
         may_pass_alone |= !combinations.is_empty();
-        Distance { voters: is_far.then(Voters::default), combinations, may_pass_alone }
+        Distance { voters: is_far.then(Voters::default), combinations, may_pass_alone, lost: None }
     }
 
     /// Returns whether `terms` cover the same sites as a column. The rules for privacy groups apply to
@@ -329,9 +355,14 @@ impl<'a> Sets<'a> {
     }
 }
 
+/// Returns whether least squares leaves many people of the set at `position`.
+fn is_far(span: &Span, position: usize) -> bool {
+    span.factor.residual_squares(position, position) > MIN_DIFFERING_PEOPLE as f64
+}
+
 /// Returns the combination of several sets before it that the set at `position` is close to, if any.
 fn close_fit(span: &Span, position: usize) -> Option<Fit> {
-    if span.factor.residual_squares(position, position) > MIN_DIFFERING_PEOPLE as f64 {
+    if is_far(span, position) {
         return None;
     }
     let rounded = span.factor.coefficients(position).map(|(at, c)| (at, c.round() as i8));

@@ -1,13 +1,41 @@
-//! Keeps the Cholesky factor of the history's columns up to date.
+//! Keeps the Cholesky factors of the history's columns up to date.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex};
+
+use cofit_core::Policy;
 
 use super::factor::{Factor, Reader};
-use super::values::Values;
+use crate::checks::column::Role;
 use crate::checks::digest::ColumnDigest;
 use crate::checks::evaluate::Evaluator;
-use crate::checks::history::{HistoryError, Known, View};
+use crate::checks::history::{HistoryError, Values, View, read_file, write_file};
+use crate::checks::messages::{decode, encode};
+
+const FACTOR_FILE: &str = "factor";
+/// The factor is saved again once it has grown by one part in this many. Its size is quadratic in its
+/// columns, and a restart only has to compute the unsaved ones.
+const UNSAVED_PARTS: usize = 16;
+
+/// The columns that a span has.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Scope {
+    /// All that the sites share.
+    Shared,
+    /// Those that say who is analysed.
+    People,
+}
+
+impl Scope {
+    /// Returns the columns to which the distance check applies under `policy`.
+    pub(crate) fn of(policy: Policy) -> Self {
+        if policy == Policy::Strict { Self::Shared } else { Self::People }
+    }
+
+    pub(crate) fn has(self, role: Role) -> bool {
+        if self == Self::Shared { !role.is_local() } else { role == Role::Analysed }
+    }
+}
 
 /// The distinct columns of the history and then of a job, with their factor.
 pub(crate) struct Span {
@@ -16,6 +44,8 @@ pub(crate) struct Span {
     /// How many of the columns are from the history.
     pub(super) history_length: usize,
     pub(super) factor: Arc<Factor>,
+    /// The history's columns that are missing, since neither the disk nor the site's files give them.
+    pub(super) lost: BTreeSet<ColumnDigest>,
 }
 
 impl Span {
@@ -24,38 +54,33 @@ impl Span {
     }
 }
 
-/// Factorises the history followed by `new` columns, and deletes all other stored values.
-///
-/// Lost values are recomputed. If
-/// the site's files no longer yield them, the standard policy goes on without them. Under the strict
-/// policy the result is then `None`, and the site cannot vote until a rebuild.
+/// The last factor of each scope, between jobs.
+#[derive(Default)]
+pub(crate) struct KeptFactors(Mutex<BTreeMap<Scope, KeptFactor>>);
+
+/// The factor of some columns, of which the first `saved` are those of the factor on disk.
+#[derive(Default)]
+struct KeptFactor {
+    digests: Vec<ColumnDigest>,
+    factor: Arc<Factor>,
+    saved: usize,
+}
+
+/// Factorises the history's columns in `scope`, followed by `new` ones.
 pub(crate) fn update_span(
     view: &View,
+    scope: Scope,
     new: &[ColumnDigest],
     evaluator: &Evaluator,
     values: &Values,
-) -> Result<Option<Span>, HistoryError> {
-    let mut lost: Vec<&Known> =
-        view.entries.iter().filter(|k| evaluator.stores(k.entry.spec.role)).collect();
-    let mut history: Vec<ColumnDigest> = lost.iter().filter_map(|known| known.current).collect();
-    let is_lost = |known: &&Known| known.current.is_some_and(|digest| !values.has(digest));
-    lost.retain(is_lost);
-    if !evaluator.is_strict() {
-        // No scan waits for these, so trying again in every job would only slow each one down.
-        lost.retain(|known| known.current.is_some_and(|digest| !values.is_given_up(digest)));
-    }
-    for with_pending in [false, true] {
-        evaluator.recompute(&lost, with_pending);
-        lost.retain(is_lost);
-    }
+) -> Result<Span, HistoryError> {
+    let entries = view.entries.iter().filter(|known| scope.has(known.entry.spec.role));
+    let lost = evaluator.restore(entries.clone());
     values.check_writes()?;
-    if !evaluator.is_strict() {
-        lost.drain(..).filter_map(|known| known.current).for_each(|digest| values.give_up(digest));
-        history.retain(|&digest| values.has(digest));
-    }
+    let history = entries.filter_map(|known| known.current.filter(|it| !lost.contains(it)));
 
     let (mut digests, mut positions) = (Vec::new(), BTreeMap::new());
-    let [history_length, _] = [&history[..], new].map(|columns| {
+    let [history_length, _] = [&Vec::from_iter(history)[..], new].map(|columns| {
         for &digest in columns {
             positions.entry(digest).or_insert_with(|| {
                 digests.push(digest);
@@ -64,17 +89,38 @@ pub(crate) fn update_span(
         }
         digests.len()
     });
-    values.retain(|digest| positions.contains_key(digest))?;
-    if let Some(known) = lost.first() {
-        tracing::warn!(
-            "the stored values of {} are lost and the files have changed, so this site cannot vote \
-             in the distance check; consent to a `cofit history rebuild`",
-            known.entry.spec.name
-        );
-        values.erase_factor()?;
-        return Ok(None);
-    }
+    let factor = factor(scope, scope == evaluator.scope(), &digests, values)?;
+    Ok(Span { digests, positions, history_length, factor, lost })
+}
 
-    let factor = values.factor(&digests)?;
-    Ok(Some(Span { digests, positions, history_length, factor }))
+/// Returns the factor of these columns. The last one is reused as far as its columns are the same.
+/// Only the factor that every job needs `is_saved` to the disk.
+fn factor(
+    scope: Scope,
+    is_saved: bool,
+    digests: &[ColumnDigest],
+    values: &Values,
+) -> Result<Arc<Factor>, HistoryError> {
+    let kept = || values.factors().0.lock().expect("no thread panicked");
+    let path = is_saved.then(|| values.directory.join(FACTOR_FILE));
+    let load = || {
+        let (digests, factor): (Vec<_>, Factor) = decode(&read_file(path.as_ref()?).ok()?)?;
+        Some(KeptFactor { saved: digests.len(), digests, factor: factor.into() })
+    };
+    let KeptFactor { digests: before, factor, mut saved } =
+        kept().remove(&scope).or_else(load).unwrap_or_default();
+    let common = before.iter().zip(digests).take_while(|(a, b)| a == b).count();
+    let mut factor = Arc::unwrap_or_clone(factor);
+    factor.truncate(common);
+    factor.extend(digests.len(), values.people, &|position| values.read(digests[position]))?;
+    // Nothing of a column that has left the history may stay on the disk.
+    if let Some(path) = path
+        && (common < saved || digests.len() > saved + saved / UNSAVED_PARTS)
+    {
+        write_file(&path, encode(&(digests, &factor)))?;
+        saved = digests.len();
+    }
+    let factor = Arc::new(factor);
+    kept().insert(scope, KeptFactor { digests: digests.into(), factor: factor.clone(), saved });
+    Ok(factor)
 }

@@ -6,6 +6,7 @@
 
 mod agree;
 mod record;
+mod values;
 mod view;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,10 +20,10 @@ use serde_bytes::ByteBuf;
 pub use self::agree::agree;
 pub use self::record::HistoryRecord;
 pub(crate) use self::record::{Body, EntryRef, Event, HistoryEntry, PrivatePart, Standing};
+pub(crate) use self::values::{ValueCache, Values, Vector, read_file, write_file};
 pub(crate) use self::view::{Known, View};
 use super::column::Column;
 use super::digest::Digester;
-use super::distance::ValueCache;
 
 /// The extension of the empty file that says that a record is in the ledger.
 const LEDGER_MARKER_EXTENSION: &str = "in-ledger";
@@ -57,11 +58,6 @@ pub(crate) fn io_error(path: &Path) -> impl FnOnce(io::Error) -> HistoryError {
     move |error| HistoryError::Io(path.into(), error)
 }
 
-/// Returns the caches of the strict and of the standard policy.
-fn caches(directory: &Path) -> [ValueCache; 2] {
-    ["values", "people"].map(|name| ValueCache::new(directory.join(name)))
-}
-
 /// One site's copy of the history.
 pub struct History {
     directory: PathBuf,
@@ -72,10 +68,8 @@ pub struct History {
     records: BTreeMap<Digest, Opened>,
     /// The names of the files that should hold records, but do not.
     damaged: BTreeSet<String>,
-    /// The values of the columns, under the strict policy.
+    /// The values of the shared columns.
     pub(crate) values: ValueCache,
-    /// Who was analysed in each scan, under the standard policy.
-    pub(crate) people: ValueCache,
 }
 
 /// What a site keeps in memory of a record. The other sites' parts stay on the disk.
@@ -112,12 +106,12 @@ impl History {
         me: SiteName,
         names: Vec<(SiteSet, SiteName)>,
     ) -> Result<Self, HistoryError> {
-        let [values, people] = caches(directory);
+        let values = ValueCache::new(directory);
         let directory = directory.join("records");
         fs::create_dir_all(&directory).map_err(io_error(&directory))?;
         let files = fs::read_dir(&directory).map_err(io_error(&directory))?;
         let (records, damaged) = Default::default();
-        let mut history = Self { directory, secret, me, names, records, damaged, values, people };
+        let mut history = Self { directory, secret, me, names, records, damaged, values };
         for file in files {
             let name = file.map_err(io_error(&history.directory))?.file_name();
             let Some(name) = name.to_str().and_then(|name| name.strip_suffix(".record")) else {
@@ -143,14 +137,13 @@ impl History {
         }
     }
 
-    /// Deletes the participants' values that any policy but `policy` has stored in `directory`.
+    /// Deletes the participants' values that are stored in `directory`, unless `policy` has checks.
     ///
     /// # Errors
     ///
     /// Fails if a file cannot be deleted.
     pub fn delete_values(directory: &Path, policy: Policy) -> Result<(), HistoryError> {
-        let mut caches = [Policy::Strict, Policy::Standard].into_iter().zip(caches(directory));
-        caches.try_for_each(|(owner, cache)| if owner == policy { Ok(()) } else { cache.clear() })
+        if policy.has_checks() { Ok(()) } else { ValueCache::new(directory).clear() }
     }
 
     /// Returns the recipe of every scan in the history, which a [`ColumnSource`](super::ColumnSource)

@@ -179,6 +179,11 @@ impl<'a> View<'a> {
         view
     }
 
+    /// Returns the digests of the columns whose values the site keeps.
+    pub(crate) fn stored_digests(&self) -> impl Iterator<Item = ColumnDigest> {
+        self.entries.iter().filter_map(|known| known.current)
+    }
+
     /// Returns the index of the entry that says who was analysed in the entry at `index`, if its
     /// record has one.
     pub(crate) fn people_of(&self, index: usize) -> Option<usize> {

@@ -242,6 +242,17 @@ impl ColumnSource for SiteData {
         self.to_checked(recipe.model.analysis(), self.columns_without(&recipe, left_out)?)
     }
 
+    fn earlier_scan(&self, stored: &[u8], left_out: &[bool]) -> Vec<Column> {
+        // Only a separation lets the other columns depend on the conditioning variants.
+        let without_variants = || {
+            let recipe = Recipe::from_stored(stored).ok().filter(|it| it.separations.is_empty())?;
+            let recipe = Recipe { list: None, ..recipe };
+            let analysis = Analysis { conditioning: Vec::new(), ..recipe.model.analysis().clone() };
+            self.to_checked(&analysis, self.columns_without(&recipe, left_out).ok()?).ok()
+        };
+        self.scan(stored, left_out).ok().or_else(without_variants).unwrap_or_default()
+    }
+
     fn registered(&self, name: &str, role: Role) -> Result<Vec<f64>, String> {
         let (table, people) = (&*self.inputs.table, self.people());
         let level = name.split_once('=').filter(|_| !self.registered.iter().any(|r| r == name));

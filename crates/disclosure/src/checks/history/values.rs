@@ -1,0 +1,311 @@
+//! Keeps the values of the history's shared columns on disk, so that new columns can be compared with them.
+//!
+//! Each file has a checksum, none is synced, and one that is lost is recomputed from the site's data if
+//! they still give it. The files are participant records, and never leave the site.
+//!
+//! Every job uses all sets of people, so columns of zeros and ones also stay in memory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::{fs, io};
+
+use super::{HistoryError, io_error};
+use crate::checks::digest::{ColumnDigest, Digester, Pseudonym};
+use crate::checks::distance::KeptFactors;
+
+/// The version of the files, which is part of their directory's name.
+const FORMAT: u8 = 1;
+/// The file that lists the people's pseudonyms, in the order of the values.
+const PEOPLE_FILE: &str = "people";
+/// The extension of a column that lacks people who have since left the site's genotypes.
+const PARTIAL_EXTENSION: &str = "partial";
+
+/// One column's values for all of a site's people.
+pub(crate) enum Vector {
+    /// A column of zeros and ones, with eight people to a byte.
+    Bits(Arc<[u8]>),
+    Reals(Vec<f64>),
+}
+
+impl Vector {
+    /// Writes the values of `people` to `into`. The range must start at a multiple of eight.
+    pub(crate) fn expand(&self, people: Range<usize>, into: &mut [f64]) {
+        match self {
+            Self::Reals(values) => into.copy_from_slice(&values[people]),
+            Self::Bits(bytes) => {
+                for (eight, byte) in into.chunks_mut(8).zip(&bytes[people.start / 8..]) {
+                    eight
+                        .iter_mut()
+                        .enumerate()
+                        .for_each(|(bit, x)| *x = f64::from(byte >> bit & 1));
+                }
+            }
+        }
+    }
+
+    pub(crate) fn as_bits(&self) -> Option<&[u8]> {
+        if let Self::Bits(bytes) = self { Some(bytes) } else { None }
+    }
+
+    pub(crate) fn to_vec(&self, people: usize) -> Vec<f64> {
+        let mut values = vec![0.0; people];
+        self.expand(0..people, &mut values);
+        values
+    }
+}
+
+/// The contents of a column's file.
+struct StoredColumn {
+    /// One value for each person, which is NaN for a missing dosage.
+    values: Vec<f64>,
+    /// The value that stands for the missing ones. It follows the others in the file, if there are any.
+    mean: f64,
+}
+
+impl StoredColumn {
+    fn encode(values: &[f64], mean: f64) -> Vec<u8> {
+        if values.iter().all(|&x| x == 0.0 || x == 1.0) {
+            let pack = |eight: &[f64]| eight.iter().rev().fold(0, |byte, &x| byte << 1 | x as u8);
+            return values.chunks(8).map(pack).collect();
+        }
+        let mean = values.iter().any(|x| x.is_nan()).then_some(&mean);
+        values.iter().chain(mean).flat_map(|x| x.to_le_bytes()).collect()
+    }
+
+    fn decode(bytes: &[u8], people: usize) -> Self {
+        let mut values = match as_bits(bytes, people) {
+            Some(bits) => Vector::Bits(bits).to_vec(people),
+            None => bytes.as_chunks().0.iter().map(|&x| f64::from_le_bytes(x)).collect(),
+        };
+        let mean = values.get(people).copied().unwrap_or_default();
+        values.resize(people, 0.0);
+        Self { values, mean }
+    }
+}
+
+fn as_bits(bytes: &[u8], people: usize) -> Option<Arc<[u8]>> {
+    (bytes.len() == people.div_ceil(8)).then(|| bytes.into())
+}
+
+/// The place where a site keeps values, between jobs.
+pub(crate) struct ValueCache {
+    root: PathBuf,
+    memory: Mutex<Memory>,
+    factors: KeptFactors,
+}
+
+/// What this process knows of the values in one directory.
+#[derive(Default)]
+struct Memory {
+    directory: PathBuf,
+    /// The columns whose files it has written or read back whole, with their bits if they are such.
+    intact: BTreeMap<ColumnDigest, Option<Arc<[u8]>>>,
+}
+
+/// The stored values over one list of people, during one job.
+pub(crate) struct Values<'a> {
+    cache: &'a ValueCache,
+    pub(crate) directory: PathBuf,
+    pub(crate) people: usize,
+    write_error: Mutex<Option<HistoryError>>,
+}
+
+impl ValueCache {
+    /// Finds the values of the history in `directory`.
+    pub(crate) fn new(directory: &Path) -> Self {
+        let root = directory.join("values");
+        Self { root, memory: Mutex::default(), factors: KeptFactors::default() }
+    }
+
+    /// Takes over the sets of people that the standard policy kept under another name, up to release 0.3.0.
+    fn adopt_earlier_sets(&self) -> Result<(), HistoryError> {
+        let earlier = self.root.with_file_name("people");
+        let adopted = match (earlier.exists(), self.root.exists()) {
+            (false, _) => Ok(()),
+            (true, false) => fs::rename(&earlier, &self.root),
+            (true, true) => fs::remove_dir_all(&earlier),
+        };
+        adopted.map_err(io_error(&earlier))
+    }
+
+    /// Deletes all values, which a consortium without checks must not keep.
+    pub(crate) fn clear(&self) -> Result<(), HistoryError> {
+        *self.memory() = Memory::default();
+        self.adopt_earlier_sets()?;
+        if self.root.exists() {
+            fs::remove_dir_all(&self.root).map_err(io_error(&self.root))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Opens the values over the people of `digester`, to which those over any other list are converted.
+    pub(crate) fn open(&self, digester: &Digester) -> Result<Values<'_>, HistoryError> {
+        self.adopt_earlier_sets()?;
+        let directory = self.root.join(format!("v{FORMAT}-{:.32}", digester.people_digest()));
+        fs::create_dir_all(&directory).map_err(io_error(&directory))?;
+        let mut people = vec![Pseudonym::default(); digester.pseudonyms().len()];
+        digester.pseudonyms().iter().for_each(|&(pseudonym, at)| people[at] = pseudonym);
+        let path = directory.join(PEOPLE_FILE);
+        if read_file(&path).is_err() {
+            write_file(&path, people.as_flattened().into())?;
+        }
+        for other in list(&self.root)?.into_iter().filter(|other| *other != directory) {
+            convert(&other, &directory, &people)?;
+            fs::remove_dir_all(&other).map_err(io_error(&other))?;
+        }
+        let whole = list(&directory)?.into_iter().filter(|path| path.extension().is_none());
+        let listed = BTreeSet::from_iter(whole.filter_map(|path| digest_of(&path)));
+        let mut memory = self.memory();
+        if memory.directory != directory {
+            *memory = Memory { directory: directory.clone(), ..Memory::default() };
+        }
+        memory.intact.retain(|digest, _| listed.contains(digest));
+        Ok(Values { cache: self, directory, people: people.len(), write_error: Mutex::default() })
+    }
+
+    fn memory(&self) -> MutexGuard<'_, Memory> {
+        self.memory.lock().expect("no thread panicked")
+    }
+}
+
+impl Values<'_> {
+    /// Returns whether a column's values are stored and intact.
+    pub(crate) fn has(&self, digest: ColumnDigest) -> bool {
+        let is_verified = self.cache.memory().intact.contains_key(&digest);
+        is_verified || self.read(digest).is_ok()
+    }
+
+    /// Stores a column, with `mean` for its missing values. [`Self::check_writes`] reports failures.
+    pub(crate) fn write(&self, digest: ColumnDigest, values: &[f64], mean: f64) {
+        if self.has(digest) {
+            return;
+        }
+        let bytes = StoredColumn::encode(values, mean);
+        // The lock keeps two threads that have the same column from writing it at once.
+        let (bits, mut memory) = (as_bits(&bytes, self.people), self.cache.memory());
+        match write_file(&self.path(digest), bytes) {
+            Ok(()) => drop(memory.intact.insert(digest, bits)),
+            Err(error) => *self.write_error.lock().expect("no thread panicked") = Some(error),
+        }
+    }
+
+    /// Returns an error if a [`Self::write`] has failed since the last call.
+    pub(crate) fn check_writes(&self) -> Result<(), HistoryError> {
+        self.write_error.lock().expect("no thread panicked").take().map_or(Ok(()), Err)
+    }
+
+    /// Reads a column, with its mean in place of missing dosages.
+    pub(crate) fn read(&self, digest: ColumnDigest) -> Result<Vector, HistoryError> {
+        if digest == ColumnDigest::ZERO {
+            return Ok(Vector::Bits(vec![0; self.people.div_ceil(8)].into()));
+        }
+        if let Some(Some(bits)) = self.cache.memory().intact.get(&digest) {
+            return Ok(Vector::Bits(bits.clone()));
+        }
+        let bytes = read_file(&self.path(digest));
+        let bytes = bytes.inspect_err(|_| drop(self.cache.memory().intact.remove(&digest)))?;
+        let bits = as_bits(&bytes, self.people);
+        self.cache.memory().intact.insert(digest, bits.clone());
+        let reals = || {
+            let StoredColumn { values, mean } = StoredColumn::decode(&bytes, self.people);
+            values.into_iter().map(|x| if x.is_nan() { mean } else { x }).collect()
+        };
+        Ok(bits.map_or_else(|| Vector::Reals(reals()), Vector::Bits))
+    }
+
+    /// Reads a column as it was written, but for the people who are `left_out` or have left the genotypes.
+    /// Its mean follows.
+    pub(crate) fn read_without(
+        &self,
+        digest: ColumnDigest,
+        left_out: &[bool],
+    ) -> Option<(Vec<f64>, f64)> {
+        if digest == ColumnDigest::ZERO {
+            return Some((vec![0.0; self.people], 0.0));
+        }
+        let path = self.path(digest);
+        let paths = [path.clone(), path.with_extension(PARTIAL_EXTENSION)];
+        let bytes = paths.iter().find_map(|path| read_file(path).ok())?;
+        let StoredColumn { values, mean } = StoredColumn::decode(&bytes, self.people);
+        let values = values.into_iter().zip(left_out);
+        Some((values.map(|(x, &is_out)| if is_out { 0.0 } else { x }).collect(), mean))
+    }
+
+    /// Deletes the values of all columns but those that are `wanted`.
+    pub(crate) fn retain(
+        &self,
+        wanted: impl Iterator<Item = ColumnDigest>,
+    ) -> Result<(), HistoryError> {
+        let wanted = BTreeSet::from_iter(wanted);
+        self.cache.memory().intact.retain(|digest, _| wanted.contains(digest));
+        let is_unwanted = |path: &PathBuf| digest_of(path).is_some_and(|it| !wanted.contains(&it));
+        let mut paths = list(&self.directory)?.into_iter().filter(is_unwanted);
+        paths.try_for_each(|path| fs::remove_file(&path).map_err(io_error(&path)))
+    }
+
+    /// Returns the factors that the distance check has computed from these values.
+    pub(crate) fn factors(&self) -> &KeptFactors {
+        &self.cache.factors
+    }
+
+    fn path(&self, digest: ColumnDigest) -> PathBuf {
+        self.directory.join(format!("{:032x}", u128::from_be_bytes(digest.0)))
+    }
+}
+
+/// Copies the intact columns in the directory `from` to the directory `to`, whose list is `people`.
+fn convert(from: &Path, to: &Path, people: &[Pseudonym]) -> Result<(), HistoryError> {
+    let Ok(before) = read_file(&from.join(PEOPLE_FILE)) else { return Ok(()) };
+    let before: &[Pseudonym] = before.as_chunks().0;
+    let positions = BTreeMap::from_iter(before.iter().zip(0..before.len()));
+    let positions = Vec::from_iter(people.iter().map(|person| positions.get(person)));
+    let nonzero = |values: &[f64]| values.iter().filter(|&&x| x != 0.0).count();
+    for path in list(from)?.into_iter().filter(|path| digest_of(path).is_some()) {
+        let Ok(bytes) = read_file(&path) else { continue };
+        let StoredColumn { values, mean } = StoredColumn::decode(&bytes, before.len());
+        let kept = Vec::from_iter(positions.iter().map(|at| at.map_or(0.0, |&at| values[at])));
+        let mut copy = to.join(path.file_name().unwrap_or_default());
+        if nonzero(&kept) < nonzero(&values) {
+            copy.set_extension(PARTIAL_EXTENSION);
+        }
+        write_file(&copy, StoredColumn::encode(&kept, mean))?;
+    }
+    Ok(())
+}
+
+/// Returns the digest of the column whose file is at `path`.
+fn digest_of(path: &Path) -> Option<ColumnDigest> {
+    let name = path.file_stem()?.to_str().filter(|name| name.len() == 32)?;
+    Some(ColumnDigest(u128::from_str_radix(name, 16).ok()?.to_be_bytes()))
+}
+
+/// Writes a file that ends in its checksum.
+pub(crate) fn write_file(path: &Path, mut bytes: Vec<u8>) -> Result<(), HistoryError> {
+    bytes.extend(checksum(path, &bytes));
+    fs::write(path, bytes).map_err(io_error(path))
+}
+
+/// Reads what [`write_file`] wrote, unless it is damaged.
+pub(crate) fn read_file(path: &Path) -> Result<Vec<u8>, HistoryError> {
+    let checked = fs::read(path).and_then(|mut bytes| {
+        let stored = bytes.split_off(bytes.len().saturating_sub(blake3::OUT_LEN));
+        let is_intact = stored == checksum(path, &bytes);
+        is_intact.then_some(bytes).ok_or_else(|| io::Error::other("its checksum is wrong"))
+    });
+    checked.map_err(io_error(path))
+}
+
+/// Hashes a file's contents with its name, so that one file cannot stand in for another.
+fn checksum(path: &Path, bytes: &[u8]) -> [u8; blake3::OUT_LEN] {
+    let name = path.file_name().unwrap_or_default().as_encoded_bytes();
+    blake3::Hasher::new().update(bytes).update(name).finalize().into()
+}
+
+fn list(directory: &Path) -> Result<Vec<PathBuf>, HistoryError> {
+    let paths =
+        fs::read_dir(directory).and_then(|files| files.map(|file| Ok(file?.path())).collect());
+    paths.map_err(io_error(directory))
+}

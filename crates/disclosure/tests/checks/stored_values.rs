@@ -1,0 +1,82 @@
+//! A site remembers whom a scan analysed after its files have changed, and holds what it cannot compare.
+
+use cofit_core::Policy::{self, Standard, Strict};
+use cofit_disclosure::checks::CheckVerdict;
+
+use crate::cohort::Model;
+use crate::network::Network;
+use crate::six_sites;
+
+const HELD: &str = "distance who is analysed";
+
+/// Scans everyone, and women with a covariate that the sites then delete. Three people have no sex.
+fn without_the_covariate_of_women(policy: Policy) -> Network {
+    let mut network = six_sites(policy);
+    network.add("bmi", |r, _, _| r.normal());
+    (0..3).for_each(|site| network.column(site, "sex")[17] = 9.0);
+    let models = [Model::of("y"), Model::of("y").and("bmi").of_sex(1)];
+    assert_eq!(network.check_all(&models), ["admitted"; 2]);
+    network.sites.iter_mut().for_each(|site| drop(site.files.columns.remove("bmi")));
+    network
+}
+
+fn reason_for_men(network: &mut Network) -> String {
+    let submission = network.submission(&Model::of("y").of_sex(0));
+    match network.decide(&[submission]).remove(0).verdict {
+        CheckVerdict::Held(hold) => hold.to_string(),
+        verdict => panic!("men are not held: {verdict:?}"),
+    }
+}
+
+#[test]
+fn a_rebuild_keeps_the_columns_that_it_cannot_recompute_and_takes_out_the_withdrawn() {
+    for policy in [Standard, Strict] {
+        let mut network = without_the_covariate_of_women(policy);
+        network.sites[4].files.withdrawn[..8].fill(true);
+        network.rebuild(&[]);
+        assert_eq!(network.check(&Model::of("y").of_sex(0)), HELD);
+        assert_eq!(network.check(&Model::of("y").of_sex(1)), "admitted");
+    }
+}
+
+#[test]
+fn stored_sets_outlast_reordered_and_deleted_samples() {
+    let mut network = without_the_covariate_of_women(Standard);
+    for site in &mut network.sites {
+        site.files.people.reverse();
+        site.files.columns.values_mut().for_each(|column| column.reverse());
+    }
+    assert!(reason_for_men(&mut network).contains("differs in too few"));
+    for site in &mut network.sites {
+        let kept = site.files.people.len() - 8;
+        site.files.people.truncate(kept);
+        site.files.withdrawn.truncate(kept);
+        site.files.columns.values_mut().for_each(|column| column.truncate(kept));
+    }
+    assert!(reason_for_men(&mut network).contains("cannot be compared"));
+    network.rebuild(&[]);
+    assert!(reason_for_men(&mut network).contains("differs in too few"));
+}
+
+#[test]
+fn the_sets_that_an_earlier_release_stored_are_kept() {
+    let mut network = without_the_covariate_of_women(Standard);
+    for site in &mut network.sites {
+        std::fs::rename(site.directory.join("values"), site.directory.join("people")).unwrap();
+        site.restart();
+    }
+    assert!(reason_for_men(&mut network).contains("differs in too few"));
+}
+
+#[test]
+fn a_lost_set_holds_a_new_one_until_a_rebuild_unless_three_sites_can_vouch_for_it() {
+    for (losing, verdict) in [(3, "admitted"), (4, HELD)] {
+        let mut network = without_the_covariate_of_women(Standard);
+        network.sites[..losing].iter_mut().for_each(|site| site.lose_disk());
+        assert!(reason_for_men(&mut network).contains("cannot be compared with scan scan2"));
+        assert_eq!(network.check(&Model::of("y")), "admitted");
+        assert_eq!(network.check(&Model::of("height")), verdict);
+        network.rebuild(&[]);
+        assert_eq!(network.check(&Model::of("height")), "admitted");
+    }
+}
