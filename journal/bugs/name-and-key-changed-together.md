@@ -8,7 +8,9 @@
 
 **Cause.** [A site follows itself through the editions](new-keys-and-names-hide-withdrawal.md) by its key or its name, and such an amendment leaves neither.
 
-**Fix.** Such a site still counts as one that left and one that joined. But [three that have left no longer hide each other](sites-that-leave-together.md), so the repeat is held.
+**Fix.** Such a site still counts as one that left and one that joined. But [three that have left no longer hide each other](sites-that-leave-together.md),
+and as many newcomers as have left do not count as differing, if some site finds the two columns equal. So the repeat is held.
+Discounting them in every pair would hold all traits for good once one of three sites is replaced. A repeat therefore still passes if every continuing site has edited the trait too.
 
 **Cost.** One approval for each earlier trait. Changing names and keys in separate amendments avoids that.
 

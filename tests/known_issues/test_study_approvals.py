@@ -4,7 +4,7 @@ import pytest
 from disclosure.test_studies import approve, outcome, submit
 from e2e.cluster import SMALL_GROUPS, Failed
 
-from .marker import known_issue, require
+from .marker import require
 from .study import Study, variant_id
 
 PLAN = "name pheno\nfirst y\n"
@@ -43,7 +43,6 @@ def test_an_approval_does_not_cover_a_pair_of_two_held_rows(start, tmp_path):
     assert outcome(cluster) == {"first": "complete", "less": "held"}
 
 
-@known_issue("a consent covers the other column of its pair at every variant")
 def test_a_look_up_is_not_widened_by_the_approval_of_a_later_scan(start, tmp_path):
     study = Study(tmp_path, sites=6)
     study.table["y"] = study.table.y.mask(study.table.index % 4 == 0)

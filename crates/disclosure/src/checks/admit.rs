@@ -83,7 +83,7 @@ pub async fn admit(
     // Each check is run only on the scans that have passed those before it.
     let outside = former_sites::outside_job(&job, sum).await?;
     let mut pairs = Pairs::sum(&job, &outside, sum).await;
-    let mut listed_pairs = list_pairs(&job, &pairs, source, sum).await;
+    let mut listed_pairs = list_pairs(&job, &pairs, &evaluator, sum).await;
     let approved_distances = &approved_distances(&job, &pairs, sum).await;
     let mut evidence = CheckTotals {
         pairs: &pairs,
@@ -118,7 +118,7 @@ pub async fn admit(
     if !(unequal.few_sites.is_empty() && unequal.few_people.is_empty()) {
         pairs.note_isolating(unequal.few_sites.iter().chain(&unequal.few_people).copied());
         pairs.close_versions = unequal.few_people;
-        listed_pairs = list_pairs(&job, &pairs, source, sum).await;
+        listed_pairs = list_pairs(&job, &pairs, &evaluator, sum).await;
     }
     let evidence = CheckTotals {
         pairs: &pairs,
@@ -212,7 +212,9 @@ fn enter_columns(
         });
         let here = body.entries.iter().position(|entry| {
             let scan = entry.scan.map(|scan| &body.scans[scan]);
-            entry.standing == *standing && job.has_definition(index, &entry.spec, scan)
+            entry.standing == *standing
+                && job.has_definition(index, &entry.spec, scan)
+                && job.is_within(index, entry.scan.map(|scan| &part.extents[scan]))
         });
         let duplicate = known.map(|known| known.reference()).or(here.map(EntryRef::Here));
         let is_approved = belongs_to_approval(job, outcome, index)
@@ -223,6 +225,7 @@ fn enter_columns(
             let scan = job.scan_of(index).map(|scan| {
                 if body.scans.last() != Some(&scan.submission.scan) {
                     body.scans.push(scan.submission.scan.clone());
+                    part.extents.push(scan.submission.variants.extent());
                 }
                 let position = body.scans.len() - 1;
                 // A scan that another's approval covers has no variants beyond that one's.

@@ -5,14 +5,10 @@
 //!
 //! - A column whose outliers are approved, or which is approved although it is zero at nearly every
 //!   site, needs no approval of its shares, but only the exposed sites' consent.
-//! - A column that sites consent to in the pair check needs no approval of its distance.
+//! - Under the strict policy, a column that sites consent to in the pair check needs no votes.
 
-use std::ops::Range;
-
-use cofit_core::{Digest, VariantIndex};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
 
 use super::column::{ColumnSpec, Role};
 use super::verdict::{Cause, Earlier, Fingerprints};
@@ -125,77 +121,14 @@ impl ApprovedHold {
         (check != Check::Pair || self.recipe.is_none()) && self.findings.iter().any(lifts)
     }
 
-    /// Returns whether an approved hold listed the pair of `column` and `earlier`.
-    pub(crate) fn lists_pair(&self, column: &ColumnSpec, earlier: &Earlier) -> bool {
-        let column = Some((column.name.clone(), column.role));
-        self.findings.iter().any(|it| it.column == column && it.earlier.as_ref() == Some(earlier))
-    }
-}
-
-/// The variants that a scan tests.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-#[serde(from = "StoredVariants", into = "StoredVariants")]
-pub struct TestedVariants {
-    list: Digest,
-    /// Ascending ranges, with gaps between them.
-    ranges: Vec<Range<VariantIndex>>,
-}
-
-/// The shorter of two forms of [`TestedVariants`], each with the digest of the variant list.
-#[derive(Serialize, Deserialize)]
-enum StoredVariants {
-    Ranges(Digest, Vec<Range<VariantIndex>>),
-    /// One bit for each variant of the list up to the last that is tested, lowest bit first.
-    Bitmap(Digest, ByteBuf),
-}
-
-impl From<TestedVariants> for StoredVariants {
-    fn from(TestedVariants { list, ranges }: TestedVariants) -> Self {
-        let bytes = ranges.last().map_or(0, |last| last.end.div_ceil(8) as usize);
-        if size_of_val(&ranges[..]) <= bytes {
-            return Self::Ranges(list, ranges);
-        }
-        let mut bitmap = vec![0; bytes];
-        for variant in ranges.into_iter().flatten() {
-            bitmap[variant as usize / 8] |= 1 << (variant % 8);
-        }
-        Self::Bitmap(list, ByteBuf::from(bitmap))
-    }
-}
-
-impl From<StoredVariants> for TestedVariants {
-    fn from(stored: StoredVariants) -> Self {
-        match stored {
-            StoredVariants::Ranges(list, ranges) => Self { list, ranges },
-            StoredVariants::Bitmap(list, bitmap) => {
-                let bits = bitmap.iter().flat_map(|byte| (0..8).map(move |bit| byte >> bit & 1));
-                let tested = (0..VariantIndex::MAX).zip(bits).filter(|&(_, bit)| bit == 1);
-                Self::new(list, tested.map(|(variant, _)| variant))
-            }
-        }
-    }
-}
-
-impl TestedVariants {
-    /// Collects ascending indices into the variant list with this digest.
-    pub fn new(list: Digest, variants: impl IntoIterator<Item = VariantIndex>) -> Self {
-        let mut ranges: Vec<Range<VariantIndex>> = Vec::new();
-        for variant in variants {
-            match ranges.last_mut() {
-                Some(last) if last.end == variant => last.end += 1,
-                _ => ranges.push(variant..variant + 1),
-            }
-        }
-        Self { list, ranges }
-    }
-
-    /// Returns whether all of `other` are among these.
-    pub(crate) fn includes(&self, other: &Self) -> bool {
-        let includes = |range: &Range<VariantIndex>| {
-            let at = self.ranges.partition_point(|own| own.end < range.end);
-            self.ranges.get(at).is_some_and(|own| own.start <= range.start)
-        };
-        self.list == other.list && other.ranges.iter().all(includes)
+    /// Returns the findings in which approved holds listed the pair of `column` and `earlier`.
+    pub(crate) fn listings(
+        &self,
+        column: &ColumnSpec,
+        earlier: Earlier,
+    ) -> impl Iterator<Item = &Finding> {
+        let (column, earlier) = (Some((column.name.clone(), column.role)), Some(earlier));
+        self.findings.iter().filter(move |it| it.column == column && it.earlier == earlier)
     }
 }
 

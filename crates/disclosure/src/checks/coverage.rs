@@ -14,10 +14,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cofit_core::SecureSum;
 
+use super::digest::ColumnDigest;
 use super::evaluate::Evaluator;
-use super::history::{Known, View};
+use super::history::{Consent, Known, View};
 use super::job::{CheckJob, Target};
 use super::pair::Pairs;
+use super::tested_variants::Extent;
 use crate::counts::count_sites;
 
 /// Returns the entries of the history whose approval covers a column if [`has_changed`] is false at
@@ -67,6 +69,48 @@ pub(crate) fn covers_variants(job: &CheckJob, column: usize, entry: usize) -> bo
         known.scan().is_some_and(|earlier| earlier.id == own.scan.id)
             || known.variants.is_some_and(|variants| variants.includes(&own.variants))
     })
+}
+
+/// Returns the digests from which this site has agreed that a column may differ.
+///
+/// A consent covers the approved scan's column only at its variants, and in the role that it had there:
+/// a site that lets its own values be a covariate has not agreed to their being the trait. The other
+/// column of the pair may have any role, but must not [widen their overlap](keeps_overlap).
+pub(crate) fn consented_against(job: &CheckJob, column: usize) -> BTreeSet<ColumnDigest> {
+    let (own, entries) = (&job.columns[column], &job.view.entries);
+    let versions = |entry: Option<usize>| {
+        let zero = entry.is_none().then_some(ColumnDigest::ZERO);
+        entry.into_iter().flat_map(|at| entries[at].consent_digests()).chain(zero)
+    };
+    let is_own = |entry| versions(entry).any(|digest| digest == own.summary.digests.used);
+    let mut digests = BTreeSet::new();
+    for &consent @ Consent { approved, other } in &job.view.consents {
+        let has_role = entries[approved].entry.spec.role == own.spec.role;
+        if has_role && is_own(Some(approved)) && covers_variants(job, column, approved) {
+            digests.extend(versions(other));
+        }
+        if is_own(other) && keeps_overlap(job, column, consent) {
+            digests.extend(versions(Some(approved)));
+        }
+    }
+    digests
+}
+
+/// Returns whether a column that repeats the other one of a consent can be subtracted from the approved
+/// one only at the variants at which that could. Zero and everyone count as scanned at all variants.
+fn keeps_overlap(job: &CheckJob, column: usize, Consent { approved, other }: Consent) -> bool {
+    let other = other.map(|at| &job.view.entries[at]);
+    let (Some(own), Some(earlier)) = (job.scan_of(column), other.and_then(Known::scan)) else {
+        return true;
+    };
+    let (own, approved) = (own.submission, job.view.entries[approved].variants);
+    let has_overlap = |extent: &Extent| {
+        extent.includes(&own.variants)
+            || approved.is_some_and(|it| {
+                extent.includes(it) || extent.includes(&own.variants.shared_with(it))
+            })
+    };
+    earlier.id == own.scan.id || other.and_then(|it| it.extent).is_some_and(has_overlap)
 }
 
 /// Returns whether a column was first admitted by an approval, and no approval of it has all the variants

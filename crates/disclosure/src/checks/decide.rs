@@ -184,10 +184,11 @@ impl Decider<'_> {
         }
         // A column has no result only if its scan failed the pair check before another was held.
         let result = distances.of(column).ok_or(NoVoters::Undecided)?;
-        // Such a column equals another everywhere but at the sites that have consented.
+        // Such a column equals another everywhere but at the sites that have consented, so it gets no votes.
         let has_consent = || {
             let mut own = self.visible_pairs(scan).filter(|&(c, _)| c == column);
-            scan.is_exempt_from(Check::Pair, None)
+            self.job.is_strict()
+                && scan.is_exempt_from(Check::Pair, None)
                 && own.any(|(c, target)| self.evidence.pairs.pair(c, target).is_near())
         };
         let is_approved = scan.is_exempt_from(Check::Distance, Some(spec))

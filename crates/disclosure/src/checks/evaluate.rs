@@ -1,7 +1,7 @@
 //! Reduces a site's columns to the few numbers that the checks need.
 //!
 //! A scan's values are dropped as soon as they are summarised, so memory does not grow with the
-//! number of scans in a job. Those of shared columns go to the [`Values`] on disk first.
+//! number of scans in a job. They go to the [`Values`] on disk first.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
@@ -23,7 +23,7 @@ use crate::Consortium;
 pub(crate) struct Summary {
     /// The digests of the column, or of a registered covariate over everyone.
     pub(crate) digests: Digests,
-    /// The scale of the same values, if the column is shared.
+    /// The scale of the same values.
     pub(crate) scale: Scale,
     /// The spread of the values among the analysed people.
     pub(crate) spread: Spread,
@@ -220,12 +220,18 @@ impl<'a> Evaluator<'a> {
         lost.iter().filter_map(|known| known.current).collect()
     }
 
+    /// Returns the stored values that have this digest, unless they are lost.
+    pub(crate) fn stored(&self, digest: ColumnDigest) -> Option<Vec<f64>> {
+        let values = self.values.as_ref()?;
+        Some(values.read(digest).ok()?.to_vec(values.people))
+    }
+
     /// Takes everybody who has withdrawn out of an entry's stored values, stores the result, and returns
     /// its digest. Returns `None` if the values are not stored.
     pub(crate) fn without_withdrawn(&self, known: &Known) -> Option<ColumnDigest> {
         let stored = self.values.as_ref()?;
         let (values, mean) = stored.read_without(known.current?, self.source.withdrawn())?;
-        let digest = self.digester.digest(Role::Covariate, &values, &[]);
+        let digest = self.digester.digest(known.entry.spec.role, &values, &vec![1.0; values.len()]);
         stored.write(digest, &values, mean);
         Some(digest)
     }
@@ -314,9 +320,9 @@ impl<'a> Evaluator<'a> {
         Scope::of(self.consortium.rules.policy)
     }
 
-    /// Keeps the values of a shared column, and returns their scale.
+    /// Keeps the values of a column, and returns their scale.
     fn store(&self, digest: ColumnDigest, role: Role, values: &[f64], analysed: &[f64]) -> Scale {
-        let Some(cache) = self.values.as_ref().filter(|_| !role.is_local()) else {
+        let Some(cache) = &self.values else {
             return Scale::default();
         };
         let spread = Spread::of(role, values, analysed);

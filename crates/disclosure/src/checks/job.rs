@@ -7,11 +7,13 @@ use cofit_core::defence::Defence;
 use cofit_core::shares::MIN_ANALYSED_PEOPLE;
 use cofit_core::{Digest, Policy, SecureSum, SiteSet};
 
-use super::approval::{ApprovedHold, Check, TestedVariants};
+use super::approval::{ApprovedHold, Check};
 use super::column::{ColumnSpec, Role, ScanDefinition};
+use super::digest::ColumnDigest;
 use super::evaluate::{Evaluated, Summary};
 use super::history::{Known, View};
 use super::screen::similar_entries;
+use super::tested_variants::{Extent, TestedVariants};
 use super::verdict::{Cause, CheckVerdict, Earlier, Hold};
 use crate::counts::count_sites;
 use crate::{Consortium, MIN_SITES};
@@ -262,6 +264,22 @@ impl<'a> CheckJob<'a> {
                 };
                 (0..=index).rfind(is_people).map(Target::Entry)
             }
+        }
+    }
+
+    /// Returns whether the scan with this `extent` tested every variant that the scan of `column` does.
+    pub(crate) fn is_within(&self, column: usize, extent: Option<&Extent>) -> bool {
+        self.scan_of(column)
+            .zip(extent)
+            .is_some_and(|(it, all)| all.includes(&it.submission.variants))
+    }
+
+    /// Returns the digest under which this site stores the values of `target`, unless it has given them up.
+    pub(crate) fn stored_digest(&self, target: Target) -> Option<ColumnDigest> {
+        match target {
+            Target::Zero => Some(ColumnDigest::ZERO),
+            Target::Entry(index) => self.view.entries[index].current,
+            Target::Column(index) => Some(self.columns[index].summary.digests.used),
         }
     }
 

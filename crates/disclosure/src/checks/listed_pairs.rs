@@ -9,12 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use cofit_core::SecureSum;
 
 use super::approval::Check;
-use super::column::{ColumnSource, Role};
+use super::column_difference::differing_people;
 use super::digest::ColumnDigest;
 use super::distance::MIN_DIFFERING_PEOPLE;
+use super::evaluate::Evaluator;
 use super::job::{CheckJob, Target};
 use super::pair::{Comparer, Pairs};
-use super::trait_versions::differing_people;
 use crate::counts::count_sites;
 
 /// The pairs that only an approval of their own can pass, each with whether it may differ in only a few
@@ -26,11 +26,12 @@ pub(crate) type ListedPairs = BTreeMap<(usize, Target), bool>;
 pub(crate) async fn list_pairs(
     job: &CheckJob<'_>,
     pairs: &Pairs,
-    source: &impl ColumnSource,
+    evaluator: &Evaluator<'_>,
     sum: &mut impl SecureSum,
 ) -> ListedPairs {
-    let approved =
-        Vec::from_iter((0..job.columns.len()).map(|it| approved_against(job, pairs, it)));
+    let approved = Vec::from_iter(
+        (0..job.columns.len()).map(|it| approved_against(job, pairs, evaluator, it)),
+    );
     let (mut candidates, mut flags) = (Vec::new(), Vec::new());
     for scan in &job.scans {
         // The totals of an approved scan lack the objections of the sites that have consented to it.
@@ -57,7 +58,7 @@ pub(crate) async fn list_pairs(
                 if is_new && job.is_admitted(target) {
                     covered.extend(digests);
                 }
-                let is_few = is_new && totals.is_near() && may_be_few(job, column, target, source);
+                let is_few = is_new && may_be_few(job, pairs, evaluator, column, target);
                 candidates.push((column, target));
                 flags.extend([is_new || is_new_outside, is_few]);
             }
@@ -65,20 +66,26 @@ pub(crate) async fn list_pairs(
     }
     let totals = count_sites(flags, sum).await;
     let listed = candidates.into_iter().zip(totals.chunks(2)).filter(|(_, sites)| sites[0] > 0);
-    listed
-        .map(|(pair, sites)| (pair, sites[1] > 0 || pairs.close_versions.contains(&pair)))
-        .collect()
+    listed.map(|(pair, sites)| (pair, sites[1] > 0)).collect()
 }
 
-/// Returns this site's digests of the columns that approved holds have listed beside `column`.
-fn approved_against(job: &CheckJob, pairs: &Pairs, column: usize) -> BTreeSet<ColumnDigest> {
+/// Returns this site's digests of the columns that approved holds have listed beside `column`. A pair
+/// that may now differ in a few people must have been listed as such.
+fn approved_against(
+    job: &CheckJob,
+    pairs: &Pairs,
+    evaluator: &Evaluator,
+    column: usize,
+) -> BTreeSet<ColumnDigest> {
     let scan = job.scan_of(column).filter(|scan| scan.is_exempt_from(Check::Pair, None));
     let Some((scan, approval)) = scan.and_then(|it| Some((it, it.submission.approval.as_ref()?)))
     else {
         return BTreeSet::new();
     };
     let was_listed = |&target: &Target| {
-        approval.lists_pair(&job.columns[column].spec, &job.earlier(scan, target))
+        let mut listings = approval.listings(&job.columns[column].spec, job.earlier(scan, target));
+        listings
+            .any(|it| it.few_people.is_some() || !may_be_few(job, pairs, evaluator, column, target))
     };
     pairs.notable_targets(column).filter(was_listed).flat_map(|it| digests_of(job, it)).collect()
 }
@@ -105,10 +112,25 @@ fn pair_of_people(
         .then_some((ours, theirs))
 }
 
-/// Returns whether a trait or a set of people is not known to differ from `target` in enough people here.
-fn may_be_few(job: &CheckJob, column: usize, target: Target, source: &impl ColumnSource) -> bool {
-    let own = &job.columns[column];
-    matches!(own.spec.role, Role::Analysed | Role::Outcome)
-        && differing_people(job, column, target, source)
-            .map_or(own.summary.spread.people > 0, |people| people < MIN_DIFFERING_PEOPLE)
+/// Returns whether a pair that needs consent is not known to differ in enough people here.
+fn may_be_few(
+    job: &CheckJob,
+    pairs: &Pairs,
+    evaluator: &Evaluator,
+    column: usize,
+    target: Target,
+) -> bool {
+    let [own, other] = [Target::Column(column), target].map(|it| job.stored_digest(it));
+    let count = || {
+        if let Target::Entry(index) = target {
+            // The values that were scanned before an edit are gone.
+            evaluator.restore([Some(&job.view.entries[index]).filter(|it| !it.is_edited)?]);
+        }
+        let (own, other) = (evaluator.stored(own?)?, evaluator.stored(other?)?);
+        Some(differing_people(&own, &other).take(MIN_DIFFERING_PEOPLE).count())
+    };
+    let is_few = |people| (1..MIN_DIFFERING_PEOPLE).contains(&people);
+    pairs.close_versions.contains(&(column, target))
+        || pairs.pair(column, target).is_near()
+            && count().map_or(own != Some(ColumnDigest::ZERO), is_few)
 }

@@ -4,11 +4,13 @@ mod admit;
 mod approval;
 mod changes;
 mod column;
+mod column_difference;
 mod coverage;
 mod decide;
 mod differences;
 mod digest;
 mod distance;
+mod edits;
 mod empty_groups;
 mod evaluate;
 mod former_sites;
@@ -24,17 +26,19 @@ mod rebuild;
 mod screen;
 mod share;
 mod site_sets;
+mod tested_variants;
 mod trait_versions;
 mod verdict;
 
 pub use admit::{Admissions, admit};
-pub use approval::{ApprovedHold, Check, Finding, TestedVariants};
+pub use approval::{ApprovedHold, Check, Finding};
 pub use column::{Column, ColumnSource, Role, ScanDefinition, checked_columns};
 pub use evaluate::MAX_SCANS_AT_ONCE;
 pub use freeze::{FreezeVerdict, GenotypeDigests, accept_freeze};
 pub use history::{History, HistoryError, HistoryRecord, agree, fingerprint};
 pub use job::Submission;
 pub use rebuild::{Rebuilt, rebuild};
+pub use tested_variants::TestedVariants;
 pub use verdict::{
     Cause, CheckResult, CheckVerdict, Concentration, CoveredColumn, Earlier, Fingerprints, Hold,
     Voters,

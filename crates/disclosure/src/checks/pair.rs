@@ -21,7 +21,7 @@ use cofit_core::{Digest, SecureSum, SiteSet, side_by_side};
 
 use super::approval::Check;
 use super::changes::Changes;
-use super::coverage::{covers_variants, exceeds_approval};
+use super::coverage::{consented_against, exceeds_approval};
 use super::digest::{ColumnDigest, Digests};
 use super::empty_groups;
 use super::history::Known;
@@ -51,6 +51,8 @@ pub(crate) struct Pairs {
     outside: Vec<PairTotals>,
     /// For each entry, how many of the sites that object outside the job are still members.
     absent_objectors: Vec<usize>,
+    /// For each entry, how many sites that have joined since may be sites that left, under new names and keys.
+    successors: Vec<usize>,
     /// Whether the job has all of today's sites, so that any outside it have left.
     has_all_sites: bool,
     /// For each column, whether an approval stands for the consent of the sites that have left.
@@ -99,8 +101,8 @@ pub(crate) struct ColumnTotals {
     pub(crate) nonzero: Vec<usize>,
     /// Whether the column has more than two values.
     pub(crate) is_quantitative: bool,
-    /// An entry that has the same definition and was admitted with the same values at every site.
-    /// Its record is in the ledger, so the column needs no entry of its own.
+    /// An entry that has the same definition and was admitted with the same values at every site, for all
+    /// of the column's variants. Its record is in the ledger, so the column needs no entry of its own.
     pub(crate) duplicate_of: Option<usize>,
 }
 
@@ -115,11 +117,9 @@ pub(crate) struct Comparer<'a> {
 
 impl<'a> Comparer<'a> {
     pub(crate) fn new(job: &'a CheckJob<'a>, column: usize) -> Self {
-        let (digests, role) = (job.columns[column].summary.digests, job.columns[column].spec.role);
+        let digests = job.columns[column].summary.digests;
         let has_consent = job.scan_of(column).is_some_and(|scan| scan.has_consent());
-        let is_covered = |entry| covers_variants(job, column, entry);
-        let consented = job.view.consented_against(digests.used, role, is_covered);
-        Self { job, digests, consented, has_consent }
+        Self { job, digests, consented: consented_against(job, column), has_consent }
     }
 
     /// Returns every digest for which a version of an earlier column can clear one of a pair's bits.
@@ -186,7 +186,7 @@ impl Pairs {
             let used = column.summary.digests.used;
             let original = same_definition[index]
                 .map(|entry| &entries[entry])
-                .filter(|known| known.is_in_ledger)
+                .filter(|known| known.is_in_ledger && job.is_within(index, known.extent))
                 .and_then(|known| known.original);
             mine.push(original.is_none_or(|digests| digests.used != used).into());
             mine.push(
@@ -219,6 +219,13 @@ impl Pairs {
             let members = outside[&known.record].intersection(&absent).cloned().collect();
             sites_among(&known.body.groups, &known.entry.nonzero, &members)[1]
         };
+        let successors = entries.iter().map(|known| {
+            let members: usize = known.body.groups.iter().map(|group| group.len()).sum();
+            let outside = &outside[&known.record];
+            let joined = (job.consortium.sites.len() + outside.len()).saturating_sub(members);
+            joined.min(outside.difference(&absent).count())
+        });
+        let successors = successors.collect();
         let outside: Vec<_> = entries.iter().map(outside_of).collect();
         let of_outside = &outside;
         let (totals, changes) = side_by_side(
@@ -240,6 +247,7 @@ impl Pairs {
             groups: groups.len(),
             outside,
             absent_objectors: entries.iter().map(absent_objectors).collect(),
+            successors,
             has_all_sites,
             excuses_former_sites: vec![false; job.columns.len()],
             same_definition,
@@ -323,9 +331,14 @@ impl Pairs {
             }
             _ => outside.objects,
         };
+        // Such a site cannot compare the two, so it hides nothing if another site finds them equal.
+        let unsure = match target {
+            Target::Entry(index) if total(1) < self.site_count => self.successors[index],
+            _ => 0,
+        };
         PairTotals {
             differs: total(0) + outside.differs,
-            counts: total(1) + outside.counts,
+            counts: total(1).saturating_sub(unsure) + outside.counts,
             objects: total(2) + objectors,
             isolates: self.site_sets.isolating.contains(&(column, target)),
         }

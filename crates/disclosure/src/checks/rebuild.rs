@@ -7,10 +7,11 @@ use cofit_core::{Digest, SecureSum, SiteSet};
 use super::column::{ColumnSource, ScanDefinition};
 use super::coverage::outlasts_withdrawals;
 use super::distance::update_span;
+use super::edits::find_edits;
 use super::evaluate::Evaluator;
 use super::history::{
-    Body, Event, History, HistoryEntry, HistoryError, HistoryRecord, Known, PrivatePart, Standing,
-    Values, View, agree,
+    Body, Edit, Event, History, HistoryEntry, HistoryError, HistoryRecord, Known, PrivatePart,
+    Standing, Values, View, agree,
 };
 use super::job::NewColumn;
 use super::messages::gather;
@@ -62,13 +63,12 @@ pub async fn rebuild(
     let view = View::of(history);
     let evaluator = Evaluator::new(consortium, history, &view, source)?;
     let entries: Vec<&Known> = view.entries.iter().collect();
-    let mut recomputed = evaluator.recompute(&entries, true);
-    for (known, digest) in entries.iter().zip(&mut recomputed) {
-        *digest = digest.or_else(|| evaluator.without_withdrawn(known));
-    }
+    let (recomputed, edits) = find_edits(&view, &evaluator, evaluator.recompute(&entries, true));
     evaluator.values.as_ref().map(Values::check_writes).transpose()?;
     let changed =
-        entries.iter().zip(&recomputed).filter(|(known, digest)| known.current != **digest);
+        entries.iter().zip(recomputed.iter().zip(&edits)).filter(|&(known, (&digest, &edit))| {
+            known.current != digest || known.is_emptied != (edit == Edit::Emptied)
+        });
     let changed_here: BTreeSet<String> =
         changed.map(|(known, _)| known.entry.spec.name.clone()).collect();
     let has_changed =
@@ -95,6 +95,7 @@ pub async fn rebuild(
     let mut part = enter_scans(consortium, &evaluator, &present, &mut body, sum).await?;
     if consent {
         part.stays_approved = stays_approved;
+        part.edits = edits;
         let mut recomputed = recomputed.into_iter();
         let by_record = entries.chunk_by(|a, b| a.record == b.record);
         part.recomputed =

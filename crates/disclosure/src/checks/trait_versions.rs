@@ -109,7 +109,7 @@ pub(crate) async fn isolating(
 
 /// Counts this site's people in whom two columns differ, up to the number that is enough. Returns `None`
 /// if today's files no longer yield the earlier one.
-pub(crate) fn differing_people(
+fn differing_people(
     job: &CheckJob,
     column: usize,
     target: Target,

@@ -80,3 +80,12 @@ fn a_lost_set_holds_a_new_one_until_a_rebuild_unless_three_sites_can_vouch_for_i
         assert_eq!(network.check(&Model::of("height")), "admitted");
     }
 }
+
+#[test]
+fn a_rebuild_keeps_a_column_that_the_files_now_give_for_nobody() {
+    let mut network = without_the_covariate_of_women(Standard);
+    network.add("bmi", |_, _, _| f64::NAN);
+    assert_eq!(network.rebuild(&[]).accepted.len(), 6);
+    assert!(network.rebuild(&[]).accepted.is_empty());
+    assert!(reason_for_men(&mut network).contains("differs in too few"));
+}

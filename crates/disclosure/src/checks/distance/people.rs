@@ -168,11 +168,7 @@ impl<'a> Sets<'a> {
     }
 
     fn digest(&self, target: Target) -> Option<ColumnDigest> {
-        match target {
-            Target::Zero => Some(ColumnDigest::ZERO),
-            Target::Entry(index) => self.job.view.entries[index].current,
-            Target::Column(index) => Some(self.job.columns[index].summary.digests.used),
-        }
+        self.job.stored_digest(target)
     }
 
     /// Returns the combinations of several earlier sets that are close to a column at this site.
@@ -257,8 +253,7 @@ impl<'a> Sets<'a> {
 
     /// Returns what a column is compared with: nobody, each earlier set and the `proposals`.
     ///
-    /// The pair check has judged the sets that differ at under three sites. If those sites have
-    /// consented, the column needs nothing more, unless a rebuild has changed it since.
+    /// The pair check has judged the sets that differ at under three sites.
     fn candidates<'p>(
         &self,
         column: usize,
@@ -266,13 +261,9 @@ impl<'a> Sets<'a> {
     ) -> BTreeSet<Combination> {
         let is_near = |term| self.pairs.pair(column, term).is_near();
         let earlier: BTreeSet<Target> = self.earlier(column).collect();
-        let is_consented = earlier.iter().any(|&term| self.job.is_admitted(term) && is_near(term));
-        if is_consented && self.rebuilt_repeat(column).is_none() {
-            return BTreeSet::new();
-        }
         let singles = earlier.iter().filter(|&&term| !is_near(term)).map(|&term| vec![(term, 1)]);
         let proposals = proposals.filter(|terms| terms.iter().all(|(t, _)| earlier.contains(t)));
-        singles.chain(proposals.cloned()).chain([Vec::new()]).collect()
+        singles.chain(proposals.cloned()).chain((!is_near(Target::Zero)).then(Vec::new)).collect()
     }
 
     /// Returns the admitted sets that differ from a column here, and at one other site at most. A
@@ -327,6 +318,10 @@ impl<'a> Sets<'a> {
         let candidates = Vec::from_iter(candidates);
         let leaves_a_few = |[people, _]: &[usize; 2]| (1..MIN_DIFFERING_PEOPLE).contains(people);
         let close = Vec::from_iter(candidates.iter().filter(|it| leaves_a_few(&it.1)));
+        // A combination that leaves only a consented difference needs no approval of its own.
+        let is_consented = self
+            .earlier(column)
+            .any(|t| self.job.is_admitted(t) && self.pairs.pair(column, t).is_near());
         for &(ref terms, [people, sites]) in &candidates {
             // The further sets then isolate those few people themselves, and may never have been
             // scanned as they are now. So they do not show that the column reveals nothing new.
@@ -334,7 +329,7 @@ impl<'a> Sets<'a> {
             let terms: Vec<Target> = terms.iter().map(|&(term, _)| term).collect();
             let isolates_sites = sites < MIN_SITES && self.is_on_one_site_set(column, &terms);
             if people < MIN_DIFFERING_PEOPLE || terms.len() > 1 && isolates_sites {
-                is_far = false;
+                is_far &= people == 0 && is_consented;
                 may_pass_alone &= !terms.iter().all(|&t| self.job.is_admitted(t));
                 let may_combine = |&term: &Target| self.pairs.changes.may_combine(self.job, term);
                 let is_excuse = people == 0 && !rests_on_change && terms.iter().all(may_combine);

@@ -19,9 +19,9 @@ use serde_bytes::ByteBuf;
 
 pub use self::agree::agree;
 pub use self::record::HistoryRecord;
-pub(crate) use self::record::{Body, EntryRef, Event, HistoryEntry, PrivatePart, Standing};
+pub(crate) use self::record::{Body, Edit, EntryRef, Event, HistoryEntry, PrivatePart, Standing};
 pub(crate) use self::values::{ValueCache, Values, Vector, read_file, write_file};
-pub(crate) use self::view::{Known, View};
+pub(crate) use self::view::{Consent, Known, View};
 use super::column::Column;
 use super::digest::Digester;
 
@@ -68,7 +68,7 @@ pub struct History {
     records: BTreeMap<Digest, Opened>,
     /// The names of the files that should hold records, but do not.
     damaged: BTreeSet<String>,
-    /// The values of the shared columns.
+    /// The values of the columns.
     pub(crate) values: ValueCache,
 }
 

@@ -10,10 +10,10 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::Consortium;
-use crate::checks::approval::TestedVariants;
 use crate::checks::column::{ColumnSpec, ScanDefinition};
 use crate::checks::digest::{ColumnDigest, Digests, Pseudonym};
 use crate::checks::messages::{decode, encode};
+use crate::checks::tested_variants::{Extent, TestedVariants};
 use crate::checks::verdict::Voters;
 
 const NONCE_BYTES: usize = 24;
@@ -123,6 +123,23 @@ pub(crate) struct PrivatePart {
     /// The variants of those of the record's scans that were themselves approved, by the scan's index.
     /// They are the same at every site. Release 0.2.0 wrote none, so its approvals cover no other scan.
     pub(crate) variants: BTreeMap<usize, TestedVariants>,
+    /// The extent of each of the record's scans. Releases up to 0.3.0 wrote none, and nor does a rebuild.
+    pub(crate) extents: Vec<Extent>,
+    /// For each digest of `recomputed` in turn, how its column was edited. Releases up to 0.3.0 wrote none.
+    pub(crate) edits: Vec<Edit>,
+}
+
+/// How a column has changed between two rebuilds, apart from withdrawals.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Edit {
+    None,
+    /// It has changed, or the site cannot tell.
+    Any,
+    /// It now differs in only a few people from a column to whose difference the site had consented.
+    VoidsConsents,
+    /// The files now give it for nobody, as when a column has been renamed. The digest is that of its
+    /// earlier values, and a column of zeros counts as the same too.
+    Emptied,
 }
 
 impl Stored for HistoryRecord {
@@ -178,6 +195,7 @@ impl PrivatePart {
         let padded = MAX_ITEM_BYTES * (1 + self.digests.len() + 2 * max_consents)
             + MAX_ITEM_BYTES / 2 * recomputed
             + self.variants.iter().map(|variants| encode(&variants).len()).sum::<usize>()
+            + encode(&self.extents).len()
             + size_of::<Pseudonym>() * withdrawals.next_multiple_of(WITHDRAWAL_STEP);
         text.resize(padded.max(text.len()), 0);
         let (cipher, context) = cipher(secret, site, body);
@@ -233,6 +251,8 @@ mod tests {
             withdrawals: Some(vec![[1; 8]; if full { 1000 } else { 0 }]),
             stays_approved: vec![true; if full { 200 * 200 } else { 0 }],
             variants: [(0, TestedVariants::new(Digest::default(), (0..9000).step_by(2)))].into(),
+            extents: vec![TestedVariants::new(Digest::default(), 0..9000).extent(); 300],
+            edits: vec![Edit::Any; if full { 200 * 200 } else { 0 }],
         };
         let [empty, full] = [false, true].map(|full| part(full).seal(&[1; 32], me, &body(1), 200));
         assert_eq!(empty.len(), full.len());

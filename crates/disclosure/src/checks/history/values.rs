@@ -1,4 +1,4 @@
-//! Keeps the values of the history's shared columns on disk, so that new columns can be compared with them.
+//! Keeps the values of the history's columns on disk, so that new columns can be compared with them.
 //!
 //! Each file has a checksum, none is synced, and one that is lost is recomputed from the site's data if
 //! they still give it. The files are participant records, and never leave the site.

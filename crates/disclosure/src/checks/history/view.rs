@@ -1,13 +1,13 @@
 //! Derives what a site knows of each earlier column from the set of records, and from nothing else.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use cofit_core::{Digest, SiteName, SiteSet};
 
-use super::{Body, EntryRef, History, HistoryEntry};
-use crate::checks::approval::TestedVariants;
+use super::{Body, Edit, EntryRef, History, HistoryEntry};
 use crate::checks::column::{Role, ScanDefinition};
 use crate::checks::digest::{ColumnDigest, Digests, Pseudonym};
+use crate::checks::tested_variants::{Extent, TestedVariants};
 use crate::checks::verdict::Voters;
 
 /// The history as one site sees it during a job.
@@ -16,15 +16,24 @@ pub(crate) struct View<'a> {
     pub(crate) entries: Vec<Known<'a>>,
     /// The indices of the entries whose outliers were approved.
     pub(crate) with_approved_outliers: Vec<usize>,
-    /// For each difference that this site has agreed to, the entry of the approved scan's column, and
-    /// the versions of that column and of the one from which it differs.
-    consents: Vec<(usize, [Vec<ColumnDigest>; 2])>,
+    /// The differences that this site has agreed to.
+    pub(crate) consents: Vec<Consent>,
     /// The accepted withdrawals, or `None` if this site has never had a part in a record.
     pub(crate) withdrawals: Option<&'a [Pseudonym]>,
     /// Whether the record that accepted those withdrawals is known to be in the ledger.
     pub(crate) withdrawals_in_ledger: bool,
     /// Whether the site cannot decrypt a part, and has accepted no rebuild since.
     pub(crate) needs_rebuild: bool,
+}
+
+/// A site's consent to the difference between two columns. It names entries rather than digests, so it
+/// follows both through rebuilds, unless one of those [voids](Edit::VoidsConsents) it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Consent {
+    /// The entry of the approved scan's column.
+    pub(crate) approved: usize,
+    /// The entry from which it differs, or `None` for the column of zeros.
+    pub(crate) other: Option<usize>,
 }
 
 /// One entry of the history, with this site's digests of it.
@@ -46,6 +55,12 @@ pub(crate) struct Known<'a> {
     pub(crate) approved: Option<ColumnDigest>,
     /// The variants that an approval of the entry covers, if this site knows them.
     pub(crate) variants: Option<&'a TestedVariants>,
+    /// The variants that the entry's scan tested, if this site knows them.
+    pub(crate) extent: Option<&'a Extent>,
+    /// Whether the current values may differ from those that were scanned by more than withdrawals.
+    pub(crate) is_edited: bool,
+    /// Whether the last rebuild found the column [emptied](Edit::Emptied).
+    pub(crate) is_emptied: bool,
     /// Whether this site knows that the entry's record is in the ledger.
     pub(crate) is_in_ledger: bool,
     /// Whether another record has the same number, so that neither was checked against the other.
@@ -55,7 +70,8 @@ pub(crate) struct Known<'a> {
 impl<'a> Known<'a> {
     /// Returns the digests under which a column counts as the same as this one.
     pub(crate) fn versions(&self) -> impl Iterator<Item = ColumnDigest> {
-        self.original.map(|digests| digests.used).into_iter().chain(self.rebuilt)
+        let zero = self.is_emptied.then_some(ColumnDigest::ZERO);
+        self.original.map(|digests| digests.used).into_iter().chain(self.rebuilt).chain(zero)
     }
 
     /// Returns the digests by which a consent names this column. If the site has lost them all, one
@@ -125,6 +141,10 @@ impl<'a> View<'a> {
                         approved: current,
                         variants: (opened.part.as_ref())
                             .and_then(|part| part.variants.get(&entry.scan?)),
+                        extent: (opened.part.as_ref())
+                            .and_then(|part| part.extents.get(entry.scan?)),
+                        is_edited: false,
+                        is_emptied: false,
                         is_in_ledger,
                         is_forked,
                     });
@@ -133,7 +153,14 @@ impl<'a> View<'a> {
         }
         let is_approved = |&index: &usize| view.entries[index].entry.standing.outliers_approved;
         view.with_approved_outliers = (0..view.entries.len()).filter(is_approved).collect();
-        let mut consents = Vec::new();
+        let entry = |own_record: Digest, reference| {
+            let (record, index) = match reference {
+                EntryRef::Zero => return Some(None),
+                EntryRef::Here(index) => (own_record, index),
+                EntryRef::In(record, index) => (record, index),
+            };
+            ranges.get(&record)?.clone().nth(index).map(Some)
+        };
         for (&id, opened) in records {
             let Some(part) = &opened.part else {
                 view.needs_rebuild = true;
@@ -143,39 +170,28 @@ impl<'a> View<'a> {
                 (view.withdrawals, view.needs_rebuild) = (Some(&withdrawals[..]), false);
                 view.withdrawals_in_ledger = history.is_in_ledger(id);
             }
-            let mut stays_approved = part.stays_approved.iter();
+            let (mut stays_approved, mut edits) = (part.stays_approved.iter(), part.edits.iter());
             for (record, digests) in &part.recomputed {
                 let mut entries = ranges.get(record).cloned().unwrap_or_default();
                 for &digest in digests {
                     let stays = stays_approved.next() == Some(&true);
-                    let Some(known) = entries.next().map(|at| &mut view.entries[at]) else {
-                        continue;
-                    };
+                    let edit = edits.next().copied().unwrap_or(Edit::Any);
+                    let Some(at) = entries.next() else { continue };
+                    if edit == Edit::VoidsConsents {
+                        view.consents.retain(|it| it.approved != at && it.other != Some(at));
+                    }
+                    let known = &mut view.entries[at];
+                    known.is_emptied = edit == Edit::Emptied;
+                    known.is_edited |=
+                        matches!(edit, Edit::Any | Edit::VoidsConsents) && digest != known.current;
                     (known.rebuilt, known.current) = (digest.or(known.rebuilt), digest);
                     known.approved = if stays { digest } else { known.approved };
                 }
             }
-            consents.extend(part.consents.iter().map(|&(a, b)| (id, [a, b])));
+            view.consents.extend(part.consents.iter().filter_map(|&(approved, other)| {
+                Some(Consent { approved: entry(id, approved)??, other: entry(id, other)? })
+            }));
         }
-        let entry = |own_record: Digest, reference| {
-            let (record, index) = match reference {
-                EntryRef::Zero => return None,
-                EntryRef::Here(index) => (own_record, index),
-                EntryRef::In(record, index) => (record, index),
-            };
-            ranges.get(&record)?.clone().nth(index)
-        };
-        let versions = |own_record, reference| match reference {
-            EntryRef::Zero => vec![ColumnDigest::ZERO],
-            _ => entry(own_record, reference)
-                .into_iter()
-                .flat_map(|at| view.entries[at].consent_digests())
-                .collect(),
-        };
-        let consents = consents.into_iter().filter_map(|(id, pair)| {
-            Some((entry(id, pair[0])?, pair.map(|entry| versions(id, entry))))
-        });
-        view.consents = consents.collect::<BTreeSet<_>>().into_iter().collect();
         view
     }
 
@@ -193,31 +209,5 @@ impl<'a> View<'a> {
         };
         let mut earlier = (0..=index).rev().take_while(is_of_scan);
         earlier.find(|&at| entries[at].entry.spec.role == Role::Analysed)
-    }
-
-    /// Returns the digests from which this site has agreed that `digest` may differ, in `role`.
-    ///
-    /// A consent names two entries rather than two digests, so it follows both through rebuilds. It
-    /// covers the approved scan's column only in the role that it had there: a site that lets its own
-    /// values be a covariate has not agreed to their being the trait. `is_covered` says whether the
-    /// approval of an entry extends to the new column's variants. The other column of the pair may have
-    /// any, since the two can be subtracted only at the approved ones.
-    pub(crate) fn consented_against(
-        &self,
-        digest: ColumnDigest,
-        role: Role,
-        is_covered: impl Fn(usize) -> bool,
-    ) -> BTreeSet<ColumnDigest> {
-        let mut digests = BTreeSet::new();
-        for (entry, [approved, other]) in &self.consents {
-            let has_role = self.entries[*entry].entry.spec.role == role;
-            if has_role && approved.contains(&digest) && is_covered(*entry) {
-                digests.extend(other);
-            }
-            if other.contains(&digest) {
-                digests.extend(approved);
-            }
-        }
-        digests
     }
 }

@@ -1,0 +1,144 @@
+//! The variants of a scan. Two scans can be subtracted only at those that both have tested.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+
+use cofit_core::{Digest, VariantIndex};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+/// The most ranges that an [`Extent`] lists. It bounds the size of a record.
+const MAX_EXTENT_RANGES: usize = 64;
+
+/// The variants that a scan tests.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(from = "StoredVariants", into = "StoredVariants")]
+pub struct TestedVariants {
+    list: Digest,
+    /// Ascending ranges, with gaps between them.
+    ranges: Vec<Range<VariantIndex>>,
+}
+
+/// The shorter of two forms of [`TestedVariants`], each with the digest of the variant list.
+#[derive(Serialize, Deserialize)]
+enum StoredVariants {
+    Ranges(Digest, Vec<Range<VariantIndex>>),
+    /// One bit for each variant of the list up to the last that is tested, lowest bit first.
+    Bitmap(Digest, ByteBuf),
+}
+
+impl From<TestedVariants> for StoredVariants {
+    fn from(TestedVariants { list, ranges }: TestedVariants) -> Self {
+        let bytes = ranges.last().map_or(0, |last| last.end.div_ceil(8) as usize);
+        if size_of_val(&ranges[..]) <= bytes {
+            return Self::Ranges(list, ranges);
+        }
+        let mut bitmap = vec![0; bytes];
+        for variant in ranges.into_iter().flatten() {
+            bitmap[variant as usize / 8] |= 1 << (variant % 8);
+        }
+        Self::Bitmap(list, ByteBuf::from(bitmap))
+    }
+}
+
+impl From<StoredVariants> for TestedVariants {
+    fn from(stored: StoredVariants) -> Self {
+        match stored {
+            StoredVariants::Ranges(list, ranges) => Self { list, ranges },
+            StoredVariants::Bitmap(list, bitmap) => {
+                let bits = bitmap.iter().flat_map(|byte| (0..8).map(move |bit| byte >> bit & 1));
+                let tested = (0..VariantIndex::MAX).zip(bits).filter(|&(_, bit)| bit == 1);
+                Self::new(list, tested.map(|(variant, _)| variant))
+            }
+        }
+    }
+}
+
+impl TestedVariants {
+    /// Collects ascending indices into the variant list with this digest.
+    pub fn new(list: Digest, variants: impl IntoIterator<Item = VariantIndex>) -> Self {
+        let mut ranges: Vec<Range<VariantIndex>> = Vec::new();
+        for variant in variants {
+            match ranges.last_mut() {
+                Some(last) if last.end == variant => last.end += 1,
+                _ => ranges.push(variant..variant + 1),
+            }
+        }
+        Self { list, ranges }
+    }
+
+    /// Returns whether all of `other` are among these.
+    pub(crate) fn includes(&self, other: &Self) -> bool {
+        let includes = |range: &Range<VariantIndex>| {
+            let at = self.ranges.partition_point(|own| own.end < range.end);
+            self.ranges.get(at).is_some_and(|own| own.start <= range.start)
+        };
+        self.list == other.list && other.ranges.iter().all(includes)
+    }
+
+    /// Returns those of these variants that may be among `other`, which is all of them in another list.
+    pub(crate) fn shared_with(&self, other: &Self) -> Self {
+        if self.list != other.list {
+            return self.clone();
+        }
+        let ranges = self.ranges.iter().flat_map(|own| {
+            let later = &other.ranges[other.ranges.partition_point(|it| it.end <= own.start)..];
+            let overlapping = later.iter().take_while(|it| it.start < own.end);
+            overlapping.map(|it| it.start.max(own.start)..it.end.min(own.end))
+        });
+        Self { list: self.list, ranges: ranges.collect() }
+    }
+
+    /// Returns what the history keeps of these variants.
+    pub(crate) fn extent(&self) -> Extent {
+        let mut ranges = self.ranges.clone();
+        ranges.sort_by_key(|range| Reverse(range.len()));
+        ranges.truncate(MAX_EXTENT_RANGES);
+        ranges.sort_by_key(|range| range.start);
+        Extent {
+            digest: Digest::of("cofit history variants", self),
+            longest: Self { list: self.list, ranges },
+            end: self.ranges.last().map_or(0, |last| last.end),
+        }
+    }
+}
+
+/// A short description of the variants that a scan tested.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Extent {
+    digest: Digest,
+    /// The longest ranges of them.
+    longest: TestedVariants,
+    /// The index that follows the last of them.
+    end: VariantIndex,
+}
+
+impl Extent {
+    /// Returns whether the scan is known to have tested all these `variants`.
+    pub(crate) fn includes(&self, variants: &TestedVariants) -> bool {
+        self.longest.includes(variants) || self.digest == variants.extent().digest
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn tested(variants: impl IntoIterator<Item = VariantIndex>) -> TestedVariants {
+        TestedVariants::new(Digest::default(), variants)
+    }
+
+    #[test]
+    fn two_scans_share_the_overlaps_of_their_ranges() {
+        let shared = tested([1, 2, 3, 7, 8, 20]).shared_with(&tested([0, 1, 3, 4, 5, 6, 7, 21]));
+        assert_eq!(shared.ranges, [1..2, 3..4, 7..8]);
+    }
+
+    #[test]
+    fn the_extent_of_scattered_variants_includes_them_and_no_others() {
+        let scattered = tested((0..1000).step_by(2).chain(2000..3000));
+        let extent = scattered.extent();
+        assert!(extent.includes(&scattered) && extent.includes(&tested(2100..2200)));
+        assert!(!extent.includes(&tested([1])));
+    }
+}
