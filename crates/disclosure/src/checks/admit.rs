@@ -18,7 +18,7 @@ use super::history::{
 };
 use super::job::{CheckJob, Submission, Target};
 use super::listed_pairs::list_pairs;
-use super::messages::gather_within;
+use super::messages::{encode, gather_within};
 use super::outlier::find_outliers;
 use super::pair::{Comparer, Pairs};
 use super::share::{Shares, find_exposures};
@@ -146,7 +146,8 @@ pub async fn admit(
             .collect(),
         part: if has_record { history.seal(&part, &body, max_consents) } else { ByteBuf::new() },
     };
-    let usual_bytes = CLOSING_BYTES_PER_ITEM * (4 + submissions.len() + body.entries.len());
+    let usual_bytes = CLOSING_BYTES_PER_ITEM * (4 + submissions.len() + body.entries.len())
+        + encode(&part.extents).len();
     let reports = gather_within(report, usual_bytes, sum).await?;
     if reports.iter().any(|report| report.scans.len() != submissions.len()) {
         return Err(HistoryError::Peer);
