@@ -428,6 +428,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [One call that differs between two batches costs a site the variant](one-discordant-call-costs-variant.md)
 - [A/T and C/G SNPs that are flipped in one of a site's files are used](one-file-on-other-strand.md)
 - [One halved male costs an imputing site all of X](one-male-costs-array-x.md)
+- [Two ordinary scans gave one man's Y chromosome](one-mans-y-chromosome.md)
 - [One site may have nearly all the analysed people](one-site-has-the-people.md)
 - [A trait of 1 and 2 runs as a quantity](one-two-trait-as-quantity.md)
 - [One unknown sex costs a site all of its imputed X](one-unknown-sex-costs-imputed-x.md)

@@ -1,6 +1,8 @@
 //! The columns that the checks examine, and the interface through which a site supplies them.
 
-use cofit_core::{Analysis, Columns, Covariate, RiskSets, SiteCovariate, SiteSet, SiteValues};
+use cofit_core::{
+    Analysis, Columns, Covariate, RiskSets, SiteCovariate, SiteSet, SiteValues, VariantIndex,
+};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
@@ -97,6 +99,14 @@ pub struct ScanDefinition {
     pub sites: SiteSet,
 }
 
+/// The people who have calls on chromosome Y, and who alone are in its rows.
+pub struct CalledOnY {
+    /// The first variant after X. A scan that tests none from there on has no row on Y.
+    pub start: VariantIndex,
+    /// Whether each person has such calls.
+    pub people: Vec<bool>,
+}
+
 /// Computes columns from a site's present files. Every vector has one entry for each person.
 pub trait ColumnSource: Sync {
     /// Returns an id for each person, which is unique within the site.
@@ -115,6 +125,11 @@ pub trait ColumnSource: Sync {
     /// Returns those columns of a scan in the history that the files still yield, which may be none.
     fn earlier_scan(&self, recipe: &[u8], left_out: &[bool]) -> Vec<Column> {
         self.scan(recipe, left_out).unwrap_or_default()
+    }
+
+    /// Returns who has calls on Y, if the job may need that. Either all sites return `None`, or none does.
+    fn called_on_y(&self) -> Option<&CalledOnY> {
+        None
     }
 
     /// Returns a registered column for everyone, with NaN for those who lack a value.

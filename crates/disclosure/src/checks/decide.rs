@@ -10,14 +10,16 @@ use cofit_core::SiteSet;
 use super::approval::{Check, Finding};
 use super::column::Role;
 use super::coverage;
-use super::distance::{self, Distances, Scope};
+use super::distance::{self, Distance, Distances, Scope};
 use super::history::Standing;
 use super::job::{CheckJob, Scan, Target};
 use super::listed_pairs::ListedPairs;
 use super::outlier::{Outliers, approved_versions};
 use super::pair::Pairs;
 use super::share::{Exposure, Shares};
-use super::verdict::{Cause, CheckVerdict, Concentration, CoveredColumn, Earlier, Voters};
+use super::verdict::{
+    Cause, CheckVerdict, Closeness, Concentration, CoveredColumn, Earlier, Voters,
+};
 
 static NO_VOTERS_NEEDED: Voters = Voters(Vec::new());
 
@@ -47,7 +49,7 @@ pub(crate) struct JobVerdicts {
 
 /// Why a column does not pass the distance check.
 enum NoVoters {
-    TooClose,
+    TooClose(Closeness),
     /// The result depends on a scan of the job that was not admitted.
     Undecided,
 }
@@ -86,28 +88,28 @@ impl Decider<'_> {
     fn admit(&mut self, scan: &Scan) -> Result<Voters, CheckVerdict> {
         self.check_pairs(scan).map_err(|cause| scan.held(cause))?;
         let (mut all_voters, mut too_close) = (Voters::default(), Vec::new());
-        let mut lost = None;
         for column in scan.columns.clone() {
             // The hold names every column that fails, so that one approval can cover them all.
+            let (spec, is_first) = (&self.job.columns[column].spec, too_close.is_empty());
+            let mut fail = |closeness| {
+                too_close.push(((spec.name.clone(), spec.role), closeness));
+                None
+            };
             let voters = match self.voters(scan, column) {
                 Ok(voters) => voters,
-                Err(NoVoters::Undecided) if too_close.is_empty() => {
+                Err(NoVoters::Undecided) if is_first => {
                     return Err(CheckVerdict::Deferred);
                 }
-                Err(_) => {
-                    let spec = &self.job.columns[column].spec;
-                    too_close.push((spec.name.clone(), spec.role));
-                    lost = lost.or_else(|| self.evidence.distances?.of(column)?.lost);
-                    None
-                }
+                Err(NoVoters::Undecided) => fail(Closeness::Near),
+                Err(NoVoters::TooClose(closeness)) => fail(closeness),
             };
             voters.iter().for_each(|voters| all_voters.include(voters));
             self.standings[column] = Some(Standing { voters, outliers_approved: false });
         }
-        if let [(column, role), others @ ..] = &too_close[..] {
-            let (column, role, others) = (column.clone(), *role, others.to_vec());
-            let lost = lost.map(|target| self.job.earlier(scan, target));
-            return Err(scan.held(Cause::Distance { column, role, others, lost }));
+        let mut too_close = too_close.into_iter();
+        if let Some(((column, role), closeness)) = too_close.next() {
+            let others = too_close.map(|(column, _)| column).collect();
+            return Err(scan.held(Cause::Distance { column, role, others, closeness }));
         }
         self.check_outliers(scan)?;
         self.check_shares(scan)?;
@@ -175,12 +177,24 @@ impl Decider<'_> {
         let Some(distances) = self.evidence.distances.filter(|_| applies) else {
             return Ok(Standing::exempt(spec).voters);
         };
+        let is_approved = scan.is_exempt_from(Check::Distance, Some(spec))
+            || self.evidence.approved_distances.contains(&column);
+        let fail = |result: &Distance, closeness| match result.lost {
+            _ if is_approved => Ok(None),
+            _ if self.has_dropped_columns && result.may_pass_alone => Err(NoVoters::Undecided),
+            Some(lost) => Err(NoVoters::TooClose(Closeness::Unknown(self.job.earlier(scan, lost)))),
+            None => Err(NoVoters::TooClose(closeness)),
+        };
+        let on_y = |voters| match distances.on_y.get(&column) {
+            Some(result) if self.votes_in(result).is_none() => fail(result, Closeness::NearOnY),
+            _ => Ok(Some(voters)),
+        };
         let must_retest =
             |target| distance::must_retest(self.job, self.evidence.pairs, column, target);
         let trusted = self.repeats(column).filter(|&target| !must_retest(target));
         let inherited = trusted.filter_map(|target| self.voters_of(target));
         if let Some(voters) = inherited.min_by_key(|voters| voters.0.len()) {
-            return Ok(Some(voters.clone()));
+            return on_y(voters.clone());
         }
         // A column has no result only if its scan failed the pair check before another was held.
         let result = distances.of(column).ok_or(NoVoters::Undecided)?;
@@ -191,21 +205,22 @@ impl Decider<'_> {
                 && scan.is_exempt_from(Check::Pair, None)
                 && own.any(|(c, target)| self.evidence.pairs.pair(c, target).is_near())
         };
-        let is_approved = scan.is_exempt_from(Check::Distance, Some(spec))
-            || self.evidence.approved_distances.contains(&column);
+        match self.votes_in(result) {
+            Some(voters) => on_y(voters),
+            None if has_consent() => on_y(Voters::default()),
+            None => fail(result, Closeness::Near),
+        }
+    }
+
+    /// Returns the votes of a result, or else those of one of its combinations.
+    fn votes_in(&self, result: &Distance) -> Option<Voters> {
         let combined = |terms: &Vec<Target>| {
             terms.iter().try_fold(Voters::default(), |mut all, &term| {
                 all.include(self.voters_of(term)?);
                 Some(all)
             })
         };
-        match result.voters.clone().or_else(|| result.combinations.iter().find_map(combined)) {
-            Some(voters) => Ok(Some(voters)),
-            None if has_consent() => Ok(Some(Voters::default())),
-            None if is_approved => Ok(None),
-            None if self.has_dropped_columns && result.may_pass_alone => Err(NoVoters::Undecided),
-            None => Err(NoVoters::TooClose),
-        }
+        result.voters.clone().or_else(|| result.combinations.iter().find_map(combined))
     }
 
     /// Records which of a scan's columns have approved outliers, or returns the scan's verdict if

@@ -9,7 +9,7 @@ use std::sync::Mutex;
 use cofit_core::{Digest, SecureSum, SiteSet};
 use rayon::prelude::*;
 
-use super::column::{Column, ColumnSource, ColumnSpec, Role, ScanDefinition};
+use super::column::{CalledOnY, Column, ColumnSource, ColumnSpec, Role, ScanDefinition};
 use super::digest::{ColumnDigest, Digester, Digests, Pseudonym, analysed_of};
 use super::distance::{Scale, Scope};
 use super::history::{History, HistoryError, Known, Values, View};
@@ -313,6 +313,11 @@ impl<'a> Evaluator<'a> {
         let Spread { min, max, .. } = Spread::of(role, &values, &present);
         let digests = Digests { used, baseline: used };
         Summary { digests, scale, varies: min < max, ..Summary::default() }
+    }
+
+    /// Returns who has calls on Y, if the job needs that.
+    pub(crate) fn called_on_y(&self) -> Option<&CalledOnY> {
+        self.source.called_on_y()
     }
 
     /// Returns the columns to which the policy applies the distance check.

@@ -32,7 +32,7 @@ mod verdict;
 
 pub use admit::{Admissions, admit};
 pub use approval::{ApprovedHold, Check, Finding};
-pub use column::{Column, ColumnSource, Role, ScanDefinition, checked_columns};
+pub use column::{CalledOnY, Column, ColumnSource, Role, ScanDefinition, checked_columns};
 pub use evaluate::MAX_SCANS_AT_ONCE;
 pub use freeze::{FreezeVerdict, GenotypeDigests, accept_freeze};
 pub use history::{History, HistoryError, HistoryRecord, agree, fingerprint};
@@ -40,6 +40,6 @@ pub use job::Submission;
 pub use rebuild::{Rebuilt, rebuild};
 pub use tested_variants::TestedVariants;
 pub use verdict::{
-    Cause, CheckResult, CheckVerdict, Concentration, CoveredColumn, Earlier, Fingerprints, Hold,
-    Voters,
+    Cause, CheckResult, CheckVerdict, Closeness, Concentration, CoveredColumn, Earlier,
+    Fingerprints, Hold, Voters,
 };

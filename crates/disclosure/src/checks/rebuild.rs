@@ -110,7 +110,7 @@ pub async fn rebuild(
     let view = View::of(history);
     let evaluator = Evaluator::new(consortium, history, &view, source)?;
     if let Some(values) = &evaluator.values {
-        update_span(&view, evaluator.scope(), &[], &evaluator, values)?;
+        update_span(view.entries.iter(), evaluator.scope(), None, &[], &evaluator, values)?;
         values.retain(view.stored_digests())?;
     }
     Ok(Rebuilt::of(record, changed_here.into_iter().collect()))

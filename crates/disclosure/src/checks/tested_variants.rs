@@ -89,6 +89,11 @@ impl TestedVariants {
         Self { list: self.list, ranges: ranges.collect() }
     }
 
+    /// Returns the index that follows the last of these variants.
+    pub(crate) fn end(&self) -> VariantIndex {
+        self.ranges.last().map_or(0, |last| last.end)
+    }
+
     /// Returns what the history keeps of these variants.
     pub(crate) fn extent(&self) -> Extent {
         let mut ranges = self.ranges.clone();
@@ -98,7 +103,7 @@ impl TestedVariants {
         Extent {
             digest: Digest::of("cofit history variants", self),
             longest: Self { list: self.list, ranges },
-            end: self.ranges.last().map_or(0, |last| last.end),
+            end: self.end(),
         }
     }
 }
@@ -117,6 +122,11 @@ impl Extent {
     /// Returns whether the scan is known to have tested all these `variants`.
     pub(crate) fn includes(&self, variants: &TestedVariants) -> bool {
         self.longest.includes(variants) || self.digest == variants.extent().digest
+    }
+
+    /// Returns whether the scan tested a variant from `start` on, if it had the list of `variants`.
+    pub(crate) fn reaches(&self, start: VariantIndex, variants: &TestedVariants) -> Option<bool> {
+        (self.longest.list == variants.list).then_some(self.end > start)
     }
 }
 

@@ -148,8 +148,8 @@ pub enum Cause {
         role: Role,
         /// The name and the role of each further such column.
         others: Vec<(String, Role)>,
-        /// An earlier set of people that a site has lost, if that is why a column fails.
-        lost: Option<Earlier>,
+        /// How the first column fails.
+        closeness: Closeness,
     },
     /// One person, or a few, carry too much of a column.
     Outlier {
@@ -170,6 +170,17 @@ pub enum Cause {
     },
     /// The scan fails each of these checks.
     Several(Vec<Cause>),
+}
+
+/// How a column fails the distance check.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Closeness {
+    /// It is close to earlier columns.
+    Near,
+    /// It is so only among the people who have calls on Y.
+    NearOnY,
+    /// A site has lost this earlier set of people.
+    Unknown(Earlier),
 }
 
 /// How a column fails the share check.
@@ -326,18 +337,24 @@ impl fmt::Display for Hold {
                     },
                 )
             }
-            Cause::Distance { column, role, others, lost: Some(lost) } => write!(
-                f,
-                "{}{}{} cannot be compared with {lost}, whose people a site has lost, so the results \
+            Cause::Distance { column, role, others, closeness: Closeness::Unknown(lost) } => {
+                write!(
+                    f,
+                    "{}{} cannot be compared with {lost}, whose people a site has lost, so the results \
                  could expose a few people. An approver can replace what was lost with `cofit \
                  history rebuild`. Otherwise {APPROVE}",
+                    Check::Distance.heading(),
+                    describe_all(column, *role, others),
+                )
+            }
+            Cause::Distance { column, role, others, closeness: Closeness::NearOnY } => write!(
+                f,
+                "{}{} differs in only a few men from nobody, everyone or earlier scans, so the rows on \
+                 chromosome Y could expose them. Limit the scan to the autosomes and X with --region, or {APPROVE}",
                 Check::Distance.heading(),
-                describe(column, *role),
-                String::from_iter(
-                    others.iter().map(|it| format!(" and {}", describe(&it.0, it.1)))
-                ),
+                describe_all(column, *role, others),
             ),
-            Cause::Distance { column, role, others, lost: None } => write!(
+            Cause::Distance { column, role, others, closeness: Closeness::Near } => write!(
                 f,
                 "{}{} is carried by too few people, or differs in too few from a combination of \
                  columns already scanned, {}so the results could expose them. {}{} Otherwise {APPROVE}",
@@ -408,6 +425,11 @@ fn describe_pairs(listed: &[Finding]) -> String {
         none if none.is_empty() => none,
         pairs => format!(" [differences: {pairs}]"),
     }
+}
+
+fn describe_all(column: &str, role: Role, others: &[(String, Role)]) -> String {
+    let others = others.iter().map(|(column, role)| format!(" and {}", describe(column, *role)));
+    describe(column, role) + &String::from_iter(others)
 }
 
 pub(crate) fn describe(column: &str, role: Role) -> String {

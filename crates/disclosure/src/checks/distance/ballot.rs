@@ -53,7 +53,8 @@ impl<'a> Voter<'a> {
         values: &'a Values<'a>,
     ) -> Result<Self, HistoryError> {
         let new: Vec<_> = columns.iter().map(|&c| job.columns[c].summary.digests.used).collect();
-        let span = update_span(job.view, Scope::Shared, &new, evaluator, values)?;
+        let span =
+            update_span(job.view.entries.iter(), Scope::Shared, None, &new, evaluator, values)?;
         Ok(Self { job, pairs, values, span: span.lost.is_empty().then_some(span), columns })
     }
 

@@ -12,12 +12,14 @@ mod ballot;
 mod factor;
 mod people;
 mod span;
+mod y_chromosome;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cofit_core::{SecureSum, SiteSet};
 
 use self::ballot::{Combination, Voter};
+use self::people::Comparison;
 pub(crate) use self::span::{KeptFactors, Scope, update_span};
 use super::column::Role;
 use super::evaluate::Evaluator;
@@ -110,6 +112,8 @@ pub(crate) struct Distances {
     results: Vec<Distance>,
     /// The index of each column's result. Equal columns of one job share the result of the first.
     indices: BTreeMap<usize, usize>,
+    /// The results among the people who have calls on Y, for the columns that need one.
+    pub(crate) on_y: BTreeMap<usize, Distance>,
 }
 
 /// The result of the distance check for one column.
@@ -139,9 +143,16 @@ impl Distances {
         let applies = |&c: &usize| evaluator.scope().has(job.columns[c].spec.role);
         let columns: Vec<usize> = everyone.chain(columns.iter().copied().filter(applies)).collect();
         let (tested, indices) = choose_tested(job, pairs, &columns);
+        let is_set = |&column: &usize| job.columns[column].spec.role == Role::Analysed;
+        let sets = Vec::from_iter(columns.iter().copied().filter(is_set));
+        let on_y = match evaluator.called_on_y() {
+            Some(y) => y_chromosome::sum(job, pairs, &sets, y, evaluator, values, sum).await?,
+            None => BTreeMap::new(),
+        };
         if !job.is_strict() {
-            let results = people::sum(job, pairs, &columns, &tested, evaluator, values, sum);
-            return Ok(Self { results: results.await?, indices });
+            let results =
+                people::sum(job, pairs, Comparison::new(&sets, &tested), evaluator, values, sum);
+            return Ok(Self { results: results.await?, indices, on_y });
         }
         let mut results = Self::vote(job, pairs, &columns, &tested, evaluator, values, sum).await?;
         let is_changed = |&column: &usize| {
@@ -151,16 +162,15 @@ impl Distances {
             })
         };
         let changed = Vec::from_iter(tested.into_iter().filter(is_changed));
-        let sets = columns.into_iter().filter(|&c| job.columns[c].spec.role == Role::Analysed);
-        let sets = Vec::from_iter(sets);
-        let counted = people::sum(job, pairs, &sets, &changed, evaluator, values, sum).await?;
+        let comparison = Comparison::new(&sets, &changed);
+        let counted = people::sum(job, pairs, comparison, evaluator, values, sum).await?;
         for (column, counted) in changed.into_iter().zip(counted) {
             let fails = counted.voters.is_none() && counted.combinations.is_empty();
             if fails || rests_on_consent(pairs, column) {
                 results[indices[&column]] = counted;
             }
         }
-        Ok(Self { results, indices })
+        Ok(Self { results, indices, on_y })
     }
 
     /// Has the sites vote on the `tested` ones of these `columns`, in at most four rounds.

@@ -16,7 +16,7 @@ use std::sync::{Arc, OnceLock};
 use cofit_core::{SecureSum, SiteSet};
 
 use super::ballot::{Combination, MAX_TERMS};
-use super::span::{Scope, Span, update_span};
+use super::span::{Among, Scope, Span, update_span};
 use super::{Distance, usual_bytes};
 use crate::MIN_SITES;
 use crate::checks::column::Role;
@@ -45,6 +45,7 @@ struct Sets<'a> {
     pairs: &'a Pairs,
     /// The sets that may be subtracted from a new one, in the order of [`CheckJob::targets`].
     terms: Vec<Target>,
+    unrelated: BTreeSet<usize>,
     span: Span,
     /// One bit for each person, for each set that this site still has.
     bits: BTreeMap<ColumnDigest, Arc<[u8]>>,
@@ -52,13 +53,29 @@ struct Sets<'a> {
     history_fits: OnceLock<Vec<(usize, Fit)>>,
 }
 
-/// Applies the check to the `tested` ones of these `columns`, which all say who is analysed. It takes at
-/// most three rounds, and one more if a set is lost.
+/// The sets that one run of the check compares.
+pub(super) struct Comparison<'a> {
+    /// The job's columns that say who is analysed, in order.
+    pub(super) columns: &'a [usize],
+    /// Those of them that get a result.
+    pub(super) tested: &'a [usize],
+    pub(super) among: Among,
+    /// The entries that this site knows to have no rows in common with the columns.
+    pub(super) unrelated: BTreeSet<usize>,
+}
+
+impl<'a> Comparison<'a> {
+    /// Compares the `tested` sets with all earlier ones, among everyone.
+    pub(super) fn new(columns: &'a [usize], tested: &'a [usize]) -> Self {
+        Self { columns, tested, among: None, unrelated: BTreeSet::new() }
+    }
+}
+
+/// Applies the check in at most three rounds, and one more if a set is lost.
 pub(super) async fn sum(
     job: &CheckJob<'_>,
     pairs: &Pairs,
-    columns: &[usize],
-    tested: &[usize],
+    Comparison { columns, tested, among, unrelated }: Comparison<'_>,
     evaluator: &Evaluator<'_>,
     values: &Values<'_>,
     sum: &mut impl SecureSum,
@@ -67,8 +84,9 @@ pub(super) async fn sum(
         return Ok(Vec::new());
     }
     let new: Vec<_> = columns.iter().map(|&c| job.columns[c].summary.digests.used).collect();
-    let span = update_span(job.view, Scope::People, &new, evaluator, values)?;
-    let sets = Sets::new(job, pairs, columns, span, values);
+    let entries = job.view.entries.iter().enumerate().filter(|it| !unrelated.contains(&it.0));
+    let span = update_span(entries.map(|it| it.1), Scope::People, among, &new, evaluator, values)?;
+    let sets = Sets::new(job, pairs, columns, unrelated, span, values);
     let mine = Vec::from_iter(tested.iter().map(|&column| sets.propose(column)));
     let proposals = gather_within(mine, usual_bytes(tested.len()), sum).await?;
     if proposals.iter().any(|of_site| of_site.len() != tested.len()) {
@@ -110,6 +128,7 @@ impl<'a> Sets<'a> {
         job: &'a CheckJob<'a>,
         pairs: &'a Pairs,
         columns: &[usize],
+        unrelated: BTreeSet<usize>,
         span: Span,
         values: &Values,
     ) -> Self {
@@ -120,12 +139,20 @@ impl<'a> Sets<'a> {
         });
         let entries = entries.map(|(index, _)| Target::Entry(index));
         let terms = entries.chain(columns.iter().copied().map(Target::Column)).collect();
-        let stored = span.digests.iter();
-        let bits = stored.filter_map(|&digest| match values.read(digest).ok()? {
+        let stored = span.digests.iter().enumerate();
+        let bits = stored.filter_map(|(at, &digest)| match span.reader(values)(at).ok()? {
             Vector::Bits(bits) => Some((digest, bits)),
             Vector::Reals(_) => None,
         });
-        Self { job, pairs, terms, bits: bits.collect(), span, history_fits: OnceLock::new() }
+        Self {
+            job,
+            pairs,
+            terms,
+            unrelated,
+            bits: bits.collect(),
+            span,
+            history_fits: OnceLock::new(),
+        }
     }
 
     fn is_lost(&self, term: Target) -> bool {
@@ -168,7 +195,8 @@ impl<'a> Sets<'a> {
     }
 
     fn digest(&self, target: Target) -> Option<ColumnDigest> {
-        self.job.stored_digest(target)
+        let is_unrelated = matches!(target, Target::Entry(at) if self.unrelated.contains(&at));
+        self.job.stored_digest(target).filter(|_| !is_unrelated)
     }
 
     /// Returns the combinations of several earlier sets that are close to a column at this site.

@@ -9,7 +9,7 @@ use super::factor::{Factor, Reader};
 use crate::checks::column::Role;
 use crate::checks::digest::ColumnDigest;
 use crate::checks::evaluate::Evaluator;
-use crate::checks::history::{HistoryError, Values, View, read_file, write_file};
+use crate::checks::history::{HistoryError, Known, Values, Vector, read_file, write_file};
 use crate::checks::messages::{decode, encode};
 
 const FACTOR_FILE: &str = "factor";
@@ -37,6 +37,9 @@ impl Scope {
     }
 }
 
+/// One bit for each person who counts, or `None` if all do.
+pub(super) type Among = Option<Arc<[u8]>>;
+
 /// The distinct columns of the history and then of a job, with their factor.
 pub(crate) struct Span {
     pub(super) digests: Vec<ColumnDigest>,
@@ -46,17 +49,31 @@ pub(crate) struct Span {
     pub(super) factor: Arc<Factor>,
     /// The history's columns that are missing, since neither the disk nor the site's files give them.
     pub(super) lost: BTreeSet<ColumnDigest>,
+    among: Among,
 }
 
 impl Span {
     pub(super) fn reader(&self, values: &Values) -> impl Reader {
-        |position| values.read(self.digests[position])
+        |position| read_among(values, self.digests[position], &self.among)
     }
+}
+
+fn read_among(
+    values: &Values,
+    digest: ColumnDigest,
+    among: &Among,
+) -> Result<Vector, HistoryError> {
+    Ok(match (values.read(digest)?, among) {
+        (Vector::Bits(set), Some(among)) => {
+            Vector::Bits(set.iter().zip(&among[..]).map(|(a, b)| a & b).collect())
+        }
+        (whole, _) => whole,
+    })
 }
 
 /// The last factor of each scope, between jobs.
 #[derive(Default)]
-pub(crate) struct KeptFactors(Mutex<BTreeMap<Scope, KeptFactor>>);
+pub(crate) struct KeptFactors(Mutex<BTreeMap<(Scope, Among), KeptFactor>>);
 
 /// The factor of some columns, of which the first `saved` are those of the factor on disk.
 #[derive(Default)]
@@ -66,15 +83,16 @@ struct KeptFactor {
     saved: usize,
 }
 
-/// Factorises the history's columns in `scope`, followed by `new` ones.
-pub(crate) fn update_span(
-    view: &View,
+/// Factorises those of the history's `entries` that are in `scope`, followed by `new` columns.
+pub(crate) fn update_span<'a>(
+    entries: impl Iterator<Item = &'a Known<'a>> + Clone,
     scope: Scope,
+    among: Among,
     new: &[ColumnDigest],
     evaluator: &Evaluator,
     values: &Values,
 ) -> Result<Span, HistoryError> {
-    let entries = view.entries.iter().filter(|known| scope.has(known.entry.spec.role));
+    let entries = entries.filter(|known| scope.has(known.entry.spec.role));
     let lost = evaluator.restore(entries.clone());
     values.check_writes()?;
     let history = entries.filter_map(|known| known.current.filter(|it| !lost.contains(it)));
@@ -89,14 +107,15 @@ pub(crate) fn update_span(
         }
         digests.len()
     });
-    let factor = factor(scope, scope == evaluator.scope(), &digests, values)?;
-    Ok(Span { digests, positions, history_length, factor, lost })
+    let is_saved = scope == evaluator.scope() && among.is_none();
+    let factor = factor((scope, among.clone()), is_saved, &digests, values)?;
+    Ok(Span { digests, positions, history_length, factor, lost, among })
 }
 
 /// Returns the factor of these columns. The last one is reused as far as its columns are the same.
 /// Only the factor that every job needs `is_saved` to the disk.
 fn factor(
-    scope: Scope,
+    key: (Scope, Among),
     is_saved: bool,
     digests: &[ColumnDigest],
     values: &Values,
@@ -108,11 +127,11 @@ fn factor(
         Some(KeptFactor { saved: digests.len(), digests, factor: factor.into() })
     };
     let KeptFactor { digests: before, factor, mut saved } =
-        kept().remove(&scope).or_else(load).unwrap_or_default();
+        kept().remove(&key).or_else(load).unwrap_or_default();
     let common = before.iter().zip(digests).take_while(|(a, b)| a == b).count();
     let mut factor = Arc::unwrap_or_clone(factor);
     factor.truncate(common);
-    factor.extend(digests.len(), values.people, &|position| values.read(digests[position]))?;
+    factor.extend(digests.len(), values.people, &|at| read_among(values, digests[at], &key.1))?;
     // Nothing of a column that has left the history may stay on the disk.
     if let Some(path) = path
         && (common < saved || digests.len() > saved + saved / UNSAVED_PARTS)
@@ -121,6 +140,6 @@ fn factor(
         saved = digests.len();
     }
     let factor = Arc::new(factor);
-    kept().insert(scope, KeptFactor { digests: digests.into(), factor: factor.clone(), saved });
+    kept().insert(key, KeptFactor { digests: digests.into(), factor: factor.clone(), saved });
     Ok(factor)
 }

@@ -67,8 +67,7 @@ struct StoredColumn {
 impl StoredColumn {
     fn encode(values: &[f64], mean: f64) -> Vec<u8> {
         if values.iter().all(|&x| x == 0.0 || x == 1.0) {
-            let pack = |eight: &[f64]| eight.iter().rev().fold(0, |byte, &x| byte << 1 | x as u8);
-            return values.chunks(8).map(pack).collect();
+            return pack(values.iter().map(|&x| x == 1.0));
         }
         let mean = values.iter().any(|x| x.is_nan()).then_some(&mean);
         values.iter().chain(mean).flat_map(|x| x.to_le_bytes()).collect()
@@ -83,6 +82,12 @@ impl StoredColumn {
         values.resize(people, 0.0);
         Self { values, mean }
     }
+}
+
+/// Packs one bit for each person, as [`Vector::Bits`] has them.
+pub(crate) fn pack(bits: impl Iterator<Item = bool>) -> Vec<u8> {
+    let byte = |eight: &[bool]| eight.iter().rev().fold(0, |byte, &bit| byte << 1 | u8::from(bit));
+    Vec::from_iter(bits).chunks(8).map(byte).collect()
 }
 
 fn as_bits(bytes: &[u8], people: usize) -> Option<Arc<[u8]>> {
@@ -260,7 +265,7 @@ impl Values<'_> {
 fn convert(from: &Path, to: &Path, people: &[Pseudonym]) -> Result<(), HistoryError> {
     let Ok(before) = read_file(&from.join(PEOPLE_FILE)) else { return Ok(()) };
     let before: &[Pseudonym] = before.as_chunks().0;
-    let positions = BTreeMap::from_iter(before.iter().zip(0..before.len()));
+    let positions = BTreeMap::from_iter(before.iter().zip(0usize..));
     let positions = Vec::from_iter(people.iter().map(|person| positions.get(person)));
     let nonzero = |values: &[f64]| values.iter().filter(|&&x| x != 0.0).count();
     for path in list(from)?.into_iter().filter(|path| digest_of(path).is_some()) {

@@ -93,6 +93,8 @@ pub(super) async fn decide(
         data.fetch_genotypes(site, &checked.recipe).await?;
         submissions.insert(place, submission(run, applicant, checked));
     }
+    let submitted = Vec::from_iter(submissions.keys().map(|&place| applicants[place].scan));
+    data.called_on_y = super::y_calls::called_on_y(site, &data.manifest, &submitted, sum).await?;
     // The lock is taken only once every site has read its files. The rounds so far show that for all
     // but dosages and consents.
     let has_read_more = |it: &VerifiedCandidate| {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cofit_core::format::Stored;
 use cofit_core::{Analysis, Columns, Covariate, Digest, Expression, NamedVariant, VariantIndex};
-use cofit_disclosure::checks::{Column, ColumnSource, Role, checked_columns};
+use cofit_disclosure::checks::{CalledOnY, Column, ColumnSource, Role, checked_columns};
 use cofit_phenotypes::columns_with_site_pcs;
 use cofit_protocol::history::Recipe;
 use cofit_protocol::{OnSiteLoss, SeparatedFit};
@@ -29,6 +29,7 @@ pub(super) struct SiteData {
     dosages: BTreeMap<VariantIndex, Vec<f64>>,
     /// The principal components of all who have not withdrawn, if they have been fetched.
     site_pcs: Option<SitePcs>,
+    pub called_on_y: Option<CalledOnY>,
 }
 
 impl SiteData {
@@ -64,7 +65,15 @@ impl SiteData {
     fn new(site: &GatewayState, inputs: Inputs, manifest: Arc<SiteManifest>) -> Self {
         let registered = site.charter().registered.clone();
         let failed_read = FailedRead::of_job();
-        Self { manifest, inputs, failed_read, registered, dosages: BTreeMap::new(), site_pcs: None }
+        Self {
+            manifest,
+            inputs,
+            failed_read,
+            registered,
+            dosages: BTreeMap::new(),
+            site_pcs: None,
+            called_on_y: None,
+        }
     }
 
     /// Keeps a plan's `columns`, whose digest is `pinned`, and also the phenotypes if the scan may
@@ -251,6 +260,10 @@ impl ColumnSource for SiteData {
             self.to_checked(&analysis, self.columns_without(&recipe, left_out).ok()?).ok()
         };
         self.scan(stored, left_out).ok().or_else(without_variants).unwrap_or_default()
+    }
+
+    fn called_on_y(&self) -> Option<&CalledOnY> {
+        self.called_on_y.as_ref()
     }
 
     fn registered(&self, name: &str, role: Role) -> Result<Vec<f64>, String> {

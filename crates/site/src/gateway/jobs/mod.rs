@@ -30,6 +30,7 @@ mod site_job;
 mod site_pcs;
 mod strand;
 mod traits;
+mod y_calls;
 
 use std::sync::Arc;
 
