@@ -295,6 +295,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [One disk fault silently undid a confirmed `withdrawals forget`](forget-lost-with-one-file.md)
 - [A forgotten `skip_witnesses` ended the unfinished scans at a restart](forgotten-skip-ends-scans.md)
 - [A coordinator beside a replaced primary gave stale answers](former-primary-answers.md)
+- [A coordinator that was cut off with a former primary denied published scans](former-primary-denies-scans.md)
 - [After a site leaves, a repeated scan gives its own sums](former-site-exposed.md)
 - [After a site leaves, scans of its group are held for good](former-site-holds-group.md)
 - [The replicated ledger is never founded if the founder's disk is lost before the first copy](founders-disk-lost.md)
@@ -686,6 +687,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A site of women can decline its sound X if unknown sex is coded 0 or -1 beside 1](unknown-sex-taken-for-male.md)
 - [A name in `exclude` that matches nothing is ignored](unmatched-name-in-exclude.md)
 - [Unphased calls that are written as phased are imputed](unphased-written-as-phased.md)
+- [Cancels, failures, approvals and freezes showed before they were published](unpublished-state-shown.md)
 - [Approvers and operators signed holds that they had not read](unread-hold-signed.md)
 - [An unreadable entry at the sites stopped the ledger for good](unreadable-entry-stops-ledger.md)
 - [A position among several damaged entries cannot be checked](unreadable-position.md)

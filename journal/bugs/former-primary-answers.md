@@ -11,7 +11,7 @@ status` called a complete scan cancelled, for as long as the split lasted.
 moves.
 
 **Fix.** With several coordinators on PostgreSQL, every request about the present state first commits a write, as exports did
-already.
+already. That failed with asynchronous replication, so [the sites are now asked instead](former-primary-denies-scans.md).
 
 **Cost.** One commit for each such request. Lists and statuses are then unavailable while the ledger waits for a replica.
 

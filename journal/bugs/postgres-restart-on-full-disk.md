@@ -1,6 +1,6 @@
 # A coordinator that restarts while PostgreSQL's disk is full serves nothing
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** [The fix for the embedded ledger](restart-on-full-disk.md).
 
@@ -9,8 +9,8 @@ long dump's, keeps PostgreSQL from reusing room. The running coordinator still s
 
 **Cause.** Only a committed write shows that a server has not been replaced, and a full disk allows none.
 
-**Fix.** None is known that still rules out [a former primary](former-primary-answers.md).
+**Fix.** [The sites now rule out a former primary](former-primary-denies-scans.md), so a full database is read without a commit, as the embedded one already was.
 
-**Cost.** None so far.
+**Cost.** On a full disk, a read can see a commit that no replica has yet. If a failover loses that, the sites refill it. PostgreSQL itself stops if the disk of its write-ahead log is full.
 
-**Test.** `tests/known_issues/test_serving.py::test_a_coordinator_that_restarts_on_a_full_postgres_serves_results`.
+**Test.** `tests/faults/test_full_ledger.py::test_a_coordinator_that_restarts_on_a_full_postgres_serves_results`.

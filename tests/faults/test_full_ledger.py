@@ -1,12 +1,17 @@
-"""A coordinator that can only read its full embedded ledger keeps the promises of a write."""
+"""A coordinator that can only read its full ledger keeps the promises of a write."""
 
+import os
+import shutil
 import sqlite3
+import subprocess
 from contextlib import ExitStack, closing, suppress
+from subprocess import PIPE
 
 import pytest
 from e2e.cluster import NO_ADMISSION, Cluster, cofit, synth, until
 
 from .failing_disk import FailingDisk
+from .plain_postgres import BINARIES, Server
 from .test_export_files import mounted
 from .test_ledger_damage import COORDINATOR, stop_coordinator
 
@@ -64,3 +69,33 @@ def test_a_ledger_that_is_only_read_is_synchronised(full, tmp_path):
         disk.restart(cluster, COORDINATOR)
         assert cluster.scan_status(scan)["state"] == "complete"
         assert disk.calls()
+
+
+@pytest.fixture
+def undo():
+    with ExitStack() as stack:
+        yield stack
+
+
+def test_a_coordinator_that_restarts_on_a_full_postgres_serves_results(undo, tmp_path):
+    server = undo.enter_context(Server())
+    disk = undo.enter_context(mounted(server.folder / "disk", "-t", "tmpfs", "-osize=32m", "tmpfs"))
+    owner = server.folder.stat()
+    os.chown(disk, owner.st_uid, owner.st_gid)
+    server.sql(f"CREATE TABLESPACE small LOCATION '{disk}'; CREATE DATABASE full_ TABLESPACE small")
+    data = synth(tmp_path / "data", sites=3, people=600, variants=300)
+    cluster = Cluster(data, tmp_path / "state", NO_ADMISSION, ledger=server.url("full_"))
+    undo.enter_context(cluster)
+    cluster.wait(scan := cluster.submit("--pheno", "height"))
+    # An old snapshot, such as a long dump's, keeps PostgreSQL from reusing the room of old rows.
+    words = [BINARIES / "psql", "-Atq", server.url("full_")]
+    dump = undo.enter_context(subprocess.Popen(words, stdin=PIPE, stdout=PIPE, text=True))
+    print("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1;", file=dump.stdin, flush=True)
+    assert dump.stdout.readline() == "1\n"
+    (disk / "filler").write_bytes(bytes(shutil.disk_usage(disk).free))
+    with pytest.raises(AssertionError, match="No space left"):
+        server.sql("UPDATE cofit.watermark SET writes = writes + 1;" * 2000, "full_")
+    rows = cluster.results(scan).read_bytes()
+    cluster.kill(COORDINATOR)
+    cluster.start(COORDINATOR)
+    assert cluster.results(scan).read_bytes() == rows

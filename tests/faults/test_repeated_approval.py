@@ -6,7 +6,7 @@ from subprocess import PIPE
 from e2e.cluster import COFIT, SMALL_GROUPS, synth, until
 from e2e.settings import settings_of
 
-from .test_rollbacks import HEIGHT, Consortium
+from .test_rollbacks import HEIGHT, HUB, Consortium
 
 
 def test_a_repeated_approval_waits_for_half_of_the_sites(tmp_path):
@@ -28,6 +28,9 @@ def test_a_repeated_approval_waits_for_half_of_the_sites(tmp_path):
                 notice = waiting.stderr.readline()
                 waiting.kill()
             assert "half of the sites" in notice
-            until(lambda: not cluster.scan_status(scan)["hold"], "the group to admit the scan")
+            until(lambda: "not confirmed" in str(cluster.scan_status(scan)), "the approval")
+            status = cluster.scan_status(scan)
+            assert (status["state"], status["approvals"]) == ("held", [])
+            until(lambda: f"running scan={scan}" in cluster.log(HUB), "the group to admit the scan")
         cluster.launch(*absent)
         cluster.as_approver(*approve)

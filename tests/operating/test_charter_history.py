@@ -6,6 +6,7 @@ import subprocess
 from contextlib import closing, contextmanager
 from pathlib import Path
 
+import pytest
 from e2e.cluster import COFIT, NO_ADMISSION, Cluster, cofit, synth, until
 from e2e.settings import amend, settings_of
 
@@ -258,13 +259,14 @@ def test_a_coordinator_is_replaced_without_a_restart_or_a_new_file(tmp_path):
         cluster.wait(first)
         cofit("scan", "results", first, "--out", tmp_path / "1.tsv", *ada)
 
-        # The first coordinator is removed but goes on running, and takes a scan while it is alone.
+        # The first coordinator is removed but goes on running, so the command waits for the second.
         charter("remove", file, "--coordinator", COORDINATOR)
         sites = lambda: doctor(ada[1]).get("site", "")
         until(lambda: sites().count("is not connected") == 3, "the sites to leave it")
         command, pipe = [COFIT, "scan", "submit", "--pheno", "disease", *ada], subprocess.PIPE
         with subprocess.Popen(command, stdout=pipe, stderr=pipe, text=True) as submission:
-            assert "the request is recorded" in submission.stderr.readline()
+            with pytest.raises(subprocess.TimeoutExpired):
+                submission.wait(3)
             cluster.start(second)
             scan_id = submission.communicate()[0].strip()
         cluster.wait(scan_id)

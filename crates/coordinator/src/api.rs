@@ -1,7 +1,7 @@
 //! Answers analysts' requests.
 //!
 //! Scans and their rows are read from the ledger, so any coordinator can answer for any scan,
-//! whichever one drives it.
+//! whichever one drives it. Answers show only what is [published](crate::published).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -31,6 +31,7 @@ use crate::slots::WAITS_FOR_SLOT;
 const MAX_PAGE_BYTES: usize = 8 << 20;
 /// How many scans of a list read their progress at once.
 const MAX_STATUSES_AT_ONCE: usize = 16;
+const UNKNOWN_KEY: &str = "your key is no analyst's key in the newest charter";
 
 /// Answers one request, provided that the sites have confirmed the ledger's position.
 pub(crate) async fn answer(
@@ -39,8 +40,7 @@ pub(crate) async fn answer(
     request: Request,
 ) -> Response {
     let charter = coordinator.charter();
-    let unknown = || rejected("your key is no analyst's key in the newest charter");
-    let analyst = charter.analyst_with_key(analyst).ok_or_else(unknown)?;
+    let analyst = charter.analyst_with_key(analyst).ok_or_else(|| rejected(UNKNOWN_KEY))?;
     let handler = RequestHandler { coordinator, analyst: &analyst.name, key: &analyst.key };
     handler.check_signer(&request)?;
     let request = match request {
@@ -54,23 +54,29 @@ pub(crate) async fn answer(
         request => request,
     };
     let (has_effect, resets) = (request.has_effect(), coordinator.view.resets());
+    if coordinator.replication.lost().is_some() {
+        coordinator.wait_until_current().await?;
+    }
     let answer = async {
         handler.check_ledger_status()?;
-        let view = &coordinator.view;
-        // Another coordinator may be writing to a new primary, which only a commit here rules out.
-        let may_be_stale = charter.coordinators.len() > 1 && view.ledger.can_be_replaced();
-        let read = match request {
-            // These name what they want by its digest or position, or confirm for themselves.
-            Request::Batches { .. }
-            | Request::Document(_)
-            | Request::Variants(..)
-            | Request::Position
-            | Request::Snapshot(_) => view.catch_up().await,
-            _ if may_be_stale => view.confirm(0).await,
-            _ => view.catch_up().await,
-        };
-        view.tolerate_full_disk(read).await.map_err(request_error)?;
-        handler.serve(request).await
+        // These name what they want by its digest or position, so no later entry changes the answer.
+        if !matches!(
+            request,
+            Request::Batches { .. } | Request::Document(_) | Request::Variants(..)
+        ) {
+            coordinator.wait_until_current().await?;
+        }
+        coordinator.view.catch_up().await.map_err(request_error)?;
+        // What has just been read may revoke the key.
+        coordinator.charter().analyst_with_key(handler.key).ok_or_else(|| rejected(UNKNOWN_KEY))?;
+        let is_checked_against_scans =
+            matches!(request, Request::Submit(_) | Request::ScanControl(_) | Request::Approve(..));
+        match handler.serve(request).await {
+            Err(RequestError::Rejected(reason)) if is_checked_against_scans => {
+                Err(coordinator.confirm_rejection(reason).await)
+            }
+            response => response,
+        }
     };
     let answer = answer.await;
     if coordinator.view.resets() != resets {
@@ -98,24 +104,24 @@ pub(crate) fn rejected(reason: impl ToString) -> RequestError {
 
 impl RequestHandler<'_> {
     fn check_ledger_status(&self) -> Result<(), RequestError> {
-        let valid_until = self.coordinator.replication.summary().valid_until;
-        let is_current = valid_until.is_none_or(|until| tokio::time::Instant::now() < until);
         let status = self.coordinator.view.status.borrow().clone();
         match &status {
-            LedgerStatus::Verified if is_current => Ok(()),
+            LedgerStatus::Verified => Ok(()),
             LedgerStatus::Invalid(reason) => Err(RequestError::LedgerFault(reason.clone())),
-            LedgerStatus::Unverified | LedgerStatus::Verified => Err(RequestError::Unavailable(
-                format!("the coordinator {}", self.coordinator.replication.obstacle()),
-            )),
+            LedgerStatus::Unverified => Err(RequestError::Unavailable(format!(
+                "the coordinator {}",
+                self.coordinator.replication.obstacle()
+            ))),
         }
     }
 
     async fn serve(&self, request: Request) -> Response {
         let Coordinator { view, site_connections, .. } = self.coordinator;
         let charter = self.coordinator.charter();
+        let freeze = view.published().registry.freeze;
         Ok(match request {
             Request::Overview => Reply::Overview(Overview {
-                freeze: self.coordinator.usable_freeze().await.map_err(request_error)?,
+                freeze: self.coordinator.usable_freeze(freeze).await.map_err(request_error)?,
                 sites: charter
                     .site_set()
                     .iter()
@@ -142,7 +148,7 @@ impl RequestHandler<'_> {
                 }
                 Reply::WithKey(scan.map(|scan| Box::new(Signed::clone(&scan.request))))
             }
-            Request::Freezes => Reply::Freezes(view.registry.borrow().freezes.clone()),
+            Request::Freezes => Reply::Freezes(view.published().registry.freezes.clone()),
             Request::Confirm => self.coordinator.confirm_request().await.map(|()| Reply::Done)?,
             Request::Position => {
                 let upto = *view.witnessed.borrow();
@@ -152,32 +158,32 @@ impl RequestHandler<'_> {
                 Reply::Submitted(self.coordinator.submit(self.analyst, &requests).await?)
             }
             Request::UsedKeys(mut keys) => {
-                let registry = view.registry.borrow();
-                let used = registry.request_keys(self.analyst);
+                let published = view.published();
+                let used = published.registry.request_keys(self.analyst);
                 keys.retain(|key| used.contains(key));
                 Reply::UsedKeys(keys)
             }
             Request::ControlNumber(id) => {
-                Reply::ControlNumber(self.scan(&id).await?.controls.next_number())
+                Reply::ControlNumber(self.scan(&id)?.controls.next_number())
             }
             Request::ScanControl(request) => {
-                self.coordinator.control(self.scan(&request.body.scan).await?, request).await?
+                self.coordinator.control(self.scan(&request.body.scan)?, request).await?
             }
             Request::Approve(id, approval) => {
-                self.coordinator.approve(self.scan(&id).await?, approval).await?
+                self.coordinator.approve(self.scan(&id)?, approval).await?
             }
             Request::Rebuild(request) => self.coordinator.rebuild(request).await?,
             Request::Status(id) => {
-                let scan = self.scan(&id).await?;
-                Reply::Status(Box::new(
-                    self.status(scan, view.watermark().await.map_err(request_error)?)
-                        .await
-                        .map_err(request_error)?,
-                ))
+                let recorded = self.scan(&id)?;
+                let (scan, upto) = self.published_part(&recorded);
+                Reply::Status(Box::new(self.status(scan, upto).await.map_err(request_error)?))
             }
             Request::List => Reply::List(self.list().await.map_err(request_error)?),
             Request::Study(name) => {
                 let scans = view.registry.borrow().study(&name);
+                if let Some(last) = scans.iter().map(|scan| scan.submitted).max() {
+                    self.coordinator.confirm_entry(last).await?;
+                }
                 Reply::List(self.statuses(scans).await.map_err(request_error)?)
             }
             Request::Rows { scans, variants } => self.coordinator.look_up(scans, &variants).await?,
@@ -209,15 +215,18 @@ impl RequestHandler<'_> {
         })
     }
 
-    async fn scan(&self, id: &ScanId) -> Result<RegisteredScan, RequestError> {
-        let view = &self.coordinator.view;
-        if view.scan(id).is_none() {
-            // The scan may be missing because the database primary was replaced. Only a committed
-            // write rules that out.
-            view.confirm(0).await.map_err(|error| RequestError::Unavailable(error.to_string()))?;
-        }
-        view.scan(id)
+    /// Returns a scan as it is recorded, which may be more than is published.
+    fn scan(&self, id: &ScanId) -> Result<RegisteredScan, RequestError> {
+        self.coordinator
+            .view
+            .scan(id)
             .ok_or_else(|| rejected(format!("there is no scan {id}; see `cofit scan list`")))
+    }
+
+    /// Returns what is published of a scan, and the watermark at that moment.
+    fn published_part(&self, recorded: &RegisteredScan) -> (RegisteredScan, u64) {
+        let published = self.coordinator.view.published();
+        (published.part_of(recorded), published.upto)
     }
 
     /// Appends entries to the ledger, and waits for the sites to store them.
@@ -368,7 +377,10 @@ impl RequestHandler<'_> {
     }
 
     async fn statuses(&self, scans: Vec<RegisteredScan>) -> Result<Vec<ScanStatus>, LedgerError> {
-        let upto = self.coordinator.view.watermark().await?;
+        let (scans, upto) = {
+            let published = self.coordinator.view.published();
+            (Vec::from_iter(scans.iter().map(|scan| published.part_of(scan))), published.upto)
+        };
         let progress = self.coordinator.view.listed_progress(&scans, upto).await?;
         let statuses = stream::iter(scans.into_iter().zip(progress))
             .map(|(scan, progress)| self.status_with(scan, progress, upto));
@@ -377,11 +389,11 @@ impl RequestHandler<'_> {
 
     async fn snapshot(&self, id: &ScanId) -> Result<Snapshot, RequestError> {
         let view = &self.coordinator.view;
-        view.tolerate_full_disk(view.confirm(0).await).await.map_err(request_error)?;
-        // The watermark is read before the scan, so that the scan lists the plan of every batch up
-        // to the watermark.
-        let upto = *view.witnessed.borrow();
-        let scan = self.scan(id).await?;
+        let recorded = self.scan(id)?;
+        if recorded.submitted > view.published().upto {
+            self.coordinator.confirm_entry(recorded.submitted).await?;
+        }
+        let (scan, upto) = self.published_part(&recorded);
         let (request, site_sets) = ((*scan.request).clone(), scan.site_sets.clone());
         let has_had_refusals = scan.has_had_refusals;
         let status = self.status(scan, upto).await.map_err(request_error)?;
@@ -419,13 +431,10 @@ impl RequestHandler<'_> {
         let mut note = ProgressStats::from_note(&progress.note, &request.sites)?;
         // No hash covers the stored count, so what the hashed entries say comes first.
         progress.published = match scan.state() {
-            ScanState::Complete if scan.ended <= upto => variants,
+            ScanState::Complete => variants,
             _ => progress.published.max(note.counts.total()),
         };
-        let state = match scan.state() {
-            ScanState::Complete if scan.ended > upto => ScanState::Running,
-            state => state,
-        };
+        let state = scan.state();
         let mut bytes_up: BTreeMap<SiteName, u64> =
             request.sites.iter().map(|site| (site.clone(), 0)).collect();
         bytes_up.append(&mut note.bytes_up);
@@ -445,18 +454,20 @@ impl RequestHandler<'_> {
             is_progressing && !self.coordinator.publications.has_outlived(&scan.id, left / rate)
         });
         let counts = Some(note.counts).filter(|counts| counts.total() == progress.published);
-        let approvals = view.registry.borrow().approvals_of(&scan);
+        let approvals = view.published().registry.approvals_of(&scan);
         let mut notices = scan.notices.clone();
         notices.extend(note.counts.notices().into_iter().filter(|_| state.has_ended()));
-        notices.extend(view.unread_notice().filter(|_| state != ScanState::Complete));
         let why_waiting = || {
             let causes = waits.iter().map(SiteWait::to_string);
             let causes: Vec<_> = self.lack_of_witnesses().into_iter().chain(causes).collect();
             let turn = (lacks_slot && variants_per_second.is_none()).then(|| WAITS_FOR_SLOT.into());
             view.write_error().or((!causes.is_empty()).then(|| causes.join("; "))).or(turn)
         };
+        let unconfirmed = self.unconfirmed_change(&scan, upto);
         let ended = scan.terminal_status.filter(|_| state.has_ended());
         let reason = ended.map_or_else(why_waiting, |terminal_status| terminal_status.reason);
+        let reasons = unconfirmed.into_iter().chain(reason);
+        let reason = reasons.reduce(|first, second| format!("{first}; {second}"));
         let waiting_for =
             waits.first().map(|wait| wait.site.clone()).or(self.slowest_site(&request.sites));
         let duplicated = request.sites.iter().filter(|site| {
@@ -499,6 +510,22 @@ impl RequestHandler<'_> {
             seconds_left: variants_per_second
                 .map(|variants_per_second| (left / variants_per_second).ceil() as u64),
         })
+    }
+
+    /// Says that a scan's submission is not published, or that a change of its state is overdue.
+    fn unconfirmed_change(&self, published: &RegisteredScan, upto: u64) -> Option<String> {
+        const CAVEAT: &str = "is not confirmed until half of the sites have stored it";
+        let view = &self.coordinator.view;
+        let is_stalled = view.published().is_stalled();
+        let recorded = is_stalled.then(|| view.scan(&published.id)).flatten();
+        let change = recorded.filter(|it| it.state() != published.state()).map(|recorded| {
+            let state = recorded.state();
+            let cause = recorded.terminal_status.and_then(|status| status.reason);
+            let cause = cause.map(|cause| format!(" ({cause})")).unwrap_or_default();
+            format!("its change to {state}{cause} {CAVEAT}")
+        });
+        let submission = (published.submitted > upto).then(|| format!("its submission {CAVEAT}"));
+        submission.into_iter().chain(change).reduce(|first, second| format!("{first}; {second}"))
     }
 
     /// Returns the sites that keep an unfinished scan waiting: those that its driver has recorded,

@@ -60,7 +60,7 @@ impl Coordinator {
         let (view, number, control) = (&self.view, request.body.number, request.body.control);
         if number == scan.controls.next_number() {
             if !scan.needs_recording(&request, &self.charter()).map_err(rejected)? {
-                return Ok(Reply::Done);
+                return self.confirm_request().await.map(|()| Reply::Done);
             }
             use ScanState::{Held, Incomplete, Queued, Running};
             let is_open = matches!(scan.state(), Queued | Running | Held | Incomplete);

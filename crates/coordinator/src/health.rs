@@ -48,7 +48,7 @@ impl Coordinator {
         let charter = self.charter();
         let sites = charter.site_set();
         let shown = sites.iter().filter(|&site| asking_site.is_none_or(|asking| asking == site));
-        let freeze = self.view.registry.borrow().freeze;
+        let freeze = self.view.published().registry.freeze;
         let has_diverged = |site: &&SiteName| {
             crate::lock(&self.site_charters).get(*site).is_some_and(|it| it.diverges_from(&charter))
         };
@@ -104,8 +104,8 @@ impl Coordinator {
             gauge!("cofit_scans_lacking_copies").set(scans as f64);
         }
         for state in STATES {
-            let registry = self.view.registry.borrow();
-            let scans = registry.scans.values().filter(|scan| scan.state() == state);
+            let published = self.view.published();
+            let scans = published.registry.scans.values().filter(|scan| scan.state() == state);
             gauge!("cofit_scans", "state" => state.to_string()).set(scans.count() as f64);
         }
         let is_ok = self.ledger_error().is_none() || self.replication.summary().is_standby;

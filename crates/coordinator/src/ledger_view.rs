@@ -6,12 +6,12 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use cofit_core::format::Stored;
 use cofit_core::{LedgerPosition, SiteName, SiteSet};
-use cofit_ledger::{Entry, Lease, Ledger, LedgerError, PublishedCount};
+use cofit_ledger::{Confirmed, Entry, Lease, Ledger, LedgerError, PublishedCount};
 use cofit_protocol::analyst::{FreezeSummary, ScanControl, ScanState};
 use cofit_protocol::site::SealedWithdrawals;
 use cofit_protocol::{
@@ -28,22 +28,23 @@ use crate::charter::RecordedCharter;
 use crate::control::ScanControls;
 use crate::lock;
 use crate::loss::{AcceptedLoss, DecidedLoss, PossibleLoss};
+use crate::published::Published;
 use crate::scan::SiteWait;
 
 /// The longest wait for the sites to store a write. It is short because most of them may be
 /// unreachable.
-const WITNESS_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const WITNESS_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a failed write is reported although later ones succeed. Writes are retried more often.
 const WRITE_ERROR_MEMORY: Duration = Duration::from_secs(3);
 
 /// A change to the [`ScanRegistry`]. The ledger stores variants by index, so add new ones only at
 /// the end.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum LedgerEvent {
     /// The sites made a new freeze.
     Frozen(FreezeSummary),
     /// An analyst submitted a scan.
-    Submitted(Box<Signed<ScanRequest>>),
+    Submitted(Arc<Signed<ScanRequest>>),
     /// A site set signed its plan for a scan.
     Planned { scan: ScanId, sites: SiteSet, notices: Vec<String>, cohort: Option<Cohort> },
     /// A scan's driver finished.
@@ -72,7 +73,7 @@ pub(crate) enum LedgerEvent {
     Withdrawals(SiteName, SealedWithdrawals),
     /// An analyst submitted a scan together with the named one. It counts only if the entry before
     /// this one submitted that.
-    SubmittedAfter(ScanId, Box<Signed<ScanRequest>>),
+    SubmittedAfter(ScanId, Arc<Signed<ScanRequest>>),
     /// An approver decided to go on with the entries before this one.
     LossDecided(Box<DecidedLoss>),
 }
@@ -157,6 +158,7 @@ pub(crate) enum LedgerStatus {
 /// The ledger, with what this coordinator has read from it and whether it may be used.
 pub(crate) struct LedgerView {
     pub ledger: Arc<dyn Ledger>,
+    /// What all events say, published or not. Answers come from [`Self::published`].
     pub registry: watch::Sender<ScanRegistry>,
     pub status: watch::Sender<LedgerStatus>,
     /// The newest position that is known to be durable. `registry` reflects the events up to it.
@@ -164,7 +166,8 @@ pub(crate) struct LedgerView {
     /// The watermark up to which rows are served. Half of the sites have stored these entries.
     pub witnessed: watch::Sender<u64>,
     /// The newest position that this coordinator has found to be published.
-    published: Mutex<LedgerPosition>,
+    published_position: Mutex<LedgerPosition>,
+    published: Mutex<Published>,
     charter: Live<CharterChain>,
     pub recorded_charter: Mutex<RecordedCharter>,
     /// The error that has shown the database to be old or damaged, until it is read afresh.
@@ -179,8 +182,6 @@ pub(crate) struct LedgerView {
     reading: tokio::sync::Mutex<()>,
     /// Why the last write failed, and when. Analysts see it in the status of a scan that makes no progress.
     write_error: Mutex<Option<(String, Instant)>>,
-    /// The newest entry that was in the ledger when a full disk last kept the view from catching up.
-    unread: Mutex<u64>,
     /// The progress of complete scans, which never changes, by the number of resets when it was read.
     final_progress: Mutex<BTreeMap<(u64, ScanId), PublishedCount>>,
 }
@@ -202,13 +203,18 @@ impl LedgerView {
             witnessed: watch::Sender::default(),
             reading: tokio::sync::Mutex::default(),
             write_error: Mutex::default(),
-            unread: Mutex::default(),
+            published_position: Mutex::default(),
             final_progress: Mutex::default(),
         }
     }
 
     pub(crate) fn scan(&self, id: &ScanId) -> Option<RegisteredScan> {
         self.registry.borrow().scans.get(id).cloned()
+    }
+
+    /// Locks the published state. Whoever also needs `registry` must borrow that first.
+    pub(crate) fn published(&self) -> MutexGuard<'_, Published> {
+        lock(&self.published)
     }
 
     /// Reads how many rows a scan has up to entry `upto`.
@@ -300,80 +306,69 @@ impl LedgerView {
 
     /// Raises the watermark to at least `witnessed`, and reads any new events.
     ///
-    /// It commits a write, so a database primary that has been replaced cannot answer. Only an
-    /// embedded ledger on a full disk is read without one.
+    /// It commits a write, so that what it reads is durable. On a full disk it only reads.
     pub(crate) async fn confirm(&self, witnessed: u64) -> Result<(), LedgerError> {
         let _guard = self.reading.lock().await;
         let read = self.read_new_events(witnessed).await;
         read.map_err(|error| self.invalidate_if_corrupt(error))
     }
 
-    /// Turns a read that failed on a full disk into a success, if the view has reached the
-    /// watermark.
-    ///
-    /// Published rows then stay available. The watermark is read again, because another coordinator
-    /// may have raised it and served rows that this one must serve too.
-    pub(crate) async fn tolerate_full_disk(
-        &self,
-        read: Result<(), LedgerError>,
-    ) -> Result<(), LedgerError> {
-        let Err(full @ LedgerError::DiskFull(_)) = read else { return read };
-        let _guard = self.reading.lock().await;
-        let witnessed = self.ledger.witnessed().await?;
-        if witnessed > self.head.borrow().sequence {
-            return Err(LedgerError::Unavailable(full.to_string()));
-        }
-        let head = self.ledger.head().await?;
-        *lock(&self.unread) = head.sequence;
-        self.raise_watermark(witnessed);
-        Ok(())
-    }
-
-    /// Returns a notice for a scan's status while a full disk keeps the view behind the ledger.
-    pub(crate) fn unread_notice(&self) -> Option<String> {
-        let notice = "the ledger's disk is full, so this status may lack a recent change, such as a \
-                      cancel, that takes effect once there is room";
-        let unread = *lock(&self.unread);
-        (unread > self.head.borrow().sequence).then(|| notice.into())
-    }
-
+    /// Applies the events a page at a time, so that a call which fails or is dropped keeps its progress.
     async fn read_new_events(&self, witnessed: u64) -> Result<(), LedgerError> {
         let known = *self.head.borrow();
-        let confirmed = match self.ledger.confirm(witnessed).await {
-            // A coordinator that starts or is behind on a full disk still serves the rows up to the
-            // watermark. The embedded ledger has no other primary that a write would have to rule out.
-            Err(LedgerError::DiskFull(_))
-                if (known.sequence == 0 || witnessed == 0) && !self.ledger.can_be_replaced() =>
-            {
-                self.ledger.confirm_by_reading().await?
+        let Confirmed { head, witnessed } = match self.ledger.confirm(witnessed).await {
+            Err(LedgerError::DiskFull(_)) => {
+                let stored = self.ledger.confirm_by_reading().await?;
+                Confirmed { witnessed: stored.witnessed.max(witnessed), ..stored }
             }
             confirmed => confirmed?,
         };
-        if confirmed.head != known {
+        if head != known {
             self.require_position(known).await?;
-            let events = self.read_events(known.sequence, confirmed.head.sequence).await?;
-            if !events.is_empty() {
-                // A failure must change nothing, or the next read of these events would pass.
-                let mut recorded = lock(&self.recorded_charter).clone();
-                if let Err(reason) = recorded.read(&events, &self.charter) {
-                    self.invalidate(reason.clone());
-                    return Err(LedgerError::Unavailable(reason));
+            let mut page = self.read_events(known.sequence, head.sequence).await?;
+            while let Some(&(end, _)) = page.last() {
+                let next = self.read_events(end.sequence, head.sequence).await?;
+                if next.is_empty() {
+                    break;
                 }
-                *lock(&self.recorded_charter) = recorded;
+                self.apply_events(std::mem::replace(&mut page, next), end)?;
             }
-            let charter = self.charter.get();
-            self.registry.send_if_modified(|registry| {
-                let is_changed = !events.is_empty();
-                events.into_iter().for_each(|(at, event)| registry.apply(at, event, &charter));
-                is_changed
-            });
-            self.head.send_replace(confirmed.head);
+            self.apply_events(page, head)?;
         }
-        self.raise_watermark(confirmed.witnessed);
+        self.raise_watermark(witnessed.min(head.sequence));
+        Ok(())
+    }
+
+    /// Moves the view to `end`, given all the events up to there.
+    fn apply_events(
+        &self,
+        events: Vec<(LedgerPosition, LedgerEvent)>,
+        end: LedgerPosition,
+    ) -> Result<(), LedgerError> {
+        if !events.is_empty() {
+            let events = Vec::from_iter(events.into_iter().map(|(at, event)| (at.sequence, event)));
+            // A failure must change nothing, or the next read of these events would pass.
+            let mut recorded = lock(&self.recorded_charter).clone();
+            if let Err(reason) = recorded.read(&events, &self.charter) {
+                self.invalidate(reason.clone());
+                return Err(LedgerError::Unavailable(reason));
+            }
+            *lock(&self.recorded_charter) = recorded;
+            let charter = self.charter.get();
+            self.registry.send_modify(|registry| {
+                for (sequence, event) in events {
+                    self.published().push(sequence, event.clone());
+                    registry.apply(sequence, event, &charter);
+                }
+            });
+        }
+        self.head.send_replace(end);
         Ok(())
     }
 
     fn raise_watermark(&self, sequence: u64) {
+        let charter = self.charter.get();
+        self.published().advance(sequence, &charter);
         self.witnessed
             .send_if_modified(|old| std::mem::replace(old, sequence.max(*old)) < sequence);
     }
@@ -381,16 +376,12 @@ impl LedgerView {
     /// Raises the watermark to an entry that half of the sites have stored. If the disk is full, it
     /// rises only in memory.
     pub(crate) async fn publish(&self, sequence: u64) -> Result<(), LedgerError> {
-        if sequence <= lock(&self.published).sequence {
+        if sequence <= lock(&self.published_position).sequence {
             return Ok(());
         }
-        match self.confirm(sequence).await {
-            Ok(()) | Err(LedgerError::DiskFull(_)) if sequence <= self.head.borrow().sequence => {}
-            other => return other,
-        }
-        self.raise_watermark(sequence);
+        self.confirm(sequence).await?;
         let position = self.position_at(sequence).await?;
-        *lock(&self.published) = position;
+        *lock(&self.published_position) = position;
         Ok(())
     }
 
@@ -433,14 +424,14 @@ impl LedgerView {
     /// Forgets all that was read from the database, and returns how far it was published.
     pub(crate) async fn reset(&self) -> WitnessedPosition {
         let _guard = self.reading.lock().await;
-        let published = self.witnessed_form(std::mem::take(&mut *lock(&self.published)));
+        let published = self.witnessed_form(std::mem::take(&mut *lock(&self.published_position)));
         self.resets.fetch_add(1, SeqCst);
         self.ledger.forget_position();
         self.witnessed.send_replace(0);
         self.head.send_replace(LedgerPosition::default());
         self.registry.send_replace(ScanRegistry::default());
         *lock(&self.recorded_charter) = RecordedCharter::default();
-        *lock(&self.unread) = 0;
+        *self.published() = Published::default();
         lock(&self.final_progress).clear();
         *lock(&self.write_error) = None;
         *lock(&self.fault) = None;
@@ -530,7 +521,7 @@ impl ScanRegistry {
         })
     }
 
-    fn apply(&mut self, sequence: u64, event: LedgerEvent, charter: &CharterChain) {
+    pub(crate) fn apply(&mut self, sequence: u64, event: LedgerEvent, charter: &CharterChain) {
         match event {
             LedgerEvent::Frozen(freeze) => {
                 self.freezes.push(freeze.digest);
@@ -557,7 +548,7 @@ impl ScanRegistry {
                     analyst: request.past_analyst(charter).unwrap_or("(revoked)").to_owned(),
                     notices: notices_of_request(&request.body, charter),
                     size_bytes: request.size_bytes(),
-                    request: request.into(),
+                    request,
                     submitted: sequence,
                     priority: 0,
                     site_sets: Vec::new(),

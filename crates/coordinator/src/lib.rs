@@ -47,6 +47,7 @@ mod loss;
 mod pacing;
 mod pause;
 mod peers;
+mod published;
 mod queued_scans;
 mod quota;
 mod recording;

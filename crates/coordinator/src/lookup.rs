@@ -25,7 +25,7 @@ impl Coordinator {
         {
             return Err(rejected("a look-up is too large, or its variants are out of order"));
         }
-        let upto = self.view.watermark().await.map_err(request_error)?;
+        let upto = self.view.published().upto;
         let rows_of = |id: ScanId| async move {
             let unknown = || RequestError::Unavailable(format!("it has no scan {id}"));
             let scan = self.view.scan(&id).ok_or_else(unknown)?;
@@ -77,7 +77,7 @@ impl Coordinator {
         if rows.len() > MAX_SIGNED_BATCHES {
             return Err(rejected("too many signed batches were asked for at once"));
         }
-        let upto = self.view.watermark().await.map_err(request_error)?;
+        let upto = self.view.published().upto;
         let batch_of = |(scan, variant): (ScanId, _)| async move {
             let page =
                 self.batches_with(&scan, &[variant], 0, upto).await.map_err(request_error)?;

@@ -51,7 +51,7 @@ impl DecidedLoss {
 }
 
 /// The ledger's record that entries may be lost, where nobody can tell whether they are.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum PossibleLoss {
     /// The ledger lacks a position that this revoked key signed. Releases before 0.3.0 wrote this.
     RevokedKey { key: PublicKey, lost_upto: u64 },

@@ -42,12 +42,23 @@ impl Coordinator {
         }
     }
 
+    /// Holds back a rejection until all that the view has read is published. Its cause may be an event
+    /// that can still be lost, such as a scan's failure or another's claim to a request key.
+    pub(crate) async fn confirm_rejection(&self, reason: String) -> RequestError {
+        let last_event = self.view.published().last_event();
+        match self.confirm_entry(last_event).await {
+            Ok(()) => RequestError::Rejected(reason),
+            Err(_) => RequestError::Unavailable(format!(
+                "the request would be refused, but too few sites have stored the ledger's newest \
+                 entries to be sure: {reason}"
+            )),
+        }
+    }
+
     /// Waits briefly for an entry that the view has read to be published, or says who is awaited.
     pub(crate) async fn confirm_entry(&self, sequence: u64) -> Result<(), RequestError> {
         let view = &self.view;
-        view.tolerate_full_disk(view.wait_until_witnessed(sequence).await)
-            .await
-            .map_err(unconfirmed)?;
+        view.wait_until_witnessed(sequence).await.map_err(unconfirmed)?;
         if *view.witnessed.borrow() >= sequence {
             return Ok(());
         }

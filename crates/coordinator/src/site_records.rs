@@ -46,7 +46,7 @@ impl Coordinator {
         let mut status = self.view.status.subscribe();
         loop {
             drop(status.wait_for(|status| *status == LedgerStatus::Verified).await);
-            if self.view.tolerate_full_disk(self.view.catch_up().await).await.is_ok() {
+            if self.view.catch_up().await.is_ok() {
                 break;
             }
             sleep(RETRY_PAUSE).await;

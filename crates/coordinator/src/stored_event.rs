@@ -1,6 +1,8 @@
 //! Reads the ledger's events in every format that a release has written, and finds elsewhere what
 //! the earlier formats lack.
 
+use std::sync::Arc;
+
 use cofit_core::LedgerPosition;
 use cofit_core::format::{FormatError, Stored, decode};
 use cofit_ledger::{LedgerError, RecordFilter};
@@ -26,7 +28,7 @@ impl Stored for LedgerEvent {
         }
         Ok(match decode(Self::NAME, body)? {
             Event::Frozen { .. } => Self::FrozenByEarlierRelease,
-            Event::Submitted(request) => Self::Submitted(Box::new(request.upgrade()?)),
+            Event::Submitted(request) => Self::Submitted(Arc::new(request.upgrade()?)),
             Event::Planned { scan, sites, notices } => {
                 Self::Planned { scan: ScanId(scan), sites: site_set(&sites), notices, cohort: None }
             }
@@ -50,7 +52,7 @@ impl LedgerEvent {
     /// Drops the padding that a changed client could add to a request in releases up to 0.2.0.
     fn without_padding(mut self) -> Self {
         match &mut self {
-            Self::Submitted(request) => request.drop_padding(),
+            Self::Submitted(request) => Arc::make_mut(request).drop_padding(),
             Self::SignedControl(request) => request.drop_padding(),
             Self::Admission(AdmissionEvent::Approved(_, approval)) => approval.drop_padding(),
             _ => {}
@@ -83,27 +85,25 @@ impl LedgerView {
         Err(LedgerError::Unavailable(reason))
     }
 
-    /// Returns the events of a range with their sequence numbers. It reads a page at a time, so that
-    /// it holds little more than what it returns.
+    /// Returns the first page of the events in a range, with their positions.
     pub(crate) async fn read_events(
         &self,
-        mut after: u64,
+        after: u64,
         upto: u64,
-    ) -> Result<Vec<(u64, LedgerEvent)>, LedgerError> {
+    ) -> Result<Vec<(LedgerPosition, LedgerEvent)>, LedgerError> {
         let mut events = Vec::new();
-        while after < upto {
-            let page =
-                self.ledger.records(RecordFilter::Events, after, upto, MAX_PAGE_BYTES).await?;
-            after = page.last().map_or(upto, |last| last.position.sequence.max(after + 1));
-            for record in page {
-                let sequence = record.position.sequence;
-                let body = record.into_body().ok_or_else(|| {
-                    LedgerError::Corrupt(format!("entry {sequence} does not match its hash"))
-                })?;
-                match LedgerEvent::from_stored(&body) {
-                    Ok(event) => events.push((sequence, event.without_padding())),
-                    Err(error) => self.stop_at_unreadable(sequence, error).await?,
-                }
+        if after >= upto {
+            return Ok(events);
+        }
+        for record in self.ledger.records(RecordFilter::Events, after, upto, MAX_PAGE_BYTES).await?
+        {
+            let position @ LedgerPosition { sequence, .. } = record.position;
+            let body = record.into_body().filter(|_| sequence > after).ok_or_else(|| {
+                LedgerError::Corrupt(format!("entry {sequence} does not match its hash"))
+            })?;
+            match LedgerEvent::from_stored(&body) {
+                Ok(event) => events.push((position, event.without_padding())),
+                Err(error) => self.stop_at_unreadable(sequence, error).await?,
             }
         }
         Ok(events)

@@ -88,7 +88,8 @@ impl Coordinator {
     ) -> Result<(), RequestError> {
         self.check_room()?;
         self.check_memory_limit(analyst, new.iter().map(|(_, it)| it.size_bytes()).sum())?;
-        let newest = self.usable_freeze().await.map_err(request_error)?;
+        let newest = self.view.registry.borrow().freeze;
+        let newest = self.usable_freeze(newest).await.map_err(request_error)?;
         for (_, Signed { body: request, .. }) in new {
             let freeze = newest.filter(|freeze| freeze.digest == request.freeze);
             let freeze =

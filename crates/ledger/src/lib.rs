@@ -143,7 +143,7 @@ pub trait Ledger: Send + Sync {
     /// Raises the watermark to at least `witnessed`, and returns the durable state.
     ///
     /// It always commits a write, so everything that was visible before the call is durable after
-    /// it, and a database primary that has been replaced cannot answer.
+    /// it.
     ///
     /// # Errors
     ///
@@ -308,14 +308,7 @@ pub trait Ledger: Send + Sync {
         None
     }
 
-    /// Returns whether another server can take this one's place. Reads can then be stale, until
-    /// [`Ledger::confirm`] has shown that they are not.
-    fn can_be_replaced(&self) -> bool {
-        false
-    }
-
-    /// Stands in for `confirm(0)` on a full disk, and writes nothing. It proves nothing about a
-    /// ledger that [can be replaced](Ledger::can_be_replaced).
+    /// Stands in for `confirm(0)` on a full disk, and writes nothing.
     async fn confirm_by_reading(&self) -> Result<Confirmed> {
         let witnessed = self.witnessed().await?;
         Ok(Confirmed { head: self.head().await?, witnessed })

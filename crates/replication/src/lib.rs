@@ -13,6 +13,7 @@
 //! 4. A restarted site may be on an old disk, so it is unsteady until it has stored the log in a
 //!    round that counted. Every count leaves out unsteady sites, up to a quarter of all.
 //! 5. While the sites change, every count needs both the old and the new ones ([`Voters`]).
+//! 6. A coordinator that may have been replaced asks the sites before each answer ([`ReadRound`]).
 //!
 //! A link must deliver its messages in order or end, and must end with either side's process.
 //!
@@ -42,7 +43,7 @@ mod state;
 mod voters;
 
 pub use follower::{Follower, Step, Write};
-pub use leader::{Action, Leader, Status};
+pub use leader::{Action, Leader, ReadRound, Status};
 pub use messages::{Reply, ReplyBody, Report, Request, RequestBody, Store};
 pub use state::{SiteState, Term};
 pub use voters::Voters;

@@ -46,6 +46,16 @@ impl Voters {
         std::iter::once(&self.sites).chain(&self.next)
     }
 
+    /// Returns whether some site has answered, and every one that is not `waived`.
+    pub(crate) fn all_but(
+        &self,
+        waived: &SiteSet,
+        is_steady: impl Fn(&SiteName) -> Option<bool>,
+    ) -> bool {
+        let all = self.all();
+        !all.is_subset(waived) && all.difference(waived).all(|site| is_steady(site).is_some())
+    }
+
     /// Returns whether enough sites have answered. `is_steady` gives `None` for one that has not.
     pub(crate) fn reach(
         &self,

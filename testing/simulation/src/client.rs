@@ -132,7 +132,7 @@ pub(crate) fn draw_request(
     };
     // These schedules are about the ledger, so their scans take little arithmetic.
     let (phenotype, family, variants) = match cluster.scenario {
-        Scenario::LostDisks | Scenario::DamagedCopies => ("height", Family::Linear, 48),
+        scenario if scenario.loses_databases() => ("height", Family::Linear, 48),
         _ => (phenotype, family, usize::MAX),
     };
     let nonce = rng.u128(..);

@@ -9,6 +9,7 @@ use std::time::Duration;
 use cofit_client::Analyst;
 use cofit_coordinator::Coordinator;
 use cofit_core::{SiteSet, durable};
+use cofit_ledger::{MemoryLedger, MemorySnapshot};
 use cofit_masking::Identity;
 use cofit_protocol::{CharterChain, HealthReport, Member};
 use cofit_site::gateway::{Gateway, Membership};
@@ -22,7 +23,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::copy_files::CopyFiles;
 use crate::dataset::{COORDINATORS, Dataset, FIRST_SITES, NEW_ANALYST, SITES, identity, scratch};
-use crate::flaky_ledger::{Database, FlakyLedger};
+use crate::flaky_ledger::{Database, FlakyLedger, PromotedReplica};
 use crate::network::{SimulatedDialer, SimulatedNetwork};
 use crate::trace::Trace;
 use crate::{InjectedBug, Scenario, lock};
@@ -52,6 +53,7 @@ pub(crate) struct Cluster {
     pub network: Arc<SimulatedNetwork>,
     /// Each coordinator's database.
     pub databases: [Database; 2],
+    replica: Arc<Mutex<PromotedReplica>>,
     /// Whether there are two coordinators that do not share a database.
     pub has_standby: bool,
     pub trace: Arc<Mutex<Trace>>,
@@ -89,9 +91,9 @@ impl Cluster {
                 1..8 => 6,
                 _ => 3,
             };
-            has_standby = rng.bool();
-            charter =
-                dataset.charter(&SITES[..sites], if has_standby { 2 } else { rng.usize(1..=2) });
+            has_standby = rng.bool() && scenario != Scenario::FormerPrimary;
+            let has_two = has_standby || scenario == Scenario::FormerPrimary;
+            charter = dataset.charter(&SITES[..sites], if has_two { 2 } else { rng.usize(1..=2) });
             charter.analysts.push(Member::new(NEW_ANALYST, identity(NEW_ANALYST).public()));
         }
         let (disks, database) = (scratch(), Database::default());
@@ -112,6 +114,7 @@ impl Cluster {
             analysts_charter: Mutex::new(charter.clone()),
             first_charter: charter,
             databases: [database.clone(), if has_standby { Database::default() } else { database }],
+            replica: Arc::default(),
             has_standby,
             ledger_copies: Mutex::default(),
             copy_files: Mutex::default(),
@@ -180,6 +183,16 @@ impl Cluster {
     pub(crate) fn snapshot_of_copy(&self, site: &str) -> LedgerCopy {
         let copy = lock(&self.ledger_copies).get(site).map(|copy| copy.snapshot());
         copy.map_or_else(LedgerCopy::in_memory, |copy| copy.expect("memory is readable"))
+    }
+
+    /// Moves one coordinator to a server with these contents, or with `None` back to its usual one.
+    pub(crate) fn promote_replica(&self, replica: Option<(&'static str, MemorySnapshot)>) {
+        tracing::info!("FAULT: the replica is used by {:?}", replica.as_ref().map(|it| it.0));
+        *lock(&self.replica) = replica.map(|(user, contents)| {
+            let server = MemoryLedger::new();
+            server.restore(contents);
+            (user, server)
+        });
     }
 
     /// Returns the sites of the newest charter.
@@ -314,7 +327,8 @@ impl Cluster {
         let Database { server, damaged } =
             self.databases[usize::from(node != COORDINATORS[0])].clone();
         let ledger = FlakyLedger {
-            server,
+            primary: server,
+            replica: self.replica.clone(),
             damaged,
             acknowledged: self.scenario.loses_databases().then(Mutex::default),
             node: node.to_owned(),

@@ -25,9 +25,13 @@ pub(crate) struct Database {
     pub damaged: Arc<Mutex<BTreeSet<u64>>>,
 }
 
+/// The server that one coordinator uses in place of its usual one, and that coordinator's name.
+pub(crate) type PromotedReplica = Option<(&'static str, MemoryLedger)>;
+
 /// Wraps an in-memory ledger for one coordinator, and records each commit in the trace.
 pub(crate) struct FlakyLedger {
-    pub server: MemoryLedger,
+    pub primary: MemoryLedger,
+    pub replica: Arc<Mutex<PromotedReplica>>,
     pub damaged: Arc<Mutex<BTreeSet<u64>>>,
     /// The newest head that a write has returned. Like the real back ends, every call fails once the
     /// database lacks it. If this is `None`, the coordinator must find that out by itself.
@@ -40,6 +44,11 @@ pub(crate) struct FlakyLedger {
 }
 
 impl FlakyLedger {
+    fn server(&self) -> MemoryLedger {
+        let replica = lock(&self.replica).clone().filter(|&(user, _)| user == self.node);
+        replica.map_or_else(|| self.primary.clone(), |(_, server)| server)
+    }
+
     /// Simulates one direction of a call. If the response is lost, the caller cannot know whether
     /// the call took effect.
     async fn transmit(&self) -> Result<()> {
@@ -61,9 +70,13 @@ impl FlakyLedger {
     }
 
     async fn call<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
+        let has_replica = lock(&self.replica).is_some();
         self.transmit().await?;
+        if lock(&self.replica).is_some() != has_replica {
+            return Err(LedgerError::Unavailable("a simulated failover".into()));
+        }
         let acknowledged = self.acknowledged.as_ref().map(|position| *lock(position));
-        let response = match self.server.contains(acknowledged.unwrap_or_default()).await? {
+        let response = match self.server().contains(acknowledged.unwrap_or_default()).await? {
             true => call.await,
             false => Err(LedgerError::Corrupt("it was rolled back".into())),
         };
@@ -98,9 +111,9 @@ impl Ledger for FlakyLedger {
     async fn append_fenced(&self, fences: &[Lease], entries: Vec<Entry>) -> Result<LedgerPosition> {
         self.write(async {
             let fences = if self.bug == Some(InjectedBug::NoFencingToken) { &[] } else { fences };
-            let head = self.server.append_fenced(fences, entries.clone()).await;
+            let head = self.server().append_fenced(fences, entries.clone()).await;
             if let (Ok(head), Some(InjectedBug::UnwitnessedRows)) = (&head, self.bug) {
-                self.server.confirm(head.sequence).await?;
+                self.server().confirm(head.sequence).await?;
             }
             let mut trace = lock(&self.trace);
             match &head {
@@ -114,24 +127,25 @@ impl Ledger for FlakyLedger {
     }
 
     async fn head(&self) -> Result<LedgerPosition> {
-        self.call(self.server.head()).await
+        self.call(self.server().head()).await
     }
 
     async fn confirm(&self, witnessed: u64) -> Result<Confirmed> {
         if witnessed > 0 {
             lock(&self.trace).record_served(witnessed, None);
         }
-        let confirmed = self.server.confirm(witnessed);
+        let server = self.server();
+        let confirmed = server.confirm(witnessed);
         self.call(async { confirmed.await.inspect(|confirmed| self.acknowledge(confirmed.head)) })
             .await
     }
 
     async fn witnessed(&self) -> Result<u64> {
-        self.call(self.server.witnessed()).await
+        self.call(self.server().witnessed()).await
     }
 
     async fn contains(&self, position: LedgerPosition) -> Result<bool> {
-        self.call(self.server.contains(position)).await
+        self.call(self.server().contains(position)).await
     }
 
     async fn records(
@@ -142,7 +156,7 @@ impl Ledger for FlakyLedger {
         max_bytes: usize,
     ) -> Result<Vec<LedgerRecord>> {
         self.call(async {
-            let records = self.server.records(selection, after, upto, max_bytes).await?;
+            let records = self.server().records(selection, after, upto, max_bytes).await?;
             self.verify(records.iter().map(|record| record.position))?;
             Ok(records)
         })
@@ -156,7 +170,7 @@ impl Ledger for FlakyLedger {
         max_bytes: usize,
     ) -> Result<Vec<(LedgerPosition, LogEntry)>> {
         self.call(async {
-            let entries = self.server.log(after, upto, max_bytes).await?;
+            let entries = self.server().log(after, upto, max_bytes).await?;
             self.verify(entries.iter().map(|&(position, _)| position))?;
             Ok(entries)
         })
@@ -164,7 +178,7 @@ impl Ledger for FlakyLedger {
     }
 
     async fn position_at(&self, sequence: u64) -> Result<Option<LedgerPosition>> {
-        self.call(self.server.position_at(sequence)).await
+        self.call(self.server().position_at(sequence)).await
     }
 
     async fn import(
@@ -172,20 +186,20 @@ impl Ledger for FlakyLedger {
         after: LedgerPosition,
         entries: Vec<LogEntry>,
     ) -> Result<LedgerPosition> {
-        self.write(self.server.import(after, entries)).await
+        self.write(self.server().import(after, entries)).await
     }
 
     async fn missing_bodies(&self, after: u64, limit: usize) -> Result<Vec<MissingBody>> {
-        self.call(self.server.missing_bodies(after, limit)).await
+        self.call(self.server().missing_bodies(after, limit)).await
     }
 
     async fn fill(&self, bodies: Vec<(u64, Vec<u8>)>) -> Result<()> {
-        self.call(self.server.fill(bodies)).await
+        self.call(self.server().fill(bodies)).await
     }
 
     async fn set_aside(&self) -> Result<String> {
         self.transmit().await?;
-        let place = self.server.set_aside().await?;
+        let place = self.server().set_aside().await?;
         lock(&self.damaged).clear();
         self.forget_position();
         self.transmit().await.and(Ok(place))
@@ -196,36 +210,36 @@ impl Ledger for FlakyLedger {
     }
 
     async fn begin_term(&self, term: u64) -> Result<LedgerPosition> {
-        self.write(self.server.begin_term(term)).await
+        self.write(self.server().begin_term(term)).await
     }
 
     async fn term(&self) -> Result<u64> {
-        self.call(self.server.term()).await
+        self.call(self.server().term()).await
     }
 
     async fn progress(&self, scan: &str, upto: u64) -> Result<PublishedCount> {
-        self.call(self.server.progress(scan, upto)).await
+        self.call(self.server().progress(scan, upto)).await
     }
 
     async fn published(&self, scan: &str) -> Result<Vec<u64>> {
         let scan =
             if self.bug == Some(InjectedBug::ResumeFromScratch) { "no such scan" } else { scan };
-        self.call(self.server.published(scan)).await
+        self.call(self.server().published(scan)).await
     }
 
     async fn lease(&self, name: &str, holder: &str, ttl: Duration) -> Result<Option<Lease>> {
-        self.call(self.server.lease(name, holder, ttl)).await
+        self.call(self.server().lease(name, holder, ttl)).await
     }
 
     async fn renew(&self, leases: &[Lease], holder: &str, ttl: Duration) -> Result<Vec<Lease>> {
-        self.call(self.server.renew(leases, holder, ttl)).await
+        self.call(self.server().renew(leases, holder, ttl)).await
     }
 
     async fn release(&self, lease: &Lease) -> Result<()> {
-        self.call(self.server.release(lease)).await
+        self.call(self.server().release(lease)).await
     }
 
     async fn leases(&self) -> Result<Vec<(String, String)>> {
-        self.call(self.server.leases()).await
+        self.call(self.server().leases()).await
     }
 }

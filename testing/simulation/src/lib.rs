@@ -78,11 +78,13 @@ enum Scenario {
     LostDisks,
     /// The files of its sites' copies of the ledger are damaged. This too must be asked for.
     DamagedCopies,
+    /// Its two coordinators come to use two primaries of their database. This too must be asked for.
+    FormerPrimary,
 }
 
 impl Scenario {
     fn loses_databases(self) -> bool {
-        matches!(self, Self::LostDisks | Self::DamagedCopies)
+        matches!(self, Self::LostDisks | Self::DamagedCopies | Self::FormerPrimary)
     }
 
     /// Draws a scenario, or returns the one in which `bug` shows.
@@ -185,6 +187,15 @@ pub fn simulate_damaged_copies(
     simulate_scenario(dataset, Scenario::DamagedCopies, (seed, Rng::with_seed(seed)), bug)
 }
 
+/// Does what [`simulate`] does, for a schedule in which a database's former primary goes on committing.
+pub fn simulate_former_primary(
+    dataset: &Arc<Dataset>,
+    seed: u64,
+    bug: Option<InjectedBug>,
+) -> SimulationReport {
+    simulate_scenario(dataset, Scenario::FormerPrimary, (seed, Rng::with_seed(seed)), bug)
+}
+
 /// Does what [`simulate`] does, for a schedule that has only random faults.
 pub fn simulate_faults(
     dataset: &Arc<Dataset>,
@@ -206,6 +217,7 @@ fn simulate_scenario(
         let ran = match scenario {
             Scenario::LostDisks => lost_disks::run(&cluster, rng).await,
             Scenario::DamagedCopies => lost_disks::damaged_copies::run(&cluster, rng).await,
+            Scenario::FormerPrimary => lost_disks::former_primary::run(&cluster, rng).await,
             _ => run(&cluster, rng).await,
         };
         if ran.is_err()

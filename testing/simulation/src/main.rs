@@ -8,7 +8,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use clap::Parser;
 use cofit_simulation::{
-    Dataset, simulate, simulate_damaged_copies, simulate_faults, simulate_lost_disks,
+    Dataset, simulate, simulate_damaged_copies, simulate_faults, simulate_former_primary,
+    simulate_lost_disks,
 };
 use tokio::time::Instant;
 use tracing_subscriber::fmt::format::Writer;
@@ -32,6 +33,9 @@ struct Args {
     /// Run the schedules in which the files of the sites' copies of the ledger are damaged
     #[arg(long, conflicts_with = "lost_disks")]
     damaged_copies: bool,
+    /// Run the schedules in which a shared database's former primary goes on committing
+    #[arg(long, conflicts_with_all = ["lost_disks", "damaged_copies"])]
+    former_primary: bool,
     /// Run genome-wide scans that test heterogeneity, at nine sites
     #[arg(long)]
     loci: bool,
@@ -85,6 +89,7 @@ fn main() -> ExitCode {
     let totals = Mutex::new(BTreeMap::new());
     let simulate = match (args.lost_disks, args.loci || args.polygenic) {
         _ if args.damaged_copies => simulate_damaged_copies,
+        _ if args.former_primary => simulate_former_primary,
         (true, _) => simulate_lost_disks,
         (_, true) => simulate_faults,
         _ => simulate,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cofit_simulation::{
     Dataset, InjectedBug, Promise, simulate, simulate_damaged_copies, simulate_faults,
-    simulate_lost_disks,
+    simulate_former_primary, simulate_lost_disks,
 };
 
 fn keeps_every_promise(dataset: &Arc<Dataset>, seeds: std::ops::Range<u64>) {
@@ -84,6 +84,15 @@ fn the_first_schedules_of_lost_disks_keep_every_promise() {
             scope.spawn(move || keeps_what_disks_lose(dataset, first..first + 16));
         }
     });
+}
+
+#[test]
+fn no_answer_goes_back_after_a_failover_of_the_database() {
+    let dataset = &Dataset::new();
+    for seed in 0..48 {
+        let violations = simulate_former_primary(dataset, seed, None).violations;
+        assert!(violations.is_empty(), "seed {seed}: {violations:?}");
+    }
 }
 
 #[test]

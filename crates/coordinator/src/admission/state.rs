@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::ledger_view::{RegisteredScan, ScanRegistry, TerminalStatus};
 
 /// A change to a [`HistoryIndex`] or a [`ScanAdmission`].
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum AdmissionEvent {
     /// The update with this digest holds a new record of the history.
     Recorded { record: Digest, update: Digest },
@@ -26,7 +26,7 @@ pub(crate) enum AdmissionEvent {
 }
 
 /// The effect of a decision on its scan.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Decided {
     /// The update with this digest admits the scan.
     Admitted(Digest),

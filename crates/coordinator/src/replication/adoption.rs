@@ -16,7 +16,6 @@ use tokio::time::{Instant, sleep};
 
 use super::decision::Fork;
 use super::evidence::Publication;
-use super::links::MAX_SILENCE;
 use super::refilling::Refill;
 use super::roles::YIELD_TIME;
 use super::sharing::Sharers;
@@ -26,9 +25,6 @@ use crate::lock;
 
 /// A database counts as damaged if it fails twice within this time, without having been replaced.
 const FAULT_MEMORY: Duration = Duration::from_secs(60);
-/// How long a replaced leader can go on answering from its own database. Its links may look alive for
-/// [`MAX_SILENCE`], and its last look at them holds for as long again.
-const HAND_OVER_TIME: Duration = MAX_SILENCE.saturating_mul(2);
 
 /// What is known about damage to the database.
 #[derive(Default)]
@@ -163,7 +159,6 @@ impl Replicator<'_> {
         holders: &SiteSet,
     ) -> Result<(), LedgerError> {
         let view = &self.coordinator.view;
-        let elected_at = *self.elected_at.get_or_insert_with(Instant::now);
         let is_given_up = view.registry.borrow().given_up == Some(head);
         if let Some(decision) = self.unrecorded_decision()
             && let Some(keep) = decision.keep
@@ -193,13 +188,6 @@ impl Replicator<'_> {
             return Ok(());
         }
         lock(&self.coordinator.replication.summary).fork = None;
-        if elected_at.elapsed() < HAND_OVER_TIME
-            && self.links.earlier_leaders().any(|name| !self.sharers.include(name))
-        {
-            let obstacle = "is taking over from another coordinator";
-            self.coordinator.replication.set_obstacle(obstacle.to_owned());
-            return Ok(());
-        }
         if let Some((name, published)) = unfinished_replacement(&*view.ledger).await? {
             let witness = format!("the database that was set aside in {name}");
             self.coordinator.replication.evidence.add(view.witnessed_form(published), witness);
@@ -209,7 +197,7 @@ impl Replicator<'_> {
             self.restart();
             return Ok(());
         }
-        view.tolerate_full_disk(view.catch_up().await).await?;
+        view.catch_up().await?;
         // Leading in a generation voids what the sites know, so the ledger must record its loss.
         let generation = LedgerGeneration(term.generation);
         if generation > view.registry.borrow().generation {

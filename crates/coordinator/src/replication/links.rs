@@ -22,7 +22,7 @@ use crate::lock;
 
 /// How long a site may be silent and still count as linked. It is less than the silence after which
 /// a site follows another coordinator.
-pub(super) const MAX_SILENCE: Duration = Duration::from_secs(3);
+const MAX_SILENCE: Duration = Duration::from_secs(3);
 /// How long the entries that a damaged log lacks are sought, before its site counts as having lost its
 /// disk. The value is a choice: it is half of the time for which a client keeps trying.
 const MAX_GAP_SEARCH: Duration = Duration::from_secs(30);
@@ -114,8 +114,6 @@ struct OpenLink {
     sender: Sender,
     /// The site's last report.
     state: Option<SiteState>,
-    /// The coordinator whose term the site has accepted, according to that report.
-    led_by: Option<String>,
     /// Whether the site has reported something that no known coordinator has signed.
     is_doubted: bool,
     /// The lost position that the site was last given on this link.
@@ -162,11 +160,6 @@ impl Links {
 
     pub(super) fn doubted(&self) -> SiteSet {
         self.open.values().filter(|link| link.is_doubted).map(|link| link.site.clone()).collect()
-    }
-
-    /// Iterates over the coordinators whose terms the sites had accepted when they reported.
-    pub(super) fn earlier_leaders(&self) -> impl Iterator<Item = &String> {
-        self.open.values().filter_map(|link| link.led_by.as_ref())
     }
 
     /// Iterates over the last report on each link.
@@ -225,7 +218,6 @@ impl Replicator<'_> {
                         site,
                         sender,
                         state: None,
-                        led_by: None,
                         is_doubted: false,
                         given: None,
                         clock: None,
@@ -260,8 +252,6 @@ impl Replicator<'_> {
                 return;
             }
             link.state = Some(state.clone());
-            let accepted = Claim::Term(state.accepted).proof_in(proofs, charter);
-            link.led_by = accepted.map(|(_, name)| name.into());
             self.links.has_news = true;
             let published = WitnessedPosition::published_in(state);
             if let Some(signed) = Claim::Published(published).proof_in(proofs, charter) {

@@ -6,6 +6,7 @@
 //!
 //! - `links` connects the leader to the sites, and signs and checks its messages;
 //! - `roles` acts on the outcome of an election, and decides whether the ledger may be served;
+//! - `reading` asks the sites before each answer whether another coordinator has published more;
 //! - `adoption` takes up the elected log, and sets aside a database that is forked or damaged;
 //! - `refilling` fetches the entries that the database lacks, from the `sources` that have them;
 //! - `decision` carries out an approver's decision to give up published entries;
@@ -16,6 +17,7 @@ mod adoption;
 mod decision;
 mod evidence;
 mod links;
+mod reading;
 mod refilling;
 mod roles;
 mod sharing;
@@ -28,7 +30,7 @@ use std::time::Duration;
 use cofit_core::{Digest, SiteSet};
 use cofit_ledger::LedgerError;
 use cofit_protocol::WitnessedPosition;
-use cofit_replication::Leader;
+use cofit_replication::{Leader, ReadRound};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -38,6 +40,7 @@ use self::decision::{Fork, PendingDecision};
 pub(crate) use self::evidence::Evidence;
 pub(crate) use self::links::LogLink;
 use self::links::{Inbox, Links};
+use self::reading::{PendingRead, Reader};
 use self::sharing::Sharers;
 use crate::ledger_view::ScanRegistry;
 use crate::{Coordinator, lock};
@@ -65,6 +68,8 @@ pub(crate) struct Replication {
     /// The term that this process has last begun in its database.
     pub term: AtomicU64,
     summary: Mutex<Summary>,
+    /// The requests for which no round has been started yet.
+    readers: Mutex<Vec<Reader>>,
     wake: Notify,
 }
 
@@ -88,8 +93,6 @@ pub(crate) struct Summary {
     pub lagging: SiteSet,
     /// The voters that lack some of the published entries, or do not count yet.
     pub catching_up: SiteSet,
-    /// When a standby may have taken over, unless the task has run again by then.
-    pub valid_until: Option<Instant>,
 }
 
 impl Replication {
@@ -138,8 +141,9 @@ struct Replicator<'a> {
     /// When to try for a new term, after the last has ended.
     restart_at: Option<Instant>,
     elections: u64,
-    /// When the present election was won.
-    elected_at: Option<Instant>,
+    reads: Vec<PendingRead>,
+    /// A published position that the database lacks, and the round that shows whether the sites do too.
+    doubt: Option<(WitnessedPosition, ReadRound)>,
     /// Whether this coordinator has let the others go first, because its database is behind.
     has_yielded: bool,
     /// The view's number of resets and its watermark when the database was last marked as behind.
@@ -166,7 +170,8 @@ pub(crate) async fn run(coordinator: Arc<Coordinator>) {
         only_skipped_since: None,
         restart_at: None,
         elections: 0,
-        elected_at: None,
+        reads: Vec::new(),
+        doubt: None,
         has_yielded: false,
         marked_at: None,
         sharers: Sharers::new(&coordinator),
@@ -205,13 +210,15 @@ impl Replicator<'_> {
         }
         self.last_poll = Instant::now();
         self.hear_sites();
+        self.start_reads();
         self.watch_decision();
         self.reread_after_fault().await;
         let limit = if self.has_rivals() { MAX_POLL_GAP } else { Duration::MAX };
         let routine = async {
             self.follow_database().await?;
             self.send_requests().await?;
-            self.act_on_status().await
+            self.act_on_status().await?;
+            self.finish_reads().await
         };
         let hung = |_| LedgerError::Unavailable("the database does not answer".into());
         timeout(limit, routine).await.map_err(hung)??;
@@ -226,7 +233,7 @@ impl Replicator<'_> {
     async fn follow_database(&mut self) -> Result<(), LedgerError> {
         let view = &self.coordinator.view;
         if !self.awaits_new_database() {
-            view.tolerate_full_disk(view.catch_up().await).await?;
+            view.catch_up().await?;
             if self.has_rivals() {
                 self.sharers.poll(self.coordinator).await?;
             }
@@ -290,7 +297,7 @@ impl Replicator<'_> {
     fn restart(&mut self) {
         self.leader.restart(nonce(self.coordinator));
         self.elections += 1;
-        (self.waived, self.restart_at, self.elected_at) = (None, None, None);
+        (self.waived, self.restart_at) = (None, None);
         self.links.forget_requests();
         self.coordinator.replication.wake.notify_one();
     }

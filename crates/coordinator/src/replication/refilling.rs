@@ -88,8 +88,7 @@ impl Replicator<'_> {
         keep: u64,
     ) -> Result<Refill, LedgerError> {
         let ledger = &self.coordinator.view.ledger;
-        // A replaced database primary would also lack entries, but cannot commit a write.
-        let own = ledger.confirm(0).await?.head;
+        let own = ledger.head().await?;
         let shared = own.sequence.min(target.sequence);
         let Some(theirs) = self.fetch_from_any(sources, (shared, shared), &mut 0).await else {
             return Ok(Refill::Failed);

@@ -5,10 +5,10 @@ use std::time::Duration;
 use cofit_core::{Digest, LedgerPosition, SiteSet};
 use cofit_ledger::LedgerError;
 use cofit_ledger::maintenance::mark_as_behind;
+use cofit_protocol::WitnessedPosition;
 use cofit_replication::Status;
 use tokio::time::Instant;
 
-use super::links::MAX_SILENCE;
 use super::sharing::Sharers;
 use super::{Replicator, WAITING, nonce};
 use crate::ledger_view::LedgerStatus;
@@ -39,7 +39,7 @@ impl Replicator<'_> {
             Status::Resigned => self.restart_when_due(),
             _ => {}
         }
-        if self.awaits_new_database() || self.may_be_replaced() {
+        if self.awaits_new_database() {
             return Ok(());
         }
         match status {
@@ -141,16 +141,25 @@ impl Replicator<'_> {
             return Ok(true);
         };
         view.suspend();
-        if has_best_log {
-            // A replaced database primary would also lack the position, but cannot commit a write.
-            if evidence.lost().is_none() {
-                view.confirm(0).await?;
-            }
-            if evidence.newest_missing(view).await?.is_some_and(|(still, _)| still == seen) {
-                evidence.declare_lost(view, seen, &witness);
-            }
+        if has_best_log
+            && (evidence.lost() == Some(seen) || self.is_current_since(seen).await?)
+            && evidence.newest_missing(view).await?.is_some_and(|(still, _)| still == seen)
+        {
+            evidence.declare_lost(view, seen, &witness);
         }
         Ok(false)
+    }
+
+    /// Returns whether the sites have confirmed the database's log since `seen` was first missed.
+    /// Until then, a coordinator that has replaced this one may have published that position.
+    async fn is_current_since(&mut self, seen: WitnessedPosition) -> Result<bool, LedgerError> {
+        let Some((_, round)) = self.doubt.filter(|&(doubted, _)| doubted == seen) else {
+            self.doubt = Some((seen, self.leader.start_read()));
+            self.coordinator.replication.wake.notify_one();
+            return Ok(false);
+        };
+        let Some(position) = self.leader.read_position(round) else { return Ok(false) };
+        self.coordinator.view.has_position(position).await
     }
 
     pub(super) fn is_recheck_due(&mut self) -> bool {
@@ -159,37 +168,6 @@ impl Replicator<'_> {
             self.next_recheck = Instant::now() + RECHECK_INTERVAL;
         }
         is_due
-    }
-
-    /// Stops serving if the sites that are out of reach could elect a coordinator with a database of
-    /// its own, and returns whether it did.
-    fn may_be_replaced(&mut self) -> bool {
-        let summary = &self.coordinator.replication.summary;
-        if self.sharers.include_all(&self.coordinator.charter()) {
-            lock(summary).valid_until = None;
-            return false;
-        }
-        let is_verified = *self.coordinator.view.status.borrow() == LedgerStatus::Verified;
-        // After a pause, the links deliver old heartbeats before the news of a successor.
-        let was_paused = lock(summary).valid_until.is_some_and(|until| Instant::now() >= until);
-        if is_verified && (was_paused || !self.hears_half()) {
-            self.stand_down();
-            return true;
-        }
-        lock(summary).valid_until = Some(self.last_poll + MAX_SILENCE);
-        false
-    }
-
-    /// Returns whether half of the voters would have told this coordinator of a new leader.
-    fn hears_half(&self) -> bool {
-        let (voters, alive) = (self.leader.voters().all(), self.links.alive());
-        let doubtful = match self.leader.status() {
-            Status::Standby { .. } | Status::Electing { .. } => SiteSet::default(),
-            // These may have said that they have news, which has yet to be asked for.
-            _ => self.leader.missing(),
-        };
-        let heard = voters.intersection(&alive).filter(|site| !doubtful.contains(site));
-        2 * heard.count() >= voters.len()
     }
 
     fn restart_when_due(&mut self) {

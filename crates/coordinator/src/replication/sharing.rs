@@ -26,10 +26,6 @@ impl Sharers {
         Self { challenge, names: [coordinator.name.clone()].into(), next_poll: Instant::now() }
     }
 
-    pub(super) fn include(&self, name: &str) -> bool {
-        self.names.contains(name)
-    }
-
     pub(super) fn include_another(&self) -> bool {
         self.names.len() > 1
     }

@@ -79,9 +79,12 @@ impl CachedFreeze {
 }
 
 impl Coordinator {
-    /// Returns the newest freeze, unless an amendment of the charter has made it unusable.
-    pub(crate) async fn usable_freeze(&self) -> Result<Option<FreezeSummary>, LedgerError> {
-        let (newest, charter) = (self.view.registry.borrow().freeze, self.charter());
+    /// Returns the `newest` freeze, unless an amendment of the charter has made it unusable.
+    pub(crate) async fn usable_freeze(
+        &self,
+        newest: Option<FreezeSummary>,
+    ) -> Result<Option<FreezeSummary>, LedgerError> {
+        let charter = self.charter();
         let Some(summary) = newest.filter(|_| charter.editions().len() > 1) else {
             return Ok(newest);
         };

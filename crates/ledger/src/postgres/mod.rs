@@ -249,10 +249,6 @@ impl Ledger for PostgresLedger {
         with_connection!(self.writes, release(lease))
     }
 
-    fn can_be_replaced(&self) -> bool {
-        true
-    }
-
     async fn note_bodies(&self, bodies: Vec<BodyState>) -> Result<()> {
         with_connection!(self.writes, note_bodies(&bodies))
     }

@@ -2,7 +2,7 @@
 //!
 //! Every write passes the newest position that this handle knows to be durable, so that the server
 //! can detect a rollback. Every read stops at a durable position, so that no caller sees an entry
-//! that a failover could lose.
+//! that a failover could lose. A full disk allows no commit to show that, so reads then go to the head.
 
 use std::time::{Duration, SystemTime};
 
@@ -211,14 +211,19 @@ impl<'a> Queries<'a> {
     /// Returns a durable position on this server: its head, or one whose sequence number is at
     /// least `enough`.
     pub(super) async fn durable(self, enough: u64) -> Result<LedgerPosition> {
-        let known = self.acknowledged.get();
+        let (era, known) = (self.acknowledged.era(), self.acknowledged.get());
         let (head, has_known) = self.head_and_contains(known).await?;
         if has_known && (head == known || known.sequence >= enough) {
             return Ok(known);
         }
-        // Only the current primary can commit, so a former primary that lacks entries is never
-        // mistaken for a ledger that was rolled back.
-        Ok(self.confirm(0).await?.head)
+        match self.confirm(0).await {
+            Err(LedgerError::DiskFull(_)) if has_known => {
+                self.acknowledged.raise(era, head);
+                Ok(head)
+            }
+            Err(LedgerError::DiskFull(_)) => Err(LedgerError::rolled_back(known)),
+            confirmed => Ok(confirmed?.head),
+        }
     }
 
     /// Returns the server's head, which may not be durable yet, and whether the server has
@@ -233,12 +238,7 @@ impl<'a> Queries<'a> {
 
     pub(super) async fn contains(self, sought: LedgerPosition) -> Result<bool> {
         let durable = self.durable(sought.sequence).await?;
-        if sought.sequence > durable.sequence
-            && sought.sequence > self.confirm(0).await?.head.sequence
-        {
-            return Ok(false);
-        }
-        Ok(self.head_and_contains(sought).await?.1)
+        Ok(sought.sequence <= durable.sequence && self.head_and_contains(sought).await?.1)
     }
 
     pub(super) async fn witnessed(self) -> Result<u64> {

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use cofit_core::{LedgerPosition, SiteSet};
+use cofit_core::{LedgerPosition, SiteName, SiteSet};
 
 use super::election::Adoption;
 use super::{Link, Links};
@@ -19,6 +19,8 @@ pub(super) struct Copying {
     pub term: Term,
     pub voters: Voters,
     pub published: Option<LedgerPosition>,
+    /// The end of the log that the election chose.
+    adopted: LedgerPosition,
     head: LedgerPosition,
     /// The heads that the database has had since `published`, with the oldest first.
     unpublished: VecDeque<LedgerPosition>,
@@ -28,7 +30,8 @@ pub(super) struct Copying {
     adopted_version: u64,
     /// Every site is sent a request with a higher serial number, so that a fresh round counts.
     round_start: u64,
-    accepts_loss: bool,
+    /// The voters that the election did without, until a round has counted by the usual rules.
+    waived: SiteSet,
 }
 
 /// How far one site has come on its present link.
@@ -117,12 +120,13 @@ impl Copying {
             term: adoption.term,
             voters: adoption.voters.clone(),
             published: None,
+            adopted: adoption.head,
             head,
             unpublished: [head].into(),
             required: head.sequence,
             adopted_version: adoption.voters.version,
             round_start: 0,
-            accepts_loss: adoption.accepts_loss,
+            waived: adoption.waived.clone(),
         }
     }
 
@@ -149,7 +153,9 @@ impl Copying {
             self.change_voters(links, sites);
             self.mark_steady(links);
             self.publish(links, sites);
-            self.accepts_loss &= !self.is_quorum(links, false, |_| true);
+            if self.is_quorum(links, false, |_| true) {
+                self.waived = SiteSet::default();
+            }
         }
     }
 
@@ -168,7 +174,7 @@ impl Copying {
 
     /// Returns whether enough sites hold the present voters, and a copy that passes `test`.
     fn counts(&self, links: &Links, test: impl Fn(AcceptedCopy) -> bool) -> bool {
-        self.is_quorum(links, self.accepts_loss, test)
+        self.is_quorum(links, !self.waived.is_empty(), test)
     }
 
     fn is_quorum(
@@ -185,6 +191,18 @@ impl Copying {
         })
     }
 
+    /// Returns whether these sites rule out that a later leader has been elected.
+    pub(super) fn is_followed(&self, is_steady: impl Fn(&SiteName) -> Option<bool>) -> bool {
+        self.voters.reach(Quorum::Copies, &is_steady)
+            || self.voters.all_but(&self.waived, is_steady)
+    }
+
+    /// Returns the newest entry that this leader or an earlier one can have published. A waiver gives
+    /// up the earlier ones', since too few sites may be left to publish them again.
+    pub(super) fn read_position(&self) -> LedgerPosition {
+        self.published.or(self.waived.is_empty().then_some(self.adopted)).unwrap_or_default()
+    }
+
     /// Takes one step from the present voters towards `sites`, once the last step is stored.
     fn change_voters(&mut self, links: &Links, sites: &SiteSet) {
         let Voters { version, sites: present, next } = &self.voters;
@@ -194,7 +212,7 @@ impl Copying {
         let towards_sites = || (present.clone(), (present != sites).then(|| sites.clone()));
         let (sites, next) = match next {
             None if present == sites => return,
-            _ if self.accepts_loss => (sites.clone(), None),
+            _ if !self.waived.is_empty() => (sites.clone(), None),
             Some(next) if next != sites && is_own => towards_sites(),
             _ if !self.counts(links, |_| true) => return,
             Some(next) => (next.clone(), None),

@@ -29,7 +29,7 @@ pub(super) struct Adoption {
     pub term: Term,
     pub head: LedgerPosition,
     pub voters: Voters,
-    pub accepts_loss: bool,
+    pub waived: SiteSet,
 }
 
 impl Election {
@@ -38,8 +38,9 @@ impl Election {
     }
 
     /// Returns what to ask of a site that has no request to answer.
-    pub(super) fn request(&self, link: &Link) -> Option<RequestBody> {
-        let is_due = link.sent.as_ref().is_none_or(|sent| sent.serial <= self.round_start);
+    pub(super) fn request(&self, link: &Link, read_start: u64) -> Option<RequestBody> {
+        let is_due =
+            link.sent.as_ref().is_none_or(|sent| sent.serial <= self.round_start.max(read_start));
         is_due.then(|| self.term.map_or(RequestBody::Probe, RequestBody::Promise))
     }
 
@@ -64,10 +65,10 @@ impl Election {
         let promised_earlier = |link: &Link| link.promised_at.is_some_and(|at| at <= start);
         let promised_twice = |link: &Link| promised_earlier(link) && link.report_serial > start;
         if self.is_quorum(links, presumed, promised_twice) {
-            let promised = || links.values().filter(|link| promised_twice(link));
+            let promised = || states(links.values().filter(|link| promised_twice(link)));
             let head = best_head(promised());
             let voters = newest_voters(promised(), presumed);
-            return Some(Adoption { term, head, voters, accepts_loss: !self.waived.is_empty() });
+            return Some(Adoption { term, head, voters, waived: self.waived.clone() });
         }
         let has_promised = |link: &Link| link.promised_at.is_some();
         if links.values().any(|link| has_promised(link) && !promised_earlier(link))
@@ -86,12 +87,10 @@ impl Election {
         presumed: &Voters,
         is_chosen: impl Fn(&Link) -> bool,
     ) -> bool {
-        let voters = newest_voters(links.values().filter(|link| is_chosen(link)), presumed);
+        let voters = newest_voters(states(links.values().filter(|link| is_chosen(link))), presumed);
         let is_steady =
             |site: &_| links.get(site).filter(|link| is_chosen(link)).map(|link| link.is_steady);
-        let needed: SiteSet = voters.all().difference(&self.waived).cloned().collect();
-        voters.reach(Quorum::Promises, is_steady)
-            || (!needed.is_empty() && needed.iter().all(|site| is_steady(site).is_some()))
+        voters.reach(Quorum::Promises, is_steady) || voters.all_but(&self.waived, is_steady)
     }
 
     fn next_term(&self, links: &Links, now_ms: u64) -> Term {
@@ -112,27 +111,29 @@ pub(super) fn standby(links: &Links, voters: &Voters) -> Status {
     let newest =
         states(links.values()).max_by_key(|state| (state.generation, state.published.sequence));
     Status::Standby {
-        best: is_quorum.then(|| best_head(links.values())),
+        best: is_quorum.then(|| best_head(states(links.values()))),
         published: newest.map(|state| state.published).unwrap_or_default(),
     }
 }
 
 /// Returns the last entry of the best log that these sites report.
-fn best_head<'a>(links: impl Iterator<Item = &'a Link>) -> LedgerPosition {
-    let best = states(links).max_by_key(|state| (state.accepted, state.head.sequence));
+pub(super) fn best_head<'a>(states: impl Iterator<Item = &'a SiteState>) -> LedgerPosition {
+    let best = states.max_by_key(|state| (state.accepted, state.head.sequence));
     best.map(|state| state.head).unwrap_or_default()
 }
 
 /// Returns the newest voters that these sites report, or the `presumed` ones if none has any.
 pub(super) fn newest_voters<'a>(
-    links: impl Iterator<Item = &'a Link>,
+    states: impl Iterator<Item = &'a SiteState>,
     presumed: &Voters,
 ) -> Voters {
-    let known = states(links).filter(|state| state.voters.version > 0);
+    let known = states.filter(|state| state.voters.version > 0);
     let newest = known.max_by_key(|state| (state.accepted, state.voters.version));
     newest.map_or(presumed, |state| &state.voters).clone()
 }
 
-fn states<'a>(links: impl Iterator<Item = &'a Link>) -> impl Iterator<Item = &'a SiteState> {
+pub(super) fn states<'a>(
+    links: impl Iterator<Item = &'a Link>,
+) -> impl Iterator<Item = &'a SiteState> {
     links.filter_map(|link| link.report.as_ref()).map(|report| &report.state)
 }

@@ -2,6 +2,7 @@
 
 mod copying;
 mod election;
+mod reading;
 
 use std::collections::BTreeMap;
 
@@ -9,6 +10,8 @@ use cofit_core::{LedgerPosition, SiteName, SiteSet};
 
 use self::copying::{Copying, Progress};
 use self::election::{Adoption, Election};
+use self::reading::LastReply;
+pub use self::reading::ReadRound;
 use crate::voters::Quorum;
 use crate::{Reply, ReplyBody, Report, Request, RequestBody, Term, Voters};
 
@@ -30,6 +33,9 @@ pub struct Leader {
     /// The voters at the end of this leader's last term.
     last_voters: Option<Voters>,
     phase: Phase,
+    /// The serial number at the start of the newest [`ReadRound`].
+    read_start: u64,
+    last_replies: BTreeMap<SiteName, LastReply>,
 }
 
 type Links = BTreeMap<SiteName, Link>;
@@ -88,7 +94,7 @@ pub enum Status {
         /// The voters that have no link, or have not answered the last request on it.
         missing: SiteSet,
     },
-    /// Sites follow another coordinator. Call [`Leader::ask_again`] from time to time.
+    /// Sites follow another coordinator. [`Leader::start_read`] asks whether they still do.
     Standby {
         /// The last entry of the best log in the sites' latest reports, if as many sites have
         /// reported as an election needs. That log has all that was published before they did.
@@ -130,6 +136,8 @@ impl Leader {
             sites,
             last_voters: None,
             phase,
+            read_start: 0,
+            last_replies: BTreeMap::new(),
         }
     }
 
@@ -184,14 +192,6 @@ impl Leader {
         self.advance();
     }
 
-    /// Asks the sites that followed a rival whether they still do.
-    pub fn ask_again(&mut self) {
-        if matches!(self.status(), Status::Standby { .. }) {
-            let idle = self.links.values_mut().filter(|link| link.is_answered);
-            idle.for_each(|link| link.sent = None);
-        }
-    }
-
     /// Takes a reply that arrived on the present link to `site`.
     pub fn receive(&mut self, site: &SiteName, reply: Reply) {
         let term = self.term();
@@ -199,6 +199,7 @@ impl Leader {
         let Some(sent) = link.sent.as_ref().filter(|sent| sent.serial == reply.serial) else {
             return;
         };
+        self.last_replies.insert(site.clone(), LastReply::new(sent, &reply));
         link.is_answered = true;
         link.is_steady |= reply.is_steady;
         match (reply.body, &sent.body, &mut link.progress) {
@@ -281,10 +282,13 @@ impl Leader {
         let mut idle =
             self.links.iter_mut().filter(|(_, link)| link.is_answered || link.sent.is_none());
         let (site, link, body) = idle.find_map(|(site, link)| {
-            let has_news = link.sent.as_ref().is_none_or(|sent| sent.has_quorum != has_quorum);
+            let has_news = link
+                .sent
+                .as_ref()
+                .is_none_or(|sent| sent.has_quorum != has_quorum || sent.serial <= self.read_start);
             let promise = |term| has_news.then_some(RequestBody::Promise(term));
             let body = match &self.phase {
-                Phase::Electing(election) => election.request(link),
+                Phase::Electing(election) => election.request(link, self.read_start),
                 Phase::Adopting(adoption) => promise(adoption.term),
                 Phase::Leading(copying) if !copying.voters.contains(site) => {
                     link.sent.as_ref().and_then(|_| promise(copying.term))
@@ -373,12 +377,6 @@ impl Leader {
         }
     }
 
-    /// Returns the voters that have no link, or have not answered on it yet.
-    pub fn missing(&self) -> SiteSet {
-        let heard = reports(&self.links).map(|(site, _)| site.clone()).collect();
-        self.voters().all().difference(&heard).cloned().collect()
-    }
-
     /// Returns whether `site` is steady, and holds all that this leader has published.
     pub fn is_caught_up(&self, site: &SiteName) -> bool {
         self.is_steady(site) && self.published().is_some() && self.stored(site) >= self.published()
@@ -399,7 +397,10 @@ impl Leader {
 /// come third, since they may be those of an edition that was never published.
 fn presumed_voters(links: &Links, last: &Option<Voters>, sites: &SiteSet) -> Voters {
     let founders = || Voters { version: 1, sites: sites.clone(), next: None };
-    election::newest_voters(links.values(), &last.clone().unwrap_or_else(founders))
+    election::newest_voters(
+        election::states(links.values()),
+        &last.clone().unwrap_or_else(founders),
+    )
 }
 
 fn reports(links: &Links) -> impl Iterator<Item = (&SiteName, &Report)> {

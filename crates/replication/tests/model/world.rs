@@ -241,7 +241,7 @@ impl World {
             }
             _ if self.rng.u8(..4) > 0 => {}
             Status::Electing { .. } => {}
-            Status::Standby { .. } => leader.ask_again(),
+            Status::Standby { .. } => _ = leader.start_read(),
             Status::Resigned => restarts = true,
             Status::Adopt { head, holders } => {
                 let can_give = |site: &&Site| {

@@ -19,16 +19,10 @@ pub(crate) struct StallingLedger {
     pub inner: MemoryLedger,
     /// Whether the next check stalls. That check clears it.
     pub stalls: AtomicBool,
-    /// Whether it stands for a PostgreSQL primary.
-    pub can_be_replaced: AtomicBool,
 }
 
 #[async_trait]
 impl Ledger for StallingLedger {
-    fn can_be_replaced(&self) -> bool {
-        self.can_be_replaced.load(Relaxed)
-    }
-
     async fn contains(&self, position: LedgerPosition) -> Result<bool> {
         if self.stalls.swap(false, Relaxed) {
             tokio::time::sleep(STALL).await;

@@ -410,7 +410,7 @@ fn a_coordinator_that_was_paused_serves_nothing_until_it_has_asked_the_sites_aga
     for are_sites_reachable in [true, false] {
         run(None, async {
             let mut witnessing = Witnessing::start(with_another_coordinator(), &[]);
-            let state = witnessing.connect(&SITES, caught_up(), Disk::Hangs).await;
+            let state = witnessing.connect(&SITES, caught_up(), Disk::Saves).await;
             assert!(witnessing.serves().await.is_ok());
 
             *state.lock().unwrap() = remembering("other");
@@ -435,12 +435,6 @@ fn with_a_full_disk_a_coordinator_serves_no_less_than_another_has() {
         let watermark = ledger.append(None, vec![entry]).await.unwrap();
         ledger.confirm(watermark.sequence).await.unwrap();
         ledger.set_disk_full(true);
-        witnessing.stalling.can_be_replaced.store(true, Relaxed);
-        assert!(matches!(witnessing.serves().await, Err(Error::Unavailable(_))));
-        sleep(SETTLING_TIME).await;
-        assert!(shown().sequence < watermark.sequence);
-        // An embedded ledger can be read without a write.
-        witnessing.stalling.can_be_replaced.store(false, Relaxed);
         assert!(witnessing.serves().await.is_ok());
         sleep(SETTLING_TIME).await;
         assert_eq!(shown(), watermark);

@@ -67,7 +67,10 @@ impl Fault {
 /// Injects the faults of the cluster's scenario, and returns when all are over.
 pub(crate) async fn inject(cluster: &Cluster, mut rng: Rng) {
     match cluster.scenario {
-        Scenario::Amendments | Scenario::LostDisks | Scenario::DamagedCopies => return,
+        Scenario::Amendments
+        | Scenario::LostDisks
+        | Scenario::DamagedCopies
+        | Scenario::FormerPrimary => return,
         Scenario::Flapping => return flap_beside_a_slow_site(cluster, rng).await,
         Scenario::LostSite => return lost_site::inject(cluster, rng).await,
         Scenario::Faults | Scenario::AmendmentsWithFaults | Scenario::Upgrade => {}

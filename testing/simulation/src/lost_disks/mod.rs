@@ -8,6 +8,7 @@ pub(crate) mod damaged_copies;
 mod decisions;
 mod disaster;
 mod disks;
+pub(crate) mod former_primary;
 mod splits;
 mod storm;
 

@@ -1,0 +1,94 @@
+//! Has the sites confirm, before each answer, that no other coordinator has published more.
+//!
+//! The database cannot show that. It may be a standby's, or a former primary that still commits.
+
+use std::time::Duration;
+
+use cofit_core::{LedgerPosition, SiteSet};
+use cofit_ledger::LedgerError;
+use cofit_protocol::analyst::RequestError;
+use cofit_replication::ReadRound;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+use super::{Replicator, WAITING};
+use crate::ledger_view::LedgerStatus;
+use crate::{Coordinator, lock};
+
+/// How long a request waits for the sites. A client tries another coordinator a second later.
+const MAX_READ_WAIT: Duration = Duration::from_secs(5);
+
+/// Lets a request go on, or tells it the obstacle.
+pub(super) type Reader = oneshot::Sender<Result<(), String>>;
+
+/// The requests that arrived before one round.
+pub(super) struct PendingRead {
+    round: ReadRound,
+    /// What must be published here first, once the round has shown it.
+    position: Option<LedgerPosition>,
+    readers: Vec<Reader>,
+}
+
+impl Coordinator {
+    /// Waits until the view has published all that any coordinator had before this call. If the ledger
+    /// has lost a position, it only makes sure that nobody has published since.
+    ///
+    /// The only coordinator of a charter asks nobody, since nobody else publishes.
+    pub(crate) async fn wait_until_current(&self) -> Result<(), RequestError> {
+        if !self.has_rivals() {
+            return Ok(());
+        }
+        let (reader, outcome) = oneshot::channel();
+        let replication = &self.replication;
+        lock(&replication.readers).retain(|earlier| !earlier.is_closed());
+        lock(&replication.readers).push(reader);
+        replication.wake.notify_one();
+        let outcome = timeout(MAX_READ_WAIT, outcome).await.ok().and_then(Result::ok);
+        let outcome = outcome.unwrap_or_else(|| Err(replication.obstacle()));
+        outcome.map_err(|obstacle| RequestError::Unavailable(format!("the coordinator {obstacle}")))
+    }
+}
+
+impl Replicator<'_> {
+    /// Starts one round for all the requests that have arrived since the last.
+    pub(super) fn start_reads(&mut self) {
+        self.reads.retain(|read| !read.readers.iter().all(Reader::is_closed));
+        let readers = std::mem::take(&mut *lock(&self.coordinator.replication.readers));
+        if !readers.is_empty() {
+            self.reads.push(PendingRead {
+                round: self.leader.start_read(),
+                position: None,
+                readers,
+            });
+        }
+    }
+
+    /// Releases the requests whose round is complete, and turns away those whose round cannot be.
+    pub(super) async fn finish_reads(&mut self) -> Result<(), LedgerError> {
+        let Coordinator { view, replication, .. } = self.coordinator;
+        for read in &mut self.reads {
+            read.position = read.position.or_else(|| self.leader.read_position(read.round));
+            let (alive, published) = (self.links.alive(), *view.witnessed.borrow());
+            let is_verified = *view.status.borrow() == LedgerStatus::Verified;
+            let has_loss = replication.lost().is_some();
+            let outcome = match read.position {
+                // A verdict of loss stands while the sites' log is the one that it was based on.
+                Some(at) if has_loss => {
+                    let elected = replication.summary().fork.map(|fork| fork.elected);
+                    let is_same = elected == Some(at) || view.has_position(at).await?;
+                    is_same.then_some(()).ok_or_else(|| WAITING.to_owned())
+                }
+                _ if !is_verified && !has_loss => Err(replication.obstacle()),
+                Some(at) if at.sequence <= published && view.has_position(at).await? => Ok(()),
+                _ if self.leader.may_read_with(&alive) => continue,
+                _ => {
+                    let voters = self.leader.voters().all();
+                    let away = SiteSet::from_iter(voters.difference(&alive).cloned());
+                    Err(format!("{WAITING}; not ready: {away}"))
+                }
+            };
+            read.readers.drain(..).for_each(|reader| drop(reader.send(outcome.clone())));
+        }
+        Ok(())
+    }
+}
