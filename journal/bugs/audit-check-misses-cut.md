@@ -1,6 +1,6 @@
 # `audit check` passes a log that has lost its newest lines
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the operator's tools.
 
@@ -8,6 +8,6 @@
 
 **Cause.** The check ignores `audit.end`, which has the true end, while the log's file exists.
 
-**Fix.** None yet. The check should fail unless the log has that hash, and the gateway should continue from it.
+**Fix.** `audit.end` also has the hash of the newest synced line. The check fails unless the log has it, and a starting gateway continues from it, so the gap stays visible. The newest written line would not do, since a power cut can lose that. No message leaves before its line is synced.
 
-**Test.** `test_an_audit_log_that_has_lost_its_last_scan_fails_its_check` is expected to fail.
+**Test.** `the_loss_of_a_synced_line_shows_also_after_a_start` in `crates/site`.

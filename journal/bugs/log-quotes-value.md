@@ -1,6 +1,6 @@
 # A gateway's log can quote a participant's value
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the disclosure checks.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `Inputs::report_value_problem` logs the message that is meant for the operator's terminal.
 
-**Fix.** None yet. The log should give only the line and column, and leave the value to `doctor`.
+**Fix.** The log gives only the file, line and column. `cofit site check` shows the value.
 
-**Test.** `test_a_gateways_log_does_not_quote_a_value_that_is_out_of_range` is expected to fail.
+**Test.** `tests/e2e/test_shared_codes.py`, which had required the value in the log.

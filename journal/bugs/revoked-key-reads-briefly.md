@@ -1,6 +1,6 @@
 # A revoked key can read for a moment after `charter revoke` returns
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the operator's tools.
 
@@ -8,6 +8,6 @@
 
 **Cause.** Probably the function that `NodeFiles::follow` returns, which skips the charter's file while the poller holds the lock.
 
-**Fix.** None yet. The charter could be read outside that lock. The bug needs a race, so its test may pass.
+**Fix.** A new connection waits for the poller and then reads the file, unless the disk has held that poll up for five seconds. Reading outside the lock was rejected, since every connection would then block a thread on a hung disk.
 
-**Test.** `test_a_key_that_is_revoked_just_after_another_amendment_reads_nothing` is expected to fail.
+**Test.** `tests/operating/test_prompt_revocation.py`.

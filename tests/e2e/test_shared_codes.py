@@ -81,7 +81,8 @@ def test_a_value_outside_the_dictionary_fails_before_admission_and_stays_at_its_
         reason = failure(cluster, *words, "--on-site-loss", "reduce")
         assert all(word in reason for word in ("site02", "column age", "recode.txt")), reason
         assert "471.25" not in reason and "line 42" not in reason
-        assert "line 42 has `471.25`" in cluster.log("site02-gateway")
+        log = cluster.log("site02-gateway")
+        assert "line 42: column" in log and "471.25" not in log
         assert "471.25" not in cluster.log("coordinator-1") + cluster.log("site01-gateway")
         (site / "recode.txt").write_text("age 471.25=NA\n")
         # Had the first scan entered the history, this change would hold the second.

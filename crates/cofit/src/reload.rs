@@ -7,7 +7,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use cofit_coordinator::Coordinator;
@@ -23,6 +23,8 @@ use crate::config::{CoordinatorConfig, GatewayConfig, Loaded, WorkerConfig, read
 use crate::outgoing_key::{ObservedDialer, OutgoingKey};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A disk that has held up a poll for this long counts as hung.
+const MAX_POLL_TIME: Duration = Duration::from_secs(5);
 
 /// A node's files, and the values that follow them.
 pub(crate) struct NodeFiles {
@@ -131,10 +133,11 @@ impl NodeFiles {
     /// Follows the files for as long as the process runs. It has a thread of its own, so that a
     /// slow disk delays nothing else.
     ///
-    /// The returned function reads the charter file at once, unless it is being read already.
+    /// The returned function reads the charter file at once, unless the disk is hung.
     pub(crate) fn follow(self) -> impl Fn() + Send + Sync + 'static {
         let files = Arc::new(Mutex::new(self));
-        let shared = files.clone();
+        let last_poll = Arc::new(Mutex::new(Instant::now()));
+        let (shared, polled) = (files.clone(), last_poll.clone());
         std::thread::spawn(move || {
             let mut last_problems = Vec::new();
             loop {
@@ -154,10 +157,17 @@ impl NodeFiles {
                     tracing::warn!("{problem}");
                 }
                 last_problems = problems;
+                *polled.lock().expect("no holder panicked") = Instant::now();
                 std::thread::sleep(POLL_INTERVAL);
             }
         });
-        move || drop(files.try_lock().map(|mut files| files.follow_charter()))
+        move || {
+            while files.try_lock().map(|mut files| files.follow_charter()).is_err()
+                && last_poll.lock().expect("no holder panicked").elapsed() < MAX_POLL_TIME
+            {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        }
     }
 
     fn follow_charter(&mut self) -> Result<()> {

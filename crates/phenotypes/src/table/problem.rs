@@ -58,6 +58,11 @@ impl ValueProblem {
         TableError::new(&self.file, TableErrorKind::Value(self.to_string()))
     }
 
+    /// Describes the problem with its file and line, but without the participant's value.
+    pub fn for_log(&self) -> String {
+        format!("{}: line {}: {self}", self.file.display(), self.line)
+    }
+
     /// Describes the problem with its file, line and value. The text must not leave the site.
     pub fn for_operator(&self) -> String {
         let Self { file, line, value, rule, .. } = self;

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::path::Path;
 
-use super::{AND_CUT, ChainEnd, NO_HASH, OPENED, chain, log_files, split_hash};
+use super::{AND_CUT, ChainEnd, NO_HASH, OPENED, chain, log_files, split_hash, synced_hash};
 
 /// Began the opening line of release 0.2.0, which said nothing about cut lines.
 const OPENED_EARLIER: &str = "opened the log (format 2) after ";
@@ -69,6 +69,7 @@ pub struct ChainReport {
 pub fn check(directory: &Path) -> io::Result<ChainReport> {
     let mut report = ChainReport::default();
     let (mut end, mut unchained) = (ChainEnd::default(), None::<Unchained>);
+    let mut awaited = synced_hash(&std::path::absolute(directory)?);
     for path in log_files(directory)? {
         let (mut reader, mut bytes) = (BufReader::new(File::open(&path)?), Vec::new());
         for number in 1_u64.. {
@@ -81,6 +82,7 @@ pub fn check(directory: &Path) -> io::Result<ChainReport> {
             let line = String::from_utf8_lossy(&bytes);
             if let Some((text, hash)) = split_hash(&line) {
                 report.check_line(text, hash, &end, unchained.take(), place);
+                awaited.take_if(|awaited| awaited == hash);
             } else {
                 report.unchained_lines += 1;
                 unchained = Some(match unchained {
@@ -98,6 +100,8 @@ pub fn check(directory: &Path) -> io::Result<ChainReport> {
     if let Some(last) = unchained.filter(|last| !last.is_plausible || last.is_finished_line) {
         report.breaks.push(format!("{} has no hash", last.place));
     }
+    let lost = |hash| format!("its newest lines are gone, up to the one with the hash {hash}");
+    report.breaks.extend(awaited.map(lost));
     Ok(report)
 }
 

@@ -7,6 +7,9 @@
 //!
 //! A crash or a full disk can leave a line cut short, without its hash. The line that opens the log
 //! next has a digest of what was left, so that nobody can add more lines without a hash there.
+//!
+//! No crash loses a line that was synced. The newest such hash is noted beside the directory, and a log
+//! that lacks it has lost its end.
 
 mod check;
 #[cfg(test)]
@@ -32,6 +35,8 @@ const NO_HASH: &str = "00000000000000000000000000000000";
 const OPENED: &str = "opened the log (format 3) after ";
 /// Continues that event with the digest of the lines without a hash that came before it, if any did.
 const AND_CUT: &str = " and a cut line ";
+/// Where the note of the log's end has the newest synced hash: after a line with a name and two hashes.
+const SYNCED_HASH_OFFSET: u64 = ("2000-01-01.log  \n".len() + 2 * HASH_DIGITS) as u64;
 /// How much of a file's end is searched for its last hash. No line is nearly this long.
 const MAX_TAIL_BYTES: u64 = 8 << 20;
 /// The most files without a hash that are kept in memory at a start. Only release 0.1.0 left more.
@@ -90,7 +95,7 @@ struct OpenFile {
     inode: u64,
     length: u64,
     /// Has this file's name and the chain's end, for a start after the files were moved away.
-    end_file: File,
+    end_file: Arc<File>,
 }
 
 impl AuditLog {
@@ -132,18 +137,17 @@ impl AuditLog {
         if *synced < wanted {
             let mut locked = state();
             let (lines, files) = (locked.lines, std::mem::take(&mut locked.unsynced));
+            let hash = locked.end.as_ref().map_or(NO_HASH, |end| &end.hash).to_owned();
+            let note = locked.file.as_ref().map(|open| open.end_file.clone());
             drop(locked);
             if let Err(error) = files.iter().try_for_each(|file| file.sync_data()) {
                 state().unsynced.extend(files.last().cloned());
                 return Err(error);
             }
+            note.map_or(Ok(()), |note| note.write_all_at(hash.as_bytes(), SYNCED_HASH_OFFSET))?;
             *synced = lines;
         }
         Ok(())
-    }
-
-    fn end_path(&self) -> PathBuf {
-        self.directory.with_extension("end")
     }
 
     /// Opens a day's file, and syncs the directories so that its name survives a power loss.
@@ -157,9 +161,14 @@ impl AuditLog {
         let days = files.iter().filter_map(|path| path.file_stem()?.to_str());
         let newest = days.filter(|name| name.len() == day.len() && name.parse::<Date>().is_ok());
         let path = self.directory.join(format!("{}.log", newest.fold(day, Ord::max)));
+        let end_file = File::options()
+            .create(true)
+            .write(true)
+            .truncate(false)
+            .open(end_path(&self.directory))?;
+        // From here on, the opening line says what came before.
+        end_file.write_all_at(NO_HASH.as_bytes(), SYNCED_HASH_OFFSET)?;
         let mut file = File::options().create(true).read(true).append(true).open(&path)?;
-        let end_file =
-            File::options().create(true).write(true).truncate(false).open(self.end_path())?;
         File::open(&self.directory)?.sync_all()?;
         File::open(self.directory.join(".."))?.sync_all()?;
         if tail(&mut file, 1)?.last().is_some_and(|&byte| byte != b'\n') {
@@ -167,11 +176,18 @@ impl AuditLog {
         }
         let metadata = file.metadata()?;
         let (inode, length) = (metadata.ino(), metadata.len());
-        Ok(OpenFile { day: day.into(), path, file: file.into(), inode, length, end_file })
+        Ok(OpenFile {
+            day: day.into(),
+            path,
+            file: file.into(),
+            inode,
+            length,
+            end_file: end_file.into(),
+        })
     }
 
     /// Returns where the last process left the chain. The `files` show that, unless the one that it
-    /// wrote last has been moved away.
+    /// wrote last has been moved away or has lost synced lines.
     fn find_end(&self, files: &[PathBuf]) -> io::Result<ChainEnd> {
         let mut tails = Vec::new();
         let mut chained_file = None;
@@ -187,13 +203,17 @@ impl AuditLog {
                 break;
             }
         }
-        let noted = fs::read_to_string(self.end_path()).unwrap_or_default();
-        if let [name, hash, cut] = noted.split_whitespace().collect::<Vec<_>>()[..]
+        let noted = fs::read_to_string(end_path(&self.directory)).unwrap_or_default();
+        if let [name, hash, cut, ..] = noted.split_whitespace().collect::<Vec<_>>()[..]
             && [hash, cut].iter().all(|digest| digest.len() == HASH_DIGITS)
             && !self.directory.join(name).exists()
             && chained_file.is_none_or(|chained| chained < name)
         {
             return Ok(ChainEnd { hash: hash.into(), cut: cut.into() });
+        }
+        let is_lost = |hash: &String| !tails.iter().any(|text| text.contains(hash));
+        if let Some(hash) = synced_hash(&self.directory).filter(is_lost) {
+            return Ok(ChainEnd { hash, ..ChainEnd::default() });
         }
         let mut end = ChainEnd::default();
         tails.iter().rev().flat_map(|text| text.split('\n')).for_each(|line| end.pass(line));
@@ -224,6 +244,19 @@ impl OpenFile {
         let note = format!("{name} {} {}\n", end.hash, end.cut);
         outcome.and(self.end_file.write_all_at(note.as_bytes(), 0))
     }
+}
+
+fn end_path(directory: &Path) -> PathBuf {
+    let mut path = directory.components().as_path().as_os_str().to_owned();
+    path.push(".end");
+    path.into()
+}
+
+/// Returns the hash of the newest line that is known to have reached the disk.
+fn synced_hash(directory: &Path) -> Option<String> {
+    let note = fs::read_to_string(end_path(directory)).ok()?;
+    let hash = note.get(SYNCED_HASH_OFFSET as usize..)?;
+    (hash.len() == HASH_DIGITS && hash != NO_HASH).then(|| hash.into())
 }
 
 fn chain(previous: &str, text: &str) -> String {

@@ -118,3 +118,20 @@ fn a_file_that_a_wrong_clock_named_is_continued() {
     let report = checked(folder.path());
     assert_eq!((report.lines, report.breaks.len()), (8, 0));
 }
+
+#[test]
+fn the_loss_of_a_synced_line_shows_also_after_a_start() {
+    for (kept, breaks) in [(2, 1), (3, 0)] {
+        let folder = tempfile::tempdir().unwrap();
+        let log = AuditLog::new(folder.path().join("audit"));
+        ["one", "two"].iter().for_each(|event| log.write("c", event).unwrap());
+        log.sync().unwrap();
+        log.write("c", "unsynced").unwrap();
+        let path = log_files(&log.directory).unwrap().pop().unwrap();
+        let text = fs::read_to_string(&path).unwrap();
+        fs::write(path, String::from_iter(text.split_inclusive('\n').take(kept))).unwrap();
+        assert_eq!(checked(folder.path()).breaks.len(), breaks);
+        write_three(folder.path());
+        assert_eq!(checked(folder.path()).breaks.len(), breaks);
+    }
+}

@@ -156,7 +156,7 @@ impl WithdrawnSamples {
 }
 
 impl Inputs {
-    /// Checks the values in the columns of `analysis`. It logs a problem with its line and value, and
+    /// Checks the values in the columns of `analysis`. It logs a problem with its line, and
     /// returns the text that may leave the site.
     pub(super) fn report_value_problem(
         &self,
@@ -165,7 +165,7 @@ impl Inputs {
     ) -> Option<String> {
         let samples = self.withdrawn.without_values(&manifest.samples, 0);
         let problem = self.table.value_problem(&samples, analysis)?;
-        tracing::warn!("a scan fails at this site: {}", problem.for_operator());
+        tracing::warn!("a scan fails at this site: {}", problem.for_log());
         Some(problem.to_string())
     }
 
