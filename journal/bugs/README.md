@@ -280,6 +280,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A filter can name a person](filter-names-person.md)
 - [A filter may omit a few people](filter-omits-few-people.md)
 - [A cut last value was used in the first file that a site read](first-file-cut-in-last-value.md)
+- [`--rint-residuals` ranks rounding errors, and drops a covariate at one site](first-stage-ranks-rounding.md)
 - [A Firth row had an estimate although the reference fit climbs to another](firth-depends-on-step-length.md)
 - [Firth's fit could end at another maximum](firth-other-maximum.md)
 - [Firth's fit of a faint proxy of the sites' own columns was off by up to 1.4e-5](firth-proxy-of-own-columns.md)
@@ -334,6 +335,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Warnings of an import get lost](import-warnings-lost.md)
 - [Imputation misreads indels of a panel or an array that has the major allele first](imputation-misreads-major-indels.md)
 - [A site that imputes on another build adds nothing](imputing-on-another-build.md)
+- [A site that imputes is told to run `cofit import`, which fails there](imputing-site-cannot-import.md)
 - [Some incomplete ledgers still passed for whole ones](incomplete-ledgers-called-sound.md)
 - [A file of indels alone has mirrored indels exchanged](indel-file-mirrored.md)
 - [A site can lose all its indels](indels-lost-unnoticed.md)
@@ -342,6 +344,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Repeating an interrupted `scan submit` can run the scan twice](interrupted-submit-runs-twice.md)
 - [A job never finished while sites kept restarting](jobs-outlast-epochs.md)
 - [After a site joined, every trait was held on the other group](joining-site-holds-group-scans.md)
+- [A site that joins a reduced scan skips the check of the trait's coding](joining-site-skips-coding-check.md)
 - [Sites that have yet to start block results](joining-sites-block-results.md)
 - [A scan from before the upgrade cannot be reduced if it has the label `NONE`](kept-copy-lacks-declaration.md)
 - [A label that nobody has changed the model unnoticed](label-matches-nobody.md)
@@ -351,6 +354,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Traits in large units lost estimates that float64 can give](large-units-lose-estimates.md)
 - [The last digit of the fill for missing dosages moved huge estimates](last-digit-of-the-fill.md)
 - [One late answer a minute keeps a primary whose disk hangs](late-answer-keeps-hung-primary.md)
+- [After an upgrade, a shard that joins late supplies dosages that were misread](late-shard-supplies-misread-dosages.md)
 - [A scan group's leader can single out one site of another scan](leader-singles-out-site.md)
 - [After a site left or was renamed, every new trait was held](leaving-site-holds-every-scan.md)
 - [A sound embedded ledger that was stopped at 1 GiB did not start again](ledger-at-one-gibibyte-refused.md)
@@ -378,6 +382,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Three kinds of variant list were misread after the fix for quotes](lists-of-names-misread.md)
 - [A copy of a local cluster writes to the original](local-copy-writes-original.md)
 - [A local site that returns or is renamed forgets its withdrawals](local-site-forgets-withdrawals.md)
+- [`local up` goes on with old sample ids if another input is absent](local-up-ignores-corrected-ids.md)
 - [`local up --ledger URL` is ignored for an existing cluster](local-up-ignores-ledger.md)
 - [`cofit local up` kept a freeze that had not compared the strands](local-up-keeps-unchecked-freeze.md)
 - [`local up` reported success on old genotypes](local-up-misses-new-genotypes.md)
@@ -434,6 +439,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A trait of 1 and 2 runs as a quantity](one-two-trait-as-quantity.md)
 - [One unknown sex costs a site all of its imputed X](one-unknown-sex-costs-imputed-x.md)
 - [One wrong call ended the doubt about a third allele](one-wrong-call-keeps-third-allele.md)
+- [The only copy of a removed genotype file is still replaced in four ways](only-store-still-replaced.md)
 - [With `--polygenic`, options such as `--info` moved `BETA`](options-moved-polygenic-offsets.md)
 - [A person gets another family's line](other-familys-phenotype.md)
 - [After an outage, a sound site was accused of mismatched people](outage-accuses-sound-site.md)
@@ -481,6 +487,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A coordinator removed an analyst who had been added again](readded-analyst-removed-again.md)
 - [A rebuild dropped scans of 0.1.0 from the history and reported success](rebuild-drops-earlier-scan.md)
 - [After a rebuild, strata that leave one person pass as repeats](rebuild-skips-distance-check.md)
+- [A recoding to a listed level gives people another level, or none](recode-ignores-levels.md)
 - [A line of `recode.txt` for an unknown column is ignored](recode-unknown-column.md)
 - [A cancel that was recorded was reported as rejected](recorded-cancel-called-failed.md)
 - [A submission that was rejected on a full disk ran all the same](recorded-request-called-rejected.md)
@@ -645,6 +652,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Participants' values stay in `history_dir` after `strict` is amended to `none`](strict-values-outlive-policy.md)
 - [An analyst remembers no position for a printed id](submit-keeps-no-position.md)
 - [A submission of several traits stopped halfway and named no scan](submit-stops-halfway.md)
+- [`synth --store` replaces a real store](synth-replaces-store.md)
 - [A test gave a freeze only four attempts](test-counted-freeze-attempts.md)
 - [A test damaged a chunk that its scan needed](test-damaged-chunk-by-chance.md)
 - [A test of elections waited for a member that had rightly lost](test-expected-one-successor.md)
@@ -694,6 +702,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A site that could not decrypt its withdrawals only warned](unreadable-withdrawals-only-warn.md)
 - [Panel variants with a shared first base are never imputed](untrimmed-panel-variants-lost.md)
 - [A consortium whose members had changed under 0.1.0 could not scan after the upgrade](upgrade-after-members-changed.md)
+- [The upgrade confirms flipped A/T SNPs, and declines sound stores](upgrade-assumes-forward-strand.md)
 - [A scan that was approved just before an upgrade loses the notice of its approval](upgrade-loses-approval-notice.md)
 - [A charter of 0.1.0 with two sites did not load](upgrade-of-two-sites.md)
 - [Consents that 0.2.0 had used stayed valid after the upgrade](used-consent-outlives-upgrade.md)

@@ -26,7 +26,8 @@ EDITED = {
 OTHERS = {
     # The other group has a level of its own, so the two plans have different columns.
     "unedited": "--pheno disease --cat-covar label",
-    "linear": "--pheno count_here",
+    "linear": "--pheno count_here --model linear",
+    "miscoded": "--pheno count_here",
     "logistic": "--pheno count_elsewhere",
 }
 
@@ -111,9 +112,10 @@ def test_a_second_plan_has_the_model_and_the_data_of_the_first(tmp_path, policy,
         assert resumed["unedited"]["state"] == resumed["linear"]["state"] == "complete", resumed
         rows = read_results(cluster.results(scans["linear"]))
         assert {row["METHOD"] for row in rows if row["STATUS"] == "OK"} == {"OLS"}
-        status = resumed["logistic"]
-        assert status["state"] == "failed" and "began with a logistic model" in status["reason"]
-        assert status["published"] == begun["logistic"]["published"]
+        for name, model in ("logistic", "logistic"), ("miscoded", "linear"):
+            status = resumed[name]
+            assert status["state"] == "failed" and f"began with a {model} model" in status["reason"]
+            assert status["published"] == begun[name]["published"]
 
         for name in ("phenotypes.tsv", "step1_1.loco"):
             shutil.copy(original / name, folder)

@@ -110,6 +110,11 @@ def test_a_store_is_kept_while_one_of_its_sites_files_is_away(cluster, tmp_path)
     cluster.up()
     away = files.with_suffix(".a.pgen").rename(tmp_path / "away")
     assert "genotypes.a.pgen is missing" in refusal(cluster, cluster.state)
+    plink2("--pfile", f"{files}.b", "--chr", "9", "--make-pgen", "--out", f"{files}.c")
+    assert "genotypes.a.pgen is missing" in refusal(cluster, cluster.state)
+    files.with_suffix(".c.pgen").unlink()
+    amend(cluster.config("site01-gateway"), files=[f"{files}.*.pgen"])
+    assert "genotypes.a.pgen is missing" in refusal(cluster, cluster.state)
     away.rename(files.with_suffix(".a.pgen"))
     assert "freeze" not in cluster.up().stderr
 
@@ -127,3 +132,18 @@ def test_a_gateway_keeps_its_store_while_one_file_of_its_pattern_is_away(cluster
     cluster.run("freeze", "--variants", cluster.state / "variants.tsv")
     assert cluster.scan(*HEIGHT.arguments()).read_bytes() == rows
     assert "genotypes.a.pgen" in cluster.log(gateway)
+
+
+def test_corrected_ids_are_not_ignored_once_the_genotype_file_is_removed(cluster):
+    files = cluster.data / "sites/site01/genotypes"
+    files.with_suffix(".pgen").unlink()
+    cluster.up()
+    header, *lines = files.with_suffix(".psam").read_text().splitlines(keepends=True)
+    files.with_suffix(".psam").write_text(header + "".join(reversed(lines)))
+    assert "genotypes.psam has changed since the import" in refusal(cluster, cluster.state)
+
+
+def test_synthetic_genotypes_do_not_replace_imported_ones(cluster):
+    store = cluster.state / "state/site01-gateway/store"
+    done = cluster.run("synth", "--site", "site01", "--store", store, check=False)
+    assert done.returncode != 0 and "holds imported genotypes" in done.stderr

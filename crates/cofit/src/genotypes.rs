@@ -70,6 +70,12 @@ pub(crate) fn import(args: ImportArgs, output: &Printer) -> Result<()> {
         let mut config = Loaded::<GatewayConfig>::read(&gateway)?;
         config.settings.threads = threads.or(config.settings.threads);
         charter = config.charter(&config.settings.charter).ok();
+        if let Some(imputation) = &config.settings.imputation {
+            config.array_importer(imputation).give_up_absent_files()?;
+            let text =
+                "restart the gateway, whose workers then impute the store unless it is current";
+            return output.print(&text, &json!({}));
+        }
         config.store_importer()?
     } else {
         let mut config = Loaded::<WorkerConfig>::read(&settings.worker.unwrap_or_default())?;

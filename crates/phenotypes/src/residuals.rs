@@ -3,10 +3,16 @@
 //! Each site fits the first stage on its own people, so no sum leaves it before admission, and its
 //! column does not depend on which other sites take part.
 
-use cofit_core::gram_schmidt::orthogonal_part;
+use cofit_core::gram_schmidt::{dot, orthogonal_part, project_out};
 use cofit_core::{Columns, SiteValues};
 
 use crate::evaluate::inverse_normal_ranks;
+
+/// A covariate is dropped only if rounding can explain what is left of its squares. The scan's own
+/// bound would drop one that is nearly collinear at this site alone.
+const MAX_ROUNDING_SHARE: f64 = 1e-24;
+/// If less than this is left of a covariate's variation, a second pass removes the first one's errors.
+const MIN_SHARE_AFTER_ONE_PASS: f64 = 1e-10;
 
 /// Returns the inverse-normal ranks of the outcome's least-squares residuals on an intercept and the
 /// covariates of `columns`. All are zero if the covariates explain the outcome.
@@ -33,13 +39,23 @@ pub(crate) fn ranks(columns: &Columns, numeric: usize, shared_levels: &[SiteValu
         let dummy = |level| Vec::from_iter(levels.iter().map(|&own| f64::from(own == level)));
         (0..level_count(levels)).map(dummy)
     });
-    let mut basis = Vec::new();
+    let mut basis = Vec::<Vec<f64>>::new();
     for column in numbers.into_iter().map(|values| columns.of_analysed(values)).chain(dummies) {
-        basis.extend(orthogonal_part(centred(column, &groups), &basis));
+        let (before, mut part) = (dot(&column, &column), centred(column, &groups));
+        let variation = dot(&part, &part);
+        basis.iter().for_each(|earlier| project_out(&mut part, earlier));
+        if dot(&part, &part) < MIN_SHARE_AFTER_ONE_PASS * variation {
+            part = centred(part, &groups);
+            basis.iter().for_each(|earlier| project_out(&mut part, earlier));
+        }
+        if dot(&part, &part) > MAX_ROUNDING_SHARE * before {
+            basis.push(part);
+        }
     }
     let outcome = centred(columns.of_analysed(&columns.outcome), &groups);
+    let outcome_size = median_size(&outcome);
     let residuals = orthogonal_part(outcome, &basis).unwrap_or_default();
-    let scale = median_size(&residuals);
+    let scale = median_size(&residuals).max(outcome_size);
     let mut residuals = residuals.into_iter();
     let of_sample = |&is: &bool| is.then(|| residuals.next()).flatten().unwrap_or(0.0);
     inverse_normal_ranks(columns.analysed.iter().map(of_sample).collect(), &columns.analysed, scale)
@@ -88,6 +104,36 @@ mod tests {
         };
         assert_eq!(ranks(&columns, 1, &[]), [0.0; 5]);
         assert!(ranks(&columns, 0, &[])[3] > 1.0);
+    }
+
+    fn ranks_of(outcome: impl Fn(f64) -> f64, covariates: &[&dyn Fn(f64) -> f64]) -> Vec<f64> {
+        let column = |value: &dyn Fn(f64) -> f64| (0..300).map(|row| value(row.into())).collect();
+        let columns = Columns {
+            analysed: vec![true; 300],
+            outcome: column(&outcome),
+            covariates: Vec::from_iter(
+                covariates.iter().map(|it| Covariate { name: "x".into(), values: column(it) }),
+            ),
+            ..Columns::default()
+        };
+        ranks(&columns, covariates.len(), &[])
+    }
+
+    #[test]
+    fn residuals_of_zero_are_tied_if_they_are_most() {
+        let (ever, sex) = (|row: f64| f64::from(row > 200.0), |row: f64| row % 2.0);
+        let scores =
+            ranks_of(|row| ever(row) * (row % 37.0), &[&ever, &sex, &|it| ever(it) * sex(it)]);
+        assert_eq!(scores[0], scores[1]);
+    }
+
+    #[test]
+    fn powers_of_a_year_give_the_same_ranks_from_any_origin() {
+        let from = |origin: f64| {
+            let year = |row: f64| origin + row % 21.0;
+            ranks_of(libm::sin, &[&year, &|it| year(it).powi(2), &|it| year(it).powi(3)])
+        };
+        assert_eq!(from(1945.0), from(0.0));
     }
 
     #[test]

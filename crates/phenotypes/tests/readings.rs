@@ -123,6 +123,16 @@ fn spellings_of_one_number_are_labels_only_as_declared() {
 }
 
 #[test]
+fn a_listed_level_means_the_same_in_a_recoding_and_in_a_request() {
+    let levels = ("dictionary.tsv", "NAME TYPE LEVELS\nx categorical 2019.1,2019.10,null,0.50\n");
+    let table =
+        column(&["Oct", "del", "0.50"], &[levels, ("recode.txt", "x Oct=2019.10 del=null\n")]);
+    assert_eq!(["2019.10", "null", "0.50"].map(|it| people_with(&table, it)), [[0], [1], [2]]);
+    let table = column(&["Jan", "Oct"], &[("recode.txt", "x Jan=2019.1 Oct=2019.10\n")]);
+    assert_eq!(["2019.1", "2019.10"].map(|it| people_with(&table, it)), [[0], [1]]);
+}
+
+#[test]
 fn a_declared_label_is_not_missing() {
     for declaration in [
         ("dictionary.tsv", "NAME TYPE LEVELS\nx categorical null,1\n"),

@@ -45,11 +45,11 @@ pub(crate) fn write(store: &Path, files: &[PathBuf]) -> io::Result<()> {
     write_record(&path(store), text.as_bytes())
 }
 
-/// Reads the record, which is empty if it does not exist.
+/// Reads the record, which is empty if it does not exist. A damaged line stands for a file that is gone.
 pub(crate) fn read(store: &Path) -> io::Result<Vec<ImportedFile>> {
     use io::ErrorKind::{NotADirectory, NotFound};
     let bytes = match std::fs::read(path(store)) {
-        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Vec::new(),
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => return Ok(Vec::new()),
         bytes => bytes.map_err(naming(&path(store)))?,
     };
     let parse = |line: &str| {
@@ -57,7 +57,13 @@ pub(crate) fn read(store: &Path) -> io::Result<Vec<ImportedFile>> {
         let size_and_date = (fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
         Some(ImportedFile { size_and_date, path: fields.next()?.into() })
     };
-    Ok(String::from_utf8_lossy(&bytes).lines().filter_map(parse).collect())
+    let unknown = || ImportedFile {
+        path: format!("a file that the damaged {} named", path(store).display()).into(),
+        size_and_date: (0, 0),
+    };
+    let text = String::from_utf8_lossy(&bytes);
+    let lines = text.strip_suffix('\n').unwrap_or(&text).split('\n');
+    Ok(lines.map(|line| parse(line).unwrap_or_else(unknown)).collect())
 }
 
 /// Returns one spelling for a path, without links or `..` in those of its folders that exist.
@@ -117,16 +123,19 @@ pub(crate) fn is_newer(file: &Path, store: &Path) -> bool {
 }
 
 /// Returns those of the `earlier` files that are gone, and whose place none of the `found` has taken.
-/// Each of those comes with the pattern that found it.
+/// Each of those comes with the pattern that found it. Nothing replaces a file that a pattern still names.
 pub(crate) fn absent(earlier: &[ImportedFile], found: &[(&PathBuf, PathBuf)]) -> Vec<PathBuf> {
     let is_new = |file: &Path| !earlier.iter().any(|it| resolved(&it.path) == resolved(file));
     let mut gone =
         Vec::from_iter(earlier.iter().map(|it| it.path.clone()).filter(|it| !it.exists()));
     gone.sort();
     gone.dedup();
+    let is_dropped = |old: &Path| !found.iter().any(|(pattern, _)| is_match(pattern, old));
     let mut successors = Vec::new();
     for (pattern, file) in found.iter().filter(|(_, file)| file.exists()) {
-        let place = gone.iter().position(|old| tail(old, pattern) == tail(file, pattern));
+        let place = gone
+            .iter()
+            .position(|old| tail(old, pattern) == tail(file, pattern) && is_dropped(old));
         if let Some(place) = place.filter(|_| !successors.contains(&file) && is_new(file)) {
             gone.remove(place);
             successors.push(file);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use cofit_core::{Digest, SiteWarning};
 use cofit_genotypes::{
     Chunk, ChunkRequest, Declarations, Exclusions, Import, ImportCheck, ImportError, ImportReport,
-    Inventory, Shard, Store, StoreError, VariantList, other_model_warning,
+    Inventory, Shard, Store, StoreError, Strand, VariantList, other_model_warning,
 };
 
 use crate::blocking::run_blocking;
@@ -118,6 +118,32 @@ impl StoreImporter {
         self.settings.find_files().into_iter().map(|(_, file)| file).collect()
     }
 
+    /// Returns those, and the files of the last import that a pattern would find if they were there.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the record of that import cannot be read.
+    pub fn wanted_files(&self) -> Result<Vec<PathBuf>, ImporterError> {
+        let inputs = self.inputs()?;
+        let absent = inputs.absent_and_wanted().filter(|file| !inputs.files.contains(file));
+        Ok(inputs.files.iter().chain(absent).cloned().collect())
+    }
+
+    /// Lets the node's next start replace the store, although files of the last import are gone. That
+    /// is an operator's request at a site that imputes, which only its running nodes can do.
+    ///
+    /// # Errors
+    ///
+    /// Fails if an input that the settings call for is missing, or if the store cannot be written.
+    pub fn give_up_absent_files(&self) -> Result<(), ImporterError> {
+        match self.complete_inputs()?.missing() {
+            Some(_) => {
+                std::fs::remove_file(imported_files::path(&self.settings.store)).map_err(failed)
+            }
+            None => Ok(()),
+        }
+    }
+
     /// Has `scheduler`'s workers impute the store. The importer's one file must be a phased array.
     pub fn imputing(self, scheduler: Arc<ImputationScheduler>) -> Self {
         Self { imputing: Some(scheduler), ..self }
@@ -191,7 +217,7 @@ impl StoreImporter {
             None => {
                 let store = self.settings.store.display();
                 tracing::info!(%store, "comparing the store with its files");
-                self.with_import(inputs, |import| import.confirm())
+                self.with_import(&self.inputs_as_imported()?, |import| import.confirm())
             }
         };
         let problem = "the site declines scans, as an earlier release made its store";
@@ -226,11 +252,8 @@ impl StoreImporter {
     ///
     /// Panics in the same cases as [`Self::import_if_stale`].
     pub fn import_on_request(&self) -> Result<Option<ImportReport>, ImporterError> {
-        let (_guard, inputs) = (self.lock(), self.inputs()?);
-        if let Some((path, remedy)) = inputs.missing_and_wanted() {
-            let problem = "does not exist, so nothing was imported";
-            return Err(ImporterError(format!("{}: {problem}; {remedy}", path.display())));
-        } else if self.is_outdated()
+        let (_guard, inputs) = (self.lock(), self.complete_inputs()?);
+        if self.is_outdated()
             || inputs.missing().is_some()
             || self.compare(&inputs, true)? != StoreState::Current
         {
@@ -255,7 +278,7 @@ impl StoreImporter {
     ///
     /// Fails if the store does not open, or if an import would stop.
     pub fn differing_chromosomes(&self) -> Result<(Vec<String>, Vec<SiteWarning>), ImporterError> {
-        self.with_import(&self.inputs()?, |import| import.differing_chromosomes())
+        self.with_import(&self.inputs_as_imported()?, |import| import.differing_chromosomes())
     }
 
     /// Returns an input file that does not exist, if there is one. A fault of its disk does not count.
@@ -306,6 +329,24 @@ impl StoreImporter {
 
     fn inputs(&self) -> Result<StoreInputs<'_>, ImporterError> {
         self.settings.inputs().map_err(failed)
+    }
+
+    /// Returns the inputs with what the store's import took as declared. Releases that recorded no
+    /// source required the forward strand.
+    fn inputs_as_imported(&self) -> Result<StoreInputs<'_>, ImporterError> {
+        let mut inputs = self.inputs()?;
+        let implied = (!self.has_source()).then_some(Strand::Forward);
+        inputs.declarations.iter_mut().for_each(|it| it.strand = it.strand.or(implied));
+        Ok(inputs)
+    }
+
+    fn complete_inputs(&self) -> Result<StoreInputs<'_>, ImporterError> {
+        let inputs = self.inputs()?;
+        if let Some((path, remedy)) = inputs.missing_and_wanted() {
+            let problem = "does not exist, so nothing was imported";
+            return Err(ImporterError(format!("{}: {problem}; {remedy}", path.display())));
+        }
+        Ok(inputs)
     }
 
     /// Imports or imputes the store, and again if the inputs or the pinned model changed meanwhile.

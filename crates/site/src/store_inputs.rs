@@ -127,7 +127,12 @@ impl StoreInputs<'_> {
         }
         let record = imported_files::path(&self.settings.store);
         let remedy = format!("put it back, or delete {} to import without it", record.display());
-        Some((self.absent.iter().find(|file| self.wanted.contains(*file))?, remedy))
+        Some((self.absent_and_wanted().next()?, remedy))
+    }
+
+    /// Iterates over the files of the last import that are gone, although the settings call for them.
+    pub(crate) fn absent_and_wanted(&self) -> impl Iterator<Item = &PathBuf> {
+        self.absent.iter().filter(|file| self.wanted.contains(*file))
     }
 
     /// Says which input is [missing](Self::missing), and how to get an import all the same.

@@ -64,6 +64,9 @@ pub enum SynthError {
     /// The output folder already holds files, which the generator never overwrites.
     #[error("{} is not empty: give --out a new or empty folder", .0.display())]
     NotEmpty(PathBuf),
+    /// The store holds imported genotypes, of which it may be the only copy.
+    #[error("{} holds imported genotypes: give --store another folder", .0.display())]
+    ImportedStore(PathBuf),
     /// An option names no site, or a store was requested without choosing one of several sites.
     #[error("--site and --site-error must name one of {first} to {last}")]
     UnknownSite {
@@ -171,6 +174,9 @@ pub fn run(args: SynthArgs) -> Result<SynthSummary, SynthError> {
     if numbers.is_empty() || is_misplaced || (args.store.is_some() && numbers.len() > 1) {
         let (first, last) = (names[0].clone(), names[names.len() - 1].clone());
         return Err(SynthError::UnknownSite { first, last });
+    }
+    if let Some(store) = args.store.as_ref().filter(|store| store.join("imported-from").exists()) {
+        return Err(SynthError::ImportedStore(store.clone()));
     }
     let chosen = match &args.only {
         Some(path) => read_variant_ids(path, variants)?,

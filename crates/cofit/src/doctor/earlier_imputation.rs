@@ -10,8 +10,9 @@ use cofit_site::imputation::model_path;
 use super::Findings;
 
 const ORIGIN: &str = "an earlier release imputed it";
-const REMEDY: &str = "stop the site's nodes, delete the store's folder, start them and make a new \
-                      freeze; docs/upgrading.md says which inputs were affected";
+const REMEDY: &str = "mend the array or its declarations if need be, restart the site's nodes, which \
+                      impute it again, and make a new freeze if scans ask for one; \
+                      docs/upgrading.md says which inputs were affected";
 
 /// Checks the array against the site's copy of the model, and fails if other markers or variants
 /// would now be used. `folder` is the store's.
@@ -25,11 +26,9 @@ pub(super) fn check(
 ) {
     if store.inventory().importer_version >= IMPORTER_VERSION {
         return;
-    } else if store.inventory().importer_version > 1 {
-        // That release already left out the markers that are counted below.
-        let remedy = "start the site's nodes, which impute it again, and make a new freeze if scans ask for one";
-        return findings.warn("store", format!("{ORIGIN}, with fewer checks"), remedy);
     }
+    // Later releases already left out the markers that are counted below.
+    let is_first_release = store.inventory().importer_version <= 1;
     let Ok(model) = Model::open(&model_path(folder)) else {
         let finding = format!("{ORIGIN}, and without its copy of the model it cannot be checked");
         return findings.warn("store", finding, REMEDY);
@@ -46,6 +45,9 @@ pub(super) fn check(
     match imputer.store_warnings(list, array) {
         Ok(warnings) => findings.site_warnings("genotypes", &warnings),
         Err(error) => findings.fail("store", error, REMEDY),
+    }
+    if !is_first_release {
+        return findings.warn("store", format!("{ORIGIN}, with fewer checks"), REMEDY);
     }
     let matching = imputer.array().matching();
     let markers = matching.doubtful_strand

@@ -6,9 +6,9 @@ use std::path::PathBuf;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use cofit_core::Digest;
-use cofit_genotypes::{Declarations, Store, VariantList, expand_pattern};
+use cofit_genotypes::{Declarations, Store, VariantList};
 use cofit_imputation::model::Model;
-use cofit_site::StoreState;
+use cofit_site::{StoreImporter, StoreState};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -152,26 +152,26 @@ impl LocalCluster {
                     config::write(&path, &config.settings)?;
                 }
             }
-            let importer = config.array_importer(&imputation);
-            importer.check_exclusions()?;
-            return Ok(importer.state()? == StoreState::Stale);
+            return needs_import(&config.array_importer(&imputation));
         }
+        let named = config.store_importer()?.map_or(Ok(Vec::new()), |it| it.wanted_files())?;
         let Some(genotypes) = &mut config.settings.genotypes else { return Ok(false) };
         if genotypes.files.iter().all(|file| file.path.starts_with(&folder)) {
             ensure!(found.is_some() || array.is_none(), switched("genotypes", "only an array"));
             let Some(files) = found else {
-                let exclude = followed(&genotypes.exclude);
-                let is_new = std::mem::replace(&mut genotypes.exclude, exclude.clone()) != exclude;
-                config.store_importer()?.map(|importer| importer.check_exclusions()).transpose()?;
+                let before = genotypes.clone();
+                genotypes.exclude = followed(&genotypes.exclude);
+                find_declarations(&folder)?.into_iter().for_each(|found| genotypes.declare(found));
+                let is_new = *genotypes != before;
+                config.store_importer()?.as_deref().map(needs_import).transpose()?;
                 if is_new {
                     config::write(&path, &config.settings)?;
                 }
                 return Ok(false);
             };
-            let named =
-                Vec::from_iter(genotypes.files.iter().flat_map(|f| expand_pattern(&f.path)));
+            // Only a whole new set of files takes the place of one that is gone.
             if let Some(absent) = named.iter().find(|file| !files.contains(file))
-                && (files.iter().all(|file| named.contains(file))
+                && (files.iter().any(|file| named.contains(file))
                     || files.iter().any(|file| file.extension() == absent.extension())
                         && files.len() < named.len())
             {
@@ -253,5 +253,14 @@ impl LocalCluster {
             list = VariantList::union(&[old_list.clone(), list]);
         }
         Ok((!list.is_identical_to(&old_list)).then_some(list))
+    }
+}
+
+/// Returns whether a store is out of date. It fails if that store also lacks an input.
+fn needs_import(importer: &StoreImporter) -> Result<bool> {
+    importer.check_exclusions()?;
+    match importer.state()? {
+        StoreState::Irreplaceable(cause) => bail!(cause),
+        state => Ok(state == StoreState::Stale),
     }
 }

@@ -9,7 +9,7 @@ use super::Import;
 use super::encoder::ChunkEncoder;
 use super::site_files::SiteFiles;
 use crate::store::earlier;
-use crate::{Declarations, ImportError, InputError, Inventory, Store, Strand};
+use crate::{ImportError, InputError, Inventory, Store};
 
 impl Import<'_> {
     /// Reads the files again without changing the store. Returns the chromosomes on which any stored
@@ -44,12 +44,8 @@ impl Import<'_> {
     }
 
     fn compare(&self, store: &Store) -> Result<(Vec<String>, Vec<SiteWarning>), ImportError> {
-        // Earlier releases required the forward strand, so a site declared it by importing.
-        let forward = Declarations { strand: Some(Strand::Forward), ..Declarations::default() };
-        let declared = (0..self.files.len()).map(|file| self.declared(file).clone().or(&forward));
-        let import = Import { declarations: &Vec::from_iter(declared), ..*self };
-        import.on_threads(|| {
-            let (site, held) = (SiteFiles::open(&import)?, store.inventory());
+        self.on_threads(|| {
+            let (site, held) = (SiteFiles::open(self)?, store.inventory());
             if held.list != self.list.digest() || held.sample_ids != site.samples.ids {
                 let problem = "now gives other people, or another list, than the store has";
                 return Err(InputError::new(&self.files[0], problem).into());
@@ -69,7 +65,7 @@ impl Import<'_> {
                 },
             );
             let differing: Vec<BTreeSet<&str>> = of_chunks.collect::<Result<_, ImportError>>()?;
-            let check = import.conclude(&site, &encoder.finish())?;
+            let check = self.conclude(&site, &encoder.finish())?;
             if !check.failures.is_empty() {
                 return Err(ImportError::Tests(check.failures));
             }

@@ -27,6 +27,8 @@ pub(crate) struct Levels {
     pub labels: BTreeSet<String>,
     /// Those that keep their spelling, because they would otherwise be missing or merge.
     pub verbatim: BTreeSet<String>,
+    /// All of them, as the dictionary spells them.
+    pub spellings: BTreeSet<String>,
 }
 
 impl Levels {
@@ -37,7 +39,8 @@ impl Levels {
             let respelt = label_of(level.as_bytes()).filter(|_| !verbatim.contains(level));
             respelt.unwrap_or_else(|| level.into())
         };
-        Self { labels: listed.into_iter().map(label).collect(), verbatim }
+        let labels = listed.iter().copied().map(label).collect();
+        Self { labels, verbatim, spellings: listed.into_iter().map(String::from).collect() }
     }
 
     fn is_empty(&self) -> bool {

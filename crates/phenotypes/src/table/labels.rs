@@ -35,12 +35,13 @@ impl PhenotypeTable {
     /// Returns the label of the named column that a request means by `text`.
     ///
     /// A fraction keeps its spelling, since another site may tell `2019.10` from `2019.1`, unless
-    /// this site's `recode.txt` says that it is the plain number.
+    /// this site's `recode.txt` or dictionary makes it the plain number.
     pub(crate) fn requested_label(&self, name: &str, text: &str) -> Option<String> {
         let text = text.trim_ascii();
         let (own, plain) = (self.label_reader(name)(text), label_of(text.as_bytes()));
         let has_rule = self.recodings.spellings.get(name).is_some_and(|all| all.contains(text));
-        let is_declared_plain = has_rule && own == plain;
+        let is_listed = self.levels(name).is_some_and(|levels| levels.spellings.contains(text));
+        let is_declared_plain = (has_rule || is_listed) && own == plain;
         match own.as_deref() == Some(text) || is_fraction(text) && !is_declared_plain {
             true => Some(text.into()),
             false => plain,

@@ -95,19 +95,14 @@ impl PhenotypeTable {
         recode: Option<FileContents>,
         families: Vec<String>,
     ) -> Result<Self, TableError> {
-        let decode = |path: &Path, bytes| text::decode(bytes).map_err(|e| TableError::io(path, &e));
         let parse = |(path, bytes): FileContents| TableFile::read(&path, bytes);
         let files = files.into_iter().map(parse).collect::<Result<Vec<_>, _>>()?;
-        let recodings = match &recode {
-            Some((path, bytes)) => recode::parse(path, &decode(path, bytes.clone())?)?,
-            None => Recodings::default(),
-        };
         let mut seen = BTreeSet::from(["FID", "IID", ""]);
         let names = files.iter().flat_map(|file| &file.names).filter(|name| seen.insert(name));
-        Ok(Self {
+        Self {
             names: names.cloned().collect(),
             dictionary: Dictionary::default(),
-            recodings,
+            recodings: Recodings::default(),
             is_needed: Vec::new(),
             is_copy: false,
             recode,
@@ -116,7 +111,15 @@ impl PhenotypeTable {
             parsed: numbers::ParsedColumns::default(),
             last_matches: Mutex::default(),
             files,
-        })
+        }
+        .with_recodings()
+    }
+
+    /// Reads `recode.txt`, whose labels depend on the dictionary.
+    fn with_recodings(self) -> Result<Self, TableError> {
+        let Some((path, bytes)) = &self.recode else { return Ok(self) };
+        let text = text::decode(bytes.clone()).map_err(|error| TableError::io(path, &error))?;
+        Ok(Self { recodings: recode::parse(path, &text, |name| self.levels(name))?, ..self })
     }
 
     /// Gives the table the consortium's dictionary, if the site has that `file`.
@@ -131,7 +134,7 @@ impl PhenotypeTable {
         });
         let derived = Vec::from_iter(derived.map(|(name, _)| name.clone()));
         self.names.extend(derived);
-        Ok(Self { dictionary, ..self })
+        Self { dictionary, ..self }.with_recodings()
     }
 
     /// Returns what the dictionary says about the named column.

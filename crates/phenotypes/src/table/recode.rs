@@ -8,6 +8,7 @@ use std::path::Path;
 
 use super::cell::{code_of, is_fraction, label_of, lost_labels};
 use super::decimal_mark::with_point;
+use super::dictionary::Levels;
 use super::file::unquoted;
 use super::{TableError, TableErrorKind};
 
@@ -56,12 +57,20 @@ pub(super) fn replacement<'a>(rules: &'a Replacements, cell: &[u8]) -> Option<&'
 }
 
 /// Makes one column's replacements from its `rules`, each with the number of its line. It fails with the
-/// line that gives a code a second meaning.
-fn replacements(rules: &[(usize, [&str; 2])]) -> Result<Replacements, usize> {
+/// line that gives a code a second meaning. A label keeps its spelling if the rules or the dictionary's
+/// `levels` tell it from the usual reading.
+fn replacements(
+    rules: &[(usize, [&str; 2])],
+    levels: Option<&Levels>,
+) -> Result<Replacements, usize> {
     let lost = lost_labels(&Vec::from_iter(rules.iter().map(|&(_, [from, _])| from)));
+    let targets = rules.iter().map(|&(_, [_, to])| to);
+    let distinct = lost_labels(&Vec::from_iter(targets.filter(|to| is_fraction(to))));
     let mut replacements = Replacements::new();
     for &(line, [from, to]) in rules {
-        let is_verbatim = from == to && (lost.contains(from) || is_fraction(from));
+        let is_verbatim = from == to && (lost.contains(from) || is_fraction(from))
+            || distinct.contains(to)
+            || levels.is_some_and(|levels| levels.verbatim.contains(to));
         let to = if is_verbatim { Some(to.into()) } else { label_of(to.as_bytes()) };
         if replacements.insert(from.into(), to.clone()).is_some_and(|earlier| earlier != to) {
             return Err(line);
@@ -73,8 +82,12 @@ fn replacements(rules: &[(usize, [&str; 2])]) -> Result<Replacements, usize> {
     Ok(replacements)
 }
 
-/// Parses the `text` of the file at `path`.
-pub(super) fn parse(path: &Path, text: &str) -> Result<Recodings, TableError> {
+/// Parses the `text` of the file at `path`, given each column's `levels` in the dictionary.
+pub(super) fn parse<'a>(
+    path: &Path,
+    text: &str,
+    levels: impl Fn(&str) -> Option<&'a Levels>,
+) -> Result<Recodings, TableError> {
     let malformed = |line| TableError::new(path, TableErrorKind::NotARecoding { line });
     let mut columns = BTreeMap::<_, Vec<_>>::new();
     for (line, text) in (1..).zip(text.lines().map(str::trim)) {
@@ -92,7 +105,9 @@ pub(super) fn parse(path: &Path, text: &str) -> Result<Recodings, TableError> {
     let has_open_end = !text.ends_with(char::is_whitespace);
     let mut recodings = Recodings { has_open_end, ..Recodings::default() };
     for (name, rules) in columns {
-        recodings.columns.insert(name.into(), replacements(&rules).map_err(malformed)?);
+        recodings
+            .columns
+            .insert(name.into(), replacements(&rules, levels(name)).map_err(malformed)?);
         recodings.spellings.insert(name.into(), rules.iter().map(|it| it.1[0].into()).collect());
         recodings.lines.insert(name.into(), rules[0].0);
         if rules.iter().any(|(_, sides)| *sides == ["NA"; 2]) {

@@ -216,3 +216,49 @@ fn a_running_node_imports_only_a_lost_store_and_then_from_the_present_files() {
     site.remove("chr1.bed");
     assert!(running.repair(0).unwrap_err().to_string().contains("chr1.bed does not exist"));
 }
+
+#[test]
+fn a_new_batch_does_not_replace_a_removed_file_of_the_same_name() {
+    let site = Site::imported();
+    fs::create_dir(site.at("late")).unwrap();
+    for name in ["chr1.bed", "chr1.bim", "chr1.fam"] {
+        fs::rename(site.at(name), site.at("late").join(name)).unwrap();
+    }
+    site.write("late/chr1.fam", "0 q\n");
+    let both = vec![site.at("chr*.bed"), site.at("late/chr*.bed")];
+    let importer = StoreImporter::new(both, site.at("list"), site.at("store"), Shard::WHOLE);
+    assert_irreplaceable(&importer, "chr1.bed does not exist");
+}
+
+#[test]
+fn a_damaged_record_does_not_forget_a_removed_file() {
+    let site = Site::imported();
+    site.remove("chr1.bed");
+    let record = fs::read_to_string(site.at("store/imported-files")).unwrap();
+    for damaged in [format!("t{}", &record[1..]), String::new()] {
+        site.write("store/imported-files", &damaged);
+        assert_irreplaceable(&site.importer(), "damaged");
+    }
+}
+
+#[test]
+fn a_start_replaces_a_store_whose_absent_files_were_given_up() {
+    let site = Site::imported();
+    site.remove("chr1.bed");
+    assert!(site.importer().give_up_absent_files().is_err());
+    let importer = site.importer_of("chr2.bed");
+    importer.give_up_absent_files().unwrap();
+    assert!(importer.import_if_stale().unwrap().is_some());
+}
+
+#[test]
+fn the_forward_strand_is_implied_only_for_a_store_without_a_source() {
+    let site = Site::imported();
+    site.write("list", "1 5 v A C\n2 5 w A C\n2 9 x A T\n");
+    site.write("chr2.bim", "2 w 0 5 C A\n2 x 0 9 T A\n");
+    site.write("chr2.bed", "l\x1b\x01\0\0");
+    site.importer().import_on_request().unwrap();
+    assert_eq!(site.importer().differing_chromosomes().unwrap().0, [""; 0]);
+    site.remove("store/imported-from");
+    assert_eq!(site.importer().differing_chromosomes().unwrap().0, ["2"]);
+}

@@ -77,11 +77,11 @@ pub(super) async fn decide(
 
     let asked = Vec::from_iter(applicants.iter().zip(permissions));
     let prepared = in_lockstep(asked, sum, |(applicant, permission), mut sum| async move {
-        let family = applicant.earlier_plans.family();
+        let plans = &applicant.earlier_plans;
         let Some(permission) = permission else {
             return Ok(applicant.earlier.clone().expect("every other scan has asked"));
         };
-        recipe::for_scan(site, shared, applicant.scan, permission, family, run.sites, &mut sum)
+        recipe::for_scan(site, shared, applicant.scan, permission, plans, run.sites, &mut sum)
             .await
             .map(CheckedScan::new)
     })

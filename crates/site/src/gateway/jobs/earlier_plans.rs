@@ -62,6 +62,11 @@ impl EarlierPlans {
         self.0.first().map(|(_, admitted)| admitted.recipe.model.family())
     }
 
+    /// Returns whether one plan has had all of `sites`.
+    pub(super) fn covers(&self, sites: &SiteSet) -> bool {
+        self.0.iter().any(|(earlier, _)| sites.is_subset(earlier))
+    }
+
     /// Returns whether `recipe` is of the kind of regression with which the scan began.
     pub(super) fn allows(&self, recipe: &Recipe) -> bool {
         self.family().is_none_or(|family| family == recipe.model.family())

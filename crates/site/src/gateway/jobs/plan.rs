@@ -104,9 +104,7 @@ pub(super) async fn make(
         Some(checked) => fit(site, scan, &mut data, pinned, checked, &sites, sum).await?,
         None => {
             let permission = ColumnPermission::ask(site, &data, scan, sum).await;
-            match recipe::for_scan(site, &data, scan, permission, earlier.family(), &sites, sum)
-                .await
-            {
+            match recipe::for_scan(site, &data, scan, permission, &earlier, &sites, sum).await {
                 Ok(recipe) => {
                     fit(site, scan, &mut data, pinned, CheckedScan::new(recipe), &sites, sum)
                         .await?

@@ -2,12 +2,13 @@
 //! refuses it. Nothing here depends on whom the request's filters keep, so it can precede the
 //! disclosure checks.
 
-use cofit_core::{Analysis, Family, NamedVariant, Policy, SecureSum, SiteSet, VariantIndex};
+use cofit_core::{Analysis, NamedVariant, Policy, SecureSum, SiteSet, VariantIndex};
 use cofit_disclosure::MIN_SITES;
 use cofit_phenotypes::{ModelError, ResolvedModel};
 use cofit_protocol::history::Recipe;
 
 use super::columns::{SiteData, is_registered};
+use super::earlier_plans::EarlierPlans;
 use super::{GatewayState, VerifiedScan};
 
 /// Why a request gets no recipe. All sites agree on it.
@@ -37,14 +38,14 @@ impl ColumnPermission {
     }
 }
 
-/// Agrees with the other `sites` on the recipe of `scan`. A scan that has begun keeps its `family`,
-/// whatever the trait's values at these sites would suggest.
+/// Agrees with the other `sites` on the recipe of `scan`. A scan that has begun keeps its kind of
+/// regression, but sites that no `earlier` plan had together are checked as for a new scan.
 pub(super) async fn for_scan(
     site: &GatewayState,
     data: &SiteData,
     scan: &VerifiedScan,
     permission: ColumnPermission,
-    family: Option<Family>,
+    earlier: &EarlierPlans,
     sites: &SiteSet,
     sum: &mut impl SecureSum,
 ) -> Result<Recipe, Rejection> {
@@ -60,27 +61,32 @@ pub(super) async fn for_scan(
     if let Some(refusal) = permission.0 {
         return Err(Rejection::Refused(refusal));
     }
-    let is_new = family.is_none() && *sites == scan.request.sites;
-    let Some(family) = family.filter(|_| analysis.family.is_none()) else {
+    let family = earlier.family().filter(|_| analysis.family.is_none());
+    let failure = |error| {
+        Rejection::Failed(match family.map(|family| format!("{family:?}").to_lowercase()) {
+            Some(family) => format!(
+                "the scan began with a {family} model on other sites, and cannot go on with it on \
+                 these, so submit it again: {error}"
+            ),
+            None => error,
+        })
+    };
+    if family.is_none() || !earlier.covers(sites) {
+        let is_new = !earlier.covers(sites) && *sites == scan.request.sites;
         let resolved = resolve_counting_sites(site, data, analysis, is_new, sum).await;
-        let (recipe, sites_with_trait) = resolved.map_err(Rejection::Failed)?;
+        let (recipe, sites_with_trait) = resolved.map_err(failure)?;
         if let Some(count) = sites_with_trait.filter(|_| site.charter().rules.policy.has_checks()) {
             check_sharing(analysis, count).map_err(Rejection::Refused)?;
         }
-        return Ok(recipe);
-    };
-    let analysis = Analysis { family: Some(family), ..analysis.clone() };
-    resolve(site, data, &analysis, is_new, sum).await.map_err(|error| {
-        let family = format!("{family:?}").to_lowercase();
-        Rejection::Failed(format!(
-            "the scan began with a {family} model on other sites, and cannot go on with it on \
-             these, so submit it again: {error}"
-        ))
-    })
+        if family.is_none() {
+            return Ok(recipe);
+        }
+    }
+    resolve(site, data, &Analysis { family, ..analysis.clone() }, false, sum).await.map_err(failure)
 }
 
 /// Agrees with the other sites on the family and the levels of `analysis`. A scan `is_new` if
-/// it has no plan yet, and has all of its sites.
+/// it has all of its sites for the first time.
 pub(super) async fn resolve(
     site: &GatewayState,
     data: &SiteData,

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use cofit_core::format::{FormatError, Stored, decode};
 use cofit_core::{CHUNK_VARIANTS, Digest, SiteWarning};
 use cofit_disclosure::checks::GenotypeDigests;
-use cofit_genotypes::{IMPORTER_VERSION, Inventory, TRUSTED_IMPORT};
+use cofit_genotypes::{IMPORTER_VERSION, Inventory, TRUSTED_IMPORT, UNCONFIRMED_IMPORT};
 use cofit_masking::Identity;
 use serde::{Deserialize, Serialize};
 
@@ -40,10 +40,14 @@ impl Stored for SiteManifest {
     const NAME: &'static str = "the list of a site's chunks";
     const FORMAT: u8 = 2;
 
-    /// Format 1 ends before the origin, which is then unknown.
+    /// Format 1 ends before the origin, which is then unknown. Its shards were imported by an earlier
+    /// release, and only they can tell which of their chunks have been confirmed since.
     fn from_earlier(_format: u8, body: &[u8]) -> Result<Self, FormatError> {
         let whole = postcard::to_io(&<(StoreOrigin, Digest)>::default(), body.to_vec());
-        let known: Self = decode(Self::NAME, &whole.expect("our own types serialise"))?;
+        let mut known: Self = decode(Self::NAME, &whole.expect("our own types serialise"))?;
+        let unchecked = Inventory { importer_version: 0, ..known.identity().inventory };
+        known.warnings.retain(|warning| warning.check != UNCONFIRMED_IMPORT);
+        known.warnings.extend(unchecked.unconfirmed());
         Ok(Self { digest_with_fids: with_fids(known.digest, &known.family_ids), ..known })
     }
 }
@@ -193,6 +197,26 @@ mod tests {
         assert!(earlier.agrees_with(&shard(0, Some("files"))));
         earlier.inventory.chunks[0].1 = Digest::default();
         assert!(!earlier.agrees_with(&shard(0, Some("files"))));
+    }
+
+    #[test]
+    fn the_shards_that_an_earlier_release_remembered_are_unconfirmed() {
+        let shards = [&shard(0, None), &shard(1, None)];
+        let SiteManifest {
+            list,
+            variants,
+            samples,
+            family_ids,
+            warnings,
+            panel_models,
+            digest,
+            chunks,
+            ..
+        } = SiteManifest::assemble(&shards).unwrap();
+        let earlier = (list, variants, samples, family_ids, warnings, panel_models, digest, chunks);
+        let body = postcard::to_io(&earlier, Vec::new()).unwrap();
+        let manifest = SiteManifest::from_earlier(1, &body).unwrap();
+        assert_eq!((manifest.digest, &*manifest.warnings[0].check), (digest, UNCONFIRMED_IMPORT));
     }
 
     #[test]
