@@ -6,64 +6,44 @@ They also list some that have no page.
 
 ## Open
 
-- [A site that recomputes its sets of people loses those of conditional scans](admission-forgets-conditional-scans.md)
-- [`audit check` passes a log that has lost its newest lines](audit-check-misses-cut.md)
 - [Some amendments of an old copy are not repeated](branch-changes-not-repeated.md)
 - [The carrier filter's total can show one site's number of carriers](carrier-total-shows-one-site.md)
 - [Some rows get `NO_CONVERGENCE` although float64 can give them](cautious-no-convergence.md)
 - [Some sets of people that have changed are not compared with all others](changed-sets-not-all-compared.md)
-- [`ledger check` passes some ledgers that lack their end](check-passes-older-ledger.md)
 - [A conditioned row can be nearly one site's own](conditioned-row-is-one-sites.md)
 - [The rules on conditioning ignore earlier lists](conditioning-rules-ignore-earlier-lists.md)
 - [After a rebuild, a consented scan of women can hold the repeat of men](consented-stratum-holds-other.md)
 - [A Cox variant that reverses a covariate with a huge value can lack its estimate](cox-variant-reverses-extreme.md)
-- [Damage to one row or page of a site's copy can count as a lost disk](damaged-head-counts-as-lost-disk.md)
 - [A flipped bit in the record of listed people stops every scan](damaged-record-of-listed-people.md)
 - [The carriers by whom two scans differ can all be at one site](difference-carried-at-one-site.md)
 - [A group that one site dominates can go unnoticed](dominated-group-unnoticed.md)
 - [A dominated row that is withheld is the difference of two published ones](dominated-row-by-subtraction.md)
 - [The drafts of `site check` can go round in a circle](drafts-go-round.md)
 - [A dry run admits a scan that is then refused](dry-run-admits-refused-scan.md)
-- [An earlier accepted loss voids a later history](earlier-acceptance-voids-later-history.md)
 - [An earlier release's ledger with a damaged entry is not served](earlier-ledger-with-damaged-entry.md)
-- [A look-up that ran before an approved scan can be widened to the genome](earlier-look-up-widens.md)
-- [Another scan's export replaces the last copy of rows that no keeper has](export-replaces-rows-that-no-keeper-has.md)
 - [Under `standard`, some differences of scans still isolate a few people](few-people-in-other-differences.md)
-- [A scan on a former group is not recognised under another trait's name](former-group-under-another-name.md)
 - [Scans with a site that left under 0.1.0 do not export at first](former-sites-scans-need-old-charter.md)
 - [A frozen coordinator blocks the others of an embedded ledger](frozen-coordinator-blocks-others.md)
-- [An approval can cover a difference of one person that its hold did not mark](hold-misses-few-people.md)
 - [A key that is installed while its node is stopped is used at once](key-installed-while-stopped.md)
-- [The largest site passes the rules on 90%](largest-site-passes-share-rules.md)
 - [`local up` cannot remove a site once another has deleted its imported files](local-removal-needs-all-files.md)
-- [A gateway's log can quote a participant's value](log-quotes-value.md)
-- [Under `standard`, a lost set of people counts as far from every other](lost-set-counts-as-far.md)
 - [Some memory counts against no peer's limit](memory-beyond-one-peer.md)
 - [Analysts do not follow the only coordinator to a new address](moved-coordinator-strands-analysts.md)
-- [Sites whose names and keys change together count as new](name-and-key-changed-together.md)
-- [A conditional scan of an earlier list holds scans after every withdrawal](old-conditional-scan-holds.md)
 - [A site on an old disk may not recover its charter](old-disk-cannot-connect.md)
 - [One variant can keep a scan running for minutes](one-variant-takes-minutes.md)
 - [A scan can fail as "cannot be fitted accurately" if a site's only case has a code for missing values](only-case-has-a-code.md)
 - [The week's scans may no longer return overnight on the same machines](overnight-not-measured-again.md)
 - [An exact total shows a part that only one site has](part-of-total-from-one-site.md)
-- [A coordinator that restarts while PostgreSQL's disk is full serves nothing](postgres-restart-on-full-disk.md)
-- [Under `standard`, a rare trait may be analysed at only three or four sites](rare-trait-at-few-sites.md)
 - [Readers cannot follow some changes of the charter](readers-need-new-charter.md)
-- [A rebuild forgets the people of a scan that it cannot recompute](rebuild-forgets-people.md)
 - [The first rebuild takes the present files for those of 0.1.0](rebuild-trusts-present-files.md)
-- [A registered site covariate can give one site's own scan of it](registered-site-covariate-shows-site.md)
 - [A renamed local site whose samples have changed forgets its withdrawals](renamed-local-site-with-other-samples.md)
 - [After most nodes restart, one lost site blocks all results](restart-needs-every-site.md)
 - [A coordinator cannot restart if root has filled the ledger's disk](restart-on-disk-filled-by-root.md)
 - [A restored coordinator refuses sites that have rotated their keys](restored-coordinator-refuses-sites.md)
 - [A replaced key can work for longer than it should](retired-keys-linger.md)
-- [A revoked key can read for a moment after `charter revoke` returns](revoked-key-reads-briefly.md)
 - [Root follows some links that another user has planted](root-follows-planted-links.md)
 - [A row can be nearly one site's own where the other large sites lack the variant](row-dominated-where-sites-lack-variant.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
 - [The check of sex goes by a column's name](sex-check-goes-by-name.md)
-- [Three sites that leave are not counted at each variant](sites-that-leave-together.md)
 - [A scan that is planned without a withdrawn person fails for that person](stale-stop-note.md)
 - [A scan of one ancestry says that a sound site's alleles are reversed](stratum-accuses-sound-site.md)
 - [A study's dry run admits rows that are then held](study-dry-run-misses-holds.md)
@@ -100,6 +80,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Two scans can differ by the one absent site that has a variant](absent-sites-hold-variant.md)
 - [Accepting a loss made a damaged hash permanent](accepted-loss-seals-damage.md)
 - [One submission can fill every gateway](admission-fills-gateway.md)
+- [A site that recomputes its sets of people loses those of conditional scans](admission-forgets-conditional-scans.md)
 - [Analysts did not keep later editions of the charter](analysts-forget-later-editions.md)
 - [An analyst's position has no effect once its signer's key is revoked](analysts-position-of-revoked-key.md)
 - [A list made without `--ref` can have every deletion as an insertion](anchor-keeps-reversed-deletions.md)
@@ -121,6 +102,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [`audit check` accepts added lines](audit-check-accepts-added-lines.md)
 - [`audit check` rejects a true log after the clock was set back](audit-check-after-clock-step.md)
 - [`audit check` can reject a true log after a full disk](audit-check-after-full-disk.md)
+- [`audit check` passes a log that has lost its newest lines](audit-check-misses-cut.md)
 - [A power cut can lose the last second of the audit log](audit-log-lost-in-power-cut.md)
 - [Backups drop the note of a rollback](backup-drops-rollback-note.md)
 - [A backup can fail for a while after a failover](backup-fails-after-failover.md)
@@ -145,6 +127,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A confirmed cancel or resume was undone](cancel-or-resume-undone.md)
 - [A cancel under a new key never reached the sites](cancel-under-new-key-lost.md)
 - [`ledger check` passed a damaged index of PostgreSQL](check-passes-damaged-index.md)
+- [`ledger check` passes some ledgers that lack their end](check-passes-older-ledger.md)
 - [`ledger check` passes on a rolled-back PostgreSQL whose disk is full](check-passes-on-full-postgres.md)
 - [A clock that went back hid the notes of the charter](clock-hides-charter-note.md)
 - [A code among the true values of a second file fills a missing value](code-among-values-in-second-file.md)
@@ -199,6 +182,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A damaged event hides a finished scan](damaged-event-hides-scan.md)
 - [One flipped bit refused every polygenic scan](damaged-first-choice.md)
 - [A damaged first edition of an amended charter stopped every export](damaged-first-edition-stops-exports.md)
+- [Damage to one row or page of a site's copy can count as a lost disk](damaged-head-counts-as-lost-disk.md)
 - [A site declines every scan if its only copy of a history record is damaged](damaged-history-record.md)
 - [PostgreSQL left out an event whose kind was damaged](damaged-kind-hides-event.md)
 - [A damaged write-ahead log drops later commits, and a backup passes](damaged-log-drops-commits.md)
@@ -229,8 +213,10 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A dry run of several traits admitted what the same command then held](dry-run-of-several-traits.md)
 - [Two lines for one person dropped that person](duplicate-person-with-other-fid.md)
 - [Of two probes that disagree, the first is used](duplicate-probes-first-wins.md)
+- [An earlier accepted loss voids a later history](earlier-acceptance-voids-later-history.md)
 - [Approvals of the distance check that 0.2.0 recorded outlive their data](earlier-distance-approvals.md)
 - [A logistic scan that 0.2.0 planned went on from an unchecked null fit](earlier-logistic-plan-goes-on.md)
+- [A look-up that ran before an approved scan can be widened to the genome](earlier-look-up-widens.md)
 - [A scan went on with the wrong people after an upgrade](earlier-plan-keeps-wrong-people.md)
 - [An unfinished scan of the build 46b0dc8 goes on without the rule for offsets](earlier-plan-lacks-offset-rule.md)
 - [A reduced scan of an earlier build blames a site that edited nothing](earlier-reduced-scan-blames-site.md)
@@ -257,6 +243,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [The first fix for exports missed links, and could hang](export-guard-gaps.md)
 - [An export reads the whole ledger](export-reads-whole-ledger.md)
 - [An export with fewer rows replaced the last copy of the others](export-replaces-last-copy.md)
+- [Another scan's export replaces the last copy of rows that no keeper has](export-replaces-rows-that-no-keeper-has.md)
 - [An export through a symbolic link kept the old index and sidecar](export-through-link.md)
 - [The summary corrupted an export to standard output](export-to-standard-output.md)
 - [`ledger check` calls the remains of failed commits damage](failed-commits-called-damage.md)
@@ -295,6 +282,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [`bcftools +fixref` hides a stretch of the other strand](forced-ref-hides-flips.md)
 - [One disk fault silently undid a confirmed `withdrawals forget`](forget-lost-with-one-file.md)
 - [A forgotten `skip_witnesses` ended the unfinished scans at a restart](forgotten-skip-ends-scans.md)
+- [A scan on a former group is not recognised under another trait's name](former-group-under-another-name.md)
 - [A coordinator beside a replaced primary gave stale answers](former-primary-answers.md)
 - [A coordinator that was cut off with a former primary denied published scans](former-primary-denies-scans.md)
 - [After a site leaves, a repeated scan gives its own sums](former-site-exposed.md)
@@ -325,6 +313,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [The header of an `exclude` file left out all of X](header-x-excluded-chromosome.md)
 - [A changed stratum that is held lets the same stratum of another trait pass](held-stratum-excuses-another.md)
 - [A hold on `rint(PC1)` advises `rint()`](hold-advises-ranks-again.md)
+- [An approval can cover a difference of one person that its hold did not mark](hold-misses-few-people.md)
 - [The largest `--site-timeout` crashes the coordinator](huge-timeout-crashes-coordinator.md)
 - [A coordinator whose ledger reads hang keeps its scans for two minutes](hung-reader-keeps-lease.md)
 - [An id that R wrote as `1e+05` drops its person](id-in-scientific-notation.md)
@@ -352,6 +341,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A non-answer was taken for a sex, and -1 never was](labels-of-sex-misjudged.md)
 - [A large, sound ledger on a slow PostgreSQL server could fail to load](large-ledger-fails-to-load.md)
 - [Traits in large units lost estimates that float64 can give](large-units-lose-estimates.md)
+- [The largest site passes the rules on 90%](largest-site-passes-share-rules.md)
 - [The last digit of the fill for missing dosages moved huge estimates](last-digit-of-the-fill.md)
 - [One late answer a minute keeps a primary whose disk hangs](late-answer-keeps-hung-primary.md)
 - [After an upgrade, a shard that joins late supplies dosages that were misread](late-shard-supplies-misread-dosages.md)
@@ -389,11 +379,13 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [`local up` failed after an upgrade if a site had removed its genotype files](local-up-needs-removed-files.md)
 - [`local up` overwrites the only charter](local-up-overwrites-charter.md)
 - [A log names a person with a genotype](log-names-person.md)
+- [A gateway's log can quote a participant's value](log-quotes-value.md)
 - [A look-up waits for its analyst's long scans](look-up-waits.md)
 - [A look-up leaves out the scans in which a variant has another ID](lookup-drops-renamed-variant.md)
 - [A damaged event or an unfinished scan's damaged batch holds up scans](lost-event-stops-scans.md)
 - [With three sites, a lost key can hold every later scan](lost-key-holds-every-scan.md)
 - [Lost lines go unnoticed after a new import](lost-lines-after-import.md)
+- [Under `standard`, a lost set of people counts as far from every other](lost-set-counts-as-far.md)
 - [A file or panel with the major allele first loses some sound indels](major-first-loses-indels.md)
 - [A site loses a sound SNP whose third allele is the major one](major-third-allele-costs-snp.md)
 - [A keeper counts for batches that it lacks, if its mark is beyond the ledger's head](mark-beyond-head.md)
@@ -405,6 +397,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A missing document was not called damage](missing-document-not-called-damage.md)
 - [Readers could not follow after most sites left](most-sites-leave.md)
 - [Batches on two scales of Y or MT are not noticed in a file without calls](mt-batches-on-two-scales.md)
+- [Sites whose names and keys change together count as new](name-and-key-changed-together.md)
 - [A short name was taken for the start of another scan's id](name-taken-for-prefix.md)
 - [A trait that a covariate nearly decides could stop its scan](near-separation-blames-site.md)
 - [A site that its own covariates nearly separate lost estimates, and could get wrong ones](nearly-separated-site-stalls.md)
@@ -423,6 +416,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [An offset that varies at one or two sites shows their own sums](offset-varies-at-one-site.md)
 - [`--offsets` leaves out people whose ids are spelled otherwise](offsets-drop-people.md)
 - [Offsets come from REGENIE's old folder](offsets-from-old-folder.md)
+- [A conditional scan of an earlier list holds scans after every withdrawal](old-conditional-scan-holds.md)
 - [An old consent let a rebuild accept other data](old-consent-accepts-new-data.md)
 - [An edited copy of the charter undid a later revocation](old-copy-undoes-revocation.md)
 - [An old disk's decision cancelled a later, true withdrawal](old-decision-forgets-later-withdrawal.md)
@@ -469,6 +463,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [plink2's missing category becomes a level](plink-none-is-a-level.md)
 - [An analyst's position from another consortium marks a new ledger as rolled back](position-of-another-consortium.md)
 - [A damaged PostgreSQL page defeats export, check, backup and repair](postgres-damaged-page.md)
+- [A coordinator that restarts while PostgreSQL's disk is full serves nothing](postgres-restart-on-full-disk.md)
 - [Three GP values on a record with two ALTs are read as haploid](probabilities-read-as-haploid.md)
 - [Another allele was subtracted from a SNP's ALT](probe-subtracted-from-alt.md)
 - [One provisional indel costs a file its mirrored indels](provisional-indel-costs-mirrors.md)
@@ -484,8 +479,10 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [An `exclude` list from R excluded nothing](quoted-exclude-list.md)
 - [R's `<NA>` becomes a level](r-missing-level-is-a-level.md)
 - [An error names the site at which one person has a rare label](rare-label-names-site.md)
+- [Under `standard`, a rare trait may be analysed at only three or four sites](rare-trait-at-few-sites.md)
 - [A coordinator removed an analyst who had been added again](readded-analyst-removed-again.md)
 - [A rebuild dropped scans of 0.1.0 from the history and reported success](rebuild-drops-earlier-scan.md)
+- [A rebuild forgets the people of a scan that it cannot recompute](rebuild-forgets-people.md)
 - [After a rebuild, strata that leave one person pass as repeats](rebuild-skips-distance-check.md)
 - [A recoding to a listed level gives people another level, or none](recode-ignores-levels.md)
 - [A line of `recode.txt` for an unknown column is ignored](recode-unknown-column.md)
@@ -499,6 +496,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A replicated ledger that is made afresh never gets a replica](refounded-ledger-keeps-term.md)
 - [The approval of a refused covariate released it as the trait](refused-covariate-released-as-trait.md)
 - [A newly registered covariate fails scans](register-fails-scans.md)
+- [A registered site covariate can give one site's own scan of it](registered-site-covariate-shows-site.md)
 - [Three remedies for genotype files did not work](remedies-for-x-did-not-work.md)
 - [The remedy for the withdrawal `0 IID` did not work](remedy-for-family-zero-undone.md)
 - [Keepers that stay away while they are removed are locked out with the only copies](removal-locks-out-last-keepers.md)
@@ -560,6 +558,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Revoking a key revived the one before it](revocation-revives-retired-key.md)
 - [A revoked approver's approval counted once another lifted a later hold](revoked-approval-carried-on.md)
 - [Revoking an approver stranded the scans that they had approved](revoked-approver-strands-scan.md)
+- [A revoked key can read for a moment after `charter revoke` returns](revoked-key-reads-briefly.md)
 - [No row is served after a stolen coordinator key is revoked](revoked-position-remembered.md)
 - [`--pheno 'rint(y)'` with `--offsets` fails](rint-with-offsets-fails.md)
 - [A starting coordinator ignores the note of a rollback](rollback-note-ignored-at-start.md)
@@ -606,6 +605,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A site with a coded covariate recomputed a separation for the wrong people](site-code-wrong-people.md)
 - [A site of five people failed a logistic scan with `--site-pcs`](site-pc-taken-for-vast.md)
 - [The site timeout never fired, or fired for a sound site](site-timeout-counts-other-work.md)
+- [Three sites that leave are not counted at each variant](sites-that-leave-together.md)
 - [A skipped event stops the export of a complete reduced scan](skipped-event-hides-reduced-plan.md)
 - [With a skipped event, an export states a false count and has no notice](skipped-event-invents-missing-row.md)
 - [`skip_witnesses` gives rows up with no record](skipped-witness-hides-rollback.md)
@@ -666,6 +666,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A third allele was counted beside a record without ALT, or in an unsorted file](third-allele-elsewhere.md)
 - [A third allele in another file is counted with REF](third-allele-in-another-file.md)
 - [Beside decimal commas, 2.150 is read as 2.15](thousands-point-read-as-decimal.md)
+- [A separator of thousands is a decimal mark if the file has no fractions](thousands-without-other-evidence.md)
 - [Three analysing sites suffice, whatever the groups' size](three-analysing-sites.md)
 - [Rows are published with no more copies than the disks that may be lost](three-copies-of-nine.md)
 - [One correction at each of three sites needed no consent](three-corrections-pass.md)

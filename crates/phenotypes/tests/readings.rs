@@ -75,6 +75,8 @@ fn a_mark_that_may_separate_thousands_stops_its_column() {
     for text in [
         "IID;x;z\n0;2.150;1,5\n1;900;2\n",
         "IID;x\n0;2.150\n1;900\n",
+        "IID;x\n0;2,150\n1;900\n",
+        "IID\tx\n0\t2.150\n1\t900\n",
         "IID;x;z\n0;2,150;1.5\n",
         "IID;x;z\n0;2,150;1,380,245.91\n",
         "IID\tx\tz\n0\t2.150\t1.380,5\n",

@@ -17,6 +17,17 @@ struct MarkUse {
     is_grouping: bool,
     /// The index of the first line on which it could be either.
     first_unclear: Option<usize>,
+    /// Whether such a number ends in a zero.
+    is_padded: bool,
+    /// Whether a number of three digits has no mark.
+    has_bare_hundreds: bool,
+}
+
+impl MarkUse {
+    /// Returns whether no writer of decimals gives these numbers, as with `3.150` beside `980`.
+    fn is_uneven(&self) -> bool {
+        self.is_padded && self.has_bare_hundreds
+    }
 }
 
 /// Returns a number that has a decimal comma with a point instead, or `None` for any other text.
@@ -28,10 +39,7 @@ pub(super) fn with_point(cell: &str) -> Option<String> {
 /// Returns whether `mark` stands in `number` where a separator of thousands would.
 fn may_separate_thousands(number: &str, mark: char) -> bool {
     number.trim_start_matches(['-', '+']).split_once(mark).is_some_and(|(before, after)| {
-        (1..=3).contains(&before.len())
-            && !before.starts_with('0')
-            && after.len() == 3
-            && after.bytes().all(|byte| byte.is_ascii_digit())
+        (1..=3).contains(&before.len()) && !before.starts_with('0') && is_three_digits(after)
     })
 }
 
@@ -47,7 +55,11 @@ fn grouping_mark(cell: &str) -> Option<usize> {
 
 /// Returns whether `text` has three digits between two points.
 fn has_points_around_digits(text: &str) -> bool {
-    text.split('.').any(|part| part.len() == 3 && part.bytes().all(|byte| byte.is_ascii_digit()))
+    text.split('.').any(is_three_digits)
+}
+
+fn is_three_digits(text: &str) -> bool {
+    text.len() == 3 && text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
 impl TableFile {
@@ -65,8 +77,10 @@ impl TableFile {
             has_semicolons && (has_points || groups[1]),
         ];
         let unclear = uses.iter().enumerate().filter_map(|(column, uses)| {
-            let doubted =
-                uses.iter().zip(is_doubted).filter(|(it, doubted)| *doubted && !it.is_decimal);
+            let doubted = uses
+                .iter()
+                .zip(is_doubted)
+                .filter(|(it, doubted)| (*doubted || it.is_uneven()) && !it.is_decimal);
             Some((column, doubted.filter_map(|(it, _)| it.first_unclear).min()?))
         });
         self.unclear_numbers = unclear.collect();
@@ -84,6 +98,8 @@ impl TableFile {
                     continue;
                 } else if let Some(mark) = grouping_mark(cell) {
                     uses[mark].is_grouping = true;
+                } else if is_three_digits(cell) {
+                    uses.iter_mut().for_each(|it| it.has_bare_hundreds = true);
                 }
                 let Some(mark) = MARKS.iter().position(|&mark| cell.contains(mark)) else {
                     continue;
@@ -93,6 +109,7 @@ impl TableFile {
                     continue;
                 } else if may_separate_thousands(cell, MARKS[mark]) {
                     seen.first_unclear.get_or_insert(index);
+                    seen.is_padded |= cell.ends_with('0');
                 } else {
                     seen.is_decimal = true;
                 }

@@ -1,0 +1,13 @@
+# A separator of thousands is a decimal mark if the file has no fractions
+
+**Status.** Fixed.
+
+**Found by.** An outside test of the input files.
+
+**How it showed.** Grams written as `980` and `3.150` were read as 980 and 3.15, and `BETA` was 0.086 for -0.003.
+
+**Cause.** Only other columns could raise the doubt.
+
+**Fix.** A column is also refused if it has a number such as `3.150` beside one such as `980`, which no writer of decimals gives. One whose values all exceed a thousand still cannot be told from kilograms; the dictionary's range shows that.
+
+**Test.** `a_mark_that_may_separate_thousands_stops_its_column` in `crates/phenotypes`.
