@@ -18,7 +18,6 @@ They also list some that have no page.
 - [The carriers by whom two scans differ can all be at one site](difference-carried-at-one-site.md)
 - [A group that one site dominates can go unnoticed](dominated-group-unnoticed.md)
 - [A dominated row that is withheld is the difference of two published ones](dominated-row-by-subtraction.md)
-- [The drafts of `site check` can go round in a circle](drafts-go-round.md)
 - [A dry run admits a scan that is then refused](dry-run-admits-refused-scan.md)
 - [An earlier release's ledger with a damaged entry is not served](earlier-ledger-with-damaged-entry.md)
 - [Under `standard`, some differences of scans still isolate a few people](few-people-in-other-differences.md)
@@ -43,9 +42,7 @@ They also list some that have no page.
 - [Root follows some links that another user has planted](root-follows-planted-links.md)
 - [A row can be nearly one site's own where the other large sites lack the variant](row-dominated-where-sites-lack-variant.md)
 - [A scan of a rare trait with a site covariate can be held](separation-holds-scan.md)
-- [The check of sex goes by a column's name](sex-check-goes-by-name.md)
 - [A scan that is planned without a withdrawn person fails for that person](stale-stop-note.md)
-- [A scan of one ancestry says that a sound site's alleles are reversed](stratum-accuses-sound-site.md)
 - [A study's dry run admits rows that are then held](study-dry-run-misses-holds.md)
 - [Three tests failed once on an overloaded machine](tests-failed-once-under-load.md)
 - [Some tests check less than they seem to](tests-that-check-too-little.md)
@@ -210,6 +207,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [Some documents contradict each other](documents-contradict.md)
 - [A `.` in an `--extract` file selected every variant without an ID](dot-extracts-nameless-variants.md)
 - [`ledger.sh down` succeeded with a wrong `--dir`](down-with-wrong-folder.md)
+- [The drafts of `site check` can go round in a circle](drafts-go-round.md)
 - [A dry run of several traits admitted what the same command then held](dry-run-of-several-traits.md)
 - [Two lines for one person dropped that person](duplicate-person-with-other-fid.md)
 - [Of two probes that disagree, the first is used](duplicate-probes-first-wins.md)
@@ -590,6 +588,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A scan fails if its separation needs a site covariate's code](separation-needs-coded-covariate.md)
 - [A credible set drops a variant that does not converge](set-drops-unconverged-variant.md)
 - [A site that had settled was said to keep reconnecting](settled-site-called-reconnecting.md)
+- [The check of sex goes by a column's name](sex-check-goes-by-name.md)
 - [The comparison of the sexes declined a sound X, and missed halved males](sexes-compared-wrongly.md)
 - [Halved males passed where the sexes were labelled `Man` and `Kvinna`](sexes-in-another-language.md)
 - [A code that several covariates share makes them count as collinear](shared-code-drops-covariates.md)
@@ -647,6 +646,7 @@ No code can lift these. [The page of limits](../../docs/limits.md) states them f
 - [A stranger's refusals made a coordinator switch keys](stranger-makes-coordinator-switch.md)
 - [Everyone, less men, less women, is one person](strata-leave-one-person.md)
 - [Strata give the sums of a site that has left or joined](strata-show-changed-members.md)
+- [A scan of one ancestry says that a sound site's alleles are reversed](stratum-accuses-sound-site.md)
 - [A stratum that equals an earlier covariate skips the distance check](stratum-equals-covariate.md)
 - [Other samples' HDS in a BCF from plink2 halves males](stray-hds-in-plink2-bcf.md)
 - [Participants' values stay in `history_dir` after `strict` is amended to `none`](strict-values-outlive-policy.md)

@@ -1,6 +1,6 @@
 # The drafts of `site check` can go round in a circle
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of changing genotypes.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `add_draft` offers a whole entry, but puts only the new declarations in it.
 
-**Fix.** None yet. It should keep the entry's own declarations.
+**Fix.** A drafted entry keeps its declarations.
 
-**Test.** `test_the_drafts_of_an_entry_do_not_go_round_in_a_circle` is expected to fail.
+**Test.** `tests/e2e/test_drafts.py`.

@@ -1,6 +1,6 @@
 # The check of sex goes by a column's name
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** An outside test of the analyses.
 
@@ -8,6 +8,6 @@
 
 **Cause.** `is_sex_column` looks for the word in a column's name.
 
-**Fix.** None yet. The column of `--males` should always be checked, and others only by their whole names.
+**Fix.** The column of `--males` is always checked. Another is only if its whole name says sex, as `is_male` or `genetic_sex` does.
 
-**Test.** `test_an_unused_column_with_sex_in_its_name_accuses_no_site` is expected to fail.
+**Test.** `tests/e2e/test_sound_sites.py`.

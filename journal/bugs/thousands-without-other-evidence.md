@@ -11,3 +11,5 @@
 **Fix.** A column is also refused if it has a number such as `3.150` beside one such as `980`, which no writer of decimals gives. One whose values all exceed a thousand still cannot be told from kilograms; the dictionary's range shows that.
 
 **Test.** `a_mark_that_may_separate_thousands_stops_its_column` in `crates/phenotypes`.
+
+**Cost.** Every table gets one more pass over its cells when it is read. That was not timed.

@@ -110,7 +110,7 @@ def test_codes_stop_a_scan_until_they_are_declared(cluster, truth):
         assert "site01" not in done.stderr
 
     findings = cluster.run("doctor", cluster.config(f"{CODED}-gateway"), check=False).stdout
-    assert "`-999`" in findings and "`-999`" in cluster.log(f"{CODED}-gateway")
+    assert "`-999`" in findings and "`-999`" not in cluster.log(f"{CODED}-gateway")
 
     declared = "one_two 1=0 2=1 0=NA\nasked -1=NA 9=NA\nbmi -999=NA\nscore -9=NA\n"
     (cluster.data / "sites" / CODED / "recode.txt").write_text(declared)

@@ -150,22 +150,29 @@ impl Findings {
             self.passed = false;
         }
         for draft in &drafts {
-            self.add_draft(draft, table.files.len() == 1)?;
+            self.add_draft(draft, table)?;
         }
         self.fields = json!({ "report": report, "warnings": warnings, "failures": failures, "drafts": drafts });
         Ok((sample_ids, family_ids))
     }
 
-    /// Writes a draft as TOML, for the whole table if its pattern `is_alone` there.
-    fn add_draft(&mut self, Draft { path, lines }: &Draft, is_alone: bool) -> std::fmt::Result {
+    /// Writes a draft as TOML: for the whole `table` if that has one entry, and otherwise as an entry
+    /// that keeps its declarations.
+    fn add_draft(&mut self, Draft { path, lines }: &Draft, table: &GenotypesConfig) -> Result<()> {
+        let is_alone = table.files.len() == 1;
         let place = if is_alone { "Set this in [genotypes]" } else { "Use this entry in `files`" };
         writeln!(self.draft, "\n# {place}, if it is true of {}.", path.display())?;
         lines.iter().try_for_each(|it| writeln!(self.draft, "# {}.", it.evidence))?;
         let lines = Vec::from_iter(lines.iter().map(|it| it.line.as_str()));
-        let path = toml::Value::from(path.display().to_string());
-        match is_alone {
-            true => writeln!(self.draft, "{}", lines.join("\n")),
-            false => writeln!(self.draft, "{{ path = {path}, {} }}", lines.join(", ")),
+        if is_alone {
+            return Ok(writeln!(self.draft, "{}", lines.join("\n"))?);
         }
+        let present = table.files.iter().find(|entry| entry.path == *path);
+        let mut kept = toml::Value::try_from(present)?.as_table().cloned().unwrap_or_default();
+        let drafted: toml::Table = lines.join("\n").parse()?;
+        kept.retain(|key, _| key != "path" && !drafted.contains_key(key));
+        let kept = String::from_iter(kept.iter().map(|(key, value)| format!("{key} = {value}, ")));
+        let path = toml::Value::from(path.display().to_string());
+        Ok(writeln!(self.draft, "{{ path = {path}, {kept}{} }}", lines.join(", "))?)
     }
 }

@@ -21,10 +21,13 @@ const MIN_PEOPLE: u32 = 30;
 /// The share of them that must have one sex for the label to stand for it.
 const MIN_AGREEMENT: f64 = 0.7;
 
-/// Returns whether a column's name says that it records sex.
+/// Returns whether a column's name says that it records sex, and nothing else.
 pub fn is_sex_column(name: &str) -> bool {
-    let is_sex = |word| ["sex", "gender", "male", "female"].contains(&word);
-    name.to_lowercase().split(|letter: char| !letter.is_alphabetic()).any(is_sex)
+    let is_sex = |word: &str| ["sex", "gender", "male", "female"].contains(&word);
+    let qualifiers = ["", "is", "genetic", "inferred", "self", "reported", "at", "birth", "code"];
+    let name = name.to_lowercase();
+    let mut words = name.split(|letter: char| !letter.is_alphabetic());
+    words.clone().any(is_sex) && words.all(|word| is_sex(word) || qualifiers.contains(&word))
 }
 
 impl XCalls {

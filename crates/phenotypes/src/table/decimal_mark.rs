@@ -53,11 +53,6 @@ fn grouping_mark(cell: &str) -> Option<usize> {
     (is_number && whole.split(MARKS[mark]).skip(1).all(|group| group.len() == 3)).then_some(mark)
 }
 
-/// Returns whether `text` has three digits between two points.
-fn has_points_around_digits(text: &str) -> bool {
-    text.split('.').any(is_three_digits)
-}
-
 fn is_three_digits(text: &str) -> bool {
     text.len() == 3 && text.bytes().all(|byte| byte.is_ascii_digit())
 }
@@ -66,9 +61,6 @@ impl TableFile {
     /// Notes each column whose numbers have two readings, and turns decimal commas into points if the
     /// file `has_semicolons`, as R's `write.csv2` and spreadsheets write it.
     pub(super) fn settle_decimal_mark(&mut self, has_semicolons: bool) {
-        if !has_semicolons && !self.text.contains(',') && !has_points_around_digits(&self.text) {
-            return;
-        }
         let uses = self.mark_uses();
         let [has_points, has_commas] = [0, 1].map(|mark| uses.iter().any(|it| it[mark].is_decimal));
         let groups = [0, 1].map(|mark| uses.iter().any(|it| it[mark].is_grouping));

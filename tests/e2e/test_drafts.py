@@ -1,14 +1,12 @@
 """Following the drafts of `site check` comes to an end."""
 
 import numpy as np
-from e2e.cluster import cofit
-from e2e.cohorts import write_sexes
+from known_issues.study import FIELDS, Study, snps, write_records
 
-from .marker import known_issue, require
-from .study import FIELDS, Study, snps, write_records
+from .cluster import cofit
+from .cohorts import write_sexes
 
 
-@known_issue("the draft of an entry has only the declarations that it lacks")
 def test_the_drafts_of_an_entry_do_not_go_round_in_a_circle(tmp_path):
     study, is_male = Study(tmp_path, sites=1), np.arange(300) % 2 == 0
     folder, cells = study.write() / "sites/a", np.array(["0/0:0.02", "0/1:0.98", "1/1:1.97"])
@@ -31,5 +29,5 @@ def test_the_drafts_of_an_entry_do_not_go_round_in_a_circle(tmp_path):
 
     entries = ['"x.vcf.gz"']
     while draft := draft_after(entries[-1]):
-        require(draft not in entries, f"{draft} follows {entries}")
+        assert draft not in entries, f"{draft} follows {entries}"
         entries.append(draft)

@@ -1,12 +1,12 @@
 """Quality control names the sites whose files are wrong, and no others."""
 
 import numpy as np
-from e2e.cohorts import declare, write_sexes
+from known_issues.study import Study, snps
+from known_issues.support import finish
+from known_issues.test_disclosure import MODEL, STANDARD
 
-from .marker import known_issue, require
-from .study import Study, snps
-from .support import finish
-from .test_disclosure import MODEL, STANDARD
+from .cluster import Cluster
+from .cohorts import declare, write_sexes
 
 
 def with_chromosome_x(folder):
@@ -22,26 +22,32 @@ def with_chromosome_x(folder):
     return study, is_male
 
 
-def notices(cluster, *words):
-    return " ".join(cluster.scan_status(finish(cluster, *MODEL, *words))["notices"])
+def notices(study, *words):
+    with Cluster(study.write(), study.folder / "state", STANDARD) as cluster:
+        return " ".join(cluster.scan_status(finish(cluster, *MODEL, *words))["notices"])
 
 
-@known_issue("any column whose name has the word is taken for sex")
-def test_an_unused_column_with_sex_in_its_name_accuses_no_site(start, tmp_path):
+def test_an_unused_column_with_sex_in_its_name_accuses_no_site(tmp_path):
     study, is_male = with_chromosome_x(tmp_path)
     study.table["sex"] = is_male
     study.table["sex_hormone_use"] = study.random.binomial(1, 0.1, 2500)
-    said = notices(start(study.write(), STANDARD), "--covar", "sex")
-    require("sex" not in said, said)
+    said = notices(study, "--covar", "sex")
+    assert "sex" not in said, said
 
 
-@known_issue("a site's frequencies in all of its people are compared with those of the stratum")
-def test_a_scan_of_one_ancestry_does_not_accuse_a_sound_site(start, tmp_path):
+def test_a_scan_of_one_ancestry_does_not_accuse_a_sound_site(tmp_path):
     study = Study(tmp_path, snps(400), people=[3400, *[330] * 4])
     place = study.table.groupby(study.home).cumcount().to_numpy()
     is_african = place < np.where(study.at("a"), 680, 30)
     study.table["ancestry"] = np.where(is_african, "AFR", "EUR")
     for marker in snps(400)[::10]:
         study.dosages[marker] = 1.0 * study.random.binomial(2, np.where(is_african, 0.3, 0.15))
-    said = notices(start(study.write(), STANDARD), "--stratum", "ancestry=AFR")
-    require("wrong sign" not in said, said)
+    said = notices(study, "--stratum", "ancestry=AFR")
+    assert "wrong sign" not in said, said
+
+
+def test_the_column_that_names_the_males_is_checked_whatever_its_name(tmp_path):
+    study, is_male = with_chromosome_x(tmp_path)
+    study.table["p31"] = np.where(study.at("c"), 1 - is_male, is_male)
+    words = ("--x-males", "0/1", "--males", "p31=1", "--build", "b38")
+    assert "p31" in notices(study, *words)
